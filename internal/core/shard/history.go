@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// These bound the entries of one read. One for catch-up becomes one message, with as much again from the tail.
+	// These bound the entries of one read, unless readAtLeast asks for more. One for catch-up becomes one message, with as much again from the tail.
 	catchUpBytes, replayBytes = 64 << 10, 256 << 10
 	// maxChunks lets every follower lag at a different place, while the ledger replays too.
 	maxChunks = 8
@@ -27,6 +27,7 @@ type history struct {
 
 	now    lease.Instant
 	chunks []*chunk
+	wanted int // See readAtLeast.
 }
 
 // chunk is the entries of one read.
@@ -39,6 +40,9 @@ type chunk struct {
 }
 
 func (h *history) setTime(now lease.Instant) { h.now = now }
+
+// readAtLeast raises the bound on the reads that start from now on, for a follower that is sent one append at a time.
+func (h *history) readAtLeast(bytes int) { h.wanted = bytes }
 
 // get returns some of the entries from lo up to hi, starting at lo, or none if they have
 // yet to be read. lo must lie before the tail.
@@ -89,6 +93,7 @@ func (h *history) load(kind ReadKind, lo uint64) {
 		// trip, so one that is sent an append at a time, and only what lies before it, would never get there.
 		newer = h.log.fromTail(hi, h.log.last+1, catchUpBytes)
 	}
+	maxBytes = max(maxBytes, h.wanted)
 	var entries []Entry
 	var err error
 	read := &Read{Kind: kind}

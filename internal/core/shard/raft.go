@@ -49,7 +49,7 @@ type replicator struct {
 	committed uint64
 	grant     Grant  // The newest that is committed.
 	matched   uint64 // This log is known to equal that of the epoch's leader up to here.
-	paced     bool   // It leads and takes bets, so reads of old entries must leave room for them.
+	paced     bool   // It leads and commits bets, so reads of old entries must leave room for them.
 
 	node       *raft.RawNode
 	answer     *Ack // To the append that is being taken in.
@@ -132,8 +132,8 @@ func (r *replicator) win(voters []topology.NodeID) {
 	invariant.Check(r.leads(), "Raft does not accept %v as a majority", voters)
 }
 
-// pace says that the leader has begun to take bets.
-func (r *replicator) pace() { r.paced = true }
+// pace says whether the leader can commit bets without the replicas that lag.
+func (r *replicator) pace(on bool) { r.paced = on }
 
 func (r *replicator) leads() bool { return r.node.BasicStatus().RaftState == raft.StateLeader }
 

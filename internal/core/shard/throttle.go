@@ -26,6 +26,8 @@ type throttle struct {
 	on      bool
 	window  int           // Bytes for the next append, besides its first entry.
 	size    int           // What the append that is in flight stands for.
+	carried int           // What it really holds.
+	read    int           // How much of the backlog to read for the next append. See nextRead.
 	sentAt  lease.Instant // When that left. Zero if it is not being timed.
 	movedAt lease.Instant // When an entry was last sent.
 	unsent  bool          // Raft believes that it has sent entries that were dropped.
@@ -54,6 +56,17 @@ func (th *throttle) acknowledged(node *peers.Facts, now lease.Instant) {
 		th.window = max(th.window, 2*th.size)
 	}
 	th.window = max(th.window, windowForSlowDisk(node, th.size, took))
+	th.window = min(th.window, maxAppendBytes)
+	th.read = min(nextRead(th.carried, took), th.window)
+}
+
+// nextRead returns how much of a backlog to read for one append, if the last carried so many bytes and took so long.
+//
+// An append of old entries holds one read. If all reads were small, a path that is only presumed narrow would carry
+// about what a busy shard writes, and its follower would never gain. If all filled the window, a path that really is
+// narrow would always have a queue, and bets that cross it would wait. So reads grow while they cause no such queue.
+func nextRead(carried int, took time.Duration) int {
+	return min(int(int64(carried)*int64(backlogTrip)/int64(took)), 3*carried)
 }
 
 // windowForSlowDisk returns the next window if a slow disk explains the time that an append took, or else zero. Such a
@@ -80,8 +93,9 @@ func (th *throttle) fit(entries []Entry, wholeWindow bool, now lease.Instant) []
 		count++
 	}
 	th.size = len(entries[0].Data) + th.window
+	th.carried = th.size - room
 	if count == len(entries) && !wholeWindow { // The rest of the window has not been tried.
-		th.size -= room
+		th.size = th.carried
 	}
 	th.sentAt = now
 	th.movedAt = now
@@ -118,6 +132,9 @@ func (f *followers) transmit(p *progress, a *Append) {
 		th.passed = false
 	}
 	p.sentOnBulk = a.Bulk
+	// If Raft has gone back, the append that was being timed was refused or lost, and this one stands for it. To wait
+	// for the old one's entries would make the path look full until the follower had caught up with them.
+	p.onBulk.index = min(p.onBulk.index, p.sent)
 	if a.Bulk && p.match >= p.onBulk.index {
 		p.onBulk = stamp{p.sent, f.now.Awake}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
@@ -208,4 +209,37 @@ func TestALongCatchUpStartsSlowly(t *testing.T) {
 	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: Point{2, 1}})
 	r.want("at first", r.appendsToSouth(), []int{1})
 	r.want("once that is answered", r.southAcks(), []int{4})
+}
+
+// An owner first offers an empty replica the entries that its last boot lacked. It refuses those, and has them only at the very end.
+func TestARefusedAppendIsNotTakenForAQueue(t *testing.T) {
+	r := newOwnerRig(t)
+	f, p := r.tenure.followers, r.progress(south)
+	for i := range 2 * lagEntries {
+		r.place(strconv.Itoa(i))
+	}
+	p.onBulk = stamp{r.log.last, r.now.Awake}
+	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: Point{2, 1}})
+	r.southAcks()
+	r.run(2 * throttledTrip)
+	r.want("overdue", f.overdueOnBulk(p), false)
+}
+
+func TestReadsForAThrottledFollowerGrowOnlyWhileTheyCauseNoQueue(t *testing.T) {
+	for trip, want := range map[time.Duration]int{backlogTrip / 3: maxAppendBytes, backlogTrip: catchUpBytes} {
+		th, narrow := throttle{on: true, queues: true}, &peers.Facts{LatelyCongested: true}
+		now := lease.Instant(time.Hour)
+		for range 100 {
+			read := make([]Entry, max(th.read, catchUpBytes)>>10)
+			for i := range read {
+				read[i].Data = make([]byte, 1<<10)
+			}
+			th.fit(read, true, now)
+			now = now.Add(trip)
+			th.acknowledged(narrow, now)
+		}
+		if th.read != want || th.window != maxAppendBytes {
+			t.Errorf("with trips of %v, a read is %d bytes, want %d, and the window is %d", trip, th.read, want, th.window)
+		}
+	}
 }
