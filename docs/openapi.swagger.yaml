@@ -1480,8 +1480,8 @@ definitions:
       suspended:
         type: string
         format: uint64
-        description: How many markets were open in the backup. The restore gave each
-          a blanket suspension.
+        description: How many markets were open in the backup. The restore stopped
+          their bets.
     description: Origin says which backup a cluster was restored from, and how far
       that reached.
   Outcome:

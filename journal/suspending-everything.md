@@ -1,6 +1,6 @@
 # Suspending every market is a list and ordinary changes
 
-2027-01-05. This stands.
+2027-01-05. [A halt](a-halt.md) has replaced it. Blanket suspensions remain, for one sport or one match.
 
 - **Decision:** a client lists the markets, and sends each an ordinary suspension with a mark, `blanket`. A restore writes the same records. `reopen --all` reopens the markets whose newest change has the mark.
 - **The number:** beside the peak, 200,000 markets are listed in 1.3 s and suspended in 2.2 s. The goal for each was 10 s.

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -19,14 +18,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
@@ -96,10 +93,6 @@ func (c *tabletop) check(err error) {
 	}
 }
 
-func (c *tabletop) keepMarks() {
-	c.check(c.Amend(c.t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Marks}))
-}
-
 func (c *tabletop) kill(name string) {
 	now, cancel := context.WithCancel(context.Background())
 	cancel()
@@ -119,7 +112,7 @@ func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 		// The one ledger holds both homes' markets.
 		home, _, _ := strings.Cut(r.Market, ".")
 		markets := slices.DeleteFunc(c.ledger.List(r.From, int(r.Limit)), func(m ledger.Listed) bool { return !strings.HasPrefix(m.ID, home) })
-		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Markets: markets}}}
+		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Markets: markets, Halts: c.ledger.Halts()}}}
 	}
 	if r.Op == ledger.Read {
 		view, err := ledgertest.Read(c.ledger, r.Market, r.After, int(r.Limit))
@@ -128,6 +121,9 @@ func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 			return &shard.Answer{Code: shard.NotFound}
 		}
 		return &shard.Answer{Reading: &shard.Reading{View: view, Epoch: 2, ServedBy: tabletopOwner, Authoritative: !r.Local}}
+	}
+	if r.IsOfHalt() {
+		r.Market = ledger.HaltsMarket(topology.Shard(topology.North, 0)) // The one ledger has one set of halts.
 	}
 	record, _, found, err := ledgertest.Find(c.ledger, r.Key)
 	c.check(err)
@@ -268,55 +264,43 @@ func TestARepeatedReopenCommandCannotUndoALaterSuspension(t *testing.T) {
 	c.expect("market read north.final", "", "is suspended, at version 5")
 }
 
-func TestReopenAllEndsJustTheBlanketSuspensions(t *testing.T) {
+func TestReopenAllEndsJustTheHaltThatItNames(t *testing.T) {
 	c := newTabletop(t)
-	c.keepMarks()
-	c.expect("market list", "", "0 open, 0 suspended")
+	c.expect("market reopen --all", "", "no halt is in force")
 	c.expect("market create north.before north.closed north.plain south.plain south.since", "")
 	c.expect("market close north.closed", "")
 	c.expect("market suspend north.before", "")
 	c.expect("market list", "", "north.before suspended 2 2 selections", "3 open, 1 suspended")
 
 	c.expect("market suspend --all north.plain", "", "error: give a market or --all")
+	c.expect("market suspend north.plain --halt goal", "", "error: --halt goes with --all")
 	c.expect("market close --all", "", "error: unknown flag")
-	c.expect("market suspend --all", "", "suspended 3 markets", "renewed 1 earlier suspension")
-	c.expect("market suspend --all", "", "suspended 0 markets", "renewed 4 earlier suspensions")
+	c.expect("market suspend --all --halt first", "", "under halt first", "market reopen --all --halt first")
+	second := strings.Fields(c.run("market suspend --all", ""))
 	c.expect("market suspend south.since", "")
-	c.expect("market list --prefix south.", "", "south.plain suspended (blanket) 3", "south.since suspended 4", "would reopen 1")
+	c.expect("market list --prefix south.", "", "south.plain suspended (halt)", "1 only by a halt")
+	c.expect("market read north.plain", "", "is suspended", "only a halt")
 
-	c.expect("market reopen --all", "", "reopened 2 markets")
-	c.expect("market reopen --all", "", "reopened 0 markets")
+	c.expect("market reopen --all", "", "market reopen --all --halt first", "error: nothing was reopened")
+	c.expect("market reopen --all --halt frist", "", "error: no shard has had the halt frist")
+	c.expect("market reopen --all --halt first", "", "ended halt first", "under these others", second[len(second)-1])
+	c.expect("market list", "", "0 open, 4 suspended")
+	c.expect("market reopen --all --halt "+second[len(second)-1], "", "ended halt")
 	c.expect("market list --status suspended", "", "north.before", "south.since", "0 open, 2 suspended")
 }
 
-// If it waited for the cluster first, a whole suspend --all could come and go unseen.
-func TestTheTimeThatReopenAllWaitsForTheClusterCountsAgainstIt(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for 3 s")
-	}
+// A cluster may have been upgraded between a suspend --all and its reopen --all.
+func TestOneCommandEndsTheBlanketSuspensionsOfAnEarlierRelease(t *testing.T) {
 	c := newTabletop(t)
-	c.keepMarks()
-	c.mu.Lock() // No node answers.
-	defer c.mu.Unlock()
-	c.expect("market reopen --all --timeout 20s", "", "error: reopened 0 markets", "did not answer within 3s")
-}
-
-// The program has started, and stalls before its first call, as it may while it reads the cluster's file.
-func TestAReopenAllThatStallsBeforeItConnectsEndsNoLaterSuspension(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for 3.5 s")
-	}
-	c := newTabletop(t)
-	c.keepMarks()
-	c.expect("market create north.derby", "")
-	reopen := newRoot()
-	reopen.SetArgs([]string{"market", "reopen", "--all", "--url", c.url, "--token", "secret"})
-	reopen.SetOut(io.Discard)
-	c.expect("market suspend --all", "", "suspended 1 market")
-	if err := reopen.ExecuteContext(t.Context()); err == nil {
-		t.Error("the reopen succeeded")
-	}
-	c.expect("market list", "", "0 open, 1 suspended")
+	c.expect("market create north.swept north.traders", "")
+	c.expect("market suspend north.traders", "")
+	c.mu.Lock()
+	c.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.swept", RequestID: "all"}, Status: ledger.Suspended, Cause: ledger.Cause{Blanket: true}})
+	c.mu.Unlock()
+	c.expect("market list", "", "north.swept suspended (blanket) 2", "would reopen 1")
+	c.expect("market reopen --all", "", "error: no halt is in force", "market reopen --blanket")
+	c.expect("market reopen --blanket", "", "reopened 1 market")
+	c.expect("market list --status suspended", "", "north.traders", "0 open, 1 suspended")
 }
 
 func TestStatusAndGrantsCommands(t *testing.T) {

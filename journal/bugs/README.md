@@ -9,7 +9,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
-- [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
@@ -40,6 +39,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Lost data and wrong answers
 These, and all below, are mended.
 
+- [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [A retry was charged twice after one bad bit in an index](retry-charged-twice.md)
 - [Founders that were added again started an empty ledger](node-add-hands-out-first-disk.md)
 - [Any owner could make a node give up committed records](the-right-copies-are-set-aside.md)

@@ -1,6 +1,6 @@
 # A reopen of everything that left no mark can undo a later emergency stop
 
-**Open.** An older program's `market reopen --all` that is still running can end the suspensions of a later `suspend --all`. This release's [no longer can](a-reopen-goes-on-unordered.md).
+**Mended.** An older program's `market reopen --all` that was still running could end the suspensions of a later `suspend --all`.
 
 ## How it showed
 
@@ -13,10 +13,12 @@ The two commands know of each other [by marks](running-reopen-undoes-suspend-all
 
 ## Fix
 
-None is possible. Until every operator's program is upgraded, stop any `reopen --all` before you run `suspend --all`.
+`suspend --all` is now [a halt](../a-halt.md), which only a resume that names it can end. An older program sends no such thing.
+
+While the stop was made of ordinary suspensions, no fix was possible.
 
 Take two runs, in each of which `suspend --all` succeeds at noon. In one, an older `reopen --all` began before that, and was held up before its first call until five past.
-In the other, a trader starts the same program at five past, or follows [the documented steps](../../docs/trading.md#from-a-program), to end that stop.
+In the other, a trader starts the same program at five past, or follows [the documented steps](../../docs/trading.md#suspend-some-markets-together), to end that stop.
 The nodes and the stopping command get the same bytes at the same times, since that program sends nothing that says when it began.
 In the first run the markets must stay suspended. In the second they must open: [the API](../../docs/api.md#reopening-a-market) lets a reopen end the suspension whose version it names.
 
@@ -24,7 +26,7 @@ So a node that refused such calls, or hid which suspensions are blanket ones, wo
 
 ## Test
 
-`TestAReopenThatLeftNoMarkEndsNoLaterSuspension`, which is expected to fail.
+`TestEndingBlanketSuspensionsEndsNoOther`.
 
 ## Cost
 

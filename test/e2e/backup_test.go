@@ -50,17 +50,15 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	t.Cleanup(restored.finish)
 	restored.remember(promised...)
 	restored.auditFeed()
-	old.remember(slices.DeleteFunc(restored.shownSoFar(), (*pb.Record).GetBlanket)...) // So nothing was made up, either.
+	old.remember(restored.shownSoFar()...) // So nothing was made up, either.
 	old.audit("south")
 
 	// A suspension that the backup missed lets no bet in.
 	for _, market := range markets {
 		got := restored.place("north-1", old.newBet(market)).Record
-		must(t, expect(got.Reason == pb.Reason_REASON_MARKET_SUSPENDED, "a bet just after the restore got %v", got))
-		suspension := restored.recordAt("north-1", market, got.Position-1)
-		must(t, expect(suspension.Blanket && suspension.AskedBy == "(restore)" && suspension.Epoch > lateEpoch, "the restore ended with %v", suspension))
+		must(t, expect(got.Reason == pb.Reason_REASON_MARKET_SUSPENDED && got.Epoch > lateEpoch, "a bet just after the restore got %v", got))
 	}
-	restored.operate("market reopen --all", fmt.Sprintf("reopened %d markets", len(markets)))
+	restored.endHalt()
 
 	restored.mustEqual(restored.place("south-3", early).Record, original)
 	restored.mustEqual(restored.place("north-3", aborted).Record, abortion)
@@ -158,6 +156,6 @@ func TestAReopenFromBeforeARestoreEndsNoSuspension(t *testing.T) {
 			t.Errorf("the old cluster's reopen got %v, and then a bet got %v", reopen, bet)
 		}
 	}
-	restored.operate("market reopen --all", fmt.Sprintf("reopened %d markets", len(markets)-1))
+	restored.endHalt()
 	restored.operate("market list --status suspended", before.Market)
 }

@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
 )
 
 // North has never heard of the token, and says so when it is asked for its status.
@@ -49,18 +53,24 @@ func TestTradersSuspendEverythingInTheirOwnNames(t *testing.T) {
 	c.operate("market create south.oaks south.plate --token " + desk)
 	shows("market suspend south.oaks --request-id goal --token "+desk, "asked by desk")
 	shows("market suspend south.oaks --request-id goal --token "+risk, "asked by desk")
-	c.operate("market suspend --all --token " + risk)
+	c.operate("market suspend --all --halt storm --token " + risk)
 
-	// The marks and the names are on the disks, and not only in the owners' memory.
+	// The halt and the names are on the disks, and not only in the owners' memory.
 	c.fault("kill", "south")
-	shows("market list --token "+risk, "0 open", "south.oaks suspended 3", "south.plate suspended (blanket) 2")
-	c.operate("market reopen --all --token " + desk)
+	shows("market list --token "+risk, "0 open", "south.oaks suspended 3", "south.plate suspended (halt) 2")
+	c.mustRefuse("status", "are halted", "market reopen --all --halt storm")
+	c.mustRefuse("market reopen --all", "risk", "--halt storm")
+	c.operate("market reopen --all --halt storm --token " + desk)
 	shows("market list --status suspended", "south.oaks", "0 open, 1 suspended")
-	c.operate("market read south.plate", "create the market, by desk", "suspend every market, by risk", "reopen the market, by desk")
+	c.operate("market read south.plate", "create the market, by desk", "is open, at version 3")
 
-	exported := c.operate("export --format csv", ",desk,\n", ",risk,true\n")
+	exported := c.operate("export --format csv", ",desk,\n")
 	must(t, expect(!strings.Contains(exported, desk) && !strings.Contains(exported, risk), "the export holds a secret"))
-	must(t, expect(!strings.Contains(exported, "marks"), "the export holds the commands' marks"))
+	must(t, expect(!strings.Contains(exported, "storm"), "the export has a halt among its records"))
+	out := filepath.Join(t.TempDir(), "records.json")
+	c.operate("export --out " + out)
+	halts, err := os.ReadFile(out + ".halts")
+	must(t, errors.Join(err, mentions(string(halts), `"halt":"storm"`, `"askedBy":"risk"`, `"resume":true`, `"askedBy":"desk"`)))
 }
 
 // North is cut off from the other sites, though not from its clients. South owns every shard.
@@ -84,7 +94,7 @@ func TestEverythingIsSuspendedWhileNorthIsCutOff(t *testing.T) {
 	}
 }
 
-// A trader's reopen, and one of a reopen --all that has been stopped, are held up in a node that has stalled.
+// Two reopens, of a trader's suspension and of a market that is only halted, are held up in a node that has stalled.
 func TestADelayedReopenCannotUndoSuspendAll(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts a cluster of its own")
@@ -112,6 +122,17 @@ func TestADelayedReopenCannotUndoSuspendAll(t *testing.T) {
 	for market, version := range versions {
 		reopen := c.setStatus("north-1", market, "play-on", pb.MarketStatus_MARKET_STATUS_OPEN, version)
 		bet := c.place("north-1", c.newBet(market)).Record
-		must(t, expect(bet.Reason == pb.Reason_REASON_MARKET_SUSPENDED, "the reopen got %v, and then a bet got %v", reopen, bet))
+		must(t, expect(bet.Reason == pb.Reason_REASON_MARKET_SUSPENDED && reopen.Reason == pb.Reason_REASON_VERSION_CHANGED, "the reopen got %v, and then a bet got %v", reopen, bet))
 	}
+}
+
+// endHalt ends the one halt that is in force, by the command that the list of halts gives.
+func (c *cluster) endHalt() {
+	c.t.Helper()
+	list, _ := harness.Homeward(c.t, on(c.options.Dir, "market reopen --all")...) // It fails, having reopened nothing.
+	commands := regexp.MustCompile(`market reopen --all --halt \S+`).FindAllString(list, -1)
+	if len(commands) != 1 {
+		c.t.Fatalf("the halts are: %s", list)
+	}
+	c.operate(commands[0], "ended halt")
 }

@@ -53,13 +53,12 @@ func TestTheBackupOfAnOldVersionIsRestoredWithEveryRecord(t *testing.T) {
 		succeeds(t, []string{"restore", folder, "--config", c.configFile()}, "Restored")
 		c.launch()
 		t.Cleanup(c.finish)
-		open := old.marketsThatAre(pb.MarketStatus_MARKET_STATUS_OPEN)
-		old.expectChanges(c, pb.MarketStatus_MARKET_STATUS_SUSPENDED, old.marketsThatAre(pb.MarketStatus_MARKET_STATUS_SUSPENDED))
-		old.expectChanges(c, pb.MarketStatus_MARKET_STATUS_SUSPENDED, open)
+		c.operate("market list --status open", "0 open")
 		old.expectEveryRecordAt(c, "north-2")
 		old.expectEveryRecordAt(c, "south-1")
-		c.operate("market reopen --all", fmt.Sprintf("reopened %d markets", len(open)))
-		old.expectChanges(c, pb.MarketStatus_MARKET_STATUS_OPEN, open)
+		c.endHalt()
+		c.operate("market list", fmt.Sprintf("%d open, %d suspended",
+			len(old.marketsThatAre(pb.MarketStatus_MARKET_STATUS_OPEN)), len(old.marketsThatAre(pb.MarketStatus_MARKET_STATUS_SUSPENDED))))
 		old.expectToCarryOn(c)
 	})
 }
@@ -84,6 +83,9 @@ func forEachOldVersion(t *testing.T, test func(*testing.T, recording)) {
 			for line := range strings.Lines(string(text)) {
 				r := new(pb.Record)
 				must(t, protojson.Unmarshal([]byte(line), r))
+				if r.Kind = pb.RecordKind_RECORD_KIND_BET; r.Account == "" { // No release before protocol 12 showed the kind.
+					r.Kind = pb.RecordKind_RECORD_KIND_CHANGE
+				}
 				old.ledgers[r.Market] = append(old.ledgers[r.Market], r)
 			}
 			must(t, expect(len(old.ledgers) > 10, "the archive has only %d markets", len(old.ledgers)))
@@ -125,16 +127,6 @@ func (old recording) marketsThatAre(want pb.MarketStatus) (markets []string) {
 		}
 	}
 	return markets
-}
-
-// expectChanges requires that each market's next record gives it a status, and adds that to the recording.
-func (old recording) expectChanges(c *cluster, status pb.MarketStatus, markets []string) {
-	c.t.Helper()
-	for _, market := range markets {
-		change := c.recordAt("north-1", market, uint64(len(old.ledgers[market])+1))
-		must(c.t, expect(change.Status == status && change.Outcome == pb.Outcome_OUTCOME_ACCEPTED, "got %v, want a change to %v", change, status))
-		old.ledgers[market] = append(old.ledgers[market], change)
-	}
 }
 
 func (old recording) expectEveryRecordAt(c *cluster, node string) {

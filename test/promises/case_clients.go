@@ -156,10 +156,10 @@ func emergencyStop(c *Case) {
 		}
 		c.faults(fault.cure)
 		c.whole()
-		c.do("market reopen --all")
+		c.endHalts()
 	}
 
-	// A reopen --all has listed a market, and its reopen is held up until after the next suspend --all.
+	// A trader has read a market, and the reopen is held up until after the next suspend --all.
 	c.do("market suspend --all")
 	delayed := c.reopening(c.markets[0], c.read(c.markets[0]).Version)
 	c.do("market suspend --all")

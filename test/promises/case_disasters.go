@@ -237,7 +237,7 @@ func generations(c *Case) {
 		now.whole()
 		open := now.openMarkets()
 		c.expect("restore-suspends", len(open) == 0, "%v are open", open)
-		now.do("market reopen --all")
+		now.endHalts()
 		open = now.openMarkets()
 		c.expect("blanket-is-lifted", len(open) == len(c.markets), "after a restore, only %v are open", open)
 		now.retryEverywhere(now.audit(nil), []string{"north-1", "south-1"})

@@ -120,13 +120,8 @@ func (c *Case) expectLedger(rig *Rig, from string, least, most Pages) {
 		return
 	}
 	restored := pagesOf(out)
-	for market, records := range restored {
-		if last := len(records) - 1; records[last].AskedBy == "(restore)" {
-			restored[market] = records[:last]
-		} else {
-			c.expect("restore-suspends", false, "%s ends with {%v}", from, records[last])
-		}
-	}
+	open, err := rig.cli(time.Minute, "market", "list", "--status", "open")
+	c.expect("restore-suspends", err == nil && strings.HasPrefix(lastLines(open, 1), "0 open"), "%s gives %s", from, lastLines(open, 3))
 	c.expect("restore-is-a-prefix", restored.stray(most) == nil, "%s has {%v}, and the ledger has not", from, restored.stray(most))
 	c.expect("backup-is-whole", least.stray(restored) == nil, "%s lacks {%v}", from, least.stray(restored))
 }

@@ -144,9 +144,13 @@ func interruptions(c *Case) {
 		}
 	}
 	blankets := func() {
+		halts := []string{c.newID(), c.newID()}
 		for _, verb := range []string{"suspend", "reopen"} {
-			c.interrupt("market "+draw(c, "suspend", "reopen")+" --all", "write")
-			again("market " + verb + " --all")
+			c.interrupt("market "+draw(c, "suspend", "reopen")+" --all --halt "+halts[0], "write")
+			again("market " + verb + " --all --halt " + halts[1])
+			if verb == "reopen" {
+				c.endHalts() // The one that was killed may have left its own in some shards.
+			}
 			open := c.openMarkets()
 			c.expect("blanket-holds", verb != "suspend" || len(open) == 0, "%v are open", open)
 			c.expect("blanket-is-lifted", verb != "reopen" || len(open) == len(c.markets), "only %v are open", open)

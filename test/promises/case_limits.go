@@ -98,7 +98,7 @@ func spentBudget(c *Case) {
 		}
 		c.startAll()
 		c.expect("blanket-holds", !ok || len(common(c.markets, c.openMarkets())) == 0, "a market is open")
-		c.do("market reopen --all")
+		c.endHalts()
 		for _, market := range c.markets {
 			answer := c.bet(dead+"-1", market, 100)
 			c.expect("bets-go-on", answer.GetRecord().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED, "every copy is back, and %s gave {%v}", market, answer)

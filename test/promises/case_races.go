@@ -122,7 +122,7 @@ func (c *Case) openMarkets() (open []string) {
 }
 
 // reopenRacesSuspend runs suspend --all while a reopen --all is running, or is frozen at some point of its work.
-// The reopen must leave nothing open. Only one that was frozen as its program started, before it had a socket, may count as the later command, and then opens everything.
+// The reopen must leave nothing open.
 func reopenRacesSuspend(c *Case) {
 	const batches, batch = 3, 8000
 	for b := range batches {
@@ -141,21 +141,19 @@ func reopenRacesSuspend(c *Case) {
 	all, races := batches*batch+len(c.markets)-len(traders), 0
 	stop := c.wallet()
 	for round := range c.rounds {
-		c.do("market suspend --all")
+		older := c.newID()
+		c.do("market suspend --all --halt " + older)
 		frozen, delay := round%2 == 0, c.upTo(draw(c, 3*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond))
 		fault := draw(c, [2]string{}, [2]string{}, [2]string{}, [2]string{"pause north-1", "resume north-1"}, [2]string{"cut north:south", "heal"}, [2]string{"pause north", "resume north"})
-		reopen := c.command(context.Background(), "market", "reopen", "--all", "--timeout", "20s")
+		reopen := c.command(context.Background(), "market", "reopen", "--all", "--halt", older, "--timeout", "20s")
 		progress, err := reopen.StderrPipe()
 		must(err)
 		must(reopen.Start())
-		var reopening atomic.Bool
 		ended := make(chan string)
 		go func() {
 			var last string
 			for lines := bufio.NewScanner(progress); lines.Scan(); {
-				if last = lines.Text(); strings.HasPrefix(last, "reopened ") && !strings.HasPrefix(last, "reopened 0 ") {
-					reopening.Store(true)
-				}
+				last = lines.Text()
 			}
 			ended <- fmt.Sprint(reopen.Wait(), ": ", last)
 		}()
@@ -166,44 +164,32 @@ func reopenRacesSuspend(c *Case) {
 		if fault[0] != "" {
 			c.faults(fault[0])
 		}
-		begun := reopening.Load()
 		out, ok := c.try("market suspend --all --timeout 20s")
 		c.expect("emergency-stop-works", ok, "beside reopen --all and %q: %s", fault[0], lastLines(out, 1))
 		if fault[0] != "" {
 			c.faults(fault[1])
 		}
-		begun = begun || !frozenWithNoSocket(reopen.Process.Pid)
 		_ = reopen.Process.Signal(syscall.SIGCONT)
 		says := <-ended
 		open := c.openMarkets()
-		story := fmt.Sprintf("reopen --all began %v before suspend --all (frozen=%v, begun=%v) and ended with %s; %d of %d markets are open", delay, frozen, begun, says, len(open), all)
+		story := fmt.Sprintf("reopen --all began %v before suspend --all (frozen=%v) and ended with %s; %d of %d markets are open", delay, frozen, says, len(open), all)
 		c.say("%s", story)
 		c.expect("reopen-all-spares-traders", len(common(traders, open)) == 0, "%s", story)
 		if ok {
 			races++
-			c.expect("blanket-outlasts-a-running-reopen", len(open) == 0 || len(open) == all && frozen && !begun, "%s", story)
+			c.expect("blanket-outlasts-a-running-reopen", len(open) == 0, "%s", story)
 		}
 		c.whole()
+		c.endHalts()
+		c.expect("reopen-all-spares-traders", len(common(traders, c.openMarkets())) == 0, "%s", story)
 	}
 	c.do("market suspend --all")
-	c.do("market reopen --all")
+	c.endHalts()
 	open := c.openMarkets()
 	c.expect("blanket-is-lifted", len(open) == all, "%d of %d markets are open", len(open), all)
 	stop()
 	c.audit(nil)
 	c.verdict.Figures = fmt.Sprintf("races=%d ", races)
-}
-
-// frozenWithNoSocket reports whether a process is stopped, and has yet to reach for the network. That is the first
-// sign, from outside, that a command has read its clock. If in doubt it says no.
-func frozenWithNoSocket(pid int) bool {
-	proc := fmt.Sprintf("/proc/%d/", pid)
-	status, _ := os.ReadFile(proc + "status")
-	files, err := os.ReadDir(proc + "fd")
-	return err == nil && strings.Contains(string(status), "State:\tT") && !slices.ContainsFunc(files, func(f os.DirEntry) bool {
-		target, err := os.Readlink(proc + "fd/" + f.Name())
-		return err != nil || strings.HasPrefix(target, "socket:")
-	})
 }
 
 // useRevoked keeps sending a bet, a suspension and a new token to each of some nodes, with a token whose revocation has succeeded.

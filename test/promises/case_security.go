@@ -95,6 +95,7 @@ func (c *Case) roles(secrets map[string]string) {
 		{"MarketService/SetMarketStatus", c.reopening(market, 99), "trading"},
 		{"MarketService/SetMarketStatuses", `{"changes":[` + c.reopening(market, 99) + `]}`, "trading"},
 		{"MarketService/ListMarkets", "{}", "trading read"},
+		{"MarketService/ListHalts", "{}", "trading read"},
 		{"AccessService/ListTokens", "{}", ""},
 		{"AccessService/ListActions", "{}", ""},
 		{"AccessService/CreateToken", "{}", ""},

@@ -51,13 +51,14 @@ type checker struct {
 	resolved []bool   // by bet: a resolve was sent
 	where    []uint32 // by bet: its position, or 0
 	// By the index of a record in truth:
-	heads []Head // the market just after it
-	acked []Tick // the first acknowledgement of it, or of a later one of its market
+	heads  []Head         // the market just before the next
+	passed map[int][]Head // how it looked before each halt or resume in between
+	acked  []Tick         // the first acknowledgement of it, or of a later one of its market
 }
 
 // checkSafety holds a history against the promises that must hold under every fault.
 func checkSafety(h *History) Breaches {
-	c := &checker{History: h, Breaches: Breaches{}, truth: &h.Ledgers[0], names: h.marketNames(),
+	c := &checker{History: h, Breaches: Breaches{}, passed: map[int][]Head{}, truth: &h.Ledgers[0], names: h.marketNames(),
 		resolved: make([]bool, len(h.Bets)), where: make([]uint32, len(h.Bets))}
 	c.heads, c.acked = make([]Head, len(c.truth.Entries)), slices.Repeat([]Tick{never}, len(c.truth.Entries))
 	for a := range h.Retries.all() {
@@ -91,7 +92,8 @@ func (c *checker) market(m uint32) {
 	}
 	var head Head
 	var epoch uint64
-	var blanket bool
+	halts := halting{ahead: c.Crossings[m]}
+	halts.pass(&head)
 	changed, held, rules := map[uint32]bool{}, map[uint64]int64{}, c.Workload.rules(m)
 	for i, e := range entries {
 		if head.Position++; e.Position != head.Position {
@@ -121,46 +123,45 @@ func (c *checker) market(m uint32) {
 			if asked := c.Changes[e.Key]; e.Status != asked.Asked || e.Named != asked.Named || e.Blanket {
 				c.add("nothing-invented", "%s: %+v", name, e)
 			}
-			c.change(name, e, &head, &blanket)
-		case e.Class == wholesale && c.Trial.ran("suspend-all"):
-			if e.Outcome == accepted && e.Status == open && !blanket {
-				c.add("reopen-all-spares-traders", "%s: %+v", name, e)
-			}
-			c.change(name, e, &head, &blanket)
+			c.change(name, e, &head)
+			halts.resumed = halts.resumed && e.Outcome != accepted
 		case e.Class == betting && int(e.Key) < len(c.Bets) && c.Bets[e.Key].Market == m && c.Bets[e.Key].Sent != never:
 			bettor := c.bettor(e.Key)
-			c.decision(name, e, head, rules, held[bettor], i > 0 && e.DecidedAt == entries[i-1].DecidedAt)
+			if e.Outcome == accepted && head.Status == halted && halts.resumed {
+				c.add("reopen-all-spares-traders", "%s: %+v", name, e)
+			}
+			c.decision(name, e, halts.shown(head), rules, held[bettor], i > 0 && e.DecidedAt == entries[i-1].DecidedAt)
 			if head.Escrow += e.Liability; rules.MaxLiability > 0 {
 				held[bettor] += e.Liability
 			}
 		default:
 			c.add("nothing-invented", "%s: %+v", name, e)
 		}
-		c.heads[c.truth.Offsets[m]+i] = head
+		if looks := halts.pass(&head); looks != nil {
+			c.passed[c.truth.Offsets[m]+i] = looks
+		}
+		c.heads[c.truth.Offsets[m]+i] = halts.shown(head)
 	}
 	if _, made := c.Created[m]; head.Status == 0 && (made || !c.late(m)) {
 		c.add("answer-is-in-ledger", "%s was created, and is not there", name)
 	}
 	for region, l := range c.Ledgers {
-		if l.Heads[m] != head {
+		if l.Heads[m] != halts.shown(head) {
 			c.add("books-balance", "%s has %s as %+v, but its records make %+v", sites[region], name, l.Heads[m], head)
 		}
 	}
 }
 
 // change checks a change of status, and applies it.
-func (c *checker) change(name string, e Entry, market *Head, blanket *bool) {
-	// A blanket suspension may take the place of another, if it names that one's version.
-	renews := *blanket && e.Named == market.Version && e.Outcome == accepted
+func (c *checker) change(name string, e Entry, market *Head) {
 	against := map[pb.Reason]bool{
-		pb.Reason_REASON_UNKNOWN_MARKET:   market.Status == 0,
-		pb.Reason_REASON_MARKET_CLOSED:    market.Status == closed,
-		pb.Reason_REASON_VERSION_CHANGED:  e.Named != 0 && e.Named != market.Version,
-		pb.Reason_REASON_MARKET_SUSPENDED: e.Blanket && market.Status == halted && !renews,
+		pb.Reason_REASON_UNKNOWN_MARKET:  market.Status == 0,
+		pb.Reason_REASON_MARKET_CLOSED:   market.Status == closed,
+		pb.Reason_REASON_VERSION_CHANGED: e.Named != 0 && e.Named != market.Version,
 	}
 	before, right := *market, against[pb.Reason(e.Reason)]
 	if e.Outcome == accepted {
-		market.Status, market.Version, *blanket = e.Status, market.Version+1, e.Blanket
+		market.Status, market.Version = e.Status, market.Version+1
 		right = !slices.Contains(slices.Collect(maps.Values(against)), true) && e.Version == market.Version
 	}
 	if !right {
@@ -301,7 +302,7 @@ func (c *checker) reads() {
 		if !r.Owner && (int(r.ServedBy) >= len(c.Nodes) || c.Nodes[r.ServedBy].Site != c.Nodes[r.Node].Site) {
 			c.add("local-read-is-local", "%s: %+v", name, *r)
 		}
-		if at == 0 || at > len(entries) || c.heads[next-1] != r.Head ||
+		if at == 0 || at > len(entries) || c.heads[next-1] != r.Head && !slices.Contains(c.passed[next-1], r.Head) ||
 			r.After < r.Position && r.Page != entries[r.After] || r.After >= r.Position && r.Page != (Entry{}) {
 			c.add("read-is-a-prefix", "%s: %+v", name, *r)
 		} else if r.Epoch < entries[at-1].Epoch {
@@ -317,17 +318,8 @@ func checkRestored(h *History, restored []Ledger, before Tick) Breaches {
 		l, kept := &restored[region], make([]int, h.Markets)
 		for m := range uint32(h.Markets) {
 			got, old := l.of(m), h.Ledgers[0].of(m)
-			var status uint8
-			for _, e := range got {
-				if e.Class != betting && e.Outcome == accepted {
-					status = e.Status
-				}
-			}
-			if status == open {
+			if l.Heads[m].Status == open {
 				b.add("restore-suspends", "market %d is open in %s", m, sites[region])
-			}
-			if n := len(got); n > 1 && got[n-1].Class == restoring {
-				got = got[:n-1]
 			}
 			if kept[m] = len(got); len(got) > len(old) || !slices.Equal(got, old[:len(got)]) {
 				b.add("restore-is-a-prefix", "market %d in %s", m, sites[region])

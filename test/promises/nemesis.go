@@ -506,9 +506,10 @@ func (n *Nemesis) step(p *Played, words []string) error {
 		return n.inLane(&n.lanes.change, func() { n.replace(nodes[0]) })
 	case "suspend-all":
 		return n.inLane(&n.lanes.blanket, func() {
-			n.timed("suspend-all", "market", "suspend", "--all")
+			halt := fmt.Sprint("halt-", n.now())
+			n.timed("suspend-all", "market", "suspend", "--all", "--halt", halt)
 			time.Sleep(700 * time.Millisecond)
-			n.timed("reopen-all", "market", "reopen", "--all")
+			n.timed("reopen-all", "market", "reopen", "--all", "--halt", halt)
 		})
 	case "backup", "backup-killed":
 		return n.inLane(&n.lanes.backup, func() { n.backup(action == "backup-killed") })

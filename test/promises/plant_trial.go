@@ -108,7 +108,7 @@ func trialSpoilings() []spoiling {
 		{"a closed market takes a bet", "suspension-holds", letIn(pb.Reason_REASON_MARKET_CLOSED)},
 		{"a market that exists is called unknown", "right-decision", keepOut(pb.Reason_REASON_UNKNOWN_MARKET)},
 		{"a stale reopen takes effect", "right-decision", func(h *History) {
-			edit(h, func(e Entry) bool { return e.Class == wholesale && e.Status == open && e.Outcome == accepted }, func(e *Entry) { e.Named++ })
+			edit(h, func(e Entry) bool { return e.Class == change && e.Status == open && e.Outcome == accepted }, func(e *Entry) { e.Named++ })
 		}},
 		{"decidedAt goes back", "decided-at-rises", func(h *History) {
 			edit(h, func(e Entry) bool { return e.Position == 100 }, func(e *Entry) { e.DecidedAt -= 1e6 })
@@ -176,19 +176,21 @@ func trialSpoilings() []spoiling {
 		{"a killed backup spoils the last", "backup-stays-good", func(h *History) { h.Trial.Backups[1].Spoilt = "bad checksum" }},
 		{"a restored record differs", "restore-is-a-prefix", func(h *History) { h.Trial.Restored.Entries[50].Epoch++ }},
 		{"a restored market is open", "restore-suspends", func(h *History) {
-			// To undo the restore's own suspension would not do: a trader may have suspended the market before the backup.
-			entries := h.Trial.Restored.of(hotMarket)
-			for i, e := range slices.Backward(entries) {
-				if e.Class != betting && e.Outcome == accepted {
-					entries[i].Status = open
-					return
-				}
-			}
+			h.Trial.Restored.Heads[hotMarket].Status = open
 		}},
 		{"a bet gets past suspend --all", "blanket-holds", after("suspend-all", func(a *Answer) { a.Outcome = accepted })},
 		{"reopen --all misses a market", "blanket-is-lifted", after("reopen-all", func(a *Answer) { a.Reason = uint8(pb.Reason_REASON_MARKET_SUSPENDED) })},
-		{"reopen --all ends a suspension that was no blanket", "reopen-all-spares-traders", func(h *History) {
-			edit(h, func(e Entry) bool { return e.Blanket && e.Position < 5 && e.Outcome == accepted }, func(e *Entry) { e.Blanket = false })
+		{"reopen --all ends a trader's suspension", "reopen-all-spares-traders", func(h *History) {
+			for m := range uint32(suspended) {
+				entries := h.Ledgers[0].of(m)
+				for i := 1; i < len(entries); i++ {
+					if before := entries[i-1]; before.Class == change && before.Status == halted && before.Outcome == accepted && entries[i].Class == betting {
+						h.Crossings[m] = []Crossing{{before.Position, false}, {before.Position, true}}
+						entries[i].Outcome = accepted
+						return
+					}
+				}
+			}
 		}},
 		{"a shard stalls for 11 s", "bets-go-on", func(h *History) { stall(h, 11*second) }},
 		{"it does so behind a thin link", "bets-go-on-slowly", func(h *History) {

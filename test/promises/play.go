@@ -118,7 +118,10 @@ func playSteps(rig *Rig, plan *Plan, release string) *History {
 	h.Trial = n.Trial
 	stop.Store(true)
 	following.Wait()
-	if h.Ledgers, err = fetchLedgers(c, n.names, 30*time.Second); err != nil {
+	if h.Ledgers, err = fetchLedgers(c, n.names, 30*time.Second); err == nil && n.Trial.ran("suspend-all") {
+		h.Crossings, err = fetchCrossings(c, n.names, time.Minute)
+	}
+	if err != nil {
 		n.Unmended += " The ledgers cannot be read: " + lastLines(err.Error(), 1)
 		h.Ledgers = [2]Ledger{}
 	} else if !plan.Quiet {

@@ -176,17 +176,13 @@ func entryOf(r *pb.Record) Entry {
 		Position: uint32(r.Position), Version: uint32(r.Version), Digest: digest(r.Market, r.Account, r.RequestId, r.Bet),
 		Outcome: uint8(r.Outcome), Reason: uint8(r.Reason), Status: uint8(r.Status), Named: uint32(r.MarketVersion), Blanket: r.Blanket,
 	}
-	if r.AskedBy == "(restore)" {
-		e.Class = restoring
-	} else if r.RequestId == "" {
+	if r.RequestId == "" {
 		e.Class, e.Digest = creation, rulesDigest(r.Market, r.Rules)
 	} else if n, ok := strings.CutPrefix(r.RequestId, "change-"); ok {
 		if key, err := strconv.ParseUint(n, 10, 32); err == nil {
 			e.Class, e.Key = change, uint32(key)
 		}
-	} else if r.Account == "" {
-		e.Class = wholesale
-	} else if len(r.RequestId) == 24 {
+	} else if r.Account != "" && len(r.RequestId) == 24 {
 		if key, err := strconv.ParseUint(r.RequestId[16:], 16, 32); err == nil {
 			e.Class, e.Key = betting, uint32(key)
 		}

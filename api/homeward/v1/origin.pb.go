@@ -32,7 +32,7 @@ type Origin struct {
 	CompleteBefore *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=complete_before,json=completeBefore,proto3" json:"complete_before,omitempty"`
 	// One for every shard.
 	Shards []*RestoredShard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	// How many markets were open in the backup. The restore gave each a blanket suspension.
+	// How many markets were open in the backup. The restore stopped their bets.
 	Suspended     uint64 `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

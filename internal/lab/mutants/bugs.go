@@ -197,9 +197,19 @@ var bugs = []bug{
 		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == ledger.Place && c.ledger.CanDecide(&req.Key) { c.decide(req, q.from) }",
 	},
 	{
-		"Judge deadlines by any clock", "core/shard/service.go",
-		"req.NotAfter != 0 && !in.agreed",
-		"req.NotAfter != 0 && !in.agreed && func() bool { in.now = sv.now.Wall; return false }()",
+		"Judge deadlines by any clock", "core/shard/policy.go",
+		"req.NotAfter == 0 || sv.intake.agreed",
+		"req.NotAfter == 0 || sv.intake.agreed || func() bool { sv.intake.now = sv.now.Wall; return true }()",
+	},
+	{
+		"Let a bet past a halt", "core/ledger/market.go",
+		"if m.status == Open && h.halted() {",
+		"if false {",
+	},
+	{
+		"Forget the halts at a restart", "core/ledger/load.go",
+		"l.halts = s.halts",
+		"",
 	},
 	{
 		"Name a witness that skipped the entry", "core/shard/release.go",
