@@ -3,12 +3,12 @@
 2027-01-08. This stands. It replaces [a list and ordinary suspensions](suspending-everything.md), and the marks that kept two such sweeps apart.
 
 - **Decision:** `Halt(id)` and `Resume(id)` are records of a shard, and touch no market. A market's version is that of its last change, plus its shard's halts and resumes since.
-- **The number:** at the peak, 200,000 markets are halted in 53 to 74 ms, and in 0.33 s if a region has just died. The sweep took 2.2 s, and its command did not exit before 3.5 s.
+- **The number:** at the peak, 200,000 markets are halted in 53 to 74 ms, and in 0.26 to 0.33 s if a region has just died. The sweep took 2.2 s, and its command did not exit before 3.5 s.
 - **Price:** a market's status no longer follows from its own records. Whoever replays a market needs its shard's halts too, from the feed.
 
 ## The problem
 The sweep was not atomic, and left out markets that were created or reopened behind it. Worse, `reopen --all` meant "end whatever is suspended when I get there", so a
-slow one could undo a later stop. Marks on two hidden markets, a limit of 3 s and a second sweep ordered the two commands. They took 650 lines of the SDK, had a
+slow one could undo a later stop. Marks on two hidden markets, a limit of 3 s and a second sweep ordered the two commands. They took about 650 lines of the SDK, had a
 series of bugs of their own, and left [one that could not be mended](bugs/a-reopen-without-marks.md). A resume that names its halt has no such race to order.
 
 The earlier entry turned this design down, because the feed, the export, the audit and `marketVersion` rest on a market's own records. That cost is real, and is paid here.
@@ -23,7 +23,7 @@ Only those in bold were built.
 | A set of ended ids, in the checkpoints | It grows for ever |
 | The last thousand of those | A halt that came later still would find its resume's key used up, and could never be ended |
 | The resume looks up two keys | Every path from the queue to the disk handles one |
-| **Each has a key, and whoever ends a halt first aborts its key, as a resolve does a bet's** | The index remembers both for ever, with no new mechanism. A resume takes two commits: 86 to 99 ms |
+| **Each has a key, and whoever ends a halt first aborts its key, as a resolve does a bet's** | The index remembers both for ever, with no new mechanism. A resume takes two commits: 80 to 102 ms |
 
 An owner decides a resume only while its halt is in force. A rejection would use up the key.
 
@@ -60,9 +60,9 @@ and a closed shard would refuse is told of the clock; and a repeat of a key that
 
 | | Runs, ms | Goal |
 | --- | --- | --- |
-| Halt | HALTS | 150 |
-| Halt as a region dies | LOSSES | 1,000 |
-| Its end | ENDS | |
+| Halt | 74, 53, 56 | 150 |
+| Halt as a region dies | 326, 325, 262 | 1,000 |
+| Its end | 88, 86, 80; and 99, 102, 91 as the region returns | |
 
 The floor is one round trip of 35 ms and a sync, for the slowest of 48 shards. In a loss it is the failover. The audit read the halts from the feed, and found no bet past one.
 

@@ -58,8 +58,9 @@ type statusJSON struct {
 }
 
 // takeSettled looks again if shards wait, so that a change of owner is not taken for an outage.
+// It does so under a halt too, since what a node reports may be from just before the halt ended.
 func takeSettled(cmd *cobra.Command, f *surveyFlags) (*survey.Survey, error) {
-	settled := func(s *survey.Survey) bool { return s.Tally().TakingBets == len(s.Shards) }
+	settled := func(s *survey.Survey) bool { return s.Tally().TakingBets-s.Halted() == len(s.Shards) }
 	s, err := f.take(cmd)
 	if err != nil || settled(s) {
 		return s, err

@@ -37,6 +37,7 @@ func TestAMarketThatIsCreatedAgainAfterARestoreReusesNoVersion(t *testing.T) {
 	succeeds(t, []string{"restore", folder, "--config", restored.configFile()}, "Restored")
 	restored.launch()
 	t.Cleanup(restored.finish)
+	restored.endHalt()
 	create(restored)
 	restored.expectToOutlast("south-1", goal)
 }
