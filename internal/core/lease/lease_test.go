@@ -103,38 +103,12 @@ func TestAPromiseBindsUntilItEndsOrItsHolderLetsGo(t *testing.T) {
 	}
 }
 
-func TestWhoMayChooseNewVoters(t *testing.T) {
-	n3, s3 := n2+1, s2+1
-	all := []topology.NodeID{n1, n2, n3, s1, s2, s3, w1}
-	for _, c := range []struct {
-		name            string
-		absent, givenUp []topology.NodeID
-		want            bool
-	}{
-		{"everyone", nil, nil, true},
-		{"all but one that nobody has given up", []topology.NodeID{n3}, nil, false},
-		{"all but a region", []topology.NodeID{n1, n2, n3}, all, true},
-		{"all but one in each region", []topology.NodeID{n3, s3}, all, true},
-		{"all but three that could be voters", []topology.NodeID{n2, n3, s3}, all, false},
-		{"all but a region and the witness", []topology.NodeID{n1, n2, n3, w1}, all, false},
-	} {
-		e := Electorate{Members: five, Permission: Permission{Without: c.givenUp, AcceptLoss: true, Cluster: all}}
-		if got := e.SpeakForCluster(func(n topology.NodeID) bool { return !slices.Contains(c.absent, n) }); got != c.want {
-			t.Errorf("%s: got %v", c.name, got)
-		}
-	}
-	if p := (Permission{AcceptLoss: true, OnlyIn: []topology.ShardID{1}, Cluster: all}).For(2); len(p.Cluster) > 0 {
-		t.Error("a shard that the operator was not warned of may get new voters")
-	}
-}
-
 func TestMandates(t *testing.T) {
 	vouched := func(n topology.NodeID) Voter { return Voter{Node: n, Trust: Vouched} }
 	restarted := func(n topology.NodeID) Voter { return Voter{Node: n} }
 	wiped := func(n topology.NodeID) Voter { return Voter{Node: n, Memory: Lost} }
 	old := func(n topology.NodeID) Voter { return Voter{Node: n, Memory: Old} }
 	without := func(nodes ...topology.NodeID) Permission { return Permission{Without: nodes} }
-	losing := func(nodes ...topology.NodeID) Permission { return Permission{Without: nodes, AcceptLoss: true} }
 	var none Permission
 	for _, c := range []struct {
 		name    string
@@ -155,12 +129,11 @@ func TestMandates(t *testing.T) {
 		{"which is given up on", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), wiped(n2)}, without(n2), Recovery},
 		{"most disks lost", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, none, NoMandate},
 		{"and given up on", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, without(w1, n1, n2), NoMandate},
-		{"with their records", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, losing(w1), Recovery},
 		{"north given up on", []Voter{vouched(s1), restarted(s2), vouched(w1)}, without(n1, n2), Recovery},
 		{"and a third copy gone", []Voter{vouched(s2), wiped(s1), vouched(w1)}, without(n1, n2, s1), NoMandate},
 		{"or rolled back", []Voter{vouched(s2), old(s1), vouched(w1)}, without(n1, n2), NoMandate},
-		{"and its records given up", []Voter{vouched(s2), old(s1), vouched(w1)}, losing(n1, n2), Recovery},
-		{"never a minority", []Voter{vouched(s1), vouched(s2)}, losing(n1, n2, w1), NoMandate},
+		{"an intact majority, and an empty candidate", []Voter{wiped(n2), restarted(s1), restarted(s2), restarted(w1)}, without(n1, n2), NoMandate},
+		{"never a minority", []Voter{vouched(s1), vouched(s2)}, without(n1, n2, w1), NoMandate},
 	} {
 		if got := (Electorate{Members: five, Permission: c.allowed}).Tally(c.votes[0].Node, c.votes); got != c.want {
 			t.Errorf("%s: got %v, want %v", c.name, got, c.want)
@@ -227,13 +200,6 @@ func TestTheClockToleranceIsTheOneThatWePromise(t *testing.T) {
 	}
 }
 
-func TestLossIsAcceptedOnlyWhereTheOperatorWasWarned(t *testing.T) {
-	p := Permission{Without: []topology.NodeID{n1}, AcceptLoss: true, OnlyIn: []topology.ShardID{7}}
-	if !p.For(7).AcceptLoss || p.For(8).AcceptLoss || !p.For(8).GivesUp(n1) {
-		t.Errorf("got %+v and %+v", p.For(7), p.For(8))
-	}
-}
-
 func TestAnAcceptanceThatArrivesLateTakesNothingBack(t *testing.T) {
 	l := Begin(n1, time.Second, Renewal{Length: time.Second}, ms(0))
 	first, second := l.Renew(ms(100)), l.Renew(ms(200))
@@ -285,7 +251,7 @@ func TestNobodyIsElectedWithoutItsOwnVoteOrASeat(t *testing.T) {
 
 // The one that has not voted may have the only remaining copy of a record.
 func TestARecoveryNeedsEveryVoterThatIsNotGivenUp(t *testing.T) {
-	e := Electorate{Members: five, Permission: Permission{Without: []topology.NodeID{n1}, AcceptLoss: true}}
+	e := Electorate{Members: five, Permission: Permission{Without: []topology.NodeID{n1}}}
 	if got := e.Tally(s1, []Voter{{Node: s1}, {Node: s2}, {Node: w1}}); got != NoMandate {
 		t.Errorf("without north-2 the mandate is %v", got)
 	}
@@ -356,5 +322,18 @@ func TestAnOwnerNeverReliesOnMoreThanTheLongestLease(t *testing.T) {
 	l.Accept(five, w1, r, ms(150))
 	if left := l.Left(ms(100)); r.Length != time.Minute || left >= Longest {
 		t.Errorf("it asked for %v, and relies on %v", r.Length, left)
+	}
+}
+
+func TestNobodyWinsWithALogThatFallsShortOfAFloor(t *testing.T) {
+	for floor, want := range map[uint64]Mandate{9: Unanimous, 10: NoMandate} {
+		p := Poll{Electorate: Electorate{Members: five}}
+		for _, n := range five.Voters {
+			p.Standings = append(p.Standings, Standing{Voter: Voter{Node: n}, End: LogEnd{9, 2}, Hears: five.Voters})
+		}
+		p.Standings[1].End, p.Standings[1].Floor = LogEnd{}, LogEnd{floor, 2}
+		if got := p.Prospect(p.Standings[0]); got != want || p.Winnable() != (want != NoMandate) {
+			t.Errorf("with a floor at %d, a log of 9 entries has the prospect %v", floor, got)
+		}
 	}
 }

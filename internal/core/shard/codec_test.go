@@ -13,23 +13,18 @@ import (
 )
 
 var (
-	someNodes     = []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.Witness, 2)}
-	someMembers   = quorum.Members{Voters: someNodes, Outgoing: someNodes[:1], Learners: someNodes[1:]}
-	someGrant     = Grant{Epoch: 4, Owner: someNodes[0], Voters: someNodes}
-	someKey       = ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
-	someCursors   = Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
-	someLandmarks = &Landmarks{[]Landmark{{3, 77}, {90, 78}}, 50, 99}
-	someBodies    = []Body{
-		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, Vouch{3, 4}, &TrimPoint{Point{5, 6}, someMembers, someGrant}, nil},
-		&Renewal{Landmarks: someLandmarks},
-		&Append{Entries: []Entry{{Point{1, 3}, []byte("x")}}, Landmarks: someLandmarks},
+	someNodes   = []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.Witness, 2)}
+	someMembers = quorum.Members{Voters: someNodes, Outgoing: someNodes[:1], Learners: someNodes[1:]}
+	someGrant   = Grant{Epoch: 4, Owner: someNodes[0], Voters: someNodes}
+	someKey     = ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
+	someCursors = Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
+	someBodies  = []Body{
+		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, Vouch{3, 4, at(2, 1)}, &TrimPoint{at(5, 6), someMembers, someGrant}},
+		&Renewal{},
+		&Append{Prev: Point{1, 2}, PrevHash: Hash{7}, Entries: []Entry{}},
 		&Notice{someCursors},
-		&Report{lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, &TrimPoint{Point{5, 6}, someMembers, someGrant}, true, true, false, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true, nil, nil},
-		&Report{Landmark: &Landmark{3, 77}},
-		&Report{Eras: []topology.Era{5, 7}},
-		&Report{Landmark: &Landmark{3, 77}, Eras: []topology.Era{5, 7}},
-		&VoteRequest{Point{1, 2}, 3, true, true, false},
-		&VoteRequest{Point{1, 2}, 3, true, true, true},
+		&Report{lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, Point{6, 2}, 4, true, true, false, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true},
+		&VoteRequest{Point{1, 2}, 3, true, true},
 		&Vote{7, lease.Vouched, lease.Lost, Point{1, 2}, Point{3, 4}},
 		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},
 		&Ack{2, Point{1, 1}, true, Point{2, 3}},
@@ -66,7 +61,7 @@ func FuzzMessage(f *testing.F) {
 }
 
 func FuzzState(f *testing.F) {
-	f.Add((&state{1, someNodes[0], 2, 3, someMembers, 4, someGrant, 5, someLandmarks}).encode())
+	f.Add((&state{1, someNodes[0], at(2, 1), 3, someMembers, 4, someGrant, 5, Point{6, 1}, Root.Hash}).encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		first, err := decodeState(b)
 		if err != nil {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -46,14 +45,15 @@ func TestARegionLagsAsTheMajorityThatWouldTakeOverDoes(t *testing.T) {
 	})
 }
 
-func TestAnEmptyReplicaAsksForNoRecoveryBesideAPeerThatKnowsBetter(t *testing.T) {
+func TestAnEmptyReplicaAsksForNoOperatorBesideAPeerThatKnowsBetter(t *testing.T) {
 	mostAreEmpty := func(t *testing.T) *replicaRig {
 		r := newReplicaRig(t, south)
-		r.trust.startOver()
+		r.trust.level = lease.Suspect
+		r.trust.noteLoss()
 		r.reports(only(func(m *said) { m.Trust, m.Memory = lease.Suspect, lease.Lost }, north, north2, south2), r.others()...)
 		return r
 	}
-	asks := func(r *replicaRig) any { return strings.Contains(r.Status().Waiting, "homeward recover") }
+	asks := func(r *replicaRig) any { return r.Status().Wait.Cure != CureNone }
 	outcomes(t, mostAreEmpty, asks, map[string]func(*replicaRig){
 		"none does: true": func(*replicaRig) {},
 		"the witness follows another owner: false": func(r *replicaRig) {

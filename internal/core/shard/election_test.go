@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 func newElection(self topology.NodeID) *election {
@@ -48,32 +47,6 @@ func TestAPermissionServesOnlyARecoveryAndRunsOut(t *testing.T) {
 	}
 }
 
-func TestAReplicaAcceptsLossOnlyIfTheOperatorWasWarnedOfItsShard(t *testing.T) {
-	shards := topology.Shards(1)
-	for i, id := range shards {
-		s, err := New(Config{Peers: new(peers.View), Shard: id, Self: witness, Lease: time.Second, Founders: three.Voters}, Stored{}, nil, nil, Time{}, new(Effects))
-		if err != nil {
-			t.Fatal(err)
-		}
-		s.Recover(Time{}, lease.Permission{Without: []topology.NodeID{north}, AcceptLoss: true, OnlyIn: shards[:1]})
-		if got := s.outlook.poll().Permission; !got.GivesUp(north) || got.AcceptLoss != (i == 0) {
-			t.Errorf("with a warning of %v alone, %v would elect under %+v", shards[0], id, got)
-		}
-	}
-}
-
-// A candidate of an earlier release takes no notice of what the operator was told would be kept.
-func TestNoReplicaVotesForARecoveryThatKeepsLessThanWasSaid(t *testing.T) {
-	for end, want := range map[Point]bool{{22, 4}: false, {0, 0}: false, {23, 4}: true, {22, 5}: true} {
-		e := election{cfg: &Config{}}
-		e.permission.Keep(e.cfg.Shard, lease.LogEnd{Index: 23, Epoch: 4}, 0)
-		e.hold(north, 7, 9, &VoteRequest{End: end, Length: time.Second, Unanimous: true, Recovery: true}, 0)
-		if got := e.choose(0, ballot{}) != nil; got != want {
-			t.Errorf("a log that ends at %v gets its vote: %v", end, got)
-		}
-	}
-}
-
 func TestWhomAReplicaVotesFor(t *testing.T) {
 	const now = lease.Instant(time.Second)
 	promised := func(to topology.NodeID, boot topology.Boot) lease.Promise {
@@ -85,18 +58,20 @@ func TestWhomAReplicaVotesFor(t *testing.T) {
 	}{
 		"a good bid":                     {func(*ballot, *bid) {}, "granted"},
 		"an epoch that it has seen":      {func(v *ballot, _ *bid) { v.epoch = 5 }, "refused"},
-		"a shorter log":                  {func(v *ballot, _ *bid) { v.end.Index++ }, "refused"},
+		"a shorter log":                  {func(v *ballot, _ *bid) { v.standing.End.Index++ }, "refused"},
+		"a log short of its floor":       {func(v *ballot, _ *bid) { v.standing.Floor = lease.LogEnd{Index: 10, Epoch: 4} }, "refused"},
+		"a log that reaches its floor":   {func(v *ballot, _ *bid) { v.standing.End, v.standing.Floor = lease.LogEnd{}, v.standing.End }, "granted"},
 		"a longer log, but older":        {func(_ *ballot, b *bid) { b.End = Point{99, 3} }, "refused"},
 		"a stale bid":                    {func(_ *ballot, b *bid) { b.at = 0 }, "refused"},
-		"it is still catching up":        {func(v *ballot, _ *bid) { v.trust = lease.Rejoining }, "refused"},
-		"everyone is asked":              {func(v *ballot, b *bid) { v.trust, b.Unanimous = lease.Suspect, true }, "granted"},
+		"it is still catching up":        {func(v *ballot, _ *bid) { v.standing.Trust = lease.Rejoining }, "refused"},
+		"everyone is asked":              {func(v *ballot, b *bid) { v.standing.Trust, b.Unanimous = lease.Suspect, true }, "granted"},
 		"a recovery just after its boot": {func(v *ballot, b *bid) { v.justBooted, b.Recovery = true, true }, "waiting"},
 		"it leads":                       {func(v *ballot, _ *bid) { v.leads = true }, "waiting"},
 		"a promise to another":           {func(v *ballot, _ *bid) { v.promise = promised(north, 7) }, "waiting"},
 		"a promise to the candidate":     {func(v *ballot, _ *bid) { v.promise = promised(south, 7) }, "granted"},
 		"a promise to an earlier boot":   {func(v *ballot, _ *bid) { v.promise = promised(south, 5) }, "waiting"},
 	} {
-		e, voter := newElection(witness), ballot{epoch: 4, trust: lease.Vouched, end: Point{9, 4}}
+		e, voter := newElection(witness), ballot{epoch: 4, standing: lease.Standing{Voter: lease.Voter{Trust: lease.Vouched}, End: lease.LogEnd{Index: 9, Epoch: 4}}}
 		e.bid = &bid{VoteRequest: &VoteRequest{End: Point{9, 4}, Length: time.Second}, from: south, boot: 7, epoch: 5, at: now}
 		c.change(&voter, e.bid)
 		got := "refused"

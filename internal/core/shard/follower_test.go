@@ -1,11 +1,8 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-
-	"github.com/kestrel-odds/homeward/internal/base/topology"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
@@ -38,19 +35,8 @@ func TestAReplicaStopsRatherThanMixTwoHistories(t *testing.T) {
 			return &Append{Prev: Point{3, 1}, Entries: emptyEntries(2, 4, 4)}
 		},
 	} {
-		// Only after a recovery that accepts loss may it go on to give its own up.
-		lossless, lossy := drawEra(0, 1, false).Start()+1, drawEra(0, 1, true).Start()+1
-		for epoch, want := range map[topology.Epoch]error{2: ErrTwoLedgers, lossless: ErrTwoLedgers, lossy: ErrDiverged} {
-			r := newSouthRig(t)
-			func() {
-				defer func() {
-					if err, _ := recover().(error); !errors.Is(err, want) {
-						t.Errorf("%s, in epoch %d: got %v, want %v", name, epoch, err, want)
-					}
-				}()
-				r.hearIn(epoch, north2, arrange(r))
-			}()
-		}
+		r := newSouthRig(t)
+		r.want(name, stops(func() { r.hearIn(2, north2, arrange(r)) }), true)
 	}
 }
 

@@ -97,7 +97,7 @@ func TestABootFindsTheUncommittedChangesOfMembers(t *testing.T) {
 	disk := &fakeLog{entries: entriesOf(1, 1, 4)}
 	disk.entries[0].Data, disk.entries[2].Data = []byte{entryMembers}, []byte{entryMembers}
 	log := newReplicaLog(Stored{Last: 4, Epochs: []Point{{1, 1}}}, disk)
-	if err := log.loadControlEntries(1); err != nil || len(log.control) != 1 || log.forCommit(2, 5)[1].Data == nil {
+	if err := log.load(Root.Hash, at(1, 1)); err != nil || len(log.control) != 1 || log.forCommit(2, 5)[1].Data == nil {
 		t.Errorf("got %v, %v", log.control, err)
 	}
 	if log.truncate(2); len(log.control) != 0 {
@@ -128,7 +128,7 @@ func TestTheLeastRecentlyUsedChunkMakesRoomButNeverOneThatIsLoading(t *testing.T
 func TestANodeStopsIfItsDiskReturnsAnotherEpochsEntry(t *testing.T) {
 	for name, read := range map[string]func(*raftRig){
 		"in use":  func(r *raftRig) { r.history.get(ReadReplay, 1, 11); finishReads(&r.effects) },
-		"at boot": func(r *raftRig) { _ = r.log.loadControlEntries(0) },
+		"at boot": func(r *raftRig) { _ = r.log.load(Root.Hash, Root) },
 	} {
 		r := newHistory(t)
 		r.disk.entries[3].Epoch = 2
@@ -181,7 +181,7 @@ func TestATruncationDoesNotMakeEarlierEntriesLookWritten(t *testing.T) {
 func TestAReadOfEntriesThatWereTrimmedMeanwhileMayFail(t *testing.T) {
 	r := newHistory(t)
 	r.history.get(ReadCatchUp, 2, 11)
-	r.log.forget(3)
+	r.log.forget(r.log.place(3))
 	r.disk.err = errors.New("they are gone")
 	r.want("reads", finishReads(&r.effects), 1)
 }

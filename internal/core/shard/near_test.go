@@ -17,7 +17,7 @@ func nearShard(t *testing.T, site topology.Site) *Shard {
 	for _, site := range []topology.Site{topology.North, topology.South, topology.Witness} {
 		voters = append(voters, topology.Node(site, 1))
 	}
-	saved := state{epoch: 2, committed: 3, members: quorum.Members{Voters: voters}}
+	saved := state{epoch: 2, committed: at(3, 2), members: quorum.Members{Voters: voters}}
 	stored := Stored{State: saved.encode(), Last: 3, Epochs: []Point{{1, 1}, {3, 2}}}
 	s, err := New(Config{Peers: new(peers.View), Self: topology.Node(site, 1), Lease: time.Second, Founders: voters}, stored, nil, ledger.NewMemIndex(), Time{}, new(Effects))
 	if err != nil {

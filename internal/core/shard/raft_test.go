@@ -78,7 +78,7 @@ func newLeader(t *testing.T, n int) *raftRig {
 	r.win([]topology.NodeID{north, south})
 	r.take()
 	for range n {
-		r.propose([]byte{entryBatch})
+		r.propose(entryBatch, nil)
 		r.take()
 	}
 	return r
@@ -222,7 +222,7 @@ func TestRaftNeedsBothMajoritiesDuringASwap(t *testing.T) {
 func TestRaftTakesAnEmptySnapshotAsASkip(t *testing.T) {
 	r := newRaftRig(t, witness)
 	r.enter(1)
-	ack := r.skipTo(north, &TrimPoint{Point: Point{9, 1}, Members: three}, nil)
+	ack := r.skipTo(north, &TrimPoint{Place: at(9, 1), Members: three})
 	r.want("acknowledged", ack.Index, 9)
 	r.onAppend(north, Point{9, 1}, entriesOf(1, 10, 10), 10)
 	r.want("committed", r.committed, 10)
@@ -254,4 +254,11 @@ func TestRaftCommitsEntriesThatHaveLeftMemory(t *testing.T) {
 	r.want("reads", r.disk.reads, 0)
 	r.want("committed", r.committed, 5000)
 	r.want("the learners, from an entry among them", r.group.members.Learners, "[south-2]")
+}
+
+func TestRaftOpensAnEpochWithAnEntryThatCanBeChained(t *testing.T) {
+	r := newLeader(t, 0)
+	stored, sent := fromRaft(r.log.cached(1)), r.appends[south][0].Entries[0]
+	r.want("it follows the root", stored.Chained() && stored.Follows(Root.Hash), true)
+	r.want("what is sent", sent, stored)
 }

@@ -100,6 +100,12 @@ func newFollowerRig(t *testing.T, self topology.NodeID) *replicaRig {
 	return r
 }
 
+// at returns a place among emptyEntries.
+func at(index uint64, epoch topology.Epoch) Place {
+	return Place{Point{index, epoch}, UnchainedHash(Point{index, epoch})}
+}
+
+// emptyEntries are not chained, as in a log from before protocol 12.
 func emptyEntries(epoch topology.Epoch, first, last uint64) (entries []Entry) {
 	for i := first; i <= last; i++ {
 		entries = append(entries, Entry{Point: Point{i, epoch}})

@@ -56,7 +56,7 @@ func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 // grow has an owner release entries that south-1 has not acknowledged.
 func (r *replicaRig) grow(entries int) {
 	for range entries {
-		r.tenure.followers.propose(nil)
+		r.tenure.followers.propose(entryEpoch, nil)
 	}
 	r.acks(north2, south2)
 }

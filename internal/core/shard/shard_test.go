@@ -26,8 +26,8 @@ func TestWhatKeepsAReplicaThatHasMovedOutAwake(t *testing.T) {
 
 func TestAReplicaRefusesToStartFromStorageThatMakesNoSense(t *testing.T) {
 	for name, saved := range map[string][]byte{
-		"a newer format":          append([]byte{stateVersion + 1}, new(state).encode()[1:]...),
-		"a commit beyond the log": (&state{committed: 1, members: three}).encode(),
+		"a newer format":          append([]byte{chainedState + 1}, new(state).encode()[1:]...),
+		"a commit beyond the log": (&state{committed: at(1, 1), members: three}).encode(),
 	} {
 		if _, err := New(Config{Self: north}, Stored{State: saved}, nil, ledger.NewMemIndex(), Time{}, new(Effects)); err == nil {
 			t.Errorf("it started with %s", name)

@@ -183,7 +183,7 @@ func TestACampaignOutlastsABidThatTakesNoVoteFromIt(t *testing.T) {
 		},
 		"an operator has given up on the rival: true": func(r *replicaRig) {
 			r.hear(north2, &Report{})
-			r.election.permit(r.now.Mono, lease.Permission{Without: []topology.NodeID{north2}}, nil)
+			r.election.permit(r.now.Mono, lease.Permission{Without: []topology.NodeID{north2}})
 			r.stand(lease.Recovery)
 			r.hear(north2, &VoteRequest{Unanimous: true})
 		},

@@ -107,7 +107,7 @@ func TestAThrottleEndsUnderLoadOnceThePathIsClear(t *testing.T) {
 		entry := append([]byte{entryVouch}, make([]byte, c.entryBytes-1)...)
 		grow := func(entries int) {
 			for range entries {
-				r.tenure.followers.propose(entry)
+				r.tenure.followers.propose(entry[0], entry[chainedHeader:])
 				for index := uint64(len(disk.entries)) + 1; index <= r.log.last; index++ {
 					disk.entries = append(disk.entries, fromRaft(r.log.cached(index)))
 				}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
@@ -38,19 +39,23 @@ func TestTheStepsFromALostDiskToVotingAgain(t *testing.T) {
 	tr := newTrust(sv.env, sv, state{})
 	tr.noteLoss()
 	save := func() { sv.save(func() state { return state{} }) }
+	offer := func(v Vouch) {
+		if tr.awaits(v) {
+			tr.rejoin(Point{v.Index, 1}, false)
+		}
+	}
 	for _, step := range []struct {
 		name string
 		do   func()
 		want lease.Trust
 	}{
 		{"a log, with nobody's word", func() { tr.catchUp(9) }, lease.Suspect},
-		{"an entry for another boot", func() { tr.rejoin(Vouch{Boot: 2, Index: 5}, 1) }, lease.Suspect},
-		{"an entry for this boot", func() { tr.rejoin(Vouch{Boot: 1, Index: 7}, 1) }, lease.Rejoining},
-		{"a later offer of an earlier entry", func() { tr.rejoin(Vouch{Boot: 1, Index: 5}, 1) }, lease.Rejoining},
+		{"an entry for another boot", func() { offer(Vouch{Boot: 2, Index: 5}) }, lease.Suspect},
+		{"an entry for this boot", func() { offer(Vouch{Boot: 1, Index: 7}) }, lease.Rejoining},
+		{"a later offer of an earlier entry", func() { offer(Vouch{Boot: 1, Index: 5}) }, lease.Rejoining},
 		{"a log that falls short", func() { tr.catchUp(6); save(); sv.onSynced(); tr.catchUp(6) }, lease.Rejoining},
 		{"the entry, while the disk still says lost", func() { tr.catchUp(7); save(); tr.catchUp(7) }, lease.Rejoining},
 		{"that write", func() { sv.onSynced(); tr.catchUp(7) }, lease.Vouched},
-		{"giving up the log", tr.startOver, lease.Suspect},
 	} {
 		if step.do(); tr.level != step.want {
 			t.Fatalf("after %s, its trust is %d", step.name, tr.level)
@@ -127,31 +132,31 @@ func TestADeposedOwnerVouchesForNobody(t *testing.T) {
 	r.want("its trust", r.trust.level, lease.Suspect)
 }
 
-func TestARecoveryThatCameToNothingLeavesTheVouchingEntry(t *testing.T) {
-	recovery, plain := topology.Era(5).Start()+1, topology.Era(5).NextPlain().Start()+1
-	for _, c := range []struct {
-		name     string
-		winner   topology.Epoch
-		givesUp  bool
-		waitsFor uint64
-	}{
-		{"the recovery wins", recovery, false, 9},
-		{"an ordinary election wins", plain, false, 7},
-		{"it has given up its log meanwhile", plain, true, 9},
-	} {
-		sv := newSaver()
-		tr := newTrust(sv.env, sv, state{})
-		tr.rejoin(Vouch{Boot: 1, Index: 7}, 1)
-		tr.enter(recovery)
-		if c.givesUp {
-			tr.startOver()
-		}
-		tr.enter(c.winner)
-		if tr.catchUp(9); tr.level != lease.Suspect {
-			t.Errorf("if %s, it needs no word from the winner", c.name)
-		}
-		if tr.rejoin(Vouch{Boot: 1, Index: 9}, c.winner); tr.level != lease.Rejoining || tr.vouchedBy != c.waitsFor {
-			t.Errorf("if %s, its trust is %d, and it waits for entry %d", c.name, tr.level, tr.vouchedBy)
+func TestAnEmptiedReplicaTakesACommittedEntryAsItsFloor(t *testing.T) {
+	emptied := func(t *testing.T) *replicaRig {
+		r := newReplicaRig(t, south)
+		r.trust.level = lease.Suspect
+		r.trust.noteLoss()
+		return r
+	}
+	vouch := func(committed uint64) func(*replicaRig) {
+		return func(r *replicaRig) {
+			m := r.renewal(Cursors{Committed: committed})
+			m.Vouch = Vouch{Boot: r.cfg.Boot, Index: 9}
+			r.hearIn(3, north, m)
 		}
 	}
+	afterARestart := func(r *replicaRig) any {
+		r.sync()
+		st := r.saved()
+		s, err := New(r.cfg, Stored{State: st.encode()}, new(fakeLog), ledger.NewMemIndex(), Time{}, new(Effects))
+		r.want("starting again", err, nil)
+		return []any{s.Status().Amnesiac, s.outlook.report().Floor, s.outlook.report().Trust == lease.Suspect}
+	}
+	outcomes(t, emptied, afterARestart, map[string]func(*replicaRig){
+		"no owner has named it: [true {0 0} true]":   func(*replicaRig) {},
+		"the entry is committed: [false {9 3} true]": vouch(9),
+		"it may yet be replaced: [true {0 0} true]":  vouch(8),
+		"it has retired since: [true {9 3} true]":    func(r *replicaRig) { vouch(9)(r); r.Upkeep().Retire() },
+	})
 }

@@ -27,7 +27,7 @@ func TestHowFarTheWitnessMayTrim(t *testing.T) {
 func TestAWitnessTrimsWhatItHasAndSkipsWhatItLacks(t *testing.T) {
 	trim := func(r *replicaRig, index uint64, voters []topology.NodeID) {
 		m := r.renewal(Cursors{Committed: index})
-		m.Trim = &TrimPoint{Point: Point{index, 1}, Members: quorum.Members{Voters: voters}, Grant: Grant{Epoch: 1, Owner: north}}
+		m.Trim = &TrimPoint{Place: at(index, 1), Members: quorum.Members{Voters: voters}, Grant: Grant{Epoch: 1, Owner: north}}
 		r.hear(north, m)
 	}
 	outcomes(t, func(t *testing.T) *replicaRig { return newFollowerRig(t, witness) }, func(r *replicaRig) any {
@@ -46,7 +46,7 @@ func TestAWriteFromBeforeASkipDoesNotMakeTheSkipDurable(t *testing.T) {
 	r := newFollowerRig(t, witness)
 	r.hear(north, &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 9)})
 	r.Flush(r.now)
-	trim := &TrimPoint{Point: Point{7, 2}, Members: quorum.Members{Voters: five}}
+	trim := &TrimPoint{Place: at(7, 2), Members: quorum.Members{Voters: five}}
 	r.hearIn(2, north2, &Append{Prev: trim.Point, Trim: trim})
 	r.Synced(r.now)
 	r.want("base, and synced", []uint64{r.log.base.Index, r.log.synced}, "[7 0]")
@@ -66,15 +66,17 @@ func TestWhoTrimsBeforeItIsVouchedFor(t *testing.T) {
 		r := newFollowerRig(t, c.self)
 		r.adopt(2)
 		r.trust.level = lease.Suspect
-		r.hearIn(c.epoch, north, &Append{Prev: Point{4, 1}, Trim: &TrimPoint{Point: Point{4, 1}}})
+		r.hearIn(c.epoch, north, &Append{Prev: Point{2, 1}, PrevHash: at(2, 1).Hash, Trim: &TrimPoint{Place: at(4, 1)}})
 		r.want(c.name, r.log.base.Index, c.want)
 	}
 }
 
 // It may have the only second copy of them.
 func TestAWitnessThatIsNotVouchedForTrimsNothingForAnotherHistory(t *testing.T) {
-	r := newFollowerRig(t, witness)
-	r.trust.level = lease.Suspect
-	r.hearIn(3, north2, &Append{Prev: Point{2, 3}, Trim: &TrimPoint{Point: Point{2, 3}}})
-	r.want("its base", r.log.base.Index, 0)
+	for name, shown := range map[string]Place{"another epoch": at(2, 3), "another hash": {Point{2, 1}, Hash{1}}, "nothing": {}} {
+		r := newFollowerRig(t, witness)
+		r.trust.level = lease.Suspect
+		r.hearIn(3, north2, &Append{Prev: shown.Point, PrevHash: shown.Hash, Trim: &TrimPoint{Place: at(9, 3)}})
+		r.want("its base, when the owner shows "+name, r.log.base.Index, 0)
+	}
 }

@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// bootWith starts a replica on a log of one epoch.
+func bootWith(t *testing.T, self topology.NodeID, start Start, log []Entry, saved []byte) *replicaRig {
+	r := &replicaRig{T: t}
+	stored := Stored{State: saved, Last: uint64(len(log))}
+	if len(log) > 0 {
+		stored.Epochs = []Point{log[0].Point}
+	}
+	cfg := Config{Self: self, Boot: 1, Incarnation: 7, Founders: five, Start: start, Lease: time.Second, Peers: new(peers.View)}
+	var err error
+	if r.Shard, err = New(cfg, stored, &fakeLog{entries: log}, ledger.NewMemIndex(), Time{}, &r.effects); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestHowEachReplicaEntersAGeneration(t *testing.T) {
+	kept := chain(nil, "kept", 1, 6)
+	plan := Start{Generation: 2, Voters: three.Voters, End: endOf(kept), Epoch: 50, Opening: []byte("halt"), Incarnation: 7}
+	opening := Link(plan.End, plan.Epoch, plan.Opening).Place()
+	with := func(change func(*Start)) Start {
+		changed := plan
+		change(&changed)
+		return changed
+	}
+	for name, c := range map[string]struct {
+		self     topology.NodeID
+		start    Start
+		log      []Entry
+		end      Place
+		amnesiac bool
+	}{
+		"the holder":                 {south, plan, kept, opening, false},
+		"a laggard":                  {south, plan, kept[:3], kept[2].Place(), false},
+		"an empty signer":            {south, plan, nil, Root, false},
+		"the same points, elsewhere": {south, plan, chain(kept[:2], "other", 1, 6), endOf(chain(kept[:2], "other", 1, 6)), false},
+		"a witness beyond a gap":     {witness, with(func(s *Start) { s.Restart = true }), chain(kept, "lost", 1, 9), opening, false},
+		"a disk damaged since":       {south, with(func(s *Start) { s.Incarnation = 8 }), kept[:3], kept[2].Place(), true},
+		"one that joined later":      {south, with(func(s *Start) { s.Joined = true }), nil, Root, true},
+	} {
+		// The old owner had told it of entries that are lost, and it had retired.
+		before := state{epoch: 3, vote: north, committed: endOf(c.log[:min(2, len(c.log))]), inBoth: 20, members: quorum.Members{Voters: five}, vouchedIncarnation: ^topology.Incarnation(7)}
+		r := bootWith(t, c.self, c.start, c.log, before.encode())
+		st := r.state()
+		r.want(name+": its end", r.log.place(r.log.last), c.end)
+		r.want(name+": its state", []any{st.epoch, st.vote, st.members.Voters, st.floor}, []any{50, "nobody", three.Voters, opening.Point})
+		r.want(name+": it counts as released only what it has committed", r.release.released <= r.raft.committed, true)
+		r.want(name+": it has lost its data", r.trust.voter().Amnesiac(), c.amnesiac)
+		r.want(name+": it would vote for the old log", r.outlook.standing().Accepts(lease.LogEnd(plan.End.Point)), false)
+		if r.sync(); c.end == opening {
+			r.want(name+": the epoch that is saved with the opening", r.saved().epoch, 50)
+		}
+	}
+}
+
+func TestAReplicaEntersItsGenerationOnlyOnce(t *testing.T) {
+	plan := Start{Generation: 2, Voters: three.Voters, End: Root, Epoch: 50, Opening: []byte("halt"), Incarnation: 7}
+	since := state{epoch: 51, vote: north, members: quorum.Members{Voters: five}, vouchedIncarnation: ^topology.Incarnation(7)}
+	r := bootWith(t, south, plan, nil, since.encode())
+	r.want("its state", []any{r.raft.votedFor, r.group.members.Voters, r.trust.voter().Amnesiac(), r.log.last}, []any{north, five, true, 0})
+}
+
+func TestChangesOfMembersFromAnEarlierGenerationBindNobody(t *testing.T) {
+	learner := quorum.Members{Voters: three.Voters, Learners: []topology.NodeID{south3}}
+	old := Entry{Point{1, 1}, appendLink(nil, Root, 1, entryMembers, learner.Append(nil))}
+	r := bootWith(t, south, Start{Generation: 2, Voters: three.Voters, End: old.Place(), Epoch: 50, Joined: true}, nil, nil)
+	r.raft.onAppend(north, Point{}, []Entry{old}, 1)
+	r.want("its members", r.group.members, three)
+}
+
+func TestAStateFromBeforeTheChainStillOpens(t *testing.T) {
+	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint([]byte{unchainedState}, 4), north), 2), 2)
+	b = wire.Word(appendGrant(wire.Uint(three.Append(b), 0), someGrant), uint64(7))
+	landmarks := wire.Word([]byte{0, 2, 1, 2}, uint64(99))
+	for _, saved := range [][]byte{b, append(b, landmarks...)} {
+		r := bootWith(t, south, Start{}, emptyEntries(1, 1, 3), saved)
+		r.want("its state", []any{r.raft.epoch, r.state().committed, r.log.place(3), r.trust.voter().Amnesiac()}, []any{4, at(2, 1), at(3, 1), false})
+	}
+}
+
+func TestAStoppedReplicaTakesOnlyATailThatJoinsItsLog(t *testing.T) {
+	ours := chain(nil, "ours", 1, 6)
+	tail := chain(ours[:5], "the witness's", 2, 8)
+	for name, c := range map[string]struct {
+		prev    Point
+		entries []Entry
+		end     Place
+	}{
+		"one that replaces its own":  {Point{5, 1}, tail[5:], endOf(tail)},
+		"one beyond a gap":           {Point{7, 2}, tail[7:], endOf(ours)},
+		"one with a gap in it":       {Point{5, 1}, tail[6:], endOf(ours)},
+		"one of another ledger":      {Point{6, 1}, chain(nil, "theirs", 1, 8)[6:], endOf(ours)},
+		"one over a committed entry": {Point{2, 1}, chain(ours[:2], "theirs", 2, 8)[2:], endOf(ours)},
+	} {
+		r := newChainedRig(t, south, ours)
+		err := r.Extend(r.now, c.prev, c.entries)
+		r.sync()
+		r.want(name, []any{r.Upkeep().Holding().End, err == nil}, []any{c.end, c.end != endOf(ours)})
+	}
+}
