@@ -106,17 +106,6 @@ func (c *cluster) auditFeed() {
 	}
 }
 
-func (c *cluster) recordAt(node, market string, position uint64) *pb.Record {
-	c.t.Helper()
-	read := &pb.ReadMarketRequest{Market: market, After: position - 1, Limit: 1}
-	var page *pb.ReadMarketResponse
-	await(c.t, "a record of "+market, func() (err error) {
-		page, err = call[pb.ReadMarketResponse](c.t.Context(), c, node, readMarket, read)
-		return err
-	})
-	return page.Records[0]
-}
-
 func (c *cluster) shownSoFar() []*pb.Record {
 	c.mu.Lock()
 	defer c.mu.Unlock()

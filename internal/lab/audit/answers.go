@@ -188,7 +188,7 @@ func (m *market) checkOrigin(i int, o origin) {
 	})
 	m.checkHalts(i, o.sent)
 	then := m.states[min(o.known.position, uint64(len(m.records)))]
-	if rec.Account != "" && (then.status == history.Suspended || then.status == history.Closed) {
+	if !rec.IsChange() && (then.status == history.Suspended || then.status == history.Closed) {
 		reopened := m.states[i].status == history.Open && m.states[i].version > then.version
 		m.check(Suspension, rec.Outcome != history.Accepted || reopened, func() string {
 			return fmt.Sprintf("%s was first sent after the market was known to be %s at position %d", describe(rec), then.status, o.known.position)

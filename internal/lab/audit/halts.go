@@ -77,7 +77,7 @@ func (l *haltLog) add(page *client.FeedPage) {
 func (m *market) mayHaveMetHalts() bool {
 	var changes uint64
 	for i := range m.records {
-		if rec := &m.records[i]; rec.Account == "" && rec.Outcome == history.Accepted {
+		if rec := &m.records[i]; rec.IsChange() && rec.Outcome == history.Accepted {
 			changes++
 		}
 	}

@@ -29,6 +29,9 @@ type Key struct {
 	Market, Account, RequestID string
 }
 
+// IsChange reports whether the key names a change to its market, and not a bet.
+func (k Key) IsChange() bool { return k.Account == "" }
+
 func (k Key) String() string { return k.Market + "/" + k.Account + "/" + k.RequestID }
 
 // Bet holds a bet's terms.
