@@ -17,6 +17,9 @@ import (
 // Cluster says how to reach a cluster. It is the format of cluster.json.
 type Cluster struct {
 	Token string `json:"token"`
+	// OperatorToken is the one that homeward init made. Operators' commands use it at a node that does not know
+	// Token, such as one with an empty disk. It cannot bet or trade, and a Client never sends it.
+	OperatorToken string `json:"operator_token,omitempty"`
 	// CA holds, in PEM, the authorities that vouch for nodes with https URLs. If it
 	// is empty, the system's are trusted instead.
 	CA    string `json:"ca,omitempty"`
@@ -61,6 +64,9 @@ func (c Cluster) Checked() (_ Cluster, err error) {
 		return Cluster{}, errors.New("no nodes are listed: give the URL of at least one")
 	}
 	if c.Token, err = input.Token(c.Token); err != nil {
+		return Cluster{}, err
+	}
+	if c.OperatorToken, err = input.Token(c.OperatorToken); err != nil {
 		return Cluster{}, err
 	}
 	c.Nodes = slices.Clone(c.Nodes)

@@ -288,9 +288,9 @@ paths:
       summary: |-
         Recover lets this node, once, help to elect owners without the named nodes.
         It is for when too many are lost for an ordinary election, and every remaining
-        node must be told. It gives up any record that no remaining disk holds. The
-        voters do not change, and the named nodes may return later. A node that
-        refuses answers failed_precondition.
+        node must be told. A shard goes on waiting unless most of its voters still have
+        their data. The voters do not change, and the named nodes may return later.
+        A node that refuses answers failed_precondition.
       operationId: ClusterService_Recover
       responses:
         "200":
@@ -309,6 +309,31 @@ paths:
           required: true
           schema:
             $ref: '#/definitions/RecoverRequest'
+      tags:
+        - ClusterService
+  /homeward.v1.ClusterService/Obey:
+    post:
+      summary: |-
+        Obey takes one step of homeward found or homeward salvage. Only those commands should
+        call it: the steps are private to a release, and one of them stops the node.
+      operationId: ClusterService_Obey
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ObeyResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ObeyRequest'
       tags:
         - ClusterService
   /homeward.v1.FeedService/ReadFeed:
@@ -906,17 +931,19 @@ definitions:
       secret:
         type: string
         description: 'What its holder sends after "Authorization: Bearer".'
-  CutShortLog:
-    type: object
-    properties:
-      shard:
-        type: string
-        description: The shard, such as "north/0".
-      end:
-        $ref: '#/definitions/LogEnd'
-        description: Where the log ends.
-    description: The log of a recovery that was cut short before it made any record.
-      A node whose log of that shard is any other keeps it.
+  Cure:
+    type: string
+    enum:
+      - CURE_UNSPECIFIED
+      - CURE_RECOVER
+      - CURE_SALVAGE
+    default: CURE_UNSPECIFIED
+    description: |-
+      Cure is what a replica finds that its shard needs from an operator.
+
+       - CURE_UNSPECIFIED: Nothing, or only that the silent nodes are started.
+       - CURE_RECOVER: homeward recover, without the voters that have lost their data.
+       - CURE_SALVAGE: homeward salvage: there is no way on that is sure to lose nothing.
   Disk:
     type: object
     properties:
@@ -1030,6 +1057,62 @@ definitions:
         type: boolean
         description: Vouched for, answering and up to date.
     description: Follower is what an owner knows of another replica.
+  Generation:
+    type: object
+    properties:
+      id:
+        type: string
+        description: 16 hex digits.
+      kind:
+        $ref: '#/definitions/GenerationKind'
+      madeAt:
+        type: string
+        format: date-time
+        description: When it was made, by the operator's clock. Absent for an upgraded
+          cluster.
+      without:
+        type: array
+        items:
+          type: string
+        description: The nodes that a salvage gave up.
+      halt:
+        type: string
+        description: The halt that it began with, if any.
+      verifiedThrough:
+        type: string
+        format: date-time
+        description: |-
+          Each shard was kept up to some record, with none missing before it. This is the time of the
+          earliest such record. Bets that were answered after it may have been given up. Absent if no record was kept.
+      newestKept:
+        type: string
+        format: date-time
+        description: The time of the latest such record.
+      earlier:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Generation'
+        description: The generations that it descends from, oldest first. Those list
+          none themselves.
+    description: Generation names one history of the ledger. Only homeward found,
+      salvage and restore make one.
+  GenerationKind:
+    type: string
+    enum:
+      - GENERATION_KIND_UNSPECIFIED
+      - GENERATION_KIND_UPGRADED
+      - GENERATION_KIND_FOUNDED
+      - GENERATION_KIND_SALVAGED
+      - GENERATION_KIND_RESTORED
+    default: GENERATION_KIND_UNSPECIFIED
+    description: |-
+      GenerationKind says how a generation began.
+
+       - GENERATION_KIND_UPGRADED: The cluster is older than generations.
+       - GENERATION_KIND_FOUNDED: By homeward found.
+       - GENERATION_KIND_SALVAGED: By homeward salvage.
+       - GENERATION_KIND_RESTORED: By homeward restore.
   GetBetRequest:
     type: object
     properties:
@@ -1138,10 +1221,20 @@ definitions:
         type: array
         items:
           type: string
-        description: The names of former members. A release that speaks no protocol
-          after 7 lists none.
+        description: The names of former members.
       protocol:
         $ref: '#/definitions/Protocol'
+      generation:
+        $ref: '#/definitions/Generation'
+        description: The history that its disk belongs to. Absent while the disk is
+          empty, and with routes_only.
+      nextGeneration:
+        $ref: '#/definitions/Generation'
+        description: One that it has saved for homeward found or homeward salvage,
+          and has yet to begin.
+      stopped:
+        type: boolean
+        description: One of those commands has stopped it. It neither votes nor answers.
   Grant:
     type: object
     properties:
@@ -1258,28 +1351,6 @@ definitions:
         type: string
     description: ItemError is the error that an item would have got as a call of its
       own.
-  KeptLog:
-    type: object
-    properties:
-      shard:
-        type: string
-        description: The shard, such as "north/0".
-      last:
-        type: string
-        format: uint64
-        description: The index of the last entry.
-      epoch:
-        type: string
-        format: uint64
-        description: The newest epoch that is known to have had an owner. A shorter
-          log will do if a later owner wrote it.
-      leastEpoch:
-        type: string
-        format: uint64
-        description: A log that ends in an earlier epoch than this is a deposed owner's,
-          and will not do however long it is.
-    description: The least of a shard's log that a recovery which accepts loss may
-      keep.
   ListActionsRequest:
     type: object
     properties:
@@ -1459,6 +1530,20 @@ definitions:
         type: boolean
         description: Its replicas are moving to its neighbours, or have moved.
     description: Node says where clients reach a node.
+  ObeyRequest:
+    type: object
+    properties:
+      step:
+        type: string
+        format: byte
+        description: The step, as JSON.
+  ObeyResponse:
+    type: object
+    properties:
+      reply:
+        type: string
+        format: byte
+        description: The node's reply, as JSON.
   Origin:
     type: object
     properties:
@@ -1524,6 +1609,10 @@ definitions:
       speed:
         $ref: '#/definitions/Speed'
         description: As it last described itself.
+      otherGeneration:
+        type: string
+        description: The id of its generation, if that is not this node's. They then
+          exchange nothing else.
     description: Peer is another node, as heard from this one.
   PlaceBetRequest:
     type: object
@@ -1894,30 +1983,6 @@ definitions:
         items:
           type: string
         description: The names of the nodes to do without.
-      acceptLoss:
-        type: boolean
-        description: |-
-          Elect an owner even where most of a shard's voters are dead or have lost their
-          data. Acknowledged records may then be lost. Without this, such shards go on waiting.
-      onlyIn:
-        type: array
-        items:
-          type: string
-        description: Unless it is empty, loss is accepted only in these shards.
-      kept:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/KeptLog'
-        description: What the operator was told would remain. A shard goes on waiting
-          rather than keep less.
-      setAside:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/CutShortLog'
-        description: Unless it is empty, the request permits no election, and the
-          other fields are ignored. It has the node set these logs aside, and restart.
   RecoverResponse:
     type: object
     properties:
@@ -2039,35 +2104,29 @@ definitions:
         type: string
         format: uint64
         description: The epoch of the entry at last, which may be later than the grant.
-          Earlier releases leave it out.
       unassigned:
         type: boolean
         description: 'Only with lost_data: its node is not meant to keep this shard,
           by the list of nodes that it has.'
-      beforeRecovery:
-        type: string
-        format: uint64
-        description: 'Only if its log ends in a recovery of which it has committed
-          no grant: the index of the entry before that recovery.'
-      beforeRecoveryEpoch:
-        type: string
-        format: uint64
-        description: The epoch of that entry.
-      beforeRecoveries:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/LogEnd'
-        description: Where the log ended before each such recovery, oldest first.
-          The first is before_recovery, even if that log was empty.
-      noRecordSinceRecovery:
-        type: boolean
-        description: 'Only with before_recoveries: the log has no record after the
-          first of those.'
       diskHung:
         type: boolean
         description: Its disk has stopped finishing writes, so it counts towards no
           majority.
+      exhausted:
+        type: boolean
+        description: Its disk has so little room that it takes no entries.
+      cure:
+        $ref: '#/definitions/Cure'
+        description: What would end the wait, if the silent nodes stay away.
+      floor:
+        $ref: '#/definitions/LogEnd'
+        description: It was emptied, and is fetching the log. Until it reaches this
+          entry, it votes only for a log that does.
+      newestRecordAt:
+        type: string
+        format: date-time
+        description: When the newest record that it has applied was decided. Absent
+          at the witness, and if there is none.
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object

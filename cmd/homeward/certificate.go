@@ -50,9 +50,6 @@ them up within a second, and drops no connection.`,
 		if err != nil {
 			return err
 		}
-		if err := bootstrap.LearnAdds(cmd.Context(), *dir, c, nodes); err != nil {
-			return err
-		}
 		lifetime := time.Duration(*days) * day
 		for _, n := range nodes {
 			if err := bootstrap.Issue(*dir, c, n, lifetime); err != nil {
@@ -117,11 +114,6 @@ node before you take the next. A step may be repeated.
 				return err
 			}
 			defer unlock()
-			if args[0] == "switch" {
-				if err := bootstrap.LearnAdds(cmd.Context(), *dir, c, c.Nodes); err != nil {
-					return err
-				}
-			}
 			step := rollSteps[args[0]]
 			if err := step.take(*dir, c); err != nil {
 				return err

@@ -18,6 +18,7 @@ import (
 type clusterFlags struct {
 	dir, file, token, ca string
 	urls                 []string
+	ownTokens            bool // Use the cluster file's, whatever token was given.
 }
 
 // addClusterFlags gives a command and its subcommands the flags that name a
@@ -84,7 +85,9 @@ func (f *clusterFlags) cluster() (client.Cluster, error) {
 			return cluster, err
 		}
 	}
-	cluster.Token = cmp.Or(f.token, fromEnv("HOMEWARD_TOKEN"), cluster.Token)
+	if given := f.givenToken(); given != "" {
+		cluster.Token, cluster.OperatorToken = given, ""
+	}
 	if cluster.Token == "" {
 		return cluster, errors.New("no token: pass --token, or set HOMEWARD_TOKEN")
 	}
@@ -92,6 +95,23 @@ func (f *clusterFlags) cluster() (client.Cluster, error) {
 		return cluster, err
 	}
 	return cluster.Checked()
+}
+
+// givenToken returns one that takes the place of all those in the cluster file, or nothing.
+func (f *clusterFlags) givenToken() string {
+	if f.ownTokens {
+		return ""
+	}
+	return cmp.Or(f.token, fromEnv("HOMEWARD_TOKEN"))
+}
+
+// keyring returns that of the cluster file which the flags name.
+func (f *clusterFlags) keyring() (devdir.Keyring, error) {
+	if f.file != "" {
+		return devdir.Keyring{File: f.file}, nil
+	}
+	dir, err := f.folder()
+	return devdir.KeyringOf(dir), err
 }
 
 // trust sets the cluster's CA, if a flag or the environment has a say.

@@ -66,11 +66,11 @@ func describeWait(ctx context.Context, s rig.Summary) string {
 	fmt.Fprintf(&why, "Homeward is running, but is not ready. %s\n\n", found.Summary())
 	printShards(&why, found.Waiting())
 	fmt.Fprintf(&why, `
-  homeward status --dir %[1]s
-  homeward recover --dir %[1]s --without SITE|NODE   # Only if those have lost their data.
+To do: %[3]v
+Give each command the folder, as in: homeward status --dir %[1]s
 
 The logs are in %[2]s. cluster.json appears once every shard has an owner.
-`, s.Dir, s.Logs)
+`, s.Dir, s.Logs, found.Diagnose(false).Do)
 	return why.String()
 }
 

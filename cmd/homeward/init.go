@@ -21,9 +21,10 @@ func newInit() *cobra.Command {
 	var plan bootstrap.Plan
 	cmd := &cobra.Command{
 		Use:   "init",
-		Short: "Create a real cluster's configuration, credentials and first disks",
+		Short: "Create a real cluster's configuration and credentials",
 		Long: `Create a cluster, once: its configuration, a token, and for each node a folder
-with its certificate and its first data. Nothing is ever overwritten.
+with its certificate. Nothing is ever overwritten. Start the nodes, and then
+run homeward found.
 
 Name a host for each node. A host that is named again runs one more node, on
 the next ports up.
@@ -73,17 +74,16 @@ func printNextSteps(w io.Writer, dir string, c *config.Config) {
 	}
 	table.Flush()
 	fmt.Fprintf(w, `
-   A node's data folder is for its first start only, and an empty one never
-   starts a cluster. To replace a machine later, copy just its credentials.
+2. Once they are all up, start the ledger:
 
-2. Keep %[1]s. It holds the only copy of the first token, which may do
+   homeward found --dir %[3]s
+
+3. Keep %[1]s. It holds the only copy of the first tokens, which may do
    everything: give each client one of its own, with `+"`homeward token create`"+`.
 
-   homeward status --cluster %[1]s
-
-3. Keep %[2]s somewhere safe. No node needs it, and it can sign for any.
+4. Keep %[2]s somewhere safe. No node needs it, and it can sign for any.
    The nodes' certificates last two years: `+"`homeward certificate renew`"+` needs it then.
-`, filepath.Join(dir, bootstrap.ClientFile), filepath.Join(dir, bootstrap.CAKeyFile))
+`, filepath.Join(dir, bootstrap.ClientFile), filepath.Join(dir, bootstrap.CAKeyFile), dir)
 }
 
 func warnOfOneSeat(w io.Writer, c *config.Config) {

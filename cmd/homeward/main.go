@@ -44,7 +44,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	add("use", newMarket(), newBet(), newStatus(), newGrants(), newExport())
-	add("run", newDev(), newInit(), newNode(), newRegion(), newRecover(), newBackup(), newRestore(), newToken(), newCertificate(), newActions(), newServe())
+	add("run", newDev(), newInit(), newFound(), newNode(), newRegion(), newRecover(), newSalvage(), newBackup(), newRestore(), newToken(), newCertificate(), newActions(), newServe())
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
 	return root
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/ops/operate"
 	"github.com/kestrel-odds/homeward/internal/server/config"
-	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
 
 func newNode() *cobra.Command {
@@ -153,18 +152,17 @@ func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, pla
 		// It gets no credentials, which alone would let a second machine speak in its name. If this folder gave it
 		// some, a removal took it out of the files while its add waited, and that add was then interrupted.
 		n, err = plan.Node(c, id, host)
-		if err == nil && n.URL == member.URL && bootstrap.HasAdded(dir, id) {
+		if err == nil && n.URL == member.URL && bootstrap.HasCredentials(dir, id) {
 			return n, bootstrap.ListNode(dir, c, n)
 		}
 		return n, fmt.Errorf("%s is already a member, at %s: choose another name, or use the folder from which it was added", name, member.URL)
 	case member != nil:
 		return n, nil
-	case listed && (!slices.Contains(c.FounderIDs(), id) || credentials.OfAddedNode(n.Credentials)): // An add was interrupted.
-		return n, nil
 	case !listed:
-		n, err = plan.Node(c, id, host)
-	}
-	if err == nil {
+		if n, err = plan.Node(c, id, host); err == nil {
+			err = bootstrap.AddNode(dir, c, n)
+		}
+	case !bootstrap.HasCredentials(dir, id): // Otherwise an add was interrupted, and they may be on the host already.
 		err = bootstrap.AddNode(dir, c, n)
 	}
 	if err == nil {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"io"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
@@ -19,62 +18,37 @@ import (
 	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
-// A node that has restarted may have voted for new voters, and would take a repeat as leave to help the old ones.
-func TestRecoverRepeatsALossOnlyUntilANodeRestarts(t *testing.T) {
+// South-1 restarts as it takes the permission, and comes back without its data. The shards can then no longer do without North.
+func TestRecoverStopsRepeatingOnceItMightLoseAndSaysWhatToDo(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits through several repeats")
 	}
 	world := surveytest.New()
 	world.Kill("north")
-	world.LostData = []string{"south-2"}
+	world.Restarted = []string{restarter}
 	clear(world.Owners)
-
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
 	cluster := &stoppedCluster{world: world, urls: map[string]string{}}
-	cluster.restarted = func() { time.AfterFunc(2*recoverSettle, stop) } // Time enough for another repeat.
-	surveyor := cluster.serve(t)
-	f := &recoverFlags{without: []string{"north"}, acceptLoss: true, wait: time.Minute}
-	s, err := surveyor.Take(ctx)
-	if err != nil {
-		t.Fatal(err)
-	}
-	plan, err := f.plan(s)
-	if err != nil || !plan.MayLose() {
-		t.Fatalf("the plan is %+v, with error %v", plan, err)
-	}
 
+	var said strings.Builder
 	cmd := new(cobra.Command)
-	cmd.SetContext(ctx)
-	cmd.SetOut(io.Discard)
-	err = f.awaitOwners(cmd, surveyor, plan, nil)
-	if repeats := cluster.repeats.Load(); repeats != 1 {
-		t.Errorf("%s was told %d times, want once before its restart and never after; recover ended with: %v", restarter, repeats, err)
+	cmd.SetContext(t.Context())
+	cmd.SetOut(&said)
+	f := &lostFlags{wait: 7 * time.Second} // Time for two repeats.
+	err := f.awaitOwners(cmd, cluster.serve(t), func(*survey.Survey) []string { return []string{"north"} })
+	if repeats := cluster.repeats.Load(); repeats > 1 || err == nil || repeats == 1 && !strings.Contains(said.String(), "run homeward salvage --without north") {
+		t.Errorf("%s was told %d times, and recover ended with %v:\n%s", restarter, repeats, err, &said)
 	}
 }
 
-func TestRecoverSaysWhatItWaitsFor(t *testing.T) {
-	world := surveytest.New()
-	world.LostData = []string{"north-1", "south-2"}
-	clear(world.Owners)
-	plan := survey.Recovery{Told: survey.Of(world.Statuses()...).Nodes, Unchecked: true}
-	world.Full = "south-1"
-	world.Kill("north-2")
-	said := describeObstacles(survey.Of(world.Statuses()...), plan)
-	if !strings.Contains(said, "The disk of south-1 is full") || !strings.Contains(said, "north-2 has gone silent") || strings.Count(said, "\n") != 2 {
-		t.Error(said)
-	}
-}
-
-// restarter restarts each time that it is given a permission.
+// restarter loses its data when it is given a permission.
 const restarter = "south-1"
 
 // stoppedCluster never elects an owner.
 type stoppedCluster struct {
-	world     *surveytest.World
-	urls      map[string]string
-	repeats   atomic.Uint64
-	restarted func()
+	homewardv1connect.UnimplementedClusterServiceHandler
+	world   *surveytest.World
+	urls    map[string]string
+	repeats atomic.Uint64
 }
 
 func (c *stoppedCluster) serve(t *testing.T) survey.Surveyor {
@@ -102,9 +76,8 @@ func (n stoppedNode) GetStatus(context.Context, *connect.Request[pb.GetStatusReq
 	for _, member := range status.Nodes {
 		member.Url = n.urls[member.Name]
 	}
-	status.Boot = 1
-	if n.name == restarter {
-		status.Boot += n.repeats.Load()
+	for _, r := range status.Replicas {
+		r.LostData = n.name == restarter && n.repeats.Load() > 0
 	}
 	return connect.NewResponse(status), nil
 }
@@ -112,7 +85,6 @@ func (n stoppedNode) GetStatus(context.Context, *connect.Request[pb.GetStatusReq
 func (n stoppedNode) Recover(context.Context, *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
 	if n.name == restarter {
 		n.repeats.Add(1)
-		n.restarted()
 	}
 	return connect.NewResponse(new(pb.RecoverResponse)), nil
 }

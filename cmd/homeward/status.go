@@ -74,6 +74,9 @@ func takeSettled(cmd *cobra.Command, f *surveyFlags) (*survey.Survey, error) {
 
 func printSurvey(w io.Writer, s *survey.Survey) {
 	fmt.Fprintf(w, "%s\n\n", s.Summary())
+	for _, line := range s.Generation.History() {
+		fmt.Fprintf(w, "%s\n\n", line)
+	}
 	if s.Origin != nil {
 		fmt.Fprintf(w, "It was restored from a backup: %s.\n\n", describeOrigin(s.Origin.Origin))
 	}
@@ -82,6 +85,8 @@ func printSurvey(w io.Writer, s *survey.Survey) {
 	for _, n := range s.Nodes {
 		if n.Answered() {
 			fmt.Fprintf(t, "%s\t%s\t%d\t%d\t%s\t%s\n", n.Name, n.URL, n.Owns, n.Replicas, describeLog(&n), describeNode(&n))
+		} else if n.Foreign {
+			fmt.Fprintf(t, "%s\t%s\t0\t-\t-\trefused: %s\n", n.Name, n.URL, n.Problem)
 		} else {
 			fmt.Fprintf(t, "%s\t%s\t%d\t-\t-\tsilent: %s\n", n.Name, n.URL, n.Owns, n.Problem)
 		}

@@ -30,7 +30,11 @@ func addSurveyFlags(cmd *cobra.Command) *surveyFlags {
 
 func (f *surveyFlags) surveyor() (survey.Surveyor, error) {
 	cluster, err := f.cluster()
-	return survey.Surveyor{Cluster: cluster, Timeout: f.timeout}, err
+	surveyor := survey.Surveyor{Cluster: cluster, Timeout: f.timeout}
+	if keys, missing := f.keyring(); missing == nil && len(f.urls) == 0 && f.givenToken() == "" {
+		surveyor.Held = keys.Held()
+	}
+	return surveyor, err
 }
 
 func (f *surveyFlags) take(cmd *cobra.Command) (*survey.Survey, error) {

@@ -37,6 +37,14 @@ groups:
           summary: "No other site hears {{ $labels.peer_site }}. Restart nothing."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardregionlost
 
+      - alert: HomewardOtherGeneration
+        expr: max(homeward_peers_of_other_generations) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Nodes of two generations are running. Those that were given up may be taking bets."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardothergeneration
+
       # Half spent, or on course to be spent within two hours.
       - alert: HomewardWitnessFillingUp
         expr: |

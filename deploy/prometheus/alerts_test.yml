@@ -23,6 +23,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="HomewardRegionLost", peer_site="north"}', value: 1}
 
+  - name: North was given up in a salvage, and comes back with its disks.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x5}
+      - {series: 'homeward_peers_of_other_generations{node="south-1", site="south"}', values: 0 2x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="HomewardOtherGeneration"}', value: 1}
+
   - name: North is cut off. It hears itself and no owner, and South serves everyone.
     interval: 1m
     input_series:

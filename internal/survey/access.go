@@ -32,5 +32,5 @@ func HearsEveryOwner(status *pb.GetStatusResponse) bool {
 }
 
 func (s Surveyor) accessAt(n Node) homewardv1connect.AccessServiceClient {
-	return homewardv1connect.NewAccessServiceClient(s.HTTPClient(n.URL), n.URL)
+	return homewardv1connect.NewAccessServiceClient(s.HTTPClient(&n), n.URL)
 }

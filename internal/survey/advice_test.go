@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
@@ -17,22 +16,6 @@ func statusesOf(troubles ...func(*world)) []*pb.GetStatusResponse {
 		trouble(w)
 	}
 	return w.Statuses()
-}
-
-func TestConsentCoversOnlyTheRisksThatWereShown(t *testing.T) {
-	plan := func(targets []string, lostData ...string) Recovery {
-		plan, _ := Of(statusesOf(stop, func(w *world) { w.Kill("north"); w.LostData = lostData })...).PlanRecovery(targets)
-		return plan
-	}
-	north := []string{"north"}
-	worsening := []Recovery{plan(north), plan(north, "south-1"), plan(north, "south-1", "witness-1")}
-	for i, shown := range worsening {
-		for j, now := range worsening {
-			if got := now.RisksNoMoreThan(shown); got != (j <= i) {
-				t.Errorf("consent to %v covers %v: %v", shown.Risks, now.Risks, got)
-			}
-		}
-	}
 }
 
 func TestDamageIsARiskUnlessARemainingNodeHasACopy(t *testing.T) {
@@ -142,7 +125,7 @@ func TestWithEveryNodeUpRecoveryIsAdvisedOnlyIfAReplicaAsks(t *testing.T) {
 			w.LostData = []string{"south-1"}
 			w.Restarted = w.Names
 			if asks {
-				w.Waiting = "run homeward recover --without south-1"
+				w.Cure = pb.Cure_CURE_RECOVER
 			}
 		})
 		if strings.Contains(d.Do.String(), "homeward recover") != asks {
@@ -161,50 +144,10 @@ func TestAShardLacksACopyUntilAFormerVoterHasRetired(t *testing.T) {
 	}
 }
 
-func TestLossIsNotAcceptedWhileTheNewestRegistryIsCutOff(t *testing.T) {
-	for _, cutOff := range []bool{false, true} {
-		statuses := statusesOf(stop, func(w *world) {
-			w.Kill("north")
-			w.LostData = []string{"south-1"}
-			if cutOff {
-				w.Cut("witness", "south")
-			}
-		})
-		for _, s := range statuses {
-			if s.Node == "witness-1" {
-				s.RegistryPosition = 7
-			}
-		}
-		plan, err := Of(statuses...).PlanRecovery([]string{"north", "south-1"})
-		if !plan.MayLose() || (err != nil) != cutOff {
-			t.Errorf("the witness is cut off: %v; the risks are %v, and the objection is %v", cutOff, plan.Risks, err)
-		}
-	}
-}
-
-func TestStatusNamesANodeThatIsAheadOfTheVoters(t *testing.T) {
-	for want, southOwner := range map[string]string{"stop south-2 and name it too": "", "Do not stop it": "south-1"} {
-		statuses := statusesOf(stop, func(w *world) { w.Kill("north"); w.Owners["south/0"] = southOwner })
-		for _, s := range statuses {
-			r := s.Replicas[0]
-			r.Voters = []string{"north-1", "south-1", "witness-1"}
-			r.Role = pb.Role_ROLE_UNVOUCHED
-			if s.Node == "south-2" {
-				r.Last = 9
-				r.Committed = 9
-			}
-		}
-		if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "Copy the data folder of south-2") || !strings.Contains(got, want) {
-			t.Errorf("it says %q, and not %q", got, want)
-		}
-	}
-}
-
 // Every node in the regions counts as having lost its data, south-2 because it has retired. It still has all that the witness trimmed.
-func TestStatusOffersARecoveryFromANodeThatHasLeft(t *testing.T) {
-	statuses := statusesOf(stop, func(w *world) { w.Trimmed = 9; w.LostData = w.Names[:4]; w.Waiting = "run homeward recover" })
+func TestStatusOffersASalvageFromANodeThatHasLeft(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.Trimmed = 9; w.LostData = w.Names[:4]; w.Cure = pb.Cure_CURE_SALVAGE })
 	for _, s := range statuses {
-		s.Protocol = &pb.Protocol{InForce: uint32(protocol.Reseating)}
 		for _, r := range s.Replicas {
 			r.Voters = []string{"north-1", "south-1", "witness-1"}
 			if s.Node == "south-2" {
@@ -212,7 +155,7 @@ func TestStatusOffersARecoveryFromANodeThatHasLeft(t *testing.T) {
 			}
 		}
 	}
-	if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "recover --accept-loss") {
+	if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "run homeward salvage.") {
 		t.Errorf("it says %q", got)
 	}
 }
@@ -224,35 +167,44 @@ func TestStatusDoesNotWaitForARemovedVoterToSayThatEntriesAreGone(t *testing.T) 
 			r.Voters = []string{"north-1", "north-2", "south-1", "south-3", "witness-1"}
 		}
 	}
-	if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "recover --accept-loss") {
+	if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "run homeward salvage.") {
 		t.Errorf("it says %q", got)
 	}
 }
 
-func TestStatusSaysWhyARecoveryThatIsNeededWouldBeRefused(t *testing.T) {
-	statuses := statusesOf(stop, func(w *world) { w.LostData = w.Names[:4]; w.Waiting = "run homeward recover" })
-	if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "neither region would remain") {
-		t.Errorf("it says %q", got)
+func TestWithNoLedgerInEitherRegionOnlyABackupIsLeft(t *testing.T) {
+	statuses := statusesOf(stop)
+	for _, s := range statuses[:4] {
+		s.Generation, s.Replicas = nil, nil
+	}
+	if d := Of(statuses...).Diagnose(false); d.Remedy.Action != Restore || !strings.Contains(d.Do.String(), "neither region has a ledger") {
+		t.Errorf("it says %q", d.Do)
 	}
 }
 
-// South-1 still has the entries that an earlier recovery gave up, or that a deposed owner never committed. No winner could keep those.
-func TestARecoveryIsNotHeldToEntriesThatWereGivenUp(t *testing.T) {
-	const laterEra = 61734502000001
-	for name, c := range map[string]struct{ committed, epoch uint64 }{"given up": {100, laterEra}, "never committed": {20, 5}} {
-		statuses := statusesOf(stop, func(w *world) { w.Kill("north") })
-		for _, status := range statuses {
-			for _, r := range status.Replicas {
-				r.Grant, r.Committed, r.Last = &pb.Grant{Epoch: c.epoch}, 30, 30
-				if status.Node == "south-1" {
-					r.Grant, r.Committed, r.Last = &pb.Grant{Epoch: 4}, c.committed, 100
-				}
-			}
+// South-2 has left the shard, or has yet to join it. An election among the voters would give up what only it holds.
+func TestEntriesThatNoVoterHasNeedASalvage(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.Kill("north") })
+	for _, s := range statuses {
+		r := s.Replicas[0]
+		r.Voters, r.Role = []string{"north-1", "south-1", "witness-1"}, pb.Role_ROLE_UNVOUCHED
+		if s.Node == "south-2" {
+			r.Last, r.Committed = 9, 9
 		}
-		plan, _ := Of(statuses...).PlanRecovery([]string{"north"})
-		plan.Unchecked = true
-		if kept := plan.Request(true).Kept; len(kept) == 0 || kept[0].Last != 30 || kept[0].Epoch != c.epoch {
-			t.Errorf("%s: it must keep %v", name, kept)
+	}
+	if remedy := Of(statuses...).Remedy(); remedy.Command() != "homeward salvage --without north" {
+		t.Errorf("it advises %v", remedy)
+	}
+}
+
+// South-1 was rebuilding when North died. It counts as a voter, but only for a log that has all which it was promised.
+func TestARecoveryNeedsALogThatReachesEveryFloor(t *testing.T) {
+	for floor, mayLose := range map[uint64]bool{9: false, 10: true} {
+		statuses := statusesOf(stop, func(w *world) { w.Kill("north") })
+		statuses[0].Replicas[0].Floor = &pb.LogEnd{Last: floor}
+		statuses[1].Replicas[0].Last = 9
+		if plan, err := Of(statuses...).PlanRecovery([]string{"north"}); err != nil || plan.MayLose() != mayLose {
+			t.Errorf("with a floor at %d and a log of 9, the risks are %v, and the error is %v", floor, plan.Risks, err)
 		}
 	}
 }
@@ -307,7 +259,7 @@ func TestAShardWhoseOwnerDoesNotAnswerIsNotSaidToTakeBets(t *testing.T) {
 	}
 }
 
-// Even with loss, most voters must vote. An empty disk will do.
+// Even after a salvage, most voters must vote. An empty disk will do.
 func TestNoRecoveryIsAdvisedWhileTooFewVotersAnswerToElectAnOwner(t *testing.T) {
 	s := Of(statusesOf(stop, func(w *world) {
 		w.Kill("north")
@@ -316,7 +268,7 @@ func TestNoRecoveryIsAdvisedWhileTooFewVotersAnswerToElectAnOwner(t *testing.T) 
 	if do := s.Diagnose(false).Do.String(); strings.Contains(do, "homeward recover") || !strings.Contains(do, "empty disk") {
 		t.Errorf("it advises: %v", do)
 	}
-	if _, err := s.PlanRecovery([]string{"north", "south-2"}); err == nil {
+	if plan, _ := s.PlanRecovery([]string{"north", "south-2"}); !plan.MayLose() {
 		t.Error("recover would go ahead")
 	}
 }

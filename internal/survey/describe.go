@@ -77,7 +77,9 @@ func (s Shard) State() string {
 
 // Notes lists what is unusual about the replicas, the disk and the log of a node that answered.
 func (n *Node) Notes() (notes []string) {
-	if n.Unvouched > 0 {
+	if n.isEmpty() {
+		notes = append(notes, "has no ledger yet")
+	} else if n.Unvouched > 0 {
 		notes = append(notes, words.Count(n.Unvouched, "replica")+" not yet vouched for")
 	} else if count := len(n.status.GetMayBeOld()); count > 0 {
 		notes = append(notes, words.Count(count, "former replica")+" not yet retired")

@@ -2,16 +2,13 @@ package survey
 
 import "slices"
 
-// exhausted reports whether a replica's disk takes no entries. It still votes, but only in an election
-// by everyone or a recovery, and it stands only in the former, to pass its log on. See lease.Poll.tally.
-func (r replica) exhausted() bool { return r.Waiting == "the disk of "+r.node.Name+" is full" }
-
-// exhaustedVoters returns those of a shard's voters that take no entries.
+// exhaustedVoters returns those of a shard's voters that take no entries. Such a voter still votes, but only in an election
+// by everyone or a recovery, and it stands only in the former, to pass its log on.
 func (s *Survey) exhaustedVoters(shard string) nodes {
 	replicas := s.replicas(shard)
 	newest := bestInformed(replicas)
 	return s.where(func(n *Node) bool {
-		return slices.ContainsFunc(replicas, func(r replica) bool { return r.node == n && r.exhausted() && newest.countsAsVoter(r) })
+		return slices.ContainsFunc(replicas, func(r replica) bool { return r.node == n && r.Exhausted && newest.countsAsVoter(r) })
 	})
 }
 
@@ -56,7 +53,7 @@ func (s *Survey) needsRoom(shard Shard) bool {
 	}
 	couldWin := func(candidate replica) bool {
 		refuses := func(r replica) bool { return newest.countsAsVoter(r) && !candidate.covers(r) }
-		return newest.countsAsVoter(candidate) && !candidate.exhausted() && !slices.ContainsFunc(replicas, refuses)
+		return newest.countsAsVoter(candidate) && !candidate.Exhausted && !slices.ContainsFunc(replicas, refuses)
 	}
 	return !newest.mostVoters(takesEntries) || !slices.ContainsFunc(replicas, couldWin)
 }

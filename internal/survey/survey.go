@@ -12,8 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -23,9 +21,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/api/lookup"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 )
 
 // Survey is a cluster at about one moment.
@@ -36,11 +32,13 @@ type Survey struct {
 	Emptied  string  `json:"emptied,omitempty"`  // A region that should own nothing.
 	Protocol uint32  `json:"protocol,omitempty"` // The version in force: the newest that any node has heard of.
 	Origin   *Origin `json:"origin,omitempty"`   // Nil unless it was restored from a backup.
+	// Generation is that of the nodes, or the latest if they differ.
+	Generation Generation `json:"generation,omitzero"`
 
-	cluster      string   // Its id.
-	unlisted     []string // Nodes that the operator's file names, that are silent, and that are neither members nor known to have been.
-	knowsRemoved bool     // The nodes' release says which were members, so none of those is in unlisted.
-	byURL        bool     // The operator gave no file, so nothing says which nodes to expect.
+	tokenIsHeld bool     // The generation's token has been made, and is not yet in the operator's file.
+	cluster     string   // Its id.
+	unlisted    []string // Nodes that the operator's file names, that are silent, and that are neither members nor known to have been.
+	byURL       bool     // The operator gave no file, so nothing says which nodes to expect.
 }
 
 // IsOf reports whether Take found the cluster that has this id.
@@ -54,6 +52,11 @@ type Node struct {
 	Problem  string `json:"problem,omitempty"` // Empty if it answered.
 	Heard    bool   `json:"heard"`             // By some other node that answered.
 	Draining bool   `json:"draining,omitempty"`
+
+	Generation string `json:"generation,omitempty"` // Empty if its disk is, or if nobody can tell.
+	// Foreign means that its generation is not the survey's. It then counts as not having answered.
+	Foreign bool `json:"foreign,omitempty"`
+	Stopped bool `json:"stopped,omitempty"` // By homeward found or salvage.
 
 	Release     string     `json:"release,omitempty"`
 	Speaks      uint32     `json:"protocol,omitempty"` // The newest version that its release does.
@@ -80,8 +83,11 @@ type Node struct {
 	// Relays lists, for each node that passes this one's frames on, the peers that they go to.
 	Relays map[string][]string `json:"relays,omitempty"`
 
-	status   *pb.GetStatusResponse // Nil if it did not answer.
-	timedOut bool
+	status        *pb.GetStatusResponse // Nil if it did not answer.
+	timedOut      bool
+	spare         int            // Which of the surveyor's tokens it accepted. Zero is the cluster's own.
+	next          *pb.Generation // One that it has saved, and not begun.
+	ownsElsewhere bool           // It is foreign, and owns shards of its own generation.
 }
 
 // Answered reports whether the node gave its status.
@@ -110,6 +116,8 @@ func Of(statuses ...*pb.GetStatusResponse) *Survey {
 type Surveyor struct {
 	Cluster client.Cluster // One node that answers is enough to find the rest.
 	Timeout time.Duration  // How long to wait for each node.
+	// Held has the tokens, by generation, that a found or a salvage made and has yet to put in the cluster file.
+	Held map[string]string
 }
 
 // Take asks every node at once. It fails only if none answers.
@@ -122,7 +130,7 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	// The contact points may all have an old registry, so ask the members that they list for a newer one.
 	var listed *pb.GetStatusResponse
 	nodes := contacts
-	for next := newest(contacts[first].status, contacts); next != listed; next = newest(listed, nodes) {
+	for next, round := newest(contacts[first].status, contacts), 0; next != listed && round < maxAttempts; next, round = newest(listed, nodes), round+1 {
 		listed, nodes = next, listMembers(next, nodes)
 		s.askAll(ctx, nodes)
 	}
@@ -132,18 +140,18 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	}
 	survey := summarize(nodes)
 	survey.notePlacement(listed)
-	survey.cluster = listed.Cluster
+	survey.cluster, survey.tokenIsHeld = listed.Cluster, s.Held[survey.Generation.ID()] != ""
 	survey.byURL = !slices.ContainsFunc(s.Cluster.Nodes, func(n client.Node) bool { return n.Name != "" })
-	survey.knowsRemoved = listed.GetProtocol().GetNewest() >= uint32(protocol.RemovedNodes)
 	for _, contact := range contacts {
-		if contact.Name != "" && !contact.Answered() && survey.Node(contact.Name) == nil && !slices.Contains(listed.RemovedNodes, contact.Name) {
+		accountedFor := slices.Contains(listed.RemovedNodes, contact.Name) || survey.Generation.gaveUp(contact.Name)
+		if contact.Name != "" && !contact.Answered() && survey.Node(contact.Name) == nil && !accountedFor {
 			survey.unlisted = append(survey.unlisted, contact.Name)
 		}
 	}
 	return survey, nil
 }
 
-// maxAttempts bounds how often the contact points are asked, while none answers in time.
+// maxAttempts bounds how often the contact points are asked while none answers in time, and how many lists of members are followed.
 const maxAttempts = 5
 
 // askContacts asks again if none answers and some are only slow: the operator's own machine may have stalled.
@@ -171,10 +179,15 @@ func (s *Survey) RegistryPosition() (newest uint64) {
 	return newest
 }
 
-// newest returns the status with the newest registry of a cluster, given one of them.
+// newest returns the status with the newest registry of a cluster's present generation, given one of that cluster's.
 func newest(status *pb.GetStatusResponse, nodes []Node) *pb.GetStatusResponse {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !n.Answered() || n.status.Cluster != status.Cluster })
+	present := presentGeneration(nodes)
+	if own := (Generation{status.Generation}); own.ID() != present.ID() && (present.IsZero() || own.descendsFrom(present.ID())) {
+		return status
+	}
 	for _, n := range nodes {
-		if n.Answered() && n.status.Cluster == status.Cluster && n.status.RegistryPosition > status.RegistryPosition {
+		if n.generation().ID() == present.ID() && (status.Generation.GetId() != present.ID() || n.status.RegistryPosition > status.RegistryPosition) {
 			status = n.status
 		}
 	}
@@ -231,37 +244,6 @@ func (s Surveyor) askAll(ctx context.Context, nodes []Node) {
 	wg.Wait()
 }
 
-// ask starts the node's time once its name is known, since a slow name server is not a silent node.
-func (s Surveyor) ask(ctx context.Context, n *Node) (*pb.GetStatusResponse, error) {
-	if u, err := url.Parse(n.URL); err == nil && s.Cluster.Trusts(n.URL) {
-		if _, err := lookup.System.Find(ctx, u.Hostname()); err != nil {
-			return nil, err
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	resp, err := s.service(n).GetStatus(ctx, request(&pb.GetStatusRequest{}))
-	if err != nil {
-		return nil, err
-	}
-	return resp.Msg, nil
-}
-
-// errNotTrusted is why a node was not called.
-var errNotTrusted = errors.New("not asked, since no TLS proves who listens at its URL: give that URL too, or the cluster.json")
-
-// HTTPClient is how every command calls the node at a URL. It sends nothing to one that the cluster does not trust with its token.
-func (s Surveyor) HTTPClient(url string) *http.Client {
-	if !s.Cluster.Trusts(url) {
-		return &http.Client{Transport: refusing{}}
-	}
-	return s.Cluster.HTTPClient()
-}
-
-type refusing struct{}
-
-func (refusing) RoundTrip(*http.Request) (*http.Response, error) { return nil, errNotTrusted }
-
 // checkIdentity discards the answer if some other node or cluster is at the node's address.
 func (n *Node) checkIdentity(cluster string) {
 	if n.Answered() && (n.status.Cluster != cluster || n.status.Node != n.Name) {
@@ -271,7 +253,7 @@ func (n *Node) checkIdentity(cluster string) {
 }
 
 func (s Surveyor) service(n *Node) homewardv1connect.ClusterServiceClient {
-	return homewardv1connect.NewClusterServiceClient(s.HTTPClient(n.URL), n.URL)
+	return homewardv1connect.NewClusterServiceClient(s.HTTPClient(n), n.URL)
 }
 
 // request leaves no connection behind, since each call has a client of its own.

@@ -17,7 +17,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
 func silent(name string) Node {
@@ -30,10 +30,11 @@ func answering(name string, r *pb.Replica) Node {
 	n := silent(name)
 	r.Shard = "north/0"
 	n.Problem, n.status = "", &pb.GetStatusResponse{
-		Node:     name,
-		Routes:   []*pb.Route{{Shard: r.Shard, Epoch: r.Epoch, Owner: r.Owner}},
-		Replicas: []*pb.Replica{r},
-		Disk:     &pb.Disk{Verified: true},
+		Node:       name,
+		Routes:     []*pb.Route{{Shard: r.Shard, Epoch: r.Epoch, Owner: r.Owner}},
+		Replicas:   []*pb.Replica{r},
+		Disk:       &pb.Disk{Verified: true},
+		Generation: surveytest.Founded(),
 	}
 	return n
 }
@@ -149,7 +150,6 @@ func TestRecoveryNeedsExactlyTheLostNodes(t *testing.T) {
 		{[]Node{silent("north-1"), up("north-2"), up("south-1"), up("witness-1")}, "north", "north-2 still answers"},
 		{[]Node{silent("north-1"), silent("north-2"), up("south-1"), hearsNorth}, "north", "north-2 is still heard by witness-1"},
 		{[]Node{silent("north-1"), up("south-1"), silent("witness-1")}, "north witness", "fewer than two sites"},
-		{[]Node{wiped("north-1"), wiped("south-1"), up("witness-1")}, "north south", "neither region"},
 	} {
 		if _, err := summarize(c.nodes).PlanRecovery(strings.Fields(c.without)); err == nil || !strings.Contains(err.Error(), c.mention) {
 			t.Errorf("without %s: got %v, want %q", c.without, err, c.mention)
@@ -170,11 +170,11 @@ func TestRecoveryWorksOutWhatItMayLose(t *testing.T) {
 	}{
 		"a majority has its data": {holding("south-1", 0, 9, false), holding("witness-1", 9, 9, false), "[]"},
 		"a third copy is wiped": {holding("south-1", 0, 0, true), holding("witness-1", 5, 5, false),
-			"[north/0: 3 of its 5 voters are lost (north-1, north-2, south-1), and the remaining log ends at entry 5; any that followed may be gone]"},
+			"[north/0: 3 of its 5 voters are lost (north-1, north-2, south-1), and the remaining log ends at entry 5; at least the next 1 were committed, and no voter has them]"},
 		"the witness knows of more": {holding("south-1", 0, 7, false), holding("witness-1", 9, 9, false),
-			"[north/0: 2 of its 5 voters are lost (north-1, north-2), and the remaining log ends at entry 7; at least the next 2 are certainly gone]"},
+			"[north/0: 2 of its 5 voters are lost (north-1, north-2), and the remaining log ends at entry 7; at least the next 2 were committed, and no voter has them]"},
 	} {
-		// South-9 is no voter, so its log does not count.
+		// South-9 is no voter, so its log is not kept. It does show what was committed.
 		s := summarize(allHeard(silent("north-1"), silent("north-2"), c.south1, holding("south-2", 0, 5, false), holding("south-9", 0, 6, false), c.witness))
 		plan, err := s.PlanRecovery([]string{"north"})
 		if got := fmt.Sprint(plan.Risks); err != nil || got != c.want {
@@ -192,6 +192,10 @@ func (n fakeNode) GetStatus(context.Context, *connect.Request[pb.GetStatusReques
 
 func (fakeNode) Recover(context.Context, *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
 	return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("north-1 is heard"))
+}
+
+func (fakeNode) Obey(context.Context, *connect.Request[pb.ObeyRequest]) (*connect.Response[pb.ObeyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, nil)
 }
 
 func serve(t *testing.T, status *pb.GetStatusResponse) string {
@@ -226,7 +230,7 @@ func TestOneNodeLeadsToTheRest(t *testing.T) {
 			t.Errorf("%s: got problem %q, want %q", n.Name, n.Problem, mention)
 		}
 	}
-	err = surveyor.Recover(t.Context(), Recovery{Told: s.Nodes[1:2]}, false)
+	_, err = surveyor.Permit(t.Context(), Recovery{Told: s.Nodes[1:2]})
 	if err == nil || !strings.Contains(err.Error(), "south-1: failed_precondition: north-1 is heard") {
 		t.Errorf("a refusal became %v", err)
 	}
@@ -275,7 +279,7 @@ func TestOnlyANodeThatNobodyHasHeardOfPutsEveryShardAtRisk(t *testing.T) {
 	const nowhere = "https://127.0.0.1:1"
 	status := func(name string) *pb.GetStatusResponse {
 		return &pb.GetStatusResponse{
-			Cluster: "ours", Node: name, RemovedNodes: []string{"north-9"}, Protocol: &pb.Protocol{Newest: uint32(protocol.RemovedNodes)},
+			Cluster: "ours", Node: name, RemovedNodes: []string{"north-9"},
 			Peers: []*pb.Peer{{Node: "north-1", Heard: true}, {Node: "witness-1", Heard: true}},
 		}
 	}

@@ -11,8 +11,14 @@ import (
 
 // troubles lists causes before their symptoms.
 func (e examination) troubles() []Trouble {
+	if unfinished := e.commandUnfinished(); unfinished != nil {
+		return unfinished // A stopped node's symptoms would only hide it.
+	}
+	if e.Generation.IsZero() {
+		return e.unfounded()
+	}
 	found := slices.Concat(
-		e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
+		e.nodesForeign(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
 		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
 		e.disksFull(), e.shardsStopped(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
@@ -30,7 +36,7 @@ func (e examination) troubles() []Trouble {
 func (e examination) sitesLost() (found []Trouble) {
 	for _, site := range e.Sites() {
 		switch {
-		case !site.Lost():
+		case !site.Lost(), slices.ContainsFunc(site.nodes, func(n *Node) bool { return n.Foreign }):
 		case site.ID == topology.Witness:
 			found = append(found, Trouble{
 				Level:    Warning,
@@ -84,7 +90,7 @@ func (e examination) nodesSilent() []Trouble {
 	var silent nodes
 	for _, site := range e.Sites() {
 		if !site.Lost() {
-			silent = append(silent, site.where(e.isMissed)...)
+			silent = append(silent, site.where(func(n *Node) bool { return e.isMissed(n) && !n.Foreign })...)
 		}
 	}
 	if len(silent) == 0 {
@@ -161,6 +167,7 @@ func (e examination) disksFull() (found []Trouble) {
 			Level:    Alarm,
 			Happened: Answer{"The disk of " + n.Name + " is full", "It has reached the reserve that it keeps for elections and repairs, and bets that need it are refused."},
 			Do:       Answer{"Make room on " + n.Name, "The node carries on by itself once there is room."},
+			Remedy:   Remedy{MakeRoom, []string{n.Name}},
 			Alert:    "HomewardDiskFull",
 		})
 	}
@@ -172,10 +179,12 @@ func (e examination) shardsStopped() []Trouble {
 	if len(waiting) == 0 || e.moving {
 		return nil
 	}
+	do, remedy := e.unblock(waiting)
 	return []Trouble{{
 		Level:    Alarm,
 		Happened: Answer{words.Count(len(waiting), "shard") + " stopped", fmt.Sprintf("%s says: “%s”.", waiting[0].Name, waiting[0].Waiting)},
-		Do:       e.unblock(waiting),
+		Do:       do,
+		Remedy:   remedy,
 		Alert:    "HomewardShardsStopped",
 	}}
 }
@@ -207,7 +216,7 @@ func (e examination) disksInDoubt() []Trouble {
 	return []Trouble{{
 		Level:    Alarm,
 		Happened: Answer{e.where(hasLostData).saying("has lost data", "have lost data"), "Disks may go bad in only one site at a time."},
-		Do:       Answer{"Erase no disk", "Copy every data folder before any recovery."},
+		Do:       Answer{"Erase no disk", "Copy every data folder before any recovery or salvage."},
 		Alert:    "HomewardShortOfACopy",
 	}}
 }

@@ -4,9 +4,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the README's [known issues](../../README.md#known-issues) and the tests that are expected to fail in step.
 
 ## Open
-- [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
-- [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
@@ -40,6 +38,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 These, and all below, are mended.
 
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
+- [`recover` said that nothing was lost, on former voters with old disks](an-old-file-recovers-former-voters.md)
+- [A renewal from an old copy of the folder forgot that a founder was added again](an-old-folder-forgets-an-add.md)
 - [A retry was charged twice after one bad bit in an index](retry-charged-twice.md)
 - [Founders that were added again started an empty ledger](node-add-hands-out-first-disk.md)
 - [Any owner could make a node give up committed records](the-right-copies-are-set-aside.md)

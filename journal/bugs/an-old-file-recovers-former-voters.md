@@ -1,6 +1,6 @@
-# An old cluster file lets `recover` go ahead on former voters
+# `recover` said that nothing was lost, on former voters with old disks
 
-**Open.** They start a second ledger, and the command says that nothing is lost. No fix is possible with what the command and the nodes can see.
+**Mended.** The command no longer claims what it cannot know. It still goes ahead, since no command could tell: every disk in reach is old, and so is the operator's file.
 
 ## How it showed
 
@@ -14,8 +14,10 @@ There the recovery is right and loses nothing. Every trace of the replacement is
 
 ## Fix
 
-None is possible. The command sees the same in both runs. In that one it is [promised](../../docs/promises.md#when-homeward-waits) to go ahead with no `--accept-loss`, and in this one it should refuse.
-We built the only other choice, which is to ask for that flag whenever a node has lost its data. This bug's test then passed, and `TestAPowerCutAndAnEmptyDiskWaitForAnOperator` failed.
+`recover` now says through what time the remaining disks are verified, and tells the operator to stop if they know of a later bet. `status` says that no node knows of a lost bet, and never that none is lost.
+
+No more is possible. The command sees the same in both runs. In that one it is [promised](../../docs/promises.md#when-homeward-waits) to go ahead, and in this one it should refuse.
+We built the only other choice, which is to ask for the old flag `--accept-loss` whenever a node has lost its data. A test that wanted a refusal then passed, and `TestAPowerCutAndAnEmptyDiskWaitForAnOperator` failed.
 An operator would give the flag every time, and so would start the second ledger all the same.
 A note in the erased node's folder would be erased with it, and one on the operator's machine would be as old as the file.
 
@@ -24,7 +26,7 @@ If its owner does reach one, that node now [stops](ledgers-of-the-same-epochs.md
 
 ## Test
 
-`TestAnOldFileDoesNotRecoverReplacedNodes`, which is expected to fail.
+`TestARecoveryOnOldDisksClaimsOnlyWhatItVerified`.
 
 ## Cost
 

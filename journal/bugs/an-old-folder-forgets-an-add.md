@@ -1,6 +1,6 @@
-# A renewal from an old copy of the folder forgets that a founder was added again
+# A renewal from an old copy of the folder forgot that a founder was added again
 
-**Open.** It is mended if the node answers during the renewal. If not, its new certificate lets that node start on its first disk. Bets are lost only if all of a shard's founders are started so, which is an old disk in every site.
+**Mended.** The new certificate let that node start on its first disk. If all of a shard's founders were started so, they began an empty ledger.
 
 ## How it showed
 
@@ -13,20 +13,14 @@ That copy may also hold the first disks, so an operator who installs whole folde
 
 ## Fix
 
-`certificate renew` and `certificate roll switch` first look at the certificate that each founder shows, on its peer port and its client port. If the cluster's authority signed it for that node, and it has the mark, the folder records that.
+`init` makes no disks, so there is nothing for a mark to guard against. A ledger begins only with `homeward found`, on nodes that are all up and empty. A first disk from an earlier `init` counts as empty.
 
-A founder that a release before the mark added again has none to show, so its folder cannot learn it either.
-
-If the node is silent, no fix is possible. Take two runs with the same folder, in which no node answers. In one the cluster has added nobody, and its certificates have expired or it has yet to start.
-The renewal must succeed, and must not give the mark, or every founder would refuse its own disk. In the other the founder was added again, and the mark is needed. The command sees the same in both.
-Nor can a node tell later: on a first disk and with such a certificate, it has what it has in the first run. The copy's first credentials do the same harm with no renewal.
-
-Renew from the folder that added the node, and install only `credentials/`.
+That retires the mark, the file `NAME.added`, and the earlier fix, in which a renewal dialled each founder to read its certificate. That could not help while the node was silent: the folder is the same, byte for byte, as that of a cluster which has added nobody.
 
 ## Test
 
-`TestAnOldCopyOfTheFolderLearnsTheMarkFromTheNodeItself` and `TestFoundersThatAreAddedAgainNeverStartOnTheirFirstDisks`. `TestARenewalFromAnOldCopyOfTheFolderKeepsTheMark`, in which no node answers, is expected to fail.
+`TestNoCopyOfTheFolderHoldsADisk` and `TestFoundersThatAreAddedAgainStartNoSecondLedger`.
 
 ## Cost
 
-Those two commands now dial the founders, and wait up to 2 s for any that is silent. A node may log one refused connection to its peer port.
+A new cluster needs one more command.

@@ -15,48 +15,34 @@ import (
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
-// A cluster moves to other machines, and later back under its first names. The first disks that init
-// made are still in the operator's folder, and three of those together are an empty cluster with the same id.
-func TestFoundersThatAreAddedAgainNeverStartOnTheirFirstDisks(t *testing.T) {
+// A cluster moves to other machines, and later back under its first names. The founders start from a copy of the
+// folder that is older than all that, and at first hear only each other.
+func TestFoundersThatAreAddedAgainStartNoSecondLedger(t *testing.T) {
 	f := foundFleet(t, 1, 1)
 	f.operate("market create north.final")
 	f.operate("bet place north.final ana b1 --selection 1 --price 250 --stake 1000", "accepted")
-	founders, stale := []string{"north-1", "south-1", "witness-1"}, f.copyFolder()
+	founders, old := []string{"north-1", "south-1", "witness-1"}, f.copyFolder()
 	for _, name := range founders {
 		f.mustAdd(strings.Replace(name, "1", "2", 1))
 		f.operate("node remove " + name)
 		f.wipe(name)
 	}
-	restoreFirstDisk := func(name string) {
-		harness.Run(t, exec.Command("cp", "-R", filepath.Join(f.asFounded, name, "data"), filepath.Join(f.dir, name)))
-	}
 
-	// A copy of the folder that missed the removal is no better.
-	harness.Run(t, exec.Command("cp", filepath.Join(f.dir, "cluster.json"), stale))
-	said, err := f.add("stale", stale, "north-1", f.host("north-1"))
-	must(t, expect(err != nil && strings.Contains(said, "must start with no data"), "node add on a stale folder: %v\n%s", err, said))
+	succeeds(t, on(old, "certificate renew"))
+	for _, name := range founders {
+		f.serve(name, old, name)
+	}
+	await(t, "the founders to be up", func() error {
+		said, _ := harness.Homeward(t, on(old, "status")...)
+		return mentions(said, "3 of 3 nodes answer", "No node has a ledger")
+	})
+	fails(t, on(old, "bet resolve north.final ana b1 --timeout 2s"))
 
 	for _, name := range founders {
-		restoreFirstDisk(name)
-		said, err := f.add(name, f.dir, name, f.host(name))
-		must(t, expect(err != nil && strings.Contains(said, "must start with no data"), "node add %s handed out its first disk: %v\n%s", name, err, said))
-		must(t, os.RemoveAll(filepath.Join(f.dir, name, "data")))
 		f.mustAdd(name)
 	}
 	f.operate("bet get north.final ana b1", "accepted")
-
-	// A copy of the folder from before all that has the mark from the node itself.
-	old := f.copyFolder()
-	succeeds(t, on(old, "certificate renew north-1"))
-	said, err = harness.Homeward(t, "serve", "--check", "--config", filepath.Join(old, "homeward.toml"), "--node", "north-1")
-	must(t, expect(err != nil && strings.Contains(said, "must start with no data"), "an old copy's renewal lets north-1 start on its first disk: %v\n%s", err, said))
-
-	// The command cannot see a copy that was left on the host, so the node refuses it too.
-	f.wipe("north-1")
-	restoreFirstDisk("north-1")
-	f.operate("certificate renew north-1")
-	said, err = harness.Homeward(t, "serve", "--check", "--config", filepath.Join(f.dir, "homeward.toml"), "--node", "north-1")
-	must(t, expect(err != nil && strings.Contains(said, "must start with no data"), "north-1 would start on its first disk: %v\n%s", err, said))
+	fails(t, on(old, "found"), "has a ledger")
 }
 
 // Two operators each have a copy of the folder, and each adds "the next node".
@@ -119,9 +105,9 @@ func TestARegionThatMissedTwoReplacementsIsRecovered(t *testing.T) {
 	f.mustTakeBets("after the recovery", patience)
 }
 
-// A recovery gives up the end of the registry's shard, north/3, and with it the records of south-4 and
+// A salvage gives up the end of the registry's shard, north/3, and with it the records of south-4 and
 // of a revocation. Four other shards need south-4's vote, and have been taking bets throughout.
-func TestARecoveryKeepsTheChangesThatTheNodesKnowOf(t *testing.T) {
+func TestASalvageKeepsTheChangesThatTheNodesKnowOf(t *testing.T) {
 	f := foundFleet(t, 3, 4)
 	f.operate("token create leaked --role bets")
 	f.kill("south-3")
@@ -134,11 +120,8 @@ func TestARecoveryKeepsTheChangesThatTheNodesKnowOf(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(f.dir, "south-1", "data")))
 	f.start("south-1", "south-3")
 	f.awaitStatus("5 of 8 nodes answer", "4 of 8 shards take bets")
-	await(t, "a recovery", func() error {
-		f.try("recover --without north --without south-1 --accept-loss --yes --wait 15s")
-		return mentions(f.try("status"), "8 of 8 shards take bets")
-	})
-	await(t, "recover's audit entry", func() error { return mentions(f.try("actions"), "recover without", "south-4") })
+	f.operate("salvage --without north --without south-1 --yes", "8 of 8 shards take bets", "5 of 8 nodes answer")
+	f.awaitStatus("south-4", "was salvaged without")
 	must(t, expect(!strings.Contains(f.operate("token list"), "leaked"), "the revoked token is back"))
 }
 
@@ -173,7 +156,7 @@ func TestCommandsThatChangeOneFolderAtOnceAreAllKept(t *testing.T) {
 	newcomers := []string{"north-2", "north-3", "south-2", "witness-2"}
 	commands := map[string]string{"node remove south-9": "has been removed", "certificate roll add": "is now trusted"}
 	for _, name := range newcomers {
-		commands["node add "+name+" --host "+f.host(name)+f.ports] = "homeward serve"
+		commands["node add "+name+" --host "+f.host(name)] = "homeward serve"
 	}
 	outputs := map[string]string{}
 	for line := range commands {
@@ -210,7 +193,7 @@ func TestCommandsThatChangeOneFolderAtOnceAreAllKept(t *testing.T) {
 // no member, and so only takes the node out of the folder. The add is still waiting.
 func addBesideARemoval(t *testing.T) (f *fleet, line string, add *exec.Cmd) {
 	f = foundFleet(t, 1, 1)
-	line = "node add north-2 --host " + f.host("north-2") + f.ports
+	line = "node add north-2 --host " + f.host("north-2")
 	add = exec.Command(harness.Binary(t), on(f.dir, line)...)
 	must(t, add.Start())
 	f.running["add"] = add

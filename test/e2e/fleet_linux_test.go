@@ -26,10 +26,10 @@ import (
 type fleet struct {
 	t   *testing.T
 	dir string
-	// asFounded is a copy of dir from before any node had started.
+	// asFounded is a copy of dir from before any change, with no disk in it.
 	asFounded string
 	subnet    string
-	ports     string   // Flags for init and node add.
+	ports     string   // Flags for init.
 	stderr    *os.File // If set, nodes that start write there, and not to their logs.
 	running   map[string]*exec.Cmd
 	markets   map[topology.ShardID]string // One in each shard.
@@ -61,6 +61,8 @@ func foundFleet(t *testing.T, perRegion, shards int) *fleet {
 		}
 	})
 	f.start(names...)
+	f.operate("found")
+	harness.Run(t, exec.Command("cp", filepath.Join(f.dir, bootstrap.ClientFile), f.asFounded))
 	f.awaitStatus(fmt.Sprintf("and %d have every copy", 2*shards))
 	f.markets = map[topology.ShardID]string{}
 	for i := 0; len(f.markets) < 2*shards; i++ {
@@ -153,7 +155,7 @@ func (f *fleet) add(label, dir, name, host string) (string, error) {
 		text, _ := os.ReadFile(output.Name())
 		return string(text)
 	}
-	cmd := exec.CommandContext(ctx, harness.Binary(f.t), on(dir, "node add "+name+" --host "+host+f.ports)...)
+	cmd := exec.CommandContext(ctx, harness.Binary(f.t), on(dir, "node add "+name+" --host "+host)...)
 	cmd.Stdout, cmd.Stderr = output, output
 	must(f.t, cmd.Start())
 	ended := make(chan error, 1)

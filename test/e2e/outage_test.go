@@ -115,7 +115,7 @@ func TestRecoverOutlastsOwnersThatHaveLostTheirMajority(t *testing.T) {
 	c.audit("north-1", "south")
 }
 
-func TestRecoverWhenMostDisksAreKnownToBeLost(t *testing.T) {
+func TestSalvageWhenMostDisksAreKnownToBeLost(t *testing.T) {
 	c := start(t, rig.Options{})
 	c.acceptEverywhere("north-1")
 	c.audit("south") // Only what has reached South can outlive this.
@@ -127,8 +127,8 @@ func TestRecoverWhenMostDisksAreKnownToBeLost(t *testing.T) {
 	c.fault("start", "witness")
 	c.awaitRefusal("south-1", derby, "unavailable", "lost their data: north-1, north-2, witness-1")
 
-	c.mustRefuse("recover --without north --without witness --yes", "3 of its 5 voters are lost", "--accept-loss", "nothing was changed")
-	c.operate("recover --without north --without witness --yes --accept-loss", "may give up acknowledged bets", "4 of 4 shards take bets")
+	c.mustRefuse("recover --without north --without witness --yes", "3 of its 5 voters are lost", "homeward salvage", "nothing was changed")
+	c.salvage("north,witness")
 	c.acceptEverywhere("north-1")
 	c.audit("north", "south")
 }

@@ -20,7 +20,7 @@ func skipIfShort(t *testing.T) {
 	}
 }
 
-// The command says that nothing can be lost, and asks. While the operator thinks, south-1 loses its disk.
+// The command finds no risk, and asks. While the operator thinks, south-1 loses its disk.
 func TestRecoverGivesUpNoShardThatItDidNotList(t *testing.T) {
 	skipIfShort(t)
 	c := start(t, rig.Options{})
@@ -32,7 +32,7 @@ func TestRecoverGivesUpNoShardThatItDidNotList(t *testing.T) {
 	})
 
 	var complaint bytes.Buffer
-	command := exec.CommandContext(t.Context(), harness.Binary(t), on(c.options.Dir, "recover --without north --accept-loss")...)
+	command := exec.CommandContext(t.Context(), harness.Binary(t), on(c.options.Dir, "recover --without north")...)
 	command.Stderr = &complaint
 	keyboard, err := command.StdinPipe()
 	must(t, err)
@@ -55,7 +55,7 @@ func TestRecoverGivesUpNoShardThatItDidNotList(t *testing.T) {
 	if command.Wait() == nil {
 		t.Fatal("it went ahead")
 	}
-	must(t, mentions(complaint.String(), "more is at risk than when you were asked"))
+	must(t, mentions(complaint.String(), "nothing was changed", "3 of its 5 voters are lost"))
 	c.fault("start", "north")
 }
 

@@ -1,13 +1,14 @@
 package e2e
 
 import (
-	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/test/harness"
@@ -38,7 +39,7 @@ func TestReplacedNodesDoNotStartASecondLedger(t *testing.T) {
 	c.fault("kill", "north", "south")
 	c.fault("rollback", "witness")
 	c.fault("start", "north-1", "south-1", "witness")
-	c.awaitAsked("south-1")
+	c.awaitStopped("north-1")
 	for _, node := range []string{"north-1", "south-1", "witness-1"} {
 		_, err := attempt[pb.ResolveBetResponse](c, node, resolveBet, resolveOf(bet))
 		must(t, expect(undecided(err), "%s answered a resolve, with error %v", node, err))
@@ -46,7 +47,7 @@ func TestReplacedNodesDoNotStartASecondLedger(t *testing.T) {
 	// The nodes cannot tell that they are not the cluster, but the operator's file can.
 	c.mustRefuse("recover --without south-1 --yes", "lists north-2 and south-2", "replaced long ago")
 	mustRefuseByURL := func(node string) {
-		out, err := harness.Homeward(t, "recover", "--without", "south-1", "--yes", "--url", c.node(node).URL, "--token", c.rig.Cluster().Token)
+		out, err := harness.Homeward(t, "recover", "--without", "south-1", "--yes", "--url", c.node(node).URL, "--token", c.rig.Cluster().OperatorToken)
 		if err == nil {
 			t.Fatalf("without that file, recover started a second ledger:\n%s", out)
 		}
@@ -64,17 +65,18 @@ func TestReplacedNodesDoNotStartASecondLedger(t *testing.T) {
 	c.audit("north-2", "south-2")
 }
 
-// The operator's file is as old as the former voters, and the witness's disk has been put back to that time.
-func TestAnOldFileDoesNotRecoverReplacedNodes(t *testing.T) {
+// The operator's file is as old as the former voters, and the witness's disk has been put back to that time. No command
+// can tell this from a power cut and one erased disk. So recover must give the operator a time to check, and promise no more.
+func TestARecoveryOnOldDisksClaimsOnlyWhatItVerified(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it replaces two nodes of a cluster of real processes")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "an-old-file-recovers-former-voters", `recover started a second ledger`) {
-		return
-	}
 	c := newCluster(t, rig.Options{Nodes: 1, Copies: 1, Spares: 1})
 	c.launch()
+	t.Cleanup(c.finish)
+	c.createMarkets()
+	kept := c.accept("north-1", derby).Record
 	c.awaitEveryCopy()
 	oldFile := filepath.Join(t.TempDir(), "cluster.json")
 	must(t, bootstrap.SaveSecret(oldFile, c.rig.Cluster()))
@@ -84,12 +86,27 @@ func TestAnOldFileDoesNotRecoverReplacedNodes(t *testing.T) {
 		c.operate("node " + change)
 	}
 	c.fault("wipe", "south-1")
+	former := slices.Clone(c.members)
+	c.learnMembers()
+	c.members = append(c.members, former[:2]...)
+	forgotten := c.accept("north-2", derby).Record
 	c.fault("kill", "north", "south")
 	c.fault("rollback", "witness")
 	c.fault("start", "north-1", "south-1", "witness")
-	c.awaitAsked("south-1")
-	if out, err := harness.Homeward(t, "recover", "--without", "south-1", "--yes", "--cluster", oldFile); err == nil {
-		t.Fatalf("recover started a second ledger:\n%s", out)
+
+	var out string
+	await(t, "recover to ask", func() error {
+		out, _ = harness.Homeward(t, "recover", "--without", "south-1", "--cluster", oldFile)
+		return mentions(out, "these disks are old", "not confirmed")
+	})
+	_, rest, _ := strings.Cut(out, "verified through ")
+	through, err := time.Parse(time.RFC3339, strings.TrimSuffix(strings.Fields(rest + " none")[0], "."))
+	must(t, err)
+	if through.Before(kept.DecidedAt.AsTime().Truncate(time.Second)) || !through.Before(forgotten.DecidedAt.AsTime()) {
+		t.Errorf("the disks have a bet of %v and lack one of %v, but are verified through %v", kept.DecidedAt.AsTime(), forgotten.DecidedAt.AsTime(), through)
+	}
+	if claim := regexp.MustCompile(`(?i)(no answered bet|nothing) is lost|loses no|hold every`).FindString(out); claim != "" {
+		t.Errorf("it claims %q:\n%s", claim, out)
 	}
 }
 
@@ -124,7 +141,7 @@ func TestRecoverSeesTheVotersOnADrainingNode(t *testing.T) {
 
 	await(t, "the status to ask for an operator", func() error {
 		out, _ := harness.Homeward(t, on(c.options.Dir, "status")...) // It fails until some node is up.
-		return mentions(out, "6 of 6 nodes answer", "run homeward recover --without south-1\n")
+		return mentions(out, "6 of 6 nodes answer", "Run homeward recover --without south-1.")
 	})
 	c.operate("recover --yes --without south-1", "Most of each shard's voters still have their data", "4 of 4 shards take bets")
 	c.acceptEverywhere("north-1")
@@ -133,7 +150,7 @@ func TestRecoverSeesTheVotersOnADrainingNode(t *testing.T) {
 
 // All three replicas that hold a bet are lost. The witness was in touch, so it has the
 // longest log, but it skipped the bet itself and cannot give it to anyone.
-func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
+func TestRecoverRefusesToLoseABetAndSalvageGoesOn(t *testing.T) {
 	slow(t)
 	c := start(t, rig.Options{})
 	kept := c.accept("north-1", derby).Record
@@ -156,10 +173,9 @@ func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
 	c.fault("start", "south-1")
 	c.awaitFound("south-1", "empty")
 
-	const command = "recover --without north --without south-1 --yes"
-	c.mustRefuse(command, "may give up acknowledged bets", "3 of its 5 voters are lost", "certainly gone", "--accept-loss")
-	c.mustRefuse("status", "0 of 4 shards take bets")
-	c.operate(command+" --accept-loss", "certainly gone", "4 of 4 shards take bets")
+	c.mustRefuse("recover --without north --without south-1 --yes", "may give up acknowledged bets", "3 of its 5 voters are lost", "no voter has them", "homeward salvage")
+	c.mustRefuse("status", "0 of 4 shards take bets", "homeward salvage --without north")
+	c.salvage("north,south-1")
 
 	c.shown = []*pb.Record{kept}
 	if r := c.resolve("south-2", lost); r.Outcome != pb.Outcome_OUTCOME_ABORTED {
@@ -169,8 +185,8 @@ func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
 	c.audit("south")
 }
 
-// South goes on without North, and then North without South. Neither recovery knows of the other.
-func TestRecoveriesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
+// South goes on without North, and then North without South. Neither knows of the other.
+func TestASalvageSharesNoEpochWithARecoveryThatItKnowsNothingOf(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several recoveries")
 	}
@@ -196,7 +212,7 @@ func TestRecoveriesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
 	c.fault("start", "north", "witness")
 	c.awaitFound("witness", "empty")
 	c.awaitRefusal("north-1", derby, "unavailable")
-	c.operate("recover --without south --without witness --yes --accept-loss", "4 of 4 shards take bets")
+	c.salvage("south,witness")
 	bet := c.newBet(derby)
 	original := c.place("north-1", bet).Record
 	if original.Epoch == givenUp.Epoch {
@@ -205,6 +221,7 @@ func TestRecoveriesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
 	c.mustRefuse("backup "+backup, "cannot be continued")
 
 	c.fault("start", "south")
+	c.emptyAsAsked("south-1")
 	c.awaitEveryCopy()
 	c.fault("kill", "north")
 	c.mustEqual(c.resolve("south-1", bet), original)
@@ -221,7 +238,7 @@ func startSmall(t *testing.T, o rig.Options) *cluster {
 	return c
 }
 
-func TestOldDisksInEverySiteWaitForAnOperatorToAcceptTheLoss(t *testing.T) {
+func TestOldDisksInEverySiteWaitForASalvage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a cluster through a rollback and a recovery")
 	}
@@ -242,9 +259,9 @@ func TestOldDisksInEverySiteWaitForAnOperatorToAcceptTheLoss(t *testing.T) {
 
 	await(t, "the status to own up", func() error {
 		out, _ := harness.Homeward(t, on(c.options.Dir, "status")...) // It fails while a shard has no owner.
-		return mentions(out, "Are bets safe? No", "run homeward recover --accept-loss")
+		return mentions(out, "Are bets safe? No", "run homeward salvage.")
 	})
-	c.operate("recover --accept-loss --yes", "certainly gone", "4 of 4 shards take bets")
+	c.salvage("")
 	c.shown = []*pb.Record{kept}
 	c.acceptEverywhere("south-1")
 	c.audit("north", "south")
@@ -255,8 +272,14 @@ func (c *cluster) awaitAsked(without string) {
 	c.t.Helper()
 	await(c.t, "the status to ask for an operator", func() error {
 		out, _ := harness.Homeward(c.t, on(c.options.Dir, "status")...) // It fails until some node is up.
-		return mentions(out, "0 of 4 shards take bets", "run homeward recover --without "+without+"\n")
+		return mentions(out, "0 of 4 shards take bets", "Run homeward recover --without "+without+".")
 	})
+}
+
+// awaitStopped waits until a node has found that its shards need an operator.
+func (c *cluster) awaitStopped(node string) {
+	c.t.Helper()
+	c.awaitReplica(node, derby, "to ask for an operator", func(r *pb.Replica) bool { return r.Cure != pb.Cure_CURE_UNSPECIFIED })
 }
 
 // recoverAsAsked runs the recovery that the status asks for, which must be free of risk.
@@ -298,7 +321,7 @@ func TestADrainedNodesOldDiskCountsUntilItHasRetired(t *testing.T) {
 }
 
 // North-2 has replaced north-1, which still runs. Both voters in the regions then lose their disks.
-func TestARecoveryGoesOnFromTheLogOfADrainedNode(t *testing.T) {
+func TestASalvageGoesOnFromTheLogOfADrainedNode(t *testing.T) {
 	skipIfShort(t)
 	c := startSmall(t, rig.Options{Nodes: 1, Copies: 1, Spares: 1})
 	bet := c.newBet(derby)
@@ -316,11 +339,10 @@ func TestARecoveryGoesOnFromTheLogOfADrainedNode(t *testing.T) {
 	c.fault("start", "north-2", "south-1")
 	await(t, "the status to own up", func() error {
 		out, _ := harness.Homeward(t, on(c.options.Dir, "status")...) // It fails while a shard has no owner.
-		return mentions(out, "4 of 4 nodes answer", "0 of 4 shards take bets", "run homeward recover --accept-loss")
+		return mentions(out, "4 of 4 nodes answer", "0 of 4 shards take bets", "run homeward salvage --without north-2,south-1.")
 	})
-	left := c.awaitReplica("north-1", derby, "to show what it has kept", func(*pb.Replica) bool { return true })
-	c.mustRefuse("recover --without north-2,south-1 --yes", fmt.Sprintf("the remaining log ends at entry %d;", left.Committed))
-	c.operate("recover --accept-loss --yes", "4 of 4 shards take bets")
+	c.mustRefuse("recover --without north-2,south-1 --yes", "2 of its 3 voters are lost", "homeward salvage")
+	c.salvage("north-2,south-1")
 
 	c.mustEqual(c.place("south-1", bet).Record, original)
 	c.acceptEverywhere("north-2")

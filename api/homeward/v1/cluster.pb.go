@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -21,6 +22,119 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+// GenerationKind says how a generation began.
+type GenerationKind int32
+
+const (
+	GenerationKind_GENERATION_KIND_UNSPECIFIED GenerationKind = 0
+	// The cluster is older than generations.
+	GenerationKind_GENERATION_KIND_UPGRADED GenerationKind = 1
+	// By homeward found.
+	GenerationKind_GENERATION_KIND_FOUNDED GenerationKind = 2
+	// By homeward salvage.
+	GenerationKind_GENERATION_KIND_SALVAGED GenerationKind = 3
+	// By homeward restore.
+	GenerationKind_GENERATION_KIND_RESTORED GenerationKind = 4
+)
+
+// Enum value maps for GenerationKind.
+var (
+	GenerationKind_name = map[int32]string{
+		0: "GENERATION_KIND_UNSPECIFIED",
+		1: "GENERATION_KIND_UPGRADED",
+		2: "GENERATION_KIND_FOUNDED",
+		3: "GENERATION_KIND_SALVAGED",
+		4: "GENERATION_KIND_RESTORED",
+	}
+	GenerationKind_value = map[string]int32{
+		"GENERATION_KIND_UNSPECIFIED": 0,
+		"GENERATION_KIND_UPGRADED":    1,
+		"GENERATION_KIND_FOUNDED":     2,
+		"GENERATION_KIND_SALVAGED":    3,
+		"GENERATION_KIND_RESTORED":    4,
+	}
+)
+
+func (x GenerationKind) Enum() *GenerationKind {
+	p := new(GenerationKind)
+	*p = x
+	return p
+}
+
+func (x GenerationKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GenerationKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_homeward_v1_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (GenerationKind) Type() protoreflect.EnumType {
+	return &file_homeward_v1_cluster_proto_enumTypes[0]
+}
+
+func (x GenerationKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GenerationKind.Descriptor instead.
+func (GenerationKind) EnumDescriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+// Cure is what a replica finds that its shard needs from an operator.
+type Cure int32
+
+const (
+	// Nothing, or only that the silent nodes are started.
+	Cure_CURE_UNSPECIFIED Cure = 0
+	// homeward recover, without the voters that have lost their data.
+	Cure_CURE_RECOVER Cure = 1
+	// homeward salvage: there is no way on that is sure to lose nothing.
+	Cure_CURE_SALVAGE Cure = 2
+)
+
+// Enum value maps for Cure.
+var (
+	Cure_name = map[int32]string{
+		0: "CURE_UNSPECIFIED",
+		1: "CURE_RECOVER",
+		2: "CURE_SALVAGE",
+	}
+	Cure_value = map[string]int32{
+		"CURE_UNSPECIFIED": 0,
+		"CURE_RECOVER":     1,
+		"CURE_SALVAGE":     2,
+	}
+)
+
+func (x Cure) Enum() *Cure {
+	p := new(Cure)
+	*p = x
+	return p
+}
+
+func (x Cure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cure) Descriptor() protoreflect.EnumDescriptor {
+	return file_homeward_v1_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (Cure) Type() protoreflect.EnumType {
+	return &file_homeward_v1_cluster_proto_enumTypes[1]
+}
+
+func (x Cure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cure.Descriptor instead.
+func (Cure) EnumDescriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
 
 // Role is what a replica can do for clients just now.
 type Role int32
@@ -74,11 +188,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_cluster_proto_enumTypes[0].Descriptor()
+	return file_homeward_v1_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_homeward_v1_cluster_proto_enumTypes[0]
+	return &file_homeward_v1_cluster_proto_enumTypes[2]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -87,7 +201,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{0}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 // Slowness is the main cause of a node's being slow.
@@ -131,11 +245,11 @@ func (x Slowness) String() string {
 }
 
 func (Slowness) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_cluster_proto_enumTypes[1].Descriptor()
+	return file_homeward_v1_cluster_proto_enumTypes[3].Descriptor()
 }
 
 func (Slowness) Type() protoreflect.EnumType {
-	return &file_homeward_v1_cluster_proto_enumTypes[1]
+	return &file_homeward_v1_cluster_proto_enumTypes[3]
 }
 
 func (x Slowness) Number() protoreflect.EnumNumber {
@@ -144,7 +258,7 @@ func (x Slowness) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slowness.Descriptor instead.
 func (Slowness) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{1}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 type GetStatusRequest struct {
@@ -232,9 +346,15 @@ type GetStatusResponse struct {
 	// The shards whose replicas here have neither caught up nor retired since it started, even
 	// if they have moved away. Its disk may be an old one, so those do not have every copy.
 	MayBeOld []string `protobuf:"bytes,24,rep,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
-	// The names of former members. A release that speaks no protocol after 7 lists none.
-	RemovedNodes  []string  `protobuf:"bytes,25,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	Protocol      *Protocol `protobuf:"bytes,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The names of former members.
+	RemovedNodes []string  `protobuf:"bytes,25,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	Protocol     *Protocol `protobuf:"bytes,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The history that its disk belongs to. Absent while the disk is empty, and with routes_only.
+	Generation *Generation `protobuf:"bytes,31,opt,name=generation,proto3" json:"generation,omitempty"`
+	// One that it has saved for homeward found or homeward salvage, and has yet to begin.
+	NextGeneration *Generation `protobuf:"bytes,32,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
+	// One of those commands has stopped it. It neither votes nor answers.
+	Stopped       bool `protobuf:"varint,33,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +536,136 @@ func (x *GetStatusResponse) GetProtocol() *Protocol {
 	return nil
 }
 
+func (x *GetStatusResponse) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetNextGeneration() *Generation {
+	if x != nil {
+		return x.NextGeneration
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+// Generation names one history of the ledger. Only homeward found, salvage and restore make one.
+type Generation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 hex digits.
+	Id   string         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind GenerationKind `protobuf:"varint,2,opt,name=kind,proto3,enum=homeward.v1.GenerationKind" json:"kind,omitempty"`
+	// When it was made, by the operator's clock. Absent for an upgraded cluster.
+	MadeAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
+	// The nodes that a salvage gave up.
+	Without []string `protobuf:"bytes,4,rep,name=without,proto3" json:"without,omitempty"`
+	// The halt that it began with, if any.
+	Halt string `protobuf:"bytes,5,opt,name=halt,proto3" json:"halt,omitempty"`
+	// Each shard was kept up to some record, with none missing before it. This is the time of the
+	// earliest such record. Bets that were answered after it may have been given up. Absent if no record was kept.
+	VerifiedThrough *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=verified_through,json=verifiedThrough,proto3" json:"verified_through,omitempty"`
+	// The time of the latest such record.
+	NewestKept *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=newest_kept,json=newestKept,proto3" json:"newest_kept,omitempty"`
+	// The generations that it descends from, oldest first. Those list none themselves.
+	Earlier       []*Generation `protobuf:"bytes,8,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Generation) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Generation) GetKind() GenerationKind {
+	if x != nil {
+		return x.Kind
+	}
+	return GenerationKind_GENERATION_KIND_UNSPECIFIED
+}
+
+func (x *Generation) GetMadeAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MadeAt
+	}
+	return nil
+}
+
+func (x *Generation) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *Generation) GetHalt() string {
+	if x != nil {
+		return x.Halt
+	}
+	return ""
+}
+
+func (x *Generation) GetVerifiedThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.VerifiedThrough
+	}
+	return nil
+}
+
+func (x *Generation) GetNewestKept() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NewestKept
+	}
+	return nil
+}
+
+func (x *Generation) GetEarlier() []*Generation {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 // Protocol gives versions of the protocol between nodes. It does not concern clients.
 type Protocol struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -430,7 +680,7 @@ type Protocol struct {
 
 func (x *Protocol) Reset() {
 	*x = Protocol{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +692,7 @@ func (x *Protocol) String() string {
 func (*Protocol) ProtoMessage() {}
 
 func (x *Protocol) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +705,7 @@ func (x *Protocol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protocol.ProtoReflect.Descriptor instead.
 func (*Protocol) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Protocol) GetInForce() uint32 {
@@ -493,7 +743,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +755,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +768,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Node) GetName() string {
@@ -569,7 +819,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +831,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +844,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Route) GetShard() string {
@@ -692,27 +942,27 @@ type Replica struct {
 	// From the owner only: the entries that catch_up stands for. They are what the majority
 	// that would take over lacks, which may be more than the best replica does.
 	Lag uint64 `protobuf:"varint,22,opt,name=lag,proto3" json:"lag,omitempty"`
-	// The epoch of the entry at last, which may be later than the grant. Earlier releases leave it out.
+	// The epoch of the entry at last, which may be later than the grant.
 	LastEpoch uint64 `protobuf:"varint,23,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// Only with lost_data: its node is not meant to keep this shard, by the list of nodes that it has.
 	Unassigned bool `protobuf:"varint,24,opt,name=unassigned,proto3" json:"unassigned,omitempty"`
-	// Only if its log ends in a recovery of which it has committed no grant: the index of the entry before that recovery.
-	BeforeRecovery uint64 `protobuf:"varint,25,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
-	// The epoch of that entry.
-	BeforeRecoveryEpoch uint64 `protobuf:"varint,26,opt,name=before_recovery_epoch,json=beforeRecoveryEpoch,proto3" json:"before_recovery_epoch,omitempty"`
-	// Where the log ended before each such recovery, oldest first. The first is before_recovery, even if that log was empty.
-	BeforeRecoveries []*LogEnd `protobuf:"bytes,27,rep,name=before_recoveries,json=beforeRecoveries,proto3" json:"before_recoveries,omitempty"`
-	// Only with before_recoveries: the log has no record after the first of those.
-	NoRecordSinceRecovery bool `protobuf:"varint,28,opt,name=no_record_since_recovery,json=noRecordSinceRecovery,proto3" json:"no_record_since_recovery,omitempty"`
 	// Its disk has stopped finishing writes, so it counts towards no majority.
-	DiskHung      bool `protobuf:"varint,29,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskHung bool `protobuf:"varint,29,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
+	// Its disk has so little room that it takes no entries.
+	Exhausted bool `protobuf:"varint,30,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	// What would end the wait, if the silent nodes stay away.
+	Cure Cure `protobuf:"varint,31,opt,name=cure,proto3,enum=homeward.v1.Cure" json:"cure,omitempty"`
+	// It was emptied, and is fetching the log. Until it reaches this entry, it votes only for a log that does.
+	Floor *LogEnd `protobuf:"bytes,32,opt,name=floor,proto3" json:"floor,omitempty"`
+	// When the newest record that it has applied was decided. Absent at the witness, and if there is none.
+	NewestRecordAt *timestamppb.Timestamp `protobuf:"bytes,33,opt,name=newest_record_at,json=newestRecordAt,proto3" json:"newest_record_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +974,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +987,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Replica) GetShard() string {
@@ -915,39 +1165,39 @@ func (x *Replica) GetUnassigned() bool {
 	return false
 }
 
-func (x *Replica) GetBeforeRecovery() uint64 {
-	if x != nil {
-		return x.BeforeRecovery
-	}
-	return 0
-}
-
-func (x *Replica) GetBeforeRecoveryEpoch() uint64 {
-	if x != nil {
-		return x.BeforeRecoveryEpoch
-	}
-	return 0
-}
-
-func (x *Replica) GetBeforeRecoveries() []*LogEnd {
-	if x != nil {
-		return x.BeforeRecoveries
-	}
-	return nil
-}
-
-func (x *Replica) GetNoRecordSinceRecovery() bool {
-	if x != nil {
-		return x.NoRecordSinceRecovery
-	}
-	return false
-}
-
 func (x *Replica) GetDiskHung() bool {
 	if x != nil {
 		return x.DiskHung
 	}
 	return false
+}
+
+func (x *Replica) GetExhausted() bool {
+	if x != nil {
+		return x.Exhausted
+	}
+	return false
+}
+
+func (x *Replica) GetCure() Cure {
+	if x != nil {
+		return x.Cure
+	}
+	return Cure_CURE_UNSPECIFIED
+}
+
+func (x *Replica) GetFloor() *LogEnd {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *Replica) GetNewestRecordAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NewestRecordAt
+	}
+	return nil
 }
 
 // The last entry of a log. Both fields are zero if it is empty.
@@ -963,7 +1213,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1225,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1238,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogEnd) GetLast() uint64 {
@@ -1017,7 +1267,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1279,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1292,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetEpoch() uint64 {
@@ -1080,7 +1330,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1342,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1355,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Follower) GetNode() string {
@@ -1145,7 +1395,7 @@ type Speed struct {
 
 func (x *Speed) Reset() {
 	*x = Speed{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1407,7 @@ func (x *Speed) String() string {
 func (*Speed) ProtoMessage() {}
 
 func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1420,7 @@ func (x *Speed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speed.ProtoReflect.Descriptor instead.
 func (*Speed) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Speed) GetSlow() Slowness {
@@ -1212,14 +1462,16 @@ type Peer struct {
 	// By the path in use.
 	RoundTrip *durationpb.Duration `protobuf:"bytes,7,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	// As it last described itself.
-	Speed         *Speed `protobuf:"bytes,8,opt,name=speed,proto3" json:"speed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Speed *Speed `protobuf:"bytes,8,opt,name=speed,proto3" json:"speed,omitempty"`
+	// The id of its generation, if that is not this node's. They then exchange nothing else.
+	OtherGeneration string `protobuf:"bytes,9,opt,name=other_generation,json=otherGeneration,proto3" json:"other_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1483,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1496,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Peer) GetNode() string {
@@ -1303,6 +1555,13 @@ func (x *Peer) GetSpeed() *Speed {
 	return nil
 }
 
+func (x *Peer) GetOtherGeneration() string {
+	if x != nil {
+		return x.OtherGeneration
+	}
+	return ""
+}
+
 // Disk describes a node's storage.
 type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1343,7 +1602,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1614,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1627,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Disk) GetIncarnation() uint64 {
@@ -1472,23 +1731,14 @@ func (x *Disk) GetDamagedRuns() int64 {
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes to do without.
-	Without []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
-	// Elect an owner even where most of a shard's voters are dead or have lost their
-	// data. Acknowledged records may then be lost. Without this, such shards go on waiting.
-	AcceptLoss bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	// Unless it is empty, loss is accepted only in these shards.
-	OnlyIn []string `protobuf:"bytes,3,rep,name=only_in,json=onlyIn,proto3" json:"only_in,omitempty"`
-	// What the operator was told would remain. A shard goes on waiting rather than keep less.
-	Kept []*KeptLog `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
-	// Unless it is empty, the request permits no election, and the other fields are ignored. It has the node set these logs aside, and restart.
-	SetAside      []*CutShortLog `protobuf:"bytes,5,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	Without       []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1750,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1763,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoverRequest) GetWithout() []string {
@@ -1521,162 +1771,6 @@ func (x *RecoverRequest) GetWithout() []string {
 		return x.Without
 	}
 	return nil
-}
-
-func (x *RecoverRequest) GetAcceptLoss() bool {
-	if x != nil {
-		return x.AcceptLoss
-	}
-	return false
-}
-
-func (x *RecoverRequest) GetOnlyIn() []string {
-	if x != nil {
-		return x.OnlyIn
-	}
-	return nil
-}
-
-func (x *RecoverRequest) GetKept() []*KeptLog {
-	if x != nil {
-		return x.Kept
-	}
-	return nil
-}
-
-func (x *RecoverRequest) GetSetAside() []*CutShortLog {
-	if x != nil {
-		return x.SetAside
-	}
-	return nil
-}
-
-// The log of a recovery that was cut short before it made any record. A node whose log of that shard is any other keeps it.
-type CutShortLog struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shard, such as "north/0".
-	Shard string `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Where the log ends.
-	End           *LogEnd `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CutShortLog) Reset() {
-	*x = CutShortLog{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CutShortLog) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CutShortLog) ProtoMessage() {}
-
-func (x *CutShortLog) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CutShortLog.ProtoReflect.Descriptor instead.
-func (*CutShortLog) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *CutShortLog) GetShard() string {
-	if x != nil {
-		return x.Shard
-	}
-	return ""
-}
-
-func (x *CutShortLog) GetEnd() *LogEnd {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-// The least of a shard's log that a recovery which accepts loss may keep.
-type KeptLog struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shard, such as "north/0".
-	Shard string `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The index of the last entry.
-	Last uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	// The newest epoch that is known to have had an owner. A shorter log will do if a later owner wrote it.
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// A log that ends in an earlier epoch than this is a deposed owner's, and will not do however long it is.
-	LeastEpoch    uint64 `protobuf:"varint,4,opt,name=least_epoch,json=leastEpoch,proto3" json:"least_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeptLog) Reset() {
-	*x = KeptLog{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeptLog) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeptLog) ProtoMessage() {}
-
-func (x *KeptLog) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeptLog.ProtoReflect.Descriptor instead.
-func (*KeptLog) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *KeptLog) GetShard() string {
-	if x != nil {
-		return x.Shard
-	}
-	return ""
-}
-
-func (x *KeptLog) GetLast() uint64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
-}
-
-func (x *KeptLog) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *KeptLog) GetLeastEpoch() uint64 {
-	if x != nil {
-		return x.LeastEpoch
-	}
-	return 0
 }
 
 type RecoverResponse struct {
@@ -1690,7 +1784,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1796,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1809,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoverResponse) GetIgnored() bool {
@@ -1725,14 +1819,104 @@ func (x *RecoverResponse) GetIgnored() bool {
 	return false
 }
 
+type ObeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The step, as JSON.
+	Step          []byte `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObeyRequest) Reset() {
+	*x = ObeyRequest{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObeyRequest) ProtoMessage() {}
+
+func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObeyRequest.ProtoReflect.Descriptor instead.
+func (*ObeyRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ObeyRequest) GetStep() []byte {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+type ObeyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's reply, as JSON.
+	Reply         []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObeyResponse) Reset() {
+	*x = ObeyResponse{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObeyResponse) ProtoMessage() {}
+
+func (x *ObeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObeyResponse.ProtoReflect.Descriptor instead.
+func (*ObeyResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ObeyResponse) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
 var File_homeward_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
+	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xf5\x05\n" +
+	"routesOnly\"\x8a\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -1756,7 +1940,23 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"may_be_old\x18\x18 \x03(\tR\bmayBeOld\x12#\n" +
 	"\rremoved_nodes\x18\x19 \x03(\tR\fremovedNodes\x121\n" +
-	"\bprotocol\x18\x1e \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol\"U\n" +
+	"\bprotocol\x18\x1e \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol\x127\n" +
+	"\n" +
+	"generation\x18\x1f \x01(\v2\x17.homeward.v1.GenerationR\n" +
+	"generation\x12@\n" +
+	"\x0fnext_generation\x18  \x01(\v2\x17.homeward.v1.GenerationR\x0enextGeneration\x12\x18\n" +
+	"\astopped\x18! \x01(\bR\astopped\"\xe7\x02\n" +
+	"\n" +
+	"Generation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1b.homeward.v1.GenerationKindR\x04kind\x123\n" +
+	"\amade_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06madeAt\x12\x18\n" +
+	"\awithout\x18\x04 \x03(\tR\awithout\x12\x12\n" +
+	"\x04halt\x18\x05 \x01(\tR\x04halt\x12E\n" +
+	"\x10verified_through\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0fverifiedThrough\x12;\n" +
+	"\vnewest_kept\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"newestKept\x121\n" +
+	"\aearlier\x18\b \x03(\v2\x17.homeward.v1.GenerationR\aearlier\"U\n" +
 	"\bProtocol\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\rR\ainForce\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\rR\x06oldest\x12\x16\n" +
@@ -1772,7 +1972,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x9f\b\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x83\b\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1802,12 +2002,12 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"last_epoch\x18\x17 \x01(\x04R\tlastEpoch\x12\x1e\n" +
 	"\n" +
 	"unassigned\x18\x18 \x01(\bR\n" +
-	"unassigned\x12'\n" +
-	"\x0fbefore_recovery\x18\x19 \x01(\x04R\x0ebeforeRecovery\x122\n" +
-	"\x15before_recovery_epoch\x18\x1a \x01(\x04R\x13beforeRecoveryEpoch\x12@\n" +
-	"\x11before_recoveries\x18\x1b \x03(\v2\x13.homeward.v1.LogEndR\x10beforeRecoveries\x127\n" +
-	"\x18no_record_since_recovery\x18\x1c \x01(\bR\x15noRecordSinceRecovery\x12\x1b\n" +
-	"\tdisk_hung\x18\x1d \x01(\bR\bdiskHung\"2\n" +
+	"unassigned\x12\x1b\n" +
+	"\tdisk_hung\x18\x1d \x01(\bR\bdiskHung\x12\x1c\n" +
+	"\texhausted\x18\x1e \x01(\bR\texhausted\x12%\n" +
+	"\x04cure\x18\x1f \x01(\x0e2\x11.homeward.v1.CureR\x04cure\x12)\n" +
+	"\x05floor\x18  \x01(\v2\x13.homeward.v1.LogEndR\x05floor\x12D\n" +
+	"\x10newest_record_at\x18! \x01(\v2\x1a.google.protobuf.TimestampR\x0enewestRecordAtJ\x04\b\x19\x10\x1d\"2\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"K\n" +
@@ -1822,7 +2022,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05Speed\x12)\n" +
 	"\x04slow\x18\x01 \x01(\x0e2\x15.homeward.v1.SlownessR\x04slow\x126\n" +
 	"\tsync_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\x12>\n" +
-	"\rturn_lateness\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fturnLateness\"\x88\x02\n" +
+	"\rturn_lateness\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fturnLateness\"\xb3\x02\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x121\n" +
@@ -1832,7 +2032,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04late\x18\x06 \x01(\bR\x04late\x128\n" +
 	"\n" +
 	"round_trip\x18\a \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x12(\n" +
-	"\x05speed\x18\b \x01(\v2\x12.homeward.v1.SpeedR\x05speed\"\xd8\x03\n" +
+	"\x05speed\x18\b \x01(\v2\x12.homeward.v1.SpeedR\x05speed\x12)\n" +
+	"\x10other_generation\x18\t \x01(\tR\x0fotherGeneration\"\xd8\x03\n" +
 	"\x04Disk\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12\x14\n" +
@@ -1850,25 +2051,25 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\v \x01(\x03R\freserveBytes\x12\x12\n" +
 	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
-	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRunsJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"\xc5\x01\n" +
+	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRunsJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"W\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
-	"\awithout\x18\x01 \x03(\tR\awithout\x12\x1f\n" +
-	"\vaccept_loss\x18\x02 \x01(\bR\n" +
-	"acceptLoss\x12\x17\n" +
-	"\aonly_in\x18\x03 \x03(\tR\x06onlyIn\x12(\n" +
-	"\x04kept\x18\x04 \x03(\v2\x14.homeward.v1.KeptLogR\x04kept\x125\n" +
-	"\tset_aside\x18\x05 \x03(\v2\x18.homeward.v1.CutShortLogR\bsetAside\"J\n" +
-	"\vCutShortLog\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
-	"\x03end\x18\x02 \x01(\v2\x13.homeward.v1.LogEndR\x03end\"j\n" +
-	"\aKeptLog\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
-	"\vleast_epoch\x18\x04 \x01(\x04R\n" +
-	"leastEpoch\"+\n" +
+	"\awithout\x18\x01 \x03(\tR\awithoutJ\x04\b\x02\x10\x06R\vaccept_lossR\aonly_inR\x04keptR\tset_aside\"+\n" +
 	"\x0fRecoverResponse\x12\x18\n" +
-	"\aignored\x18\x01 \x01(\bR\aignored*\x89\x01\n" +
+	"\aignored\x18\x01 \x01(\bR\aignored\"!\n" +
+	"\vObeyRequest\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\fR\x04step\"$\n" +
+	"\fObeyResponse\x12\x14\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply*\xa8\x01\n" +
+	"\x0eGenerationKind\x12\x1f\n" +
+	"\x1bGENERATION_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18GENERATION_KIND_UPGRADED\x10\x01\x12\x1b\n" +
+	"\x17GENERATION_KIND_FOUNDED\x10\x02\x12\x1c\n" +
+	"\x18GENERATION_KIND_SALVAGED\x10\x03\x12\x1c\n" +
+	"\x18GENERATION_KIND_RESTORED\x10\x04*@\n" +
+	"\x04Cure\x12\x14\n" +
+	"\x10CURE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fCURE_RECOVER\x10\x01\x12\x10\n" +
+	"\fCURE_SALVAGE\x10\x02*\x89\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eROLE_UNVOUCHED\x10\x01\x12\r\n" +
@@ -1881,10 +2082,11 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x14SLOWNESS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSLOWNESS_DISK\x10\x01\x12\x10\n" +
 	"\fSLOWNESS_CPU\x10\x02\x12\x12\n" +
-	"\x0eSLOWNESS_LINKS\x10\x032\xa7\x01\n" +
+	"\x0eSLOWNESS_LINKS\x10\x032\xe4\x01\n" +
 	"\x0eClusterService\x12O\n" +
 	"\tGetStatus\x12\x1d.homeward.v1.GetStatusRequest\x1a\x1e.homeward.v1.GetStatusResponse\"\x03\x90\x02\x02\x12D\n" +
-	"\aRecover\x12\x1b.homeward.v1.RecoverRequest\x1a\x1c.homeward.v1.RecoverResponseB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
+	"\aRecover\x12\x1b.homeward.v1.RecoverRequest\x1a\x1c.homeward.v1.RecoverResponse\x12;\n" +
+	"\x04Obey\x12\x18.homeward.v1.ObeyRequest\x1a\x19.homeward.v1.ObeyResponseB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
 
 var (
 	file_homeward_v1_cluster_proto_rawDescOnce sync.Once
@@ -1898,64 +2100,76 @@ func file_homeward_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_cluster_proto_rawDescData
 }
 
-var file_homeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_homeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_homeward_v1_cluster_proto_goTypes = []any{
-	(Role)(0),                   // 0: homeward.v1.Role
-	(Slowness)(0),               // 1: homeward.v1.Slowness
-	(*GetStatusRequest)(nil),    // 2: homeward.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),   // 3: homeward.v1.GetStatusResponse
-	(*Protocol)(nil),            // 4: homeward.v1.Protocol
-	(*Node)(nil),                // 5: homeward.v1.Node
-	(*Route)(nil),               // 6: homeward.v1.Route
-	(*Replica)(nil),             // 7: homeward.v1.Replica
-	(*LogEnd)(nil),              // 8: homeward.v1.LogEnd
-	(*Grant)(nil),               // 9: homeward.v1.Grant
-	(*Follower)(nil),            // 10: homeward.v1.Follower
-	(*Speed)(nil),               // 11: homeward.v1.Speed
-	(*Peer)(nil),                // 12: homeward.v1.Peer
-	(*Disk)(nil),                // 13: homeward.v1.Disk
-	(*RecoverRequest)(nil),      // 14: homeward.v1.RecoverRequest
-	(*CutShortLog)(nil),         // 15: homeward.v1.CutShortLog
-	(*KeptLog)(nil),             // 16: homeward.v1.KeptLog
-	(*RecoverResponse)(nil),     // 17: homeward.v1.RecoverResponse
-	(*Origin)(nil),              // 18: homeward.v1.Origin
-	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
+	(GenerationKind)(0),           // 0: homeward.v1.GenerationKind
+	(Cure)(0),                     // 1: homeward.v1.Cure
+	(Role)(0),                     // 2: homeward.v1.Role
+	(Slowness)(0),                 // 3: homeward.v1.Slowness
+	(*GetStatusRequest)(nil),      // 4: homeward.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 5: homeward.v1.GetStatusResponse
+	(*Generation)(nil),            // 6: homeward.v1.Generation
+	(*Protocol)(nil),              // 7: homeward.v1.Protocol
+	(*Node)(nil),                  // 8: homeward.v1.Node
+	(*Route)(nil),                 // 9: homeward.v1.Route
+	(*Replica)(nil),               // 10: homeward.v1.Replica
+	(*LogEnd)(nil),                // 11: homeward.v1.LogEnd
+	(*Grant)(nil),                 // 12: homeward.v1.Grant
+	(*Follower)(nil),              // 13: homeward.v1.Follower
+	(*Speed)(nil),                 // 14: homeward.v1.Speed
+	(*Peer)(nil),                  // 15: homeward.v1.Peer
+	(*Disk)(nil),                  // 16: homeward.v1.Disk
+	(*RecoverRequest)(nil),        // 17: homeward.v1.RecoverRequest
+	(*RecoverResponse)(nil),       // 18: homeward.v1.RecoverResponse
+	(*ObeyRequest)(nil),           // 19: homeward.v1.ObeyRequest
+	(*ObeyResponse)(nil),          // 20: homeward.v1.ObeyResponse
+	(*Origin)(nil),                // 21: homeward.v1.Origin
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
 }
 var file_homeward_v1_cluster_proto_depIdxs = []int32{
-	5,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
-	6,  // 1: homeward.v1.GetStatusResponse.routes:type_name -> homeward.v1.Route
-	7,  // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
-	12, // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
-	13, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
-	18, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
-	11, // 6: homeward.v1.GetStatusResponse.speed:type_name -> homeward.v1.Speed
-	4,  // 7: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
-	0,  // 8: homeward.v1.Replica.role:type_name -> homeward.v1.Role
-	9,  // 9: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	19, // 10: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
-	10, // 11: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	19, // 12: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	19, // 13: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
-	8,  // 14: homeward.v1.Replica.before_recoveries:type_name -> homeward.v1.LogEnd
-	1,  // 15: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
-	19, // 16: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
-	19, // 17: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
-	19, // 18: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	19, // 19: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
-	11, // 20: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
-	16, // 21: homeward.v1.RecoverRequest.kept:type_name -> homeward.v1.KeptLog
-	15, // 22: homeward.v1.RecoverRequest.set_aside:type_name -> homeward.v1.CutShortLog
-	8,  // 23: homeward.v1.CutShortLog.end:type_name -> homeward.v1.LogEnd
-	2,  // 24: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	14, // 25: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	3,  // 26: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	17, // 27: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	26, // [26:28] is the sub-list for method output_type
-	24, // [24:26] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
+	9,  // 1: homeward.v1.GetStatusResponse.routes:type_name -> homeward.v1.Route
+	10, // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
+	15, // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
+	16, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
+	21, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
+	14, // 6: homeward.v1.GetStatusResponse.speed:type_name -> homeward.v1.Speed
+	7,  // 7: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
+	6,  // 8: homeward.v1.GetStatusResponse.generation:type_name -> homeward.v1.Generation
+	6,  // 9: homeward.v1.GetStatusResponse.next_generation:type_name -> homeward.v1.Generation
+	0,  // 10: homeward.v1.Generation.kind:type_name -> homeward.v1.GenerationKind
+	22, // 11: homeward.v1.Generation.made_at:type_name -> google.protobuf.Timestamp
+	22, // 12: homeward.v1.Generation.verified_through:type_name -> google.protobuf.Timestamp
+	22, // 13: homeward.v1.Generation.newest_kept:type_name -> google.protobuf.Timestamp
+	6,  // 14: homeward.v1.Generation.earlier:type_name -> homeward.v1.Generation
+	2,  // 15: homeward.v1.Replica.role:type_name -> homeward.v1.Role
+	12, // 16: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
+	23, // 17: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	13, // 18: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
+	23, // 19: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	23, // 20: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	1,  // 21: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
+	11, // 22: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
+	22, // 23: homeward.v1.Replica.newest_record_at:type_name -> google.protobuf.Timestamp
+	3,  // 24: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
+	23, // 25: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
+	23, // 26: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
+	23, // 27: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	23, // 28: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
+	14, // 29: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
+	4,  // 30: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	17, // 31: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	19, // 32: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
+	5,  // 33: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	18, // 34: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	20, // 35: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
+	33, // [33:36] is the sub-list for method output_type
+	30, // [30:33] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }
@@ -1969,8 +2183,8 @@ func file_homeward_v1_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_cluster_proto_rawDesc), len(file_homeward_v1_cluster_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   16,
+			NumEnums:      4,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

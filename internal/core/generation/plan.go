@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -43,6 +44,8 @@ type Summary struct {
 	Without    []topology.NodeID   `json:",omitempty"` // The nodes that a salvage gave up.
 	Note       string              `json:",omitzero"`  // What a restore says of its backup.
 	Seed       uint64              `json:",omitzero"`  // Random, so that no two plans are the same.
+	// Through and Newest are the earliest and the latest ShardPlan.Through that is not zero.
+	Through, Newest ledger.Micros `json:",omitzero"`
 }
 
 // Kind says how a generation began. The words are stored.
@@ -151,12 +154,22 @@ func (p *Plan) inherit(earlier []Summary, newest topology.Epoch) {
 
 // seal names the generation, by the hash of all else in the plan.
 func (p *Plan) seal() *Plan {
+	for _, s := range p.Shards {
+		if s.Through != 0 {
+			p.Through, p.Newest = min(cmp.Or(p.Through, s.Through), s.Through), max(p.Newest, s.Through)
+		}
+	}
 	p.Generation = hashOf(mustMarshal(p))
 	p.Registry.Generation = p.Generation
 	if p.Epoch != 0 {
-		p.Halt = ledger.HaltID(fmt.Sprintf("%s-%v", p.Kind, p.Generation))
+		p.Halt = HaltOf(p.Kind, p.Generation.String())
 	}
 	return p
+}
+
+// HaltOf returns the halt that a generation which inherits a ledger begins with.
+func HaltOf(kind Kind, generation string) ledger.HaltID {
+	return ledger.HaltID(string(kind) + "-" + generation)
 }
 
 func hashOf(b []byte) topology.Generation {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 
@@ -50,6 +51,9 @@ func (s *supervisor) create() (*config.Config, error) {
 		}
 	}
 	if err := s.network.open(c, o); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(s.path(unfoundedFile), nil, 0o644); err != nil {
 		return nil, err
 	}
 	return c, bootstrap.Create(o.Dir, c, devdir.StoredFile)

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,7 +41,8 @@ const (
 // Rig is a running cluster that this process started.
 type Rig struct {
 	*Control
-	cluster    client.Cluster
+	dir        string
+	cluster    atomic.Pointer[client.Cluster]
 	machines   []config.Node
 	supervisor *child
 	log        string
@@ -53,7 +55,7 @@ func Start(ctx context.Context, o Options) (*Rig, error) {
 	if err := o.resolve(); err != nil {
 		return nil, err
 	}
-	r := &Rig{log: filepath.Join(o.Dir, logsDir, "dev.log")}
+	r := &Rig{dir: o.Dir, log: filepath.Join(o.Dir, logsDir, "dev.log")}
 	var err error
 	if r.supervisor, err = startChild(exec.Command(o.Binary, o.devArgs()...), r.log); err != nil {
 		return nil, err
@@ -93,19 +95,27 @@ func (r *Rig) attachIfReady(dir string) bool {
 		return false
 	}
 	r.Control, r.machines = control, c.Nodes
-	r.cluster, err = client.LoadCluster(filepath.Join(dir, devdir.ReadyFile))
-	return err == nil
+	return r.Reload() == nil
+}
+
+// Reload reads cluster.json again, as after a salvage has put a new token there.
+func (r *Rig) Reload() error {
+	cluster, err := client.LoadCluster(filepath.Join(r.dir, devdir.ReadyFile))
+	if err == nil {
+		r.cluster.Store(&cluster)
+	}
+	return err
 }
 
 // Cluster returns what cluster.json holds.
-func (r *Rig) Cluster() client.Cluster { return r.cluster }
+func (r *Rig) Cluster() client.Cluster { return *r.cluster.Load() }
 
 // WithSpares is Cluster for a client that must follow the adding of a spare. Without TLS, it would not trust a URL that it had only learnt.
 func (r *Rig) WithSpares() client.Cluster {
-	cluster := r.cluster
+	cluster := r.Cluster()
 	cluster.Nodes = slices.Clone(cluster.Nodes)
 	for _, n := range r.machines {
-		if !slices.ContainsFunc(r.cluster.Nodes, devdir.Named(n)) {
+		if !slices.ContainsFunc(cluster.Nodes, devdir.Named(n)) {
 			cluster.Nodes = append(cluster.Nodes, client.Node{URL: n.URL})
 		}
 	}

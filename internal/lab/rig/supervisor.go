@@ -85,6 +85,9 @@ func Supervise(ctx context.Context, o Options, events Events) error {
 		return err
 	}
 	defer control.Close()
+	if err := s.found(ctx, summary.Config); err != nil {
+		return err
+	}
 	if err := s.awaitReady(ctx, summary, events); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -226,7 +229,7 @@ func (s *supervisor) access(c *config.Config) (client.Cluster, error) {
 	if err != nil {
 		return client.Cluster{}, err
 	}
-	cluster := client.Cluster{Token: stored.Token}
+	cluster := client.Cluster{Token: stored.Token, OperatorToken: stored.OperatorToken}
 	if s.opts.TLS {
 		bundle, err := os.ReadFile(s.path(credentials.CAFile))
 		if err != nil {

@@ -1,9 +1,7 @@
-// Package bootstrap creates a cluster: its configuration, credentials and
-// token, and the first disk of each node.
+// Package bootstrap makes the operator's folder: a cluster's configuration, credentials and first token.
 //
-// This happens once. A node never formats a disk of a new cluster for itself,
-// because it could not tell its first start from the loss of everything that
-// it had promised. The configuration is written last, so a folder that has one
+// It makes no disks. Nodes start empty, and `homeward found` begins their ledger, so no copy of the folder
+// holds anything that could begin another. The configuration is written last, so a folder that has one
 // is complete. Whatever changes the folder after that holds its Lock.
 package bootstrap
 
@@ -21,7 +19,6 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
-	"github.com/kestrel-odds/homeward/internal/storage/store"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
 
@@ -98,12 +95,8 @@ func populate(dir string, c *config.Config, clientFile, token string) error {
 		if err := Issue(dir, c, n, DefaultLifetime); err != nil {
 			return err
 		}
-		if !slices.Contains(c.FounderIDs(), n.ID) {
-			continue
-		}
-		cluster.Nodes = append(cluster.Nodes, clientNode(n))
-		if err := store.Format(n.DataDir, c.Charter(), n.ID, store.Options{}); err != nil {
-			return err
+		if slices.Contains(c.FounderIDs(), n.ID) {
+			cluster.Nodes = append(cluster.Nodes, clientNode(n))
 		}
 	}
 	if err := SaveSecret(filepath.Join(dir, clientFile), cluster); err != nil {

@@ -39,9 +39,6 @@ func TestCreatedClusterLoadsAfterAMove(t *testing.T) {
 	for _, n := range c.Nodes {
 		_, err := c.OpenCredentials(n)
 		must(t, err)
-		if files, _ := os.ReadDir(n.DataDir); len(files) == 0 {
-			t.Errorf("%s has no first disk", n.ID)
-		}
 	}
 	if n := c.Nodes[1]; n.URL != "https://a:7402" || n.PeerListen != "0.0.0.0:7502" {
 		t.Errorf("a host's second node is %+v", n)

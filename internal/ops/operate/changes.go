@@ -67,7 +67,7 @@ func pendingAdd(s *survey.Survey, name string, placed *time.Time) string {
 }
 
 func (o Operator) awaitNewNode(ctx context.Context, name, url string) error {
-	web := o.HTTPClient(url)
+	web := o.HTTPClient(&survey.Node{URL: url})
 	web.Timeout = o.Timeout
 	defer web.CloseIdleConnections()
 	_, err := o.await(ctx, func(*survey.Survey) string {

@@ -46,7 +46,7 @@ type service = homewardv1connect.NodeServiceClient
 func (o Operator) call(ctx context.Context, n *survey.Node, call func(context.Context, service) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	http := o.HTTPClient(n.URL)
+	http := o.HTTPClient(n)
 	defer http.CloseIdleConnections()
 	return call(ctx, homewardv1connect.NewNodeServiceClient(http, n.URL))
 }
@@ -176,7 +176,7 @@ func describeDelays(s *survey.Survey) (text string) {
 		switch c := n.CatchingUp; {
 		case !n.Answered():
 			text += fmt.Sprintf("; %s does not answer", n.Name)
-		case n.Speaks != 0 && n.Speaks < s.Protocol:
+		case n.Speaks < s.Protocol:
 			text += fmt.Sprintf("; %s runs a release that is too old for this cluster", n.Name)
 		case c != nil:
 			text += fmt.Sprintf("; %s has caught up %d%%", n.Name, 100*c.Have/c.Want)

@@ -81,9 +81,6 @@ func (o Operator) successors(ctx context.Context, s *survey.Survey, names []stri
 }
 
 func (o Operator) successor(ctx context.Context, n *survey.Node) (next *pb.CheckRestartResponse, err error) {
-	if n.Speaks == 0 {
-		return nil, fmt.Errorf("release %s cannot work beside another: stop every node, and start them with the new one", n.Release)
-	}
 	err = o.call(ctx, n, func(ctx context.Context, nodes service) error {
 		response, err := nodes.CheckRestart(ctx, connect.NewRequest(&pb.CheckRestartRequest{}))
 		if err == nil {

@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -64,76 +63,44 @@ func EncodeStatus(status node.Status, routesOnly bool) *pb.GetStatusResponse {
 		m.Speed = encodeSpeed(status.Condition)
 		m.NotReady = status.NotReady
 		m.Origin = decodeOrigin(status.Origin)
+		m.Generation, m.NextGeneration, m.Stopped = encodeGeneration(status.Plan), encodeGeneration(status.Next), status.Stopped
+		for _, foreign := range status.Foreign {
+			if i := slices.IndexFunc(status.Peers, func(p node.Peer) bool { return p.Node == foreign.Node }); i >= 0 {
+				m.Peers[i].OtherGeneration = foreign.Generation.String()
+			}
+		}
 	}
 	return m
 }
 
 func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
-	if len(req.Msg.Without) == 0 && !req.Msg.AcceptLoss && len(req.Msg.SetAside) == 0 {
+	if len(req.Msg.Without) == 0 {
 		return nil, invalid(errors.New("without is empty: name the nodes that are lost"))
 	}
 	without, err := s.decodeWithout(req.Msg.Without)
 	if err != nil {
 		return nil, invalid(err)
 	}
-	permission, routes := lease.Permission{Without: without, AcceptLoss: req.Msg.AcceptLoss}, s.backend.Status().Routes
-	for _, name := range req.Msg.OnlyIn {
-		id, err := shardNamed(routes, name)
-		if err != nil {
-			return nil, invalid(err)
-		}
-		permission.OnlyIn = append(permission.OnlyIn, id)
-	}
-	for _, kept := range req.Msg.Kept {
-		id, err := shardNamed(routes, kept.Shard)
-		if err != nil {
-			return nil, invalid(err)
-		}
-		permission.Keep(id, lease.LogEnd{Epoch: topology.Epoch(kept.Epoch), Index: kept.Last}, topology.Epoch(kept.LeastEpoch))
-	}
-	for _, log := range req.Msg.SetAside {
-		id, err := shardNamed(routes, log.Shard)
-		if err != nil {
-			return nil, invalid(err)
-		}
-		permission.AddSetAside(id, lease.LogEnd{Epoch: topology.Epoch(log.End.GetEpoch()), Index: log.End.GetLast()})
-	}
 	// A node that hears most of some shard's voters has its lease, and no other can win an election. So the permission is of no
 	// use here yet, and must not be kept for later. Refusing it would stop the command, which gives it again while shards wait.
-	if x := exchangeOf(ctx); !x.stillHolds(ctx, x.holdsBesideRival) {
+	if x := exchangeOf(ctx); !x.stillHolds(ctx, x.mayRestart) {
 		s.log.Warn("ignored a recover, since this node is out of touch and cannot vouch for the token", "by", callerOf(ctx))
 		return connect.NewResponse(&pb.RecoverResponse{Ignored: true}), nil
 	}
-	if err := s.backend.Recover(permission); err != nil {
+	if err := s.backend.Recover(lease.Permission{Without: without}); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	action := fmt.Sprintf("recover without %v", without)
-	if len(permission.SetAside) > 0 {
-		action = "recover, setting aside a log that was cut short"
-	} else if req.Msg.AcceptLoss {
-		action += ", accepting loss"
-	}
-	s.note(ctx, action)
+	s.note(ctx, fmt.Sprintf("recover without %v", without))
 	return connect.NewResponse(&pb.RecoverResponse{}), nil
 }
 
-func shardNamed(routes []node.Route, name string) (id topology.ShardID, err error) {
-	i := slices.IndexFunc(routes, func(r node.Route) bool { return r.Shard.String() == name })
-	if i < 0 {
-		return id, fmt.Errorf("this cluster has no shard %.20q", name)
-	}
-	return routes[i].Shard, nil
-}
-
+// decodeWithout takes any name. The log may have a voter that this node's list of members lacks.
 func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error) {
 	var without []topology.NodeID
 	for _, name := range names {
 		id, err := topology.ParseNode(name)
 		if err != nil {
 			return nil, err
-		}
-		if !s.mayBeMember(id) {
-			return nil, fmt.Errorf("this cluster has no node %s: homeward status lists those it has", id)
 		}
 		if id == s.self && !slices.ContainsFunc(s.backend.Status().Replicas, func(r shard.Status) bool { return r.Amnesiac }) {
 			return nil, fmt.Errorf("%s is the node that is answering you: name only nodes that are lost", id)
@@ -143,14 +110,6 @@ func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error)
 		}
 	}
 	return without, nil
-}
-
-// mayBeMember counts a rival registry's members too, since the command goes by the newest list that it finds.
-func (s clusterService) mayBeMember(id topology.NodeID) bool {
-	if rival := s.backend.LeasedRival(); rival != nil && rival.Node(id).State != registry.Removed {
-		return true
-	}
-	return slices.ContainsFunc(s.backend.Status().Members, func(m node.Member) bool { return m.ID == id })
 }
 
 func encodeRoute(r node.Route) *pb.Route {
@@ -168,6 +127,8 @@ var roles = [...]pb.Role{
 	shard.Following: pb.Role_ROLE_FOLLOWING,
 	shard.Owning:    pb.Role_ROLE_OWNING,
 }
+
+var cures = map[shard.Cure]pb.Cure{shard.CureRecover: pb.Cure_CURE_RECOVER, shard.CureSalvage: pb.Cure_CURE_SALVAGE, shard.CureAllEmpty: pb.Cure_CURE_SALVAGE}
 
 func encodeReplica(r shard.Status) *pb.Replica {
 	m := &pb.Replica{
@@ -195,20 +156,19 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Lag:            r.Lag,
 		ClockDisputed:  r.ClockDisputed,
 		Halts:          each(r.Halts, haltID),
+		Exhausted:      r.Wait.Reason == shard.DiskFull,
+		Cure:           cures[r.Wait.Cure],
+		NewestRecordAt: timeIfAny(r.Through),
 		DiskHung:       r.DiskHung,
 	}
-	if len(r.BeforeRecoveries) > 0 {
-		m.BeforeRecoveries = each(r.BeforeRecoveries, encodeLogEnd)
-		m.NoRecordSinceRecovery = r.NoRecordSinceRecovery
-		m.BeforeRecovery, m.BeforeRecoveryEpoch = m.BeforeRecoveries[0].Last, m.BeforeRecoveries[0].Epoch
+	if r.Floor.Index > 0 {
+		m.Floor = &pb.LogEnd{Last: r.Floor.Index, Epoch: uint64(r.Floor.Epoch)}
 	}
 	if r.Takeover > 0 {
 		m.Takeover, m.CatchUp = durationpb.New(r.Takeover), durationpb.New(r.CatchUp)
 	}
 	return m
 }
-
-func encodeLogEnd(p shard.Point) *pb.LogEnd { return &pb.LogEnd{Last: p.Index, Epoch: uint64(p.Epoch)} }
 
 func encodeGrant(g shard.Grant) *pb.Grant {
 	if g.Epoch == 0 {

@@ -63,6 +63,25 @@ func Inspect(o Options) *Contents {
 	return c
 }
 
+// Outline returns what each replica's storage would hold at boot. It reads only the newest segment,
+// changes nothing, and may run beside the log's writer. It uses what Inspect does.
+func Outline(o Options) (map[topology.ShardID]shard.Stored, error) {
+	dir := directory{o}
+	numbers, _, err := dir.list()
+	if err != nil {
+		return nil, err
+	}
+	log, err := dir.replayNewest(numbers)
+	if err != nil {
+		return nil, err
+	}
+	outline := make(map[topology.ShardID]shard.Stored)
+	for id, r := range log.replicas {
+		outline[id] = r.Stored
+	}
+	return outline, nil
+}
+
 // inspectExtents locates an older segment's entries from its frames, or if those are
 // damaged, from its footer. It sets s.finalized if the result depends on the footer.
 func (d directory) inspectExtents(s *segment) (extents []extent) {

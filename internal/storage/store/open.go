@@ -33,13 +33,10 @@ func Check(dir, cluster string, node topology.NodeID, o Options) error {
 	return id.checkMatches(identity{Format: formatVersion, Cluster: cluster, Node: node}, dir)
 }
 
-// CheckNotFounding refuses a directory that Format made, whether or not it has been used since.
-// It is for a node that joins a running cluster: on such a disk, it would take itself for a founder.
-func CheckNotFounding(dir string, o Options) error {
-	if id, err := o.at(dir).readIdentity(); err == nil && id.Incarnation.SameLineage(0) {
-		return fmt.Errorf("%s is from the %v that founded the cluster, and a node that is added must start with no data: stop any node that uses it, move it aside, and try again; erase it only once homeward status shows that every shard has every copy", dir, id.Node)
-	}
-	return nil
+// IsFromFormat reports whether Format made a directory, whether or not it has been used since.
+func IsFromFormat(dir string, o Options) bool {
+	id, err := o.at(dir).readIdentity()
+	return err == nil && id.Incarnation == 0
 }
 
 // LogOptions locates the log in a node's data directory, for segment.Inspect.

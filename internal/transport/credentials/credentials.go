@@ -12,12 +12,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
@@ -32,19 +30,8 @@ const (
 	APIKeyFile         = "api.key"
 )
 
-// AddedUnit is the organizational unit in the certificate of a node that joined a running cluster.
-// The certificate says so because it is the one thing that such a node is sure to be given afresh.
-const AddedUnit = "added"
-
 // Backdating is how long before it was made a certificate is good from, so that a slow clock does not refuse it.
 const Backdating = 30 * 24 * time.Hour
-
-// OfAddedNode reports whether the certificate in dir has AddedUnit.
-func OfAddedNode(dir string) bool {
-	text, _ := input.ReadFile(filepath.Join(dir, CertificateFile))
-	chain, err := ParseAuthorities(text)
-	return err == nil && slices.Contains(chain[0].Subject.OrganizationalUnit, AddedUnit)
-}
 
 // Subject is whom a folder's certificates must be for.
 type Subject struct {

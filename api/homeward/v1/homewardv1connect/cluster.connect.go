@@ -38,6 +38,8 @@ const (
 	ClusterServiceGetStatusProcedure = "/homeward.v1.ClusterService/GetStatus"
 	// ClusterServiceRecoverProcedure is the fully-qualified name of the ClusterService's Recover RPC.
 	ClusterServiceRecoverProcedure = "/homeward.v1.ClusterService/Recover"
+	// ClusterServiceObeyProcedure is the fully-qualified name of the ClusterService's Obey RPC.
+	ClusterServiceObeyProcedure = "/homeward.v1.ClusterService/Obey"
 )
 
 // ClusterServiceClient is a client for the homeward.v1.ClusterService service.
@@ -46,10 +48,13 @@ type ClusterServiceClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// Recover lets this node, once, help to elect owners without the named nodes.
 	// It is for when too many are lost for an ordinary election, and every remaining
-	// node must be told. It gives up any record that no remaining disk holds. The
-	// voters do not change, and the named nodes may return later. A node that
-	// refuses answers failed_precondition.
+	// node must be told. A shard goes on waiting unless most of its voters still have
+	// their data. The voters do not change, and the named nodes may return later.
+	// A node that refuses answers failed_precondition.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
+	// Obey takes one step of homeward found or homeward salvage. Only those commands should
+	// call it: the steps are private to a release, and one of them stops the node.
+	Obey(context.Context, *connect.Request[v1.ObeyRequest]) (*connect.Response[v1.ObeyResponse], error)
 }
 
 // NewClusterServiceClient constructs a client for the homeward.v1.ClusterService service. By
@@ -76,6 +81,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("Recover")),
 			connect.WithClientOptions(opts...),
 		),
+		obey: connect.NewClient[v1.ObeyRequest, v1.ObeyResponse](
+			httpClient,
+			baseURL+ClusterServiceObeyProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("Obey")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -83,6 +94,7 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type clusterServiceClient struct {
 	getStatus *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	recover   *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
+	obey      *connect.Client[v1.ObeyRequest, v1.ObeyResponse]
 }
 
 // GetStatus calls homeward.v1.ClusterService.GetStatus.
@@ -95,16 +107,24 @@ func (c *clusterServiceClient) Recover(ctx context.Context, req *connect.Request
 	return c.recover.CallUnary(ctx, req)
 }
 
+// Obey calls homeward.v1.ClusterService.Obey.
+func (c *clusterServiceClient) Obey(ctx context.Context, req *connect.Request[v1.ObeyRequest]) (*connect.Response[v1.ObeyResponse], error) {
+	return c.obey.CallUnary(ctx, req)
+}
+
 // ClusterServiceHandler is an implementation of the homeward.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// GetStatus returns the node's view of itself and of the cluster.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// Recover lets this node, once, help to elect owners without the named nodes.
 	// It is for when too many are lost for an ordinary election, and every remaining
-	// node must be told. It gives up any record that no remaining disk holds. The
-	// voters do not change, and the named nodes may return later. A node that
-	// refuses answers failed_precondition.
+	// node must be told. A shard goes on waiting unless most of its voters still have
+	// their data. The voters do not change, and the named nodes may return later.
+	// A node that refuses answers failed_precondition.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
+	// Obey takes one step of homeward found or homeward salvage. Only those commands should
+	// call it: the steps are private to a release, and one of them stops the node.
+	Obey(context.Context, *connect.Request[v1.ObeyRequest]) (*connect.Response[v1.ObeyResponse], error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -127,12 +147,20 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("Recover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceObeyHandler := connect.NewUnaryHandler(
+		ClusterServiceObeyProcedure,
+		svc.Obey,
+		connect.WithSchema(clusterServiceMethods.ByName("Obey")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/homeward.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceGetStatusProcedure:
 			clusterServiceGetStatusHandler.ServeHTTP(w, r)
 		case ClusterServiceRecoverProcedure:
 			clusterServiceRecoverHandler.ServeHTTP(w, r)
+		case ClusterServiceObeyProcedure:
+			clusterServiceObeyHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -148,4 +176,8 @@ func (UnimplementedClusterServiceHandler) GetStatus(context.Context, *connect.Re
 
 func (UnimplementedClusterServiceHandler) Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.ClusterService.Recover is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) Obey(context.Context, *connect.Request[v1.ObeyRequest]) (*connect.Response[v1.ObeyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.ClusterService.Obey is not implemented"))
 }

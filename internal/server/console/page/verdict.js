@@ -3,7 +3,7 @@
 import { $, clock, duration, fill, html, icon } from "./dom.js";
 import { token } from "./session.js";
 
-function banner({ level, happened, bets, do: action, slack, troubles = [] }, elsewhere, extra = {}) {
+function banner({ level, happened, bets, do: action, slack, troubles = [], history = [] }, elsewhere, extra = {}) {
   const part = (id, question, { short, detail }, { before, after } = {}) =>
     html("div", { id },
       html("h2", {}, question),
@@ -14,7 +14,7 @@ function banner({ level, happened, bets, do: action, slack, troubles = [] }, els
   document.title = `${happened.short} · Homeward`;
   fill($("verdict"),
     part("happened", "What has happened", happened, { before: icon(level), after: extra.since }),
-    part("bets", "Are bets safe?", bets, { after: slack?.summary && fact(`One more failure? ${slack.summary}`) }),
+    part("bets", "Are bets safe?", bets, { after: [slack?.summary && fact(`One more failure? ${slack.summary}`), ...history.map(fact)] }),
     part("do", "What to do", action, { after: level === "blind" ? consoles(elsewhere) : extra.deadline }),
     troubles.length > 1 && html("ul", { id: "troubles" }, troubles.map(trouble)));
 }

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
+	"github.com/kestrel-odds/homeward/internal/ops/operate"
+	"github.com/kestrel-odds/homeward/internal/survey"
+)
+
+func newFound() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "found",
+		Short: "Start a new cluster's ledger, once every node is up and empty",
+		Long: `Start a new cluster's ledger, once every node is up and empty. It leaves a token
+that may do everything in cluster.json, and keeps init's there as operator_token.
+
+It refuses a cluster that has a ledger. If it is interrupted, run it again.
+
+Run it by hand, and never from a start-up script: if every disk were lost, it would
+start an empty ledger under the old name.`,
+		Example: "  homeward found --dir homeward-cluster",
+		Args:    cobra.NoArgs,
+	}
+	f := &lostFlags{surveyFlags: addSurveyFlags(cmd)}
+	cmd.Flags().DurationVar(&f.wait, "wait", 15*time.Minute, "how long to wait for the nodes to start")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		id, keys, err := f.begin(cmd, func(o operate.Operator, keys devdir.Keyring) (string, error) {
+			return o.Found(cmd.Context(), keys, f.wait)
+		})
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "Founded generation %s. Its token is in %s.\n", id, keys.File)
+			err = f.awaitGeneration(cmd, id)
+		}
+		return err
+	}
+	return cmd
+}
+
+// begin runs a command that makes a generation, whose token will need a cluster file.
+func (f *lostFlags) begin(cmd *cobra.Command, make func(operate.Operator, devdir.Keyring) (string, error)) (id string, keys devdir.Keyring, err error) {
+	if len(f.urls) > 0 {
+		return "", keys, errors.New("the new token needs a cluster.json to go in: give --dir or --cluster, and not --url")
+	}
+	o, err := f.operator(cmd)
+	if err != nil {
+		return "", keys, err
+	}
+	if keys, err = f.keyring(); err == nil {
+		id, err = make(o, keys)
+	}
+	if cmd.Context().Err() != nil {
+		err = errors.New("interrupted: homeward status says whether to run this again")
+	}
+	return id, keys, err
+}
+
+// awaitGeneration waits for a new generation's first owners.
+func (f *lostFlags) awaitGeneration(cmd *cobra.Command, id string) error {
+	f.ownTokens = true // One that was given belongs to the generation before.
+	o, err := f.operator(cmd)
+	if err == nil {
+		err = o.AwaitGeneration(cmd.Context(), id, f.wait)
+	}
+	if err != nil {
+		return err
+	}
+	return f.awaitOwners(cmd, o.Surveyor, (*survey.Survey).GivenUp)
+}
+
+func (f *lostFlags) operator(cmd *cobra.Command) (operate.Operator, error) {
+	surveyor, err := f.surveyor()
+	return operate.Operator{Surveyor: surveyor, Report: func(line string) { cmd.PrintErrln(line) }}, err
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
+	"github.com/kestrel-odds/homeward/internal/ops/operate"
+	"github.com/kestrel-odds/homeward/internal/survey"
+)
+
+func newSalvage() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "salvage [--without SITE|NODE...]",
+		Short: "Start a new generation from the disks that remain, although bets may be lost",
+		Long: `Start a new generation from the disks that remain, although bets may be lost.
+It is for when homeward recover refuses, and the lost disks will not come back.
+
+It stops every shard, shows where each log will end, and asks. The new generation
+starts halted, and with a new token, which goes in cluster.json. Every other token is
+refused from then on, but for the operator's. Whatever it cuts off a log is saved in
+cut-off/, beside cluster.json.
+
+Stop the nodes that you name, for good. If they are only cut off they may go on taking
+bets, and nothing here can stop them. Each may return once its disk has been emptied.
+Every other node must answer. If it is interrupted, run it again.`,
+		Example: `  homeward salvage --without north --without witness
+  homeward salvage     # Every node runs, but on old disks.`,
+	}
+	f := addLostFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		w := cmd.OutOrStdout()
+		id, keys, err := f.begin(cmd, func(o operate.Operator, keys devdir.Keyring) (string, error) {
+			cutOff := operate.CutOffFolder(filepath.Join(filepath.Dir(keys.File), "cut-off"))
+			return o.Salvage(cmd.Context(), keys, operate.Salvage{
+				Without: f.without,
+				Keep:    cutOff.Keep,
+				Agree: func(plan *generation.Plan, found generation.Survey, before *survey.Survey) error {
+					printPlan(w, plan, found, before, cutOff.Of(plan))
+					return f.confirm(cmd)
+				},
+			})
+		})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(w, afterSalvage, id, keys.File, generation.HaltOf(generation.KindSalvaged, id))
+		return f.awaitGeneration(cmd, id)
+	}
+	return cmd
+}
+
+const afterSalvage = `
+Generation %s has begun, halted. Its token is in %s.
+Give each client a new token, and check the ledger against your own records. Then:
+
+  homeward market reopen --all --halt %s
+
+Waiting for owners.
+`
+
+// printPlan shows all that the operator agrees to.
+func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, before *survey.Survey, cutOffFolder string) {
+	fmt.Fprintf(w, "The remaining nodes are stopped. Generation %v would keep this of %v:\n\n", plan.Generation, plan.Parent)
+	table := newColumns(w)
+	fmt.Fprintln(table, "SHARD\tENTRIES\tVERIFIED THROUGH\tKNOWN TO BE GONE")
+	for _, s := range plan.Shards {
+		through, gone := "no record", "-"
+		if s.Through != 0 {
+			through = time.UnixMicro(int64(s.Through)).UTC().Format(recordTime)
+		}
+		if s.Missing > 0 {
+			gone = fmt.Sprintf("the next %d", s.Missing)
+		}
+		fmt.Fprintf(table, "%v\t%d\t%s\t%s\n", s.Shard, s.End.Index, through, gone)
+	}
+	table.Flush()
+	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater is given up, and its key can be used again.")
+	if len(found.CutOff) > 0 {
+		fmt.Fprintf(w, "\nThese entries are cut off, and will be saved in %s:\n", cutOffFolder)
+	}
+	for _, cut := range found.CutOff {
+		why := "a later owner replaced them, so none was answered"
+		if cut.BeyondGap {
+			why = "they follow entries that are gone, and may hold bets that were answered"
+		}
+		fmt.Fprintf(w, "  %v: %d to %d on %v; %s\n", cut.Shard, cut.First, cut.Last, cut.Node, why)
+	}
+	var givenUp []string
+	for _, id := range plan.Without {
+		if n := before.Node(id.String()); n == nil || !n.Answered() {
+			givenUp = append(givenUp, id.String())
+		}
+	}
+	if len(givenUp) > 0 {
+		fmt.Fprintf(w, "\nYou must stop %s for good. Nothing here can, and a node that is only cut off may go on taking bets.\n", words.List(givenUp))
+	}
+	if len(before.Waiting()) == 0 && before.Remedy().Action != survey.Salvage {
+		fmt.Fprintln(w, "\nEvery shard was taking bets, so this salvage is not needed.")
+	} else if remedy := before.Remedy(); remedy.Action == survey.Recover {
+		fmt.Fprintf(w, "\nThis salvage is not needed: %s would do, with no halt and no new tokens.\n", remedy.Command())
+	}
+}

@@ -1,0 +1,86 @@
+package devdir
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/api/input"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+)
+
+// Keyring is the cluster file in which an operator keeps tokens.
+//
+// Each generation has a first token, of which the cluster keeps only the hash. So the token must be on disk before any node
+// saves the generation. But the old one must stay until that has happened, since it may not. So the new token is first held
+// in a file beside the cluster file, and adopted afterwards. A command that is cut short between the two loses neither.
+type Keyring struct{ File string }
+
+// KeyringOf returns that of a folder which init or dev made.
+func KeyringOf(dir string) Keyring { return Keyring{filepath.Join(dir, ReadyFile)} }
+
+const heldPrefix = "token-of-generation-"
+
+func (k Keyring) heldPath(generation string) string {
+	return filepath.Join(filepath.Dir(k.File), heldPrefix+generation)
+}
+
+// Hold saves the token of a generation that may be about to begin.
+func (k Keyring) Hold(generation, token string) error {
+	return bootstrap.SaveSecret(k.heldPath(generation), token)
+}
+
+// Held returns the tokens that have been held and not adopted, by generation. It passes over what it cannot read, as another user's.
+func (k Keyring) Held() map[string]string {
+	held := make(map[string]string)
+	files, _ := os.ReadDir(filepath.Dir(k.File))
+	for _, file := range files {
+		var token string
+		if generation, ok := strings.CutPrefix(file.Name(), heldPrefix); ok {
+			if text, err := input.ReadFile(k.heldPath(generation)); err == nil && json.Unmarshal(text, &token) == nil {
+				held[generation] = token
+			}
+		}
+	}
+	return held
+}
+
+// Adopt makes a generation's token the file's own. The first that it replaces is init's, which stays as the operator's token.
+func (k Keyring) Adopt(ctx context.Context, generation string) error {
+	dir := filepath.Dir(k.File)
+	unlock, err := bootstrap.Lock(ctx, dir, func(string) {})
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	token, ok := k.Held()[generation]
+	if !ok {
+		return fmt.Errorf("%s has no token of generation %s", dir, generation)
+	}
+	paths := []string{k.File}
+	if Exists(dir) && slices.Contains([]string{StoredFile, ReadyFile}, filepath.Base(k.File)) {
+		paths = []string{filepath.Join(dir, StoredFile), filepath.Join(dir, ReadyFile)}
+	}
+	for i, path := range paths {
+		cluster, err := client.LoadCluster(path)
+		if i > 0 && errors.Is(err, os.ErrNotExist) { // dev writes that file once every shard has an owner.
+			continue
+		} else if err != nil {
+			return err
+		}
+		if cluster.Token != token {
+			cluster.Token, cluster.OperatorToken = token, cmp.Or(cluster.OperatorToken, cluster.Token)
+		}
+		if err := bootstrap.SaveSecret(path, cluster); err != nil {
+			return err
+		}
+	}
+	return os.Remove(k.heldPath(generation))
+}

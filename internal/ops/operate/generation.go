@@ -1,0 +1,254 @@
+package operate
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/survey"
+)
+
+const (
+	// firstToken names the admin token that a generation begins with.
+	firstToken = "first-admin"
+	// stepPatience is how long a step is sent again while its node cannot be reached.
+	stepPatience = 30 * time.Second
+	stepPause    = 50 * time.Millisecond
+	// lostSettle is how long a node that has just died or started is given to show it.
+	lostSettle = 3 * time.Second
+)
+
+// Keyring keeps a generation's first token. Hold comes before any node saves the generation, and Adopt once one has begun it.
+type Keyring interface {
+	Hold(generation, token string) error
+	Held() map[string]string
+	Adopt(ctx context.Context, generation string) error
+}
+
+// Found waits until every node answers, and starts a ledger on them. It returns the generation.
+func (o Operator) Found(ctx context.Context, keys Keyring, patience time.Duration) (string, error) {
+	o.Held = keys.Held()
+	s, err := o.awaitFounders(ctx, patience)
+	if err != nil {
+		return "", err
+	}
+	run := newRun(ctx, o, keys, s.Answering())
+	return run.finish(run.Found)
+}
+
+// awaitFounders also returns at the first sight of a ledger, since the others would then be waited for in vain.
+func (o Operator) awaitFounders(ctx context.Context, patience time.Duration) (*survey.Survey, error) {
+	var reported string
+	for began := time.Now(); ; {
+		s, err := o.Take(ctx)
+		if err == nil {
+			var absent []string
+			for _, n := range s.Nodes {
+				if !n.Answered() {
+					absent = append(absent, fmt.Sprintf("%s (%s)", n.Name, n.Problem))
+				}
+			}
+			if len(absent) == 0 || !s.Generation.IsZero() {
+				return s, nil
+			}
+			err = errors.New("not every node answers: " + words.List(absent))
+		}
+		if time.Since(began) > patience {
+			return nil, fmt.Errorf("nothing was founded in %v: %w", patience, err)
+		}
+		if time.Since(began) > reportEvery && err.Error() != reported {
+			reported = err.Error()
+			o.Report("waiting, since " + reported)
+		}
+		if err := pause.For(ctx, stepPause); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Salvage is what only the operator can give a salvage.
+type Salvage struct {
+	Without []string // Sites and nodes.
+	// Agree is shown a new plan, and the survey from before the nodes were stopped. An error refuses it.
+	Agree func(*generation.Plan, generation.Survey, *survey.Survey) error
+	// Keep saves entries that the plan cuts off.
+	Keep func(*generation.Plan, generation.CutOff, []shard.Entry) error
+}
+
+// Salvage starts a generation from what the remaining nodes hold, or finishes doing so, and returns it. Its shards may yet need a recovery.
+func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (string, error) {
+	o.Held = keys.Held()
+	s, err := o.Await(ctx, lostSettle, func(s *survey.Survey) bool {
+		_, _, err := s.PlanSalvage(salvage.Without)
+		return err == nil
+	})
+	if err != nil {
+		return "", err
+	}
+	without, taking, err := s.PlanSalvage(salvage.Without)
+	if err != nil && o.Held[s.Generation.ID()] == "" {
+		return "", fmt.Errorf("refusing to salvage, and nothing was changed:\n%w", err)
+	}
+	run := newRun(ctx, o, keys, taking)
+	for _, name := range without {
+		run.Without = append(run.Without, idOf(name))
+	}
+	hold := run.Agree
+	run.Agree = func(plan *generation.Plan, found generation.Survey) error {
+		if err := salvage.Agree(plan, found, s); err != nil {
+			return err
+		}
+		run.Keep = func(cut generation.CutOff, entries []shard.Entry) error { return salvage.Keep(plan, cut, entries) }
+		return hold(plan, found)
+	}
+	return run.finish(run.Salvage)
+}
+
+// run carries the steps of a generation.Command to the nodes.
+type run struct {
+	generation.Command
+	ctx   context.Context
+	o     Operator
+	keys  Keyring
+	nodes map[topology.NodeID]*survey.Node
+}
+
+func newRun(ctx context.Context, o Operator, keys Keyring, nodes []survey.Node) *run {
+	secret := rand.Text()
+	r := &run{ctx: ctx, o: o, keys: keys, nodes: make(map[topology.NodeID]*survey.Node)}
+	r.Occasion = generation.Occasion{
+		At: ledger.Micros(time.Now().UnixMicro()), Seed: mathrand.Uint64(),
+		Token: registry.Token{Name: firstToken, Role: registry.Admin, Hash: config.HashToken(secret)},
+	}
+	r.Call = r.call
+	r.Agree = func(plan *generation.Plan, _ generation.Survey) error {
+		return keys.Hold(plan.Generation.String(), secret)
+	}
+	for _, n := range nodes {
+		r.Nodes, r.nodes[idOf(n.Name)] = append(r.Nodes, idOf(n.Name)), &n
+	}
+	return r
+}
+
+// finish takes the steps, unless an earlier run took them all and was cut short before it had adopted its token.
+func (r *run) finish(takeSteps func() (*generation.Plan, error)) (id string, err error) {
+	if id, err = r.unadopted(); err != nil {
+		return "", err
+	} else if id == "" {
+		plan, err := takeSteps()
+		if err != nil {
+			return "", err
+		}
+		id = plan.Generation.String()
+	}
+	if r.keys.Held()[id] == "" {
+		r.o.Report("The run that began this generation has its token. Copy that cluster.json, or make another with homeward token create NAME --role admin.")
+		return id, nil
+	}
+	return id, r.keys.Adopt(r.ctx, id)
+}
+
+// unadopted returns a generation whose token is held, and which every node that saved it has begun, if there is one.
+func (r *run) unadopted() (id string, err error) {
+	var saved []string
+	for _, n := range r.Nodes {
+		reply, err := r.call(n, generation.Request{Step: generation.Peek})
+		if err != nil {
+			return "", fmt.Errorf("%v: %w", n, err)
+		}
+		if current := reply.Current.Name().String(); r.o.Held[current] != "" {
+			id = current
+		}
+		saved = append(saved, reply.Next.Name().String())
+	}
+	if slices.Contains(saved, id) {
+		return "", nil
+	}
+	return id, nil
+}
+
+// call sends a step until it is answered. Any may be repeated.
+func (r *run) call(id topology.NodeID, step generation.Request) (reply generation.Reply, err error) {
+	ctx, patience := r.ctx, stepPatience
+	if step.Step == generation.Release { // An operator who interrupts the command must not leave the nodes stopped.
+		ctx, patience = context.WithoutCancel(ctx), 0
+	}
+	for began := time.Now(); ; {
+		if reply, err = r.send(ctx, id, step); err == nil {
+			return reply, nil
+		}
+		restarting := step.Step == generation.Peek && connect.CodeOf(err) == connect.CodeFailedPrecondition
+		if isFinal(err) && !restarting || time.Since(began) > patience || pause.For(ctx, stepPause) != nil {
+			return reply, withoutCode(err)
+		}
+	}
+}
+
+func (r *run) send(ctx context.Context, id topology.NodeID, step generation.Request) (reply generation.Reply, err error) {
+	encoded, err := json.Marshal(step)
+	if err != nil {
+		return reply, err
+	}
+	n := r.nodes[id]
+	err = r.o.WithAnyToken(n, func() error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		web := r.o.HTTPClient(n)
+		defer web.CloseIdleConnections()
+		response, err := homewardv1connect.NewClusterServiceClient(web, n.URL).Obey(ctx, connect.NewRequest(&pb.ObeyRequest{Step: encoded}))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(response.Msg.Reply, &reply)
+	})
+	return reply, err
+}
+
+// AwaitGeneration waits until the nodes have restarted into a generation, and permits its first elections without those that it gave up.
+func (o Operator) AwaitGeneration(ctx context.Context, id string, patience time.Duration) error {
+	var s *survey.Survey
+	var err error
+	begun := func() bool {
+		return err == nil && s.Generation.ID() == id && !slices.ContainsFunc(s.Nodes, func(n survey.Node) bool {
+			return n.Generation != id && !slices.Contains(s.Generation.Without, n.Name)
+		})
+	}
+	for began := time.Now(); ; {
+		if s, err = o.Take(ctx); begun() {
+			break
+		}
+		if time.Since(began) > patience || pause.For(ctx, stepPause) != nil {
+			return errors.Join(fmt.Errorf("generation %s has begun, but not every node has restarted into it: see homeward status", id), err)
+		}
+	}
+	if lost := s.GivenUp(); len(lost) > 0 {
+		if _, err := o.Permit(ctx, survey.Recovery{Without: lost, Told: s.Answering()}); err != nil {
+			o.Report(strings.ReplaceAll(err.Error(), "\n", "")) // It is given again while shards wait.
+		}
+	}
+	return nil
+}
+
+// idOf is for a name that a node gave.
+func idOf(name string) topology.NodeID {
+	id, _ := topology.ParseNode(name)
+	return id
+}

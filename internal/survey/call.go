@@ -1,0 +1,74 @@
+package survey
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/lookup"
+)
+
+// errNotTrusted is why a node was not called.
+var errNotTrusted = errors.New("not asked, since no TLS proves who listens at its URL: give that URL too, or the cluster.json")
+
+// HTTPClient is how every command calls a node, with the token that the node accepted.
+// It sends nothing to a URL that the cluster does not trust with a token.
+func (s Surveyor) HTTPClient(n *Node) *http.Client {
+	if !s.Cluster.Trusts(n.URL) {
+		return &http.Client{Transport: refusing{}}
+	}
+	s.Cluster.Token = s.tokens()[n.spare]
+	return s.Cluster.HTTPClient()
+}
+
+type refusing struct{}
+
+func (refusing) RoundTrip(*http.Request) (*http.Response, error) { return nil, errNotTrusted }
+
+// tokens lists all that the operator has. A token belongs to one generation, and an empty disk knows only the operator's.
+func (s Surveyor) tokens() []string {
+	tokens := []string{s.Cluster.Token}
+	if s.Cluster.OperatorToken != "" {
+		tokens = append(tokens, s.Cluster.OperatorToken)
+	}
+	return append(tokens, slices.Sorted(maps.Values(s.Held))...)
+}
+
+// WithAnyToken makes a call to a node, and makes it again with the next token for as long as the node refuses to know one.
+func (s Surveyor) WithAnyToken(n *Node, call func() error) (err error) {
+	count := len(s.tokens())
+	for range count {
+		err = call()
+		// A node that is out of touch says that it is unavailable, since the token may be new.
+		if code := connect.CodeOf(err); !connect.IsWireError(err) || code != connect.CodeUnauthenticated && code != connect.CodeUnavailable {
+			return err
+		}
+		n.spare = (n.spare + 1) % count
+	}
+	return err
+}
+
+// ask starts the node's time once its name is known, since a slow name server is not a silent node.
+func (s Surveyor) ask(ctx context.Context, n *Node) (status *pb.GetStatusResponse, err error) {
+	if u, err := url.Parse(n.URL); err == nil && s.Cluster.Trusts(n.URL) {
+		if _, err := lookup.System.Find(ctx, u.Hostname()); err != nil {
+			return nil, err
+		}
+	}
+	err = s.WithAnyToken(n, func() error {
+		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+		defer cancel()
+		resp, err := s.service(n).GetStatus(ctx, request(&pb.GetStatusRequest{}))
+		if err == nil {
+			status = resp.Msg
+		}
+		return err
+	})
+	return status, err
+}

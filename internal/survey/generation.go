@@ -1,0 +1,207 @@
+package survey
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+)
+
+// Generation is the history that a survey describes. What a node of another says about shards and members is left out.
+type Generation struct{ *pb.Generation }
+
+// MarshalJSON spells it as the API does, but with names like the survey's own.
+func (g Generation) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(g.Generation)
+}
+
+// ID is empty if every node that answers has an empty disk.
+func (g Generation) ID() string { return g.GetId() }
+
+// IsZero is for encoding/json.
+func (g Generation) IsZero() bool { return g.Generation == nil }
+
+func (g Generation) descendsFrom(id string) bool {
+	return slices.ContainsFunc(g.GetEarlier(), func(earlier *pb.Generation) bool { return earlier.Id == id })
+}
+
+// salvages returns those that led to this generation, oldest first.
+func (g Generation) salvages() []*pb.Generation {
+	return slices.DeleteFunc(append(slices.Clone(g.GetEarlier()), g.Generation), func(made *pb.Generation) bool {
+		return made.GetKind() != pb.GenerationKind_GENERATION_KIND_SALVAGED
+	})
+}
+
+// History tells of every salvage and restore that the ledger has been through, oldest first.
+func (g Generation) History() (lines []string) {
+	for _, made := range append(slices.Clone(g.GetEarlier()), g.Generation) {
+		var how string
+		switch made.GetKind() {
+		case pb.GenerationKind_GENERATION_KIND_SALVAGED:
+			how = "salvaged"
+		case pb.GenerationKind_GENERATION_KIND_RESTORED:
+			how = "restored from a backup"
+		default:
+			continue
+		}
+		if len(made.Without) > 0 {
+			how += " without " + words.List(made.Without)
+		}
+		lines = append(lines, fmt.Sprintf("Generation %s was %s at %s. %s", made.Id, how, clock(made.MadeAt), Generation{made}.Reach()))
+	}
+	return lines
+}
+
+// Reach says how far a salvage or a restore is known to have kept the ledger.
+func (g Generation) Reach() string {
+	if g.GetVerifiedThrough() == nil {
+		return "No record from before it was kept."
+	}
+	return fmt.Sprintf("The ledger before it is verified through %s on every shard, and through %s on some. Bets that were answered later may be gone.",
+		clock(g.VerifiedThrough), clock(g.NewestKept))
+}
+
+func clock(t *timestamppb.Timestamp) string { return t.AsTime().Format(time.RFC3339) }
+
+// presentGeneration chooses among those of the nodes that answered. A generation gives way to one that descends
+// from it. Of two that know nothing of each other, the operator's is the one that accepts the operator's token.
+func presentGeneration(all []Node) Generation {
+	founded := slices.DeleteFunc(slices.Clone(all), func(n Node) bool { return n.status.GetGeneration() == nil })
+	candidates := slices.DeleteFunc(slices.Clone(founded), func(n Node) bool {
+		return slices.ContainsFunc(founded, func(other Node) bool { return other.generation().descendsFrom(n.generation().ID()) })
+	})
+	if len(candidates) == 0 {
+		return Generation{}
+	}
+	chosen := slices.MinFunc(candidates, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(a.spare, b.spare), b.generation().GetMadeAt().AsTime().Compare(a.generation().GetMadeAt().AsTime()))
+	})
+	return chosen.generation()
+}
+
+func (n *Node) generation() Generation { return Generation{n.status.GetGeneration()} }
+
+// setApart makes a node of another generation count as one that did not answer, since it is of no use to this one.
+func (n *Node) setApart(present Generation, all []Node) {
+	n.Generation, n.Stopped, n.next = n.generation().ID(), n.status.GetStopped(), n.status.GetNextGeneration()
+	for _, other := range all {
+		if !n.Answered() && other.generation().ID() == present.ID() {
+			n.Generation = cmp.Or(n.Generation, other.peer(n.Name).GetOtherGeneration())
+		}
+	}
+	if n.Foreign = n.Generation != "" && n.Generation != present.ID(); n.Foreign {
+		n.ownsElsewhere = slices.ContainsFunc(n.status.GetReplicas(), func(r *pb.Replica) bool { return r.Role == pb.Role_ROLE_OWNING })
+		n.Problem, n.status = fmt.Sprintf("its disk is of generation %s, and the cluster is of %s", n.Generation, present.ID()), nil
+	}
+}
+
+// isEmpty reports whether the node runs on a disk that belongs to no generation yet.
+func (n *Node) isEmpty() bool { return n.Answered() && n.Generation == "" }
+
+// Behind names the nodes that have saved the present generation's plan, and were not told to begin it.
+func (s *Survey) Behind() []string {
+	return s.where(func(n *Node) bool { return n.next != nil && n.next.Id == s.Generation.ID() }).names()
+}
+
+// unfounded is for a cluster in which no node that answers has a ledger.
+func (e examination) unfounded() []Trouble {
+	t := Trouble{
+		Level:    Alarm,
+		Happened: Answer{"No node has a ledger", "Every disk is empty."},
+		Do:       Answer{"Run homeward found, if this cluster is new", "If it has ever taken a bet, do not: put its disks back, or restore a backup."},
+		Remedy:   Remedy{Action: Found},
+		Alert:    "HomewardShardsStopped",
+	}
+	if absent := e.where(func(n *Node) bool { return !n.Answered() }); len(absent) > 0 {
+		t.Happened = Answer{"No node that answers has a ledger", "Their disks are empty."}
+		t.Do = Answer{"Start " + absent.String(), "If this cluster is new, then run homeward found. If it had a ledger and those disks are gone too, restore a backup."}
+		t.Remedy = Remedy{BringBack, absent.names()}
+	}
+	return []Trouble{t}
+}
+
+// commandUnfinished is for a found or a salvage that is under way, or was cut short.
+func (e examination) commandUnfinished() []Trouble {
+	held := e.where(func(n *Node) bool { return n.Stopped || n.next != nil })
+	if len(held) == 0 && !e.tokenIsHeld {
+		return nil
+	}
+	t := Trouble{Level: Alarm, Remedy: Remedy{Salvage, e.lostForSalvage()}, Alert: "HomewardShardsStopped"}
+	t.Happened.Detail = "It has yet to put the new token in the cluster file."
+	if len(held) > 0 {
+		t.Happened.Detail = fmt.Sprintf("It has stopped %v from voting and answering.", held)
+	}
+	founding := e.Generation.GetKind() == pb.GenerationKind_GENERATION_KIND_FOUNDED &&
+		!slices.ContainsFunc(held, func(n *Node) bool { return n.Generation != "" || n.next.GetId() != e.Generation.ID() })
+	if e.Generation.IsZero() || founding {
+		t.Remedy = Remedy{Action: Found}
+	}
+	t.Happened.Short = fmt.Sprintf("A run of homeward %s is not finished", t.Remedy.Action)
+	t.Do = Answer{"Unless it is still running, run " + t.Remedy.Command() + " again", "It takes up where the other left off."}
+	return []Trouble{t}
+}
+
+// nodesForeign is for nodes that a salvage or a restore left behind, and that have come back with their disks.
+func (e examination) nodesForeign() []Trouble {
+	foreign := e.where(func(n *Node) bool { return n.Foreign && n.next.GetId() != e.Generation.ID() })
+	if len(foreign) == 0 {
+		return nil
+	}
+	t := Trouble{
+		Level:    Warning,
+		Happened: Answer{foreign.saying("is of another generation", "are of another generation"), "The others refuse such a node, and leave its disk as it is."},
+		Do: Answer{"Empty " + foreign.String(),
+			"Stop each, move its data folder aside, and start it again. Keep that folder: it may hold bets that this generation lacks."},
+		Remedy: Remedy{Empty, foreign.names()},
+		Alert:  "HomewardOtherGeneration",
+	}
+	if owners := foreign.where(func(n *Node) bool { return n.ownsElsewhere }); len(owners) > 0 {
+		t.Level = Alarm
+		t.Happened.Detail = fmt.Sprintf("%s bets that this ledger will never have.", owners.saying("still takes", "still take"))
+		t.Do.Short = "Stop " + foreign.String() + " now"
+	}
+	return []Trouble{t}
+}
+
+// lostForSalvage names the sites and nodes that can give a salvage nothing. An old or damaged disk may still have the best log.
+func (s *Survey) lostForSalvage() []string {
+	_, targets := s.missing()
+	if len(s.Behind()) > 0 {
+		targets = s.where(func(n *Node) bool { return !n.reached() }).names()
+	}
+	return slices.Concat(targets, s.where((*Node).isEmpty).names())
+}
+
+// reached reports whether a found or a salvage can use the node. One that has yet to begin the present generation is foreign, but will do.
+func (n *Node) reached() bool { return n.Answered() || n.next != nil }
+
+// Answering returns the nodes that a found or a salvage can use.
+func (s *Survey) Answering() []Node {
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return !n.reached() })
+}
+
+// PlanSalvage is Divide for a salvage. It gives up the nodes that only the operator's file knows too. It gives up no
+// node that runs with some of this generation's log, even if that is named for its lost data: what is left may be the best there is.
+func (s *Survey) PlanSalvage(targets []string) (without []string, taking []Node, err error) {
+	without, taking, err = s.Divide(targets)
+	without = slices.DeleteFunc(without, func(name string) bool { return s.answers(name) && !s.Node(name).isEmpty() })
+	return append(without, s.unlisted...), taking, err
+}
+
+// GivenUp names the members that the salvage which began this generation did without, and that have not been replaced by a sound disk.
+func (s *Survey) GivenUp() []string {
+	return s.where(func(n *Node) bool {
+		return slices.Contains(s.Generation.GetWithout(), n.Name) && (!n.Answered() || n.LostData)
+	}).names()
+}
+
+// gaveUp reports whether any salvage that led to this generation did without a node.
+func (g Generation) gaveUp(name string) bool {
+	return slices.ContainsFunc(g.salvages(), func(made *pb.Generation) bool { return slices.Contains(made.Without, name) })
+}

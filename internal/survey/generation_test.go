@@ -1,0 +1,93 @@
+package survey
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
+)
+
+// salvaged returns a generation that gave North up.
+func salvaged() *pb.Generation {
+	at := func(minute int) *timestamppb.Timestamp {
+		return timestamppb.New(time.Date(2027, 1, 8, 12, minute, 0, 0, time.UTC))
+	}
+	return &pb.Generation{
+		Id: "000000000000005a", Kind: pb.GenerationKind_GENERATION_KIND_SALVAGED, MadeAt: at(30), Without: []string{"north-1", "north-2"},
+		VerifiedThrough: at(1), NewestKept: at(2), Earlier: []*pb.Generation{surveytest.Founded()},
+	}
+}
+
+func TestASalvageIsToldForEver(t *testing.T) {
+	statuses := statusesOf()
+	earlier := salvaged()
+	for _, s := range statuses {
+		s.Generation = &pb.Generation{Id: "00000000000000b0", Kind: pb.GenerationKind_GENERATION_KIND_RESTORED, Earlier: append(earlier.Earlier, earlier)}
+	}
+	d := Of(statuses...).Diagnose(false)
+	const want = "Generation 000000000000005a was salvaged without north-1 and north-2 at 2027-01-08T12:30:00Z. The ledger before it is verified through 2027-01-08T12:01:00Z"
+	if len(d.History) != 2 || !strings.HasPrefix(d.History[0], want) || !strings.HasPrefix(d.Bets.Short, "Since the salvage") || d.Level != Well {
+		t.Errorf("got %+v", d)
+	}
+}
+
+// North was given up, and is back with a longer log and a newer list of members.
+func TestANodeOfAnEarlierGenerationCountsForNothing(t *testing.T) {
+	for owns, level := range map[bool]Level{false: Warning, true: Alarm} {
+		statuses := statusesOf(func(w *world) { w.Owners["north/0"] = "south-1" })
+		for _, s := range statuses[2:] {
+			s.Generation = salvaged()
+		}
+		statuses[0].RegistryPosition = 9
+		if owns {
+			statuses[0].Replicas[0].Role, statuses[0].Replicas[0].Epoch = pb.Role_ROLE_OWNING, 99
+		}
+		s := Of(statuses...)
+		d := s.Diagnose(false)
+		if s.Shards[0].Owner != "south-1" || d.Level != level || d.Remedy.Action != Empty || !slices.Equal(d.Remedy.Nodes, []string{"north-1", "north-2"}) {
+			t.Errorf("North owns a shard of its own: %t. The shards are %+v, and the diagnosis is %+v", owns, s.Shards, d)
+		}
+		if listed := newest(statuses[0], []Node{{status: statuses[0]}, {status: statuses[2]}}); listed != statuses[2] {
+			t.Errorf("the members are taken from %s", listed.Node)
+		}
+	}
+}
+
+func TestACommandThatWasCutShortIsToBeRunAgain(t *testing.T) {
+	empty := func(s *pb.GetStatusResponse) { s.Generation, s.Replicas = nil, nil }
+	for name, c := range map[string]struct {
+		first, others func(*pb.GetStatusResponse)
+		want          string
+	}{
+		"nothing was founded":       {empty, empty, "homeward found"},
+		"found stopped one node":    {func(s *pb.GetStatusResponse) { empty(s); s.Stopped = true }, empty, "homeward found"},
+		"one node began the ledger": {func(*pb.GetStatusResponse) {}, func(s *pb.GetStatusResponse) { empty(s); s.NextGeneration = surveytest.Founded() }, "homeward found"},
+		"salvage stopped one node":  {func(s *pb.GetStatusResponse) { s.Stopped = true }, func(*pb.GetStatusResponse) {}, "homeward salvage --without north"},
+		"one node began the salvage": {
+			func(s *pb.GetStatusResponse) { s.Generation = salvaged() }, func(s *pb.GetStatusResponse) { s.NextGeneration = salvaged() }, "homeward salvage --without north",
+		},
+	} {
+		statuses := statusesOf(stop, func(w *world) {
+			if strings.Contains(c.want, "salvage") {
+				w.Kill("north")
+			}
+		})
+		c.first(statuses[0])
+		for _, s := range statuses[1:] {
+			c.others(s)
+		}
+		s := Of(statuses...)
+		if d := s.Diagnose(false); d.Remedy.Command() != c.want || !strings.Contains(fmt.Sprint(d.Do), c.want) {
+			t.Errorf("%s: it advises %v, as %v", name, d.Do, d.Remedy)
+		}
+		if _, _, err := s.Divide(s.Remedy().Nodes); err != nil {
+			t.Errorf("%s: that command would refuse: %v", name, err)
+		}
+	}
+}

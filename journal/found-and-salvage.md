@@ -1,0 +1,44 @@
+# The operator's side of found and salvage
+
+**Stands.** The status names one next step, as a typed value, and `salvage` is the only command that can give up a bet.
+The survey's planning fell from 1,039 lines to about 600, since it no longer predicts which of several histories an election would keep.
+The price is two tokens in `cluster.json`, and one more command for a new cluster.
+
+## The problem
+
+`recover --accept-loss` ran one election for each shard, and the survey had to foretell each: which log would win, which would be set aside, and what that would cost other shards.
+It learnt some of that by matching the English of a replica's status, such as `gave up in a recovery that was cut short`. A new wording silently changed what counted as safe.
+
+## What the survey decides now
+
+One question for each stopped shard: could a recovery lose a record? It could if most voters have lost their data or are silent, if some node knows of a committed entry that no voter has,
+if an entry is damaged in every copy, or if a replica that hears everyone says so. The nodes enforce the same rule, so a survey that is too hopeful costs a wait and not a bet.
+
+The advice then takes the mildest step that would work: wait, make room, recover, start nodes empty, salvage, restore. It is a `Remedy`, which the simulator's operator follows to the letter.
+
+## Where the new token goes
+
+The cluster keeps only a token's hash, which is in the plan. None of these but the last was built.
+
+| Option | Fails when |
+| --- | --- |
+| Write it to `cluster.json` after the nodes apply the plan | The command dies between the two. Nobody has the token |
+| Write it there before | The command dies, or another run wins. The old token is gone, and the old generation goes on |
+| Put no token in the plan, and make one afterwards with the operator's | The operator's has been revoked, as a careful operator may do |
+| Hold it in a file named for the generation, and adopt it afterwards | It does not. Runs that race each have their own file |
+
+A survey offers each node the file's token, the operator's, and every held one, until one is accepted. So `status` sees a cluster that is half way between two generations, and says to run the command again.
+
+## Which generation is the cluster?
+
+Nodes of several may answer. One that descends from another wins. Of two that know nothing of each other, the one that accepts the file's token wins, since that is the one that this operator made.
+A node of any other counts as silent, so its longer log or newer list of members misleads nothing.
+
+## What the commands claim
+
+No command can tell that every disk in reach is old. So `recover` and `salvage` give the time through which the disks are verified, and `status` says only that no node knows of a lost bet.
+A salvage is verified through its quietest shard's newest record. That understates, since a quiet shard may have taken nothing later, so the latest shard's time is given too.
+
+## Decide again if
+
+Something outside the nodes, such as an archive, keeps the ledger's newest places. A command could then compare, and say more.
