@@ -47,7 +47,10 @@ func (r *run) recoverWhenAsked(ctx context.Context) error {
 		}
 		// Either step fails if the next fault has struck, and the shards will then ask again.
 		plan, err := s.PlanRecovery(without)
-		if err != nil || plan.MayLose() || surveyor.Recover(ctx, plan, false) != nil {
+		if err != nil || plan.MayLose() {
+			continue
+		}
+		if _, err := surveyor.Permit(ctx, plan); err != nil {
 			continue
 		}
 		r.say("%6.1f s  recover --without %s", r.history.Now().Seconds(), strings.Join(without, ","))

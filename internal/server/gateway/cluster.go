@@ -83,7 +83,7 @@ func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.Rec
 	}
 	// A node that hears most of some shard's voters has its lease, and no other can win an election. So the permission is of no
 	// use here yet, and must not be kept for later. Refusing it would stop the command, which gives it again while shards wait.
-	if x := exchangeOf(ctx); !x.stillHolds(ctx, x.mayRestart) {
+	if x := exchangeOf(ctx); !x.stillHolds(ctx, x.holds) {
 		s.log.Warn("ignored a recover, since this node is out of touch and cannot vouch for the token", "by", callerOf(ctx))
 		return connect.NewResponse(&pb.RecoverResponse{Ignored: true}), nil
 	}

@@ -114,15 +114,15 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 func (x *exchange) whileTokenHolds(ctx context.Context, send func([]feed.Batch, string) error) func([]feed.Batch, string) error {
 	s, renewed := x.server, false
 	holds := func() bool {
-		if renewed && x.holdsBesideRival() {
+		if renewed && x.holds() {
 			return true
 		}
 		if s.backend.CutOff(ctx) {
 			revoked, _ := x.judgeAgain()
 			return !revoked
 		}
-		renewed = x.holdsBesideRival() && s.feedRenewals.await(ctx, func() error { return s.backend.RenewTokens(s.stopping) }) == nil
-		return renewed && x.holdsBesideRival()
+		renewed = x.holds() && s.feedRenewals.await(ctx, func() error { return s.backend.RenewTokens(s.stopping) }) == nil
+		return renewed && x.holds()
 	}
 	return func(page []feed.Batch, cursor string) error {
 		if len(page) > 0 && !holds() {

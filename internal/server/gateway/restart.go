@@ -52,7 +52,7 @@ func (s nodeService) Restart(ctx context.Context, req *connect.Request[pb.Restar
 	if _, err := s.checkSuccessor(ctx); err != nil {
 		return nil, err
 	}
-	if x := exchangeOf(ctx); !x.stillHolds(ctx, x.mayRestart) {
+	if x := exchangeOf(ctx); !x.stillHolds(ctx, x.holds) {
 		return nil, undecided(connect.CodeUnavailable, "this node cannot vouch for the token, since it is out of touch: restart it on its own machine", 0).err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, restartNoteTime)

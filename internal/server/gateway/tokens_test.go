@@ -237,20 +237,3 @@ func TestAStreamEndsOnceItsNodeCannotVouchForAnyToken(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
-
-func TestARecoveryMayNameAMemberOfARivalRegistry(t *testing.T) {
-	h := start(t, hold)
-	h.Rival.Store(&registry.Registry{Nodes: []registry.Node{{ID: south1 + 1}}})
-	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-2"]}`), `{}`)
-}
-
-func TestBesideARivalRegistryOnlyATokenOfBothPermitsARecovery(t *testing.T) {
-	h := start(t, hold)
-	h.OutOfTouch.Store(true)
-	h.Rival.Store(&registry.Registry{Revoked: []string{initName}})
-	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{"ignored":true}`)
-	h.Rival.Store(new(registry.Registry))
-	// The backend takes only one permission, so it had the second and not the first.
-	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)
-	wantError(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), "failed_precondition", "already recovering")
-}

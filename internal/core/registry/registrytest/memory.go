@@ -4,11 +4,13 @@ package registrytest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
@@ -25,8 +27,6 @@ type Memory struct {
 	Renew atomic.Pointer[func()]
 	// Confirm, if set, stands for the owner read that confirms the registry.
 	Confirm atomic.Pointer[func() error]
-	// Rival, if set, is a peer's copy that has parted from this one.
-	Rival atomic.Pointer[registry.Registry]
 
 	mu      sync.Mutex
 	entries []registry.Entry
@@ -45,9 +45,6 @@ func (m *Memory) LeasedRegistry() (r *registry.Registry, leased bool) {
 	r, _ = m.Registry()
 	return r, !m.OutOfTouch.Load()
 }
-
-// LeasedRival is as on a node.
-func (m *Memory) LeasedRival() *registry.Registry { return m.Rival.Load() }
 
 // RenewTokens is as on a node.
 func (m *Memory) RenewTokens(context.Context) error {
@@ -102,4 +99,9 @@ func (m *Memory) History(_ context.Context, after uint64, limit int) ([]registry
 	defer m.mu.Unlock()
 	rest := m.entries[min(after, uint64(len(m.entries))):]
 	return slices.Clone(rest[:min(limit, len(rest))]), nil
+}
+
+// Obey refuses every step, so that a backend which embeds Memory need not.
+func (m *Memory) Obey(context.Context, generation.Request) (generation.Reply, error) {
+	return generation.Reply{}, errors.New("this node is only a registry")
 }
