@@ -39,7 +39,7 @@ type Feed struct {
 type (
 	// FeedPage is some records, perhaps none, and the cursor that follows them.
 	FeedPage = v1.ReadFeedResponse
-	// LogPage is some batches of a backup, and the cursor that follows them.
+	// LogPage is some entries for a backup, and the cursor that follows them.
 	LogPage = v1.ReadLogResponse
 )
 
@@ -56,12 +56,12 @@ func (c *Client) ReadFeed(ctx context.Context, feed Feed) iter.Seq2[*FeedPage, e
 	})
 }
 
-// ReadLog is ReadFeed for backups: the records come as they are stored, and it never follows.
+// ReadLog is ReadFeed for backups: the logs come as they are stored, and it never follows.
 // If interrupted is not nil, it serves as Feed.Interrupted.
 func (c *Client) ReadLog(ctx context.Context, after string, interrupted func(error)) iter.Seq2[*LogPage, error] {
 	return readPages(ctx, c, Feed{After: after, Interrupted: interrupted}, func(ctx context.Context, t *http2Client, url, after, end string) (*connect.ServerStreamForClient[LogPage], error) {
 		service := homewardv1connect.NewBackupServiceClient(t, url, feedOptions())
-		return service.ReadLog(ctx, connect.NewRequest(&v1.ReadLogRequest{After: after, End: end, Fingerprints: true, Fallbacks: true}))
+		return service.ReadLog(ctx, connect.NewRequest(&v1.ReadLogRequest{After: after, End: end}))
 	})
 }
 

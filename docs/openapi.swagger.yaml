@@ -346,7 +346,7 @@ paths:
         A message comes about twice a second even if there are no records. After three
         seconds of silence, or the error unavailable or resource_exhausted, call again
         at any node with the last cursor. failed_precondition is final: the cursor is
-        another cluster's or another ledger's, or it names records that a recovery gave up.
+        another ledger's, or it names records that a salvage or a restore gave up.
       operationId: FeedService_ReadFeed
       responses:
         "200":
@@ -374,8 +374,8 @@ paths:
   /homeward.v1.BackupService/ReadLog:
     post:
       summary: |-
-        ReadLog is ReadFeed without follow, and with the records as they are stored.
-        It includes the cluster's record of itself, which the feed leaves out.
+        ReadLog is ReadFeed without follow, and with each shard's log as it is stored.
+        It includes the elections and the cluster's record of itself, which the feed leaves out.
       operationId: BackupService_ReadLog
       responses:
         "200":
@@ -1438,21 +1438,6 @@ definitions:
           $ref: '#/definitions/Token'
         description: Those of the configuration, and then the others in the order
           of their making.
-  LogBatch:
-    type: object
-    properties:
-      shard:
-        type: integer
-        format: int64
-        description: North's shards count from 0, and South's follow them.
-      epoch:
-        type: string
-        format: uint64
-      records:
-        type: string
-        format: byte
-        description: In the ledger's own format, which starts with its version.
-    description: LogBatch is the records of one entry in a shard's log.
   LogEnd:
     type: object
     properties:
@@ -1465,6 +1450,26 @@ definitions:
         format: uint64
         description: Its epoch.
     description: The last entry of a log. Both fields are zero if it is empty.
+  LogEntry:
+    type: object
+    properties:
+      shard:
+        type: integer
+        format: int64
+        description: North's shards count from 0, and South's follow them.
+      epoch:
+        type: string
+        format: uint64
+      data:
+        type: string
+        format: byte
+        description: In the log's own format, which holds the entry's link in the
+          hash chain.
+      index:
+        type: string
+        format: uint64
+        description: It counts a shard's entries from 1.
+    description: LogEntry is one entry of a shard's log.
   Market:
     type: object
     properties:
@@ -1767,34 +1772,33 @@ definitions:
         type: string
         description: The cursor of the last message that was dealt with. Empty for
           the beginning.
-      fingerprints:
-        type: boolean
-        description: |-
-          Let cursors hold the fingerprints that tell one ledger from another, as the feed's do.
-          The homeward backup of a release before protocol 10 cannot read those.
       end:
         type: string
         description: As in ReadFeedRequest.
-      fallbacks:
-        type: boolean
-        description: |-
-          Let cursors hold the fallbacks too, by which they outlast a recovery that gave up no record.
-          The homeward backup of a release before protocol 11 cannot read those.
   ReadLogResponse:
     type: object
     properties:
-      batches:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/LogBatch'
-        description: In order within each shard.
       cursor:
         type: string
-        description: Stands for these batches and all before them.
+        description: Stands for these entries and all before them.
       end:
         type: string
         description: As in ReadFeedResponse.
+      entries:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/LogEntry'
+        description: In order within each shard, with no gap. Those after a shard's
+          last records may wait for its next.
+      cluster:
+        type: string
+        description: The cluster's id.
+      lineage:
+        type: string
+        format: byte
+        description: The cluster's generation and those that it comes down from, as
+          a restore needs them. It is opaque, and comes once, with the cluster's id.
   ReadMarketRequest:
     type: object
     properties:

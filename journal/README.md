@@ -25,6 +25,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Upgrades with no stop](upgrades.md): one version in the registry, raised once every node speaks it, and a lease that nodes need not agree on.
+- [One stop](one-stop.md) for the upgrade to protocol 12, in place of six versions of gates.
 - [Something to install](packaging.md): one Go program writes the archives, packages and images, and the package restarts nothing.
 - [Behind HAProxy](load-balancer.md): calls go to their market's home, and a short time-out turned a failover into an outage.
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
@@ -33,6 +34,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Real memory](real-memory.md): what the libraries allocate is bounded first, and a guard measures the rest with the heap profile.
 - [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
+- [Cursors on the chain](cursors-on-the-chain.md): an index and a hash, moved only by what a reader is shown, and backups that keep every entry.
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 - [One diagnosis](one-diagnosis.md) for the status and the console: every trouble with its cure, and what one more failure would stop.

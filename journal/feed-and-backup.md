@@ -1,5 +1,7 @@
 # The feed, and backups made from it
 
+The feed's shape and its figures stand. What a cursor names, and what a restore writes, gave way to [cursors on the chain](cursors-on-the-chain.md).
+
 ## The problem
 
 Other systems need every record once, at 60,000 a second, through a failover. `ReadMarket` could give them that only by

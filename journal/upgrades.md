@@ -1,6 +1,6 @@
 # Upgrades with no stop
 
-2027-01-05. This stands.
+2027-01-05. The negotiation stands. The gates of protocols 6 to 11 went with [one stop](one-stop.md).
 
 - **Decision:** a build speaks a range of protocol versions, and the registry holds the one in force. The nodes raise it by themselves once every member speaks a newer one.
   Nodes no longer have to agree on the lease.

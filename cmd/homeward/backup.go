@@ -25,7 +25,7 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 		Args: wantArgs(1, 1),
 	}
 	target := addClusterFlags(cmd)
-	verify := cmd.Flags().Bool("verify", false, "check the backup, and say how far it reaches")
+	verify := cmd.Flags().Bool("verify", false, "check the backup and its hash chain, and say how far it reaches")
 	region := cmd.Flags().String("via", "", "the `region` to read from first (default north)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		folder, w := backup.In(args[0]), cmd.OutOrStdout()
@@ -57,7 +57,7 @@ func describeOrigin(o *pb.Origin) string {
 	for _, s := range o.Shards {
 		records += s.Records
 	}
-	return fmt.Sprintf("%s of cluster %s, with all that it acknowledged before %s",
+	return fmt.Sprintf("%s of cluster %s, verified through %s",
 		words.Count(int(records), "record"), o.Cluster, o.CompleteBefore.AsTime().Format(recordTime))
 }
 

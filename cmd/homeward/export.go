@@ -55,7 +55,6 @@ output, and ends by printing the cursor to give to --after next time.`,
 		if err != nil {
 			return err
 		}
-		sink = export.Checked(sink, sdk, *follow)
 		feed := client.Feed{After: sink.Cursor(), Follow: *follow, Interrupted: printInterruption(cmd)}
 		written, err := export.Run(cmd.Context(), func(ctx context.Context) iter.Seq2[*client.FeedPage, error] { return sdk.ReadFeed(ctx, feed) }, sink)
 		if *follow && errors.Is(err, context.Canceled) {

@@ -5,7 +5,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
-- [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
@@ -20,7 +19,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
-- [A cursor that has passed a lost recovery is refused, although no record was given up](a-cursor-names-a-lost-recovery.md)
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
 - [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
 - [A merge of two recoveries removes a voter that was not drained](a-merge-removes-a-voter.md)
@@ -50,6 +48,8 @@ These, and all below, are mended.
 - [A cursor went on in a second ledger of the same epochs](a-cursor-crosses-ledgers.md)
 - [A backup or an export from before protocol 10 went on in a second ledger](an-old-export-crosses-ledgers.md)
 - [A cursor was refused although a recovery gave up no record](a-cursor-names-a-lost-election.md)
+- [A cursor from before protocol 10 went on in a second ledger](an-old-cursor-crosses-ledgers.md)
+- [A cursor that had passed a lost recovery was refused, although no record was given up](a-cursor-names-a-lost-recovery.md)
 - [A backup could end on the side that a recovery gave up](a-backup-ends-on-the-lost-side.md)
 - [A witness misjudged the landmarks that it had skipped](a-witness-misjudges-landmarks.md)
 - [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)

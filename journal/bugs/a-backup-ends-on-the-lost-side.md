@@ -17,6 +17,7 @@ A stream that passes its end in another era fails as `unavailable`. The reader t
 
 ## Test
 
+This check has since given way to [cursors on the chain](../cursors-on-the-chain.md), whose tests play the same stories. These were its own:
 `TestAStreamDoesNotEndInAHistoryThatItsOwnerHasLeft`.
 
 ## Cost

@@ -24,6 +24,7 @@ A replica that has yet to reach a cursor cannot judge it, so the reader waits un
 
 ## Test
 
+Fingerprints have since given way to [cursors on the chain](../cursors-on-the-chain.md), whose tests play the same stories. These were its own:
 `TestACursorOfAnotherLedgerOfTheSameEpochsIsRefused`, `TestACursorGoesOnOnlyInTheLedgerThatItHasRead`, `TestRotBehindACursorDoesNotHoldItUp`, and on real processes `TestNoReaderGoesOnInASecondLedger`.
 For the upgrade, `TestAnOldCursorGoesOnAndGainsItsFingerprints`, `TestAFetchWithoutFingerprintsIsAnsweredWithoutThem`, `TestACursorHasFingerprintsOnlyIfEveryNodeAndItsReaderCanParseThem`
 and `TestABackupKeepsItsOldFormatUntilItsCursorHasFingerprints`.

@@ -1,7 +1,7 @@
 # A cursor was refused although a recovery gave up no record
 
 **Mended.** A feed reader, an export or a backup had to start again, though all that it had read was still in the ledger. No record was lost, repeated or wrong.
-One that has passed a recovery which is then given up [is still refused](a-cursor-names-a-lost-recovery.md).
+One that has passed a recovery which is then given up [was still refused](a-cursor-names-a-lost-recovery.md).
 
 ## How it showed
 
@@ -26,6 +26,7 @@ and took its records. Another went on in a second ledger. Only entries without r
 
 ## Test
 
+Fallbacks have since given way to [cursors on the chain](../cursors-on-the-chain.md), whose tests play the same stories. These were its own:
 `TestACursorGoesOnIfOnlyAnElectionWasGivenUp`, those in `fallback_test.go`, and on real processes `TestACursorGoesOnIfARecoveryGaveUpNoneOfItsRecords`.
 `TestACursorThatHasPassedARecoveryReadsNothingThatItGaveUp` failed with the first fix that was tried.
 

@@ -1,7 +1,7 @@
-# A cursor that has passed a lost recovery is refused, although no record was given up
+# A cursor that had passed a lost recovery was refused, although no record was given up
 
-**Open.** A feed reader, an export or a backup must start again, though all that it has read is still in the ledger. No record is lost, repeated or wrong.
-For an ordinary election [this is mended](a-cursor-names-a-lost-election.md).
+**Mended.** A feed reader, an export or a backup had to start again, though all that it had read was still in the ledger. No record was lost, repeated or wrong.
+For an ordinary election [this was mended earlier](a-cursor-names-a-lost-election.md).
 
 ## How it showed
 
@@ -11,23 +11,20 @@ It takes more than the faults that are covered.
 
 ## Cause
 
-A cursor never falls back over a recovery, or an election by everyone. And one from before protocol 11 does not say where its last records were, so it cannot fall back over an election that it had passed by then.
+A cursor named the last entry that it had passed, and never fell back over a recovery.
 
 ## Fix
 
-We tried a cursor that names only its last records. A reader that had passed a recovery then went on at a replica which that recovery had given up, and took its records. Another went on in a second ledger.
-That is a wrong answer, and so worse. `TestACursorThatHasPassedARecoveryReadsNothingThatItGaveUp` failed with it.
+We first tried a cursor that names only its last records. A reader that had passed a recovery then went on at a replica which that recovery had given up, and took its records.
+Both sides had one name and the same tokens, so only the operator knew which had been given up.
 
-No node can tell the two cases apart. Take a recovery in each region, neither of which knew of the other, and a reader that has passed South's and now asks North.
-If the operator ran North's last, it should go on. If the operator ran South's last, North is the side that was given up, and it must be refused.
-The cursor and North's log may be the same to the bit in both, since eras are drawn at random. Only the operator knows.
-
-Export again. If the old file has no rows that the new one lacks, nothing that you had read was lost.
+With generations that is safe, and [it is now the rule](../cursors-on-the-chain.md). Each side of a salvage has its own tokens, and a stream reads from one generation only.
+A salvage also begins with a halt, which the feed shows. So a reader that has seen the new side has moved its cursor there, and the old side refuses it.
 
 ## Test
 
-`TestACursorGoesOnIfOnlyARecoveryWithNoRecordsWasGivenUp`, in `internal/server/feed`, is expected to fail.
+`TestACursorIsGoodWhereverItsHashesAreOnTheChain`, and on real processes `TestACursorGoesOnIfASalvageGaveUpNoneOfItsRecords`.
 
 ## Cost
 
-None.
+A stream begins by reading again the elections since each shard's last record, up to 1 MiB in all.

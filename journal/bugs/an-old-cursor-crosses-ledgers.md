@@ -1,7 +1,6 @@
-# A cursor from before protocol 10 goes on in a second ledger
+# A cursor from before protocol 10 went on in a second ledger
 
-**Open.** A reader that shows only its cursor then holds the start of one ledger and the rest of another, and says nothing.
-For `homeward backup`, and an export into a file or PostgreSQL, [this is mended](an-old-export-crosses-ledgers.md) once protocol 10 is in force.
+**Mended.** A reader that showed only its cursor then held the start of one ledger and the rest of another, and said nothing.
 
 ## How it showed
 
@@ -10,22 +9,21 @@ The cursor of a backup that an earlier release's `homeward backup` goes on with 
 
 ## Cause
 
-Only a cursor's [fingerprints](a-cursor-crosses-ledgers.md) tell such ledgers apart, and it takes its first from whichever replica answers.
-A newer cursor passes too if the replica can give neither half: when the landmark is unknown, and the last records have rotted or lie 256 entries back.
+Only a cursor's [fingerprints](a-cursor-crosses-ledgers.md) told such ledgers apart, and it took its first from whichever replica answered.
+A newer cursor passed too if the replica could give neither half.
 
 ## Fix
 
-No node can mend it. An old cursor is the cluster's name, and an index and an epoch for each shard. Take two ledgers that began on the same disks and have the same epochs, and a reader of each at the same indexes.
-Their requests are the same to the byte, and the cluster remembers nothing of its readers. So a node that goes on for its own ledger's reader goes on for the other too.
-To refuse both would make every reader start again after an upgrade, though a cursor is good for ever.
+[A cursor is a place on the hash chain](../cursors-on-the-chain.md). An old one names entries from before the chain, and is refused wherever that index holds a chained entry,
+or the cluster does not come down from its own. Every ledger that can be started now is chained from where it parts, so none can pass for the first.
 
-Only the reader has what tells them apart, which is the records. A program of your own can compare its last ones with `ReadMarket`, as an export now does.
-If there have been [two ledgers](../../docs/operating.md#two-ledgers), read the feed again from its beginning.
+Two ledgers that both existed before the upgrade, with the same epochs, stay alike to a cursor of that time. No node can mend that: the two readers' requests are the same to the byte.
+So [the upgrade](../../docs/changes.md#from-protocol-11-or-earlier) has the readers of a ledger that was given up begin again. A backup has its records, and compares them all.
 
 ## Test
 
-`TestAnOldCursorGoesOnInNoOtherLedger`, which is expected to fail.
+`TestTheCursorOfAnEarlierReleaseGoesOnOnlyInItsOwnLedger`, and `TestAFolderOfAnEarlierReleaseGoesOnOnlyInTheLedgerThatItHolds`.
 
 ## Cost
 
-None.
+An export no longer compares its newest records with the ledger, and an old cursor's fingerprints are not read. Both served only for two ledgers from before the upgrade.

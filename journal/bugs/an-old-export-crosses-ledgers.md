@@ -19,6 +19,7 @@ The first page whose cursor has fingerprints shows that protocol 10 is in force.
 
 ## Test
 
+This comparison has since given way to [cursors on the chain](../cursors-on-the-chain.md), whose tests play the same stories. These were its own:
 `TestABackupWithAnOldCursorGoesOnOnlyInTheLedgerThatItHolds`, `TestAnExportWithAnOldCursorGoesOnOnlyInTheLedgerThatItHolds`, and on a real PostgreSQL `TestASchemaWithAnOldCursorGoesOnOnlyInTheLedgerThatItHolds`.
 
 ## Cost

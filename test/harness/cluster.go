@@ -24,8 +24,9 @@ type Cluster struct {
 	client.Cluster        // The token, and the nodes.
 	Dir            string // What --dir takes.
 
-	t   *testing.T
-	rig *rig.Rig
+	t       *testing.T
+	rig     *rig.Rig
+	options rig.Options
 }
 
 // Small fills in what o leaves out, so that the cluster suits two busy cores.
@@ -44,8 +45,18 @@ func Start(t *testing.T, o rig.Options) *Cluster {
 	o = Small(t, o)
 	r, err := rig.Start(t.Context(), o)
 	Must(t, err)
-	t.Cleanup(func() { Finish(t, r, o.Dir, "") })
-	return &Cluster{Cluster: r.Cluster(), Dir: o.Dir, t: t, rig: r}
+	c := &Cluster{Cluster: r.Cluster(), Dir: o.Dir, t: t, rig: r, options: o}
+	t.Cleanup(func() { Finish(t, c.rig, o.Dir, "") })
+	return c
+}
+
+// Restart stops every node, and then starts them all on the same disks and ports.
+func (c *Cluster) Restart() {
+	c.t.Helper()
+	Must(c.t, c.rig.Close())
+	r, err := rig.Start(c.t.Context(), c.options)
+	Must(c.t, err)
+	c.rig = r
 }
 
 // Finish stops a cluster, and shows the end of its logs if the test failed. The

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -27,7 +28,7 @@ func (oneShardStopped) Fetch(_ context.Context, wants []feed.Want) (excerpts []f
 		case w.End:
 			excerpts = append(excerpts, feed.Excerpt{Horizon: next})
 		default:
-			excerpts = append(excerpts, feed.Excerpt{Horizon: next, Entries: []shard.Entry{{Point: next}}})
+			excerpts = append(excerpts, feed.Excerpt{Horizon: next, Entries: []shard.Entry{shard.Unchained(next, []byte("some records"))}})
 		}
 	}
 	return excerpts
@@ -59,7 +60,10 @@ func (n *fakeNode) Fetch(ctx context.Context, wants []feed.Want) []feed.Excerpt 
 }
 
 // racingLogs grow twice as fast as they can be read, and break every stream once in ten seconds.
-type racingLogs struct{ began time.Time }
+type racingLogs struct {
+	began time.Time
+	batch []byte // Every entry holds it.
+}
 
 func (l racingLogs) end() uint64 { return 200 + uint64(time.Since(l.began)/(50*time.Millisecond)) }
 
@@ -70,7 +74,7 @@ func (l racingLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed
 		if time.Since(l.began)%(10*time.Second) > 6*time.Second {
 			x = feed.Excerpt{Problem: "waiting for an owner"}
 		} else if !w.End {
-			x.Entries = []shard.Entry{{Point: shard.Point{Index: w.After.Index + 1, Epoch: 1}}}
+			x.Entries = []shard.Entry{shard.Unchained(shard.Point{Index: w.After.Index + 1, Epoch: 1}, l.batch)}
 		}
 		excerpts = append(excerpts, x)
 	}
@@ -94,7 +98,11 @@ func raceLogs[P interface{ GetCursor() string }](t *testing.T, read func(context
 	synctest.Test(t, func(t *testing.T) {
 		f := newFakeCluster(t)
 		c := f.connect(client.Options{})
-		logs := racingLogs{time.Now()}
+		l, err := ledger.Load(ledger.NewMemIndex(), nil)
+		must(t, err)
+		draft := l.BeginDraft()
+		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
+		logs := racingLogs{time.Now(), draft.Seal(nil)}
 		f.logs.Store(new(feed.Source(logs)))
 		want := logs.end()
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -106,7 +114,7 @@ func raceLogs[P interface{ GetCursor() string }](t *testing.T, read func(context
 		}
 		cursor, err := feed.ParseCursor(last.GetCursor())
 		must(t, err)
-		for slot, p := range cursor.Points {
+		for slot, p := range cursor.Places {
 			if p.Index < want {
 				t.Errorf("it left shard %d at entry %d of %d", slot, p.Index, want)
 			}

@@ -171,14 +171,8 @@ type ReadLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cursor of the last message that was dealt with. Empty for the beginning.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
-	// Let cursors hold the fingerprints that tell one ledger from another, as the feed's do.
-	// The homeward backup of a release before protocol 10 cannot read those.
-	Fingerprints bool `protobuf:"varint,2,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// As in ReadFeedRequest.
-	End string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	// Let cursors hold the fallbacks too, by which they outlast a recovery that gave up no record.
-	// The homeward backup of a release before protocol 11 cannot read those.
-	Fallbacks     bool `protobuf:"varint,4,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	End           string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,13 +214,6 @@ func (x *ReadLogRequest) GetAfter() string {
 	return ""
 }
 
-func (x *ReadLogRequest) GetFingerprints() bool {
-	if x != nil {
-		return x.Fingerprints
-	}
-	return false
-}
-
 func (x *ReadLogRequest) GetEnd() string {
 	if x != nil {
 		return x.End
@@ -234,21 +221,18 @@ func (x *ReadLogRequest) GetEnd() string {
 	return ""
 }
 
-func (x *ReadLogRequest) GetFallbacks() bool {
-	if x != nil {
-		return x.Fallbacks
-	}
-	return false
-}
-
 type ReadLogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In order within each shard.
-	Batches []*LogBatch `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
-	// Stands for these batches and all before them.
+	// Stands for these entries and all before them.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// As in ReadFeedResponse.
-	End           string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	End string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// In order within each shard, with no gap. Those after a shard's last records may wait for its next.
+	Entries []*LogEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The cluster's id.
+	Cluster string `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The cluster's generation and those that it comes down from, as a restore needs them. It is opaque, and comes once, with the cluster's id.
+	Lineage       []byte `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,13 +267,6 @@ func (*ReadLogResponse) Descriptor() ([]byte, []int) {
 	return file_homeward_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ReadLogResponse) GetBatches() []*LogBatch {
-	if x != nil {
-		return x.Batches
-	}
-	return nil
-}
-
 func (x *ReadLogResponse) GetCursor() string {
 	if x != nil {
 		return x.Cursor
@@ -304,32 +281,55 @@ func (x *ReadLogResponse) GetEnd() string {
 	return ""
 }
 
-// LogBatch is the records of one entry in a shard's log.
-type LogBatch struct {
+func (x *ReadLogResponse) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadLogResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *ReadLogResponse) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// LogEntry is one entry of a shard's log.
+type LogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// North's shards count from 0, and South's follow them.
 	Shard uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// In the ledger's own format, which starts with its version.
-	Records       []byte `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
+	// In the log's own format, which holds the entry's link in the hash chain.
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// It counts a shard's entries from 1.
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LogBatch) Reset() {
-	*x = LogBatch{}
+func (x *LogEntry) Reset() {
+	*x = LogEntry{}
 	mi := &file_homeward_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LogBatch) String() string {
+func (x *LogEntry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LogBatch) ProtoMessage() {}
+func (*LogEntry) ProtoMessage() {}
 
-func (x *LogBatch) ProtoReflect() protoreflect.Message {
+func (x *LogEntry) ProtoReflect() protoreflect.Message {
 	mi := &file_homeward_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -341,30 +341,37 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
-func (*LogBatch) Descriptor() ([]byte, []int) {
+// Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
+func (*LogEntry) Descriptor() ([]byte, []int) {
 	return file_homeward_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *LogBatch) GetShard() uint32 {
+func (x *LogEntry) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *LogBatch) GetEpoch() uint64 {
+func (x *LogEntry) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *LogBatch) GetRecords() []byte {
+func (x *LogEntry) GetData() []byte {
 	if x != nil {
-		return x.Records
+		return x.Data
 	}
 	return nil
+}
+
+func (x *LogEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 var File_homeward_v1_feed_proto protoreflect.FileDescriptor
@@ -381,20 +388,21 @@ const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\tR\x03end\x12-\n" +
 	"\x05halts\x18\x04 \x03(\v2\x17.homeward.v1.HaltRecordR\x05halts\x12\x16\n" +
-	"\x06shards\x18\x05 \x03(\tR\x06shards\"z\n" +
+	"\x06shards\x18\x05 \x03(\tR\x06shards\"]\n" +
 	"\x0eReadLogRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\tR\x05after\x12\"\n" +
-	"\ffingerprints\x18\x02 \x01(\bR\ffingerprints\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\tR\x03end\x12\x1c\n" +
-	"\tfallbacks\x18\x04 \x01(\bR\tfallbacks\"l\n" +
-	"\x0fReadLogResponse\x12/\n" +
-	"\abatches\x18\x01 \x03(\v2\x15.homeward.v1.LogBatchR\abatches\x12\x16\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\tR\x03endJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05R\ffingerprintsR\tfallbacks\"\xaf\x01\n" +
+	"\x0fReadLogResponse\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\tR\x03end\"P\n" +
-	"\bLogBatch\x12\x14\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\x12/\n" +
+	"\aentries\x18\x04 \x03(\v2\x15.homeward.v1.LogEntryR\aentries\x12\x18\n" +
+	"\acluster\x18\x05 \x01(\tR\acluster\x12\x18\n" +
+	"\alineage\x18\x06 \x01(\fR\alineageJ\x04\b\x01\x10\x02R\abatches\"`\n" +
+	"\bLogEntry\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\fR\arecords2X\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index2X\n" +
 	"\vFeedService\x12I\n" +
 	"\bReadFeed\x12\x1c.homeward.v1.ReadFeedRequest\x1a\x1d.homeward.v1.ReadFeedResponse0\x012W\n" +
 	"\rBackupService\x12F\n" +
@@ -418,14 +426,14 @@ var file_homeward_v1_feed_proto_goTypes = []any{
 	(*ReadFeedResponse)(nil), // 1: homeward.v1.ReadFeedResponse
 	(*ReadLogRequest)(nil),   // 2: homeward.v1.ReadLogRequest
 	(*ReadLogResponse)(nil),  // 3: homeward.v1.ReadLogResponse
-	(*LogBatch)(nil),         // 4: homeward.v1.LogBatch
+	(*LogEntry)(nil),         // 4: homeward.v1.LogEntry
 	(*Record)(nil),           // 5: homeward.v1.Record
 	(*HaltRecord)(nil),       // 6: homeward.v1.HaltRecord
 }
 var file_homeward_v1_feed_proto_depIdxs = []int32{
 	5, // 0: homeward.v1.ReadFeedResponse.records:type_name -> homeward.v1.Record
 	6, // 1: homeward.v1.ReadFeedResponse.halts:type_name -> homeward.v1.HaltRecord
-	4, // 2: homeward.v1.ReadLogResponse.batches:type_name -> homeward.v1.LogBatch
+	4, // 2: homeward.v1.ReadLogResponse.entries:type_name -> homeward.v1.LogEntry
 	0, // 3: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
 	2, // 4: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
 	1, // 5: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse

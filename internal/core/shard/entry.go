@@ -109,6 +109,14 @@ func Link(parent Place, epoch topology.Epoch, batch []byte) Entry {
 	return Entry{Point{parent.Index + 1, epoch}, appendLink(nil, parent, epoch, entryBatch, batch)}
 }
 
+// Unchained returns the entry that a release before protocol 12 wrote for a batch of records, or for none.
+func Unchained(at Point, batch []byte) Entry {
+	if len(batch) == 0 {
+		return Entry{Point: at}
+	}
+	return Entry{at, append([]byte{entryBatch}, batch...)}
+}
+
 // appendLink appends the data of the entry that comes after parent.
 func appendLink(b []byte, parent Place, epoch topology.Epoch, kind byte, body []byte) []byte {
 	hash := linkHash(parent.Hash, Point{parent.Index + 1, epoch}, kind, body)

@@ -513,7 +513,7 @@ var bugs = []bug{
 	},
 	{
 		"Drop a lost cursor's flag between nodes", "server/feed/codec.go",
-		"(b, x.Lost,",
-		"(b, false,",
+		"(b, x.Lost)",
+		"(b, false)",
 	},
 }

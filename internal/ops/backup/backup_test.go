@@ -2,18 +2,23 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
@@ -21,10 +26,13 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
-// oneMarket is a cluster whose only records are resolves on one market, one to a batch.
-type oneMarket [][]byte
+const oldCluster = "old"
 
-func withRecords(t testing.TB, n int) (batches oneMarket) {
+// oneShard is an upgraded cluster in which only north/0 has a log.
+type oneShard []shard.Entry
+
+// batchesOf returns resolves on one market, one to a batch.
+func batchesOf(t testing.TB, n int) (batches [][]byte) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft()
@@ -35,12 +43,33 @@ func withRecords(t testing.TB, n int) (batches oneMarket) {
 	return batches
 }
 
-func (m oneMarket) ReadLog(_ context.Context, after string, _ func(error)) iter.Seq2[*client.LogPage, error] {
+func chain(batches ...[]byte) (log oneShard) {
+	parent := shard.Root
+	for _, batch := range batches {
+		e := shard.Link(parent, 1, batch)
+		log, parent = append(log, e), e.Place()
+	}
+	return log
+}
+
+func withRecords(t testing.TB, n int) oneShard { return chain(batchesOf(t, n)...) }
+
+func (log oneShard) equals(other oneShard) bool {
+	return slices.EqualFunc(log, other, func(a, b shard.Entry) bool { return a.Point == b.Point && slices.Equal(a.Data, b.Data) })
+}
+
+// ReadLog gives an empty page, and then one for each entry.
+func (log oneShard) ReadLog(_ context.Context, after string, _ func(error)) iter.Seq2[*client.LogPage, error] {
 	return func(yield func(*client.LogPage, error) bool) {
-		cursor, _ := feed.Resume(after, "old", 1)
-		for _, batch := range m[cursor.Points[0].Index:] {
-			cursor.Points[0].Index++
-			if !yield(&client.LogPage{Batches: []*pb.LogBatch{{Epoch: 1, Records: batch}}, Cursor: cursor.String()}, nil) {
+		upgraded := generation.Summary{Generation: generation.OfUpgraded(oldCluster), Kind: generation.KindUpgraded}
+		cursor, _ := feed.Resume(after, []topology.Generation{upgraded.Generation}, 1)
+		lineage, err := json.Marshal([]generation.Summary{upgraded})
+		if !yield(&client.LogPage{Cluster: oldCluster, Lineage: lineage, Cursor: cursor.String()}, err) {
+			return
+		}
+		for _, e := range log[cursor.Places[0].Index:] {
+			cursor.Places[0] = feed.PlaceOf(e)
+			if !yield(&client.LogPage{Entries: []*pb.LogEntry{{Index: e.Index, Epoch: uint64(e.Epoch), Data: e.Data}}, Cursor: cursor.String()}, nil) {
 				return
 			}
 		}
@@ -50,9 +79,9 @@ func (m oneMarket) ReadLog(_ context.Context, after string, _ func(error)) iter.
 func newDisk() *memfs.FS { return memfs.New(rand.New(rand.NewPCG(1, 2))) }
 
 // on returns a folder whose parts hold three batches each.
-func on(fs files.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 64, keysPerPass: 100} }
+func on(fs files.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 160, keysPerPass: 100} }
 
-func take(t testing.TB, f Folder, cluster oneMarket) *Manifest {
+func take(t testing.TB, f Folder, cluster oneShard) *Manifest {
 	t.Helper()
 	m, _, err := f.Take(t.Context(), cluster, nil)
 	must(t, err)
@@ -66,22 +95,18 @@ func verified(t *testing.T, f Folder) (records uint64) {
 	return origin.Shards[0].Records
 }
 
-// fingerprintedCluster has nothing new, but for a fingerprint in its cursor.
-type fingerprintedCluster struct{}
+// releasedCluster answers as one before the chain does, whose batches this program does not see.
+type releasedCluster struct{}
 
-func (fingerprintedCluster) ReadLog(_ context.Context, after string, _ func(error)) iter.Seq2[*client.LogPage, error] {
-	cursor, _ := feed.ParseCursor(after)
-	cursor.Fingerprints = []feed.Fingerprint{{Landmark: 1}, {}}
-	return func(yield func(*client.LogPage, error) bool) { yield(&client.LogPage{Cursor: cursor.String()}, nil) }
+func (releasedCluster) ReadLog(context.Context, string, func(error)) iter.Seq2[*client.LogPage, error] {
+	return func(yield func(*client.LogPage, error) bool) {
+		yield(&client.LogPage{Cursor: "AQJjMQEDAQEBH2PB4sPOqMY"}, nil)
+	}
 }
 
-func TestABackupKeepsItsOldFormatUntilItsCursorHasFingerprints(t *testing.T) {
-	f := on(newDisk())
-	before := take(t, f, withRecords(t, 4))
-	after, _, err := f.Take(t.Context(), fingerprintedCluster{}, nil)
-	must(t, err)
-	if records := verified(t, f); before.Format != 1 || after.Format != 2 || records != 4 {
-		t.Errorf("it went from format %d to %d, and has %d records", before.Format, after.Format, records)
+func TestAClusterThatHasNotBeenUpgradedDoesNotPassForEmpty(t *testing.T) {
+	if _, _, err := on(newDisk()).Take(t.Context(), releasedCluster{}, nil); !strings.Contains(fmt.Sprint(err), "before protocol 12") {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -139,10 +164,32 @@ func TestEveryChangedByteAndMissingFileIsFound(t *testing.T) {
 	}
 }
 
-func TestGoodChecksumsDoNotHideAGap(t *testing.T) {
-	f, cluster := on(newDisk()), withRecords(t, 3)
-	take(t, f, oneMarket{cluster[0], cluster[2]})
-	if _, err := f.Verify(t.Context()); !strings.Contains(fmt.Sprint(err), "position 3 where 2 should be") {
+func TestGoodChecksumsHideNeitherAGapNorABrokenChain(t *testing.T) {
+	batches := batchesOf(t, 3)
+	log, other := chain(batches...), chain(nil, batches[1], batches[2])
+	changed := shard.Entry{Point: log[0].Point, Data: slices.Clone(log[0].Data)}
+	changed.Data[len(changed.Data)-1]++
+	for want, cluster := range map[string]oneShard{
+		"position 3 where 2 should be": chain(batches[0], batches[2]),
+		"entry 3 where 2 should be":    {log[0], log[2]},
+		"is broken at entry 1":         {changed, log[1]},
+		"is broken at entry 3":         {log[0], log[1], other[2]},
+		"is broken at entry 2":         {log[0], shard.Unchained(log[1].Point, batches[1])},
+	} {
+		f := on(newDisk())
+		take(t, f, cluster)
+		if _, err := f.Verify(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAManifestThatHasLostItsLastPartIsFound(t *testing.T) {
+	f := on(newDisk())
+	m := take(t, f, withRecords(t, 8))
+	m.Parts = m.Parts[:len(m.Parts)-1]
+	must(t, f.writeManifest(m))
+	if _, err := f.Verify(t.Context()); !strings.Contains(fmt.Sprint(err), "the chain of shard north/0 ends at") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -153,7 +200,7 @@ func TestARestoreThatIsRefusedChangesNothing(t *testing.T) {
 	c, err := bootstrap.Plan{North: host, South: host, Witness: host, Shards: 2}.Config()
 	must(t, err)
 	must(t, bootstrap.Create(dir, c, bootstrap.ClientFile))
-	if _, err := f.Restore(t.Context(), c); !strings.Contains(fmt.Sprint(err), "--shards 1") {
+	if _, err := restore(t, f, c); !strings.Contains(fmt.Sprint(err), "--shards 1") {
 		t.Errorf("with other shards: %v", err)
 	}
 	blank := &claim{FS: files.OS}
@@ -225,7 +272,7 @@ func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
 	set("north.closed", ledger.Closed, 0)
 
 	f := on(newDisk())
-	take(t, f, oneMarket{draft.Seal(nil)})
+	take(t, f, chain(draft.Seal(nil)))
 	_, tally, err := f.verify(t.Context())
 	must(t, err)
 	if got := tally.openMarkets(); got != 2 {
@@ -236,13 +283,14 @@ func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
 func TestVerifyFindsAKeyThatWasDecidedTwice(t *testing.T) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
-	var cluster oneMarket
+	var batches [][]byte
 	for i, id := range []string{"a", "b", "twice", "c", "d", "e", "twice", "f"} {
 		draft := l.BeginDraft() // Like an owner whose index has lost a key, it decides without a search.
 		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: id}}, 1)
-		cluster = append(cluster, draft.Seal(nil))
-		must(t, l.Apply(uint64(i+1), 1, cluster[i], nil))
+		batches = append(batches, draft.Seal(nil))
+		must(t, l.Apply(uint64(i+1), 1, batches[i], nil))
 	}
+	cluster := chain(batches...)
 	for _, keysPerPass := range []uint64{1, 3, 100} {
 		f := on(newDisk())
 		f.keysPerPass = keysPerPass
@@ -254,7 +302,7 @@ func TestVerifyFindsAKeyThatWasDecidedTwice(t *testing.T) {
 			t.Errorf("with %d keys to a pass: %v", keysPerPass, err)
 		}
 		// It may be the only copy of the ledger.
-		_, err = f.Restore(t.Context(), blankCluster(t))
+		_, err = restore(t, f, blankCluster(t))
 		must(t, err)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // justCopied returns a disk to which a backup has just been copied, as cp, mv and rsync do it: with no sync.
-func justCopied(t *testing.T, cluster oneMarket) *memfs.FS {
+func justCopied(t *testing.T, cluster oneShard) *memfs.FS {
 	from, disk := on(newDisk()), newDisk()
 	take(t, from, cluster)
 	names, err := from.fs.List(from.path)

@@ -1,24 +1,24 @@
 package backup
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
-	// The formats differ only in their cursors. An older release would call a later one damage.
-	plainFormat         = 1
-	fingerprintedFormat = 2
-	formatVersion       = 3 // Its cursor may have fallbacks.
+	// formatVersion is the first to hold whole entries. Formats 1 to 3 differ only in their cursors.
+	formatVersion = 4
 
 	manifestName = "manifest.json"
 	scratchName  = "manifest.tmp"
@@ -36,14 +36,18 @@ func damaged(format string, args ...any) error {
 type Manifest struct {
 	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`
+	// Lineage is the cluster's generation, after those that it comes down from. Formats 1 to 3 have none.
+	Lineage []generation.Summary `json:"lineage,omitempty"`
 	// CompleteBefore is when the last run that finished had begun. It is zero until one has.
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
 	Cursor         string    `json:"cursor"` // Where the next run starts.
 	Parts          []Part    `json:"parts"`
-	Checksum       string    `json:"checksum,omitempty"` // The SHA-256 of the file as it would be without this.
+	// BareParts is how many of the first were written in an earlier format. The one after them completes them.
+	BareParts int    `json:"bare_parts,omitempty"`
+	Checksum  string `json:"checksum,omitempty"` // The SHA-256 of the file as it would be without this.
 }
 
-// Part describes one file of batches. Its name follows from its index in the list.
+// Part describes one file of entries. Its name follows from its index in the list.
 type Part struct {
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
@@ -57,6 +61,15 @@ func (m *Manifest) Bytes() (total int64) {
 	return total
 }
 
+// ends returns the last place that the backup holds of each shard.
+func (m *Manifest) ends() (feed.Cursor, error) {
+	cursor, err := feed.ParseCursor(m.Cursor)
+	if err != nil {
+		return cursor, damaged("%s holds no cursor", manifestName)
+	}
+	return cursor, nil
+}
+
 func (m Manifest) encode() []byte {
 	text := func() []byte {
 		b, _ := json.MarshalIndent(m, "", "  ") // It holds nothing that JSON cannot.
@@ -67,14 +80,22 @@ func (m Manifest) encode() []byte {
 	return text()
 }
 
+// decodeManifest takes the checksum from the text, as every format has it last. So damage does not pass for a later format.
 func decodeManifest(text []byte) (*Manifest, error) {
-	var version struct{ Format int }
-	if json.Unmarshal(text, &version) == nil && version.Format > formatVersion {
-		return nil, fmt.Errorf("the backup is in format %d, and this homeward reads only up to format %d: run the version that wrote it", version.Format, formatVersion)
+	body, sum, _ := strings.Cut(string(text), ",\n  \"checksum\": ")
+	if sum != fmt.Sprintf("\"%x\"\n}\n", sha256.Sum256([]byte(body+"\n}\n"))) {
+		return nil, damaged("%s fails its checksum", manifestName)
 	}
 	m := new(Manifest)
-	if json.Unmarshal(text, m) != nil || !bytes.Equal(m.encode(), text) {
-		return nil, damaged("%s fails its checksum", manifestName)
+	err := json.Unmarshal(text, m)
+	if m.Format > formatVersion {
+		return nil, fmt.Errorf("the backup is in format %d, and this homeward reads only up to format %d: run the version that wrote it", m.Format, formatVersion)
+	}
+	if err != nil {
+		return nil, damaged("%s cannot be read (%v)", manifestName, err)
+	}
+	if m.BareParts < 0 || m.BareParts > 0 && m.BareParts >= len(m.Parts) {
+		return nil, damaged("%s counts parts that it does not list", manifestName)
 	}
 	return m, nil
 }

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
@@ -52,7 +54,7 @@ func (w writeThrough) Write(b []byte) (int, error) {
 	return n, w.file.WriteBack()
 }
 
-func (p *partWriter) add(b *pb.LogBatch) error {
+func (p *partWriter) add(b *pb.LogEntry) error {
 	n, err := protodelim.MarshalTo(p.out, b)
 	p.bytes += int64(n)
 	return err
@@ -64,21 +66,53 @@ func (f Folder) finishPart(p *partWriter) (Part, error) {
 	return Part{Bytes: p.bytes, SHA256: fmt.Sprintf("%x", p.sum.Sum(nil))}, err
 }
 
-// eachBatch visits every batch of a backup in order. A part's checksum is known only
-// at its end, so nothing that visit did may be relied on until eachBatch has returned nil.
-func (f Folder) eachBatch(ctx context.Context, m *Manifest, visit func(*pb.LogBatch) error) error {
-	for index, part := range m.Parts {
+// visitor takes an entry of the shard that has a slot in topology.Shards.
+type visitor func(slot int, e shard.Entry) error
+
+// eachEntry visits every entry of a backup, each shard's in order. A part's checksum is known only
+// at its end, so nothing that visit did may be relied on until eachEntry has returned nil.
+func (f Folder) eachEntry(ctx context.Context, m *Manifest, visit visitor) error {
+	if m.Format < formatVersion {
+		return f.eachRenumbered(ctx, m, visit)
+	}
+	first := 0
+	if m.BareParts > 0 {
+		if err := f.eachCompleted(ctx, m, visit); err != nil {
+			return err
+		}
+		first = m.BareParts + 1
+	}
+	return f.readParts(ctx, m, first, len(m.Parts), func(e *pb.LogEntry) error { return visit(int(e.Shard), decodeEntry(e)) })
+}
+
+func decodeEntry(e *pb.LogEntry) shard.Entry {
+	return shard.Entry{Point: shard.Point{Index: e.Index, Epoch: topology.Epoch(e.Epoch)}, Data: e.Data}
+}
+
+// readParts visits what is stored in the parts from lo up to hi, all of which is of the manifest's shards.
+func (f Folder) readParts(ctx context.Context, m *Manifest, lo, hi int, visit func(*pb.LogEntry) error) error {
+	ends, err := m.ends()
+	if err != nil {
+		return err
+	}
+	for index := lo; index < hi; index++ {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := f.readPart(partName(index), part, visit); err != nil {
+		err := f.readPart(partName(index), m.Parts[index], func(e *pb.LogEntry) error {
+			if int(e.Shard) >= len(ends.Places) {
+				return damaged("it holds an entry of shard number %d, and there are %d shards", e.Shard, len(ends.Places))
+			}
+			return visit(e)
+		})
+		if err != nil {
 			return fmt.Errorf("%s: %w", partName(index), err)
 		}
 	}
 	return nil
 }
 
-func (f Folder) readPart(name string, part Part, visit func(*pb.LogBatch) error) error {
+func (f Folder) readPart(name string, part Part, visit func(*pb.LogEntry) error) error {
 	file, err := f.fs.Open(f.join(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return damaged("it is missing")
@@ -89,7 +123,7 @@ func (f Folder) readPart(name string, part Part, visit func(*pb.LogBatch) error)
 	sum := sha256.New()
 	in := bufio.NewReaderSize(io.TeeReader(file, sum), bufferBytes)
 	for {
-		b := new(pb.LogBatch)
+		b := new(pb.LogEntry)
 		if err := protodelim.UnmarshalFrom(in, b); err == io.EOF {
 			break
 		} else if err != nil {

@@ -7,10 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 const (
@@ -82,8 +81,8 @@ func (f Folder) checkSuspects(ctx context.Context, m *Manifest, seed maphash.See
 
 // eachRecord visits every record but the registry's, which holds those of each cluster that the ledger was restored from.
 func (f Folder) eachRecord(ctx context.Context, m *Manifest, visit func(*ledger.Record)) error {
-	return f.eachBatch(ctx, m, func(b *pb.LogBatch) error {
-		return ledger.Scan(topology.Epoch(b.Epoch), b.Records, func(r *ledger.Record) {
+	return f.eachEntry(ctx, m, func(_ int, e shard.Entry) error {
+		return scan(e, func(r *ledger.Record) {
 			if r.Market != registry.Market {
 				visit(r)
 			}

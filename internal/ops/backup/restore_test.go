@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"sync"
 	"testing"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -55,20 +58,24 @@ func TestARestoreKeepsASecondOneOut(t *testing.T) {
 	first := interruptedBackup(t, func() {
 		running.Go(func() {
 			defer close(ended)
-			_, _ = second.Restore(t.Context(), c) // It should be refused.
+			_, _ = restore(t, second, c) // It should be refused.
 		})
 		select {
 		case <-filling:
 		case <-ended:
 		}
 	})
-	origin, err := first.Restore(t.Context(), c)
+	origin, err := restore(t, first, c)
 	must(t, err)
 	for _, n := range c.Nodes {
 		// Inspected as a copy, which is how the folder reaches its host.
 		disk, err := store.Open(copyOf(t, n.DataDir), c.Charter(), n.ID, store.Options{})
 		must(t, err)
-		if stored, _ := disk.Replica(topology.Shards(1)[0]); stored.Last < restoredRecords {
+		stored, _ := disk.Replica(topology.Shards(1)[0])
+		if !n.ID.Site().IsRegion() { // A witness starts from its plan.
+			stored.Last = planOn(t, disk).Shards[0].End.Index
+		}
+		if stored.Last < restoredRecords {
 			t.Errorf("the restore reported %d records, and %v has %d entries, on a disk that is %v, with incarnation %d",
 				origin.Shards[0].Records, n.ID, stored.Last, disk.Found(), disk.Incarnation())
 		}
@@ -91,7 +98,7 @@ func TestARestoreKeepsNodesOut(t *testing.T) {
 		running.Write([]shard.Write{{Shard: topology.Shards(1)[0], Entries: []shard.Entry{bet}}}, func(err error) { synced <- err })
 		must(t, <-synced)
 	})
-	_, err := f.Restore(t.Context(), c)
+	_, err := restore(t, f, c)
 	if running != nil {
 		defer running.Close()
 		if err == nil {
@@ -106,15 +113,53 @@ func copyOf(t *testing.T, dir string) string {
 	return into
 }
 
-// Its suspensions would take the versions that the old cluster's reopens name.
-func TestARestoreRefusesAClusterThatAnOlderReleaseMade(t *testing.T) {
-	f, c := on(newDisk()), blankCluster(t)
-	take(t, f, withRecords(t, restoredRecords))
-	c.FirstProtocol--
-	if _, err := f.Restore(t.Context(), c); !strings.Contains(fmt.Sprint(err), "set first_protocol") {
-		t.Errorf("got the error %v", err)
-	}
-	c.FirstProtocol++ // That is enough, so a standby cluster keeps the certificates and tokens that have been given out.
-	_, err := f.Restore(t.Context(), c)
+func restore(t *testing.T, f Folder, c *config.Config) (*pb.Origin, error) {
+	_, origin, err := f.Restore(t.Context(), c, generation.Occasion{Seed: 1}, func(*generation.Plan) error { return nil })
+	return origin, err
+}
+
+// restoredLog restores a backup, and returns north/0 as a node then has it, whose plan must begin just after that.
+func restoredLog(t *testing.T, f Folder) oneShard {
+	c := blankCluster(t)
+	_, err := restore(t, f, c)
 	must(t, err)
+	disk, err := store.Open(c.Nodes[0].DataDir, c.Charter(), c.Nodes[0].ID, store.Options{})
+	must(t, err)
+	defer disk.Close()
+	stored, log := disk.Replica(topology.Shards(1)[0])
+	entries, err := log.Entries(1, stored.Last+1, 1<<20)
+	must(t, err)
+	if plan := planOn(t, disk); plan.Parent != generation.OfUpgraded(oldCluster) || plan.Halt == "" || plan.Shards[0].End != entries[len(entries)-1].Place() {
+		t.Errorf("its plan is %+v", plan)
+	}
+	return entries
+}
+
+func TestARestoreKeepsEveryEntryAtItsIndex(t *testing.T) {
+	f, log := on(newDisk()), upgradedLog(batchesOf(t, 9))
+	take(t, f, log)
+	if got := restoredLog(t, f); !got.equals(log) {
+		t.Errorf("it was restored as %v", got)
+	}
+}
+
+// Nobody could use the cluster, and a second restore would be refused.
+func TestARestoreWhoseTokenCannotBeSavedLeavesNoDisk(t *testing.T) {
+	f, c, full := on(newDisk()), blankCluster(t), errors.New("no room for the token")
+	take(t, f, withRecords(t, restoredRecords))
+	if _, _, err := f.Restore(t.Context(), c, generation.Occasion{}, func(*generation.Plan) error { return full }); !errors.Is(err, full) {
+		t.Errorf("got %v", err)
+	}
+	_, err := restore(t, f, c)
+	must(t, err)
+	if _, err := restore(t, f, c); !strings.Contains(fmt.Sprint(err), "has been used") {
+		t.Errorf("on restored disks, it got %v", err)
+	}
+}
+
+func planOn(t *testing.T, disk *store.Disk) *generation.Plan {
+	slot, _ := disk.Replica(generation.Slot)
+	saved, err := generation.DecodeSaved(slot.State)
+	must(t, err)
+	return saved.Current
 }

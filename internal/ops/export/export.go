@@ -45,14 +45,6 @@ func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.Feed
 		if cursor == sink.Cursor() {
 			continue
 		}
-		if c, ok := sink.(*checked); ok {
-			if cursor, err = c.check(ctx, records, cursor); err != nil {
-				return written, err
-			}
-			if cursor == sink.Cursor() {
-				continue
-			}
-		}
 		if err := write(ctx, sink, records, halts, cursor); err != nil {
 			return written, err
 		}

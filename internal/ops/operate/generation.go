@@ -131,13 +131,19 @@ type run struct {
 	nodes map[topology.NodeID]*survey.Node
 }
 
-func newRun(ctx context.Context, o Operator, keys Keyring, nodes []survey.Node) *run {
-	secret := rand.Text()
-	r := &run{ctx: ctx, o: o, keys: keys, nodes: make(map[topology.NodeID]*survey.Node)}
-	r.Occasion = generation.Occasion{
+// NewOccasion draws what a generation that begins now needs, and returns the secret of its first token.
+func NewOccasion() (o generation.Occasion, secret string) {
+	secret = rand.Text()
+	return generation.Occasion{
 		At: ledger.Micros(time.Now().UnixMicro()), Seed: mathrand.Uint64(),
 		Token: registry.Token{Name: firstToken, Role: registry.Admin, Hash: config.HashToken(secret)},
-	}
+	}, secret
+}
+
+func newRun(ctx context.Context, o Operator, keys Keyring, nodes []survey.Node) *run {
+	occasion, secret := NewOccasion()
+	r := &run{ctx: ctx, o: o, keys: keys, nodes: make(map[topology.NodeID]*survey.Node)}
+	r.Occasion = occasion
 	r.Call = r.call
 	r.Agree = func(plan *generation.Plan, _ generation.Survey) error {
 		return keys.Hold(plan.Generation.String(), secret)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -24,9 +25,9 @@ var (
 // badNetwork joins a node in each region, which keeps only that region's shard, and a witness, which
 // keeps none. It loses, repeats and reorders their messages, and holds some until their fetch is over.
 type badNetwork struct {
-	logs     map[topology.ShardID]memoryLog
-	fetchers map[topology.NodeID]*Fetcher
-	saved    string // The last cursor that read got.
+	logs        map[topology.ShardID]memoryLog
+	fetchers    map[topology.NodeID]*Fetcher
+	generations map[topology.NodeID]topology.Generation
 
 	mu   sync.Mutex
 	luck *rand.Rand
@@ -34,7 +35,9 @@ type badNetwork struct {
 
 func newBadNetwork(ctx context.Context, seed uint64, logs map[topology.ShardID]memoryLog) *badNetwork {
 	n := &badNetwork{logs: logs, fetchers: map[topology.NodeID]*Fetcher{}, luck: rand.New(rand.NewPCG(seed, 0))}
+	n.generations = map[topology.NodeID]topology.Generation{}
 	for _, id := range []topology.NodeID{northNode, southNode, witnessNode} {
+		n.generations[id] = lineage[0]
 		n.fetchers[id] = NewFetcher(ctx, endpoint{n, id}, n.luck.Uint64())
 	}
 	return n
@@ -57,14 +60,14 @@ type endpoint struct {
 }
 
 func (e endpoint) Status() *node.Status {
-	status := &node.Status{Node: e.self, Routes: []node.Route{
+	status := &node.Status{Node: e.self, Plan: &generation.Plan{Summary: generation.Summary{Generation: e.generations[e.self]}}, Routes: []node.Route{
 		{Shard: north, Owner: northNode, Nearest: northNode},
 		{Shard: south, Owner: southNode, Nearest: southNode},
 	}}
 	for _, r := range status.Routes {
 		if r.Owner == e.self {
 			status.Replicas = append(status.Replicas, shard.Status{
-				Shard: r.Shard, Role: shard.Owning, Horizon: e.horizon(r.Shard), Landmarks: e.logs[r.Shard].landmarks(),
+				Shard: r.Shard, Role: shard.Owning, Horizon: e.horizon(r.Shard),
 			})
 		}
 	}
@@ -88,21 +91,19 @@ func (e endpoint) Send(to topology.NodeID, payload []byte) {
 }
 
 // read carries a cursor on to the end at one node, and tries again whenever the stream gives up.
-func (n *badNetwork) read(ctx context.Context, at topology.NodeID, cursor Cursor) (got [2][]Batch, err error) {
+func (n *badNetwork) read(ctx context.Context, at topology.NodeID, saved string) (got [2][]Entry, err error) {
 	defer time.Sleep(time.Minute) // On the test's own clock, until the last message has arrived.
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
-	n.saved = cursor.String()
-	send := func(page []Batch, cursor string) error {
+	send := func(page []Entry, cursor string) error {
 		for _, b := range page {
 			got[b.Slot] = append(got[b.Slot], b)
 		}
-		n.saved = cursor
+		saved = cursor
 		return nil
 	}
 	for {
-		cursor, _ = ParseCursor(n.saved)
-		err := (&Stream{Source: n.fetchers[at], Cursor: cursor, Send: send}).Run(ctx)
+		err := streamAfter(saved, n.fetchers[at], send).Run(ctx)
 		if err == nil || errors.Is(err, ErrRefused) || ctx.Err() != nil {
 			return got, err
 		}
@@ -113,15 +114,13 @@ func TestTheFeedCrossesABadNetworkWhole(t *testing.T) {
 	logs := map[topology.ShardID]memoryLog{north: logOf(slices.Repeat([]topology.Epoch{1}, 1500)...), south: logOf(1, 2, 2, 7)}
 	for seed := range uint64(10) {
 		synctest.Test(t, func(t *testing.T) {
-			start, _ := Resume("", "c1", 1)
-			got, err := newBadNetwork(t.Context(), seed, logs).read(t.Context(), witnessNode, start)
+			got, err := newBadNetwork(t.Context(), seed, logs).read(t.Context(), witnessNode, "")
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			for slot, id := range topology.Shards(1) {
-				same := func(b Batch, e shard.Entry) bool { return b.Epoch == e.Epoch && slices.Equal(b.Records, e.Batch()) }
-				if !slices.EqualFunc(got[slot], logs[id][1:], same) {
-					t.Errorf("seed %d: the %d batches of %v are not those of its log", seed, len(got[slot]), id)
+				if !logs[id].equals(got[slot]) {
+					t.Errorf("seed %d: the %d entries of %v are not those of its log", seed, len(got[slot]), id)
 				}
 			}
 		})
@@ -130,7 +129,7 @@ func TestTheFeedCrossesABadNetworkWhole(t *testing.T) {
 
 func TestEveryNodeRefusesACursorThatOnlyAnotherCanJudge(t *testing.T) {
 	logs := map[topology.ShardID]memoryLog{north: logOf(1, 1, 5, 5), south: logOf(1)}
-	givenUp := Cursor{Cluster: "c1", Points: []shard.Point{{Index: 4, Epoch: 1}, {}}}
+	givenUp := Cursor{Generation: lineage[0], Places: []Place{PlaceOf(logOf(1, 1, 1)[3]), {}}}.String()
 	for _, at := range []topology.NodeID{northNode, southNode, witnessNode} {
 		synctest.Test(t, func(t *testing.T) {
 			if _, err := newBadNetwork(t.Context(), 1, logs).read(t.Context(), at, givenUp); !errors.Is(err, ErrRefused) {
@@ -138,4 +137,15 @@ func TestEveryNodeRefusesACursorThatOnlyAnotherCanJudge(t *testing.T) {
 			}
 		})
 	}
+}
+
+// To end without an error is to say that the reader has all that was acknowledged, which the other side cannot know.
+func TestANodeOfAnotherGenerationGivesAStreamNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newBadNetwork(t.Context(), 1, map[topology.ShardID]memoryLog{north: logOf(1, 1), south: logOf(1)})
+		n.generations[northNode]++
+		if got, err := n.read(t.Context(), witnessNode, ""); err == nil || errors.Is(err, ErrRefused) || len(got[0]) > 0 {
+			t.Errorf("it read %d entries, and ended with %v", len(got[0]), err)
+		}
+	})
 }

@@ -1,38 +1,20 @@
 package feed
 
 import (
+	"encoding/binary"
 	"math"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// withFingerprint is a flag beside Want.End and Excerpt.Lost. A node before protocol 10 reads those as booleans, and refuses it.
-const withFingerprint = 1 << 1
-
-func appendFlags(b []byte, first, fingerprint bool) []byte {
-	b = wire.Bool(b, first)
-	if fingerprint {
-		b[len(b)-1] |= withFingerprint
-	}
-	return b
-}
-
-func readFlags(r *wire.Reader) (first, fingerprint bool) {
-	flags := r.UintUpTo(withFingerprint | 1)
-	if flags >= withFingerprint && protocol.Newest < protocol.CursorFingerprints {
-		r.Fail()
-	}
-	return flags&1 != 0, flags&withFingerprint != 0
-}
-
 // appendWants encodes what one node asks of another.
 func appendWants(b []byte, wants []Want) []byte {
 	b = wire.Uint(b, len(wants))
 	for _, w := range wants {
-		b = appendFlags(appendPoint(wire.Uint(b, w.Shard), w.After), w.End, w.Fingerprint)
+		b = wire.Uint(wire.Word(b, uint64(w.Generation)), w.Shard)
+		b = wire.Bool(wire.Bool(appendPlace(b, w.After), w.Proven), w.End)
 	}
 	return b
 }
@@ -41,8 +23,10 @@ func appendWants(b []byte, wants []Want) []byte {
 func readWants(r *wire.Reader) []Want {
 	wants := make([]Want, r.Count())
 	for i := range wants {
-		wants[i] = Want{Shard: topology.ShardID(r.UintUpTo(math.MaxUint16)), After: readPoint(r)}
-		wants[i].End, wants[i].Fingerprint = readFlags(r)
+		wants[i] = Want{
+			Generation: topology.Generation(r.Word()), Shard: topology.ShardID(r.UintUpTo(math.MaxUint16)),
+			After: readPlace(r), Proven: r.Bool(), End: r.Bool(),
+		}
 	}
 	return wants
 }
@@ -52,11 +36,7 @@ func appendExcerpts(b []byte, excerpts []Excerpt) []byte {
 	b = wire.Uint(b, len(excerpts))
 	for _, x := range excerpts {
 		b = wire.Bytes(appendPoint(b, x.Horizon), x.Problem)
-		b = appendFlags(b, x.Lost, x.Fingerprint.known())
-		if x.Fingerprint.known() {
-			b = appendFingerprint(b, x.Fingerprint)
-		}
-		b = wire.Uint(b, len(x.Entries))
+		b = wire.Uint(wire.Bool(b, x.Lost), len(x.Entries))
 		for _, e := range x.Entries {
 			b = wire.Bytes(appendPoint(b, e.Point), e.Data)
 		}
@@ -68,11 +48,7 @@ func appendExcerpts(b []byte, excerpts []Excerpt) []byte {
 func readExcerpts(r *wire.Reader) []Excerpt {
 	excerpts := make([]Excerpt, r.Count())
 	for i := range excerpts {
-		x := Excerpt{Horizon: readPoint(r), Problem: r.String()}
-		var fingerprinted bool
-		if x.Lost, fingerprinted = readFlags(r); fingerprinted {
-			x.Fingerprint = readFingerprint(r)
-		}
+		x := Excerpt{Horizon: readPoint(r), Problem: r.String(), Lost: r.Bool()}
 		x.Entries = make([]shard.Entry, r.Count())
 		for j := range x.Entries {
 			x.Entries[j] = shard.Entry{Point: readPoint(r), Data: r.Bytes()}
@@ -88,11 +64,24 @@ func readPoint(r *wire.Reader) shard.Point {
 	return shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
 }
 
-func appendFingerprint(b []byte, s Fingerprint) []byte {
-	return wire.Word(b, uint64(s.Entry)<<32|uint64(s.Landmark))
+// appendPlace writes the hash only of a place that has one. Cursors are kept for ever, so this may not change.
+func appendPlace(b []byte, p Place) []byte {
+	b = wire.Uint(wire.Uint(b, p.Index), p.Epoch)
+	if p.Index == 0 || p.unchained() {
+		return b
+	}
+	return wire.Word(wire.Word(b, binary.LittleEndian.Uint64(p.Hash[:8])), binary.LittleEndian.Uint64(p.Hash[8:]))
 }
 
-func readFingerprint(r *wire.Reader) Fingerprint {
-	word := r.Word()
-	return Fingerprint{Entry: uint32(word >> 32), Landmark: uint32(word)}
+func readPlace(r *wire.Reader) Place {
+	p := readUnchainedPlace(r)
+	if p.Index > 0 && !p.unchained() {
+		binary.LittleEndian.PutUint64(p.Hash[:8], r.Word())
+		binary.LittleEndian.PutUint64(p.Hash[8:], r.Word())
+	}
+	return p
+}
+
+func readUnchainedPlace(r *wire.Reader) Place {
+	return Place{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
 }

@@ -8,31 +8,44 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // Cursor is a place in the feed.
 type Cursor struct {
-	Cluster string
-	// Points holds the last entry that was read from each shard, in the order of
-	// topology.Shards. The epochs are what tell a log from one that has replaced it.
-	Points []shard.Point
-	// Fingerprints has one for each point, or none.
-	Fingerprints []Fingerprint
-	// Fallbacks has one for each point, or none. They count only beside fingerprints.
-	Fallbacks []Fallback
+	// Generation is the last one that was found to hold all of the places.
+	Generation topology.Generation
+	// Places has one for each shard, in the order of topology.Shards.
+	Places []Place
 }
 
+// Place names an entry of a log. The zero Place is the beginning.
+type Place struct {
+	Index uint64
+	// Hash is the first half of the entry's. With whole hashes, the cursor of 2,048 shards would not fit in a request.
+	Hash [16]byte
+	// Epoch stands in for the hash of an entry from before the chain, and is otherwise zero.
+	Epoch topology.Epoch
+}
+
+// PlaceOf returns an entry's place.
+func PlaceOf(e shard.Entry) Place {
+	if !e.Chained() {
+		return Place{Index: e.Index, Epoch: e.Epoch}
+	}
+	hash := e.Place().Hash
+	return Place{Index: e.Index, Hash: [16]byte(hash[:])}
+}
+
+func (p Place) unchained() bool { return p.Epoch != 0 }
+
 const (
-	plainVersion         = 1
-	fingerprintedVersion = 2 // Fingerprints follow the points. It needs protocol.CursorFingerprints.
-	fallbackVersion      = 3 // Fallbacks follow those. It needs protocol.CursorFallbacks.
-	checksumBytes        = 8
-	// maxCursorBytes keeps the text within a request. Fallbacks that would pass it are left out, which takes over a thousand shards.
-	maxCursorBytes = 47 << 10
+	// Versions 1 to 3 are of releases before the chain, and are read for ever.
+	cursorVersion = 4
+	checksumBytes = 8
 )
 
 var (
@@ -42,85 +55,65 @@ var (
 	ErrRefused = errors.New("read the feed again from its beginning, and set aside what was read before")
 )
 
-// Resume returns the cursor that a client's text stands for in a cluster. The empty
-// text is the beginning.
-func Resume(text, cluster string, shardsPerHome int) (Cursor, error) {
+// Resume returns the cursor that a client's text stands for in a cluster. The empty text is the
+// beginning. The lineage is the cluster's generation, after those that it comes down from.
+func Resume(text string, lineage []topology.Generation, shardsPerHome int) (Cursor, error) {
+	current := lineage[len(lineage)-1]
 	if text == "" {
-		return Cursor{Cluster: cluster, Points: make([]shard.Point, 2*shardsPerHome)}, nil
+		return Cursor{Generation: current, Places: make([]Place, 2*shardsPerHome)}, nil
 	}
 	c, err := ParseCursor(text)
-	if err == nil && (c.Cluster != cluster || c.ShardsPerHome() != shardsPerHome) {
-		err = fmt.Errorf("it belongs to cluster %q, and this is %q (a restored cluster is a new one): %w", c.Cluster, cluster, ErrRefused)
+	if err != nil {
+		return Cursor{}, err
 	}
-	return c, err
+	// Any cluster may have an entry of that index and epoch, so the logs could not refute a stranger's.
+	unprovable := slices.ContainsFunc(c.Places, Place.unchained) && !slices.Contains(lineage, c.Generation)
+	if unprovable || c.ShardsPerHome() != shardsPerHome {
+		return Cursor{}, fmt.Errorf("it belongs to another ledger, of generation %v, and this is %v: %w", c.Generation, current, ErrRefused)
+	}
+	return c, nil
 }
 
 // ShardsPerHome returns the number that the cursor's cluster was made with.
-func (c Cursor) ShardsPerHome() int { return len(c.Points) / 2 }
+func (c Cursor) ShardsPerHome() int { return len(c.Places) / 2 }
 
-// Fingerprinted reports whether the cursor has a fingerprint, which a release before protocol 10 cannot read.
-func (c Cursor) Fingerprinted() bool { return slices.ContainsFunc(c.Fingerprints, Fingerprint.known) }
-
-// FallsBack reports whether the cursor has a fallback, which a release before protocol 11 cannot read.
-func (c Cursor) FallsBack() bool { return slices.ContainsFunc(c.Fallbacks, Fallback.known) }
-
-// String ends in a checksum, since one wrong letter could otherwise skip records unseen.
+// String ends in a checksum, so that one wrong letter is not taken for another ledger.
 func (c Cursor) String() string {
-	b := wire.Uint(wire.Bytes([]byte{plainVersion}, c.Cluster), c.ShardsPerHome())
-	for _, p := range c.Points {
-		b = appendPoint(b, p)
-	}
-	if c.Fingerprinted() {
-		b[0] = fingerprintedVersion
-		for _, s := range c.Fingerprints {
-			b = appendFingerprint(b, s)
-		}
-		b = c.appendFallbacks(b)
+	b := wire.Uint(wire.Word([]byte{cursorVersion}, uint64(c.Generation)), c.ShardsPerHome())
+	for _, p := range c.Places {
+		b = appendPlace(b, p)
 	}
 	return base64.RawURLEncoding.EncodeToString(wire.Word(b, xxh3.Hash(b)))
 }
 
-func (c Cursor) appendFallbacks(without []byte) []byte {
-	b := without
-	for slot, f := range c.Fallbacks {
-		b = appendFallback(b, f, c.place(slot))
-	}
-	if len(b) > maxCursorBytes || !c.FallsBack() {
-		return without
-	}
-	b[0] = fallbackVersion
-	return b
-}
-
-// place returns where a cursor with fingerprints is in one shard.
-func (c Cursor) place(slot int) Fallback { return Fallback{c.Points[slot], c.Fingerprints[slot]} }
-
 // ParseCursor is the inverse of String.
-func ParseCursor(text string) (Cursor, error) {
+func ParseCursor(text string) (c Cursor, err error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(b) <= checksumBytes {
 		return Cursor{}, ErrMalformed
 	}
-	r := wire.NewReader(b[1:])
-	c := Cursor{Cluster: r.String(), Points: make([]shard.Point, 2*r.UintUpTo(topology.MaxNumber+1))}
-	for i := range c.Points {
-		c.Points[i] = readPoint(&r)
+	body, sum := b[:len(b)-checksumBytes], wire.NewReader(b[len(b)-checksumBytes:])
+	version, r := body[0], wire.NewReader(body[1:])
+	if sum.Word() != xxh3.Hash(body) || version < 1 || version > cursorVersion {
+		return Cursor{}, ErrMalformed
 	}
-	if (b[0] == fingerprintedVersion || b[0] == fallbackVersion) && protocol.Newest >= protocol.CursorFingerprints {
-		for range c.Points {
-			c.Fingerprints = append(c.Fingerprints, readFingerprint(&r))
-		}
+	if version == cursorVersion {
+		c = Cursor{Generation: topology.Generation(r.Word()), Places: readPlaces(&r, readPlace)}
+		err = r.Close()
+	} else { // Whatever follows the places of versions 2 and 3 is no longer used.
+		c = Cursor{Generation: generation.OfUpgraded(r.String()), Places: readPlaces(&r, readUnchainedPlace)}
+		err = r.Err()
 	}
-	if b[0] == fallbackVersion {
-		for slot := range c.Fingerprints {
-			c.Fallbacks = append(c.Fallbacks, readFallback(&r, c.place(slot)))
-		}
-		if !c.FallsBack() || protocol.Newest < protocol.CursorFallbacks {
-			r.Fail()
-		}
-	}
-	if b[0] != plainVersion && !c.Fingerprinted() || r.Word() != xxh3.Hash(b[:len(b)-checksumBytes]) || r.Close() != nil {
+	if err != nil {
 		return Cursor{}, ErrMalformed
 	}
 	return c, nil
+}
+
+func readPlaces(r *wire.Reader, read func(*wire.Reader) Place) []Place {
+	places := make([]Place, 2*r.UintUpTo(topology.MaxNumber+1))
+	for i := range places {
+		places[i] = read(r)
+	}
+	return places
 }

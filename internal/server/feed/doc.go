@@ -2,25 +2,25 @@
 //
 // # Promises
 //
-// A stream gives each released batch after its cursor once, in the order of its
-// shard's log, and so each market's records in order of position. A cursor is good
-// at every node, through any change of owner or of replicas. One that names
-// entries which this cluster does not have is refused, and never skipped past, unless a
-// recovery gave those up and they showed the reader nothing.
+// A stream gives each released batch after its cursor once, in the order of its shard's log, and so
+// each market's records in order of position. A cursor is a place on each shard's hash chain. It is good
+// at every node whose chains hold those places, in any generation, and refused at every other.
+//
+// A cursor moves only to an entry that showed its reader something. So a salvage that cuts off an
+// election, and no record that was read, costs that reader nothing.
 //
 // # Assumptions
 //
-// Released entries are the same on every replica, and are kept for ever. Two logs
-// that hold the same index with the same epoch are equal up to there. That holds
-// across a recovery too, because its epoch is one that was never used. It fails for a
-// second ledger, which may have used the same epochs, so a cursor also holds fingerprints.
+// Within a generation, released entries are the same on every replica, and are kept for ever.
+// An entry from before the chain has no hash of its data. Two of those with the same index and epoch
+// are taken for one, if they come down from the same upgraded cluster.
 //
 // The cluster remembers nothing about its readers. The cursor is all the state there is.
 //
-//	cursor.go       a place in every shard's log
-//	fingerprint.go  what tells that place from the same one in another ledger
-//	fallback.go     going back over entries that showed nothing, and were given up
-//	excerpt.go      one replica's answer to "what comes after this place?"
-//	codec.go        those questions and answers between nodes
-//	stream.go       asking again and again
+//	cursor.go   a place in every shard's log
+//	excerpt.go  one replica's answer to "what comes after this place?"
+//	reader.go   a node's answers, from its own disk
+//	fetcher.go  asking whichever node has the shard
+//	codec.go    those questions and answers between nodes
+//	stream.go   asking again and again
 package feed

@@ -20,35 +20,40 @@ func (l oneAtATime) Fetch(_ context.Context, wants []Want) (excerpts []Excerpt) 
 		if w.End {
 			excerpts = append(excerpts, Excerpt{Horizon: replica.Horizon})
 		} else {
-			excerpts = append(excerpts, Read(&replica, memoryLog(l), w.After, 1))
+			excerpts = append(excerpts, Read(&replica, memoryLog(l), w, 1))
 		}
 	}
 	return excerpts
 }
 
-func TestAStreamKeepsAnEarlierEndUnlessARecoveryCameBetween(t *testing.T) {
-	era, lost := topology.Era(5).Start(), topology.Era(9).Start()
-	log := logOf(1, era, era, era, era, era)
-	last := log[len(log)-1].Point
-	for name, c := range map[string]struct{ after, earlier, want shard.Point }{
-		"none":              {want: last},
-		"ahead":             {earlier: log[4].Point, want: log[4].Point},
-		"passed":            {after: log[5].Point, earlier: log[4].Point, want: log[5].Point},
-		"before a recovery": {earlier: log[1].Point, want: last},
-		"given up":          {earlier: shard.Point{Index: 4, Epoch: lost}, want: last},
-		"beyond the log's":  {earlier: shard.Point{Index: 99, Epoch: era}, want: last},
+func TestAStreamKeepsAnEarlierEndUnlessASalvageCameBetween(t *testing.T) {
+	log := logOf(1, 2, 2, 2, 2, 2)
+	last := PlaceOf(log[len(log)-1])
+	end := func(g topology.Generation, index uint64) Cursor {
+		return Cursor{Generation: g, Places: slices.Repeat([]Place{{Index: index, Epoch: 2}}, 2)}
+	}
+	for name, c := range map[string]struct {
+		after, want Place
+		earlier     Cursor
+	}{
+		"none":             {want: last},
+		"ahead":            {earlier: end(lineage[0], 5), want: PlaceOf(log[4])},
+		"passed":           {after: PlaceOf(log[5]), earlier: end(lineage[0], 5), want: PlaceOf(log[5])},
+		"before a salvage": {earlier: end(lineage[0]+1, 5), want: last},
+		"beyond the log's": {earlier: end(lineage[0], 99), want: last},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var told []string
-			s := Stream{Source: oneAtATime(log), Cursor: Cursor{Points: []shard.Point{c.after, c.after}}, EarlierEnd: []shard.Point{c.earlier, c.earlier}}
-			s.Send = func([]Batch, string) error {
+			s := streamAfter("", oneAtATime(log), nil)
+			s.Cursor.Places, s.EarlierEnd = []Place{c.after, c.after}, c.earlier
+			s.Send = func([]Entry, string) error {
 				if end := s.TellEnd(); end != "" {
 					told = append(told, end)
 				}
 				return nil
 			}
-			if err := s.Run(t.Context()); err != nil || s.Cursor.Points[1] != c.want || len(told) != 1 {
-				t.Errorf("%s: it ended at %v with %v, and told of %d ends; want %v", name, s.Cursor.Points[1], err, len(told), c.want)
+			if err := s.Run(t.Context()); err != nil || s.Cursor.Places[1] != c.want || len(told) != 1 {
+				t.Errorf("%s: it ended at %v with %v, and told of %d ends; want %v", name, s.Cursor.Places[1], err, len(told), c.want)
 			}
 		})
 	}
@@ -66,9 +71,9 @@ func TestAReaderThatHasCaughtUpGetsFourPagesASecond(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second-1)
 		defer cancel()
 		pages := 0
-		cursor, _ := Resume("", "c1", 1)
-		s := Stream{Source: growing{oneAtATime(logOf(slices.Repeat([]topology.Epoch{1}, 99)...))}, Cursor: cursor, Follow: true}
-		s.Send = func([]Batch, string) error { pages++; return nil }
+		source := growing{oneAtATime(logOf(slices.Repeat([]topology.Epoch{1}, 99)...))}
+		s := streamAfter("", source, func([]Entry, string) error { pages++; return nil })
+		s.Follow = true
 		if err := s.Run(ctx); err != context.DeadlineExceeded || pages != 20 {
 			t.Errorf("it sent %d pages in 5 s, and ended with %v", pages, err)
 		}

@@ -21,12 +21,25 @@ type memoryLog []shard.Entry
 
 // logOf returns a log with one batch in each of the epochs, after an entry that holds none.
 func logOf(epochs ...topology.Epoch) memoryLog {
-	var r shard.Restoration
-	log := memoryLog(r.Begin(nil).Entries)
+	log := memoryLog{shard.Link(shard.Root, 1, nil)}
 	for i, epoch := range epochs {
-		log = append(log, r.Add(epoch, fmt.Appendf(nil, "%-4000d", i)).Entries...)
+		log = append(log, shard.Link(log[i].Place(), epoch, fmt.Appendf(nil, "%-4000d", i)))
 	}
 	return log
+}
+
+// lineage is that of most tests' cluster.
+var lineage = []topology.Generation{1}
+
+// streamAfter returns a stream of that cluster.
+func streamAfter(saved string, source Source, send func([]Entry, string) error) *Stream {
+	cursor, _ := Resume(saved, lineage, 1)
+	return &Stream{Source: source, Generation: lineage[0], Cursor: cursor, Send: send}
+}
+
+// equals reports whether a reader has got just this log.
+func (l memoryLog) equals(got []Entry) bool {
+	return slices.EqualFunc(got, l, func(g Entry, e shard.Entry) bool { return g.Point == e.Point && slices.Equal(g.Data, e.Data) })
 }
 
 func (l memoryLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
@@ -34,27 +47,32 @@ func (l memoryLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
 }
 
 func TestAReplicaAnswersOnlyForHistoryThatItShares(t *testing.T) {
-	log := logOf(1, 1, 5, 5, 5) // Entries 2 and 3 are of epoch 1, and 4 to 6 of epoch 5.
-	at := func(index uint64, epoch topology.Epoch) shard.Point { return shard.Point{Index: index, Epoch: epoch} }
+	log := logOf(1, 1, 5, 5, 5)         // Entries 2 and 3 are of epoch 1, and 4 to 6 of epoch 5.
+	other := logOf(1, 1, 1, 1, 1, 1, 1) // It parts from that at entry 4.
+	at := func(l memoryLog, index int) Place { return PlaceOf(l[index-1]) }
 	for name, c := range map[string]struct {
-		role           shard.Role
-		horizon, after shard.Point
-		want           string
+		role    shard.Role
+		horizon int
+		after   Place
+		want    string
 	}{
-		"from the beginning":                  {shard.Following, at(5, 5), at(0, 0), "5 entries"},
-		"nothing beyond the horizon":          {shard.Following, at(5, 5), at(3, 1), "2 entries"},
-		"caught up":                           {shard.Following, at(5, 5), at(5, 5), "0 entries"},
-		"without an owner, what it has":       {shard.Ownerless, at(5, 5), at(4, 5), "1 entries"},
-		"but no word that there is no more":   {shard.Ownerless, at(5, 5), at(5, 5), "problem"},
-		"not vouched for":                     {shard.Unvouched, at(0, 0), at(3, 1), "problem"},
-		"behind":                              {shard.Following, at(5, 5), at(6, 5), "problem"},
-		"an epoch behind":                     {shard.Following, at(3, 1), at(4, 5), "problem"},
-		"itself given up by a later recovery": {shard.Following, at(6, 5), at(4, 9), "problem"},
-		"the entry was replaced":              {shard.Following, at(6, 5), at(4, 1), "lost"},
-		"the newest entry replaced it":        {shard.Following, at(4, 5), at(4, 1), "lost"},
-		"a later epoch began before it":       {shard.Following, at(6, 5), at(9, 1), "lost"},
+		"from the beginning":                {shard.Following, 5, Place{}, "5 entries"},
+		"nothing beyond the horizon":        {shard.Following, 5, at(log, 3), "2 entries"},
+		"caught up":                         {shard.Following, 5, at(log, 5), "0 entries"},
+		"without an owner, what it has":     {shard.Ownerless, 5, at(log, 4), "1 entries"},
+		"but no word that there is no more": {shard.Ownerless, 5, at(log, 5), "problem"},
+		"not vouched for":                   {shard.Unvouched, 0, at(log, 3), "problem"},
+		"behind":                            {shard.Following, 5, at(log, 6), "problem"},
+		"an epoch behind":                   {shard.Following, 3, at(log, 4), "problem"},
+		"it cannot know of a later entry":   {shard.Following, 6, at(other, 8), "problem"},
+		"the entry was replaced":            {shard.Following, 6, at(other, 4), "lost"},
+		"the newest entry replaced it":      {shard.Following, 4, at(other, 4), "lost"},
 	} {
-		x := Read(&shard.Status{Role: c.role, Horizon: c.horizon}, log, c.after, 1<<20)
+		replica := shard.Status{Role: c.role}
+		if c.horizon > 0 {
+			replica.Horizon = log[c.horizon-1].Point
+		}
+		x := Read(&replica, log, Want{After: c.after}, 1<<20)
 		got := fmt.Sprint(len(x.Entries), " entries")
 		if x.Lost {
 			got = "lost"
@@ -85,7 +103,7 @@ func (s shakyReplicas) Fetch(_ context.Context, wants []Want) (excerpts []Excerp
 		default:
 			replica.Horizon = log[min(s.luck.IntN(2*len(log)), len(log)-1)].Point
 		}
-		excerpts = append(excerpts, Read(&replica, log, w.After, s.luck.IntN(2*fullPage)))
+		excerpts = append(excerpts, Read(&replica, log, w, s.luck.IntN(2*fullPage)))
 	}
 	return excerpts
 }
@@ -97,8 +115,8 @@ func TestStreamsThatBreakAnywhereAddUpToTheLogs(t *testing.T) {
 	for seed := range uint64(50) {
 		synctest.Test(t, func(t *testing.T) {
 			source, saved := shakyReplicas{logs, rand.New(rand.NewPCG(seed, 0))}, ""
-			var got [2][]Batch
-			send := func(page []Batch, cursor string) error {
+			var got [2][]Entry
+			send := func(page []Entry, cursor string) error {
 				if source.luck.IntN(3) == 0 {
 					return errors.New("the connection broke")
 				}
@@ -109,13 +127,11 @@ func TestStreamsThatBreakAnywhereAddUpToTheLogs(t *testing.T) {
 				return nil
 			}
 			for err := errors.New("not begun"); err != nil; {
-				cursor, _ := Resume(saved, "c1", 1)
-				err = (&Stream{Source: source, Cursor: cursor, Send: send}).Run(t.Context())
+				err = streamAfter(saved, source, send).Run(t.Context())
 			}
 			for slot, id := range topology.Shards(1) {
-				same := func(b Batch, e shard.Entry) bool { return b.Epoch == e.Epoch && slices.Equal(b.Records, e.Batch()) }
-				if !slices.EqualFunc(got[slot], logs[id][1:], same) {
-					t.Errorf("seed %d: the %d batches of %v are not those of its log", seed, len(got[slot]), id)
+				if !logs[id].equals(got[slot]) {
+					t.Errorf("seed %d: the %d entries of %v are not those of its log", seed, len(got[slot]), id)
 				}
 			}
 		})
@@ -124,90 +140,42 @@ func TestStreamsThatBreakAnywhereAddUpToTheLogs(t *testing.T) {
 
 func TestAStuckShardEndsTheStreamButHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cursor, _ := Resume("", "c1", 1)
-		batches := 0
-		stream := Stream{
-			Source: shakyReplicas{map[topology.ShardID]memoryLog{south: logOf(1, 1)}, rand.New(rand.NewPCG(1, 0))},
-			Cursor: cursor, Follow: true, Send: func(page []Batch, _ string) error { batches += len(page); return nil },
-		}
-		if err := stream.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "north/0") || errors.Is(err, ErrRefused) || batches != 2 {
-			t.Errorf("got %v after %d batches", err, batches)
+		entries := 0
+		source := shakyReplicas{map[topology.ShardID]memoryLog{south: logOf(1, 1)}, rand.New(rand.NewPCG(1, 0))}
+		stream := streamAfter("", source, func(page []Entry, _ string) error { entries += len(page); return nil })
+		stream.Follow = true
+		if err := stream.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "north/0") || errors.Is(err, ErrRefused) || entries != 3 {
+			t.Errorf("got %v after %d entries", err, entries)
 		}
 	})
-}
-
-func TestACursorIsRefusedEvenIfTheEraThatWasGivenUpIsTheHigher(t *testing.T) {
-	kept, givenUp := topology.Era(5).Start(), topology.Era(9).Start()
-	for _, follow := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			stream := Stream{
-				Source: shakyReplicas{map[topology.ShardID]memoryLog{north: logOf(1, kept, kept), south: logOf(1)}, rand.New(rand.NewPCG(1, 0))},
-				Cursor: Cursor{Points: []shard.Point{{Index: 3, Epoch: givenUp}, {}}}, Follow: follow, Send: func([]Batch, string) error { return nil },
-			}
-			if err := stream.Run(t.Context()); !errors.Is(err, ErrRefused) {
-				t.Errorf("following %v, it ended with %v", follow, err)
-			}
-		})
-	}
-}
-
-// twoSides has an owner that has been through a recovery, and a nearer replica that it gave up and has yet to reach.
-type twoSides struct{ kept, givenUp memoryLog }
-
-func (s twoSides) Fetch(_ context.Context, wants []Want) (excerpts []Excerpt) {
-	for _, w := range wants {
-		x := Excerpt{Horizon: s.kept[len(s.kept)-1].Point}
-		if !w.End {
-			x = Read(&shard.Status{Role: shard.Ownerless, Horizon: s.givenUp[len(s.givenUp)-1].Point}, s.givenUp, w.After, 1<<20)
-		}
-		excerpts = append(excerpts, x)
-	}
-	return excerpts
-}
-
-// To end without an error is to say that the reader has all that was acknowledged, here the record after the recovery.
-func TestAStreamDoesNotEndInAHistoryThatItsOwnerHasLeft(t *testing.T) {
-	for _, givenUp := range []topology.Epoch{1, topology.Era(9).Start()} {
-		synctest.Test(t, func(t *testing.T) {
-			cursor, _ := Resume("", "c1", 1)
-			source := twoSides{kept: logOf(1, topology.Era(5).Start()), givenUp: logOf(1, givenUp, givenUp)}
-			stream := Stream{Source: source, Cursor: cursor, Send: func([]Batch, string) error { return nil }}
-			if err := stream.Run(t.Context()); err == nil {
-				t.Errorf("it ended well at %v", stream.Cursor.Points)
-			}
-		})
-	}
 }
 
 // A backup gives up once its cursor has stood still for long enough. The other shards go
 // on taking bets, so if the stream read them the cursor would move at every attempt.
 func TestAStreamThatCannotLearnItsEndGetsNoFurther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cursor, _ := Resume("", "c1", 1)
-		began := cursor.String()
-		stream := Stream{
-			Source: shakyReplicas{map[topology.ShardID]memoryLog{south: logOf(1, 1)}, rand.New(rand.NewPCG(1, 0))},
-			Cursor: cursor, Send: func([]Batch, string) error { return nil },
-		}
+		source := shakyReplicas{map[topology.ShardID]memoryLog{south: logOf(1, 1)}, rand.New(rand.NewPCG(1, 0))}
+		stream := streamAfter("", source, func([]Entry, string) error { return nil })
+		began := stream.Cursor.String()
 		if err := stream.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "north/0") || stream.Cursor.String() != began {
-			t.Errorf("got %v, at %v", err, stream.Cursor.Points)
+			t.Errorf("got %v, at %v", err, stream.Cursor.Places)
 		}
 	})
 }
 
-var someCursor = Cursor{Cluster: "c1", Points: []shard.Point{{Index: 300, Epoch: 2}, {}}}
+var someCursor = Cursor{Generation: lineage[0], Places: []Place{{Index: 300, Epoch: 2}, PlaceOf(logOf(1)[1])}}
 
 func TestOnlyTheClustersOwnCursorIsResumed(t *testing.T) {
 	text := someCursor.String()
-	if got, err := Resume(text, "c1", 1); err != nil || !reflect.DeepEqual(got, someCursor) {
+	if got, err := Resume(text, lineage, 1); err != nil || !reflect.DeepEqual(got, someCursor) {
 		t.Errorf("got %v, %v", got, err)
 	}
-	if _, err := Resume(text, "c2", 1); !errors.Is(err, ErrRefused) {
+	if _, err := Resume(text, stranger, 1); !errors.Is(err, ErrRefused) {
 		t.Errorf("another cluster said %v", err)
 	}
 	for i := 1; i < len(text)-1; i++ {
 		for _, wrong := range []string{text[:i], text[:i] + string(text[i]^1) + text[i+1:]} {
-			if _, err := Resume(wrong, "c1", 1); err != ErrMalformed {
+			if _, err := Resume(wrong, lineage, 1); err != ErrMalformed {
 				t.Errorf("%s for %s: %v", wrong, text, err)
 			}
 		}
@@ -216,8 +184,9 @@ func TestOnlyTheClustersOwnCursorIsResumed(t *testing.T) {
 
 func FuzzCursor(f *testing.F) {
 	f.Add(someCursor.String())
-	f.Add(Cursor{Points: someCursor.Points, Fingerprints: []Fingerprint{{1, 2}, {}}}.String())
-	f.Add(Cursor{Points: someCursor.Points, Fingerprints: []Fingerprint{{1, 2}, {}}, Fallbacks: []Fallback{{shard.Point{Index: 7, Epoch: 1}, Fingerprint{3, 2}}, {}}}.String())
+	for _, text := range releasedCursors {
+		f.Add(text)
+	}
 	f.Fuzz(func(t *testing.T, text string) {
 		if c, err := ParseCursor(text); err == nil {
 			if again, err := ParseCursor(c.String()); err != nil || !reflect.DeepEqual(again, c) {
@@ -228,8 +197,8 @@ func FuzzCursor(f *testing.F) {
 }
 
 func FuzzFetch(f *testing.F) {
-	f.Add(appendWants(nil, []Want{{Shard: south, After: shard.Point{Index: 3, Epoch: 1}, End: true}, {Fingerprint: true}}))
-	f.Add(appendExcerpts(nil, []Excerpt{{Entries: logOf(), Horizon: shard.Point{Index: 9, Epoch: 2}, Fingerprint: Fingerprint{1, 2}}, {Problem: "late", Lost: true}}))
+	f.Add(appendWants(nil, []Want{{Shard: south, After: someCursor.Places[0], End: true}, {Generation: 1, After: someCursor.Places[1], Proven: true}}))
+	f.Add(appendExcerpts(nil, []Excerpt{{Entries: logOf(), Horizon: shard.Point{Index: 9, Epoch: 2}}, {Problem: "late", Lost: true}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, readWants, appendWants)
 		roundTrip(t, b, readExcerpts, appendExcerpts)
@@ -244,26 +213,4 @@ func roundTrip[T any](t *testing.T, b []byte, read func(*wire.Reader) T, write f
 			t.Errorf("%v came back as %v", first, again)
 		}
 	}
-}
-
-// Both ledgers were founded in epoch 1, and the reader has had the first's records.
-func TestACursorOfAnotherLedgerOfTheSameEpochsIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		first, second := logOf(1), logOf(1, 1)
-		second[1].Data = second[2].Data
-		var saved string
-		read := func(log memoryLog) error {
-			cursor, _ := Resume(saved, "c1", 1)
-			source := shakyReplicas{map[topology.ShardID]memoryLog{north: log, south: logOf(1)}, rand.New(rand.NewPCG(1, 0))}
-			return (&Stream{Source: source, Cursor: cursor, Send: func(_ []Batch, at string) error { saved = at; return nil }}).Run(t.Context())
-		}
-		if err := read(first); err != nil {
-			t.Fatal(err)
-		}
-		if err := read(second); err == nil {
-			t.Error("it went on in the second ledger")
-		} else if !errors.Is(err, ErrRefused) {
-			t.Error(err)
-		}
-	})
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
@@ -36,7 +37,11 @@ func newReader(n Node) *reader {
 }
 
 func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
-	excerpts, status := r.ends(ctx, wants), r.node.Status()
+	status := r.node.Status()
+	if slices.ContainsFunc(wants, func(w Want) bool { return w.Generation != status.Plan.Name() }) {
+		return unanswered(len(wants), status.Node.String()+" is not of this generation")
+	}
+	excerpts := r.ends(ctx, wants)
 	replicas, sharers := make([]*shard.Status, len(wants)), 0
 	for i, w := range wants {
 		if w.End {
@@ -44,17 +49,14 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 		}
 		if replicas[i] = status.Replica(w.Shard); replicas[i] == nil {
 			excerpts[i].Problem = status.Node.String() + " does not keep it"
-		} else if replicas[i].Horizon != w.After {
+		} else if replicas[i].Horizon.Index != w.After.Index {
 			sharers++
 		}
 	}
 	err := r.inTurn(ctx, func() {
 		for i, st := range replicas {
 			if st != nil {
-				excerpts[i] = Read(st, r.node.Log(st.Shard), wants[i].After, maxExcerptBytes/max(sharers, 1))
-			}
-			if !wants[i].Fingerprint {
-				excerpts[i].Fingerprint = Fingerprint{}
+				excerpts[i] = Read(st, r.node.Log(st.Shard), wants[i], maxExcerptBytes/max(sharers, 1))
 			}
 		}
 	})

@@ -7,12 +7,14 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/version"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
@@ -62,7 +64,7 @@ func EncodeStatus(status node.Status, routesOnly bool) *pb.GetStatusResponse {
 		m.Disk = encodeDisk(status.Disk)
 		m.Speed = encodeSpeed(status.Condition)
 		m.NotReady = status.NotReady
-		m.Origin = decodeOrigin(status.Origin)
+		m.Origin = originOf(status.Plan, status.Origin)
 		m.Generation, m.NextGeneration, m.Stopped = encodeGeneration(status.Plan), encodeGeneration(status.Next), status.Stopped
 		for _, foreign := range status.Foreign {
 			if i := slices.IndexFunc(status.Peers, func(p node.Peer) bool { return p.Node == foreign.Node }); i >= 0 {
@@ -229,9 +231,18 @@ func each[T, M any](values []T, encode func(T) M) []M {
 	return messages
 }
 
-// decodeOrigin reads the note that a restore leaves about its backup. It returns nil if there is none, or it is unreadable.
-func decodeOrigin(note []byte) *pb.Origin {
+// originOf returns what the newest restore said of its backup: in its plan, or before protocol 12 in a note in
+// the log. It returns nil if there has been none, or that is unreadable.
+func originOf(plan *generation.Plan, note []byte) *pb.Origin {
 	origin := new(pb.Origin)
+	if plan == nil {
+		return nil
+	}
+	for _, made := range slices.Backward(plan.Lineage()) {
+		if made.Kind == generation.KindRestored && protojson.Unmarshal([]byte(made.Note), origin) == nil {
+			return origin
+		}
+	}
 	if len(note) == 0 || origin.UnmarshalVT(note) != nil {
 		return nil
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"sync"
@@ -10,8 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -29,6 +30,7 @@ const (
 var (
 	tooManyFeeds   = undecided(connect.CodeResourceExhausted, "this node serves too many feeds to this token: use another node", time.Second)
 	tooManyBackups = undecided(connect.CodeResourceExhausted, "this node serves too many backups to this token: use another node", time.Second)
+	noLedgerYet    = undecided(connect.CodeUnavailable, "this node's disk is empty, and it has yet to hear an owner: use another node", time.Second)
 
 	errFeedDoubted = errors.New("the token was revoked, or this node is out of touch and may have missed that: use another node")
 )
@@ -44,10 +46,14 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 	defer reader.feeds.release(1)
 	var page recordPage
 	shards := topology.Shards(s.config.Shards)
-	return s.run(ctx, reader.feedTurns, req.Msg.After, req.Msg.End, feed.Stream{Follow: req.Msg.Follow, Hidden: ledger.OnlyInternal}, func(batches []feed.Batch, cursor, end string) error {
+	stream := feed.Stream{Follow: req.Msg.Follow, Hidden: ledger.OnlyInternal}
+	return s.run(ctx, reader.feedTurns, s.backend.Status().Plan, req.Msg, stream, func(entries []feed.Entry, cursor, end string) error {
 		page.reset()
-		for _, b := range batches {
-			if err := page.addBatch(shards[b.Slot], b.Epoch, b.Records); err != nil {
+		for _, e := range entries {
+			if len(e.Batch()) == 0 {
+				continue
+			}
+			if err := page.addBatch(shards[e.Slot], e.Epoch, e.Batch()); err != nil {
 				return err
 			}
 		}
@@ -65,27 +71,41 @@ func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLo
 		return tooManyBackups.err()
 	}
 	defer reader.backups.release(1)
-	// Fingerprints keep a cursor from going on in a second ledger, for 8 bytes a shard. That is a guarantee, and no gain was
-	// measured. They are off unless asked for, because an older homeward backup parses its cursors. Every other reader should ask,
-	// as the SDK does (journal/bugs/a-cursor-crosses-ledgers.md).
-	stream := feed.Stream{Plain: !req.Msg.Fingerprints, NoFallbacks: !req.Msg.Fallbacks}
-	return s.run(ctx, reader.backupTurns, req.Msg.After, req.Msg.End, stream, func(batches []feed.Batch, cursor, end string) error {
-		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor, End: end})
+	plan, told := s.backend.Status().Plan, false
+	return s.run(ctx, reader.backupTurns, plan, req.Msg, feed.Stream{}, func(entries []feed.Entry, cursor, end string) (err error) {
+		page := &pb.ReadLogResponse{Entries: each(entries, encodeLogEntry), Cursor: cursor, End: end}
+		if !told {
+			page.Cluster, told = s.config.Cluster, true
+			if page.Lineage, err = json.Marshal(plan.Lineage()); err != nil {
+				return err
+			}
+		}
+		return out.Send(page)
 	})
 }
 
-func encodeBatch(b feed.Batch) *pb.LogBatch {
-	return &pb.LogBatch{Shard: uint32(b.Slot), Epoch: uint64(b.Epoch), Records: b.Records}
+func encodeLogEntry(e feed.Entry) *pb.LogEntry {
+	return &pb.LogEntry{Shard: uint32(e.Slot), Index: e.Index, Epoch: uint64(e.Epoch), Data: e.Data}
 }
 
-func (s feedService) run(ctx context.Context, t turns, after, end string, stream feed.Stream, send func(page []feed.Batch, cursor, end string) error) error {
-	cursor, err := feed.Resume(after, s.config.Cluster, s.config.Shards)
-	if err != nil {
+// feedRequest says where a stream begins and ends.
+type feedRequest interface {
+	GetAfter() string
+	GetEnd() string
+}
+
+func (s feedService) run(ctx context.Context, t turns, plan *generation.Plan, req feedRequest, stream feed.Stream, send func(page []feed.Entry, cursor, end string) error) (err error) {
+	if plan == nil {
+		return noLedgerYet.err()
+	}
+	lineage := each(plan.Lineage(), func(s generation.Summary) topology.Generation { return s.Generation })
+	if stream.Cursor, err = feed.Resume(req.GetAfter(), lineage, s.config.Shards); err != nil {
 		return feedError(err)
 	}
-	earlier, err := feed.Resume(end, s.config.Cluster, s.config.Shards)
-	if err != nil {
-		return feedError(err)
+	if req.GetEnd() != "" {
+		if stream.EarlierEnd, err = feed.ParseCursor(req.GetEnd()); err != nil {
+			return feedError(err)
+		}
 	}
 	x := exchangeOf(ctx)
 	if !x.take(feedCost, forRequests) {
@@ -96,12 +116,8 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
 	stream.Source = fairSource{s.feed, t}
-	stream.Cursor = cursor
-	stream.EarlierEnd = earlier.Points
-	stream.Send = x.whileTokenHolds(ctx, func(page []feed.Batch, cursor string) error { return send(page, cursor, stream.TellEnd()) })
-	r, _ := s.backend.Registry()
-	stream.Plain = stream.Plain || !r.Has(protocol.CursorFingerprints)
-	stream.NoFallbacks = stream.NoFallbacks || !r.Has(protocol.CursorFallbacks)
+	stream.Generation = plan.Generation
+	stream.Send = x.whileTokenHolds(ctx, func(page []feed.Entry, cursor string) error { return send(page, cursor, stream.TellEnd()) })
 	if err = stream.Run(ctx); err != nil && s.stopping.Err() != nil {
 		return shuttingDown.err()
 	}
@@ -111,7 +127,7 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 // whileTokenHolds sends batches only under the lease on the tokens, since no replica judges the token of a fetch. The node may
 // have been frozen with its lease, so the first waits until that is renewed. A node that is cut off can hear
 // nothing, and goes on by the tokens that it knows, as it does for local reads.
-func (x *exchange) whileTokenHolds(ctx context.Context, send func([]feed.Batch, string) error) func([]feed.Batch, string) error {
+func (x *exchange) whileTokenHolds(ctx context.Context, send func([]feed.Entry, string) error) func([]feed.Entry, string) error {
 	s, renewed := x.server, false
 	holds := func() bool {
 		if renewed && x.holds() {
@@ -124,7 +140,7 @@ func (x *exchange) whileTokenHolds(ctx context.Context, send func([]feed.Batch, 
 		renewed = x.holds() && s.feedRenewals.await(ctx, func() error { return s.backend.RenewTokens(s.stopping) }) == nil
 		return renewed && x.holds()
 	}
-	return func(page []feed.Batch, cursor string) error {
+	return func(page []feed.Entry, cursor string) error {
 		if len(page) > 0 && !holds() {
 			return errFeedDoubted
 		}

@@ -16,9 +16,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -28,9 +26,9 @@ type idleLogs struct{}
 
 func (idleLogs) Fetch(_ context.Context, wants []feed.Want) []feed.Excerpt {
 	only := shard.Point{Index: 1, Epoch: 1}
-	excerpts := slices.Repeat([]feed.Excerpt{{Horizon: only, Fingerprint: feed.Fingerprint{Landmark: 1}}}, len(wants))
+	excerpts := slices.Repeat([]feed.Excerpt{{Horizon: only}}, len(wants))
 	for i, w := range wants {
-		if w.After != only {
+		if w.After.Index == 0 {
 			excerpts[i].Entries = []shard.Entry{{Point: only}}
 		}
 	}
@@ -65,72 +63,12 @@ func TestReadersOfTheFeedCannotKeepABackupOut(t *testing.T) {
 	}
 }
 
-// lastCursor reads a stream to its end.
-func (h *harness) lastCursor(t *testing.T, path string, request any, response interface{ GetCursor() string }) feed.Cursor {
-	s, err := h.grpc.NewStream(authorized(t.Context()), &grpc.StreamDesc{ServerStreams: true}, path)
-	must(t, err)
-	must(t, s.SendMsg(request))
-	must(t, s.CloseSend())
-	for err == nil {
-		err = s.RecvMsg(response)
-	}
-	cursor, err := feed.ParseCursor(response.GetCursor())
-	must(t, err)
-	return cursor
-}
-
-func TestACursorHasFingerprintsOnlyIfEveryNodeAndItsReaderCanParseThem(t *testing.T) {
-	h := start(t, accept)
-	fingerprinted := func(path string, request any, response interface{ GetCursor() string }) bool {
-		return h.lastCursor(t, path, request, response).Fingerprinted()
-	}
-	for _, inForce := range []protocol.Version{protocol.CursorFingerprints - 1, protocol.CursorFingerprints} {
-		must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: inForce}))
-		export := fingerprinted(homewardv1connect.FeedServiceReadFeedProcedure, new(pb.ReadFeedRequest), new(pb.ReadFeedResponse))
-		backup := fingerprinted(homewardv1connect.BackupServiceReadLogProcedure, &pb.ReadLogRequest{Fingerprints: true}, new(pb.ReadLogResponse))
-		oldBackup := fingerprinted(homewardv1connect.BackupServiceReadLogProcedure, new(pb.ReadLogRequest), new(pb.ReadLogResponse))
-		if allowed := inForce == protocol.CursorFingerprints; export != allowed || backup != allowed || oldBackup {
-			t.Errorf("under protocol %d, an export has fingerprints: %t, a backup: %t, and an old one: %t", inForce, export, backup, oldBackup)
-		}
-	}
-}
-
-func TestACursorHasFallbacksOnlyIfEveryNodeAndItsReaderCanParseThem(t *testing.T) {
-	h := start(t, accept)
-	h.server.feed = electedLogs{}
-	fallsBack := func(path string, request any, response interface{ GetCursor() string }) bool {
-		return h.lastCursor(t, path, request, response).FallsBack()
-	}
-	const readLog = homewardv1connect.BackupServiceReadLogProcedure
-	for _, inForce := range []protocol.Version{protocol.CursorFallbacks - 1, protocol.CursorFallbacks} {
-		must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: inForce}))
-		export := fallsBack(homewardv1connect.FeedServiceReadFeedProcedure, new(pb.ReadFeedRequest), new(pb.ReadFeedResponse))
-		backup := fallsBack(readLog, &pb.ReadLogRequest{Fingerprints: true, Fallbacks: true}, new(pb.ReadLogResponse))
-		oldBackup := fallsBack(readLog, &pb.ReadLogRequest{Fingerprints: true}, new(pb.ReadLogResponse))
-		if allowed := inForce == protocol.CursorFallbacks; export != allowed || backup != allowed || oldBackup {
-			t.Errorf("under protocol %d, an export has fallbacks: %t, a backup: %t, and an old one: %t", inForce, export, backup, oldBackup)
-		}
-	}
-}
-
-// electedLogs has two elections in every shard's log, and no record.
-type electedLogs struct{}
-
-func (electedLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
-	log := []shard.Entry{{Point: shard.Point{Index: 1, Epoch: 1}}, {Point: shard.Point{Index: 2, Epoch: 2}}}
-	for _, w := range wants {
-		excerpts = append(excerpts, feed.Excerpt{Horizon: log[1].Point, Entries: log[w.After.Index:], Fingerprint: feed.FingerprintOf(nil)})
-	}
-	return excerpts
-}
-
 // busyLogs has one more batch in every shard's log at each fetch.
 type busyLogs struct{ batch []byte }
 
 func (l busyLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
 	for _, w := range wants {
-		const entryBatch = 1
-		next := shard.Entry{Point: shard.Point{Index: w.After.Index + 1, Epoch: 1}, Data: append([]byte{entryBatch}, l.batch...)}
+		next := shard.Unchained(shard.Point{Index: w.After.Index + 1, Epoch: 1}, l.batch)
 		excerpts = append(excerpts, feed.Excerpt{Horizon: next.Point, Entries: []shard.Entry{next}})
 	}
 	return excerpts
@@ -277,18 +215,9 @@ func TestReadersShareARenewalButNoneThatBeganBeforeTheyAsked(t *testing.T) {
 
 func TestTheLargestCursorFitsInARequest(t *testing.T) {
 	const shards = 2 * 1024
-	cursor := feed.Cursor{
-		Points:       slices.Repeat([]shard.Point{{Index: 1 << 40, Epoch: 1 << 59}}, shards),
-		Fingerprints: slices.Repeat([]feed.Fingerprint{{Entry: 1}}, shards),
-	}
-	for _, fallbacks := range []int{0, 1, 50, shards} {
-		cursor.Fallbacks = make([]feed.Fallback, shards)
-		for i := range fallbacks {
-			cursor.Fallbacks[i].Point = shard.Point{Index: 1, Epoch: 1 << 59}
-		}
-		if size := len(cursor.String()); size > maxSingleBytes-1<<10 {
-			t.Errorf("with %d fallbacks, it has %d bytes", fallbacks, size)
-		}
+	cursor := feed.Cursor{Places: slices.Repeat([]feed.Place{{Index: 1 << 40}}, shards)}
+	if size := len(cursor.String()); size > maxSingleBytes-1<<10 {
+		t.Errorf("it has %d bytes", size)
 	}
 }
 

@@ -33,6 +33,12 @@ func (dir directory) asides() (numbers []int, err error) {
 	return numbers, nil
 }
 
+// HasSetAside reports whether a repair has left anything in the directory, or that cannot be told.
+func (d *Disk) HasSetAside() bool {
+	numbers, err := d.dir.asides()
+	return err != nil || len(numbers) > 0
+}
+
 // newAside makes a numbered folder for what is about to be given up. It deletes no
 // older one: a repair that crashes twice would delete what it first set aside.
 func (dir directory) newAside() (string, error) {

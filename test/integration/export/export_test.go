@@ -21,7 +21,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/export"
-	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -103,33 +102,6 @@ func TestTheFirstSchemaGainsTheLaterColumns(t *testing.T) {
 	export()
 	ledger, _ := readLedger(t, c, w.MarketIDs())
 	db.mustEqual(ledger)
-}
-
-func TestASchemaWithAnOldCursorGoesOnOnlyInTheLedgerThatItHolds(t *testing.T) {
-	db, c, w := startPostgres(t), harness.Start(t, rig.Options{}), mixed(time.Second)
-	export := func() ([]byte, error) {
-		return exec.Command(harness.Binary(t), "export", "--dir", c.Dir, "--postgres", db.url).CombinedOutput()
-	}
-	ageCursor := func() {
-		var text string
-		harness.Must(t, db.conn.QueryRow(t.Context(), "SELECT cursor FROM homeward.feed_cursor").Scan(&text))
-		cursor, err := feed.ParseCursor(text)
-		harness.Must(t, err)
-		cursor.Fingerprints = nil
-		_, err = db.conn.Exec(t.Context(), "UPDATE homeward.feed_cursor SET cursor = $1", cursor.String())
-		harness.Must(t, err)
-	}
-	c.Load(w)()
-	for range 2 {
-		if out, err := export(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-		ageCursor()
-	}
-	_, err := db.conn.Exec(t.Context(), "UPDATE homeward.records SET decided_at = decided_at - interval '1 hour'")
-	harness.Must(t, err)
-	out, _ := export()
-	harness.Must(t, harness.Mentions(string(out), "another ledger"))
 }
 
 // exporter is a running homeward export --follow.

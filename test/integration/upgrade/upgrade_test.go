@@ -1,26 +1,19 @@
-// Package upgrade takes a cluster from each older protocol to the newest while it takes bets. The older
-// program is this one, built without its later versions. It judges answers, and not times.
+// Package upgrade changes the program or the settings of a cluster while it takes bets. It judges answers, and not times.
 package upgrade
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 
-	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/lab/audit"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
@@ -32,96 +25,27 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// features tell whether a cluster uses something that a version brings. Whoever adds a version that clients can notice adds one.
-var features = map[protocol.Version]func(*cluster) bool{
-	protocol.AskerNames:     (*cluster).namesAskers,
-	protocol.BatchedChanges: (*cluster).batchesChanges,
-	protocol.Marks:          (*cluster).keepsMarks,
-}
-
-func (c *cluster) namesAskers() bool {
-	receipt, err := c.sdk.SetMarketStatus(c.t.Context(), client.StatusChange{Market: "north.final", Status: client.Suspended})
-	harness.Must(c.t, err)
-	return receipt.AskedBy != ""
-}
-
-func (c *cluster) keepsMarks() bool {
-	_, err := c.sdk.SetMarketStatus(c.t.Context(), client.StatusChange{Market: "north.$marks", Status: client.Suspended})
-	if !errors.Is(err, client.ErrInvalid) {
-		harness.Must(c.t, err)
-	}
-	return err == nil
-}
-
-func (c *cluster) batchesChanges() bool {
-	access := homewardv1connect.NewAccessServiceClient(c.HTTPClient(), c.Nodes[0].URL)
-	for range 5 { // Changes share a record only if they wait at the same time.
-		var asked sync.WaitGroup
-		for range 16 {
-			create := connect.NewRequest(&pb.CreateTokenRequest{Token: &pb.Token{Name: "t" + strings.ToLower(rand.Text()), Role: "read"}})
-			asked.Go(func() { _, _ = access.CreateToken(c.t.Context(), create) }) // The actions show which were made.
-		}
-		asked.Wait()
-		var actions []*pb.Action
-		harness.Await(c.t, "the actions", func() error {
-			page, err := access.ListActions(c.t.Context(), connect.NewRequest(new(pb.ListActionsRequest)))
-			if err == nil {
-				actions = page.Msg.Actions
-			}
-			return err
-		})
-		for i := 1; i < len(actions); i++ {
-			if actions[i].Position == actions[i-1].Position {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func TestAnUpgradeNeedsNoStop(t *testing.T) {
-	for from := protocol.Oldest; from < protocol.Newest; from++ {
-		t.Run(fmt.Sprint("from protocol ", from), func(t *testing.T) { upgradeFrom(t, from) })
-	}
-}
-
-func upgradeFrom(t *testing.T, from protocol.Version) {
-	older, newer := harness.OlderBinary(t, from), harness.Binary(t)
+func TestAnUpgradeWithinAProtocolNeedsNoStop(t *testing.T) {
+	const flag = "-ldflags=-X github.com/kestrel-odds/homeward/internal/base/version.commit=v99.0.0"
+	older, newer := harness.Binary(t), build(t, harness.Path(), flag)
 	c := start(t, older)
 	audited := c.keepBetting()
-
-	t.Log("With one node left on the older program, the later features are off and the way back is open.")
 	c.install(newer)
-	c.operate("node restart north south", "waits for witness-1")
-	time.Sleep(4 * time.Second) // Longer than nodes wait before they raise the protocol.
-	c.expectFeaturesOf(from)
+	c.operate("node restart north south", "south-2 is back, and runs v99.0.0")
+
+	t.Log("The way back is open.")
 	c.install(older)
 	c.operate("node restart south-1")
-
-	t.Log("Once every node has the newer one, they come on.")
 	c.install(newer)
-	c.operate("node restart --all", fmt.Sprintf("protocol version %d is in force", protocol.Newest))
-	c.expectFeaturesOf(protocol.Newest)
-	c.operate("actions", "protocol raised")
-
-	t.Log("The way back is now closed: to a restart, to a start, and to an empty disk.")
-	c.install(older)
-	c.refuse(newer, "node restart --all", "no node was touched", "north-1", "witness-1", "install a newer release")
-	c.refuse(older, "serve --node north-2 --config "+c.configFile(), "install a newer release")
-	c.Fault("wipe", "north-2")
-	c.Fault("start", "north-2")
-	harness.Await(t, "north-2 to say why it is turned away", func() error {
-		return harness.Mentions(harness.Log(c.Dir, "north-2"), "install a newer release here")
-	})
-	harness.Await(t, "the status to say so", func() error {
-		said, _ := c.run(newer, "status")
-		return harness.Mentions(said, "refuses north-2 as too old")
-	})
-	c.Fault("kill", "north-2")
-	c.install(newer)
-	c.refuse(newer, "node restart --all", "no node was touched", "north-2 does not answer")
-	c.Fault("start", "north-2")
+	c.operate("node restart --all", "witness-1 is back, and runs v99.0.0")
 	audited()
+}
+
+// build returns the program of the source in a folder.
+func build(t *testing.T, source string, flags ...string) string {
+	program := filepath.Join(t.TempDir(), "homeward")
+	harness.Run(t, exec.Command("go", slices.Concat([]string{"build", "-C", source, "-o", program}, flags, []string{"./cmd/homeward"})...))
+	return program
 }
 
 func TestTheLeaseIsChangedOneNodeAtATime(t *testing.T) {
@@ -170,11 +94,17 @@ func (c *cluster) run(program, line string) (string, error) {
 	return string(said), err
 }
 
-func (c *cluster) operate(line string, phrases ...string) {
+func (c *cluster) operate(line string, phrases ...string) string {
 	c.t.Helper()
-	said, err := c.run(harness.Binary(c.t), line)
+	return c.operateWith(harness.Binary(c.t), line, phrases...)
+}
+
+func (c *cluster) operateWith(program, line string, phrases ...string) string {
+	c.t.Helper()
+	said, err := c.run(program, line)
 	harness.Must(c.t, harness.Expect(err == nil, "%s: %v\n%s", line, err, said))
 	harness.Must(c.t, harness.Mentions(said, phrases...))
+	return said
 }
 
 func (c *cluster) refuse(program, line string, phrases ...string) {
@@ -182,14 +112,6 @@ func (c *cluster) refuse(program, line string, phrases ...string) {
 	said, err := c.run(program, line)
 	harness.Must(c.t, harness.Expect(err != nil, "%s was not refused:\n%s", line, said))
 	harness.Must(c.t, harness.Mentions(said, phrases...))
-}
-
-func (c *cluster) expectFeaturesOf(inForce protocol.Version) {
-	c.t.Helper()
-	for version, isUsed := range features {
-		on := version <= inForce
-		harness.Must(c.t, harness.Expect(isUsed(c) == on, "under protocol %d, the feature of %d should be on: %v", inForce, version, on))
-	}
 }
 
 // keepBetting sends one short load after another, since nobody knows how long a busy machine will
@@ -228,6 +150,7 @@ func (c *cluster) keepBetting() (audited func()) {
 		harness.Must(c.t, err)
 		harness.Must(c.t, report.Err())
 		harness.Must(c.t, harness.Expect(report.Unanswered == 0, "%d of %d requests got no answer", report.Unanswered, report.Requests))
+		c.t.Logf("%d requests were audited, and the longest wait was %v", report.Requests, longestWait(histories))
 	}
 }
 
@@ -240,4 +163,13 @@ func (c *cluster) send(w load.Workload) (*history.History, error) {
 	h := history.New()
 	_, err = bettors.Run(c.t.Context(), h)
 	return h, err
+}
+
+func longestWait(histories []*history.History) (longest time.Duration) {
+	for _, h := range histories {
+		for e := range h.All() {
+			longest = max(longest, e.Answered-e.Due)
+		}
+	}
+	return longest
 }

@@ -50,7 +50,7 @@ type FeedServiceClient interface {
 	// A message comes about twice a second even if there are no records. After three
 	// seconds of silence, or the error unavailable or resource_exhausted, call again
 	// at any node with the last cursor. failed_precondition is final: the cursor is
-	// another cluster's or another ledger's, or it names records that a recovery gave up.
+	// another ledger's, or it names records that a salvage or a restore gave up.
 	ReadFeed(context.Context, *connect.Request[v1.ReadFeedRequest]) (*connect.ServerStreamForClient[v1.ReadFeedResponse], error)
 }
 
@@ -93,7 +93,7 @@ type FeedServiceHandler interface {
 	// A message comes about twice a second even if there are no records. After three
 	// seconds of silence, or the error unavailable or resource_exhausted, call again
 	// at any node with the last cursor. failed_precondition is final: the cursor is
-	// another cluster's or another ledger's, or it names records that a recovery gave up.
+	// another ledger's, or it names records that a salvage or a restore gave up.
 	ReadFeed(context.Context, *connect.Request[v1.ReadFeedRequest], *connect.ServerStream[v1.ReadFeedResponse]) error
 }
 
@@ -129,8 +129,8 @@ func (UnimplementedFeedServiceHandler) ReadFeed(context.Context, *connect.Reques
 
 // BackupServiceClient is a client for the homeward.v1.BackupService service.
 type BackupServiceClient interface {
-	// ReadLog is ReadFeed without follow, and with the records as they are stored.
-	// It includes the cluster's record of itself, which the feed leaves out.
+	// ReadLog is ReadFeed without follow, and with each shard's log as it is stored.
+	// It includes the elections and the cluster's record of itself, which the feed leaves out.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.ServerStreamForClient[v1.ReadLogResponse], error)
 }
 
@@ -166,8 +166,8 @@ func (c *backupServiceClient) ReadLog(ctx context.Context, req *connect.Request[
 
 // BackupServiceHandler is an implementation of the homeward.v1.BackupService service.
 type BackupServiceHandler interface {
-	// ReadLog is ReadFeed without follow, and with the records as they are stored.
-	// It includes the cluster's record of itself, which the feed leaves out.
+	// ReadLog is ReadFeed without follow, and with each shard's log as it is stored.
+	// It includes the elections and the cluster's record of itself, which the feed leaves out.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest], *connect.ServerStream[v1.ReadLogResponse]) error
 }
 
