@@ -10,6 +10,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
 - [A failover inside the 400 ms](failover.md): votes count as acknowledgements, and the first batch follows the grant.
 - [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
+- [The operator's side of found and salvage](found-and-salvage.md): one typed next step, and a token that no crash can lose.
 - [One view of each peer](one-view.md), and one way to reach it: a slow part is never worse than a dead one.
 - [A path that cannot carry the load](congestion.md) is left to the log, one append at a time.
 - [When a shard goes home](going-home.md): only a return that fails doubles the wait. [What the matrix still missed](what-the-matrix-missed.md), and twelve rules that were tried for it.
@@ -24,6 +25,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Upgrades with no stop](upgrades.md): one version in the registry, raised once every node speaks it, and a lease that nodes need not agree on.
+- [One stop](one-stop.md) for the upgrade to protocol 12, in place of six versions of gates.
 - [Something to install](packaging.md): one Go program writes the archives, packages and images, and the package restarts nothing.
 - [Behind HAProxy](load-balancer.md): calls go to their market's home, and a short time-out turned a failover into an outage.
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
@@ -32,6 +34,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Real memory](real-memory.md): what the libraries allocate is bounded first, and a guard measures the rest with the heap profile.
 - [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
+- [Cursors on the chain](cursors-on-the-chain.md): an index and a hash, moved only by what a reader is shown, and backups that keep every entry.
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 - [One diagnosis](one-diagnosis.md) for the status and the console: every trouble with its cure, and what one more failure would stop.
