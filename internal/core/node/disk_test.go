@@ -2,10 +2,11 @@ package node
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -28,7 +29,7 @@ func TestCopyJobsAreBoundedAndGiveTheirPlacesBack(t *testing.T) {
 	disk := new(copyingDisk)
 	d := newDiskWatch(disk, new(newJobs(&out, 0)), &out)
 	for round := range 3 {
-		d.receive(&Frame{From: Sender{Node: s1}, holes: make([]Hole, maxCopyJobs/2), copies: make([]copies, maxCopyJobs)}, func(topology.ShardID) *shard.Shard { return nil })
+		d.receive(&Frame{From: Sender{Node: s1}, holes: make([]Hole, maxCopyJobs/2), copies: make([]copies, maxCopyJobs)})
 		disk.filled = 0
 		finishJobs(&out)
 		sent := 0
@@ -93,22 +94,52 @@ func TestTheStatusSaysThatTheDiskIsFullAsSoonAsTheReplicasKnow(t *testing.T) {
 func TestOnlyASmallDiskSaysWhatItCanSpare(t *testing.T) {
 	spare := peers.Spare{Resolves: 4000, Markets: 800}
 	for name, c := range map[string]struct {
-		inForce protocol.Version
-		small   bool
-		want    peers.Spare
+		small bool
+		want  peers.Spare
 	}{
-		"a small disk":      {protocol.SmallDisks, true, spare},
-		"a large disk":      {protocol.SmallDisks, false, peers.Spare{}},
-		"an older protocol": {protocol.SmallDisks - 1, true, peers.Spare{}},
+		"a small disk": {true, spare},
+		"a large disk": {false, peers.Spare{}},
 	} {
 		for _, state := range []DiskState{{}, {DiskStatus: DiskStatus{Full: true}}, {DiskStatus: DiskStatus{Full: true}, RoomForResolves: true}} {
-			r := bootNodeRig(t, n1, 1, func(cfg *Config) { cfg.FirstProtocol = c.inForce })
+			r := bootNodeRig(t, n1, 1)
 			state.Small, state.Spare = c.small, spare
 			r.store.state = state
 			r.run(3 * inspectEvery)
 			if got := r.told(s1).vitals; got.Spare != c.want || got.Full != state.Full || got.RoomForResolves != state.RoomForResolves {
 				t.Errorf("%s: of %+v, the node says %+v", name, state, got.Condition)
 			}
+		}
+	}
+}
+
+// logDisk has one shard's log, in which an entry with no data has rotted.
+type logDisk struct {
+	Disk
+	log []shard.Entry
+}
+
+func (d logDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]shard.Entry, error) {
+	if first > uint64(len(d.log)) || d.log[first-1].Data == nil {
+		return nil, ledger.ErrMending
+	}
+	return d.log[first-1 : first], nil
+}
+
+// Both ledgers have only epoch 1, so an entry of one has the index and epoch of the other's.
+func TestAHoleIsNotFilledFromAnotherLedger(t *testing.T) {
+	logOf := func(batches string) (log []shard.Entry) {
+		end := shard.Root
+		for _, batch := range strings.Fields(batches) {
+			log = append(log, shard.Link(end, 1, []byte(batch)))
+			end = log[len(log)-1].Place()
+		}
+		return log
+	}
+	disk := logDisk{log: logOf("a b c d")}
+	disk.log[1].Data, disk.log[2].Data = nil, nil
+	for theirs, want := range map[string]bool{"a b c d": true, "a b": true, "x b c": false, "a x c d": false, "a b x d": false} {
+		if got := fitsChain(disk, copies{entries: logOf(theirs)[1:]}); got != want {
+			t.Errorf("copies from %q are taken: %v", theirs, got)
 		}
 	}
 }

@@ -46,16 +46,21 @@ func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out 
 	return registrar{cfg: cfg, disk: disk, asker: a, jobs: j, neighbors: ns, out: out, newest: r, saved: r, bearers: r.Bearers()}
 }
 
-// begin is called once the node has a generation. It goes on from the copy on the disk, if that is of this
-// generation. Otherwise it starts from the plan's: it was only a copy, and peers will send another.
+// begin is called once the node has a generation.
 func (g *registrar) begin(plan *generation.Plan) {
+	g.load(plan)
+	g.publish()
+	g.makeCurrent(g.asker.now)
+}
+
+// load takes the copy on the disk, if that is of the plan's generation. Otherwise it
+// starts from the plan's own: it was only a copy, and peers will send another.
+func (g *registrar) load(plan *generation.Plan) {
 	r, err := registry.Decode(g.disk.Registry(), g.cfg.Cluster)
 	if err != nil || r.Generation != plan.Registry.Generation {
 		r = plan.Registry
 	}
 	g.newest, g.saved, g.bearers, g.tokens.asOf = r, r, r.Bearers(), shard.Time{}
-	g.publish()
-	g.makeCurrent(g.asker.now)
 }
 
 func (g *registrar) publish() {

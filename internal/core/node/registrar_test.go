@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -42,8 +42,13 @@ func finishJobs(out *Effects) {
 
 func newTestRegistrar(disk *fakeDisk) *registrar {
 	out := &Effects{Outbox: *newOutbox()}
-	return new(newRegistrar(&Config{Cluster: "c", Self: n1}, disk, new(asker), new(newJobs(out, 0)), newNeighbors(n1), out))
+	g := new(newRegistrar(&Config{Cluster: "c", Self: n1}, disk, new(asker), new(newJobs(out, 0)), newNeighbors(n1), out))
+	g.load(g.plan())
+	return g
 }
+
+func (g *registrar) plan() *generation.Plan       { return generation.Upgraded(g.cfg.cluster(), 0) }
+func (g *registrar) founding() *registry.Registry { return g.plan().Registry }
 
 // amending returns an amender whose last read covers some changes.
 func (g *registrar) amending(routes *router, done func(error), changes ...registry.Change) *amender {
@@ -74,7 +79,7 @@ func TestTokensChangeAtOnceAndPlacementOnlyOnceItIsSaved(t *testing.T) {
 	disk := new(fakeDisk)
 	g := newTestRegistrar(disk)
 	for _, position := range []uint64{6, 7, 5} {
-		g.receiveRegistry(0, atPosition(position))
+		g.receiveRegistry(atPosition(position))
 	}
 	if g.out.Registry.Position != 7 || g.saved.Position != 0 {
 		t.Errorf("before the disk, tokens are as of %d and placement as of %d", g.out.Registry.Position, g.saved.Position)
@@ -88,6 +93,8 @@ func TestOnlyPeersThatAreBehindAreOfferedTheRegistry(t *testing.T) {
 	g := newTestRegistrar(&fakeDisk{registry: atPosition(5)})
 	g.neighbors.hear(s1, &heartbeat{registry: registry.Stamp{Position: 4}})
 	g.neighbors.hear(s2, &heartbeat{registry: registry.Stamp{Position: 5}})
+	g.neighbors.hear(w1, &heartbeat{}) // Its disk is empty, and it takes no registry before a plan.
+	g.neighbors.get(s1).generation, g.neighbors.get(s2).generation = 1, 1
 	if g.gossip(false); len(drain(t, &g.out.Outbox, Control)) != 1 {
 		t.Error("want one offer")
 	}
@@ -117,7 +124,7 @@ func TestWithoutItsOwnerARegistryIsCurrentOnlyOnTheLastingWordOfAPeerUnderALease
 	} {
 		g := newTestRegistrar(new(fakeDisk))
 		g.neighbors.hear(s1, &c.peer)
-		for g.start(); g.asker.now.Since(0) < 2*hearsayAfter; g.answer(unavailable("no owner"), peers.Beat) {
+		for g.begin(g.plan()); g.asker.now.Since(0) < 2*hearsayAfter; g.answer(unavailable("no owner"), peers.Beat) {
 			if g.out.Registry.Current && g.asker.now.Since(0) < hearsayAfter {
 				t.Fatalf("%s: current after %v", name, g.asker.now.Since(0))
 			}
@@ -209,13 +216,10 @@ func tokensIn(r *registry.Registry) string {
 	return strings.Join(names, " ")
 }
 
-func TestAConfirmationDropsTheChangesThatARecoveryGaveUp(t *testing.T) {
+func TestAConfirmationGoesOnFromTheNodesCopy(t *testing.T) {
 	for market, want := range map[string]string{
 		"a1 b1":         "a1 b1",
 		"a1 b1 - c1 d2": "a1 b1 c1 d2",
-		"a1 x2":         "a1 x2",
-		"a1 x2 y2":      "a1 x2 y2",
-		"x2":            "x2",
 	} {
 		g := newTestRegistrar(new(fakeDisk))
 		for _, market := range []string{"a1 b1", market} {
@@ -263,7 +267,7 @@ func TestANodeReadsChangesFromItsOwnReplicaOneReadAtATime(t *testing.T) {
 func TestTheRegistryIsSavedOneVersionAtATimeAndAGarbledOneNever(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
 	for _, encoded := range [][]byte{[]byte("garbled"), atPosition(1), atPosition(2), atPosition(3)} {
-		g.receiveRegistry(0, encoded)
+		g.receiveRegistry(encoded)
 	}
 	if len(g.out.Jobs) != 1 {
 		t.Errorf("%d saves were begun", len(g.out.Jobs))
@@ -328,18 +332,6 @@ func TestAChangeIsNotWrittenUnlessItPassesItsCheck(t *testing.T) {
 	}
 }
 
-func TestAChangeIsNotWrittenToARegistryThatARecoveryGaveUp(t *testing.T) {
-	p, g := newPlanner(), newTestRegistrar(new(fakeDisk))
-	g.cfg = p.cfg
-	var outcome error
-	change := registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: "t", Role: "bets"}}
-	g.amending(&p.router, func(err error) { outcome = err }, change).read(p.founding())
-	g.answer(shard.Answer{Code: shard.NotFound}, 0)
-	if outcome == nil || errors.Is(outcome, registry.ErrRefused) || len(g.asker.calls) > 0 {
-		t.Errorf("got %v", outcome)
-	}
-}
-
 func TestAChangeThatLosesOneRaceIsCheckedAndWrittenAgain(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
 	g.amending(nil, func(err error) { t.Errorf("it ended with %v", err) }, registry.Change{Kind: registry.Noted}).write(g.founding(), 1)
@@ -374,7 +366,6 @@ func TestAStaleAttemptSharesNoRecordWithTheChangeThatOutdatesIt(t *testing.T) {
 	later := registry.Change{Kind: registry.RegionReturned, Region: topology.North, IfAt: new(uint64(0))}
 	stale := registry.Change{Kind: registry.RegionEmptied, Region: topology.North, IfAt: new(uint64(0))}
 	r := g.founding()
-	r.Protocol = protocol.BatchedChanges
 	var outcome error
 	g.amending(nil, func(err error) { outcome = cmp.Or(outcome, err) }, later, stale).write(r, 1)
 	made := ledger.Record{Position: 2, Version: 2, Outcome: ledger.Accepted, Note: g.asker.calls[0].Request.Note}
@@ -391,7 +382,6 @@ func onNode(kind registry.Kind, id topology.NodeID) registry.Change {
 func TestEachChangeInABatchIsCheckedAfterThoseBeforeIt(t *testing.T) {
 	p := newPlanner()
 	founding := p.founding()
-	founding.Protocol = protocol.BatchedChanges
 	drained := after(founding, registry.NodeDrained, n1)
 	p.under(drained, owning(true))
 	for name, c := range map[string]struct {
@@ -414,7 +404,6 @@ func TestEachChangeInABatchIsCheckedAfterThoseBeforeIt(t *testing.T) {
 
 func TestABatchThatMayHaveBeenWrittenFailsWholeAndLeavesOutLatecomers(t *testing.T) {
 	g, noted := newTestRegistrar(new(fakeDisk)), registry.Change{Kind: registry.Noted}
-	g.cfg.FirstProtocol = protocol.BatchedChanges
 	failed := 0
 	a := g.amending(nil, func(error) { failed++ }, noted, noted)
 	a.queue = append(a.queue, amendment{noted, g.asker.now.Add(time.Hour), nil})

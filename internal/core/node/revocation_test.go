@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -22,7 +21,6 @@ func (r *nodeRig) leased() bool {
 func revoke(sides ...rigs) (took time.Duration, err error) {
 	first, ended := sides[0][0], false
 	changed := first.registrar.newest.After(registry.Entry{Stamp: registry.Stamp{Epoch: 1, Position: 1}})
-	changed.Protocol = protocol.TokenLeases
 	first.registrar.adopt(changed)
 	first.AwaitRevocations(func(outcome error) { ended, err = true, outcome })
 	for ; !ended; took += tickEvery {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 )
@@ -24,23 +23,16 @@ func TestAnAddMovesNothingElseAfterAFounderHasGone(t *testing.T) {
 		}
 		r, upgradeAt := Founding("c", l.Nodes), dice.IntN(2)*20
 		for step := range 60 {
-			if step == upgradeAt {
-				before := r.Arrange(l, shards)
-				r = amend(t, r, r, Change{Kind: ProtocolRaised, Protocol: protocol.OrderedNodes})
-				if !reflect.DeepEqual(r.Arrange(l, shards), before) {
-					t.Fatalf("seed %d: the upgrade moves replicas", seed)
-				}
-			}
 			id := topology.Node(topology.North, 1+dice.IntN(6))
 			c := Change{Kind: []Kind{NodeAdded, NodeDrained, NodeRemoved}[dice.IntN(3)], Node: Node{ID: id}}
 			if r.Check(c, Shape{Copies: l.Copies, Seats: l.Seats}) != nil {
 				continue
 			}
 			was, before := r.Node(id).State, r.Arrange(l, shards)
-			r = amend(t, r, r, r.InOrder(c, l.Nodes))
-			if step < upgradeAt && r.Node(id).Order != (Order{}) {
-				t.Fatalf("seed %d: an older release would ignore %+v", seed, r.Node(id))
+			if step >= upgradeAt { // The first releases recorded no order.
+				c = r.InOrder(c, l.Nodes)
 			}
+			r = amend(t, r, r, c)
 			for i, voters := range r.Arrange(l, shards) {
 				for rank, n := range voters {
 					if r.Node(n).State != Active || slices.Index(voters, n) != rank || n.Site() != before[i][rank].Site() {
@@ -51,7 +43,7 @@ func TestAnAddMovesNothingElseAfterAFounderHasGone(t *testing.T) {
 					}
 				}
 			}
-			if c.Kind == NodeDrained && was == Active {
+			if step >= upgradeAt && c.Kind == NodeDrained && was == Active {
 				undone := amend(t, r, r, r.InOrder(Change{Kind: NodeAdded, Node: c.Node}, l.Nodes))
 				if !reflect.DeepEqual(undone.Arrange(l, shards), before) {
 					t.Fatalf("seed %d: the end of %v's drain does not bring its replicas back", seed, id)
@@ -75,7 +67,6 @@ func TestAnAddMovesNothingElseAfterAnOlderReleaseReplacedAFounder(t *testing.T) 
 	l.Nodes = append(l.Nodes, topology.Node(topology.Witness, 1))
 	shards, newcomer := topology.Shards(24), topology.Node(topology.North, 5)
 
-	r = amend(t, r, r, Change{Kind: ProtocolRaised, Protocol: protocol.OrderedNodes})
 	before, sum := r.Arrange(l, shards), fnv.New64a()
 	if fmt.Fprint(sum, before); sum.Sum64() != 0x9acbab9a767c6f54 {
 		t.Error("the upgrade moves replicas")
@@ -87,25 +78,5 @@ func TestAnAddMovesNothingElseAfterAnOlderReleaseReplacedAFounder(t *testing.T) 
 				t.Errorf("adding %v copies %v to %v", newcomer, shards[i], n)
 			}
 		}
-	}
-}
-
-// Only the removal of north-1 shows the copies to be rivals, and its replacement must not be left out.
-func TestAMergeKeepsEachNodesPlaceInTheOrder(t *testing.T) {
-	north3 := topology.Node(topology.North, 3)
-	founders := []topology.NodeID{north1, north2}
-	then := func(r *Registry, kind Kind, id topology.NodeID) *Registry {
-		return amend(t, r, r, r.InOrder(Change{Kind: kind, Node: Node{ID: id}}, founders))
-	}
-	common := Founding("c", founders)
-	common.Protocol = protocol.OrderedNodes
-	common = then(common, NodeDrained, north1)
-	rival := then(then(common, NodeRemoved, north1), NodeAdded, north3)
-	r := common.After(Entry{Stamp: Stamp{topology.Era(5).Start() + 1, common.Position + 1}, Changes: []Change{{Kind: Noted}}})
-	for c, more := r.NextToMerge(rival); more; c, more = r.NextToMerge(rival) {
-		r = amend(t, r, r, c)
-	}
-	if r.Node(north1).Left != 1 || r.Node(north3).Joined != 2 {
-		t.Errorf("it has %+v", r.Nodes)
 	}
 }

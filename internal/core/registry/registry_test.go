@@ -2,9 +2,11 @@ package registry
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -96,17 +98,62 @@ func TestTheIDOfARevokedTokenIsKnownAndItsNamesakesIsNot(t *testing.T) {
 	}
 }
 
-func TestATokenThatARecoveryHasLeftWithNoTombstoneIsInDoubt(t *testing.T) {
+func TestATokenWhoseTombstoneIsGoneIsInDoubt(t *testing.T) {
 	stolen, honest := Token{Name: "stolen", Hash: "1"}, Token{Name: "honest", Hash: "2"}
-	r := new(Registry)
-	kept := r.After(Entry{Stamp: Stamp{1, 1}, Changes: []Change{{Kind: TokenCreated, Token: stolen}, {Kind: TokenCreated, Token: honest}, {Kind: TokenRevoked, Token: stolen}}})
-	if kept.Bearers().MayBeForgotten(Token{Name: "new"}.ID()) {
-		t.Error("a registry that has every tombstone doubts a token that it has yet to hear of")
-	}
-	for c, more := r.NextToRestore(kept); more; c, more = r.NextToRestore(kept) {
-		r = r.After(Entry{Stamp: Stamp{2460097171000001, r.Position + 1}, Changes: []Change{c}})
+	r := amend(t, new(Registry), new(Registry), Change{Kind: TokenCreated, Token: honest})
+	for i := range maxTombstones + 1 {
+		if r.Bearers().MayBeForgotten(Token{Name: "new"}.ID()) && i < maxTombstones {
+			t.Fatal("a registry that has every tombstone doubts a token that it has yet to hear of")
+		}
+		token := Token{Name: stolen.Name, Hash: fmt.Sprint(1 + i)}
+		r = amend(t, amend(t, r, r, Change{Kind: TokenCreated, Token: token}), r, Change{Kind: TokenRevoked, Token: token})
 	}
 	if b := r.Bearers(); !b.MayBeForgotten(stolen.ID()) || b.MayBeForgotten(honest.ID()) || b.MayBeForgotten(configuredToken("aa").ID()) {
 		t.Errorf("got %v", b)
+	}
+}
+
+func TestANewGenerationKeepsNodesAndRevocationsAndNoToken(t *testing.T) {
+	old := Founding("c", []topology.NodeID{north1})
+	creation := Change{Kind: TokenCreated, Token: Token{Name: "wallet", Role: "bets", Hash: "1"}}
+	parent := amend(t, amend(t, old, old, creation), old, Change{Kind: TokenRevoked, Token: configuredToken("aa")})
+	next := parent.Successor(Token{Name: "first", Role: Admin, Hash: "2"})
+	next.Generation = 7
+	next = amend(t, next, old, creation) // It reads the notes that it inherits.
+	if got := fmt.Sprint(next.NodesIn(Active), next.Accepted([]string{"aa", "bb"})); got != "[north-1] [{init-bb operator bb} {first admin 2}]" {
+		t.Errorf("it has %s", got)
+	}
+	if got := fmt.Sprint(parent.Accepted([]string{"bb"})); got != "[{init-bb admin bb} {wallet bets 1}]" {
+		t.Errorf("a cluster from before there were generations has %s", got)
+	}
+}
+
+func TestAnOldReturnOfARegionMeansWhatItDid(t *testing.T) {
+	for inForce, recalls := range map[protocol.Version]bool{recallsSince - 1: false, recallsSince: true} {
+		r := &Registry{Cluster: "c", Protocol: inForce}
+		old := r.After(Entry{Stamp: Stamp{1, 1}, Changes: []Change{{Kind: RegionReturned, Cluster: "c"}}})
+		if (old.Returned != Stamp{}) != recalls || amend(t, r, r, Change{Kind: RegionReturned}).Returned == (Stamp{}) {
+			t.Errorf("under protocol %d, the old note gave %v", inForce, old.Returned)
+		}
+	}
+}
+
+func TestWhichIntroductionsAreNews(t *testing.T) {
+	known := &Registry{Generation: 7, Stamp: Stamp{1, 5}, Nodes: []Node{{ID: north1, State: Removed}}}
+	for name, c := range map[string]struct {
+		reader *Registry
+		in     Introduction
+		want   bool
+	}{
+		"an add that it missed":      {known, Introduction{north2, "a", 7, Stamp{1, 6}}, true},
+		"one that it would have had": {known, Introduction{north2, "a", 7, Stamp{1, 5}}, false},
+		"a node that it has removed": {known, Introduction{north1, "a", 7, Stamp{9, 9}}, false},
+		"another generation's":       {known, Introduction{north2, "a", 8, Stamp{1, 6}}, false},
+		"none at all":                {new(Registry), Introduction{}, false},
+		"any, to an empty disk":      {new(Registry), Introduction{north2, "a", 8, Stamp{1, 6}}, true},
+	} {
+		if got := c.reader.IsNews(c.in); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
 	}
 }

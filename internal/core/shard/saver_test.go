@@ -99,7 +99,7 @@ func TestTheCommitIndexIsSavedNowAndThenAndReadBackAtBoot(t *testing.T) {
 		last := r.log.last
 		r.hear(north, &Append{Prev: Point{last, 1}, Entries: emptyEntries(1, last+1, last+1), Cursors: Cursors{Committed: last, Released: last, InBoth: last}})
 		r.sync()
-		r.want("on disk", r.saved().committed, step.saved)
+		r.want("on disk", r.saved().committed.Index, step.saved)
 	}
 	stored := Stored{State: new(r.saved()).encode(), Last: 6, Epochs: []Point{{1, 1}}}
 	s, err := New(r.cfg, stored, nil, ledger.NewMemIndex(), Time{}, new(Effects))

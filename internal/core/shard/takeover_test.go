@@ -15,7 +15,7 @@ func newCandidateRig(t *testing.T) *replicaRig {
 	owner := newOwnerRig(t)
 	owner.place("old")
 	r := newFollowerRig(t, south)
-	r.hear(north, &Append{Prev: Point{5, 1}, Entries: []Entry{{Point{6, 1}, owner.log.cached(3).Data}}})
+	r.hear(north, &Append{Prev: Point{5, 1}, Entries: []Entry{Link(at(5, 1), 1, fromRaft(owner.log.cached(3)).Batch())}})
 	r.pass(r.cfg.Lease)
 	r.reports(nil, south2, witness)
 	r.stand(lease.Majority)

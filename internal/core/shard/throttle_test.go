@@ -104,10 +104,10 @@ func TestAThrottleEndsUnderLoadOnceThePathIsClear(t *testing.T) {
 	} {
 		r := congestedRig(t)
 		disk := r.log.disk.(*fakeLog)
-		entry := append([]byte{entryVouch}, make([]byte, c.entryBytes-1)...)
+		body := make([]byte, max(c.entryBytes-chainedHeader, 0))
 		grow := func(entries int) {
 			for range entries {
-				r.tenure.followers.propose(entry[0], entry[chainedHeader:])
+				r.tenure.followers.propose(entryVouch, body)
 				for index := uint64(len(disk.entries)) + 1; index <= r.log.last; index++ {
 					disk.entries = append(disk.entries, fromRaft(r.log.cached(index)))
 				}

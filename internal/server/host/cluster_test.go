@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
@@ -63,11 +63,31 @@ func newDiskCluster(t *testing.T, perRegion int, tuning index.Tuning) *diskClust
 			c.nodes = append(c.nodes, n)
 		}
 	}
+	var signers []generation.Signer
 	for _, n := range c.nodes {
+		signers = append(signers, generation.Signer{Node: n.id})
+	}
+	plan := generation.Found(generation.Cluster{ID: "test", Founding: c.layout()}, signers, generation.Occasion{})
+	for _, n := range c.nodes {
+		tasks := new(background.Manual)
+		disk, err := store.Open("/data", "test", n.id, store.Options{FS: n.fs, Runner: tasks, Random: c.random.Uint64, Tuning: logTuning})
+		c.must(err)
+		disk.Write([]shard.Write{generation.Saved{Current: plan}.Write()}, c.must)
+		c.must(disk.Close())
 		n.start()
 	}
 	c.run(5 * time.Second)
 	return c
+}
+
+var logTuning = store.Tuning{SegmentBytes: 256 << 10, PreallocateBytes: 4 << 10}
+
+func (c *diskCluster) layout() placement.Layout {
+	layout := placement.Layout{Copies: len(c.nodes) / 2, Seats: 1}
+	for _, n := range c.nodes {
+		layout.Nodes = append(layout.Nodes, n.id)
+	}
+	return layout
 }
 
 func (c *diskCluster) must(err error) {
@@ -79,9 +99,7 @@ func (c *diskCluster) must(err error) {
 // start boots the node as the server would, again and again while its failures are Repairable.
 func (n *diskNode) start() {
 	c, addresses := n.c, map[topology.NodeID]node.Address{}
-	layout := placement.Layout{Copies: len(c.nodes) / 2, Seats: 1}
 	for _, other := range c.nodes {
-		layout.Nodes = append(layout.Nodes, other.id)
 		addresses[other.id] = node.Address{URL: "https://" + other.id.String(), Peer: other.id.String() + ":7501"}
 	}
 	for attempt := 0; attempt == 0 || n.Host == nil && Repairable(n.exit) && attempt < 5; attempt++ {
@@ -89,14 +107,14 @@ func (n *diskNode) start() {
 		var err error
 		n.Host, err = Open(Options{
 			Node: node.Config{
-				Cluster: "test", Self: n.id, Boot: topology.Boot(c.random.Uint64() | 1), ShardsPerRegion: 1, Founding: layout, Addresses: addresses,
-				FirstProtocol: protocol.Newest, TokenHashes: []string{"0123456789abcdef"}, Lease: 200 * time.Millisecond, StandInAfter: 120 * time.Millisecond,
+				Cluster: "test", Self: n.id, Boot: topology.Boot(c.random.Uint64() | 1), ShardsPerRegion: 1, Founding: c.layout(), Addresses: addresses,
+				TokenHashes: []string{"0123456789abcdef"}, Lease: 200 * time.Millisecond, StandInAfter: 120 * time.Millisecond,
 				CatchUpBytesPerSecond: 512 << 10, // The disks are small, and so are their reserves.
 				MaxLiveMarkets:        c.markets,
 			},
 			Storage: StorageOptions{
 				Dir: "/data", Charter: "test", WitnessBudget: 1 << 30, FS: n.fs, Runner: n.tasks, Random: c.random.Uint64,
-				LogTuning: store.Tuning{SegmentBytes: 256 << 10, PreallocateBytes: 4 << 10}, IndexTuning: c.tuning,
+				LogTuning: logTuning, IndexTuning: c.tuning,
 			},
 			Network: n, Workers: n, Wake: func() {}, Log: slog.New(slog.DiscardHandler),
 			Clock: func() shard.Time {

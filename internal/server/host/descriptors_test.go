@@ -26,7 +26,6 @@ func TestABootWithoutAFileDescriptorIsTriedAgainAndLosesNothing(t *testing.T) {
 	saved := *north.Registry().Registry
 	saved.Position = 7 // It may hold a revocation.
 	c.must(north.Disk.SaveRegistry(saved.Encode()))
-	c.must(north.Disk.SaveLetters([]byte("letters")))
 	north.kill()
 	stopped, runs := north.fs, north.fs.Files("/data/shard-index")
 
@@ -52,8 +51,8 @@ func TestABootWithoutAFileDescriptorIsTriedAgainAndLosesNothing(t *testing.T) {
 			t.Errorf("after %+v the node does not start again: %v", refused, north.exit)
 		case north.Disk.disk.Found() != store.Intact || !slices.Equal(north.fs.Files("/data/shard-index"), runs):
 			t.Errorf("after %+v the disk is %v, and has %v", refused, north.Disk.disk.Found(), north.fs.Files("/data"))
-		case north.Registry().Registry.Position != saved.Position || string(north.Disk.Letters()) != "letters":
-			t.Errorf("after %+v the node has forgotten its registry or its letters", refused)
+		case north.Registry().Registry.Position != saved.Position:
+			t.Errorf("after %+v the node has forgotten its registry", refused)
 		}
 	}
 }

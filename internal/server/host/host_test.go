@@ -6,11 +6,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -29,24 +27,10 @@ func newHost(t *testing.T) (*Host, *background.Manual) {
 		Storage: StorageOptions{Dir: "/data", FS: memfs.New(random), Runner: runner, Random: random.Uint64},
 	}
 	var err error
-	if h.Disk, err = openStorage(&h.Options, h.tasks, h.inForce); err != nil {
+	if h.Disk, err = openStorage(&h.Options, h.tasks); err != nil {
 		t.Fatal(err)
 	}
 	return h, runner
-}
-
-// Until then the node may be taken back to a release that would drop such runs.
-func TestRunsRecordTheirEpochOnlyOnceTheProtocolAllowsIt(t *testing.T) {
-	h, _ := newHost(t)
-	if h.Disk.indexes.RecordEpochs() {
-		t.Error("they do before the node has started")
-	}
-	for _, inForce := range []protocol.Version{protocol.RunEpochs - 1, protocol.RunEpochs} {
-		h.registry.Store(&node.RegistryView{Registry: &registry.Registry{Protocol: inForce}})
-		if got := h.Disk.indexes.RecordEpochs(); got != (inForce == protocol.RunEpochs) {
-			t.Errorf("under protocol %d: %t", inForce, got)
-		}
-	}
 }
 
 func TestAWriteIsReportedOnlyOnceItIsSynced(t *testing.T) {

@@ -128,12 +128,12 @@ func TestANodeThatCannotStartSaysWhyAndReleasesItsDisk(t *testing.T) {
 
 func TestWhatTheNextBootFindsAfterAFailure(t *testing.T) {
 	for cause, want := range map[error]string{
-		index.ErrDamaged:  "restarted, intact",
-		store.ErrDamaged:  "restarted, damaged",
-		shard.ErrDiverged: "restarted, empty",
-		syscall.ENOSPC:    "restarted, intact",
-		syscall.EDQUOT:    "restarted, intact",
-		syscall.EIO:       "stopped, intact",
+		index.ErrDamaged:      "restarted, intact",
+		store.ErrDamaged:      "restarted, damaged",
+		node.ErrNewGeneration: "restarted, intact",
+		syscall.ENOSPC:        "restarted, intact",
+		syscall.EDQUOT:        "restarted, intact",
+		syscall.EIO:           "stopped, intact",
 	} {
 		w := newWorld(t, north)
 		h := w.open()
@@ -154,7 +154,7 @@ func TestANodeThatMeetsASecondLedgerKeepsItsDataAndSaysWhy(t *testing.T) {
 	if err := h.Close(); Repairable(err) {
 		t.Fatalf("it would start again after %v", err)
 	}
-	if _, err := Open(w.options); !strings.Contains(fmt.Sprint(err), "no recovery explains it: in north/0") {
+	if _, err := Open(w.options); !strings.Contains(fmt.Sprint(err), "contradicts what this node holds: in north/0") {
 		t.Fatalf("the next start gives %v", err)
 	}
 	if err := w.options.Storage.FS.Remove(w.options.Storage.Dir + "/homeward.hold"); err != nil {

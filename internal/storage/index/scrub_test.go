@@ -29,13 +29,12 @@ type replica struct {
 	logErr  error
 	hole    uint64 // An entry that cannot be read. If there is one, the whole log is known to be committed.
 	tuning  Tuning
-	oldRuns bool // The protocol in force allows no run an epoch.
+	oldRuns bool // Its runs have no epoch, as before format 5.
 	rng     *rand.Rand
 	records map[ledger.Key]ledger.Record
 
 	epoch     topology.Epoch // Of the entries that it grows.
 	holeAfter uint64         // Unless it is zero, the hole begins after this entry.
-	landmark  uint64         // In the first entry, as far as the state of a log with a hole says.
 }
 
 const pageSize = 4096
@@ -56,7 +55,7 @@ func (r *replica) boot() {
 		must(r.t, r.store.Close())
 	}
 	var err error
-	r.store, err = Open("/index", Options{FS: r.fs, Runner: &r.tasks, Random: r.rng.Uint64, Tuning: r.tuning, RecordEpochs: func() bool { return !r.oldRuns }})
+	r.store, err = Open("/index", Options{FS: r.fs, Runner: &r.tasks, Random: r.rng.Uint64, Tuning: r.tuning})
 	must(r.t, err)
 	stored := shard.Stored{Last: uint64(len(r.entries))}
 	for i, e := range r.entries {
@@ -65,22 +64,26 @@ func (r *replica) boot() {
 		}
 	}
 	if r.hole != 0 {
-		var log shard.Restoration
-		for range r.entries {
-			log.Add(1, nil)
-		}
-		north := topology.Node(topology.North, 1)
-		stored.State = log.Finish(north, []topology.NodeID{north}).State
-		if r.landmark != 0 {
-			known := []shard.Landmark{{Index: 1, Boot: topology.Boot(r.landmark)}}
-			stored.State = shard.AppendLandmarks(stored.State, &shard.Landmarks{Known: known, Through: stored.Last})
-		}
+		stored.State = shard.Restored(0, r.entries[len(r.entries)-1].Place()).State
 	}
 	index, err := r.store.Shard(topology.Shard(topology.North, 0), stored, r)
 	must(r.t, err)
 	r.index = index.(*shardIndex)
-	r.ledger, err = ledger.Load(index, r)
+	r.ledger, err = ledger.Load(ofFormat{r.index, r}, r)
 	must(r.t, err)
+}
+
+// ofFormat is an index that writes old runs while its replica asks for them.
+type ofFormat struct {
+	*shardIndex
+	r *replica
+}
+
+func (x ofFormat) Checkpoint(c ledger.Checkpoint) error {
+	if x.r.oldRuns {
+		c.Epoch = 0
+	}
+	return x.shardIndex.Checkpoint(c)
 }
 
 func (r *replica) Entries(lo, hi uint64, _ int) ([]shard.Entry, error) {
@@ -118,8 +121,7 @@ func (r *replica) grow(entries int) {
 				draft.Decide(&req, 1e15)
 			}
 		}
-		e := new(shard.Restoration).Add(r.epoch, draft.Seal(nil)).Entries[0]
-		e.Index = uint64(len(r.entries) + 1)
+		e := shard.Unchained(shard.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}, draft.Seal(nil))
 		r.entries = append(r.entries, e)
 		must(r.t, r.ledger.Apply(e.Index, e.Epoch, e.Batch(), func(records []*ledger.Record, _ []uint64) {
 			for _, rec := range records {
@@ -449,8 +451,7 @@ func TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole(t *testing.T) {
 // Each history has a record in epoch 1, and then a tail of which all has rotted.
 func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 	type history struct {
-		tail     string // An entry for each letter: e begins an epoch, g is its grant, r has records, and R has both records and a new epoch.
-		landmark uint64
+		tail string // An entry for each letter: e begins an epoch, g is its grant, r has records, and R has both records and a new epoch.
 	}
 	for name, c := range map[string]struct {
 		index, log        history
@@ -458,24 +459,20 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 		elected, saved    bool // An election came before the shared record, or a checkpoint after it.
 		kept              bool
 	}{
-		"an old run from after a restore":             {index: history{tail: "rrr"}, log: history{tail: "rrr"}, oldRuns: true, restored: true, elected: true, kept: true},
-		"an old run that is all hole":                 {index: history{tail: "egr"}, log: history{tail: "egr"}, oldRuns: true, saved: true},
-		"an old run of this log":                      {index: history{tail: "rrr"}, log: history{tail: "rrr"}, oldRuns: true, kept: true},
-		"an old run that missed an election":          {index: history{tail: "r"}, log: history{tail: "e"}, oldRuns: true},
-		"an old run with an election of its own":      {index: history{tail: "egr"}, log: history{tail: "rrr"}, oldRuns: true},
-		"an old run with another's election":          {index: history{tail: "egr"}, log: history{tail: "egr"}, oldRuns: true},
-		"an old run from an earlier backup":           {index: history{tail: "R"}, log: history{tail: "r"}, oldRuns: true, restored: true},
-		"the same landmark":                           {index: history{"egr", 1<<63 + 7}, log: history{"egr", 1<<63 + 7}, kept: true},
-		"another landmark in the same epoch":          {index: history{"egr", 7}, log: history{"egr", 8}},
-		"an election that only the log can vouch for": {index: history{tail: "egr"}, log: history{"egr", 8}},
-		"an election that only the run can vouch for": {index: history{"egr", 7}, log: history{tail: "egr"}},
-		"an election that neither can vouch for":      {index: history{tail: "egr"}, log: history{tail: "egr"}},
+		"an old run from after a restore":        {index: history{tail: "rrr"}, log: history{tail: "rrr"}, oldRuns: true, restored: true, elected: true, kept: true},
+		"an old run that is all hole":            {index: history{tail: "egr"}, log: history{tail: "egr"}, oldRuns: true, saved: true},
+		"an old run of this log":                 {index: history{tail: "rrr"}, log: history{tail: "rrr"}, oldRuns: true, kept: true},
+		"an old run that missed an election":     {index: history{tail: "r"}, log: history{tail: "e"}, oldRuns: true},
+		"an old run with an election of its own": {index: history{tail: "egr"}, log: history{tail: "rrr"}, oldRuns: true},
+		"an old run with another's election":     {index: history{tail: "egr"}, log: history{tail: "egr"}, oldRuns: true},
+		"an old run from an earlier backup":      {index: history{tail: "R"}, log: history{tail: "r"}, oldRuns: true, restored: true},
+		"an election, in the same epoch":         {index: history{tail: "egr"}, log: history{tail: "egr"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newReplica(t)
 			r.oldRuns = c.oldRuns
 			if c.restored {
-				r.entries = new(shard.Restoration).Begin([]byte("a backup")).Entries
+				r.entries = []shard.Entry{{Point: shard.Point{Index: 1, Epoch: 1}, Data: []byte("\x05a backup")}}
 				must(t, r.ledger.Apply(1, 1, nil, nil))
 			}
 			if c.elected {
@@ -499,7 +496,6 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 					r.entries = append(r.entries, shard.Entry{Point: shard.Point{Index: uint64(len(r.entries) + 1), Epoch: epoch}})
 				}
 			}
-			r.ledger.SetLandmark(c.index.landmark)
 			for _, kind := range c.index.tail {
 				if kind == 'e' || kind == 'R' {
 					r.epoch++
@@ -515,44 +511,12 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 			r.tasks.Advance(time.Second)
 
 			follow(c.log)
-			r.landmark = c.log.landmark
 			r.hole = uint64(len(r.entries))
 			r.holeAfter = uint64(shared)
 			if r.boot(); (r.ledger.Applied() == r.hole) != c.kept {
 				t.Errorf("it restored %d entries of %d", r.ledger.Applied(), r.hole)
 			}
 		})
-	}
-}
-
-// Until then the node may be taken back to a release that would call such a run damaged.
-func TestARunHasNoLandmarkUntilTheProtocolAllowsIt(t *testing.T) {
-	r := newReplica(t)
-	r.store.RecordLandmarks = func() bool { return false }
-	r.ledger.SetLandmark(7)
-	r.grow(90)
-	for _, run := range r.index.runs {
-		if run.landmark != 0 {
-			t.Errorf("%s has the landmark %d", run.path, run.landmark)
-		}
-	}
-}
-
-func TestMergedAndRebuiltRunsKeepTheirLandmark(t *testing.T) {
-	r := newReplica(t)
-	r.ledger.SetLandmark(7)
-	r.grow(90)
-	first := r.index.runs[0]
-	_ = first.markDamaged(errChecksum)
-	r.scrubFor(time.Minute)
-	if first.tier == 0 || r.index.runs[0] == first {
-		t.Fatal("no run was merged, or none rebuilt")
-	}
-	r.boot()
-	for _, run := range r.index.runs {
-		if run.landmark != 7 {
-			t.Errorf("%s has the landmark %d", run.path, run.landmark)
-		}
 	}
 }
 
@@ -623,8 +587,7 @@ func TestARebuiltRunKeepsTheRowOfAMarketThatWasCreatedLate(t *testing.T) {
 	for i, req := range []ledger.Request{early, create("north.a"), create("north.b"), create("north.late")} {
 		owner.ledger.CanDecide(&req.Key)
 		draft.Decide(&req, 1e15)
-		e := new(shard.Restoration).Add(1, draft.Seal(nil)).Entries[0]
-		e.Index = uint64(i + 1)
+		e := shard.Unchained(shard.Point{Index: uint64(i + 1), Epoch: 1}, draft.Seal(nil))
 		for _, r := range []*replica{owner, follower} {
 			r.entries = append(r.entries, e)
 			must(t, r.ledger.Apply(e.Index, 1, e.Batch(), nil))

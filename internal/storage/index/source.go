@@ -82,12 +82,9 @@ func (s source) matchesNearHole(r *run) (bool, error) {
 
 // agreesAfter reports whether a run that is of this log up to an entry, and has its epoch if it records one, must be so to its end.
 //
-// Histories part only where an epoch begins in one of them. No node goes on from one chain to another of the same epochs, so a
-// chained log needs only that epoch. In any other, neither may begin an epoch there. An election's first entry has no records, so an old run shows that by its links.
+// Histories part only where an epoch begins in one of them. The hashes that would tell two of the same epochs
+// apart have rotted, so neither may begin an epoch there. An election's first entry has no records, so an old run shows that by its links.
 func (s source) agreesAfter(r *run, shared uint64) bool {
-	if entries, err := s.log.Entries(shared, shared+1, 0); err == nil && entries[0].Chained() && r.epoch != 0 {
-		return true
-	}
 	if s.epochOf(shared) != s.epochOf(r.last) {
 		return false
 	}

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -276,24 +275,5 @@ func TestPowerLossDuringARepairNeverRevivesTheOldIncarnation(t *testing.T) {
 			t.Fatalf("after step %d: incarnation %d, %v", step, d.Incarnation(), err)
 		}
 		must(t, d.Close())
-	}
-}
-
-func TestSetAsideEmptiesTheDiskAndKeepsEveryLog(t *testing.T) {
-	dir := formatted(t)
-	for range 4 {
-		d, m := mustOpen(t, dir), newModel(11, false)
-		m.adopt(t, d)
-		m.run(t, d, 5)
-		if dir.setAside() == nil {
-			t.Fatal("set aside a directory that is in use")
-		}
-		must(t, d.Close())
-		must(t, dir.setAside())
-	}
-	names, err := dir.fs.List(dir.join(asideName))
-	must(t, err)
-	if found := mustOpen(t, dir).Found(); found != Empty || !slices.Equal(slices.Sorted(slices.Values(names)), []string{"1", "2", "3", "4"}) {
-		t.Fatalf("found %v, with %v set aside", found, names)
 	}
 }

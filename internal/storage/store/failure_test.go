@@ -45,7 +45,6 @@ func TestNoFailureOfTheFileSystemGoesUnreported(t *testing.T) {
 		"open an empty one": {empty, open},
 		"repair":            {damaged, open},
 		"repair on request": {givenUp, open},
-		"set aside":         {used, directory.setAside},
 		"renew":             {used, opened((*Disk).Renew)},
 		"save the registry": {used, opened(func(d *Disk) error { return d.SaveRegistry([]byte("x")) })},
 	} {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 // parse returns the frames in b, up to the first bad one.
@@ -44,7 +45,7 @@ func FuzzFrame(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{north, 42, protocol.Spoken(0), purpose{Bulk, 5, true}, settings{24, 2, 1}, "letters", "there:1"}.encode())
+	f.Add(hello{north, 42, protocol.Spoken(0), purpose{Bulk, 5, true}, settings{24, 2, 1}, registry.Introduction{Node: north, PeerAddress: "there:1", Generation: 3}, "there:1"}.encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		first, err := readHello(bytes.NewReader(input), protocol.Spoken(0))
 		if err != nil {

@@ -1,0 +1,292 @@
+package generation
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+var (
+	n1, n2, s1, s2, w1 = node("north-1"), node("north-2"), node("south-1"), node("south-2"), node("witness-1")
+
+	cluster = Cluster{ID: "c", ShardsPerRegion: 1, Founding: placement.Layout{Nodes: []topology.NodeID{n1, n2, s1, s2, w1}, Copies: 2, Seats: 1}}
+	parent  = Found(cluster, nil, Occasion{})
+	first   = topology.Shards(1)[0]
+)
+
+func node(name string) topology.NodeID {
+	id, _ := topology.ParseNode(name)
+	return id
+}
+
+// fake is a node that obeys as package node's do. Only its first shard has a log.
+type fake struct {
+	Saved
+	run             uint64
+	log             []shard.Entry // From entry 1, even at a witness.
+	base, committed uint64
+}
+
+// holding makes a node from a picture of its log. A digit is an entry of that epoch, and a letter after it
+// makes it another ledger's. The log starts after "[", and is committed up to "|". Only "-" is an empty disk.
+func holding(picture string) *fake {
+	if picture == "-" {
+		return new(fake)
+	}
+	f := &fake{Saved: Saved{Current: parent}}
+	for _, word := range strings.Fields(picture) {
+		switch last := uint64(len(f.log)); word {
+		case "[":
+			f.base, f.committed = last, last
+		case "|":
+			f.committed = last
+		default:
+			batch := ledger.Opening(first, ledger.HaltID(word), 0, ledger.Micros(last+1))
+			f.log = append(f.log, shard.Link(f.place(last), topology.Epoch(word[0]-'0'), batch))
+		}
+	}
+	return f
+}
+
+func (f *fake) place(index uint64) shard.Place {
+	if index == 0 {
+		return shard.Root
+	}
+	return f.log[index-1].Place()
+}
+
+func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
+	switch {
+	case req.Step == Peek:
+		return Reply{Saved: f.Saved}, nil
+	case req.Step == Stop:
+		f.run = req.Run
+		h := shard.Holding{Base: f.place(f.base), Committed: f.place(f.committed), End: f.place(uint64(len(f.log)))}
+		for _, e := range f.log {
+			if e.Epoch != h.Epoch {
+				h.Epoch, h.Epochs = e.Epoch, append(h.Epochs, e.Point)
+			}
+		}
+		empty := shard.Holding{Base: shard.Root, Committed: shard.Root, End: shard.Root}
+		return Reply{Saved: f.Saved, Cluster: cluster, Self: registry.Node{ID: id}, Registry: parent.Registry, Holdings: []shard.Holding{h, empty}}, nil
+	case req.Run != f.run:
+		return Reply{}, errors.New("another run has stopped it")
+	case req.Step == Release:
+		f.run = 0
+	case req.Step == Read && req.First > f.base:
+		return Reply{Entries: f.log[req.First-1 : min(req.Last, req.First+1)]}, nil
+	case req.Step == Save:
+		f.Next = req.Plan
+	case req.Step == Extend && f.Next != nil && req.Prev.Index >= f.committed && f.place(req.Prev.Index).Point == req.Prev:
+		f.log = append(slices.Clone(f.log[:req.Prev.Index]), req.Entries...)
+	case req.Step == Apply && f.Next.Name() == req.Generation:
+		f.Saved, f.run = Saved{Current: f.Next}, 0
+	default:
+		return Reply{}, fmt.Errorf("it refuses %+v", req)
+	}
+	return Reply{}, nil
+}
+
+type fakes map[topology.NodeID]*fake
+
+// command gives up every founder that is not there, and agrees to anything.
+func (fs fakes) command(seed uint64) *Command {
+	return &Command{
+		Occasion: Occasion{Seed: seed << 1},
+		Nodes:    slices.Sorted(maps.Keys(fs)),
+		Without:  slices.DeleteFunc(slices.Clone(cluster.Founding.Nodes), func(n topology.NodeID) bool { return fs[n] != nil }),
+		Call:     func(n topology.NodeID, req Request) (Reply, error) { return fs[n].obey(n, req) },
+		Agree:    func(*Plan, Survey) error { return nil },
+		Keep:     func(CutOff, []shard.Entry) error { return nil },
+	}
+}
+
+func TestWhatASalvageKeeps(t *testing.T) {
+	const s3 = topology.NodeID(topology.South)<<12 | 3
+	for name, c := range map[string]struct {
+		logs map[topology.NodeID]string
+		want string
+	}{
+		"the longest log": {
+			map[topology.NodeID]string{s1: "1 1 | 1", s2: "1 | 1", w1: "1 [ 1"}, "3 of epoch 1"},
+		"the highest epoch, and a deposed owner's tail is exported": {
+			map[topology.NodeID]string{s1: "1 | 1 1 1", s2: "1 | 2", w1: "1 [ 2"}, "2 of epoch 2, cut south-1 2-4"},
+		"a witness's tail": {
+			map[topology.NodeID]string{s1: "1 1 |", s2: "1 |", w1: "1 [ 1 1 1 | 1 1"}, "6 of epoch 1"},
+		"a witness's tail in place of a deposed owner's": {
+			map[topology.NodeID]string{s1: "1 | 1 1", s2: "-", w1: "1 [ 2 2 |"}, "3 of epoch 2, cut south-1 2-3"},
+		"nothing beyond a gap": {
+			map[topology.NodeID]string{s1: "1 |", s2: "1 1 |", w1: "1 1 1 [ 1 1 |"}, "2 of epoch 1, 3 missing, restarts [witness-1], cut witness-1 4-5 beyond a gap"},
+		"a committed entry, over a later grant that came to nothing": {
+			map[topology.NodeID]string{s1: "1 1 |", s2: "1 | 2", w1: "1 ["}, "2 of epoch 1, cut south-2 2-2"},
+		"one that only a witness has": {
+			map[topology.NodeID]string{s1: "1 | 2", s2: "-", w1: "1 [ 1 |"}, "2 of epoch 1, cut south-1 2-2"},
+		"a former voter's log": {
+			map[topology.NodeID]string{s1: "-", s2: "-", s3: "1 1 |", w1: "-"}, "2 of epoch 1, restarts [witness-1], seats south-3"},
+		"no choice between two ledgers": {
+			map[topology.NodeID]string{s1: "1 1 |", s2: "1 2 2 |", w1: "1 ["}, "south-2 and south-1 hold different ledgers, which differ by entry 2"},
+		"nor if they have the same epochs": {
+			map[topology.NodeID]string{s1: "1 1 |", s2: "1 1x 1x |", w1: "1 ["}, "south-2 and south-1 hold different ledgers, which differ by entry 2"},
+		"nothing in one site": {
+			map[topology.NodeID]string{s1: "1 |", s2: "1 |"}, "shard north/0 would have no majority in two sites"},
+		"one site's, beside empty disks": {
+			map[topology.NodeID]string{s1: "1 |", s2: "1 |", n1: "-"}, "1 of epoch 1"},
+		"nothing of empty disks": {
+			map[topology.NodeID]string{s1: "-", s2: "-", w1: "-"}, "the remaining disks are all empty"},
+	} {
+		fs := fakes{}
+		for n, picture := range c.logs {
+			fs[n] = holding(picture)
+		}
+		cmd, kept, cuts := fs.command(1), 0, ""
+		cmd.Keep = func(_ CutOff, entries []shard.Entry) error { kept += len(entries); return nil }
+		cmd.Agree = func(_ *Plan, s Survey) error {
+			for _, cut := range s.CutOff {
+				kept -= int(cut.Last - cut.First + 1)
+				cuts += fmt.Sprintf(", cut %v %d-%d%s", cut.Node, cut.First, cut.Last, map[bool]string{true: " beyond a gap"}[cut.BeyondGap])
+			}
+			return nil
+		}
+		plan, err := cmd.Salvage()
+		if err != nil {
+			if !strings.HasPrefix(err.Error(), c.want) {
+				t.Errorf("%s: %v", name, err)
+			}
+			for n, f := range fs {
+				if f.run != 0 || f.Next != nil {
+					t.Errorf("%s: the refusal has left %v stopped", name, n)
+				}
+			}
+			continue
+		}
+		own := plan.Shards[0]
+		got := fmt.Sprintf("%d of epoch %d", own.End.Index, own.End.Epoch)
+		if own.Missing > 0 {
+			got += fmt.Sprintf(", %d missing", own.Missing)
+		}
+		if len(own.Restarts) > 0 {
+			got += fmt.Sprint(", restarts ", own.Restarts)
+		}
+		if slices.Contains(own.Voters, s3) {
+			got += ", seats south-3"
+		}
+		if got += cuts; got != c.want || kept != 0 || own.Through != ledger.Micros(own.End.Index) {
+			t.Errorf("%s: got %q through %d, and %d entries too many were exported", name, got, own.Through, kept)
+		}
+		canWin := func(n topology.NodeID) bool {
+			return n.Site().IsRegion() && fs[n] != nil && fs[n].place(uint64(len(fs[n].log))) == own.End
+		}
+		if !slices.ContainsFunc(own.Voters, canWin) || plan.Epoch < epochLeap || plan.Parent != parent.Generation {
+			t.Errorf("%s: no voter holds the log, or the plan does not follow its parent: %+v", name, plan)
+		}
+	}
+}
+
+func TestWhatIsRefusedBeforeAnyNodeIsStopped(t *testing.T) {
+	other := holding("1 |")
+	other.Current = Found(cluster, nil, Occasion{Seed: 9})
+	for name, c := range map[string]struct {
+		fs   fakes
+		run  func(*Command) (*Plan, error)
+		want string
+	}{
+		"a second founding": {fakes{n1: holding("-"), s1: holding("1 |")}, (*Command).Found, "already has a ledger"},
+		"two generations":   {fakes{s1: holding("1 |"), s2: other}, (*Command).Salvage, "hold different ledgers"},
+	} {
+		cmd := c.fs.command(1)
+		call := cmd.Call
+		cmd.Call = func(n topology.NodeID, req Request) (Reply, error) {
+			if req.Step != Peek {
+				t.Errorf("%s: %v is told to %s", name, n, req.Step)
+			}
+			return call(n, req)
+		}
+		if _, err := c.run(cmd); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestEveryMemberMustTakePartOrBeNamed(t *testing.T) {
+	for name, run := range map[string]func(*Command) (*Plan, error){"-": (*Command).Found, "1 |": (*Command).Salvage} {
+		cmd := fakes{n1: holding(name), s1: holding(name), s2: holding(name), w1: holding(name)}.command(1)
+		cmd.Without = nil
+		if _, err := run(cmd); !strings.Contains(fmt.Sprint(err), "also has north-2") {
+			t.Errorf("with %q, got %v", name, err)
+		}
+	}
+}
+
+// Each run dies after a random number of calls. Between two, a node may restart.
+func TestRunsThatDieAtAnyStepEndInOneGeneration(t *testing.T) {
+	for seed := range uint64(400) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		fs, run := fakes{s1: holding("1 1 |"), s2: holding("1 |"), w1: holding("1 [ 1 1 1 | 1 1")}, (*Command).Salvage
+		if seed%2 == 0 {
+			fs, run = fakes{n1: holding("-"), n2: holding("-"), s1: holding("-"), s2: holding("-"), w1: holding("-")}, (*Command).Found
+		}
+		before, entered := fs[s1].Current.Name(), map[topology.Generation]bool{}
+		for attempt, finished := uint64(1), false; !finished; attempt++ {
+			cmd, calls := fs.command(attempt), dice.IntN(30)
+			call := cmd.Call
+			cmd.Call = func(n topology.NodeID, req Request) (Reply, error) {
+				if calls--; calls < 0 {
+					return Reply{}, errors.New("the command is killed")
+				}
+				return call(n, req)
+			}
+			_, _ = run(cmd)
+			fs[cmd.Nodes[dice.IntN(len(fs))]].run = 0
+			finished = true
+			for _, f := range fs {
+				entered[f.Current.Name()] = true
+				finished = finished && f.Current.Name() != before
+			}
+		}
+		delete(entered, before)
+		if len(entered) != 1 || before != 0 && fs[s1].place(uint64(len(fs[s1].log))) != fs[w1].place(6) {
+			t.Fatalf("seed %d: the nodes entered %v, and south-1 has %d entries", seed, entered, len(fs[s1].log))
+		}
+	}
+}
+
+func TestAWipedSignerIsNotGivenThePlanAgain(t *testing.T) {
+	fs := fakes{s1: holding("1 |"), s2: holding("1 |"), w1: holding("1 [")}
+	cmd := fs.command(1)
+	call := cmd.Call
+	cmd.Call = func(n topology.NodeID, req Request) (Reply, error) {
+		if req.Step == Apply && n != s1 {
+			return Reply{}, errors.New("the command is killed")
+		}
+		return call(n, req)
+	}
+	_, _ = cmd.Salvage()
+	fs[s2] = holding("-")
+	plan, err := fs.command(2).Salvage()
+	if err != nil || fs[s1].Current != plan || fs[w1].Current != plan || fs[s2].Saved != (Saved{}) || fs[s2].run != 0 {
+		t.Errorf("got %v, and the wiped node has %+v", err, fs[s2])
+	}
+}
+
+func TestASavedPlanIsReadBackWhole(t *testing.T) {
+	fs := fakes{s1: holding("1 |"), s2: holding("1 |"), w1: holding("-")}
+	plan, err := fs.command(1).Salvage()
+	saved := Saved{Current: parent, Next: plan, Joined: true}
+	read, decoding := DecodeSaved(saved.Write().State)
+	if err := errors.Join(err, decoding); err != nil || string(read.Write().State) != string(saved.Write().State) || read.Next.Shards[0].End != fs[s1].place(1) {
+		t.Errorf("got %+v, %v", read, err)
+	}
+	if got := fmt.Sprint(plan.Unfilled()); got != "[north-1 north-2]" {
+		t.Errorf("the seats that are not filled are %s", got)
+	}
+}

@@ -1,0 +1,154 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// foundedRigs returns a cluster at rest, of a generation that differs with the seed.
+func foundedRigs(t *testing.T, seed uint64) (c rigs) {
+	nodes := []topology.NodeID{n1, n2, s1, s2, w1}
+	cluster := newNodeRig(t, n1).cfg.cluster()
+	plan := generation.Found(cluster, nil, generation.Occasion{Seed: seed})
+	for _, id := range nodes {
+		c = append(c, quiet(bootNodeRigOn(t, generation.Saved{Current: plan}.Write().State, id, 1)))
+	}
+	c.run(2 * time.Second)
+	return c
+}
+
+func quiet(r *nodeRig) *nodeRig {
+	clear(r.beats)
+	return r
+}
+
+func emptyRig(t *testing.T, id topology.NodeID) *nodeRig {
+	return quiet(bootNodeRigOn(t, nil, id, 1, func(cfg *Config) { cfg.Boot = 2 }))
+}
+
+func TestNodesOfTwoGenerationsExchangeOnlyThatFact(t *testing.T) {
+	ours, theirs := foundedRigs(t, 1), foundedRigs(t, 2)
+	stranger, before := theirs[1], theirs[1].replicas[0].Upkeep().Holding().End
+	mixed := rigs{ours[0], stranger, ours[2], ours[3], ours[4]}
+	mixed.run(2 * time.Second)
+	ours[0].want("who is foreign", ours[0].status.Foreign, []Foreign{{n2, stranger.status.Plan.Generation}})
+	ours[0].want("it counts as alive", ours[0].view.Of(n2).Alive, false)
+	ours[0].want("how many it takes for foreign", len(stranger.status.Foreign), 4)
+	ours[0].want("its log", stranger.replicas[0].Upkeep().Holding().End, before)
+}
+
+func TestWhichGenerationAnEmptyDiskTakes(t *testing.T) {
+	ours, theirs := foundedRigs(t, 1), foundedRigs(t, 2)
+	for name, c := range map[string]struct {
+		heard []rigs // Each runs by itself, beside the empty node.
+		want  topology.Generation
+	}{
+		"the owners'":                   {[]rigs{ours}, ours[0].status.Plan.Generation},
+		"none, from a node that is not": {[]rigs{foundedRigs(t, 3)[4:]}, 0},
+		"neither of two":                {[]rigs{foundedRigs(t, 4), theirs}, 0},
+	} {
+		r := emptyRig(t, n2)
+		for range 2 * time.Second / tickEvery {
+			r.turn(tickEvery)
+			for _, side := range c.heard {
+				side = slices.DeleteFunc(slices.Clone(side), func(other *nodeRig) bool { return other.cfg.Self == n2 })
+				for _, from := range side {
+					from.events.Packets = append(from.events.Packets, r.sent[from.cfg.Self]...)
+					from.turn(tickEvery)
+					for _, to := range append(slices.Clip(side), r) {
+						to.events.Packets = append(to.events.Packets, from.sent[to.cfg.Self]...)
+					}
+					clear(from.sent)
+				}
+			}
+			clear(r.sent)
+		}
+		r.want(name, r.status.Plan.Name(), c.want)
+		r.want(name+": it has saved anything", r.store.saved != nil, c.want != 0)
+		r.want(name+": it knows the cluster's tokens", r.published.Current, c.want != 0)
+	}
+}
+
+// obey takes a step, and runs the node until that is done.
+func (r *nodeRig) obey(req generation.Request) (reply generation.Reply, err error) {
+	done := false
+	r.Obey(req, func(got generation.Reply, outcome error) { reply, err, done = got, outcome, true })
+	for !done {
+		r.run(tickEvery)
+	}
+	return reply, err
+}
+
+func TestAStoppedOwnerTakesNoPartUntilItIsFreed(t *testing.T) {
+	c := foundedRigs(t, 1)
+	r := c[0]
+	reply, err := r.obey(generation.Request{Step: generation.Stop, Run: 1})
+	r.want("stopping", err, nil)
+	r.events.Calls = append(r.events.Calls, shard.Call{Request: someBet})
+	c.run(2 * time.Second)
+	r.want("its answer", r.replies[0].Answer.Code, shard.Unavailable)
+	r.want("its log", r.replicas[0].Upkeep().Holding().End, reply.Holdings[0].End)
+	r.want("its neighbour owns", c[1].owned(), 1)
+
+	_, err = r.obey(generation.Request{Step: generation.Release, Run: 1})
+	c.run(time.Second)
+	r.want("once it is freed", []any{err, r.status.Stopped, r.status.Ready}, []any{nil, false, true})
+}
+
+func TestANodeObeysOnlyTheRunThatStoppedItLastInThisBoot(t *testing.T) {
+	r := emptyRig(t, n1)
+	plan := generation.Found(r.cfg.cluster(), []generation.Signer{{Node: n1}}, generation.Occasion{})
+	save := func(run uint64) error {
+		_, err := r.obey(generation.Request{Step: generation.Save, Run: run, Plan: plan})
+		return err
+	}
+	r.want("before any", save(1), errNotStoppedByRun)
+	for run := range uint64(2) {
+		_, err := r.obey(generation.Request{Step: generation.Stop, Run: 1 + run})
+		r.want("stopping", err, nil)
+	}
+	r.want("the earlier", save(1), errNotStoppedByRun)
+	r.want("the later", save(2), nil)
+
+	r = quiet(bootNodeRigOn(t, r.store.saved, n1, 1))
+	apply := generation.Request{Step: generation.Apply, Run: 2, Generation: plan.Generation}
+	_, err := r.obey(apply)
+	r.run(statusEvery)
+	r.want("after a restart", []any{err, r.status.Stopped, strings.Contains(r.status.NotReady, "homeward found")}, []any{errNotStoppedByRun, true, true})
+
+	_, stopping := r.obey(generation.Request{Step: generation.Stop, Run: 2})
+	_, applying := r.obey(apply)
+	r.want("once it is stopped again", errors.Join(stopping, applying), nil)
+	defer func() {
+		r.want("it ends with", recover(), ErrNewGeneration)
+		r.want("its next boot is of", bootNodeRigOn(t, r.store.saved, n1, 1).lineage.Current.Name(), plan.Generation)
+	}()
+	r.run(2 * answerTime)
+}
+
+func TestANodeSavesNoPlanThatIsNotForItsDisk(t *testing.T) {
+	r := newNodeRig(t, n1)
+	signed := []generation.Signer{{Node: n1}}
+	follows := func(p *generation.Plan) *generation.Plan {
+		p.Parent = rigPlan.Generation
+		return p
+	}
+	_, err := r.obey(generation.Request{Step: generation.Stop, Run: 1})
+	r.want("stopping", err, nil)
+	for name, plan := range map[string]*generation.Plan{
+		"none":                          nil,
+		"a founding over its ledger":    generation.Found(r.cfg.cluster(), signed, generation.Occasion{}),
+		"another cluster's":             follows(generation.Found(generation.Cluster{ID: "other"}, signed, generation.Occasion{})),
+		"one made from an earlier disk": follows(generation.Found(r.cfg.cluster(), []generation.Signer{{Node: n1, Incarnation: 5}}, generation.Occasion{})),
+	} {
+		_, err := r.obey(generation.Request{Step: generation.Save, Run: 1, Plan: plan})
+		r.want(name, []any{err != nil, r.lineage.Next == nil}, "[true true]")
+	}
+}
