@@ -97,10 +97,14 @@ func (n *Node) Answered() bool { return n.status != nil }
 func (n *Node) Silent() bool { return !n.Answered() && !n.Heard }
 
 // Of is the survey of a cluster whose nodes have been asked in some other way. It
-// takes the list of nodes from the first status, and those with none as silent.
+// takes the list of nodes from the best informed, as Take does, and those with none as silent.
 func Of(statuses ...*pb.GetStatusResponse) *Survey {
-	var nodes []Node
-	for _, listed := range statuses[0].Nodes {
+	var answering, nodes []Node
+	for _, status := range statuses {
+		answering = append(answering, Node{status: status})
+	}
+	informed := newest(statuses[0], answering)
+	for _, listed := range informed.Nodes {
 		n := Node{Name: listed.Name, Site: listed.Site, URL: listed.Url, Draining: listed.Draining, Problem: "no answer"}
 		if i := slices.IndexFunc(statuses, func(s *pb.GetStatusResponse) bool { return s.Node == n.Name }); i >= 0 {
 			n.Problem, n.status = "", statuses[i]
@@ -108,7 +112,7 @@ func Of(statuses ...*pb.GetStatusResponse) *Survey {
 		nodes = append(nodes, n)
 	}
 	survey := summarize(nodes)
-	survey.notePlacement(statuses[0])
+	survey.notePlacement(informed)
 	return survey
 }
 
