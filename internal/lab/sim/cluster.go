@@ -42,7 +42,9 @@ type cluster struct {
 	client    client
 	operator  operator
 
-	*history // The one that the operator means to go on with.
+	*history     // The one that the operator means to go on with.
+	histories    map[topology.Generation]*history
+	generationOf map[topology.Boot]topology.Generation // Of each boot that has had one.
 
 	// onMoment, unless nil, hears of the moments at which a fault would hurt most.
 	onMoment func(*replica, moment)
@@ -55,8 +57,15 @@ type cluster struct {
 	violation *Violation
 }
 
-// newCluster starts every node of a freshly made cluster.
+// newCluster returns a cluster that has just been founded.
 func newCluster(s shape, d dice, trace io.Writer) *cluster {
+	c := newEmptyCluster(s, d, trace)
+	c.operator.found()
+	return c
+}
+
+// newEmptyCluster starts every founder on an empty disk.
+func newEmptyCluster(s shape, d dice, trace io.Writer) *cluster {
 	c := &cluster{shape: s, dice: d, trace: trace, reached: Reached{}, shards: topology.Shards(s.shardsPerRegion)}
 	c.founding = placement.Layout{Copies: s.copies, Seats: s.seats}
 	var all []topology.NodeID
@@ -69,7 +78,8 @@ func newCluster(s shape, d dice, trace io.Writer) *cluster {
 			}
 		}
 	}
-	c.history = newHistory(c)
+	c.histories, c.generationOf = map[topology.Generation]*history{}, map[topology.Boot]topology.Generation{}
+	c.history = newHistory(c, nil)
 	for _, id := range all {
 		c.nodes = append(c.nodes, newMachine(c, id))
 	}
@@ -81,15 +91,11 @@ func newCluster(s shape, d dice, trace io.Writer) *cluster {
 	return c
 }
 
-// install starts a machine for the first time. Only a founder is given a data directory.
+// install starts a machine for the first time.
 func (c *cluster) install(n *machine) {
 	c.installed = append(c.installed, n)
 	n.join(c.history)
-	if slices.Contains(c.founding.Nodes, n.id) {
-		n.format()
-	} else {
-		n.mount(memfs.New(c.Rand))
-	}
+	n.mount(memfs.New(c.Rand))
 	n.keepCopy()
 	n.start()
 }

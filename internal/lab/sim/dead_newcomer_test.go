@@ -1,17 +1,10 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
-)
+import "testing"
 
 // North-2 dies while it is a learner.
 func TestADeadNewcomerLetsTheVotersElectAfterAPowerCut(t *testing.T) {
 	t.Parallel()
-	if knownissue.StillFails(t, "a-dead-newcomer-blocks-the-election", "waited for an operator") {
-		return
-	}
 	s := &story{T: t}
 	s.play(`cluster 1+1+1
 		bet kept at north-1
@@ -25,9 +18,7 @@ func TestADeadNewcomerLetsTheVotersElectAfterAPowerCut(t *testing.T) {
 		start north-1,south-1,witness-1
 		run 10s`)
 	if waiting := s.survey().Waiting(); len(waiting) > 0 {
-		s.requireCure("homeward recover --without north-2")
-		s.recoverAsAdvised()
-		s.requireKept("south-1")
 		t.Fatalf("%s waited for an operator: %s", waiting[0].Name, waiting[0].Waiting)
 	}
+	s.requireKept("south-1")
 }

@@ -7,10 +7,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
-// disaster goes beyond the fault model, to the case that recover exists for. One
-// region falls behind, the other dies, and the witness loses its disk. The shard
-// waits until an operator gives up the dead region and what only it holds. When
-// that region returns after all, it must not bring those records back.
+// disaster goes beyond the fault model, to the case that salvage exists for. One region falls behind, the other
+// dies, and the witness loses its disk. The shards wait until an operator gives up the dead region and what only it
+// holds. When that region returns after all, it must not bring those records back.
 func (s *storm) disaster() {
 	site := pick(s.dice, topology.North, topology.South)
 	lost, behind := s.site(site), s.site(site.Other())
@@ -26,7 +25,6 @@ func (s *storm) disaster() {
 
 	for _, n := range lost {
 		s.kill(n)
-		n.giveUp()
 	}
 	for _, n := range s.site(topology.Witness) {
 		s.damage(n)
@@ -41,23 +39,26 @@ func (s *storm) disaster() {
 			n.heal()
 		}
 	}
-	s.runFor(3*s.lease + s.upTo(time.Second)) // Only a shard without an owner takes the command.
+	s.runFor(3*s.lease + s.upTo(time.Second))
 
 	for _, ref := range s.referees {
-		ref.checkOperatorNeeded("the plot accepts loss")
+		ref.checkOperatorNeeded("the plot salvages")
 	}
-	s.operator.recoverWithout(lost, true)
-	for _, ref := range s.referees {
-		if what := s.await(patience, ref.missingOwner); what != "" {
-			s.fail("recovery finds an owner", "%s", what)
+	// The operator does not wait to be told. If the witness's disk is old unnoticed, the status would advise a recovery.
+	s.disturbCommands()
+	for s.violation == nil && s.operator.salvageAmong(s.where(func(n *machine) bool { return !slices.Contains(lost, n) })) != nil {
+		if s.runFor(time.Second); s.now > time.Minute {
+			s.fail("salvage can be run again", "it is still refused")
 		}
 	}
+	s.operator.obey()
 	s.runFor(s.upTo(2 * time.Second))
 	for _, n := range lost {
 		s.until(s.upTo(time.Second), n.start)
 	}
 	s.runFor(time.Second)
 	s.calm()
+	s.operator.obey()
 }
 
 // missingOwner is empty once a replica has an owner that has vouched for every voter that is up.

@@ -293,7 +293,7 @@ func (s *storm) abandonSite(n *machine) {
 	s.soon(s.upTo(time.Second), func() {
 		s.crashNodes(pick(s.dice, s.where(func(n *machine) bool { return n.id.Site() != site })...))
 	})
-	s.soon(time.Second+s.upTo(time.Second), func() { s.operator.recoverWithout(lost, false) })
+	s.soon(time.Second+s.upTo(time.Second), func() { s.operator.recoverWithout(lost) })
 }
 
 // abandonHastily is an operator who gives up on a region that is only cut off,
@@ -312,6 +312,6 @@ func (s *storm) abandonHastily(n *machine) {
 			s.kill(n)
 			n.start()
 		}
-		s.operator.recoverWithout(lost, false)
+		s.operator.recoverWithout(lost)
 	})
 }

@@ -1,16 +1,11 @@
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
-)
-
-// withWitnessesOfAnEarlierEra has two recoveries that lose nothing. Two witnesses miss the second, and all three
+// withWitnessesThatMissedARecovery has two recoveries that lose nothing. Two witnesses miss the second, and all three
 // have trimmed the grant of the first.
-func withWitnessesOfAnEarlierEra(t *testing.T, version protocol.Version, away string) *story {
-	s := &story{T: t, firstProtocol: version}
+func withWitnessesThatMissedARecovery(t *testing.T, away string) *story {
+	s := &story{T: t}
 	s.play(`cluster 2+2+3
 		crash all
 		start north,witness
@@ -30,27 +25,12 @@ func withWitnessesOfAnEarlierEra(t *testing.T, version protocol.Version, away st
 	return s
 }
 
-func TestASafeMajorityElectsAWitnessBesideWitnessesOfAnEarlierEra(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes seconds")
-	}
-	requireAWitnessWinsBesideLaggards(t, protocol.Newest)
-}
-
-func TestAWitnessCountsLaggingWitnessesBeforeProtocol10(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes seconds")
-	}
-	t.Parallel()
-	if knownissue.StillFails(t, "lagging-witnesses-before-protocol-10", "that witness-1 does not know of: witness-2, witness-3") {
-		return
-	}
-	requireAWitnessWinsBesideLaggards(t, protocol.ReportedLandmarks-1)
-}
-
 // Witness-1 gets a bet that north-1 does not, so only it can win. North-1 still leads until it hears of that, and must not catch the laggards up meanwhile.
-func requireAWitnessWinsBesideLaggards(t *testing.T, version protocol.Version) {
-	s := withWitnessesOfAnEarlierEra(t, version, "drop everything from all to witness-2,witness-3 \n drop everything from witness-2,witness-3 to all")
+func TestASafeMajorityElectsAWitnessBesideWitnessesThatMissedARecovery(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	s := withWitnessesThatMissedARecovery(t, "drop everything from all to witness-2,witness-3 \n drop everything from witness-2,witness-3 to all")
 	s.play(`drop everything from all to north-1
 		run 3s
 		bet kept at north-2
@@ -64,14 +44,14 @@ func requireAWitnessWinsBesideLaggards(t *testing.T, version protocol.Version) {
 	s.play("start south,north-2 \n rest")
 }
 
-func TestRecoverAsksForNoConsentBesideWitnessesOfAnEarlierEra(t *testing.T) {
-	s := withWitnessesOfAnEarlierEra(t, protocol.Newest, "crash witness-2,witness-3")
+func TestRecoverAsksForNoConsentBesideWitnessesThatMissedARecovery(t *testing.T) {
+	s := withWitnessesThatMissedARecovery(t, "crash witness-2,witness-3")
 	s.play(`bet kept at north-2
 		run 1s
 		crash all
 		start north,witness
 		run 4s`)
-	s.requireAdvice("That loses no answered bet")
+	s.requireAdvice("That keeps every answered bet")
 	s.recoverAsAdvised()
 	s.requireKept("north-1")
 	s.play("start south \n rest")

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 // network carries frames. Left alone, each channel of each link keeps their order.
@@ -64,7 +65,7 @@ type packet struct {
 	from, to *machine
 	channel  node.Channel
 	payload  []byte
-	letters  []letter // What the hello of its connection had.
+	hello    registry.Introduction // What its sender said of itself as it connected.
 }
 
 func (w *network) init(c *cluster) {

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // operatorTimeout is how long an operator waits for one node before asking another.
@@ -25,6 +26,9 @@ type operator struct {
 	changing int               // Changes that it has yet to hear the outcome of.
 	tokens   int               // How many it has created.
 	advice   advice
+
+	// beforeStep, unless nil, may disturb a found or a salvage.
+	beforeStep func(*run, *machine, generation.Step)
 }
 
 // listed returns the nodes in the operator's copy of the configuration file.
@@ -37,16 +41,15 @@ func (o *operator) listed() []topology.NodeID {
 
 func (c *cluster) members() []*machine { return c.where((*machine).member) }
 
-func (n *machine) member() bool { return n.registry.Node(n.id).State != registry.Removed }
-func (n *machine) active() bool { return n.registry.Node(n.id).State == registry.Active }
+func (n *machine) member() bool { return n.cluster.registry.Node(n.id).State != registry.Removed }
+func (n *machine) active() bool { return n.cluster.registry.Node(n.id).State == registry.Active }
 
 // ask has one node make a change.
 func (o *operator) ask(n *machine, change registry.Change, then func(error)) {
 	o.logf("an operator asks %v for: %s %s", n.id, change.Kind, change.Subject())
-	losses := o.losses
 	o.client.command(n, string(change.Kind), func(core *node.Node, done func(error)) { core.Amend(change, done) }, func(err error) {
-		if err == nil && losses == o.losses {
-			o.sawAmended(n, change)
+		if err == nil {
+			n.sawAmended(n, change)
 		}
 		o.after(0, func() { then(err) })
 	})
@@ -145,10 +148,10 @@ func (o *operator) leakToken() {
 
 // confirm does what the gateway does before it trusts the registry with something that matters.
 func (o *operator) confirm(n *machine, then func(error)) {
-	known := o.registryKnowledge
+	known := n.registryKnowledge
 	o.client.command(n, "confirm the registry", (*node.Node).ConfirmRegistry, func(err error) {
 		if err == nil {
-			o.sawConfirmed(n, known)
+			n.sawConfirmed(n, known)
 		}
 		then(err)
 	})
@@ -156,13 +159,17 @@ func (o *operator) confirm(n *machine, then func(error)) {
 
 // recoverWithout tells the remaining nodes to go on without some others. A node that is
 // named for its lost data is told too.
-func (o *operator) recoverWithout(lost []*machine, acceptLoss bool) {
-	permission := lease.Permission{Without: ids(slices.DeleteFunc(slices.Clone(lost), func(n *machine) bool { return !n.member() })), AcceptLoss: acceptLoss}
-	o.logf("an operator recovers without %v, accepting loss: %v", permission.Without, acceptLoss)
-	for _, n := range o.members() {
-		if !slices.Contains(lost, n) || slices.ContainsFunc(n.replicas, (*replica).lostData) {
-			o.client.command(n, "recover", func(core *node.Node, done func(error)) { done(core.Recover(permission)) }, func(error) {})
-		}
+func (o *operator) recoverWithout(lost []*machine) {
+	remains := func(n *machine) bool {
+		return n.member() && (!slices.Contains(lost, n) || slices.ContainsFunc(n.replicas, (*replica).lostData))
+	}
+	o.permit(ids(slices.DeleteFunc(slices.Clone(lost), func(n *machine) bool { return !n.member() })), o.where(remains))
+}
+
+func (o *operator) permit(without []topology.NodeID, told []*machine) {
+	o.logf("an operator recovers without %v", without)
+	for _, n := range told {
+		o.client.command(n, "recover", func(core *node.Node, done func(error)) { done(core.Recover(lease.Permission{Without: without})) }, func(error) {})
 	}
 }
 
@@ -185,7 +192,7 @@ func (o *operator) attend() {
 		for _, n := range members {
 			if lost := n.replica(ref.shard).asksToRecoverWithout(); lost != nil && !slices.Equal(lost, named) {
 				o.reach(OperatorNeeded)
-				o.recoverWithout(lost, false)
+				o.recoverWithout(lost)
 				named = lost
 			}
 		}
@@ -195,7 +202,7 @@ func (o *operator) attend() {
 // asksToRecoverWithout returns the voters that have lost their data, if the replica's status calls for recover.
 func (r *replica) asksToRecoverWithout() []*machine {
 	st, id := r.core().Status(), r.referee.shard
-	if !strings.Contains(st.Waiting, "homeward recover") {
+	if st.Wait.Cure != shard.CureRecover {
 		return nil
 	}
 	r.referee.checkOperatorNeeded(r.String() + " says: " + st.Waiting)

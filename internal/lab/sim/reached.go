@@ -36,8 +36,16 @@ const (
 	HaltCameLate           State = "a halt came after its own end"
 	ClockOutvoted          State = "a deadline waited for an agreed clock"
 	PassedOn               State = "a frame was passed on by a third node"
-	RecordGivenUp          State = "a recovery gave up a record"
-	DivergedAndWiped       State = "a node that was given up came back empty"
+	RecordGivenUp          State = "a salvage gave up a record"
+	GivenUpAndEmptied      State = "a node that was given up returned, and was emptied"
+	Salvaged               State = "an operator salvaged the cluster"
+	SalvageFinished        State = "a salvage finished an earlier one's plan"
+	CommandDisturbed       State = "a fault struck a step of found or salvage"
+	TailCutOff             State = "a salvage cut entries off"
+	BetMetASalvage         State = "a bet met a salvage's halt"
+	JoinedAGeneration      State = "an empty disk joined another generation"
+	GenerationsMet         State = "nodes of two generations heard each other"
+	VotedByItsFloor        State = "a replica voted while its log was short of its floor"
 	GreyFailure            State = "bets resumed under a lasting failure"
 	Relayed                State = "a call was relayed"
 	DiedInATask            State = "a node died in the middle of a task"
@@ -59,10 +67,11 @@ var States = []State{
 	WitnessLed, WitnessSkipped, WitnessStoodIn, UnanimousElection, ChangedRegion, HandedOver, TwoLeadersAtOnce,
 	MembersChanged, CrashDuringElection, CrashDuringHandover, CrashDuringVouching, UnsyncedWritesLost, PowerCut,
 	DiskRolledBack, DiskWiped, SecondSiteDamaged, IndexAheadOfLog, LogTruncated, ReadFromDisk, FarBehind,
-	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, DivergedAndWiped, GreyFailure,
+	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, GreyFailure,
 	HandedOverToStop, LeftEmptiedRegion, OperatorNeeded, PassedOn, ClockOutvoted,
 	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt,
 	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
+	GivenUpAndEmptied, Salvaged, SalvageFinished, CommandDisturbed, TailCutOff, BetMetASalvage, JoinedAGeneration, GenerationsMet, VotedByItsFloor,
 	DecidedWithTheGrant, BetMetAHalt, HaltCameLate,
 }
 

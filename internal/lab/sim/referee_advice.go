@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -36,8 +34,9 @@ func (o *operator) judgeAdvice(members []*machine) {
 	if since > 2*surveyEvery {
 		a.needless = 0
 	}
-	do := o.survey(members).Diagnose(false).Do.String()
-	if !strings.HasPrefix(do, "Run homeward recover") || slices.ContainsFunc(o.referees, func(ref *referee) bool { return ref.wayOn() == "" }) {
+	diagnosis := o.survey(members).Diagnose(false)
+	do, advised := diagnosis.Do, diagnosis.Remedy.Action == survey.Recover || diagnosis.Remedy.Action == survey.Salvage
+	if !advised || slices.ContainsFunc(o.referees, func(ref *referee) bool { return ref.wayOn() == "" }) {
 		a.needless = 0
 	} else if a.needless++; a.needless == needlessSurveys {
 		o.fail("status advises recover only if it is needed", "%s, and yet it says: %s", o.referees[0].wayOn(), do)
@@ -54,7 +53,5 @@ func (o *operator) survey(members []*machine) *survey.Survey {
 		st.Protocol = &pb.Protocol{InForce: uint32(known.InForce())}
 		statuses = append(statuses, st)
 	}
-	// The first gives the list of members.
-	slices.SortStableFunc(statuses, func(a, b *pb.GetStatusResponse) int { return cmp.Compare(b.RegistryPosition, a.RegistryPosition) })
 	return survey.Of(statuses...)
 }

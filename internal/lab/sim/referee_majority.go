@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -23,11 +24,11 @@ type membership struct {
 
 // after returns the membership of a log that goes on with an entry.
 func (m *membership) after(e shard.Entry) *membership {
-	if len(e.Data) == 0 || e.Data[0] != membersEntry {
+	if kindOfEntry(e.Data) != membersEntry {
 		return m
 	}
 	next := &membership{index: e.Index, before: m}
-	r := wire.NewReader(e.Data[1:])
+	r := wire.NewReader(e.Data[entryHeader:])
 	for range 2 { // The incoming voters, and the outgoing.
 		var set []topology.NodeID
 		for range r.Uint() {
@@ -95,7 +96,7 @@ func (ref *referee) noteCommitted(r *replica, index, round uint64) {
 		ref.members = m
 		for _, other := range ref.replicas {
 			if !m.has(other.id) {
-				other.loss = lostForGood // It will retire, unless it runs on.
+				other.loss, other.floor = lostForGood, shard.Point{} // It will retire, unless it runs on.
 			}
 		}
 	}
@@ -109,7 +110,9 @@ func (r *replica) knowsItsVouch() bool {
 
 // lossOnDisk returns what a boot from the disk as it is now would lack.
 func (r *replica) lossOnDisk() dataLoss {
-	if r.commits.vouched && r.referee.members.has(r.id) && slices.Equal(r.synced.state, r.written.state) {
+	madeWhole := r.commits.vouched && slices.Equal(r.synced.state, r.written.state)
+	hasFloor := r.floor.Index > 0 && readState(r.synced.state).floor == r.floor
+	if r.referee.members.has(r.id) && (madeWhole || hasFloor) {
 		return noLoss
 	}
 	return r.loss
@@ -125,9 +128,7 @@ func (ref *referee) membershipAt(p shard.Point) *membership {
 // electorates lists the sets of voters in each of which a replica might need votes: those that
 // its disk has as committed, and any that come later in its log.
 func (r *replica) electorates() (sets [][]topology.NodeID) {
-	state := wire.NewReader(r.synced.state)
-	_, _, _ = state.Uint(), state.Uint(), state.Uint() // Its version, epoch and vote.
-	committed := state.Uint()
+	committed := readState(r.synced.state).committed
 	for m := r.referee.membershipAt(r.synced.end()); ; m = m.before {
 		sets = append(sets, m.voters...)
 		if m.index <= committed {
@@ -136,10 +137,28 @@ func (r *replica) electorates() (sets [][]topology.NodeID) {
 	}
 }
 
-// wouldVoteFor reports whether a running replica's log is no further on than a candidate's.
+// wouldVoteFor reports whether a candidate's log reaches both the end of a running replica's and its floor.
 func (r *replica) wouldVoteFor(candidate *replica) bool {
-	own, theirs := r.synced.end(), candidate.synced.end()
-	return r.up() && (own.Epoch < theirs.Epoch || own.Epoch == theirs.Epoch && own.Index <= theirs.Index)
+	theirs := candidate.synced.end()
+	return r.up() && !precedes(theirs, r.synced.end()) && !precedes(theirs, readState(r.synced.state).floor)
+}
+
+// savedState is what the referee reads of a replica's state.
+type savedState struct {
+	epoch     topology.Epoch
+	committed uint64
+	floor     shard.Point
+}
+
+func readState(stored []byte) (st savedState) {
+	r := wire.NewReader(stored)
+	_, st.epoch, _ = r.Uint(), topology.Epoch(r.Uint()), r.Uint() // Between its format and its vote.
+	st.committed = r.Uint()
+	_, _, _ = r.Uint(), quorum.Read(&r), r.Uint()      // How far both regions have come, and the members.
+	_, _, _ = r.Uint(), r.Uint(), quorum.ReadNodes(&r) // The grant.
+	_ = r.Word()                                       // The incarnation.
+	st.floor = shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
+	return st
 }
 
 // couldWinMajority reports whether most voters have run on since they were vouched for, and
@@ -169,7 +188,7 @@ func (ref *referee) couldWinEveryone(candidate *replica) bool {
 		switch {
 		case !r.wouldVoteFor(candidate) && (votes || r.up()):
 			return false
-		case !votes || r.loss == noLoss || r.knowsItsVouch():
+		case !votes || r.lossOnDisk() == noLoss || r.knowsItsVouch():
 		case r.loss == rolledBack:
 			old = old.With(r.id.Site())
 		default:
@@ -198,22 +217,5 @@ func (ref *referee) wayOn() string {
 func (ref *referee) checkOperatorNeeded(reason string) {
 	if way := ref.wayOn(); way != "" {
 		ref.fail("an operator is needed only without a safe majority", "%s, and yet %s", way, reason)
-	}
-}
-
-// checkLossNeeded requires that --accept-loss gives up no entry which a remaining voter could
-// have passed on, and none that the command said would remain.
-func (ref *referee) checkLossNeeded(heir *replica) {
-	if heir.synced.last() < ref.kept {
-		ref.fail("recover keeps what it says", "%v recovers with its log at %d, and recover said %d", heir, heir.synced.last(), ref.kept)
-	}
-	ref.kept = 0
-	for _, s := range ref.shown {
-		for _, r := range ref.replicas {
-			remains := r.up() && !r.givenUp && ref.members.has(r.id) && r.id.Site().IsRegion()
-			if remains && r.synced.holds(s.Point) && !heir.synced.holds(s.Point) {
-				ref.fail("nothing acknowledged is lost", "%v recovers without entry %v, which %v has", heir, s.Point, r.id)
-			}
-		}
 	}
 }

@@ -27,15 +27,27 @@ type replica struct {
 	loss   dataLoss
 	conduct
 
-	givenUp bool // An operator went on without it, and so without records that it may hold, until its log is set aside.
+	floor           shard.Point // The committed entry that it was told of while its data was lost.
+	committedAtStop uint64      // What it knew as a salvage last stopped it.
 }
 
 func newReplica(n *machine, ref *referee) *replica {
-	r := &replica{machine: n, referee: ref, everHeld: map[shard.Point]bool{}, steady: slices.Contains(ref.founders, n.id)}
-	if !r.steady {
-		r.loss = lostForGood
+	r := &replica{machine: n, referee: ref, everHeld: map[shard.Point]bool{}, loss: lostForGood}
+	if slices.Contains(ref.founders, n.id) {
+		if r.steady = slices.Contains(ref.rank, n.id); ref.signedBy(n.id) {
+			r.loss = noLoss
+		}
 	}
 	return r
+}
+
+// up is false while the machine runs in another generation.
+func (r *replica) up() bool { return r.machine.up() && r.machine.history == r.referee.history }
+
+// noteLoss is called before a fault takes what the disk holds.
+func (r *replica) noteLoss() {
+	r.destroyed, r.sworn = append(r.destroyed, r.synced), 0
+	r.loss, r.floor, r.commits = lostForGood, shard.Point{}, commitView{}
 }
 
 func (n *machine) replica(id topology.ShardID) *replica { return n.replicas[n.slot(id)] }

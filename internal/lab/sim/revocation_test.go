@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -18,8 +17,8 @@ import (
 var stolenToken = registry.Token{Name: "stolen", Role: "bettor"}
 
 // withStolenToken begins a cluster in which every node knows stolenToken. Its three shards a region have different replicas.
-func withStolenToken(t *testing.T, layout string, first protocol.Version) *story {
-	s := &story{T: t, lease: config.DefaultLease, shards: 3, firstProtocol: first}
+func withStolenToken(t *testing.T, layout string) *story {
+	s := &story{T: t, lease: config.DefaultLease, shards: 3}
 	s.play("cluster " + layout)
 	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: stolenToken}))
 	s.play("run 1s")
@@ -77,7 +76,7 @@ func TestARevocationSucceedsWithoutAMinority(t *testing.T) {
 		"crash south\nrun 1s\ndrain south-1",
 		"add south-4\ncrash south\nrun 1s",
 	} {
-		s := withStolenToken(t, "2+2+1 extra", 0)
+		s := withStolenToken(t, "2+2+1 extra")
 		s.play(fault)
 		if err := s.revoke("north-1"); err != nil {
 			t.Errorf("after %q: %v", fault, err)
@@ -87,7 +86,7 @@ func TestARevocationSucceedsWithoutAMinority(t *testing.T) {
 
 // Those who are cut off have heard of the drain no more than of the revocation, and run a shard that they no longer should.
 func TestARevocationFailsWhileAShardRunsWhereItNoLongerBelongs(t *testing.T) {
-	s := withStolenToken(t, "2+2+1 extra", 0)
+	s := withStolenToken(t, "2+2+1 extra")
 	s.play("cut north-2,south-2,witness from north-1,north-3,south-1,south-3\nrun 3s")
 	s.must(s.amend("north-1", registry.Change{Kind: registry.NodeDrained, Node: registry.Node{ID: s.nodes("north-2")[0].id}}))
 	if s.revoke("north-1") == nil {
@@ -95,17 +94,9 @@ func TestARevocationFailsWhileAShardRunsWhereItNoLongerBelongs(t *testing.T) {
 	}
 }
 
-func TestARevocationNeedsEveryNodeWhileSomeMayKeepNoLease(t *testing.T) {
-	s := withStolenToken(t, "2+2+1", protocol.TokenLeases-1)
-	s.play("cut south-2 from north,south-1,witness")
-	if s.revoke("north-1") == nil {
-		t.Error("it succeeded, although south-2 may run a release that takes the token for as long as it is cut off")
-	}
-}
-
 // Of those who should keep each shard only the witness is left. But north-1 is still a voter, so bets, and a recovery, can go on.
 func TestAMajorityOfVotersRenewsTheLeaseOnTokensInTheMiddleOfAMove(t *testing.T) {
-	s := withStolenToken(t, "1+1+1", 0)
+	s := withStolenToken(t, "1+1+1")
 	s.play("crash south\nrun 1s\nadd north-2\ncrash north-2\ndrain north-1")
 	for _, then := range []string{"run 5s", "crash north-1,witness\nstart north-1,witness\nrun 1s"} {
 		s.play(then)
@@ -161,7 +152,7 @@ func TestANodeWhoseClocksBothStopPlacesNoBetForARevokedToken(t *testing.T) {
 		names = names[:2]
 	}
 	for _, name := range names {
-		s := withStolenToken(t, "2+2+1 extra", 0)
+		s := withStolenToken(t, "2+2+1 extra")
 		n := s.nodes(name)[0]
 		thaw := s.freeze(n)
 		s.play("run 2s")
@@ -175,7 +166,7 @@ func TestANodeWhoseClocksBothStopPlacesNoBetForARevokedToken(t *testing.T) {
 
 // Nobody takes the place of a frozen owner, so it would commit whatever it decides as it wakes.
 func TestARevocationFailsWhileAFrozenNodeMayStillOwnAShard(t *testing.T) {
-	s := withStolenToken(t, "2+2+1", 0)
+	s := withStolenToken(t, "2+2+1")
 	s.play("drop VoteRequest from all to all")
 	thaw := s.freeze(s.c.referees[0].leaders()[0].machine)
 	s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
@@ -187,7 +178,7 @@ func TestARevocationFailsWhileAFrozenNodeMayStillOwnAShard(t *testing.T) {
 }
 
 func TestARevocationRefusesNoHonestBetWhileARegionIsDead(t *testing.T) {
-	s := withStolenToken(t, "2+2+1", 0)
+	s := withStolenToken(t, "2+2+1")
 	s.play("crash north \n run 3s")
 	var bets []func() bool
 	revoked := false
@@ -205,7 +196,7 @@ func TestARevocationRefusesNoHonestBetWhileARegionIsDead(t *testing.T) {
 // What a node does by itself waits until it has heard from the others, and so of the revocation.
 func TestALeaseThatWasFrozenDoesNotPassForARenewedOne(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
-		s := withStolenToken(t, "2+2+1", 0)
+		s := withStolenToken(t, "2+2+1")
 		n := s.nodes("south-2")[0]
 		thaw := s.freeze(n)
 		s.must(s.amend("north-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
@@ -225,34 +216,34 @@ func TestALeaseThatWasFrozenDoesNotPassForARenewedOne(t *testing.T) {
 	}
 }
 
-// South was given up, with the newer stamp. The witness lost its disk and took South's copy of the registry, which is a rival
-// of North's. Only an owner could settle that, only North can become one, and it needs a permission to.
-func TestARivalRegistryKeepsNoRecoveryFromBeingPermitted(t *testing.T) {
-	s := withStolenToken(t, "1+1+1", 0)
-	s.play("crash north" + southRecovers + southRecovers)
-	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
-	s.play("crash south \n abandon south \n wipe witness \n start north,witness \n run 2s \n recover without south,witness accepting loss \n run 6s")
-	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
-	s.play("crash north \n run 1s") // Or North's copy, still on its way, could reach the empty witness first.
-	s.play(`wipe witness
-		start south,witness
-		run 2s
-		crash south
-		start north
-		run 30s`)
+// churnTokens creates and revokes as many tokens as a registry has tombstones.
+func (s *story) churnTokens(at string) {
+	for round := range 8 {
+		left := 0
+		for i := range 64 {
+			token := registry.Token{Name: fmt.Sprint("t", round*64+i)}
+			for _, kind := range []registry.Kind{registry.TokenCreated, registry.TokenRevoked} {
+				left++
+				s.c.operator.ask(s.nodes(at)[0], registry.Change{Kind: kind, Token: token}, func(err error) { left--; s.must(err) })
+			}
+		}
+		s.wait(func() bool { return left == 0 })
+	}
+}
 
-	north := s.nodes("north")[0]
-	view := north.process.host.Registry()
-	if holdsTokenLease(north) {
-		t.Error("North takes writes, although the witness's copy may have a revocation")
+func TestAFrozenNodePlacesNoBetForATokenWhoseTombstoneIsGone(t *testing.T) {
+	s := withStolenToken(t, "2+2+1")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: honestToken}))
+	n := s.nodes("south-2")[0]
+	thaw := s.freeze(n)
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+	s.must(s.awaitRevocations("north-1"))
+	s.churnTokens("north-1")
+	s.betWith(stolenToken, "stolen", n)
+	accepted := s.betWith(honestToken, "honest", n)
+	thaw()
+	if !accepted() {
+		t.Error("the honest bet was refused")
 	}
-	if view.Rival == nil || !view.Rival.Leased(north.clock.read(north.now)) {
-		t.Fatal("North would ignore recover for ever")
-	}
-	s.play("cut witness from north \n run 4s")
-	if rival := north.process.host.Registry().Rival; rival != nil && rival.Leased(north.clock.read(north.now)) {
-		t.Error("North would take recover, although it is cut off")
-	}
-	s.play("heal witness \n run 2s \n recover without south,witness accepting loss \n run 6s")
-	s.requireBets("north-1")
+	s.requireNoRecord("stolen")
 }

@@ -16,7 +16,7 @@ import (
 
 // revokeWhileFrozen revokes stolenToken without a node, and then has the bet "later" placed.
 func revokeWhileFrozen(t *testing.T, name string) (s *story, n *machine, thaw func()) {
-	s = withStolenToken(t, "2+2+1 extra", 0)
+	s = withStolenToken(t, "2+2+1 extra")
 	n = s.nodes(name)[0]
 	thaw = s.freeze(n)
 	s.play("run 2s")
@@ -75,7 +75,7 @@ func TestANodeThatIsBackInTouchAnswersNoLocalReadForARevokedToken(t *testing.T) 
 	localLookup.Local = true
 	for _, away := range []string{"north-1", "north-2", "south-1", "south-2", "south"} {
 		for _, paused := range []bool{true, false} {
-			s := withStolenToken(t, "2+2+1", 0)
+			s := withStolenToken(t, "2+2+1")
 			other := map[byte]string{'n': "south-1", 's': "north-1"}[away[0]]
 			requests := map[string]ledger.Request{"a lookup of a later bet": localLookup}
 			if paused {
@@ -108,7 +108,7 @@ func TestANodeThatIsCutOffGoesOnWithItsLocalReads(t *testing.T) {
 		"crash north,witness",
 		"pause south\ncut south from north,witness\nrun 5s\nresume south",
 	} {
-		s := withStolenToken(t, "2+2+1", 0)
+		s := withStolenToken(t, "2+2+1")
 		s.play(fault + "\nrun 5s")
 		answered := 0
 		for _, n := range s.nodes("south") {
@@ -128,7 +128,7 @@ func TestANodeThatIsCutOffGoesOnWithItsLocalReads(t *testing.T) {
 // South hears the rest only by way of the witness, and may be no majority with it.
 func TestLocalReadsOutlastACutBetweenTheRegions(t *testing.T) {
 	for _, layout := range []string{"2+2+1", "2+2+3"} {
-		s := withStolenToken(t, layout, 0)
+		s := withStolenToken(t, layout)
 		s.play("crash south-2\ncut south from north\nrun 5s")
 		s.requireLocalRead(s.nodes("south-1")[0])
 	}
@@ -146,7 +146,7 @@ func TestOnlyANodeThatHearsNoMajorityTakesItselfToBeCutOff(t *testing.T) {
 		"pause south\nrun 5s\nresume south":                        false,
 		"cut south from north,witness\nrun 5s\nheal south\nrun 1s": false,
 	} {
-		s := withStolenToken(t, "2+2+1", 0)
+		s := withStolenToken(t, "2+2+1")
 		s.play(fault)
 		asked := 0
 		for _, n := range s.nodes("south") {
@@ -213,7 +213,7 @@ func TestANodeThatStaysCutOffStopsUsingItsTokensAfterAMinute(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays a minute")
 	}
-	s := withStolenToken(t, "2+2+1", 0)
+	s := withStolenToken(t, "2+2+1")
 	for _, step := range []struct {
 		script string
 		south  bool

@@ -44,10 +44,10 @@ func (v *Violation) Error() string {
 // Run plays one seed. Unless trace is nil, it gets a line for every step.
 func Run(seed uint64, trace io.Writer) Result {
 	d := newDice(seed)
-	return run(seed, newCluster(drawShape(d), d, trace))
+	return play(seed, newEmptyCluster(drawShape(d), d, trace))
 }
 
-func run(seed uint64, c *cluster) Result {
+func play(seed uint64, c *cluster) Result {
 	c.play()
 	for _, n := range c.installed {
 		c.hash ^= bits.RotateLeft64(n.disk.fs.Digest(), n.number)
@@ -57,14 +57,19 @@ func run(seed uint64, c *cluster) Result {
 		Seed: seed, Shape: c.shape.String(), Simulated: c.now, Calls: len(c.client.calls),
 		Reached: c.reached, Hash: c.hash, Violation: c.violation,
 	}
-	for _, ref := range c.referees {
-		result.Elections += ref.elections
+	for _, h := range c.histories {
+		for _, ref := range h.referees {
+			result.Elections += ref.elections
+		}
 	}
 	return result
 }
 
 // play takes a new cluster through its faults, and audits it once they are over.
 func (c *cluster) play() {
+	if c.found(); c.violation != nil {
+		return
+	}
 	w, s := newWorkload(c), newStorm(c)
 	c.keepsCopies = s.rollsBack
 	if c.plot != storms || !c.oneIn(10) { // Otherwise the storm meets a cluster that has never had an owner.
@@ -85,6 +90,8 @@ func (c *cluster) play() {
 		s.exodus()
 	case ruin:
 		s.ruin()
+	case schism:
+		s.schism()
 	}
 	w.left = 0
 	c.requireRest()
@@ -92,6 +99,16 @@ func (c *cluster) play() {
 		c.auditKeys(w.markets)
 	}
 	c.audit(w.markets)
+}
+
+// found sometimes meets faults of its own.
+func (c *cluster) found() {
+	s := &storm{cluster: c}
+	if c.oneIn(8) {
+		s.disturbCommands()
+	}
+	c.operator.found()
+	s.calm()
 }
 
 // requireRest gives a cluster without faults a limited time to finish its work.
@@ -134,6 +151,8 @@ func (c *cluster) unfinished() string {
 func (n *machine) unfinished() string {
 	if !n.up() {
 		return "is down"
+	} else if n.process.generation != n.cluster.plan.Name() {
+		return fmt.Sprintf("is of generation %v", n.process.generation)
 	} else if open := n.process.unanswered(); len(open) > 0 {
 		return fmt.Sprintf("has not answered %v", open[0])
 	}

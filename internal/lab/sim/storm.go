@@ -59,7 +59,7 @@ func newStorm(c *cluster) *storm {
 		}
 		for _, f := range rollBacks {
 			if c.oneIn(3) {
-				s.kinds, s.rollsBack = append(s.kinds, f), c.plot == storms
+				s.kinds, s.rollsBack = append(s.kinds, f), c.plot == storms || c.plot == schism
 			}
 		}
 	}
@@ -75,6 +75,13 @@ func newStorm(c *cluster) *storm {
 
 // rage runs the storm for a time, and then ends every fault.
 func (s *storm) rage(d time.Duration) {
+	s.gather()
+	s.runFor(d)
+	s.calm()
+}
+
+// gather begins the storm.
+func (s *storm) gather() {
 	s.network.weather = weather{
 		loss: pick(s.dice, 0, 0, 100, 20), duplication: pick(s.dice, 0, 0, 50, 10),
 		reordering: pick(s.dice, 0, 0, 50, 5), stragglers: pick(s.dice, 0, 100, 10),
@@ -82,8 +89,6 @@ func (s *storm) rage(d time.Duration) {
 	s.logf("the storm begins: %+v", s.network.weather)
 	s.onMoment = s.aim
 	s.keepStriking()
-	s.runFor(d)
-	s.calm()
 }
 
 func (s *storm) calm() {
@@ -164,6 +169,9 @@ func (s *storm) around(n *machine) []*machine {
 func (c *cluster) allBut(nodes []*machine) []*machine {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *machine) bool { return slices.Contains(nodes, n) })
 }
+
+// everySite is storm.abandoned once a salvage has begun. Any site may be short of disks then, so no more go bad.
+const everySite topology.Site = 255
 
 // mayDamage keeps to the fault model: bad disks in one site at a time.
 func (s *storm) mayDamage(site topology.Site) bool {

@@ -34,13 +34,11 @@ func TestStatusAdvisesARecoveryBesideAnExhaustedVoter(t *testing.T) {
 				start witness-2
 				run 10s`)
 			s.requireCure("Make room on witness-1, or bring North back")
-			s.requireCure("run homeward recover --without north. That loses no answered bet")
+			s.requireCure("run homeward recover --without north. That keeps every answered bet")
 			if cure == "room" {
 				s.play("enlarge witness-1")
 			} else {
-				plan, err := s.survey().PlanRecovery([]string{"north"})
-				s.must(err)
-				s.c.operator.carryOut(plan)
+				s.c.operator.recoverAsAdvised(s.survey(), []string{"north"})
 			}
 			s.requireKept("south-1")
 		})
@@ -69,7 +67,7 @@ func TestStatusAsksOnlyForRoomIfNoRecoveryCouldHelp(t *testing.T) {
 			}
 			s.play("enlarge witness-1 \n run 6s")
 			if len(s.survey().Waiting()) > 0 {
-				s.requireCure("That loses no answered bet")
+				s.requireCure("That keeps every answered bet")
 				s.recoverAsAdvised()
 			}
 			s.requireKept("south-1")
@@ -90,13 +88,13 @@ func TestStatusDoesNotWaitForAnEmptyDiskThatIsExhausted(t *testing.T) {
 		run 8s`)
 	s.requireCure("Make room on north-1")
 	s.play("enlarge north-1 \n run 6s")
-	s.requireCure("That loses no answered bet")
+	s.requireCure("That keeps every answered bet")
 	s.recoverAsAdvised()
 	s.requireKept("south-1")
 }
 
 // South was down while other voters were replaced, and the present ones have lost their disks.
-func TestStatusAdvisesARecoveryIfTheOnlyLogNamesFormerVoters(t *testing.T) {
+func TestStatusAdvisesASalvageIfTheOnlyLogNamesFormerVoters(t *testing.T) {
 	for witness, replace := range map[string]string{
 		"witness-1": "",
 		"witness-2": "swap witness-1 \n run 6s \n remove witness-1 \n crash witness-1",
@@ -115,7 +113,6 @@ func TestStatusAdvisesARecoveryIfTheOnlyLogNamesFormerVoters(t *testing.T) {
 				` + replace + `
 				bets 5 at north-2
 				wipe north-2
-				abandon all
 				start south-1,north-2
 				run 4s
 				wipe ` + witness + `
@@ -124,8 +121,8 @@ func TestStatusAdvisesARecoveryIfTheOnlyLogNamesFormerVoters(t *testing.T) {
 				crash north-2,` + witness + `
 				start north-2,` + witness + `
 				run 6s`)
-			s.requireCure("Waiting will not help")
-			s.recoverAsAdvised()
+			s.requireCure("homeward salvage")
+			s.play("obey")
 			s.requireKept("south-1")
 		})
 	}

@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// TestLosses plays the stories in which disks are lost in several sites, or generations meet. Their file says how to read it.
+func TestLosses(t *testing.T) {
+	table, err := os.ReadFile("testdata/losses.table")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scripts := map[string]string{}
+	for i, paragraph := range strings.Split(string(table), "\n\n= ")[1:] {
+		name, script, _ := strings.Cut(paragraph, "\n")
+		if earlier, ok := strings.CutPrefix(script, "as "); ok {
+			earlier, script, _ = strings.Cut(earlier, "\n")
+			script = scripts[earlier] + "\n" + script
+		}
+		scripts[name] = strings.ReplaceAll(script, ";", "\n")
+		if script := scripts[name]; !testing.Short() || i%16 == 0 {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				(&story{T: t}).playLoss(script)
+			})
+		}
+	}
+}
+
+func (s *story) playLoss(script string) {
+	said := s.play(script)
+	s.play("deliver \n heal all \n enlarge all \n obey \n rest")
+	at := s.c.members()[0].id.String()
+	for line := range strings.Lines(script) {
+		words := strings.Fields(line)
+		if len(words) < 2 || words[0] != "bet" {
+			continue
+		}
+		for prefix, want := range map[string]string{"kept": "accepted", "given-up": "aborted"} {
+			if id := words[1]; !strings.HasPrefix(id, prefix) {
+				continue
+			} else if !strings.Contains(said, "bet "+id+": accepted") {
+				s.Errorf("%s was never accepted, so this shows nothing: %s", id, said)
+			} else if got := s.play("resolve " + id + " at " + at); !strings.Contains(got, want) {
+				s.Errorf("got %s, and want it %s", got, want)
+			}
+		}
+	}
+	for _, n := range s.c.members() {
+		if r := n.process.host.Registry(); s.c.inherits() && slices.Contains(r.Tokens, stolenToken) {
+			s.Errorf("%v takes a token of another generation: it has %s", n.id, r.Encode())
+		}
+	}
+}
+
+// operate has the commands of a story that only an operator gives.
+func (s *story) operate(verb string, args []string) {
+	o := &s.c.operator
+	switch verb {
+	case "obey": // Does as status says, until every shard takes bets.
+		o.obey()
+	case "salvage": // [among NODES], which are all that run unless they are named. It then has the shards take bets again.
+		s.must(s.salvage(args))
+		s.reopen()
+	case "try": // salvage [among NODES]. It may fail, and nothing is done afterwards.
+		s.say("salvage: %v", s.salvage(args[1:]))
+	case "at": // agreed: | saved: | applied: COMMAND, in the next salvage, once one node has come so far. "quit" kills that.
+		if s.hooks == nil {
+			s.hooks = map[string][]string{}
+		}
+		s.hooks[args[0]] = append(s.hooks[args[0]], strings.Join(args[1:], " "))
+	case "unsalvaged": // Requires that the cluster is still in its first generation.
+		if s.c.inherits() {
+			s.Fatal("it took a salvage")
+		}
+	case "grant", "revoke", "note", "drain", "remove": // [TOKEN | NODE] at NODE [&]
+		s.amendAt(verb, args)
+	default:
+		s.Fatalf("unknown command %q", verb)
+	}
+}
+
+func (s *story) salvage(args []string) error {
+	o, steps := &s.c.operator, map[generation.Step]int{}
+	o.beforeStep = func(r *run, _ *machine, step generation.Step) {
+		moment := map[generation.Step][]string{generation.Save: {"agreed:", "saved:"}, generation.Apply: {"", "applied:"}}[step]
+		if steps[step]++; steps[step] > len(moment) {
+			return
+		}
+		for _, command := range s.hooks[moment[steps[step]-1]] {
+			if words := strings.Fields(command); command == "quit" {
+				r.dead = true
+			} else {
+				s.do(words[0], words[1:])
+			}
+		}
+		delete(s.hooks, moment[steps[step]-1])
+	}
+	reached := s.c.installed
+	if len(args) > 0 {
+		reached = s.nodes(args[1])
+	}
+	err := o.salvageAmong(reached)
+	if o.beforeStep = nil; len(s.hooks) > 0 {
+		s.Fatalf("the salvage ended with %v, and never came to %v", err, s.hooks)
+	}
+	return err
+}
+
+// reopen does what the command does after a salvage, and then ends its halt.
+func (s *story) reopen() {
+	o, c := &s.c.operator, s.c
+	for end := c.now + patience; c.violation == nil; {
+		if c.runFor(time.Second); c.now > end {
+			s.Fatalf("%v after the salvage, these wait: %+v", patience, s.survey().Waiting())
+		}
+		if o.reopen() && !slices.ContainsFunc(c.referees, func(ref *referee) bool { return len(ref.leaders()) == 0 }) {
+			return
+		}
+		seen := o.survey(c.where(func(n *machine) bool { return n.up() && n.history == c.history }))
+		o.recoverAsAdvised(seen, seen.GivenUp())
+	}
+}
+
+func (s *story) amendAt(verb string, args []string) {
+	change := registry.Change{Kind: map[string]registry.Kind{
+		"grant": registry.TokenCreated, "revoke": registry.TokenRevoked, "note": registry.Noted, "drain": registry.NodeDrained, "remove": registry.NodeRemoved,
+	}[verb]}
+	switch verb {
+	case "grant", "revoke":
+		change.Token = registry.Token{Name: args[0], Role: stolenToken.Role}
+	case "drain", "remove":
+		change.Node.ID = s.nodes(args[0])[0].id
+	}
+	at := args[slices.Index(args, "at")+1]
+	if slices.Contains(args, "&") {
+		s.c.operator.ask(s.nodes(at)[0], change, func(error) {})
+	} else {
+		s.must(s.amend(at, change))
+	}
+}

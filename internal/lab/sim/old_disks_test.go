@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// South-2 voted beside north-1, which was then replaced while it was down. South-2 has left too, and is back on a disk
+// from before it joined. If the witness's disk went back now, north-1 would tell it of its rollback, and the three could elect an owner.
+func TestAnEmptyReplicaMayBeOldUntilItsNodeHasMetTheOwner(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		add south-2
+		run 100ms
+		backup south-2
+		drain south-1
+		run 4s
+		crash north-1
+		swap north-1
+		run 4s
+		remove north-1
+		add south-1
+		drain south-2
+		run 5s
+		cut south-2 from all
+		restore south-2
+		start south-2
+		run 4s`)
+	hasEveryCopy := func() bool { return s.c.operator.survey(s.c.members()).Shards[0].Redundant }
+	if hasEveryCopy() {
+		t.Fatal("status lets the next site's disks go bad")
+	}
+	if s.play("mend south-2 \n run 4s"); !hasEveryCopy() {
+		t.Fatal("status still counts a replica that has retired")
+	}
+}
+
+// As above, but south-2 meets the owner while its disk has stalled, so a power cut would undo all that it learns.
+// It does so whether or not any member is left that can prove the rollback.
+func TestAReplicaMayBeOldUntilItsNodeHasSavedWhatTheOwnerToldIt(t *testing.T) {
+	for name, erased := range map[string][]string{"proved": nil, "unproved": {"south-2", "south-1", "north-2", "witness"}} {
+		t.Run(name, func(t *testing.T) {
+			s := &story{T: t}
+			s.play(`cluster 1+1+1
+				add south-2
+				run 100ms
+				backup south-2
+				drain south-1
+				run 4s
+				backup witness
+				crash north-1
+				swap north-1
+				run 4s
+				remove north-1
+				add south-1
+				drain south-2
+				run 5s`)
+			for _, n := range erased {
+				s.play("wipe " + n + "\n start " + n + "\n run 6s")
+			}
+			s.play(`bet kept at north-2
+				run 370ms
+				cut south-2 from all
+				restore south-2
+				start south-2
+				run 4s
+				stall south-2
+				mend south-2
+				run 4s`)
+			hasEveryCopy := func() bool { return s.c.operator.survey(s.c.members()).Shards[0].Redundant }
+			if hasEveryCopy() {
+				t.Error("status lets the next site's disks go bad") // What follows then starts a second ledger, unless the power cut spares the writes.
+			} else if s.play("heal south-2 \n run 4s"); !hasEveryCopy() {
+				t.Fatal("status still counts a disk that has saved everything")
+			}
+			s.play(`crash south-2
+				heal south-2
+				cut north-2,south-1 from north-1,south-2,witness
+				restore witness
+				start witness,north-1
+				run 15s`)
+		})
+	}
+}
+
+// Only the witness saw how far south-1's disk had come, and it is out of touch while that disk is rolled back and catches up.
+// At its next boot the disk lacks nothing, so it must not count as old.
+func TestAPeerThatMissedACatchUpLeavesASoundDiskAlone(t *testing.T) {
+	if knownissue.StillFails(t, "a-mark-from-before-a-catch-up", "found old") {
+		return
+	}
+	s := &story{T: t}
+	s.play(`cluster 2+2+1
+		backup south-1
+		drop everything from south-1 to north,south-2
+		bets 100 at north-1
+		drop everything from south-1 to all
+		pause witness
+		restore south-1
+		stop holding
+		cut witness from all
+		start south-1
+		run 5s`)
+	if said := s.play("disk south-1"); !strings.Contains(said, "found intact") {
+		t.Fatalf("the rollback was noticed at once, so this shows nothing")
+	}
+	if said := s.play("crash south-1 \n start south-1 \n heal witness \n run 5s \n disk south-1"); !strings.Contains(said, "found intact") {
+		t.Error(said)
+	}
+}
+
+func TestStatusSaysToRestoreABackupWhenNoLogIsLeft(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		bet a at north-1
+		wipe all
+		start all
+		run 4s`)
+	if do := s.survey().Diagnose(false).Do.String(); !strings.Contains(do, "restore a backup") || strings.Contains(do, "homeward recover") {
+		t.Errorf("it says %q", do)
+	}
+}
