@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -82,11 +83,18 @@ func (w *watcher) askedToGiveUp() (nodes []string) {
 	defer w.mu.Unlock()
 	for _, status := range w.statuses {
 		for _, r := range status.GetReplicas() {
-			if _, list, asks := strings.Cut(r.GetWaiting(), "homeward recover --without "); asks {
-				nodes = append(nodes, strings.Split(list, ",")...)
+			if r.GetCure() == pb.Cure_CURE_RECOVER {
+				nodes = append(nodes, w.withoutTheirData(r.Shard, slices.Concat(r.Voters, r.OutgoingVoters))...)
 			}
 		}
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
+}
+
+// withoutTheirData returns those of a shard's voters that say that they have lost it.
+func (w *watcher) withoutTheirData(shard string, voters []string) []string {
+	return slices.DeleteFunc(voters, func(name string) bool {
+		return !slices.ContainsFunc(w.statuses[name].GetReplicas(), func(r *pb.Replica) bool { return r.Shard == shard && r.LostData })
+	})
 }
