@@ -16,11 +16,10 @@ import (
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRoot().ExecuteContext(ctx)
+	cmd, err := newRoot().ExecuteContextC(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "homeward:", err)
-		os.Exit(1)
+		fail(cmd, err)
 	}
 }
 
@@ -43,8 +42,8 @@ func newRoot() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
-	add("use", newMarket(), newBet(), newStatus(), newGrants(), newExport())
-	add("run", newDev(), newInit(), newNode(), newRegion(), newRecover(), newBackup(), newRestore(), newToken(), newCertificate(), newActions(), newServe())
+	add("use", newMarket(), newBet(), newStatus(), newGrants(), asService(newExport()))
+	add("run", asService(newDev()), newInit(), newNode(), newRegion(), newRecover(), asService(newBackup()), newRestore(), newToken(), newCertificate(), newActions(), asService(newServe(), notForANode...))
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
 	return root
 }

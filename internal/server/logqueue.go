@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"sync"
@@ -15,9 +16,10 @@ const (
 )
 
 // logQueue is a writer that never blocks. A node logs in its turns, and whatever reads its
-// standard error may stop reading.
+// standard error may stop reading, or end. If a reader returns, it is told how many lines it missed.
 type logQueue struct {
-	out io.Writer
+	out  io.Writer
+	lost int // Lines that the reader has not been told it missed. Only the goroutine that writes uses this.
 
 	mu      sync.Mutex
 	queued  []byte
@@ -42,25 +44,30 @@ func (q *logQueue) Write(line []byte) (int, error) {
 }
 
 func (q *logQueue) drain() {
-	for lines := q.take(); len(lines) > 0; lines = q.take() {
-		_, _ = q.out.Write(lines) // There is nowhere else to say so.
+	for lines, dropped := q.take(); len(lines) > 0 || dropped > 0; lines, dropped = q.take() {
+		written, err := q.out.Write(lines)
+		q.lost += dropped + bytes.Count(lines[written:], []byte("\n"))
+		if err != nil || q.lost == 0 {
+			continue
+		}
+		const report = "time=%s level=ERROR msg=\"lines were dropped, because this log was not being read\" lines=%d\n"
+		if _, err := fmt.Fprintf(q.out, report, time.Now().Format(time.RFC3339), q.lost); err == nil {
+			q.lost = 0
+		}
 	}
 }
 
 // take empties the queue. If it was empty already, the caller must end.
-func (q *logQueue) take() []byte {
+func (q *logQueue) take() (lines []byte, dropped int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	lines := q.queued
-	if q.dropped > 0 {
-		lines = fmt.Appendf(lines, "time=%s level=ERROR msg=\"lines were dropped, because this log was not being read\" lines=%d\n", time.Now().Format(time.RFC3339), q.dropped)
-	}
+	lines, dropped = q.queued, q.dropped
 	q.queued, q.dropped = nil, 0
-	if len(lines) == 0 {
+	if len(lines) == 0 && dropped == 0 {
 		close(q.drained)
 		q.drained = nil
 	}
-	return lines
+	return lines, dropped
 }
 
 // flush waits until what is queued has been written, but no longer than patience.

@@ -34,3 +34,29 @@ func TestALogThatIsNotReadHoldsNobodyUpAndCountsWhatItDrops(t *testing.T) {
 		t.Errorf("%d bytes account for %d of %d lines", len(read), accounted, lines)
 	}
 }
+
+// fickleLog fails every write while it has no reader, as a named pipe does.
+type fickleLog struct {
+	strings.Builder
+	hasReader bool
+}
+
+func (l *fickleLog) Write(b []byte) (int, error) {
+	if !l.hasReader {
+		return 0, io.ErrClosedPipe
+	}
+	return l.Builder.Write(b)
+}
+
+func TestAReaderThatReturnsIsToldWhatItMissed(t *testing.T) {
+	log := new(fickleLog)
+	q := &logQueue{out: log}
+	for _, line := range []string{"one\n", "two\n", "three\n"} {
+		log.hasReader = line == "three\n"
+		_, _ = q.Write([]byte(line))
+		q.flush(time.Hour)
+	}
+	if got := log.String(); !strings.HasPrefix(got, "three\n") || !strings.HasSuffix(got, " lines=2\n") {
+		t.Errorf("it read %q", got)
+	}
+}
