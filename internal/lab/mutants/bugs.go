@@ -493,7 +493,7 @@ var bugs = []bug{
 	},
 	{
 		"Write back where a sync is due", "storage/files/os_linux.go",
-		`pathError("fdatasync", f.Name(), unix.Fdatasync(int(f.Fd())))`,
+		`pathError("fdatasync", f.Name(), Uninterrupted(func() error { return unix.Fdatasync(int(f.Fd())) }))`,
 		"f.WriteBack()",
 	},
 	{

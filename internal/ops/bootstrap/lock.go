@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
@@ -28,7 +29,7 @@ func Lock(ctx context.Context, dir string, report func(string)) (unlock func(), 
 		if polls == quietPolls {
 			report("waiting for another command that is changing " + dir)
 		}
-		err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		err := files.Uninterrupted(func() error { return syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) })
 		if err == nil {
 			return func() { folder.Close() }, nil
 		}

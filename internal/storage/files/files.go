@@ -59,6 +59,10 @@ type FS interface {
 	Stat(path string) (fs.FileInfo, error)
 	// Space returns the free bytes and the size of the file system that holds path.
 	Space(path string) (free, size uint64, err error)
+	// Inodes returns how many more files it could hold, and how many in all. Both are zero if it has no such limit.
+	Inodes(path string) (free, total uint64, err error)
+	// Apart reports whether path is a symbolic link or a mount point, and so not truly inside its parent.
+	Apart(path string) bool
 
 	// Lock takes an exclusive lock on a file, which it creates if need be. It does
 	// not wait. The lock lasts until it is closed or the process ends.

@@ -5,7 +5,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 // OS is the operating system's file system. What it creates is private to the user.
@@ -35,7 +38,7 @@ func (osFS) SyncDir(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(dir.Sync(), osFile{dir}.Close())
 }
 
 func (osFS) List(path string) ([]string, error) {
@@ -47,6 +50,26 @@ func (osFS) List(path string) ([]string, error) {
 	names, err := dir.Readdirnames(-1)
 	slices.Sort(names)
 	return names, err
+}
+
+func statfs(path string) (stat unix.Statfs_t, err error) {
+	err = Uninterrupted(func() error { return unix.Statfs(path, &stat) })
+	return stat, pathError("statfs", path, err)
+}
+
+func (osFS) Inodes(path string) (free, total uint64, err error) {
+	stat, err := statfs(path)
+	return uint64(stat.Ffree), uint64(stat.Files), err
+}
+
+// Apart asks for a rename that cannot succeed, since nothing has that name. Linux looks at the mounts first.
+// Comparing devices would not do: no rename crosses a bind mount either, though both sides are on one device.
+func (osFS) Apart(path string) bool {
+	if info, err := os.Lstat(path); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+		return true
+	}
+	const nothing = "homeward.nothing"
+	return errors.Is(os.Rename(filepath.Join(path, nothing), filepath.Join(filepath.Dir(path), nothing)), unix.EXDEV)
 }
 
 func (osFS) Lock(path string) (io.Closer, error) {
@@ -64,7 +87,7 @@ type osLock struct{ file *os.File }
 
 // Close unlocks explicitly, because a child process that has been forked but has
 // not yet called exec shares the descriptor, and would keep the lock alive.
-func (l osLock) Close() error { return errors.Join(unlock(l.file), l.file.Close()) }
+func (l osLock) Close() error { return errors.Join(unlock(l.file), osFile{l.file}.Close()) }
 
 type osFile struct{ *os.File }
 

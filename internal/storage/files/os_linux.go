@@ -16,11 +16,13 @@ var otherFaults = []unix.Errno{
 }
 
 func (f osFile) SyncData() error {
-	return pathError("fdatasync", f.Name(), unix.Fdatasync(int(f.Fd())))
+	return pathError("fdatasync", f.Name(), Uninterrupted(func() error { return unix.Fdatasync(int(f.Fd())) }))
 }
 
 func (f osFile) WriteBack() error {
-	err := unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+	err := Uninterrupted(func() error {
+		return unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+	})
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}
@@ -28,22 +30,23 @@ func (f osFile) WriteBack() error {
 }
 
 func (osFS) Space(path string) (free, size uint64, err error) {
-	var stat unix.Statfs_t
-	err = unix.Statfs(path, &stat)
-	return stat.Bavail * uint64(stat.Frsize), stat.Blocks * uint64(stat.Frsize), pathError("statfs", path, err)
+	stat, err := statfs(path)
+	return stat.Bavail * uint64(stat.Frsize), stat.Blocks * uint64(stat.Frsize), err
 }
 
 // lock takes an open file description lock. Unlike flock, it conflicts with the
 // POSIX record lock that earlier versions of Homeward take. Unlike that lock, it
 // also excludes other callers in this process.
 func lock(f *os.File) error {
-	err := unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	err := setLock(f, unix.F_WRLCK)
 	if err == unix.EAGAIN || err == unix.EACCES {
 		return ErrLocked
 	}
 	return err
 }
 
-func unlock(f *os.File) error {
-	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
+func unlock(f *os.File) error { return setLock(f, unix.F_UNLCK) }
+
+func setLock(f *os.File, kind int16) error {
+	return Uninterrupted(func() error { return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind}) })
 }

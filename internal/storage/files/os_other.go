@@ -16,17 +16,18 @@ func (f osFile) WriteBack() error { return nil }
 func (fs osFS) OpenUncached(path string) (File, error) { return fs.Open(path) }
 
 func (osFS) Space(path string) (free, size uint64, err error) {
-	var stat unix.Statfs_t
-	err = unix.Statfs(path, &stat)
-	return uint64(stat.Bavail) * uint64(stat.Bsize), uint64(stat.Blocks) * uint64(stat.Bsize), pathError("statfs", path, err)
+	stat, err := statfs(path)
+	return uint64(stat.Bavail) * uint64(stat.Bsize), uint64(stat.Blocks) * uint64(stat.Bsize), err
 }
 
 func lock(f *os.File) error {
-	err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	err := Uninterrupted(func() error { return unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) })
 	if err == unix.EWOULDBLOCK {
 		return ErrLocked
 	}
 	return err
 }
 
-func unlock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_UN) }
+func unlock(f *os.File) error {
+	return Uninterrupted(func() error { return unix.Flock(int(f.Fd()), unix.LOCK_UN) })
+}

@@ -73,10 +73,11 @@ func (f *directFile) Close() error {
 func (f *directFile) readDirect(b []byte, offset int64) (int, error) {
 	skip := int(offset % directAlignment)
 	blocks := f.aligned((skip + len(b) + directAlignment - 1) / directAlignment * directAlignment)
-	got, err := f.pread(int(f.Fd()), blocks, offset-int64(skip))
-	for err == unix.EINTR {
+	var got int
+	err := Uninterrupted(func() (err error) {
 		got, err = f.pread(int(f.Fd()), blocks, offset-int64(skip))
-	}
+		return err
+	})
 	if err != nil {
 		return 0, pathError("read", f.Name(), err)
 	}

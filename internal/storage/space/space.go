@@ -14,6 +14,9 @@ const marketBytes = 2 << 10
 // resolveBytes is the most that one resolve adds to a disk, with a row for its market in the index.
 const resolveBytes = 400
 
+// maxInodeReserve caps the reserve of inodes. It is enough for every shard to write and merge a run of its index several times.
+const maxInodeReserve = 1024
+
 // Space is the room on the file system of a data directory, in bytes. The zero
 // value stands for a file system that cannot say, and is never short of room.
 //
@@ -37,7 +40,20 @@ func Of(fs files.FS, path string) Space {
 	if err != nil {
 		return Space{}
 	}
-	return Space{Free: int64(free), Size: int64(size)}
+	s := Space{Free: int64(free), Size: int64(size)}
+	if free, total, err := fs.Inodes(path); err == nil {
+		s.limitToInodes(free, total)
+	}
+	return s
+}
+
+// limitToInodes gives inodes a reserve too, of a tenth, and has the last of them stand for bytes.
+// A disk with a third of that reserve left then counts as having a third of its base, however empty it is.
+func (s *Space) limitToInodes(free, total uint64) {
+	const soon = 4 // In reserves. It is more than NearlyFull's two.
+	if reserve := min(total/10, maxInodeReserve); free < soon*reserve {
+		s.Free = min(s.Free, s.base()*int64(free)/int64(reserve))
+	}
 }
 
 // With returns the same room, on a disk that has so many markets to allow for.

@@ -23,9 +23,12 @@ func Open(dir, cluster string, node topology.NodeID, o Options) (*Disk, error) {
 	return o.at(dir).open(identity{Format: formatVersion, Cluster: cluster, Node: node})
 }
 
-// Check refuses a directory that Open would refuse as another node's, or as being
-// in another format. It changes nothing, and the directory may be in use.
+// Check refuses a directory that Open would refuse as another node's, or as being in another
+// format, and one that is not all on one volume. It changes nothing, and the directory may be in use.
 func Check(dir, cluster string, node topology.NodeID, o Options) error {
+	if err := o.at(dir).checkOneVolume(); err != nil {
+		return err
+	}
 	id, err := o.at(dir).readIdentity()
 	if err != nil {
 		return nil // Open knows what to do about that.

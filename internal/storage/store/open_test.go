@@ -108,3 +108,17 @@ func TestADirectoryThatSomebodyElseMadeSurvivesAPowerCut(t *testing.T) {
 		t.Errorf("found %v", d.Found())
 	}
 }
+
+func TestAFolderThatIsKeptElsewhereIsRefused(t *testing.T) {
+	for _, name := range []string{logName, indexName, asideName} {
+		data, link := t.TempDir(), filepath.Join(t.TempDir(), "data")
+		must(t, Format(data, self.Cluster, self.Node, Options{}))
+		must(t, os.Symlink(data, link))
+		must(t, Check(link, self.Cluster, self.Node, Options{})) // The whole directory may be anywhere.
+		must(t, os.RemoveAll(filepath.Join(data, name)))
+		must(t, os.Symlink(t.TempDir(), filepath.Join(data, name)))
+		if err := Check(data, self.Cluster, self.Node, Options{}); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

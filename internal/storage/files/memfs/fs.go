@@ -325,6 +325,12 @@ func (m *FS) Space(path string) (free, size uint64, err error) {
 	return free, size, err
 }
 
+// Inodes implements files.FS. There is no limit.
+func (m *FS) Inodes(string) (free, total uint64, err error) { return 0, 0, nil }
+
+// Apart implements files.FS. There are no links or mounts.
+func (m *FS) Apart(string) bool { return false }
+
 func (m *FS) free() int64 { return max(0, m.capacity-m.used) }
 
 type fileInfo struct {
