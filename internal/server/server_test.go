@@ -2,8 +2,11 @@ package server
 
 import (
 	"errors"
+	"log/slog"
+	"net"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -29,4 +32,18 @@ func TestANodesFileCannotRaiseTheProtocolOfARunningCluster(t *testing.T) {
 			t.Errorf("with first_protocol at %d: got %v", first, err)
 		}
 	}
+}
+
+func TestANodeOutwaitsADeadNameServerButNotAWrongName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wrongName := &net.DNSError{IsNotFound: true}
+		results := []error{&net.DNSError{IsTimeout: true}, &net.DNSError{IsTemporary: true}, wrongName}
+		err := awaitPorts(t.Context(), slog.New(slog.DiscardHandler), func() (next error) {
+			next, results = results[0], results[1:]
+			return next
+		})
+		if !errors.Is(err, wrongName) {
+			t.Errorf("got %v", err)
+		}
+	})
 }

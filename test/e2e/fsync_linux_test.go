@@ -40,10 +40,15 @@ func TestNoAnswerComesBeforeARealSync(t *testing.T) {
 // delaySyncs holds up each fsync and fdatasync of a node, until the test ends.
 func (c *cluster) delaySyncs(node string, delay time.Duration) {
 	c.t.Helper()
+	c.inject(node, "fsync,fdatasync", fmt.Sprint("delay_enter=", delay.Microseconds()))
+}
+
+// inject has strace tamper with those system calls of a node, until the test ends.
+func (c *cluster) inject(node, calls, how string) {
+	c.t.Helper()
 	pid := c.pid(node)
-	inject := fmt.Sprintf("inject=fsync,fdatasync:delay_enter=%d", delay.Microseconds())
 	strace := harness.Need(c.t, "strace", "strace")
-	harness.Serve(c.t, exec.Command(strace, "-f", "-p", fmt.Sprint(pid), "-e", "trace=fsync,fdatasync", "-e", inject))
+	harness.Serve(c.t, exec.Command(strace, "-f", "-p", fmt.Sprint(pid), "-e", "trace="+calls, "-e", "inject="+calls+":"+how))
 	await(c.t, "strace to hold every thread of "+node, func() error {
 		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
 		for _, thread := range threads {

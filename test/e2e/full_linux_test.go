@@ -61,11 +61,7 @@ func TestFullDisksRefuseBetsUntilThereIsRoom(t *testing.T) {
 	const size = 64 << 20
 	c := start(t, rig.Options{})
 	c.fault("kill", "witness")
-	disk := t.TempDir()
-	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, fmt.Sprint("size=", size)); err != nil {
-		t.Fatalf("cannot mount a tmpfs, which needs root: %v", err)
-	}
-	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+	disk := mount(t, "tmpfs", 0, fmt.Sprint("size=", size))
 	data, moved, filler := c.node("witness-1").DataDir, filepath.Join(disk, "data"), filepath.Join(disk, "filler")
 	must(t, errors.Join(os.CopyFS(moved, os.DirFS(data)), os.RemoveAll(data), os.Symlink(moved, data)))
 

@@ -12,6 +12,7 @@ import (
 // Every client starts here, so a full pool must not refuse newcomers. It evicts instead:
 // it closes the connection that has cost the most, in bytes times age. A client with
 // a token is small and leaves within a round trip or two, so a flood evicts itself.
+// A crowd of such clients would too, if the lobby did not let them in a few at a time.
 //
 // A proxy may put anonymous requests on a connection that a token owns. Then only they are evicted.
 type anonymousPool struct {
@@ -34,8 +35,8 @@ type anonymous struct {
 	dismiss   context.CancelFunc
 }
 
-func newAnonymous(c *conn) *anonymous {
-	a := &anonymous{pool: &c.server.usage.anonymous, conn: c, since: time.Now()}
+func (p *anonymousPool) newPayer(c *conn) *anonymous {
+	a := &anonymous{pool: p, conn: c, since: time.Now()}
 	a.dismissed, a.dismiss = context.WithCancel(context.Background())
 	return a
 }
@@ -126,4 +127,10 @@ func (p *anonymousPool) inUse() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.used
+}
+
+func (p *anonymousPool) payers() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.held)
 }

@@ -60,5 +60,5 @@ func TestABurstOfCallsOnOneConnectionIsServed(t *testing.T) {
 	}
 	acceptHeld(h.takeHeld(calls)...)
 	wg.Wait()
-	eventually(t, "only the connection is charged", func() bool { return h.server.usage.memory.inUse() == connectionCost+tlsCost+http2Cost })
+	eventually(t, "only the connection is charged", func() bool { return h.server.usage.charged() == connectionCost+tlsCost+http2Cost })
 }

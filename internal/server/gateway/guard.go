@@ -139,8 +139,7 @@ func (g *guard) allowance(stats memoryStats) int64 {
 		g.collections = stats.collections
 		g.charged = [3]int64{0, g.charged[0], g.charged[1]}
 	}
-	usage := &g.server.usage
-	g.charged[0] = max(g.charged[0], usage.memory.inUse()+usage.anonymous.inUse())
+	g.charged[0] = max(g.charged[0], g.server.usage.charged())
 	charged := slices.Max(g.charged[:])
 	return charged + charged/4 + g.server.limits.unexplainedMemory + g.unclaimed
 }
@@ -263,7 +262,7 @@ func (g *guard) suspects() []*suspect {
 		if s == nil {
 			s = &suspect{account: a}
 			if a != nil {
-				s.charged = a.memory.inUse()
+				s.charged = a.memory.inUse() + a.sockets.inUse()
 				s.convicted = a.convicted
 			}
 			byAccount[a] = s

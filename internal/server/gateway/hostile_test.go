@@ -177,7 +177,7 @@ func TestAHostileClientHoldsLittleAndKeepsNobodyOut(t *testing.T) {
 			eventually(t, "everything is released", func() bool {
 				bystander.Close()
 				http.DefaultClient.CloseIdleConnections()
-				return u.memory.inUse() == 0 && u.anonymous.inUse() == 0 && u.connections.inUse() == 0
+				return u.charged() == 0 && u.connections.inUse() == 0
 			})
 		})
 	}

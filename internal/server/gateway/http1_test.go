@@ -23,9 +23,7 @@ type rawConn struct {
 }
 
 func (h *harness) dial() *rawConn {
-	_, address, _ := strings.Cut(h.url, "://")
-	conn, err := net.Dial("tcp", address)
-	must(h.t, err)
+	conn := h.dialTCP()
 	if h.tls != nil {
 		settings := h.tls.Clone()
 		settings.ServerName = "127.0.0.1"

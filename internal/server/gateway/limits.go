@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/descriptors"
+)
 
 // A request over one of these limits is invalid, since sending it again cannot help.
 const (
@@ -22,6 +26,7 @@ const (
 // What each thing that a client can hold is charged against its budget, in bytes.
 // These are estimates of resident memory: see journal/hostile-clients.md.
 const (
+	waitingCost    = 6 << 10   // A connection in the lobby: a small stack, and no buffers.
 	connectionCost = 24 << 10  // A goroutine and its buffers.
 	tlsCost        = 16 << 10  // More for TLS: its keys, and the buffers for its records.
 	unstartedCost  = 128 << 10 // An HTTP/2 request with the largest headers, until its handler measures them.
@@ -48,6 +53,8 @@ const (
 type limits struct {
 	// Bytes for all tokens together, and for all callers without a token.
 	memory, anonymousMemory int64
+	// More bytes, for the connections that tokens own, and for those in the lobby.
+	socketMemory, lobbyMemory int64
 	// unexplainedMemory is the margin by which clients' real memory may pass their charges: see guard.
 	unexplainedMemory int64
 	// recordCost is what a call is charged for each record that its answer may hold,
@@ -59,6 +66,10 @@ type limits struct {
 	unread int64
 	// A token's requests give way after this many.
 	quota int
+	// TLS handshakes that have been answered and wait for their callers, and how long each counts
+	// as one. It may still finish afterwards. So callers that stall cannot stop the others.
+	handshakes   int
+	finishWithin time.Duration
 
 	// How long a client may take over a handshake, and over a request's headers.
 	headerTimeout time.Duration
@@ -82,13 +93,17 @@ type limits struct {
 var defaultLimits = limits{
 	memory:            768 << 20,
 	anonymousMemory:   128 << 20,
+	socketMemory:      2 << 30,
+	lobbyMemory:       128 << 20,
 	unexplainedMemory: 64 << 20,
 	startTimeout:      2 * time.Second,
 	recordCost:        1 << 10,
-	connections:       maxConnections(),
+	connections:       int64(min(descriptors.Limit()/4*3, 1<<16)),
 	feeds:             64,
 	backups:           16,
 	quota:             defaultQuota(),
+	handshakes:        512, // They take a fifth of the anonymous pool. At 50 ms each, that is 10,000 a second.
+	finishWithin:      500 * time.Millisecond,
 	unread:            8192,
 	headerTimeout:     10 * time.Second,
 	receiveTimeout:    10 * time.Second,

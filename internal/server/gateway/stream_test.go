@@ -193,7 +193,7 @@ func TestExcessItemsAreRefusedAtOnce(t *testing.T) {
 }
 
 func TestExcessStreamsAreRefused(t *testing.T) {
-	const oneStream = connectionCost + http2Cost + requestCost + handlerCost + streamCost
+	const oneStream = requestCost + handlerCost + streamCost
 	h := start(t, accept, func(l *limits) { l.memory = 2 * (oneStream + streamCost) })
 	_, err := h.openStream(t.Context()).Header()
 	must(t, err)

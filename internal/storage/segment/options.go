@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/descriptors"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
@@ -52,7 +53,7 @@ type Tuning struct {
 func (t Tuning) withDefaults() Tuning {
 	t.SegmentBytes = cmp.Or(t.SegmentBytes, 64<<20)
 	t.PreallocateBytes = min(cmp.Or(t.PreallocateBytes, maxPreallocateBytes), maxPreallocateBytes)
-	t.OpenFiles = cmp.Or(t.OpenFiles, 512)
+	t.OpenFiles = cmp.Or(t.OpenFiles, descriptors.Share(512))
 	t.ScrubStepBytes = cmp.Or(t.ScrubStepBytes, 1<<20)
 	t.ScrubPause = cmp.Or(t.ScrubPause, 2*time.Second)
 	return t

@@ -76,10 +76,10 @@ func TestAFloodEvictsOnlyItsOwnHandshakes(t *testing.T) {
 	hs, evicted := newHandshakes(), 0
 	hs.begin("10.0.0.1", func() { t.Fatal("a caller from another address was evicted") })
 	hs.markHinted(hs.begin("10.0.0.2", func() { t.Fatal("a caller with the hint was evicted") }))
-	for range 20 * maxHandshakes {
+	for range 20 * hs.limit {
 		hs.begin("10.0.0.2", func() { evicted++ })
 	}
-	if hs.count != maxHandshakes || evicted != 19*maxHandshakes+2 {
+	if hs.limit > maxHandshakes || hs.count != hs.limit || evicted != 19*hs.limit+2 {
 		t.Errorf("%d handshakes are held, and %d were evicted", hs.count, evicted)
 	}
 }

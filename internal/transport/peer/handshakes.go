@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/descriptors"
 )
 
 // Anybody who can reach the peer port can start a handshake, so these bound what
@@ -26,6 +28,7 @@ const (
 // of similar callers, so that a flood displaces its own connections.
 type handshakes struct {
 	hintedTurn, unhintedTurn <-chan time.Time
+	limit                    int
 
 	mu     sync.Mutex
 	groups map[callerGroup][]*handshake
@@ -46,7 +49,7 @@ type handshake struct {
 func newHandshakes() *handshakes {
 	return &handshakes{
 		hintedTurn: time.Tick(hintedEvery), unhintedTurn: time.Tick(unhintedEvery),
-		groups: map[callerGroup][]*handshake{},
+		limit: descriptors.Share(maxHandshakes), groups: map[callerGroup][]*handshake{},
 	}
 }
 
@@ -54,7 +57,7 @@ func newHandshakes() *handshakes {
 func (hs *handshakes) begin(host string, abort func()) *handshake {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	if hs.count == maxHandshakes {
+	if hs.count == hs.limit {
 		victim := hs.victim()
 		hs.remove(victim)
 		victim.abort()

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/api/lookup"
@@ -13,9 +15,13 @@ import (
 
 // Listen listens on a TCP address. Its errors say what to do next.
 func Listen(address string) (net.Listener, error) {
+	numeric, err := resolve(address)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on %s: %w", address, err)
+	}
 	config := net.ListenConfig{Control: tune}
 	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", address)
+	listener, err := config.Listen(context.Background(), "tcp", numeric)
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):
 		return nil, fmt.Errorf("cannot listen on %s: %w; stop the program that has the port, or choose another", address, syscall.EADDRINUSE)
@@ -23,6 +29,27 @@ func Listen(address string) (net.Listener, error) {
 		return nil, fmt.Errorf("cannot listen on %s: %w; use an address of this machine, or 0.0.0.0", address, syscall.EADDRNOTAVAIL)
 	}
 	return listener, err
+}
+
+// resolve chooses among a host's addresses as package net does, IPv4 first. But it waits for a name
+// server only the first time, so a node that restarts to repair its disk does not depend on one.
+func resolve(address string) (string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", err
+	}
+	ips, err := lookup.System.Find(context.Background(), host)
+	if err != nil {
+		return "", err
+	}
+	firstV4 := slices.IndexFunc(ips, func(ip string) bool { return !strings.Contains(ip, ":") })
+	return net.JoinHostPort(ips[max(firstV4, 0)], port), nil
+}
+
+// NameServerFailed reports whether err came from a lookup that got no answer. That a name does not exist is an answer.
+func NameServerFailed(err error) bool {
+	failure, ok := errors.AsType[*net.DNSError](err)
+	return ok && !failure.IsNotFound
 }
 
 // Probe returns the IP address that Listen would take, or why it would fail. A port that is in
