@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestCopyJobsAreBoundedAndGiveTheirPlacesBack(t *testing.T) {
 	disk := new(copyingDisk)
 	d := newDiskWatch(disk, new(newJobs(&out, 0)), &out)
 	for round := range 3 {
-		d.receive(&Frame{From: Sender{Node: s1}, holes: make([]Hole, maxCopyJobs/2), copies: make([]copies, maxCopyJobs)})
+		d.receive(&Frame{From: Sender{Node: s1}, holes: make([]Hole, maxCopyJobs/2), copies: slices.Repeat([]copies{{entries: []shard.Entry{{Point: shard.Point{Index: 1, Epoch: 1}}}}}, maxCopyJobs)})
 		disk.filled = 0
 		finishJobs(&out)
 		sent := 0

@@ -343,7 +343,7 @@ func TestAChangeThatLosesOneRaceIsCheckedAndWrittenAgain(t *testing.T) {
 }
 
 func TestQueuedChangesShareAReadUnlessTheyCameAfterIt(t *testing.T) {
-	g, noted := newTestRegistrar(new(fakeDisk)), registry.Change{Kind: registry.Noted}
+	g, noted := newTestRegistrar(new(fakeDisk)), registry.Change{Kind: registry.Noted, Detail: strings.Repeat("x", ledger.MaxNote/2)} // No two share a record.
 	a := g.amending(nil, func(error) {}, noted, noted)
 	a.write(g.founding(), 1)
 	a.queue = append(a.queue, a.queue[0])
