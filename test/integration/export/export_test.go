@@ -237,6 +237,26 @@ func (db *database) mustNoticeTampering() {
 	}
 }
 
+func TestHaltsAreStoredWithTheirCursorOrNotAtAll(t *testing.T) {
+	db := startPostgres(t)
+	open := func() export.Sink {
+		sink, err := export.ToPostgres(t.Context(), db.url, "homeward")
+		harness.Must(t, err)
+		t.Cleanup(func() { _ = sink.Close() })
+		return sink
+	}
+	halt := &client.HaltRecord{Shard: "north/0", Halt: "h", DecidedAt: timestamppb.Now(), AskedBy: "risk", Leap: 1 << 40}
+	resume := &client.HaltRecord{Shard: "north/0", Halt: "h", Resume: true, DecidedAt: timestamppb.Now()}
+	first, overtaken := open(), open()
+	harness.Must(t, first.Write(t.Context(), nil, "1", halt))
+	if overtaken.Write(t.Context(), nil, "2", resume) == nil {
+		t.Error("an export that was overtaken went on")
+	}
+	if db.number("SELECT count(*) FROM homeward.halts") != 1 || db.number("SELECT leap FROM homeward.halts WHERE asked_by = 'risk' AND NOT resume") != 1<<40 {
+		t.Error("the table does not hold just the halt")
+	}
+}
+
 func TestAHugeMarketVersionIsStoredAsItWasNamed(t *testing.T) {
 	db := startPostgres(t)
 	write := func(position uint64) {
