@@ -201,6 +201,9 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 			err = c.checkClaims(v)
 		}
 		if err == nil {
+			v.InBoth, err = c.placeAt(v, v.InBoth.Index)
+		}
+		if err == nil {
 			v.Through, err = c.newestRecord(v)
 		}
 		if err != nil {
@@ -231,25 +234,36 @@ func (c *Command) signers() (signers []Signer) {
 
 // checkClaims finds a second ledger that has the same epochs as the one that is kept.
 func (c *Command) checkClaims(v verdict) error {
-	kept := map[uint64]shard.Place{0: shard.Root, v.End.Index: v.End}
 	for _, claim := range v.claims {
 		source, _ := v.log.partAt(claim.Index)
 		if source.node == claim.node {
 			continue
 		}
-		if _, known := kept[claim.Index]; !known {
-			if err := c.read(source.node, v.Shard, claim.Index, claim.Index, func(entries []shard.Entry) error {
-				kept[claim.Index] = entries[0].Place()
-				return nil
-			}); err != nil {
-				return err
-			}
+		kept, err := c.placeAt(v, claim.Index)
+		if err != nil {
+			return err
 		}
-		if kept[claim.Index] != claim.Place {
+		if kept != claim.Place {
 			return &ConflictError{Shard: v.Shard, Index: claim.Index, Kept: source.node, Other: claim.node}
 		}
 	}
 	return nil
+}
+
+// placeAt returns the place at an index of the kept log.
+func (c *Command) placeAt(v verdict, index uint64) (place shard.Place, err error) {
+	switch index {
+	case 0:
+		return shard.Root, nil
+	case v.End.Index:
+		return v.End, nil
+	}
+	source, _ := v.log.partAt(index)
+	err = c.read(source.node, v.Shard, index, index, func(entries []shard.Entry) error {
+		place = entries[0].Place()
+		return nil
+	})
+	return place, err
 }
 
 // maxLookBack bounds the entries that are read to find a shard's newest record. Only elections and restarts write others.

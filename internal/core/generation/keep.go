@@ -167,6 +167,7 @@ func (v *verdict) account(h held, beyondGap bool) error {
 	switch {
 	case v.log.holds(h.Committed.Point):
 		v.claims = append(v.claims, claim{h.node, h.Committed})
+		v.InBoth.Index = max(v.InBoth.Index, h.InBoth)
 		shared := v.log.sharedWith(h)
 		if shared == h.End.Index && h.End != h.Committed {
 			v.claims = append(v.claims, claim{h.node, h.End})

@@ -76,6 +76,7 @@ type ShardPlan struct {
 
 	Voters   []topology.NodeID
 	Restarts []topology.NodeID `json:",omitempty"` // See shard.Start.Restart.
+	InBoth   shard.Place
 }
 
 // Cluster is what a plan needs to know of the configuration.
@@ -128,6 +129,7 @@ func Restore(c Cluster, ends []ShardPlan, earlier []Summary, note string, o Occa
 	}
 	var newest topology.Epoch
 	for _, s := range ends {
+		s.InBoth = s.End
 		s.Voters = c.Founding.Replicas(s.Shard)
 		s.Restarts = slices.DeleteFunc(slices.Clone(s.Voters), func(n topology.NodeID) bool { return n.Site().IsRegion() })
 		p.Shards = append(p.Shards, s)
@@ -236,7 +238,7 @@ func (s Saved) Start(id topology.ShardID, self topology.NodeID) shard.Start {
 	}
 	if i := slices.IndexFunc(p.Shards, func(s ShardPlan) bool { return s.Shard == id }); i >= 0 {
 		own := p.Shards[i]
-		start.End, start.Voters = own.End, own.Voters
+		start.End, start.InBoth, start.Voters = own.End, own.InBoth, own.Voters
 		start.Opening = ledger.Opening(id, p.Halt, p.Leap, p.At)
 		start.Restart = !s.Joined && slices.Contains(own.Restarts, self)
 	}

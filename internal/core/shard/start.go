@@ -25,8 +25,10 @@ type Start struct {
 	End     Place          // Of the log that the generation inherits.
 	Epoch   topology.Epoch // Of the opening entry. It is zero if the generation inherits nothing, and has no such entry.
 	Opening []byte         // That entry's batch.
-	// Restart is for a witness whose log cannot be joined to End. It starts again from there.
+	// Restart is for a witness whose log is empty, or cannot be joined to End. It starts again from InBoth, the last place
+	// up to End that both regions have had. An owner takes a witness to lack only such entries, and sends it the rest.
 	Restart bool
+	InBoth  Place
 
 	// The replica counts as intact if its disk still has the Incarnation on which it saved the plan.
 	// One that Joined later, from an empty disk, counts as having lost its data.
@@ -53,8 +55,8 @@ func enterGeneration(cfg *Config, st *state, log *replicaLog) {
 		return
 	}
 	if start.Restart {
-		log.restart(start.End)
-		st.committed = start.End
+		log.restart(start.InBoth)
+		st.committed = start.InBoth
 	}
 	// An old owner's word may cover entries that were lost, and others will take their indexes.
 	st.inBoth = min(st.inBoth, st.committed.Index)
@@ -83,6 +85,7 @@ func Restored(id topology.ShardID, end Place) Write {
 type Holding struct {
 	Epoch                topology.Epoch // The newest that it has heard of.
 	Base, Committed, End Place
+	InBoth               uint64 // Its entries up to here are committed, and have been in both regions.
 	Floor                Point
 	Epochs               []Point // The first entry of each epoch. The oldest may lie before Base.
 }
@@ -91,7 +94,8 @@ type Holding struct {
 func (u Upkeep) Holding() Holding {
 	return Holding{
 		Epoch: u.raft.epoch, Floor: u.trust.floor, Epochs: append([]Point(nil), u.log.epochs...),
-		Base: u.log.base, Committed: u.log.place(max(u.raft.committed, u.release.applied())), End: u.log.place(u.log.last),
+		InBoth: max(u.log.base.Index, min(u.release.inBoth, u.raft.committed)),
+		Base:   u.log.base, Committed: u.log.place(max(u.raft.committed, u.release.applied())), End: u.log.place(u.log.last),
 	}
 }
 
