@@ -128,7 +128,7 @@ func (e examination) unfounded() []Trouble {
 
 // commandUnfinished is for a found or a salvage that is under way, or was cut short.
 func (e examination) commandUnfinished() []Trouble {
-	held := e.where(func(n *Node) bool { return n.Stopped || n.next != nil })
+	held := e.where(func(n *Node) bool { return e.reached(n) && (n.Stopped || n.next != nil) })
 	if len(held) == 0 && !e.tokenIsHeld {
 		return nil
 	}
@@ -147,6 +147,8 @@ func (e examination) commandUnfinished() []Trouble {
 	return []Trouble{t}
 }
 
+const howToEmpty = "Stop each, move its data folder aside, and start it again. Keep that folder: it may hold bets that this generation lacks."
+
 // nodesForeign is for nodes that a salvage or a restore left behind, and that have come back with their disks.
 func (e examination) nodesForeign() []Trouble {
 	foreign := e.where(func(n *Node) bool { return n.Foreign && n.next.GetId() != e.Generation.ID() })
@@ -156,10 +158,9 @@ func (e examination) nodesForeign() []Trouble {
 	t := Trouble{
 		Level:    Warning,
 		Happened: Answer{foreign.saying("is of another generation", "are of another generation"), "The others refuse such a node, and leave its disk as it is."},
-		Do: Answer{"Empty " + foreign.String(),
-			"Stop each, move its data folder aside, and start it again. Keep that folder: it may hold bets that this generation lacks."},
-		Remedy: Remedy{Empty, foreign.names()},
-		Alert:  "HomewardOtherGeneration",
+		Do:       Answer{"Empty " + foreign.String(), howToEmpty},
+		Remedy:   Remedy{Empty, foreign.names()},
+		Alert:    "HomewardOtherGeneration",
 	}
 	if owners := foreign.where(func(n *Node) bool { return n.ownsElsewhere }); len(owners) > 0 {
 		t.Level = Alarm
@@ -173,17 +174,19 @@ func (e examination) nodesForeign() []Trouble {
 func (s *Survey) lostForSalvage() []string {
 	_, targets := s.missing()
 	if len(s.Behind()) > 0 {
-		targets = s.where(func(n *Node) bool { return !n.reached() }).names()
+		targets = s.where(func(n *Node) bool { return !s.reached(n) }).names()
 	}
 	return slices.Concat(targets, s.where((*Node).isEmpty).names())
 }
 
 // reached reports whether a found or a salvage can use the node. One that has yet to begin the present generation is foreign, but will do.
-func (n *Node) reached() bool { return n.Answered() || n.next != nil }
+func (s *Survey) reached(n *Node) bool {
+	return n.Answered() || n.next != nil && n.next.Id == s.Generation.ID()
+}
 
 // Answering returns the nodes that a found or a salvage can use.
 func (s *Survey) Answering() []Node {
-	return slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return !n.reached() })
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return !s.reached(&n) })
 }
 
 // PlanSalvage is Divide for a salvage. It gives up the nodes that only the operator's file knows too. It gives up no
