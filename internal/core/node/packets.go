@@ -140,6 +140,11 @@ func SplitPacket(payload []byte) (packets [][]byte) {
 	return packets
 }
 
+// JoinPackets undoes SplitPacket, one item at a time. It appends to the first, which may be nil.
+func JoinPackets(packet, item []byte) []byte {
+	return append(packet, item[min(len(packet), headerBytes):]...)
+}
+
 // headerBytes is the size of the partGeneration with which a packet begins.
 const headerBytes = 1 + 8
 

@@ -54,7 +54,6 @@ func (h *history) refereeOf(market string) *referee {
 
 // join has a history's referees watch the machine. One that they have watched before is back on an old or an empty disk.
 func (n *machine) join(h *history) {
-	n.logf("%v is of generation %v", n.id, h.plan.Name())
 	n.history, n.replicas, n.actedOn = h, nil, nil
 	for _, ref := range h.referees {
 		i := slices.IndexFunc(ref.replicas, func(r *replica) bool { return r.machine == n })
@@ -74,9 +73,9 @@ func (ref *referee) inherit(parent *referee, plan generation.ShardPlan) {
 	for p, w := range parent.entries { // The disks may hold more than is kept, until Raft has replaced it.
 		ref.entries[p] = written{data: w.data, prev: w.prev, members: ref.members}
 	}
-	kept := parent.chain(plan.End.Point)
+	ref.start, ref.parent, ref.inherited = plan, parent, parent.chain(plan.End.Point)
 	for d, p := range parent.homes {
-		if kept[p] {
+		if ref.inherited[p] {
 			ref.homes[d] = p
 		}
 	}

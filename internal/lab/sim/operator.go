@@ -148,9 +148,9 @@ func (o *operator) leakToken() {
 
 // confirm does what the gateway does before it trusts the registry with something that matters.
 func (o *operator) confirm(n *machine, then func(error)) {
-	known := n.registryKnowledge
+	known, in := n.registryKnowledge, n.history
 	o.client.command(n, "confirm the registry", (*node.Node).ConfirmRegistry, func(err error) {
-		if err == nil {
+		if err == nil && n.history == in { // Otherwise it was empty, and has joined another generation since.
 			n.sawConfirmed(n, known)
 		}
 		then(err)

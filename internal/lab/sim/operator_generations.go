@@ -31,13 +31,14 @@ var (
 type run struct {
 	*operator
 	generation.Command
-	dead bool // It makes no more calls, not even to free the nodes.
+	stopped map[topology.NodeID]stoppedDisk
+	dead    bool // It makes no more calls, not even to free the nodes.
 	// cutOff counts the entries that the plan cuts off, and that Keep has yet to be given.
 	cutOff uint64
 }
 
 func (o *operator) newRun(nodes []*machine, without []topology.NodeID) *run {
-	r := &run{operator: o}
+	r := &run{operator: o, stopped: map[topology.NodeID]stoppedDisk{}}
 	seed := o.Uint64()
 	token := registry.Token{Name: fmt.Sprintf("admin-%x", seed), Role: registry.Admin, Hash: fmt.Sprintf("%064x", seed)}
 	r.Command = generation.Command{
@@ -64,7 +65,11 @@ func (r *run) call(id topology.NodeID, req generation.Request) (reply generation
 	r.client.command(n, string(req.Step), func(core *node.Node, done func(error)) {
 		core.Obey(recoded(req), func(reply generation.Reply, err error) {
 			got = recoded(reply)
-			n.sawObeyed(req.Step, err)
+			if err == nil && req.Step == generation.Stop {
+				r.stopped[id] = n.asStopped()
+			} else if err == nil && req.Step == generation.Save {
+				n.checkUnchanged(r.stopped[id])
+			}
 			done(err)
 		})
 	}, func(err error) { answered, outcome = true, err })
@@ -80,20 +85,10 @@ func recoded[T any](v T) (decoded T) {
 	return decoded
 }
 
-// sawObeyed notes what a node knew to be committed as it stopped. Its disk may lag in that.
-func (n *machine) sawObeyed(step generation.Step, err error) {
-	if step == generation.Stop && err == nil {
-		for _, r := range n.replicas {
-			st := r.core().Status()
-			r.committedAtStop = max(st.Committed, st.Applied)
-		}
-	}
-}
-
 func (r *run) agree(plan *generation.Plan, found generation.Survey) error {
 	r.logf("an operator agrees to generation %v, after %v: %+v, cutting off %+v", plan.Generation, plan.Parent, plan.Shards, found.CutOff)
 	if plan.Kind == generation.KindSalvaged {
-		r.checkPlan(plan, found, r.Token)
+		r.checkPlan(plan, found, r.Token, r.stopped)
 	}
 	for _, cut := range found.CutOff {
 		r.reach(TailCutOff)

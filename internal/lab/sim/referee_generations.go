@@ -81,6 +81,12 @@ func (p *process) enter(h *history) {
 	for _, r := range p.replicas {
 		r.synced, r.written, r.loss = image{}, image{}, lostForGood
 	}
+	for _, c := range p.unanswered() { // They are in its inbox.
+		if c.referee != nil {
+			c.referee = h.referees[p.slot(c.referee.shard)]
+			c.referee.sawCall(c)
+		}
+	}
 }
 
 // isForeign reports whether a frame's sender booted into another generation than the process. Neither may be empty.
@@ -148,37 +154,65 @@ func (ref *referee) checkStartsHalted(r *replica, rec *ledger.Record) {
 	}
 }
 
+// stoppedDisk is what a node held as a salvage stopped it.
+type stoppedDisk struct {
+	*history // Nil if it was empty.
+	logs     []stoppedLog
+}
+
+type stoppedLog struct {
+	image
+	node      topology.NodeID
+	committed uint64 // As far as the node knew. Its disk may lag in that.
+}
+
+func (n *machine) asStopped() (d stoppedDisk) {
+	if n.process.generation != 0 {
+		d.history = n.history
+	}
+	for _, r := range n.replicas {
+		st := r.core().Status()
+		d.logs = append(d.logs, stoppedLog{r.synced, n.id, max(st.Committed, st.Applied)})
+	}
+	return d
+}
+
+// checkUnchanged is for a node that has just saved a plan, which was made from what it held.
+func (n *machine) checkUnchanged(since stoppedDisk) {
+	for slot, r := range n.replicas {
+		if was := since.logs[slot].end(); r.written.end() != was {
+			n.fail(salvageKeeps, "%v saves a plan that was made when its log ended at %v, and it ends at %v", r, was, r.written.end())
+		}
+	}
+}
+
 // checkPlan holds a salvage's plan against the disks of its signers.
-func (c *cluster) checkPlan(plan *generation.Plan, found generation.Survey, token registry.Token) {
+func (c *cluster) checkPlan(plan *generation.Plan, found generation.Survey, token registry.Token, stopped map[topology.NodeID]stoppedDisk) {
 	parent := c.histories[plan.Parent]
 	if !slices.Equal(plan.Registry.Tokens, []registry.Token{token}) {
 		c.fail("tokens belong to a generation", "generation %v begins with %v", plan.Generation, plan.Registry.Tokens)
 	}
-	var signers []*machine
-	for _, s := range plan.Signers {
-		switch n := c.node(s.Node); {
-		case n.disk.plans.Current == nil:
-		case n.history != parent:
-			c.fail(neverMix, "%v is of %v, and signs a plan that descends from %v", n.id, n.plan.Name(), plan.Parent)
-		default:
-			signers = append(signers, n)
-		}
-	}
 	for slot, ref := range parent.referees {
-		var disks []*replica
-		for _, n := range signers {
-			disks = append(disks, n.replicas[slot])
+		var logs []stoppedLog
+		for _, signer := range plan.Signers {
+			switch d := stopped[signer.Node]; d.history {
+			case nil:
+			case parent:
+				logs = append(logs, d.logs[slot])
+			default:
+				c.fail(neverMix, "%v is of %v, and signs a plan that descends from %v", signer.Node, d.plan.Name(), plan.Parent)
+			}
 		}
-		ref.checkKept(plan.Shards[slot].End.Point, disks, found.CutOff)
+		ref.checkKept(plan.Shards[slot].End.Point, logs, found.CutOff)
 	}
 }
 
 // checkKept requires that the log which ends at end is on the disks, that it has every committed entry which they can
-// supply, and that whatever else they hold is handed to the operator. It is called while they are stopped.
+// supply, and that whatever else they hold is handed to the operator.
 //
 // One committed entry may be missed: that which a disk holds without knowing it, beside another disk's entry of a later epoch.
 // Nothing that is left can tell that from a deposed owner's tail, so it is only among what is cut off.
-func (ref *referee) checkKept(end shard.Point, disks []*replica, cutOff []generation.CutOff) {
+func (ref *referee) checkKept(end shard.Point, disks []stoppedLog, cutOff []generation.CutOff) {
 	supplied := ref.supplied(disks)
 	if !supplied[end] {
 		ref.fail(salvageKeeps, "the plan ends %v at %v, which the disks cannot supply", ref.shard, end)
@@ -186,36 +220,36 @@ func (ref *referee) checkKept(end shard.Point, disks []*replica, cutOff []genera
 	}
 	kept := ref.chain(end)
 	for _, r := range disks {
-		for _, e := range r.written.entries {
+		for _, e := range r.entries {
 			handedOver := func(cut generation.CutOff) bool {
-				return cut.Shard == ref.shard && cut.Node == r.id && cut.First <= e.Index && e.Index <= cut.Last
+				return cut.Shard == ref.shard && cut.Node == r.node && cut.First <= e.Index && e.Index <= cut.Last
 			}
-			knownCommitted, extends := e.Index <= readState(r.written.state).committed, ref.entries[e.Point].prev == end
+			knownCommitted, extends := e.Index <= r.committed, ref.entries[e.Point].prev == end
 			switch {
 			case kept[e.Point]:
 			case supplied[e.Point] && (knownCommitted || extends || precedes(end, e.Point) && !ref.losesCommitted(e.Point, kept, disks)):
-				ref.fail(salvageKeeps, "the plan ends %v at %v, and %v has entry %v", ref.shard, end, r.id, e.Point)
+				ref.fail(salvageKeeps, "the plan ends %v at %v, and %v has entry %v", ref.shard, end, r.node, e.Point)
 			case !slices.ContainsFunc(cutOff, handedOver):
-				ref.fail(salvageKeeps, "the plan drops entry %v of %v, and does not hand it to the operator", e.Point, r)
+				ref.fail(salvageKeeps, "the plan drops entry %v of %v, and does not hand it to the operator", e.Point, r.node)
 			}
 		}
 	}
 }
 
 // losesCommitted reports whether the log that ends at a point lacks an entry of the kept one that some disk knows to be committed.
-func (ref *referee) losesCommitted(end shard.Point, kept map[shard.Point]bool, disks []*replica) bool {
+func (ref *referee) losesCommitted(end shard.Point, kept map[shard.Point]bool, disks []stoppedLog) bool {
 	other := ref.chain(end)
-	return slices.ContainsFunc(disks, func(r *replica) bool {
-		committed := r.written.before(r.committedAtStop + 1)
+	return slices.ContainsFunc(disks, func(r stoppedLog) bool {
+		committed := r.before(r.committed + 1)
 		return kept[committed] && !other[committed]
 	})
 }
 
 // supplied returns the points at which a log could end that is made of these disks' entries, with no gap.
-func (ref *referee) supplied(disks []*replica) map[shard.Point]bool {
+func (ref *referee) supplied(disks []stoppedLog) map[shard.Point]bool {
 	var held []shard.Point
 	for _, r := range disks {
-		for _, e := range r.written.entries {
+		for _, e := range r.entries {
 			held = append(held, e.Point)
 		}
 	}

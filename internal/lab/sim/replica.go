@@ -27,8 +27,7 @@ type replica struct {
 	loss   dataLoss
 	conduct
 
-	floor           shard.Point // The committed entry that it was told of while its data was lost.
-	committedAtStop uint64      // What it knew as a salvage last stopped it.
+	floor shard.Point // The committed entry that it was told of while its data was lost.
 }
 
 func newReplica(n *machine, ref *referee) *replica {
