@@ -193,6 +193,9 @@ func (r row) record() *pb.Record {
 		Status: pb.MarketStatus(enum(pb.MarketStatus_value, "MARKET_STATUS_", r.Status)), Version: orZero(r.Version),
 		MarketVersion: orZero(r.MarketVersion), AskedBy: orZero(r.AskedBy), Blanket: orZero(r.Blanket),
 	}
+	if m.Kind = pb.RecordKind_RECORD_KIND_BET; r.Account == nil {
+		m.Kind = pb.RecordKind_RECORD_KIND_CHANGE
+	}
 	if r.Side != nil {
 		m.Bet = &pb.Bet{Selection: *r.Selection, Side: pb.Side(enum(pb.Side_value, "SIDE_", r.Side)), Price: *r.Price, Stake: *r.Stake}
 	}
