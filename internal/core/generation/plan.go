@@ -187,6 +187,11 @@ func (p *Plan) Name() topology.Generation {
 	return p.Generation
 }
 
+// IsFor reports whether there is a plan, and it is whole enough to say that it is one of this cluster's.
+func (p *Plan) IsFor(cluster string) bool {
+	return p.Name() != 0 && p.Registry != nil && p.Registry.Cluster == cluster
+}
+
 // Lineage returns the generation's summary, after those of its ancestors.
 func (p *Plan) Lineage() []Summary { return append(slices.Clone(p.Earlier), p.Summary) }
 

@@ -18,32 +18,57 @@ var ErrNewGeneration = errors.New("this node has applied the plan of a new gener
 
 var errNotStoppedByRun = errors.New("this node has restarted since the command stopped it, or another run has stopped it since: run the command again")
 
-// fence is which run of a command the node obeys.
+// fence knows which run of a command the node obeys, and keeps the replicas out of all else meanwhile.
 type fence struct {
+	node     *Node
 	run      uint64           // The last that stopped it, in this boot, or zero.
 	applying *generation.Plan // It is about to restart, to enter this.
 }
 
 // stopped reports whether the node keeps all messages and calls from its replicas.
-func (n *Node) stopped() bool { return n.fence.run != 0 || n.lineage.Next != nil }
+func (f *fence) stopped() bool { return f.run != 0 || f.node.lineage.Next != nil }
+
+// passes reports whether a replica may see a message. One on an empty disk only says that it is empty.
+func (f *fence) passes(m *shard.Message) bool {
+	_, isReport := m.Body.(*shard.Report)
+	return !f.stopped() && (isReport || !f.node.lineage.empty())
+}
+
+// whyAbsent says why the node takes no part in any shard, or returns "" if it does.
+func (f *fence) whyAbsent() string {
+	switch l := &f.node.lineage; {
+	case l.Next != nil && l.Next.Kind == generation.KindFounded:
+		return "it has saved the plan of a new generation, and waits for homeward found to be run again"
+	case l.Next != nil:
+		return "it has saved the plan of a new generation, and waits for homeward salvage to be run again"
+	case f.stopped():
+		return "homeward found or homeward salvage has stopped it: if that is no longer running, run it again, or restart the node"
+	case len(l.offers) > 1:
+		return "its disk is empty, and it hears the owners of two generations: stop the nodes that were given up"
+	case l.empty():
+		return "its disk is empty, and it has yet to hear an owner; a new cluster needs homeward found"
+	}
+	return ""
+}
 
 // Obey takes one step. Any may be repeated. done is called once all that the step has changed is on the disk.
 func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) {
+	f := &n.fence
 	var reply generation.Reply
 	var err error
 	switch {
-	case n.fence.applying != nil && (req.Step != generation.Apply || req.Generation != n.fence.applying.Generation):
+	case f.applying != nil && (req.Step != generation.Apply || req.Generation != f.applying.Generation):
 		err = errors.New("this node is restarting, to enter a new generation: try again")
 	case req.Step == generation.Peek:
 		done(generation.Reply{Saved: n.lineage.Saved}, nil)
 		return
 	case req.Step == generation.Apply && req.Generation != 0 && req.Generation == n.lineage.Current.Name():
 	case req.Step == generation.Stop && req.Run != 0:
-		n.stop(req.Run)
-	case req.Run == 0 || req.Run != n.fence.run:
+		f.stop(req.Run)
+	case req.Run == 0 || req.Run != f.run:
 		err = errNotStoppedByRun
 	case req.Step == generation.Release:
-		n.fence.run, n.reporter.stale = 0, true
+		f.run, n.reporter.stale = 0, true
 		n.out.log(Info, "the command that stopped this node has freed it")
 	case req.Step == generation.Read:
 		n.jobs.start(copyLane, func() {
@@ -51,11 +76,11 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 		}, func() { done(reply, err) })
 		return
 	case req.Step == generation.Save:
-		err = n.savePlan(req.Plan)
+		err = f.savePlan(req.Plan)
 	case req.Step == generation.Extend:
-		err = n.extend(req)
+		err = f.extend(req)
 	case req.Step == generation.Apply:
-		err = n.applyPlan(req)
+		err = f.applyPlan(req)
 	default:
 		err = fmt.Errorf("%q is not a step that this release knows", req.Step)
 	}
@@ -63,16 +88,17 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 		done(reply, err)
 		return
 	}
-	n.onceSynced(func(err error) {
+	f.onceSynced(func(err error) {
 		if err == nil && req.Step == generation.Stop {
-			reply, err = n.describeHoldings(req.Run)
+			reply, err = f.describeHoldings(req.Run)
 		}
 		done(reply, err)
 	})
 }
 
 // onceSynced waits for this turn's writes, which are made after the command that asked for them, and for all before.
-func (n *Node) onceSynced(then func(error)) {
+func (f *fence) onceSynced(then func(error)) {
+	n := f.node
 	n.asker.after(tickEvery, func() {
 		n.asker.await(obeyTimeout, func() bool { return n.writes.Len() == 0 }, func(synced bool) {
 			if synced {
@@ -84,16 +110,18 @@ func (n *Node) onceSynced(then func(error)) {
 	})
 }
 
-func (n *Node) stop(run uint64) {
-	if n.fence.run != run {
+func (f *fence) stop(run uint64) {
+	n := f.node
+	if f.run != run {
 		n.out.log(Warn, "an operator's command has stopped this node, to begin a new generation")
 	}
-	n.fence.run, n.reporter.stale = run, true
+	f.run, n.reporter.stale = run, true
 	n.eachShard(func(s *shard.Shard) { s.Abdicate(n.now) })
 }
 
-func (n *Node) describeHoldings(run uint64) (generation.Reply, error) {
-	if n.fence.run != run {
+func (f *fence) describeHoldings(run uint64) (generation.Reply, error) {
+	n := f.node
+	if f.run != run {
 		return generation.Reply{}, errNotStoppedByRun
 	}
 	own := n.cfg.Addresses[n.cfg.Self]
@@ -107,21 +135,24 @@ func (n *Node) describeHoldings(run uint64) (generation.Reply, error) {
 	return reply, nil
 }
 
-func (n *Node) savePlan(plan *generation.Plan) error {
+func (f *fence) savePlan(plan *generation.Plan) error {
+	n := f.node
 	l := &n.lineage
 	switch {
-	case plan == nil || plan.Generation == 0 || plan.Registry == nil || plan.Registry.Cluster != n.cfg.Cluster:
+	case !plan.IsFor(n.cfg.Cluster):
 		return errors.New("the plan is not one for this cluster")
 	case !l.empty() && plan.Parent != l.Current.Generation:
 		return fmt.Errorf("this node is of generation %v, which the plan does not follow", l.Current.Generation)
 	case !slices.Contains(plan.Signers, generation.Signer{Node: n.cfg.Self, Incarnation: n.disk.state.Incarnation}):
 		return errors.New("the plan was not made from this node's disk as it is now: run the command again")
 	}
-	n.saveLineage(generation.Saved{Current: l.Current, Next: plan, Joined: l.Joined})
+	l.save(generation.Saved{Current: l.Current, Next: plan, Joined: l.Joined})
+	n.reporter.stale = true
 	return nil
 }
 
-func (n *Node) extend(req generation.Request) error {
+func (f *fence) extend(req generation.Request) error {
+	n := f.node
 	slot, ok := n.cfg.slot(req.Shard)
 	switch {
 	case !ok || !n.cfg.Self.Site().IsRegion():
@@ -133,17 +164,18 @@ func (n *Node) extend(req generation.Request) error {
 }
 
 // applyPlan leaves the node as it is in memory, and so stopped, until it restarts.
-func (n *Node) applyPlan(req generation.Request) error {
+func (f *fence) applyPlan(req generation.Request) error {
+	n := f.node
 	plan := n.lineage.Next
 	if plan == nil || plan.Generation != req.Generation {
 		return fmt.Errorf("this node has not saved the plan of generation %v", req.Generation)
 	}
-	if n.fence.applying != nil {
+	if f.applying != nil {
 		return nil
 	}
-	n.fence.applying = plan
+	f.applying = plan
 	n.out.log(Warn, "this node enters a new generation", "generation", plan.Generation.String(), "kind", string(plan.Kind))
 	n.out.Writes = append(n.out.Writes, generation.Saved{Current: plan}.Write())
-	n.onceSynced(func(error) { n.asker.after(answerTime, func() { invariant.Must(ErrNewGeneration) }) })
+	f.onceSynced(func(error) { n.asker.after(answerTime, func() { invariant.Must(ErrNewGeneration) }) })
 	return nil
 }

@@ -33,8 +33,16 @@ type Config struct {
 	TokensLapsed func() bool
 }
 
-// atWitness reports whether this replica is a seat at the witness, which has no ledger.
+// A seat at the witness differs from a full replica in three ways, and each rule asks for the one that it depends on.
+
+// atWitness reports whether this replica is in the third site, which counts differently for release and for owning.
 func (c *Config) atWitness() bool { return !c.Self.Site().IsRegion() }
+
+// hasLedger reports whether it applies the log, and so can decide and answer.
+func (c *Config) hasLedger() bool { return !c.atWitness() }
+
+// trims reports whether its log may start after entry 1, so that it cannot send a laggard everything.
+func (c *Config) trims() bool { return c.atWitness() }
 
 // Peers is the node's view of the others. The replica judges no node for itself.
 type Peers interface {

@@ -11,7 +11,7 @@ func (o *outlook) role() (Role, topology.Epoch) {
 	switch {
 	case !o.trust.vouched():
 		return Unvouched, o.raft.epoch
-	case o.cfg.atWitness():
+	case !o.cfg.hasLedger():
 		return Seat, o.raft.epoch
 	case o.leading() != nil && o.tenure.serving:
 		return Owning, o.raft.epoch

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
@@ -105,6 +106,20 @@ func (sv *saver) unsync(last uint64) {
 		w := sv.pending.At(i)
 		w.last = min(w.last, last)
 	}
+}
+
+// holdsVote reports whether a vote is waiting for a write.
+func (sv *saver) holdsVote() bool {
+	isVote := func(m Message) bool {
+		_, ok := m.Body.(*Vote)
+		return ok
+	}
+	for i := range sv.pending.Len() {
+		if slices.ContainsFunc(sv.pending.At(i).held, isVote) {
+			return true
+		}
+	}
+	return false
 }
 
 // stuckFor returns how long the disk has had work and finished none. A disk that is slow,

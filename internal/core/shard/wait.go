@@ -221,7 +221,7 @@ func (o *outlook) peerFollowsAStranger() bool {
 
 // allEmpty reports whether every voter has lost its data, and has nothing left of the log.
 func (o *outlook) allEmpty() bool {
-	if o.log.last > 0 && !o.cfg.atWitness() {
+	if o.log.last > 0 && !o.cfg.trims() {
 		return false
 	}
 	return o.group.members.Everyone(func(n topology.NodeID) bool {

@@ -56,7 +56,7 @@ func (f *followers) trimPlace() Place {
 
 // onTrimPoint trims the witness's log, or restarts it at the trim point if it falls short.
 func (f *following) onTrimPoint(owner *peer, trim *TrimPoint) {
-	if trim == nil || !f.cfg.atWitness() {
+	if trim == nil || !f.cfg.trims() {
 		return
 	}
 	f.raft.mustAgree(trim.Place)
@@ -78,7 +78,7 @@ func (f *following) trimUnvouched(shared, trim Place) {
 // trimTo forgets the entries up to a trim point, as far as they are known here to be committed.
 func (f *following) trimTo(trim Place) {
 	index := min(trim.Index, f.raft.committed, f.log.synced)
-	if !f.cfg.atWitness() || index <= f.log.base.Index {
+	if !f.cfg.trims() || index <= f.log.base.Index {
 		return
 	}
 	if index < trim.Index {
