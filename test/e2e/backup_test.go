@@ -25,6 +25,8 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	original := old.place("north-1", early).Record
 	aborted := old.newBet(markets[2])
 	abortion := old.resolve("south-1", aborted)
+	behind := newFed()
+	await(t, "the feed", func() error { return old.readFeed("south-1", behind) })
 	succeeds(t, []string{"backup", folder, "--dir", old.options.Dir}, "Added")
 
 	// The second run meets a new epoch, and has to do without the first node that it tries.
@@ -34,6 +36,8 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	succeeds(t, []string{"backup", folder, "--dir", old.options.Dir}, "Added")
 	late := old.newBet(derby)
 	lateEpoch := old.place("south-1", late).Record.Epoch
+	ahead := newFed()
+	await(t, "the feed", func() error { return old.readFeed("south-1", ahead) })
 	stop()
 	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
 
@@ -43,7 +47,7 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	fails(t, []string{"backup", "--verify", folder}, "the backup is damaged")
 	fails(t, restore, "the backup is damaged")
 	mend()
-	succeeds(t, restore, "Restored", "market reopen --all")
+	succeeds(t, restore, "Restored", "verified through", "may be missing", "market reopen --all --halt")
 	fails(t, restore, "has been used")
 
 	restored.launch()
@@ -66,7 +70,13 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 		t.Errorf("a bet from after the backup got %v, and the old cluster had reached epoch %d", again, lateEpoch)
 	}
 	restored.operate("status", "It was restored from a backup")
-	fails(t, []string{"backup", folder, "--dir", restored.options.Dir}, "a restored cluster is a new one")
+
+	// Whoever has read no more than the backup holds carries on, and so does the backup itself.
+	restored.awaitCursorRefused("south-1", ahead, "is not in this ledger")
+	await(t, "an earlier cursor to go on", func() error { return restored.readFeed("south-1", behind) })
+	must(t, behind.reaches(derby, restored.ownerRead("south-1", derby).Position))
+	restored.operate("backup "+folder, "Added")
+	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
 
 	// It is a whole cluster: its registry is its own, and its witness votes and stands in.
 	restored.operate("token create new-wallet --role bets")

@@ -175,21 +175,18 @@ func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
 	c.fault("start", "south", "witness")
 	c.awaitFound("south", "intact")
 	c.awaitFound("witness", "empty")
-	// No node can be sure of the tokens now, so it is the status that names who is missing.
-	c.awaitRefusal("south-1", derby, "unavailable", "homeward status")
-	c.awaitRefusal("south-2", derby, "unavailable", "homeward status")
-	c.operate("recover --without north --without witness --yes --accept-loss", "0 of 4 shards take bets", "silent: north-1, north-2", "4 of 4 shards take bets")
+	c.salvage("north,witness")
 
-	c.awaitCursorRefused("south-1", lost, "a recovery has given up")
-	c.awaitCursorRefused("witness-1", lost, "a recovery has given up") // It has to ask South.
+	c.awaitCursorRefused("south-1", lost, "is not in this ledger")
+	c.awaitCursorRefused("witness-1", lost, "is not in this ledger") // It has to ask South.
 	last := c.accept("south-1", derby).Record
 	await(t, "an older cursor to go on", func() error { return c.readFeed("south-2", kept) })
 	must(t, kept.reaches(derby, last.Position))
 }
 
-func TestACursorGoesOnIfARecoveryGaveUpNoneOfItsRecords(t *testing.T) {
+func TestACursorGoesOnIfASalvageGaveUpNoneOfItsRecords(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it starts a cluster of its own, and recovers it")
+		t.Skip("it starts a cluster of its own, and salvages it")
 	}
 	c := start(t, rig.Options{})
 	c.acceptEverywhere("north-1")
@@ -205,9 +202,7 @@ func TestACursorGoesOnIfARecoveryGaveUpNoneOfItsRecords(t *testing.T) {
 	c.fault("start", "north", "witness")
 	c.awaitFound("north", "intact")
 	c.awaitFound("witness", "empty")
-	c.awaitRefusal("north-1", derby, "unavailable", "homeward status")
-	c.awaitRefusal("north-2", derby, "unavailable", "homeward status")
-	c.operate("recover --without south --without witness --yes --accept-loss", "4 of 4 shards take bets")
+	c.salvage("south,witness")
 
 	last := c.accept("north-1", derby).Record
 	await(t, "the cursor to go on", func() error {
@@ -241,7 +236,7 @@ func TestBackupAndExportGoRoundCutsAsBetsDo(t *testing.T) {
 	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
 }
 
-// Every node starts again on the disk that init made, so the second ledger counts its epochs as the first did.
+// A copy of the folder is founded too, so the second ledger has the same name, and counts its epochs as the first did.
 func TestNoReaderGoesOnInASecondLedger(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts two clusters of its own")
@@ -251,6 +246,7 @@ func TestNoReaderGoesOnInASecondLedger(t *testing.T) {
 	must(t, os.CopyFS(second.options.Dir, os.DirFS(first.options.Dir)))
 	folder, file := t.TempDir(), filepath.Join(t.TempDir(), "records")
 	run := func(c *cluster, bets int) (backup, export []string) {
+		must(t, os.WriteFile(filepath.Join(c.options.Dir, "unfounded"), nil, 0o600)) // So dev founds it.
 		c.launch()
 		c.createMarkets()
 		for range bets {
@@ -266,8 +262,7 @@ func TestNoReaderGoesOnInASecondLedger(t *testing.T) {
 	}()
 	backup, export := run(second, 10)
 	defer second.finish()
-	// What they say of it depends on whether the elections happened to fall alike.
-	fails(t, backup, "shard")
-	fails(t, export, "shard")
+	fails(t, backup, "is not in this ledger")
+	fails(t, export, "is not in this ledger")
 	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
 }

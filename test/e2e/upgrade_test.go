@@ -3,9 +3,11 @@ package e2e
 import (
 	"archive/zip"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,7 +44,31 @@ func TestTheDisksOfAnOldVersionOpenWithEveryRecord(t *testing.T) {
 		}
 		old.expectToCarryOn(c)
 		c.operate("token list", "old-wallet")
+		old.expectItsBackupToCarryOn(c)
 	})
+}
+
+// expectItsBackupToCarryOn adds to the old folder and restores that. The old cursor must go on there too, since no entry has moved.
+func (old recording) expectItsBackupToCarryOn(c *cluster) {
+	c.t.Helper()
+	folder := filepath.Join(old.dir, "backup")
+	text, err := os.ReadFile(filepath.Join(folder, "manifest.json"))
+	must(c.t, err)
+	var saved struct{ Cursor string }
+	must(c.t, json.Unmarshal(text, &saved))
+	since := func(c *cluster) []string {
+		return slices.DeleteFunc(slices.Sorted(strings.Lines(c.operate("export --after "+saved.Cursor))), func(line string) bool { return line[0] != '{' })
+	}
+	want := since(c)
+	must(c.t, expect(len(want) == newBets, "the old cursor is followed by %q", want))
+	c.operate("backup "+folder, "Added")
+
+	restored := initCluster(c.t, 2)
+	succeeds(c.t, []string{"restore", folder, "--config", restored.configFile()}, "Restored")
+	restored.launch()
+	c.t.Cleanup(restored.finish)
+	got := since(restored)
+	must(c.t, expect(slices.Equal(got, want), "after a restore, the old cursor is followed by %q", got))
 }
 
 func TestTheBackupOfAnOldVersionIsRestoredWithEveryRecord(t *testing.T) {
@@ -144,6 +170,9 @@ func (old recording) expectEveryRecordAt(c *cluster, node string) {
 		}
 	}
 }
+
+// newBets is how many expectToCarryOn places.
+const newBets = 6
 
 // expectToCarryOn requires that old keys get their old records, and new ones meet the old rules.
 func (old recording) expectToCarryOn(c *cluster) {

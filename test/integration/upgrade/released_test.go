@@ -48,6 +48,10 @@ func TestTheLastReleaseIsUpgradedUnderLoadWithOneStop(t *testing.T) {
 			revoked := c.clientWith(c.operateWith(older, "token create revoked --role bets"))
 			c.operateWith(older, "token revoke revoked")
 			before := c.place(wallet, "before")
+			harness.Await(t, "the load to be under way", func() error {
+				bets := strings.Count(c.operateWith(older, "export"), `"bet":`)
+				return harness.Expect(bets > 100, "the ledger has %d bets", bets)
+			})
 			readers := c.beginReaders(older)
 
 			t.Log("The new program checks every node while they run, and cannot be rolled in.")
@@ -168,7 +172,7 @@ func (c *cluster) mustKeepOut(older, newer string) {
 	c.install(older)
 	c.refuse(newer, "node restart --all", "no node was touched", "north-1", "witness-1")
 	c.Fault("kill", "north-2")
-	c.refuse(older, "serve --node north-2 --config "+c.configFile(), "newer")
+	c.refuse(older, "serve --node north-2 --config "+c.configFile(), "run the version that wrote it")
 	c.install(newer)
 	c.Fault("start", "north-2")
 	c.AwaitEveryCopy()
