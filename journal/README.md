@@ -10,6 +10,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
 - [A failover inside the 400 ms](failover.md): votes count as acknowledgements, and the first batch follows the grant.
 - [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
+- [One history under one name](one-history.md): generations, a hash chain and a floor, in place of eras, landmarks and rival registries.
 - [The operator's side of found and salvage](found-and-salvage.md): one typed next step, and a token that no crash can lose.
 - [One view of each peer](one-view.md), and one way to reach it: a slow part is never worse than a dead one.
 - [A path that cannot carry the load](congestion.md) is left to the log, one append at a time.

@@ -4,35 +4,28 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the README's [known issues](../../README.md#known-issues) and the tests that are expected to fail in step.
 
 ## Open
-- [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
-- [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [One full witness of three stops every shard](one-full-witness-of-three.md)
-- [A dead newcomer blocks the election after a power cut](a-dead-newcomer-blocks-the-election.md)
-- [Before protocol 10, a witness takes lagging witnesses for another ledger](lagging-witnesses-before-protocol-10.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [A region that is 900 ms away and a little behind needs over 10 s to take over](a-slow-start-over-a-long-path.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
-- [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
-- [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
-- [A merge of two recoveries removes a voter that was not drained](a-merge-removes-a-voter.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends](syncs-of-seconds-miss-the-limit.md)
-- [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
 - [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
 - [Behind HAProxy, an unread answer can hold up other calls of its kind](calls-of-a-kind-wait-behind-the-proxy.md)
-- [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
-- [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
-- [An older release's recovery can pass for a second ledger](an-old-recovery-passes-for-a-second-ledger.md)
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
 
 ## Lost data and wrong answers
+- [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
+- [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
+- [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
+- [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
 These, and all below, are mended.
 
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
@@ -109,6 +102,12 @@ These, and all below, are mended.
 - [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
 
 ## Stalls
+- [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
+- [A dead newcomer blocks the election after a power cut](a-dead-newcomer-blocks-the-election.md)
+- [Before protocol 10, a witness takes lagging witnesses for another ledger](lagging-witnesses-before-protocol-10.md)
+- [A merge of two recoveries removes a voter that was not drained](a-merge-removes-a-voter.md)
+- [An older release's recovery can pass for a second ledger](an-old-recovery-passes-for-a-second-ledger.md)
+- [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)
 - [An owner that could not search its index kept its shard](an-owner-that-cannot-search-keeps-its-shard.md)
 - [Slow answers shut the window](slow-answers-shut-the-window.md)
@@ -201,6 +200,7 @@ These, and all below, are mended.
 - [Beside an exhausted witness, one restart stopped shards for up to 18 s](a-restart-beside-an-exhausted-witness.md)
 
 ## Security
+- [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
 - [A node that cannot know of a revocation answers the token's local reads and feed](a-revoked-token-still-reads.md)
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)
 - [One malformed frame switched off the count of requests](one-frame-past-the-limit.md)

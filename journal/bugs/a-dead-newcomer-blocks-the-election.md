@@ -1,6 +1,8 @@
 # A dead newcomer blocks the election after a power cut
 
-**Open.** Every voter is up and intact, but the shards that were moving to a dead node have no owner. Start that node, or run the `recover --without` that `status` gives. Nothing is lost.
+**Mended.** The wait is now for good only if the silent newcomers are enough to have run the shard by themselves, and otherwise for 2 s. That tells this bug from the script `old-voters-wait-for-the-new`, which still elects nobody. With fewer newcomers, some old voter was in every majority, so the wait protected nothing that old disks in every site would not lose anyway. The tests are `TestADeadNewcomerLetsTheVotersElectAfterAPowerCut`, `TestWhatAnElectionByEveryoneWaitsForAmongNewcomers`.
+
+The rest of this page is from while it was open. Every voter is up and intact, but the shards that were moving to a dead node have no owner. Start that node, or run the `recover --without` that `status` gives. Nothing is lost.
 
 ## How it showed
 A tester of the core found it with real nodes. A node that was being added died while it was a learner. Later the power was cut.

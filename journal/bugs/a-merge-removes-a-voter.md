@@ -1,6 +1,8 @@
 # A merge of two recoveries removes a voter that was not drained
 
-**Open.** A node is removed while it is still a voter, so its shards have one voter fewer until they have moved. No answer was seen to be wrong. `status` shows the shards that are short of a copy.
+**Mended.** Registries are never merged. Each of the [generations](../one-history.md) has one log of its own. The tests are `TestASalvageKeepsTheChangesThatTheNodesKnowOf`.
+
+The rest of this page is from while it was open. A node is removed while it is still a voter, so its shards have one voter fewer until they have moved. No answer was seen to be wrong. `status` shows the shards that are short of a copy.
 
 ## How it showed
 By reading, and then in the simulator. South recovers without North, and then drains and removes south-2. North later recovers without South, knowing nothing of that, so in its logs south-2 still votes.

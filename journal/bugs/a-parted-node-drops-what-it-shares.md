@@ -1,6 +1,8 @@
 # A node whose log has parted gives up what it shares with the cluster too
 
-**Open.** `recover --accept-loss` goes on without bets that both regions had synced, although one region's disk is sound. It lists their shards. The bets are in that node's `data/set-aside/`, and no command brings them back.
+**Mended.** No node sets a log aside any more. With [generations](../one-history.md), one that was given up keeps its disk in place, and a salvage can go on from it. The tests are `TestNodesOfTwoGenerationsExchangeOnlyThatFact`, and the stories in `internal/lab/sim/testdata/losses.table`.
+
+The rest of this page is from while it was open. `recover --accept-loss` goes on without bets that both regions had synced, although one region's disk is sound. It lists their shards. The bets are in that node's `data/set-aside/`, and no command brings them back.
 
 ## How it showed
 The outside check found it with real nodes, in the scenario `histories`. South had been given up, and returned. It set its disk aside, and lost power before it had fetched the log again.

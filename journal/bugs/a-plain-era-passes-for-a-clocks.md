@@ -1,6 +1,8 @@
 # A second ledger of an earlier build can pass for a recovered one
 
-**Open.** A node that such a ledger's owner contradicts sets its log aside and follows, where it should stop. The true log stays in `data/set-aside/`.
+**Mended.** Eras are gone, and no epoch makes a node give up its log. See [generations](../one-history.md). The tests are `TestAReplicaStopsRatherThanMixTwoHistories`.
+
+The rest of this page is from while it was open. A node that such a ledger's owner contradicts sets its log aside and follows, where it should stop. The true log stays in `data/set-aside/`.
 
 ## How it showed
 

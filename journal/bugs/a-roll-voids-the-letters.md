@@ -1,6 +1,8 @@
 # A roll of the authority voids the letters of introduction
 
-**Open.** A node that was away turns every member away, and `status` blames its links. Nothing is lost. Give it the new `homeward.toml`, and restart it.
+**Mended.** Letters are gone. A newcomer introduces itself under its own certificate, which the roll has renewed. See [generations](../one-history.md). The tests are `TestWhichIntroductionsAreNews`, `TestASiteThatMissedAReplacementMeetsTheNewcomer`.
+
+The rest of this page is from while it was open. A node that was away turns every member away, and `status` blames its links. Nothing is lost. Give it the new `homeward.toml`, and restart it.
 
 ## How it showed
 A tester of the operator's tools found it with real nodes. While witness-1 was down, both other nodes were replaced, and the authority was rolled.

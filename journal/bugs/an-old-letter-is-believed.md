@@ -1,6 +1,8 @@
 # A node with an empty disk believes a removed node's old letter
 
-**Open.** It takes the removed node as a peer, and takes its old registry, until it hears a member. It does not count that registry as current meanwhile.
+**Mended.** An empty disk takes no registry until it has taken its generation from an owner, and a removed node owns nothing. Letters are gone: see [generations](../one-history.md). The tests are `TestANodeWithAnEmptyDiskTurnsARemovedNodeAway`, `TestWhichGenerationAnEmptyDiskTakes`.
+
+The rest of this page is from while it was open. It takes the removed node as a peer, and takes its old registry, until it hears a member. It does not count that registry as current meanwhile.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # An older release's recovery can pass for a second ledger
 
-**Open.** A node that `recover` gave up returns, and stops with "no recovery explains it", where it should set its log aside and catch up. It keeps its data. Nothing is lost that was not listed.
+**Mended.** Eras are gone, and no node runs beside an earlier release. See [generations](../one-history.md). The tests are `TestASalvageSharesNoEpochWithARecoveryThatItKnowsNothingOf`.
+
+The rest of this page is from while it was open. A node that `recover` gave up returns, and stops with "no recovery explains it", where it should set its log aside and catch up. It keeps its data. Nothing is lost that was not listed.
 
 ## How it showed
 A tester of the operator's tools found it with real nodes, halfway through an upgrade from `73b537c`. A recovery that lost nothing elected an upgraded node. That was taken back to the older release, and won a second recovery, with `--accept-loss`.

@@ -1,6 +1,8 @@
 # Before protocol 10, a witness takes lagging witnesses for another ledger
 
-**Open.** A safe majority elects nobody, and `recover` may ask for `--accept-loss` although only a minority is dead. Nothing is lost.
+**Mended.** Eras are gone, so a vote counts whatever its log has been through. See [generations](../one-history.md). The tests are `TestMandates`, and `losses.table`.
+
+The rest of this page is from while it was open. A safe majority elects nobody, and `recover` may ask for `--accept-loss` although only a minority is dead. Nothing is lost.
 
 ## How it showed
 It is what remains of [a bug that protocol 10 mends](a-witness-disowns-lagging-witnesses.md). It takes two recoveries, two witnesses of three that missed the second, and then an outage that leaves the third with the longest log.

@@ -1,6 +1,8 @@
 # A node with no room to set one log aside keeps restarting
 
-**Open.** It restarts every 2 s, so a stopped shard of which it has the only copy cannot be recovered. `status` does not say why, and may advise giving the node up. That would lose those bets, with consent. Making room loses nothing.
+**Mended.** No node sets a log aside any more, so none needs room for that. See [generations](../one-history.md). The tests are `TestNodesOfTwoGenerationsExchangeOnlyThatFact`.
+
+The rest of this page is from while it was open. It restarts every 2 s, so a stopped shard of which it has the only copy cannot be recovered. `status` does not say why, and may advise giving the node up. That would lose those bets, with consent. Making room loses nothing.
 
 ## How it showed
 A tester of [the fix that sets one log aside](a-cut-short-recovery-costs-other-shards.md) found it with real nodes. North had been overruled in one shard, and had less room than that shard's log. Before that fix, the same faults lost the bets outright.

@@ -13,7 +13,7 @@ Two restores of one backup could share their epochs likewise. The pages excused 
 
 ## Fix
 
-Two such recoveries may run on disks that remember nothing, so no counter can keep them apart. Each now draws an [era](../../docs/architecture.md#eras) at random, from its boot's random id.
+Two such recoveries may run on disks that remember nothing, so no counter can keep them apart. Each now draws an era at random, from its boot's random id.
 A smaller jump, or microseconds, would have passed the first test and left the clock in charge.
 
 Without a clock the later recovery may have the lower epochs. That had four consequences:

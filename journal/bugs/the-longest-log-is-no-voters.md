@@ -14,7 +14,7 @@ Only a voter could stand, no node votes for a shorter log than its own, and a re
 
 ## Fix
 
-A recovery that accepts loss may now [reseat](../../internal/core/shard/reseat.go) the shard. If the voters have not used the permission within a second, the node with the best log asks the whole cluster for its votes.
+A recovery that accepts loss may now reseat the shard. If the voters have not used the permission within a second, the node with the best log asks the whole cluster for its votes.
 It then writes an entry that names new voters, and recovers among those. No recovery goes on with a shorter log while another node could do that.
 
 Two rules keep out a second ledger. The nodes that do not vote must be too few to be a majority of any set of voters, since nobody knows which set was the last. And each node that

@@ -1,6 +1,8 @@
 # Two ledgers wait for an operator
 
-**Open.** A node that `recover` gave up may return with its disk. But if it holds a ledger from a recovery of its own, and no safe majority holds the other, its shards stay stopped until an operator empties one side. Nothing is lost.
+**Mended.** Two salvages that knew nothing of each other make two [generations](../one-history.md), which never take part in each other's elections. The status names the nodes to empty. The tests are `TestNodesOfTwoGenerationsExchangeOnlyThatFact`, and `losses.table`.
+
+The rest of this page is from while it was open. A node that `recover` gave up may return with its disk. But if it holds a ledger from a recovery of its own, and no safe majority holds the other, its shards stay stopped until an operator empties one side. Nothing is lost.
 
 ## How it showed
 In the scenario `histories` of [the outside check](../../test/promises/README.md), with `seed=434824370`. After three recoveries, each after a power cut, a fourth refused with "two ledgers".

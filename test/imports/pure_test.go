@@ -11,13 +11,13 @@ import (
 var pure = []string{
 	"internal/core/ledger", "internal/core/lease", "internal/core/quorum", "internal/core/shard", "internal/core/peers", "internal/core/placement",
 	"internal/base/protocol", "internal/base/topology", "internal/base/wire", "internal/core/keyed", "internal/base/invariant", "internal/base/fifo",
-	"internal/core/node", "internal/core/registry", "api/admission",
+	"internal/core/node", "internal/core/registry", "internal/core/generation", "api/admission",
 }
 
 // harmless lists what else they may import. It is a list of what is allowed, so
 // that a new import has to be thought about.
 var harmless = []string{
-	"bytes", "cmp", "encoding/binary", "errors", "fmt", "iter", "maps", "math", "math/bits", "slices", "sort",
+	"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "math/bits", "slices", "sort",
 	"strconv", "strings", "time", "unsafe",
 	"github.com/google/btree", "github.com/zeebo/xxh3", "go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb", "go.etcd.io/raft/v3/tracker",
 }
@@ -26,6 +26,7 @@ var harmless = []string{
 var exceptions = map[string][]string{
 	"internal/core/shard/raft.go":        {"io", "log"},
 	"internal/core/registry/registry.go": {"encoding/json"}, "internal/core/registry/change.go": {"encoding/json"},
+	"internal/core/generation/plan.go": {"encoding/json"},
 }
 
 // durations is all that the core may take from package time.

@@ -78,7 +78,7 @@ func TestARestartThatCanWaitIsTakenOnlyWhileEveryNodeIsSound(t *testing.T) {
 func TestTheStatusSaysThatTheDiskIsFullAsSoonAsTheReplicasKnow(t *testing.T) {
 	disk := new(fakeDisk)
 	n := &Node{view: new(peers.View), cfg: new(Config), out: &Effects{Outbox: *newOutbox()}, roster: &roster{Registry: new(registry.Registry)}}
-	n.jobs = newJobs(n.out, 0)
+	n.fence.node, n.jobs = n, newJobs(n.out, 0)
 	n.disk = newDiskWatch(disk, &n.jobs, n.out)
 	for _, full := range []bool{true, false} {
 		disk.state.Full, n.now.Mono = full, n.now.Mono.Add(inspectEvery)

@@ -47,7 +47,7 @@ func TestHowEachReplicaEntersAGeneration(t *testing.T) {
 		"a laggard":                  {south, plan, kept[:3], kept[2].Place(), false},
 		"an empty signer":            {south, plan, nil, Root, false},
 		"the same points, elsewhere": {south, plan, chain(kept[:2], "other", 1, 6), endOf(chain(kept[:2], "other", 1, 6)), false},
-		"a witness beyond a gap":     {witness, with(func(s *Start) { s.Restart = true }), chain(kept, "lost", 1, 9), opening, false},
+		"a witness beyond a gap":     {witness, with(func(s *Start) { s.Restart, s.InBoth = true, s.End }), chain(kept, "lost", 1, 9), opening, false},
 		"a disk damaged since":       {south, with(func(s *Start) { s.Incarnation = 8 }), kept[:3], kept[2].Place(), true},
 		"one that joined later":      {south, with(func(s *Start) { s.Joined = true }), nil, Root, true},
 	} {

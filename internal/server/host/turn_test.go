@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -12,10 +13,10 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -265,13 +266,15 @@ func TestALaneStartsNoMoreThanItsWidth(t *testing.T) {
 	}
 }
 
-func TestASecondLedgerHoldsADiskThatTookNoChangeAtAll(t *testing.T) {
-	if knownissue.StillFails(t, "the-guard-has-blind-spots", `the next start gives <nil>`) {
-		return
-	}
-	w := newWorld(t, north)
+// No hold can be left on such a disk. The next boot may have forgotten that its last entries are committed, and let them be replaced.
+func TestASecondLedgerDestroysNothingOnADiskThatTookNoChangeAtAll(t *testing.T) {
+	w, id := newWorld(t, north), topology.Shards(1)[0]
 	h, fs := w.open(), w.options.Storage.FS.(*memfs.FS)
-	w.write(h, 3, nil)
+	store := func(h *Host, epoch topology.Epoch, key ledger.HaltID) {
+		h.write([]shard.Write{{Shard: id, Entries: []shard.Entry{shard.Link(shard.Root, epoch, ledger.Opening(id, key, 0, 1))}}})
+		w.runner.Advance(0)
+	}
+	store(h, 1, "answered")
 	fs.Intercept(func(op memfs.Op) error {
 		if slices.Contains([]memfs.Kind{memfs.OpCreate, memfs.OpWrite, memfs.OpRename}, op.Kind) {
 			return syscall.EROFS
@@ -283,7 +286,15 @@ func TestASecondLedgerHoldsADiskThatTookNoChangeAtAll(t *testing.T) {
 		t.Fatal(err)
 	}
 	fs.Intercept(nil)
-	if _, err := Open(w.options); !strings.Contains(fmt.Sprint(err), "erase nothing") {
-		t.Errorf("the next start gives %v", err)
+	h = w.open()
+	store(h, 2, "the-other-ledgers")
+	store(h, 3, "a-later-owners") // What it has taken in this boot, it knows the fate of.
+	f, err := fs.Durable().Open(w.options.Storage.Dir + "/set-aside/replaced.jsonl")
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept, err := io.ReadAll(f)
+	if err != nil || strings.Count(string(kept), "\n") != 1 || !strings.Contains(string(kept), `"RequestID":"answered"`) {
+		t.Errorf("it has kept %q, %v", kept, err)
 	}
 }

@@ -38,6 +38,9 @@ type Disk struct {
 	tasks     *background.Group
 	scrubber  *background.Job // Of the small files. The log has its own.
 
+	// inherited is how much of each replica's log is from before this boot. Only the queue uses it. See keepReplaced.
+	inherited map[topology.ShardID]uint64
+
 	damage  atomic.Pointer[error] // The first that was given up on since Open.
 	markets atomic.Int64          // See Earmark.
 
@@ -85,6 +88,7 @@ func (d *Disk) QueuedBytes() int {
 // append stores one group of writes. Only the queue calls it.
 func (d *Disk) append(ws []shard.Write) error {
 	defer d.markFile.schedule()
+	d.keepReplaced(ws)
 	return d.log.Append(ws)
 }
 

@@ -93,7 +93,7 @@ func (dir directory) open(want identity) (*Disk, error) {
 	if err := dir.checkNotHeld(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	d := &Disk{dir: dir, lock: lock, logger: dir.logger}
+	d := &Disk{dir: dir, lock: lock, logger: dir.logger, inherited: map[topology.ShardID]uint64{}}
 	d.queue = newQueue(dir.runner, d.append)
 	if err := d.loadLines(); err != nil {
 		return nil, errors.Join(err, lock.Close())

@@ -1,0 +1,64 @@
+# One history under one name
+
+**This stands.** It replaces eras, landmarks, reseating, rival registries, setting a parted log aside, and letters of introduction.
+
+- **Decision.** A generation names one history, and within one nothing committed is given up. Loss is accepted by one plan, made in one place. The log is a hash chain.
+- **What settled it.** Known issues had gone from 17 to 25 to 34 while we added guards. By keyword, 41 of the 65 mended bugs that lost data or gave a wrong answer were in that machinery.
+- **Price.** A node that was given up must be emptied. Sound shards stop during a salvage. Tokens are made again. Each entry has 32 more bytes. The upgrade takes one stop.
+
+## The problem
+`recover --accept-loss` let each of 48 shards elect an owner from whatever was left, under the same cluster name. A node that it gave up could return with its disk, after any number of
+recoveries that knew nothing of each other. Everything listed above existed to tell those histories apart afterwards, in the election, the append, the witness's trim, the healer, the index, the registry,
+the cursor and the backup. Each was a guess from partial evidence, and each fix showed the next case.
+
+## Options
+| | Built | Outcome |
+| --- | --- | --- |
+| More guards | For three rounds | See above |
+| Delete eras, and keep `--accept-loss` | No | Two owners can share an epoch |
+| Delete eras, and keep only the lossless `recover` as it was | As a model | **Loses bets.** A wiped voter's forgotten vote elects a candidate in a higher epoch, while the recovery's grant lets that voter help commit. 900 seeds had passed that way |
+| No loss at all without a backup | No | An operator with one good region would wait for a restore, and lose everything since the backup |
+| A generation, and a salvage in place | Yes | Chosen |
+
+## Choices within it
+**The hash is in the entry's data.** The other place was a field of the segment's record. In the data, the segments, the healer, the scrubber, backups and the simulator's disk needed no change, and
+Raft carries it for us. The cost is that Raft opens an epoch with an empty entry, which we fill in before it is stored. A test pins that.
+
+**An old entry's hash leaves out the cluster's id.** With the id in it, a restored cluster, which has another id, could not check the first chained link. So a cursor at an old entry still checks the id itself.
+
+**No turn reads the disk for a hash.** The state has the hash at the commit index and at the base, and memory has all from there on. Two things need an older one: a trim point while a region
+lags, and the check of a restarted witness. Both ask for a read, and go on meanwhile with an earlier place. We considered putting the hash in every acknowledgement, which is 32 bytes in
+18,000 messages a second, for a case that is rare. Hashes in the segments' footers would have changed that format, and still needed a read.
+
+**Votes and acknowledgements carry no hash.** The chain is checked where data moves. To be vouched for, a full replica must link the entry that names its boot to its own log, so it cannot
+pass a fork. A witness skips, so the owner shows it the hash at its commit index. A vote for a candidate of another ledger changes no log, and the first append stops the voter.
+
+**The generation is in each packet, and not in the handshake.** An empty disk takes a generation while its connections are up. With the handshake it would have had to redial, and a frame could have crossed in between.
+It costs 9 bytes a packet. The simulator gets the rule for free, since it runs the same code.
+
+**The plan is kept in the log,** as the state of a shard that does not exist. A file of its own could be lost or rolled back apart from the log, and each such pair would have been a case. In the log it is
+ordered with the replicas' writes, so "before it saves anything else" needs no wait.
+
+**Replicas enter a generation as they boot.** Applying a plan is one write and a restart. Doing it in a running node would have meant resetting the ledger's draft, the registry, the routes and the gateway's tokens.
+
+**The first election is an ordinary one.** We first meant to give each replica a standing permission to recover without the dead seats. But a region that is put back to just after the salvage would
+have that permission again. So the command passes on a normal `recover`, which lapses.
+
+**Letters of introduction went.** An empty disk now takes its registry only from an owner, which ends the harm in believing an old letter. A caller with a good certificate, under a name that the reader
+has never known, now introduces itself. One whose name the reader has as removed is never believed. What that gives up: a reused name cannot meet a node that missed its second add, until a member tells that node.
+
+**A dead newcomer.** Waiting for silent newcomers protects against old disks in every site only if the newcomers could have run the shard by themselves. So the wait is now unbounded only then.
+The script in which all the old voters are put back still elects nobody.
+
+**Control messages stay hand-written.** With the gates gone, those that no beat sends are about 80 lines. Protobuf would have added more than that, and a field that an old node ignores in a vote needs a gate anyway.
+The new ones, the plan and the steps of a salvage, are JSON.
+
+## What we got wrong
+- **"The highest epoch, then index" can cut an answered bet.** Spin found it within minutes: it is figure 8 of the Raft paper, with the winning logs lost. The plan now takes the highest log that has every entry which
+  some disk knows to be committed. If no disk knows, the entry may still be cut, and is then exported.
+- **A witness that restarted at the plan's end** passed for a copy of entries that one disk alone had held, so a retry was answered from one copy. Seeds 71 and 109 showed it. It now restarts where both regions last had the log.
+- **A recovery's candidate must be intact,** since an owner counts its own copy. The design had only said that of the voters for whom the grant vouches. Spin loses an entry without it.
+- We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Such a run is dropped, and so replayed.
+
+## When to decide again
+If operators find that they salvage often enough for the stop of sound shards to hurt, plan by shard. If old disks in two sites turn out to be common, have `recover` check the archive's heads.
