@@ -1,7 +1,6 @@
 /*
  * Replacing voters, and what the former ones can do afterwards. It mirrors Tally in
- * internal/core/lease/mandate.go; members.go, Retire and mayHaveMoved in
- * internal/core/shard; and the warning in internal/survey/recovery.go.
+ * internal/core/lease/mandate.go, and members.go, vouch.go and mayHaveMoved in internal/core/shard.
  *
  * The shard swaps one voter in North, then one in South, then the witness, up to SWAPS
  * of them. A swap is two entries: after the first, the old and the new voters both
@@ -10,8 +9,7 @@
  *
  * Every log is a prefix of that one ledger, so it is just a length. In every state we
  * ask who could win an election, going only by what its own disk says. If such a
- * replica lacks a committed entry, it would begin a second ledger. That is allowed only
- * with ACCEPT_LOSS, and only if the operator was warned about this shard. The races within
+ * replica lacks a committed entry, it would begin a second ledger. The races within
  * an election, and within vouching, are left to release.pml and outsider.pml.
  */
 
@@ -19,6 +17,11 @@
 
 #ifndef SWAPS
 #define SWAPS 2
+#endif
+
+/* The set of nodes that may take a floor. Any other catches up in one step, which leaves it more choices. */
+#ifndef REBUILDING
+#define REBUILDING 255
 #endif
 
 /* The founders come first, and then one newcomer for each swap. */
@@ -43,19 +46,19 @@
 
 /* On disk. A node that is down is one that takes no steps. */
 byte log[NODES];
-byte amnesiac; /* Knows that it has lost data. */
+byte floorOf[NODES]; /* Zero once its log is that long. */
+byte amnesiac;       /* Knows that it has lost data. */
 
 /* Known to the checker alone. */
 byte committed;
 byte old; /* Has lost data, and does not know it. */
 byte bad; /* The disks that the fault model counts. They lie in one site. */
 
+hidden byte i, holders, known, votes, vouched, ahead;
+hidden byte one_ledger, one_running_ledger;
+
 /* A restart that loses nothing only takes choices away, so it is left out. */
 #define VOUCHED (~old & ~amnesiac)
-
-hidden byte i, holders, candidate, known, registry, votes, needed, newest, warned;
-hidden short answering;
-hidden byte one_ledger, one_recovery, later, knows, side;
 
 /* ---- The cluster goes on ---- */
 
@@ -71,17 +74,31 @@ inline commit() {
 }
 
 /* Up to the last committed entry, or the one after. A replica that had lost data is vouched for. */
-inline catchUp(ahead) {
-	HAS(MEMBERS, me) && log[me] <= committed + ahead && committed + ahead <= LAST ->
-	printf("%d syncs up to entry %d\n", me, committed + ahead);
-	log[me] = committed + ahead;
+inline catchUp(more) {
+	HAS(MEMBERS, me) && log[me] <= committed + more && committed + more <= LAST ->
+	printf("%d syncs up to entry %d\n", me, committed + more);
+	log[me] = committed + more;
+	floorOf[me] = 0;
 	leave(old); leave(amnesiac); leave(bad);
 	commit()
 }
 
+/* The entry that names an amnesiac's boot follows all that had committed when it lost its data. From then
+ * on its disk counts as good, so one in another site may go bad while its log is still empty. */
+inline takeFloor() {
+	HAS(MEMBERS & amnesiac & REBUILDING, me) && log[me] < committed ->
+	printf("%d takes entry %d as its floor\n", me, committed);
+	floorOf[me] = committed;
+	leave(amnesiac); leave(bad)
+}
+
 /* ---- Disks ---- */
 
+#ifdef OLD_ANYWHERE
+#define MAY_GO_BAD true
+#else
 #define MAY_GO_BAD WITHIN(bad, MY_SITE)
+#endif
 
 /* Nobody vouches for a former voter, so nobody can wait for that either. Erasing its
  * disk is no fault: it is what an operator does with a machine that has left. */
@@ -92,19 +109,20 @@ inline catchUp(ahead) {
 #endif
 
 inline wipe() {
-	(ANY_TIME || MAY_GO_BAD) && (log[me] > 0 || HAS(old, me)) ->
+	(ANY_TIME || MAY_GO_BAD) && (log[me] > 0 || floorOf[me] > 0 || HAS(old, me)) ->
 	printf("%d is wiped\n", me);
-	log[me] = 0;
+	log[me] = 0; floorOf[me] = 0;
 	join(amnesiac); leave(old);
 	bad = (ANY_TIME -> bad & ~ONE(me) : bad | ONE(me))
 }
 
 /* Any earlier copy of the disk, even one from before it retired. A replica that was empty or retired
- * on that copy counts as old too, once a peer has told it of the rollback. */
+ * on that copy counts as old too, once a peer has told it of the rollback. A floor on that copy
+ * would only take choices away. */
 inline rollBack(n) {
-	MAY_GO_BAD && (n < log[me] || n == log[me] && HAS(amnesiac, me)) ->
+	MAY_GO_BAD && (n < log[me] || n < floorOf[me] || n == log[me] && HAS(amnesiac, me)) ->
 	printf("%d is rolled back to entry %d\n", me, n);
-	log[me] = n;
+	log[me] = n; floorOf[me] = 0;
 	join(old); join(bad); leave(amnesiac)
 }
 
@@ -140,14 +158,6 @@ inline retire() {
 #endif
 #define MAYBE_KNOWN(r) (log[r] < committed -> log[r] : committed)
 
-/* Nodes that an operator has just surveyed have gossiped, and so share one registry.
- * Otherwise a node has only its own, which may be of any age. */
-#ifdef ACCEPT_LOSS
-#define OLDEST_REGISTRY NEWEST_REGISTRY
-#else
-#define OLDEST_REGISTRY 0
-#endif
-
 #define INTACT (votes & ~amnesiac)
 
 #ifdef NO_INTACT /* The rule that let a second ledger begin. */
@@ -156,141 +166,77 @@ inline retire() {
 #define UNANIMOUS WITHIN(VOTING(known), INTACT)
 #endif
 
-/* The operator names every node that is dead or has lost its data. With NAMED_YET_INTACT,
- * north-1 is named too, because it has lost the data of some other shard. */
-#ifdef NAMED_YET_INTACT
-#define GIVEN_UP (~answering | amnesiac | ONE(0))
+/* The operator gives up on every node that is dead or has lost its data. A recovery promises
+ * nothing if a remaining disk is old unnoticed. Those given up on may be. */
+#if !defined(RECOVER)
+#define REMAINING 0
+#elif defined(NO_INTACT_MAJORITY)
+#define REMAINING (votes & ~old)
+#elif defined(NO_GOOD_DISKS)
+#define REMAINING INTACT
 #else
-#define GIVEN_UP (~answering | amnesiac)
+#define REMAINING (INTACT & ~old)
 #endif
-#if defined(ACCEPT_LOSS) || defined(NO_INTACT_MAJORITY)
-#define RECOVERY (WITHIN(VOTING(known), votes | GIVEN_UP) && QUORUM(votes, known))
+#define ELECT(set) (HAS(set, me) && QUORUM(set, known))
+
+#ifdef NO_FLOOR_FOR_VOTES
+#define COVERS(v) (log[v] <= log[me])
 #else
-#define RECOVERY (WITHIN(VOTING(known), votes | GIVEN_UP) && QUORUM(INTACT, known))
+#define COVERS(v) (log[v] <= log[me] && (v == me || floorOf[v] <= log[me]))
+#endif
+#ifdef NO_FLOOR_FOR_STANDING
+#define MAY_STAND true
+#else
+#define MAY_STAND (floorOf[me] <= log[me])
 #endif
 
-/* mayHaveMoved: those that the candidate's registry wants, and that are not its voters,
- * must know of no change of members that it lacks. */
-inline ask() {
-	needed = 0;
-#ifndef NO_ASKING
-	for (i : 0 .. NODES - 1) { needed = needed | (SURELY_KNOWN(i) > log[candidate]) << i }
-	needed = needed & PLACED(registry) & ~VOTING(known);
+/* mayHaveMoved. Of the nodes that placement wants and that are not its voters, some know of a change of members
+ * that the candidate lacks. If it hears one, it does not stand. If all are silent, it waits only if they could
+ * be a majority of the seats.
+ *
+ * A registry may be so old that it wants no newcomer, so the covered faults are checked with no such wait. The
+ * wait is for OLD_ANYWHERE, where every voter may be put back to a snapshot whose registry names the newcomers. */
+#if defined(OLD_ANYWHERE) && !defined(NO_ASKING)
+#define WAITS MAJORITY(ahead & PLACED(NEWEST_REGISTRY) & ~VOTING(known))
+#else
+#define WAITS false
 #endif
-#ifdef RECOVER
-	needed = needed & ~GIVEN_UP
+
+/* Entries may then be lost. But those that have them must be too few to go on beside the winner. */
+inline checkWinner() {
+	printf("%d wins with %d entries of %d, and the votes %d\n", me, log[me], committed, votes & VOTING(known));
+#ifdef OLD_ANYWHERE
+	check(one_running_ledger, !QUORUM(holders & ~VOTING(known), committed))
+#else
+	check(one_ledger, false)
 #endif
 }
-
-/* The command warns unless the voters, as the best informed node knows them, are mostly intact. */
-inline warn() {
-#ifdef ACCEPT_LOSS
-	newest = known;
-	for (i : 0 .. NODES - 1) { newest = (HAS(answering, i) && SURELY_KNOWN(i) > newest -> SURELY_KNOWN(i) : newest) }
-	warned = !QUORUM(answering & ~amnesiac, newest)
-#else
-	warned = false
-#endif
-}
-
-#ifdef RECOVER
-#define MANDATE (RECOVERY && !needed)
-#else
-#define MANDATE (HAS(VOUCHED, candidate) && QUORUM(votes & VOUCHED, known) || UNANIMOUS && !needed)
-#endif
 
 /* More votes never hurt, so the candidate gets every vote that its log deserves. */
-inline stand() {
-	votes = 0;
-	for (i : 0 .. NODES - 1) { votes = votes | (log[i] <= log[candidate]) << i }
-	votes = votes & answering;
-	for (known : SURELY_KNOWN(candidate) .. MAYBE_KNOWN(candidate)) {
-		for (registry : OLDEST_REGISTRY .. NEWEST_REGISTRY) {
-			ask();
-			warn();
-			if
-			:: HAS(VOTING(known) & answering, candidate) && MANDATE && !warned ->
-				printf("%d wins with %d entries of %d, and the votes %d\n", candidate, log[candidate], committed, votes & VOTING(known));
-				check(one_ledger, false)
-			:: else
-			fi
-		}
-	}
-}
-
-/* A recovery promises nothing if a remaining disk is old. Those given up on may be. */
-#ifdef NO_GOOD_DISKS
-#define MAY_REMAIN true
-#else
-#define MAY_REMAIN !(answering & old)
-#endif
-
 inline elect() {
-	log[me] < committed ->
-	candidate = me;
-#ifdef RECOVER
-	for (answering : 0 .. ONE(NODES) - 1) {
+	log[me] < committed && MAY_STAND ->
+	votes = 0; ahead = 0; holders = 0; vouched = VOUCHED & 255;
+	for (i : 0 .. NODES - 1) {
+		votes = votes | COVERS(i) << i;
+		ahead = ahead | (SURELY_KNOWN(i) > log[me]) << i;
+		holders = holders | (log[i] >= committed) << i;
+		vouched = vouched & ~((floorOf[i] > 0) << i)
+	}
+	for (known : SURELY_KNOWN(me) .. MAYBE_KNOWN(me)) {
 		if
-		:: HAS(answering, me) && MAY_REMAIN -> stand()
+		:: HAS(VOTING(known), me) && (ELECT(votes & vouched) || UNANIMOUS && !WAITS || ELECT(REMAINING)) -> checkWinner()
 		:: else
 		fi
-	}
-#else
-	answering = ONE(NODES) - 1;
-	stand()
-#endif
-}
-
-/* mayRecoverToo. With ALL_NAMED every node has lost the data of some shard, so a candidate needs only a majority of its
- * own voters. Two in the regions, which hear each other, must not both win with no voter in common. */
-#ifdef NO_ASKING_NAMED
-#define ASKED_NEWCOMERS 0
-#else
-#define ASKED_NEWCOMERS (PLACED(NEWEST_REGISTRY) & ~VOTING(known))
-#endif
-#ifdef NO_ASKING_VOTERS
-#define ASKED_VOTERS 0
-#else
-#define ASKED_VOTERS VOTING(known)
-#endif
-#define WAITS_FOR_LATER (HAS(ASKED_NEWCOMERS | ASKED_VOTERS, later) && knows > log[me])
-#define STANDS(r, n)    HAS(VOTING(n) & (IN_NORTH | IN_SOUTH), r)
-
-inline split() {
-	votes = 0;
-	holders = 0;
-	for (i : 0 .. NODES - 1) {
-		votes = votes | (log[i] <= log[me]) << i;
-		holders = holders | (log[i] <= log[later]) << i
-	}
-	for (side : 0 .. ONE(NODES) - 1) {
-		check(one_recovery, !(HAS(side, me) && !HAS(side, later) && QUORUM(side & votes, known) && QUORUM(~side & holders, knows)))
-	}
-}
-
-inline recoverBeside() {
-	for (later : 0 .. NODES - 1) {
-		for (known : SURELY_KNOWN(me) .. MAYBE_KNOWN(me)) {
-			for (knows : SURELY_KNOWN(later) .. MAYBE_KNOWN(later)) {
-				if
-				:: log[later] > log[me] && STANDS(me, known) && STANDS(later, knows) && !WAITS_FOR_LATER -> split()
-				:: else
-				fi
-			}
-		}
 	}
 }
 
 active [NODES] proctype node() {
 end:
 	do
-#ifdef ALL_NAMED
-	either(recoverBeside())
-#else
 	either(elect())
-#endif
 	either(catchUp(0))
 	either(catchUp(1))
+	either(takeFloor())
 	either(wipe())
 	of_three(rollBack) either(rollBack(3)) either(rollBack(4)) either(rollBack(5)) either(rollBack(6))
 	either(foundOld())

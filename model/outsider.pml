@@ -8,6 +8,10 @@
  * counts after its sender's disk has gone back. A request for a vote may arrive at any later time.
  *
  * Once, the disk of replica BAD goes back to any prefix of its log and any earlier epoch, and nobody notices.
+ * With EMPTY it is emptied instead, and knows that. It counts again once it has a floor.
+ *
+ * A recovery needs no step of its own. It is a majority of intact voters, and its grant vouches for no other,
+ * so it is the ordinary mandate but that a replica with a floor counts. It must win again like any majority.
  */
 
 #include "sites.pml"
@@ -72,6 +76,20 @@ typedef Replica {
 Replica r[NODES];
 byte vouchedBy; /* The entry that BAD must hold before it votes again. */
 
+#ifdef EMPTY
+int floorAt; /* The log that ends at BAD's floor, until it is vouched for. */
+#define COUNTS(n)       (r[n].trust != SUSPECT)
+#define COVERS_FLOOR(n) ((n) != BAD || COVERS(r[me].log, floorAt))
+#define MAY_VOTE(n)     (COUNTS(n) && COVERS_FLOOR(n))
+#define MAY_KEEP(entries, stage) (entries == 0 && stage == PLAIN)
+#define setFloor(to)    floorAt = to
+#else
+#define COUNTS(n)       (r[n].trust == VOUCHED)
+#define MAY_VOTE(n)     true
+#define MAY_KEEP(entries, stage) true
+#define setFloor(to)    skip
+#endif
+
 #define MATCH(n)        ((r[me].match >> 3 * (n)) & 7)
 #define setMatch(n, to) r[me].match = r[me].match & ~(7 << 3 * (n)) | (to) << 3 * (n)
 
@@ -113,7 +131,7 @@ inline append(kind) { r[me].log = r[me].log | (r[me].epoch << 2 | kind) << 5 * L
 
 inline catchUp(n, held) {
 	if
-	:: r[n].trust == REJOINING && held >= vouchedBy -> r[n].trust = VOUCHED; vouchedBy = 0
+	:: r[n].trust == REJOINING && held >= vouchedBy -> r[n].trust = VOUCHED; vouchedBy = 0; setFloor(0)
 	:: else
 	fi
 }
@@ -202,6 +220,7 @@ inline letRejoin() {
 	follow(BAD, r[me].epoch);
 	r[BAD].trust = REJOINING;
 	vouchedBy = r[me].vouchAt;
+	setFloor(PREFIX(r[me].log, vouchedBy));
 	r[me].vouchAt = 0
 }
 
@@ -212,7 +231,7 @@ inline begin(newEpoch) {
 	follow(me, newEpoch);
 	r[me].role = STANDS;
 	r[me].votes = ONE(me);
-	r[me].sound = (r[me].trust == VOUCHED) << me
+	r[me].sound = COUNTS(me) << me
 }
 
 #define HAS_MAJORITY (r[me].role == STANDS && HAS(r[me].sound, me) && QUORUM(r[me].sound, r[me].stage))
@@ -254,14 +273,15 @@ inline standAgain() {
 	fi
 }
 
-#define WOULD_VOTE(n, inEpoch) ((n) != me && HAS(VOTING(r[me].stage), n) && r[n].epoch < (inEpoch) && COVERS(r[me].log, r[n].log))
+#define WOULD_VOTE(n, inEpoch) ((n) != me && HAS(VOTING(r[me].stage), n) && r[n].epoch < (inEpoch) && COVERS(r[me].log, r[n].log) && \
+                                MAY_VOTE(n) && MAY_VOTE(me))
 
 /* A campaign ends with its last vote. A patient one lets a majority pass, and waits for everyone, as standAgainToVouch does. */
 inline count(n, patient) {
 	printf("%d votes for %d in epoch %d\n", n, me, r[me].epoch);
 	follow(n, r[me].epoch);
 	r[me].votes = r[me].votes | !(r[me].stale && n == BAD) << n; /* See election.onReboot. */
-	r[me].sound = r[me].sound | (r[n].trust == VOUCHED) << n;
+	r[me].sound = r[me].sound | COUNTS(n) << n;
 	r[me].sound = (patient -> 0 : r[me].sound);
 	if
 	:: HAS_MAJORITY && !MUST_WIN_AGAIN -> lead(false)
@@ -286,7 +306,7 @@ inline stand(n, newEpoch, patient) {
 /* A disk knows that the change of members before its last has committed, and learnt that no sooner than it happened.
  * It goes back to the lowest epoch that it can have had, since a higher one only takes choices away. */
 inline rollBack(entries, oldStage) {
-	me == BAD && !rolledBack && entries <= LENGTH(r[me].log) && oldStage <= r[me].stage &&
+	me == BAD && !rolledBack && MAY_KEEP(entries, oldStage) && entries <= LENGTH(r[me].log) && oldStage <= r[me].stage &&
 	oldStage <= STAGE_OF(PREFIX(r[me].log, entries)) && oldStage + 1 >= STAGE_OF(PREFIX(r[me].log, entries)) ->
 	rolledBack = 1;
 	follow(me, 0);

@@ -1,5 +1,5 @@
 /*
- * Elections, vouching, release and trimming, with no clock at all. It mirrors
+ * Elections, recovery, vouching, the floor, release and trimming, with no clock at all. It mirrors
  * internal/core/lease/mandate.go, and election.go, succession.go, vouch.go, release.go,
  * near.go and witness.go in internal/core/shard.
  *
@@ -7,7 +7,8 @@
  * arrive at any later time, or never, or twice. A vote or an acknowledgement
  * goes on counting after its sender has forgotten it.
  *
- * At the start epoch 1 has begun, north-1 owns it, and everyone is Vouched.
+ * At the start epoch 1 has begun, north-1 owns it, and everyone is Vouched. With SALVAGED,
+ * the run starts where a salvage ends: see opening.pml.
  */
 
 #include "sites.pml"
@@ -19,7 +20,11 @@
 #else
 #define ENTRY_LEFT true
 #endif
-#ifdef BIDS
+#if defined(BIDS) && defined(RECOVER) /* A recovery may lie below an epoch in which a voter that it left out still stands. */
+byte bids;
+#define BID_LEFT(e) (bids < BIDS)
+#define spendBid    bids++
+#elif defined(BIDS)
 byte bids;
 #define BID_LEFT(e) (bids < BIDS && e <= bids + 2)
 #define spendBid    bids++
@@ -27,12 +32,15 @@ byte bids;
 #define BID_LEFT(e) true
 #define spendBid    skip
 #endif
+#ifndef RESTARTING /* The set of replicas that may restart. */
+#define RESTARTING EVERYONE
+#endif
 #ifdef RESTARTS
 byte restarts;
-#define RESTART_LEFT (restarts < RESTARTS)
+#define RESTART_LEFT (restarts < RESTARTS && HAS(RESTARTING, me))
 #define spendRestart restarts++
 #else
-#define RESTART_LEFT true
+#define RESTART_LEFT HAS(RESTARTING, me)
 #define spendRestart skip
 #endif
 
@@ -40,26 +48,24 @@ byte restarts;
 byte epoch[VOTERS] = 1;
 byte log[VOTERS];
 byte amnesiac; /* The replicas that know that they lost data. Empty without EMPTY_ANYWHERE. */
+byte floorOf[VOTERS]; /* The log that ends at its floor, until it is Vouched. */
 
 /* In memory. A replica that is neither suspect nor vouched is Rejoining. */
 byte suspect, vouched = EVERYONE, owners = ONE(0); /* Sets of replicas. */
 byte vouchedBy[VOTERS];                            /* An index. */
-#ifdef RECOVER
-byte formerly[VOTERS]; /* What that was, when a suspect started again. */
-byte recoveries;       /* The grants of recoveries. An epoch's era tells whether its log has one. */
-#endif
 
 typedef Campaign {
 	byte votes;    /* Empty unless the replica is standing. */
 	byte amnesiac; /* Those of them that said that they had lost data. */
-	byte boots     /* For a unanimous bid: who has not restarted since it was made. */
+	byte old;      /* Those that had lost data unawares. Only the checker knows. */
+	byte boots     /* For a unanimous bid or a recovery: who has not restarted since it was made. */
 }
 Campaign campaign[VOTERS];
 
 /* In flight. */
 byte acks[8];         /* Who has acknowledged each entry. */
 byte naming[VOTERS];  /* The entries that name a suspect's present boot. */
-byte granted[VOTERS]; /* The unanimous grants for which that boot voted. */
+byte granted[VOTERS]; /* The grants that vouch for that boot. */
 byte ownerOf[5];
 
 /* Known to the checker alone. */
@@ -68,6 +74,15 @@ byte committed;         /* By a majority in the entry's own epoch. */
 byte old;               /* The replicas that lost data unawares, and are not yet Vouched again. */
 
 hidden byte i, n, some, prefix;
+
+#ifdef SALVAGED
+byte blank, foreign; /* The disks of no generation, and those of the parent. */
+#endif
+#if defined(SALVAGED) && !defined(NO_GENERATIONS)
+#define OURS(r) (!HAS(blank | foreign, r))
+#else
+#define OURS(r) true
+#endif
 
 /* ---- Properties ---- */
 
@@ -94,7 +109,7 @@ inline checkReleased() {
 inline enter(r, e) {
 	epoch[r] = e;
 	owners = owners & ~ONE(r);
-	campaign[r].votes = 0; campaign[r].amnesiac = 0; campaign[r].boots = 0
+	campaign[r].votes = 0; campaign[r].amnesiac = 0; campaign[r].old = 0; campaign[r].boots = 0
 }
 
 /* Any entry that is written during a suspect's boot may be the one that names it. */
@@ -103,15 +118,22 @@ inline write(e, entry) {
 	for (i : 0 .. VOTERS - 1) { naming[i] = naming[i] | HAS(suspect, i) << (entry) }
 }
 
+#define INTACT(c) (campaign[c].votes & ~campaign[c].amnesiac)
+
+/* A recovery leaves some voters out. One of those may still hold a vote that an amnesiac has forgotten,
+ * for a later epoch. So the amnesiac must not help to commit until an entry has committed without it. */
+#ifdef NO_INTACT_GRANT
+#define VOUCHED_BY_GRANT(c) campaign[c].votes
+#else
+#define VOUCHED_BY_GRANT(c) INTACT(c)
+#endif
+
 inline win(c) {
 	printf("%d wins epoch %d, and writes its grant as entry %d\n", c, epoch[c], FIRST(epoch[c]));
 	check(one_owner_per_epoch, written[epoch[c]] == 0);
 	written[epoch[c]] = log[c];
 	write(epoch[c], FIRST(epoch[c]));
-#ifdef RECOVER
-	recoveries = recoveries | UNANIMOUS(c) << FIRST(epoch[c]);
-#endif
-	some = campaign[c].votes & campaign[c].boots & suspect;
+	some = VOUCHED_BY_GRANT(c) & campaign[c].boots & suspect;
 	for (i : 0 .. VOTERS - 1) { granted[i] = granted[i] | HAS(some, i) << FIRST(epoch[c]) }
 	enter(c, epoch[c]);
 	owners = owners | ONE(c);
@@ -121,33 +143,48 @@ inline win(c) {
 	checkReleased()
 }
 
-#define INTACT(c) (campaign[c].votes & ~campaign[c].amnesiac)
-
-/* With RECOVER, the operator gives up on whoever has not voted, dead or not. */
-#if defined(NO_REMAINING_MAJORITY)
-#define ALL_VOTED(c) (COUNT(campaign[c].votes) >= COPIES)
-#elif defined(NO_UNANIMITY) || defined(NO_INTACT_MAJORITY)
+#if defined(NO_UNANIMITY)
 #define ALL_VOTED(c) MAJORITY(campaign[c].votes)
-#elif defined(RECOVER)
-#define ALL_VOTED(c) MAJORITY(INTACT(c))
 #elif defined(NO_INTACT)
 #define ALL_VOTED(c) (campaign[c].votes == EVERYONE && MAJORITY(INTACT(c)))
 #else
 #define ALL_VOTED(c) (INTACT(c) == EVERYONE)
 #endif
-#define MANDATE(c) (UNANIMOUS(c) -> ALL_VOTED(c) : MAJORITY(campaign[c].votes))
+
+#if defined(NO_REMAINING_MAJORITY)
+#define ENOUGH_REMAIN(c) (COUNT(INTACT(c)) >= COPIES)
+#elif defined(NO_INTACT_MAJORITY)
+#define ENOUGH_REMAIN(c) MAJORITY(campaign[c].votes)
+#else
+#define ENOUGH_REMAIN(c) MAJORITY(INTACT(c))
+#endif
+
+/* An owner counts its own copy, so to elect an amnesiac is to vouch for it. */
+#ifdef NO_INTACT_CANDIDATE
+#define FIT_TO_LEAD(c) true
+#else
+#define FIT_TO_LEAD(c) HAS(INTACT(c), c)
+#endif
+
+/* Recovery promises nothing if a remaining disk is old unnoticed. Those given up on may be. */
+#ifdef NO_GOOD_DISKS
+#define GOOD_DISKS(c) true
+#else
+#define GOOD_DISKS(c) (campaign[c].old == 0)
+#endif
+
+/* The operator gives up on whoever has not voted, dead or not. */
+#ifdef RECOVER
+#define RECOVERY(c) (ENOUGH_REMAIN(c) && FIT_TO_LEAD(c) && GOOD_DISKS(c))
+#else
+#define RECOVERY(c) false
+#endif
+#define MANDATE(c) (UNANIMOUS(c) -> ALL_VOTED(c) || RECOVERY(c) : MAJORITY(campaign[c].votes))
 
 #ifdef NO_CATCH_UP
 #define TRUSTED(r) (!HAS(suspect, r))
 #else
 #define TRUSTED(r) HAS(vouched, r)
-#endif
-
-/* Recovery promises nothing if a remaining disk is old. Those given up on may be. */
-#if defined(RECOVER) && !defined(NO_GOOD_DISKS)
-#define INVITED(r) (!HAS(old, r))
-#else
-#define INVITED(r) true
 #endif
 
 /* A boot that began after the bid may have forgotten something that happened
@@ -167,29 +204,35 @@ inline win(c) {
 
 /* A voter whose disk takes no entries is one that loses every append. It does not stand, and yet must vote for no shorter log. */
 #ifdef NO_EXHAUSTED_LOG
-#define WOULD_VOTE(c, e, unanimous) (epoch[me] < e && (log[c] >= log[me] || unanimous && HAS(WITNESS, me)))
+#define COVERS_LOG(c, unanimous) (log[c] >= log[me] || unanimous && HAS(WITNESS, me))
 #else
-#define WOULD_VOTE(c, e, unanimous) (epoch[me] < e && log[c] >= log[me])
+#define COVERS_LOG(c, unanimous) (log[c] >= log[me])
 #endif
 
-/* A recovery may have given up the entry that a rejoining replica waits for, so that replica starts again. */
-inline rejoinAgain(r, c) {
-#ifdef RECOVER
-	suspect = suspect | (UNANIMOUS(c) && vouchedBy[r]) << r;
-	formerly[r] = (UNANIMOUS(c) && vouchedBy[r] -> vouchedBy[r] : formerly[r]);
-	vouchedBy[r] = (UNANIMOUS(c) -> 0 : vouchedBy[r])
+#ifdef NO_FLOOR
+#define COVERS_FLOORS(c) true
 #else
-	skip
+#define COVERS_FLOORS(c) (log[c] >= floorOf[me] && log[c] >= floorOf[c])
 #endif
-}
+
+/* A recovery takes the epoch after the highest that its voters report. Here it may take any later one too. */
+#ifdef NO_LATER_EPOCH
+#define LATER(e, unanimous) (epoch[me] < e || unanimous)
+#else
+#define LATER(e, unanimous) (epoch[me] < e)
+#endif
+
+#define WOULD_VOTE(c, e, unanimous) (OURS(me) && OURS(c) && LATER(e, unanimous) && COVERS_LOG(c, unanimous) && COVERS_FLOORS(c))
 
 inline castVote(c) {
 	printf("%d votes for %d in epoch %d\n", me, c, epoch[c]);
-	rejoinAgain(me, c);
 	enter(me, epoch[c]);
 	join(campaign[c].votes);
 	campaign[c].boots = campaign[c].boots | UNANIMOUS(c) << me;
 	campaign[c].amnesiac = campaign[c].amnesiac | (ONE(me) | ONE(c)) & amnesiac;
+#ifdef RECOVER
+	campaign[c].old = campaign[c].old | (ONE(me) | ONE(c)) & old;
+#endif
 	if
 	:: MANDATE(c) && ENTRY_LEFT -> win(c)
 	:: else
@@ -199,19 +242,18 @@ inline castVote(c) {
 /* A bid changes nothing until it is answered, so it is made with its first vote. */
 inline firstVote(c, e, unanimous) {
 	c != me && e <= EPOCHS && epoch[c] < e && WOULD_VOTE(c, e, unanimous) && BID_LEFT(e) && ENTRY_LEFT &&
-	(unanimous -> INVITED(c) && INVITED(me) && HOPEFUL(e) : TRUSTED(c) && TRUSTED(me)) ->
+	(unanimous -> HOPEFUL(e) : TRUSTED(c) && TRUSTED(me)) ->
 	printf("%d stands in epoch %d, unanimous: %d\n", c, e, unanimous);
 	spendBid;
 	enter(c, e);
 	campaign[c].votes = ONE(c);
 	campaign[c].boots = (unanimous -> EVERYONE : 0);
-	rejoinAgain(c, c);
 	castVote(c)
 }
 
 inline laterVote(c) {
-	STANDING(c) && WOULD_VOTE(c, epoch[c], UNANIMOUS(c)) && ENTRY_LEFT &&
-	(UNANIMOUS(c) -> INVITED(me) && SAME_BOOT(c) : TRUSTED(me)) ->
+	c != me && STANDING(c) && WOULD_VOTE(c, epoch[c], UNANIMOUS(c)) && ENTRY_LEFT &&
+	(UNANIMOUS(c) -> SAME_BOOT(c) : TRUSTED(me)) ->
 	castVote(c)
 }
 
@@ -275,10 +317,13 @@ inline acknowledge(e) {
 	for (n : 0 .. 2 * e - 1) { acks[n] = (HAS(SETTLED, n) -> 0 : acks[n]) }
 }
 
+/* An owner waits for nobody's word. One that its grant vouches for may rejoin at once, which is the same. */
+#define COUNTS_ITSELF(e) (HAS(owners & amnesiac, me) && epoch[me] == e)
+
 #ifdef NO_SILENCE
 #define FOLLOWS(e) (epoch[me] <= e)
 #else
-#define FOLLOWS(e) (epoch[me] <= e && !HAS(suspect, me))
+#define FOLLOWS(e) (OURS(me) && epoch[me] <= e && (!HAS(suspect, me) || COUNTS_ITSELF(e)))
 #endif
 
 inline follow(e) {
@@ -300,7 +345,7 @@ inline append(e, entry) {
 	if
 	:: vouchedBy[me] && COUNT(prefix & released) >= vouchedBy[me] ->
 		printf("%d is vouched for\n", me);
-		join(vouched); leave(old); leave(amnesiac); vouchedBy[me] = 0
+		join(vouched); leave(old); vouchedBy[me] = 0; floorOf[me] = 0
 	:: else
 	fi;
 	checkReleased()
@@ -316,17 +361,15 @@ inline append(e, entry) {
 #define VOUCHING (granted[me] | naming[me] & committed)
 #endif
 
+/* An amnesiac takes that entry as its floor. A restart before the floor is saved is a restartAmnesiac. */
 inline rejoin(entry) {
-	HAS(suspect, me) && HAS(VOUCHING, entry) && epoch[me] <= EPOCH_OF(entry) ->
+	OURS(me) && HAS(suspect, me) && HAS(VOUCHING, entry) && epoch[me] <= EPOCH_OF(entry) ->
 	printf("%d rejoins by entry %d\n", me, entry);
 	follow(EPOCH_OF(entry));
 	leave(suspect);
 	vouchedBy[me] = COUNT(LOG_AT(entry));
-#ifdef RECOVER
-	/* Its first entry stands if the recovery came to nothing. */
-	vouchedBy[me] = (formerly[me] && !(LOG_AT(entry) & recoveries) -> formerly[me] : vouchedBy[me]);
-	formerly[me] = 0;
-#endif
+	floorOf[me] = (HAS(amnesiac, me) -> LOG_AT(entry) : floorOf[me]);
+	leave(amnesiac);
 	naming[me] = 0; granted[me] = 0
 }
 
@@ -337,9 +380,6 @@ inline boot(e, kept) {
 	enter(me, e);
 	leave(vouched); join(suspect);
 	vouchedBy[me] = 0; naming[me] = 0; granted[me] = 0;
-#ifdef RECOVER
-	formerly[me] = 0;
-#endif
 	for (i : 0 .. VOTERS - 1) { leave(campaign[i].boots) }
 }
 
@@ -349,27 +389,47 @@ inline boot(e, kept) {
 /* A restart that loses nothing only takes choices away, so most searches leave it out. */
 inline restart() { RESTART_LEFT -> boot(epoch[me], log[me]) }
 
-#define LOSES(e, kept) (e < epoch[me] || !WITHIN(log[me], kept))
+#define LOSES(e, kept) (e < epoch[me] || !WITHIN(log[me], kept) || floorOf[me])
 
-inline restartEmpty() { RESTART_LEFT && LOSES(1, 0) && MAY_BE_OLD -> join(old); leave(amnesiac); boot(1, 0) }
+inline goBack(e, kept) { join(old); leave(amnesiac); floorOf[me] = 0; boot(e, kept) }
 
-/* Beyond the fault model: any disks may be lost as well, if each knows that it was. */
-inline restartAmnesiac() { RESTART_LEFT && LOSES(1, 0) -> join(amnesiac); leave(old); boot(1, 0) }
+inline restartEmpty() { RESTART_LEFT && OURS(me) && LOSES(1, 0) && MAY_BE_OLD -> goBack(1, 0) }
 
 /* An old disk holds any log of its past, and has forgotten every later vote. */
 inline restartOld(entry) {
-	RESTART_LEFT && HAS(ALL_ENTRIES, entry) && EPOCH_OF(entry) <= epoch[me] &&
+	RESTART_LEFT && OURS(me) && HAS(ALL_ENTRIES, entry) && EPOCH_OF(entry) <= epoch[me] &&
 	LOSES(EPOCH_OF(entry), LOG_AT(entry)) && MAY_BE_OLD ->
-	join(old); leave(amnesiac); boot(EPOCH_OF(entry), LOG_AT(entry))
+	goBack(EPOCH_OF(entry), LOG_AT(entry))
+}
+
+/* Beyond the fault model: any disks may be lost as well, if each knows that it was. */
+inline restartAmnesiac() {
+	RESTART_LEFT && LOSES(1, 0) ->
+	join(amnesiac); leave(old); floorOf[me] = 0;
+#ifdef SALVAGED
+	join(blank); leave(foreign);
+#endif
+	boot(1, 0)
 }
 
 #ifdef READS
 #include "reads.pml"
 #endif
+#ifdef SALVAGED
+#include "opening.pml"
+#endif
 
 active [VOTERS] proctype replica() {
+#ifdef SALVAGED
+	enterGeneration();
+#endif
 end:
 	do
+#ifdef SALVAGED
+	either(hearOwner())
+	either(hearParent())
+	either(checkGeneration())
+#endif
 	any_bid(firstVote)
 	any_voter(laterVote)
 	either(propose())

@@ -13,7 +13,7 @@ The remaining nodes doubt such a copy when it is gossiped. They did not when it 
 A node that was told of no recovery writes its copy again only once the log's owner has that copy too. An owner that doubts it never does, and the note then makes it a rival.
 
 ## Test
-`TestAChangeThroughANodeThatReturnsJustAfterARecoveryRemovesNoVoter`, in `internal/lab/sim`. Since [the owner holds such a node back too](a-merge-outruns-the-note.md), only `TestANodeThatWasNotToldWritesNoCopyThatTheOwnerLacks`, in `internal/core/node`, fails without this rule. [merge.pml](../../model/merge.pml).
+`TestAChangeThroughANodeThatReturnsJustAfterARecoveryRemovesNoVoter`, in `internal/lab/sim`. Since [the owner holds such a node back too](a-merge-outruns-the-note.md), only `TestANodeThatWasNotToldWritesNoCopyThatTheOwnerLacks`, in `internal/core/node`, fails without this rule. `merge.pml` (in `ccb1f64`).
 
 ## Cost
 Such a change waits for the note, or for one round of gossip.

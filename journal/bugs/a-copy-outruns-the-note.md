@@ -13,7 +13,7 @@ Once a node has seen a replica of the log stand or vote in a new era, it doubts 
 Before that nothing has been given up, so a node that returns is in time, and its copy is taken. So it is if a later `recover` no longer names it.
 
 ## Test
-`TestANodeThatReturnsBeforeTheRecoverysNoteMergesNothing` and `TestARecoveryThatHasNotBegunDoubtsNoRevocation`, in `internal/lab/sim`. [merge.pml](../../model/merge.pml).
+`TestANodeThatReturnsBeforeTheRecoverysNoteMergesNothing` and `TestARecoveryThatHasNotBegunDoubtsNoRevocation`, in `internal/lab/sim`. `merge.pml` (in `ccb1f64`).
 
 ## Cost
 A return within 150 ms or so of the election may still end the recovery, and `status` then asks for another. Until that, a revocation that only the returning node has does not reach the others.

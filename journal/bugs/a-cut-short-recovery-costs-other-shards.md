@@ -27,7 +27,7 @@ If the first recovery made a record in a shard, the two logs contradict each oth
 ## Test
 `TestANodePassesOnItsOtherShardsBeforeItSetsItsDiskAside`, `TestANodeThatIsOverruledInOneShardKeepsItsOnlyCopyOfAnother` and `TestARecoveryKeepsTheOnlyCopyOnEachOfTwoNodes`, in the simulator.
 `TestRecoverSetsAsideOnlyALogWhoseRecordsAreAllElsewhere`, `TestNoLogGivesWayToADiskThatIsStillBeingChecked`, `TestAReplicaSetsAsideOnlyARecoveryWithNoRecord` and `TestPowerLossWhileOneLogIsSetAsideLeavesItInPlaceOrCopied`.
-[recover.pml](../../model/recover.pml) has the step, with `CUT_SHORT`. It has one shard, and no records.
+`recover.pml` (in `ccb1f64`) has the step, with `CUT_SHORT`. It has one shard, and no records.
 
 ## Cost
 - A restart for each such shard, during which the node is down for as long as the copy takes. The old entries also keep their room in `shard-log/`.

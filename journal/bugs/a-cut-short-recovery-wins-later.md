@@ -28,7 +28,7 @@ That covered only the winner's own voters, and no reseating. See [the next page]
 
 ## Test
 
-`TestARecoveryThatWasCutShortGivesUpNothingWithoutConsent`, `TestARecoveryThatWasCutShortBringsBackNothingThatAnEarlierOneGaveUp` and `TestARecoveryThatWasCutShortGivesUpNoBetBeyondASavedCommitIndex`. [recover.pml](../../model/recover.pml) has the rule, with `CUT_SHORT`. It has no vouching, so it applies the rule to every vote.
+`TestARecoveryThatWasCutShortGivesUpNothingWithoutConsent`, `TestARecoveryThatWasCutShortBringsBackNothingThatAnEarlierOneGaveUp` and `TestARecoveryThatWasCutShortGivesUpNoBetBeyondASavedCommitIndex`. `recover.pml` (in `ccb1f64`) has the rule, with `CUT_SHORT`. It has no vouching, so it applies the rule to every vote.
 
 ## Cost
 

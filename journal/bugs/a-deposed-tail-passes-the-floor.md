@@ -18,7 +18,7 @@ That cannot be the epoch which it already names: only a witness that no log reac
 
 ## Test
 
-`TestADeposedOwnersTailDoesNotPassForTheLogThatWasCounted`. [reseat.pml](../../model/reseat.pml) has the floor, but no deposed owner's tail.
+`TestADeposedOwnersTailDoesNotPassForTheLogThatWasCounted`. `reseat.pml` (in `ccb1f64`) has the floor, but no deposed owner's tail.
 
 ## Cost
 

@@ -7,7 +7,7 @@ By reading. A node has a removal, and has heard of a rival copy from a later era
 
 ## Cause
 A copy is set aside [without the removals that a recovery has lost](a-later-recovery-removes-a-voter.md), since the rival's voters may be needed. The node did so even if the rival was itself given up.
-[merge.pml](../../model/merge.pml) never did.
+`merge.pml` (in `ccb1f64`) never did.
 
 ## Fix
 It does so only if the rival's node is not named, or some node that runs has a copy of that era (`rivalRemains`).

@@ -16,7 +16,7 @@ After a recovery that accepts loss, each node that was told writes a note of who
 - The note names just those whom it was told of. That is its own recovery, which named it for its lost data.
 
 ## Test
-`TestANodeThatWasGivenUpMergesNothingAsItReturns`, in `internal/lab/sim`. `TestANodeDropsItsCopiesOnlyIfAnotherRecoveryHasGivenItUp`, in `internal/core/node`. [merge.pml](../../model/merge.pml).
+`TestANodeThatWasGivenUpMergesNothingAsItReturns`, in `internal/lab/sim`. `TestANodeDropsItsCopiesOnlyIfAnotherRecoveryHasGivenItUp`, in `internal/core/node`. `merge.pml` (in `ccb1f64`).
 
 ## Cost
 `homeward actions` shows up to one more line for each node that was told. The note has one more field, and the file of the registry two until the merge. An older release ignores them, and merges as before.

@@ -18,7 +18,7 @@ The outcome is then the same as if North had returned before the power cut. Its 
 `status` takes no link for cut between two nodes of which one does not list the other.
 
 ## Test
-`TestARegionThatWasGivenUpRemovesNoVoterInALaterRecovery`, in `internal/lab/sim`. [merge.pml](../../model/merge.pml).
+`TestARegionThatWasGivenUpRemovesNoVoterInALaterRecovery`, in `internal/lab/sim`. `merge.pml` (in `ccb1f64`).
 
 ## Cost
 The operator must drain and remove that node again, as after any removal that was lost.

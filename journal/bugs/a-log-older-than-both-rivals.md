@@ -3,7 +3,7 @@
 **Mended.** `recover --accept-loss` brought back a token that a remaining node knew to be revoked.
 
 ## How it showed
-In [the model of the merge](../../model/merge.pml), and then in the simulator. The remaining nodes have [two rival copies](a-rival-registry-is-believed.md), and the log that is left is from before both.
+In the model of the merge (`merge.pml`, in `ccb1f64`), and then in the simulator. The remaining nodes have [two rival copies](a-rival-registry-is-believed.md), and the log that is left is from before both.
 
 ## Cause
 Either copy could have come from that log, so it was a rival of neither, and the nodes took their merge for done. The next change wrote its own node's copy into the log, and the other was then dropped with its revocations.

@@ -16,7 +16,7 @@ A recovery's note is such a change, so it could not have been written either.
 
 A change reads on from where the node last read, or from its saved copy if that is further on. It reads that point again, and starts from the beginning if the log no longer has it.
 A node that is told of a recovery forgets the point, and does not use its saved copy until it has merged: the note that gave it up may lie behind either.
-Nor does it use that copy before protocol 10, since an older release drops some of it. A tester showed that such a copy can live on into protocol 10, so a whole one now bears a mark, which that release drops too. So [the model](../../model/merge.pml), in which a read sees the whole log, still holds.
+Nor does it use that copy before protocol 10, since an older release drops some of it. A tester showed that such a copy can live on into protocol 10, so a whole one now bears a mark, which that release drops too. So the model (`merge.pml`, in `ccb1f64`), in which a read sees the whole log, still holds.
 
 A read now also fails if a recovery comes between two of its pages. It would have added up two logs.
 

@@ -17,7 +17,7 @@ A removal is safe because no shard has that node as a voter any more. A recovery
 - A node that has a rival and cannot read the log talks to the rival's members too, [if its sender has just found it in the log](a-rival-lets-a-removed-node-in.md).
 
 ## Test
-Those in `given_up_test.go`, in `internal/lab/sim`, and both seeds. [merge.pml](../../model/merge.pml) has the first rule.
+Those in `given_up_test.go`, in `internal/lab/sim`, and both seeds. `merge.pml` (in `ccb1f64`) has the first rule.
 
 Seed 3814 failed by a mistake of the plot's. A removed node on an old disk was added again, and rightly set aside a log that the recovery gave up. The plot now marks removed nodes as given up.
 

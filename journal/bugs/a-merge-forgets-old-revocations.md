@@ -15,7 +15,7 @@ A token that is written again after a loss keeps its first stamp.
 To revoke whatever a rival with 512 tombstones lacks was tried first. That also revoked every token that the log had created since the two parted.
 
 ## Test
-`TestAMergeKeepsARevocationWhoseTombstoneIsGone`, in `internal/lab/sim`. `TestAMergeRevokesJustTheTokensThatTheRivalRevoked`, in `internal/core/registry`. [merge.pml](../../model/merge.pml).
+`TestAMergeKeepsARevocationWhoseTombstoneIsGone`, in `internal/lab/sim`. `TestAMergeRevokesJustTheTokensThatTheRivalRevoked`, in `internal/core/registry`. `merge.pml` (in `ccb1f64`).
 
 ## Cost
 A copy grows by about 60 bytes for each token, and 45 for each era. Both follow from the log, so there is no new protocol.

@@ -14,7 +14,7 @@ The node that won the election was told whom the operator named. Until the note 
 Its note does not wait for a rival copy that such a node has sent it, or each would wait for the other. If the note has waited ten seconds for any other copy, the owner lets them read after all.
 
 ## Test
-`TestAMergeByANodeThatReturnsJustAfterARecoveryRemovesNoVoter`, `TestAnOwnerAndANodeThatWasNamedDoNotWaitForEachOther` and `TestAnOwnerWhoseNoteIsStuckLetsTheNamedNodesRead`, in `internal/lab/sim`. [merge.pml](../../model/merge.pml), in which only a recovery changes the owner.
+`TestAMergeByANodeThatReturnsJustAfterARecoveryRemovesNoVoter`, `TestAnOwnerAndANodeThatWasNamedDoNotWaitForEachOther` and `TestAnOwnerWhoseNoteIsStuckLetsTheNamedNodesRead`, in `internal/lab/sim`. `merge.pml` (in `ccb1f64`), in which only a recovery changes the owner.
 
 ## Cost
 A running node that was named for its lost data can neither change nor confirm the registry until the note. Nothing changes on the wire or on disk.

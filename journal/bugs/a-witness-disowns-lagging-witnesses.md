@@ -25,7 +25,7 @@ and vote for a ledger that it had given up.
 ## Test
 
 `TestASafeMajorityElectsAWitnessBesideWitnessesOfAnEarlierEra` and `TestRecoverAsksForNoConsentBesideWitnessesOfAnEarlierEra` in the simulator, `TestAWitnessPlacesAnEraOnlyBeforeOneOfItsOwn`,
-and [recover.pml](../../model/recover.pml), in which a witness learns all of its own past and no other.
+and `recover.pml` (in `ccb1f64`), in which a witness learns all of its own past and no other.
 
 ## Cost
 

@@ -13,7 +13,7 @@ A log counts as [another ledger](chance-chose-between-two-ledgers.md) only if an
 Under protocol 11 a witness says so too. It saves that [with the first bet of an era](first-bets-outran-their-era.md), as a region does. At first neither always did, so this fix lost bets until that was mended. A stranded witness still rewinds only to what a region reports.
 
 ## Test
-`TestAGrantThatOnlyTheWitnessHasIsNoSecondLedger`. [recover.pml](../../model/recover.pml) already judges rivals by committed grants alone, at the witness too.
+`TestAGrantThatOnlyTheWitnessHasIsNoSecondLedger`. `recover.pml` (in `ccb1f64`) already judges rivals by committed grants alone, at the witness too.
 
 ## Cost
 A witness's reports are a few dozen bytes longer while a recovered shard has no owner.

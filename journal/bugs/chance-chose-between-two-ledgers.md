@@ -33,7 +33,7 @@ So a replica in a region now keeps the rule even if another voter's era is highe
 
 `TestRecoverDoesNotChooseBetweenTwoLedgers`, `TestAnElectionByEveryoneDoesNotChooseBetweenTwoLedgers`, `TestAGrantThatWasCutShortDoesNotOutrankALedger`,
 `TestAnOldDiskDoesNotBringBackALedgerThatWasGivenUp`, `TestAWitnessThatIsARecoveryAheadDoesNotChooseBetweenTwoLedgers`
-and `TestAnEmptyDiskDoesNotOutvoteALogThatHasParted`. [recover.pml](../../model/recover.pml), in which every grant is committed.
+and `TestAnEmptyDiskDoesNotOutvoteALogThatHasParted`. `recover.pml` (in `ccb1f64`), in which every grant is committed.
 
 ## Cost
 

@@ -27,7 +27,7 @@ What is still not seen has pages of its own: [by a replica](the-guard-has-blind-
 ## Test
 
 `TestAReplicaTakesNothingFromAnotherLedgerOfTheSameEpochs`, `TestAReplicaStopsRatherThanMixTwoHistories`, `TestAnOwnerLeavesALandmarkOnceTheProtocolAllowsIt`,
-`TestAHoleIsNotFilledFromAnotherLedger`, `TestANodeThatAnEarlierReleaseGaveUpSetsItsLogAside`, and [landmarks.pml](../../model/landmarks.pml).
+`TestAHoleIsNotFilledFromAnotherLedger`, `TestANodeThatAnEarlierReleaseGaveUpSetsItsLogAside`, and `landmarks.pml` (in `ccb1f64`).
 
 ## Cost
 

@@ -29,7 +29,7 @@ After one side is emptied, the nodes' registries may list different members. `st
 
 ## Test
 
-`TestAGrantThatIsNotKnownToBeCommittedDoesNotLetAWitnessChooseALedger`, `TestRecoverSeesALedgerOnANodeThatTheOtherHasReplaced` and `TestARecoveryMayNameAMemberOfARivalRegistry`. [recover.pml](../../model/recover.pml) has the witness's rule.
+`TestAGrantThatIsNotKnownToBeCommittedDoesNotLetAWitnessChooseALedger`, `TestRecoverSeesALedgerOnANodeThatTheOtherHasReplaced` and `TestARecoveryMayNameAMemberOfARivalRegistry`. `recover.pml` (in `ccb1f64`) has the witness's rule.
 
 ## Cost
 

@@ -30,7 +30,7 @@ A recovery that accepts loss skips eight times the width of a draw, so it usuall
 ## Test
 
 `TestANodeThatWasGivenUpMayReturnWithItsDisk` in the simulator, with every clock 57 years behind. `TestRecoveriesThatKnowNothingOfEachOtherShareNoEpoch` on real processes.
-`TestACursorIsRefusedEvenIfTheEraThatWasGivenUpIsTheHigher`. [recover.pml](../../model/recover.pml) has no clock, and lets any node return.
+`TestACursorIsRefusedEvenIfTheEraThatWasGivenUpIsTheHigher`. `recover.pml` (in `ccb1f64`) has no clock, and lets any node return.
 
 ## Cost
 

@@ -13,7 +13,7 @@ Given the permission, the witness saw every vote, and so stood for an election b
 
 ## Fix
 If every voter answers, and such votes leave it no majority, the replica says to run `recover --accept-loss`. `status` quotes that.
-Votes that elect only because loss is accepted now make a recovery, even if they are everybody's. [recover.pml](../../model/recover.pml) always had it so.
+Votes that elect only because loss is accepted now make a recovery, even if they are everybody's. `recover.pml` (in `ccb1f64`) always had it so.
 The command first has the log that was cut short [give way](a-cut-short-recovery-costs-other-shards.md), if it can.
 
 ## Test

@@ -18,7 +18,7 @@ A recovery that accepts loss may now [reseat](../../internal/core/shard/reseat.g
 It then writes an entry that names new voters, and recovers among those. No recovery goes on with a shorter log while another node could do that.
 
 Two rules keep out a second ledger. The nodes that do not vote must be too few to be a majority of any set of voters, since nobody knows which set was the last. And each node that
-does vote counts as having lost its data, so the old voters cannot go on without an operator, even if the candidate dies half way. [reseat.pml](../../model/reseat.pml) finds a second ledger without either.
+does vote counts as having lost its data, so the old voters cannot go on without an operator, even if the candidate dies half way. `reseat.pml` (in `ccb1f64`) finds a second ledger without either.
 It took [a third](old-voters-recover-beside-a-reseating.md), and the voters must [wait to hear of the better log](the-voters-outrun-a-reseating.md).
 
 To have the node vote for a shorter log would have ended the wait too. But it would have given up entries that were there, and the node would then have set aside its whole disk.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-When landmarks were [modelled](../../model/landmarks.pml), and then in three tests. Each way takes a second ledger, whose owner has the very epoch that the first one's has.
+When landmarks were modelled (`landmarks.pml`, in `ccb1f64`), and then in three tests. Each way takes a second ledger, whose owner has the very epoch that the first one's has.
 
 - An append held an entry with the index and epoch of one that the replica had. Raft kept the replica's own, and acknowledged it.
 - The replica acknowledged an entry before the two logs part, so the owner stopped showing its landmarks. The next append was lost, and the one after it followed on from the other ledger's entry.
