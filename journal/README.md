@@ -43,6 +43,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The node as one machine](one-machine.md), so that the simulator can run all of it, and no turn reads a disk.
 - [The parts of a replica](parts-of-a-replica.md): each is the only writer of its state, and the move kept every seed's hash.
 - [The simulator](simulation.md): what it found, and the bugs planted to test it. The exhaustive model is in [model/](../model).
+- [Models of recovery, the floor and salvage](models-of-one-history.md): the highest log is not always the one to keep.
 - [Was the operator needed?](was-the-operator-needed.md) The referee works that out, and a fifth of the recoveries were not.
 - [Six seeds](six-seeds.md): four stalls of the node's, two of which a change to the simulator had hidden, and two false alarms.
 - [Searches of the simulator](searches.md): each large run of seeds, and what every failure was.

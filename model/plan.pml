@@ -1,6 +1,6 @@
 /*
- * The steps by which found and salvage put one plan on every node. It mirrors Command in
- * internal/core/generation, and Obey in internal/core/node.
+ * The steps by which found and salvage put one plan on every node. It mirrors
+ * internal/core/generation/command.go and internal/core/node/obey.go.
  *
  * RUNS commands overlap in any way, and each may die after any step. Nodes restart and are emptied at
  * any time. A run's number stands for its plan, and for the generation that the plan makes.
@@ -13,6 +13,9 @@
 
 #ifndef RUNS
 #define RUNS 2
+#endif
+#ifndef EMPTYING /* The set of nodes that may be emptied. */
+#define EMPTYING EVERYONE
 #endif
 
 #define PARENT 0
@@ -56,6 +59,7 @@ inline restart(n) {
 }
 
 inline wipe(n) {
+	HAS(EMPTYING, n) ->
 	printf("node %d is emptied\n", n);
 	node[n].generation = PARENT; node[n].saved = 0; node[n].length = 0; node[n].stoppedBy = 0;
 	emptied = emptied || n == 0
@@ -125,17 +129,20 @@ inline apply(n) {
 #define SAVES (plan == thisRun)
 #endif
 
+/* Every second run goes through the nodes backwards. */
+#define NTH (n + me % 2 * (VOTERS - 1 - 2 * n))
+
 /* Each label marks where a run that is no longer obeyed ends. */
 active [RUNS] proctype command() {
 	byte n, thisRun = me + 1, plan = me + 1;
-	for (n : 0 .. VOTERS - 1) { step(stop(n)) }
+	for (n : 0 .. VOTERS - 1) { step(stop(NTH)) }
 	if
 	:: SAVES ->
 		for (n : 0 .. VOTERS - 1) {
-end_saving:		step(save(n));
+end_saving:		step(save(NTH));
 #ifdef NO_SAVING_FIRST
 end_copying_early:	step(copyTail());
-end_applying_early:	step(apply(n))
+end_applying_early:	step(apply(NTH))
 #endif
 		}
 #ifndef NO_COPYING_FIRST
@@ -145,7 +152,7 @@ end_copying:	step(copyTail());
 	:: else
 	fi;
 	for (n : 0 .. VOTERS - 1) {
-end_applying:	step(apply(n))
+end_applying:	step(apply(NTH))
 	}
 }
 

@@ -1,6 +1,6 @@
 /*
- * Where a salvage ends a shard's log, and what it leaves on each disk. It mirrors the making of a
- * plan in internal/core/generation. plan.pml has the command's steps, and opening.pml what follows.
+ * Where a salvage ends a shard's log, and what it leaves on each disk. It mirrors
+ * internal/core/generation/keep.go. plan.pml has the command's steps, and opening.pml what follows.
  *
  * The parent's history is any that Raft allows in three epochs. Four disks may remain: those of the three
  * voters, and that of a node in North which the log does not name as one. Each is dead, or holds any log that
