@@ -64,6 +64,8 @@ and a closed shard would refuse is told of the clock; and a repeat of a key that
 | Halt as a region dies | 326, 325, 262 | 1,000 |
 | Its end | 88, 86, 80; and 99, 102, 91 as the region returns | |
 
+Those runs came before the hash chain. One more of each with it took 57 and 314 ms.
+
 The floor is one round trip of 35 ms and a sync, for the slowest of 48 shards. In a loss it is the failover. The audit read the halts from the feed, and found no bet past one.
 
 ## Decide again if

@@ -4,9 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -37,7 +35,6 @@ func TestEachReadNamesItsBearerToo(t *testing.T) {
 		bearers <- r.Bearer
 		return &shard.Answer{Reading: new(shard.Reading)}
 	})
-	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Bearers}))
 	caller, _ := h.server.findToken("Bearer " + token)
 	h.post("MarketService/ReadMarket", `{"market": "north.a"}`)
 	if got := <-bearers; got != caller.ID() {
@@ -49,7 +46,7 @@ func TestEachReadNamesItsBearerToo(t *testing.T) {
 	}
 }
 
-func TestEachWriteNamesItsBearerOnceEveryNodeCanReadThat(t *testing.T) {
+func TestEachWriteNamesItsBearer(t *testing.T) {
 	bearers := make(chan uint64, 1)
 	h := start(t, func(r *ledger.Request) *shard.Answer {
 		bearers <- r.Bearer
@@ -66,8 +63,6 @@ func TestEachWriteNamesItsBearerOnceEveryNodeCanReadThat(t *testing.T) {
 			t.Errorf("on a stream it is %d, and not %d", got, want)
 		}
 	}
-	expect(0)
-	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Bearers}))
 	caller, _ := h.server.findToken("Bearer " + token)
 	expect(caller.ID())
 }
