@@ -99,8 +99,9 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 // onceSynced waits for this turn's writes, which are made after the command that asked for them, and for all before.
 func (f *fence) onceSynced(then func(error)) {
 	n := f.node
+	unwritten := func(r *replica) bool { return r.Upkeep().Unwritten() } // A turn that is short of time passes some replicas over.
 	n.asker.after(tickEvery, func() {
-		n.asker.await(obeyTimeout, func() bool { return n.writes.Len() == 0 }, func(synced bool) {
+		n.asker.await(obeyTimeout, func() bool { return n.writes.Len() == 0 && !slices.ContainsFunc(n.replicas, unwritten) }, func(synced bool) {
 			if synced {
 				then(nil)
 			} else {
