@@ -209,7 +209,12 @@ func (g *registrar) catchUp(r *registry.Registry, how reading, done caughtUp) {
 	g.readChanges(r.Position, how, func(e registry.Entry) bool {
 		r = r.After(e)
 		return true
-	}, func(version uint64, err error) { done(r, version, err) })
+	}, func(version uint64, err error) {
+		if err == nil && r.Generation != g.newest.Generation { // The changes belong on the plan's registry, which r is not.
+			err = errors.New("this node has joined a generation meanwhile: try again")
+		}
+		done(r, version, err)
+	})
 }
 
 // readChanges visits the changes after a position, until there are no more or visit returns false.
