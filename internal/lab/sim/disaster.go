@@ -46,9 +46,9 @@ func (s *storm) disaster() {
 	}
 	// The operator does not wait to be told. If the witness's disk is old unnoticed, the status would advise a recovery.
 	s.disturbCommands()
-	for s.violation == nil && s.operator.salvageAmong(s.where(func(n *machine) bool { return !slices.Contains(lost, n) })) != nil {
-		if s.runFor(time.Second); s.now > time.Minute {
-			s.fail("salvage can be run again", "it is still refused")
+	for first := s.history; s.history == first && s.violation == nil; s.runFor(time.Second) {
+		if err := s.operator.salvageAmong(s.allBut(lost)); err != nil && s.now > time.Minute {
+			s.fail("salvage can be run again", "%v", err)
 		}
 	}
 	s.operator.obey()

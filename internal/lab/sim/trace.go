@@ -53,7 +53,7 @@ func describe(body shard.Body) string {
 	case *shard.Forward:
 		return fmt.Sprintf("Forward %d requests", len(m.Requests))
 	case *shard.Renewal:
-		line := fmt.Sprintf("Renewal %d %+v serving %v vouch %v", m.Round, m.Cursors, m.Serving, m.Vouch)
+		line := fmt.Sprintf("Renewal %d %+v serving %v vouch %v", m.Round, m.Cursors, m.Serving, m.Vouch.Index)
 		if m.Trim != nil {
 			line += fmt.Sprintf(" seed %v", m.Trim.Point)
 		}
