@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
@@ -189,7 +190,7 @@ func (n *fakeNode) decide(r *ledger.Request) *shard.Answer {
 }
 
 func (n *fakeNode) Status() node.Status {
-	status := node.Status{Node: n.id, Ready: true}
+	status := node.Status{Node: n.id, Ready: true, Plan: &generation.Plan{Summary: generation.Summary{Generation: 1}}}
 	if n.cluster != nil {
 		for name, other := range n.cluster.nodes {
 			if other != n.cluster.absent.Load() {

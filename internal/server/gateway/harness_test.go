@@ -29,6 +29,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
@@ -89,6 +90,9 @@ func (b *fakeBackend) Status() node.Status {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	status := b.status
+	if status.Plan == nil {
+		status.Plan = &generation.Plan{Summary: generation.Summary{Generation: 1}}
+	}
 	status.Members = []node.Member{{ID: north1, URL: "http://n"}, {ID: south1, URL: "http://s"}, {ID: witness1, URL: "http://w"}}
 	return status
 }
