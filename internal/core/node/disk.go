@@ -17,8 +17,8 @@ import (
 type Disk interface {
 	// Replica opens one shard's storage, once. At the witness the index is nil.
 	Replica(topology.ShardID) (shard.Stored, shard.Log, ledger.Index, error)
-	// State returns the last State that was written under an id, or nil. Only New calls it.
-	State(topology.ShardID) []byte
+	// Stored describes what has been written under an id, and opens nothing. Only New calls it.
+	Stored(topology.ShardID) shard.Stored
 	// Entries reads whatever the log has of a range, with shard.Log's limit on bytes.
 	Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error)
 	// Registry returns what SaveRegistry had last saved when the node started, or nil.

@@ -45,13 +45,17 @@ type Foreign struct {
 	Generation topology.Generation
 }
 
-// loadLineage takes a disk that has replicas' states and no plan for one from before there were generations.
+// loadLineage takes a disk that has logs and no plan for one from before there were generations.
 func loadLineage(cfg *Config, disk Disk, out *Effects) (l lineage, err error) {
 	l = lineage{cfg: cfg, out: out}
 	l.foreign, l.offers, l.offeredAt = map[topology.NodeID]heardGeneration{}, map[topology.Generation]offer{}, map[topology.NodeID]lease.Instant{}
-	if state := disk.State(generation.Slot); state != nil {
+	used := func(id topology.ShardID) bool {
+		stored := disk.Stored(id)
+		return stored.State != nil || stored.Last > 0
+	}
+	if state := disk.Stored(generation.Slot).State; state != nil {
 		l.Saved, err = generation.DecodeSaved(state)
-	} else if slices.ContainsFunc(topology.Shards(cfg.ShardsPerRegion), func(id topology.ShardID) bool { return disk.State(id) != nil }) {
+	} else if slices.ContainsFunc(topology.Shards(cfg.ShardsPerRegion), used) {
 		l.Current = generation.Upgraded(cfg.cluster(), cfg.FirstProtocol)
 	}
 	out.Outbox.generation = l.Current.Name()

@@ -152,3 +152,26 @@ func TestANodeSavesNoPlanThatIsNotForItsDisk(t *testing.T) {
 		r.want(name, []any{err != nil, r.lineage.Next == nil}, "[true true]")
 	}
 }
+
+// usedDisk has something in one shard, and no plan.
+type usedDisk struct {
+	Disk
+	stored shard.Stored
+}
+
+func (d usedDisk) Stored(id topology.ShardID) (stored shard.Stored) {
+	if id == topology.Shard(topology.South, 0) {
+		return d.stored
+	}
+	return stored
+}
+
+// An earlier release's restore wrote entries before any state, and a repair may have kept only those.
+func TestADiskWithAnyLogAndNoPlanIsFromBeforeThereWereGenerations(t *testing.T) {
+	for name, stored := range map[string]shard.Stored{"nothing": {}, "a state": {State: []byte{1}}, "entries": {Last: 1}} {
+		l, err := loadLineage(&Config{Cluster: "c", ShardsPerRegion: 1}, usedDisk{stored: stored}, new(Effects))
+		if upgraded := l.Current.Name() == generation.OfUpgraded("c"); err != nil || upgraded != (name != "nothing") {
+			t.Errorf("with %s, it has the plan %+v, %v", name, l.Current, err)
+		}
+	}
+}

@@ -87,10 +87,10 @@ func (s *Storage) Replica(id topology.ShardID) (stored shard.Stored, log shard.L
 	return stored, log, keys, err
 }
 
-// State implements node.Disk.
-func (s *Storage) State(id topology.ShardID) []byte {
+// Stored implements node.Disk.
+func (s *Storage) Stored(id topology.ShardID) shard.Stored {
 	stored, _ := s.disk.Replica(id)
-	return stored.State
+	return stored
 }
 
 // Reader returns a reader of a shard's log.
