@@ -204,5 +204,18 @@ func (c *cluster) ownerRead(node, market string) *pb.ReadMarketResponse {
 }
 
 func (c *cluster) status(node string) (*pb.GetStatusResponse, error) {
-	return attempt[pb.GetStatusResponse](c, node, "ClusterService/GetStatus", new(pb.GetStatusRequest))
+	const method = "ClusterService/GetStatus"
+	status, err := attempt[pb.GetStatusResponse](c, node, method, new(pb.GetStatusRequest))
+	if !undecided(err) {
+		return status, err
+	}
+	// A node on an empty disk knows only the configuration's token.
+	ctx, cancel := context.WithTimeout(c.t.Context(), attemptTime)
+	defer cancel()
+	body, again := c.post(ctx, node, method, c.rig.Cluster().OperatorToken, []byte("{}"))
+	if again != nil {
+		return nil, err
+	}
+	status = new(pb.GetStatusResponse)
+	return status, protojson.Unmarshal(body, status)
 }

@@ -27,7 +27,7 @@ func (c *cluster) salvageHalted(without string) (reopen string) {
 	if without != "" {
 		command += " --without " + without
 	}
-	out := c.operate(command, "4 of 4 shards take bets")
+	out := c.operate(command, "A halt covers 4")
 	must(c.t, c.rig.Reload())
 	return regexp.MustCompile(`market reopen --all --halt \S+`).FindString(out)
 }
