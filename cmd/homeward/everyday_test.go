@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
@@ -149,6 +150,7 @@ func (n tabletopNode) Status() node.Status {
 		n.leaseEnds = time.Now().Add(n.lease)
 	}
 	status := node.Status{Members: n.members, Node: n.id, Ready: !n.ownerless, Disk: node.DiskStatus{Found: "intact", LogBytes: 3 << 20, Verified: true}}
+	status.Plan = &generation.Plan{Summary: generation.Summary{Generation: 1, Kind: generation.KindFounded}}
 	if n.id.Site() == topology.Witness {
 		status.Disk.BudgetBytes = 4 << 20
 	}

@@ -3,6 +3,7 @@ package survey
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -12,6 +13,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/lookup"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 )
 
 // errNotTrusted is why a node was not called.
@@ -70,5 +72,9 @@ func (s Surveyor) ask(ctx context.Context, n *Node) (status *pb.GetStatusRespons
 		}
 		return err
 	})
+	// It would pass for a node with an empty disk, since it names no generation.
+	if status.GetRelease() != "" && status.GetProtocol().GetNewest() < uint32(protocol.Oldest) {
+		return nil, fmt.Errorf("it runs %s, which is too old for this program: use that release's, or upgrade the node", status.Release)
+	}
 	return status, err
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
@@ -89,5 +90,12 @@ func TestACommandThatWasCutShortIsToBeRunAgain(t *testing.T) {
 		if _, _, err := s.Divide(s.Remedy().Nodes); err != nil {
 			t.Errorf("%s: that command would refuse: %v", name, err)
 		}
+	}
+}
+
+func TestANodeOfAReleaseBeforeGenerationsIsNotTakenForAnEmptyOne(t *testing.T) {
+	old := serve(t, &pb.GetStatusResponse{Node: "north-1", Release: "v0.1", Protocol: &pb.Protocol{Newest: 11}, Nodes: []*pb.Node{{Name: "north-1"}}})
+	if _, err := surveyorOf(client.Node{URL: old}).Take(t.Context()); err == nil || !strings.Contains(err.Error(), "it runs v0.1, which is too old") {
+		t.Errorf("got %v", err)
 	}
 }

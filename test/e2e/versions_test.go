@@ -42,7 +42,7 @@ func TestAMarketThatIsCreatedAgainAfterARestoreReusesNoVersion(t *testing.T) {
 	restored.expectToOutlast("south-1", goal)
 }
 
-func TestARecoveryThatAcceptsLossReusesNoVersion(t *testing.T) {
+func TestASalvageReusesNoVersion(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts a cluster of its own")
 	}
@@ -57,6 +57,6 @@ func TestARecoveryThatAcceptsLossReusesNoVersion(t *testing.T) {
 	c.awaitFound("witness", "empty")
 	c.awaitRefusal("south-1", derby, "unavailable", "homeward status")
 	c.awaitRefusal("south-2", derby, "unavailable", "homeward status")
-	c.operate("recover --without north --without witness --yes --accept-loss", "4 of 4 shards take bets")
+	c.salvage("north,witness")
 	c.expectToOutlast("south-1", goal)
 }

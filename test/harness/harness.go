@@ -7,7 +7,6 @@ package harness
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,11 +14,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"testing"
-
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 )
 
 // buildDir holds the program while a package's tests run.
@@ -50,34 +46,16 @@ func Binary(t *testing.T) string {
 	return binary
 }
 
-// OlderBinary returns a homeward program that neither writes nor reads any protocol after newest.
-// It stands for an earlier release, so that every commit can try an upgrade.
-func OlderBinary(t *testing.T, newest protocol.Version) string {
-	t.Helper()
-	dir := t.TempDir()
-	source, overlay := filepath.Join(dir, "current.go"), filepath.Join(dir, "overlay.json")
-	replace, err := json.Marshal(map[string]map[string]string{"Replace": {Path("internal/base/protocol/current.go"): source}})
-	Must(t, err)
-	Must(t, os.WriteFile(overlay, replace, 0o600))
-	Must(t, os.WriteFile(source, fmt.Appendf(nil, "package protocol\n\nconst withheld = %d\n", protocol.Newest-newest), 0o600))
-	binary, err := buildAs(fmt.Sprint("homeward-", newest), "-overlay", overlay)
-	Must(t, err)
-	return binary
-}
-
-var build = sync.OnceValues(func() (string, error) { return buildAs("homeward") })
-
-func buildAs(name string, flags ...string) (string, error) {
+var build = sync.OnceValues(func() (string, error) {
 	if buildDir == "" {
 		return "", errors.New("this package needs a TestMain that calls harness.Main")
 	}
-	binary := filepath.Join(buildDir, name)
-	args := slices.Concat([]string{"build", "-C", Path(), "-o", binary}, flags, []string{"./cmd/homeward"})
-	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+	binary := filepath.Join(buildDir, "homeward")
+	if out, err := exec.Command("go", "build", "-C", Path(), "-o", binary, "./cmd/homeward").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("cannot build homeward: %w\n%s", err, out)
 	}
 	return binary, dependOnSource()
-}
+})
 
 // dependOnSource looks at the server's source from inside a test. Otherwise go test
 // would not know that the binary has changed, and would repeat a cached pass.

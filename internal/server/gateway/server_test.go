@@ -13,9 +13,13 @@ import (
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -124,24 +128,32 @@ func TestGetStatus(t *testing.T) {
 		fmt.Sprintf(`"neverStandsIn":true,"protocol":{"inForce":%d,"oldest":%[1]d,"newest":%d}}`, protocol.Oldest, protocol.Newest))
 }
 
-func TestRecoverPassesOnWhatMustBeKept(t *testing.T) {
-	const one, mostShards = `{"shard":"north/0","last":23,"epoch":4,"leastEpoch":3}`, 2048
+// An old program that asks to accept a loss must not be told that it has.
+func TestRecoverAcceptsNoLoss(t *testing.T) {
 	h := start(t, hold)
-	status := h.Status()
-	status.Routes = []node.Route{{Shard: topology.Shards(1)[0]}}
-	h.setStatus(status)
-	wantError(t, h.post("ClusterService/Recover", `{"acceptLoss":true,"kept":[{"shard":"east/0"}]}`), "invalid_argument", "no shard")
-	wantJSON(t, h.post("ClusterService/Recover", `{"acceptLoss":true,"kept":[`+strings.Repeat(one+",", mostShards-1)+one+`]}`), `{}`)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if kept := h.permission.Kept[topology.Shards(1)[0]]; kept.Index != 23 || kept.Epoch != 4 || kept.LeastEpoch != 3 {
-		t.Errorf("the backend was told %+v", h.permission)
+	wantError(t, h.post("ClusterService/Recover", `{"acceptLoss":true}`), "invalid_argument", "")
+}
+
+func TestTheStatusTellsOfGenerations(t *testing.T) {
+	founded := generation.Summary{Generation: 0xf0, Kind: generation.KindFounded}
+	salvaged := generation.Summary{Generation: 0x5a, Kind: generation.KindSalvaged, At: 3e6, Through: 1e6, Newest: 2e6, Without: []topology.NodeID{south1}}
+	m := EncodeStatus(node.Status{
+		Plan:  &generation.Plan{Summary: salvaged, Earlier: []generation.Summary{founded}, Halt: "h"},
+		Peers: []node.Peer{{Node: witness1}, {Node: south1}}, Foreign: []node.Foreign{{Node: south1, Generation: 0xf0}},
+	}, false)
+	want := &pb.Generation{
+		Id: "000000000000005a", Kind: pb.GenerationKind_GENERATION_KIND_SALVAGED, Without: []string{"south-1"}, Halt: "h",
+		MadeAt: &timestamppb.Timestamp{Seconds: 3}, VerifiedThrough: &timestamppb.Timestamp{Seconds: 1}, NewestKept: &timestamppb.Timestamp{Seconds: 2},
+		Earlier: []*pb.Generation{{Id: "00000000000000f0", Kind: pb.GenerationKind_GENERATION_KIND_FOUNDED}},
+	}
+	if !proto.Equal(m.Generation, want) || m.Peers[0].OtherGeneration != "" || m.Peers[1].OtherGeneration != want.Earlier[0].Id {
+		t.Errorf("got %v", m)
 	}
 }
 
 func TestRecover(t *testing.T) {
 	h := start(t, hold)
-	for without, mention := range map[string]string{``: "empty", `"south"`: "not a node name", `"south-2"`: "no node south-2", `"north-1"`: "answering you"} {
+	for without, mention := range map[string]string{``: "empty", `"south"`: "not a node name", `"north-1"`: "answering you"} {
 		wantError(t, h.post("ClusterService/Recover", `{"without":[`+without+`]}`), "invalid_argument", mention)
 	}
 	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1","south-1"]}`), `{}`)
