@@ -48,6 +48,9 @@ func TestARegionIsEmptiedAndReturnedOverALongPath(t *testing.T) {
 				if left := c.awaitOwnersIn(40*time.Second, func(topology.ShardID) topology.Site { return topology.South }); left != "" {
 					t.Fatalf("%s has not left North", left)
 				}
+				for c.operator.changing > 0 && c.violation == nil { // A failover may have moved the shards already, and the return must not overtake the emptying.
+					c.runFor(100 * ms)
+				}
 				c.operator.empty(topology.North, false, func(bool) {})
 				if left := c.awaitOwnersIn(40*time.Second, topology.ShardID.Home); left != "" {
 					t.Fatalf("%s has not gone home", left)
