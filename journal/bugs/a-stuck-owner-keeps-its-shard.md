@@ -24,7 +24,7 @@ The wait in a lane's queue does not count, so a flood of reads makes no disk stu
 
 A replica whose ledger has applied nothing for 3 s, whatever the cause, also counts as behind. It is no heir, and if it is elected it passes the shard on. An owner says what it waits for, and after 6 s takes any fit heir.
 
-A stuck node does not compare itself with one that has been stuck within 10 s. Without that, when four indexes were each stuck for six seconds in seven, one shard moved 31 times in a minute. It now moves three times.
+A stuck node does not compare itself with one that has been stuck within 10 s. Without that, when four indexes were each stuck for six seconds in seven, one shard moved 31 times in a minute. It then moved three times in the test's own run, and [six to eight in others](shards-tour-disks-that-all-crawl.md).
 Keeping the node slow for those 10 s worked as well, but left it unready for too long: seed 7100408 found that.
 
 ## Test

@@ -58,7 +58,7 @@ Thirteen cells were `no-end`, and we traced those of each kind. Most would never
 
 ## Fix
 [Eleven rules](../what-the-matrix-missed.md), and the mending of [a late link](late-link.md), [a restart](restart-behind-a-laggard.md) and [a return home](handover-reach.md), ended about half of the misses.
-[Finding a queue sooner and remembering it](thin-link-stops-every-shard.md), and the rules below, ended most of the `stall` cells, and every stall that we followed now ends.
+[Finding a queue sooner and remembering it](thin-link-stops-every-shard.md), and the rules below, ended most of the `stall` cells, and nearly every stall that we followed now ends.
 
 - A full replica that lacks over 64 entries is sent them in appends that start small.
 - An owner that depends on a narrow path takes only what the next append has room for, in entries of that size. It does so from its election, or once a commit has taken a second.
@@ -73,6 +73,11 @@ The rest takes a full replica that may skip entries, and a transport that can wi
 are forwarded to the starved owner in the first second, before its path is known to be narrow. We tried rounds from the first overdue frame, which left 7 seeds, and rounds for every starved peer, which left 4.
 We kept neither. The second would hold back bets for a node that is only a little short of CPU, which takes just one fault.
 So would counting every path to a starved node as narrow. That left none of nine seeds, and has not been tried on real processes.
+
+`2+2+1/starved@north/dead@south` takes no bet for over two minutes in about one seed of five. In the one that we traced, the new owner made 730 entries of the waiting bets at once, and its starved
+neighbour, which every majority needs, acknowledged none. [Its test had passed by its seed alone](../simulation.md#tests-that-passed-by-their-dice).
+
+With North dead, 48 shards of 2+2+3 at four bets a second each need 1 Mbit/s to the witness site. At 700 kbit/s some shard waits for 10 to 25 s. That rate was just enough, in three runs of four, before each entry held a hash.
 
 A suspension waits too, if large bursts of bets come as the link turns thin. With the witness dead, the regions are left 2 Mbit/s and offered twice what that carries, on four shards.
 Each shard takes its bursts whole until its path is known to be narrow, and [a suspension must follow them](suspension-behind-a-thin-link.md). In one simulated run of each, the slowest took 4.2 s with bursts of 600 bets, 8.9 s with 1,200,
@@ -90,7 +95,8 @@ An operator ends the stall by mending either fault. `status` names the replica t
 ## Test
 CI plays the matrix, and fails for a miss that is not listed and for a listed one that has gone. A small machine plays only a sample of the pairs,
 so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail. So are `TestARestartBesideAThinWitnessMovesAShardOnlyTwice`,
-`TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin`, and `TestAStarvedOwnerBesideAStarvedRegionStopsNoShard`, which plays three of the eight seeds above.
+`TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin`, and `TestAStarvedOwnerBesideAStarvedRegionStopsNoShard`, which plays seeds until one misses.
+`TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead` and `TestManyShardsTakeBetsOverALinkThatTheirEntriesFill` are expected to fail too.
 `TestAStallEndsWhileItsFaultLasts`, `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
 
 ## Cost

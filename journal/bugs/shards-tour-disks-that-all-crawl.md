@@ -6,6 +6,7 @@
 A tester of [the fix for an owner that cannot search](an-owner-that-cannot-search-keeps-its-shard.md) saw more moves with every disk at 300 ms a read.
 In the simulator, every search in 2+2+1 took 900 ms, under a load on a capped market that no node could keep up with. Each shard moved seven times in 90 s, and not in the next 30. The p99 of all bets was 39 s.
 Without that fix none moved, and it was 22 s. With searches of 300 or 600 ms none moved either way.
+Indexes that are stuck in turn, each for six seconds in seven, move a shard six to eight times in a minute.
 
 ## Cause
 When all are slow, nothing should move. But only an owner searches for the totals of a capped market, so every other node looks well until it has had the shard.
@@ -16,7 +17,7 @@ None. To undo that fix would be worse: one slow disk then leaves bets undecided 
 To doubt a node for longer would keep a shard on a stuck disk beside one that has been mended. A cure needs evidence that an idle node does not give, such as searches made only to time them. We built neither.
 
 ## Test
-`TestNoShardMovesIfEveryDisksSearchesCrawl` is expected to fail.
+`TestNoShardMovesIfEveryDisksSearchesCrawl` and `TestShardsDoNotChaseIndexesThatAreStuckInTurn` are expected to fail.
 
 ## Cost
 None.

@@ -38,7 +38,7 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 	}
 }
 
-// The cell passes in the seed that CI plays. These are the worst of 96: the waiting bets reach the owner before its path is known to be narrow.
+// The cell misses in about one seed of twelve, and any change to the node deals them anew. The waiting bets reach the owner before its path is known to be narrow.
 func TestAStarvedOwnerBesideAStarvedRegionStopsNoShard(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed takes a second or two")
@@ -47,13 +47,13 @@ func TestAStarvedOwnerBesideAStarvedRegionStopsNoShard(t *testing.T) {
 	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet for") {
 		return
 	}
-	for _, seed := range []uint64{60, 76, 80} {
+	for seed := range uint64(96) {
 		result := mustFindCell(t, "2+2+1/starved@north/starved@south-1").Play(seed, nil)
 		if result.Violation != nil {
 			t.Fatal(result.Violation)
 		}
 		if stall := result.Phases[1].Stall; stall >= stallLimit {
-			t.Errorf("seed %d: a shard decided no bet for %v", seed, stall)
+			t.Fatalf("seed %d: a shard decided no bet for %v", seed, stall)
 		}
 	}
 }
@@ -67,28 +67,45 @@ func TestAStallEndsWhileItsFaultLasts(t *testing.T) {
 		"1+1+1/uplink-thin@north-1/one-way-cut@south:witness": 2 * time.Minute,
 		"1+1+1/starved@north-1/dead@witness-1":                time.Minute,
 		"1+1+1/starved@north-1/dead@south-1":                  time.Minute,
-		"2+2+1/starved@north/dead@south":                      2 * time.Minute,
 		"1+1+1/uplink-thin@north-1/cut@south:witness":         2 * time.Minute,
 		"1+1+1/uplink-thin@north-1/dead@witness-1":            4 * time.Minute,
 		"1+1+1/uplink-thin@north-1/dead@south-1":              4 * time.Minute,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newTrial(mustFindCell(t, name), 0, nil)
-			c.playPhase(0)
-			c.saboteur.inflict(c.cell.faults[1])
-			c.runFor(grace)
-			from := c.now
-			waiting := c.await(limit-grace, func() string { return c.undecidedSince(from) })
-			if c.violation != nil {
-				t.Fatal(c.violation)
-			}
-			if waiting != "" {
-				t.Errorf("%s decided no bet in %v", waiting, limit)
-			}
-			t.Logf("bets were decided again after %v", (c.now - from + grace).Round(time.Second))
+			requireStallToEnd(t, name, 0, limit)
 		})
 	}
+}
+
+// In about one seed of five, a new owner makes an entry of each waiting bet before it knows that its neighbour is starved.
+func TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes some seconds")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet in") {
+		return
+	}
+	for seed := range uint64(48) {
+		requireStallToEnd(t, "2+2+1/starved@north/dead@south", seed, 2*time.Minute)
+	}
+}
+
+func requireStallToEnd(t *testing.T, cell string, seed uint64, limit time.Duration) {
+	c := newTrial(mustFindCell(t, cell), seed, nil)
+	c.playPhase(0)
+	c.saboteur.inflict(c.cell.faults[1])
+	c.runFor(grace)
+	from := c.now
+	waiting := c.await(limit-grace, func() string { return c.undecidedSince(from) })
+	if c.violation != nil {
+		t.Fatal(c.violation)
+	}
+	if waiting != "" {
+		t.Fatalf("%s decided no bet in %v", waiting, limit)
+	}
+	t.Logf("bets were decided again after %v", (c.now - from + grace).Round(time.Second))
 }
 
 // The calls of a node that waits for a catch-up are a crowd that is offered again and again. When a relay took over from the

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // These links have room for the bets many times over, but not for what 48 shards say to each other on a good one.
@@ -28,6 +29,18 @@ func TestManyShardsTakeBetsOverAVeryThinLink(t *testing.T) {
 		t.Skip("48 shards take some seconds")
 	}
 	t.Parallel()
+	loseNorthAndThinTheWitness(t, "2+2+3", 1e6)
+}
+
+// Each entry goes to three witnesses, and with one bet in it, its hash is over a quarter of an append.
+func TestManyShardsTakeBetsOverALinkThatTheirEntriesFill(t *testing.T) {
+	if testing.Short() {
+		t.Skip("48 shards take some seconds")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "pairs-miss-the-limits", "took no bet for") {
+		return
+	}
 	loseNorthAndThinTheWitness(t, "2+2+3", 700e3)
 }
 
