@@ -45,6 +45,7 @@ A folder whose cluster is gone cannot be completed. Its batches are linked into 
 
 ## What went wrong
 
+- At first a stream withheld elections from before the chain too. An old cursor rests on those in an idle shard, so a restore that had all of its records refused it. They are now never withheld.
 - The manifest's format was read before its checksum. One flipped bit turns 4 into 5, so damage passed for a later release. The test that flips every byte found it. The checksum is now taken from the text first.
 - `ReadLog`'s entries are in a new field. A new `backup` that read an old cluster would have seen only empty pages, and called that complete. It now refuses a cursor of an earlier form.
 

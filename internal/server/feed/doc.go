@@ -6,7 +6,7 @@
 // each market's records in order of position. A cursor is a place on each shard's hash chain. It is good
 // at every node whose chains hold those places, in any generation, and refused at every other.
 //
-// A cursor moves only to an entry that showed its reader something. So a salvage that cuts off an
+// On the chain, a cursor moves only to an entry that showed its reader something. So a salvage that cuts off an
 // election, and no record that was read, costs that reader nothing.
 //
 // # Assumptions

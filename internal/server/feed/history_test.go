@@ -181,6 +181,14 @@ func TestACursorFromAnotherGenerationGetsNothingWhileAShardCannotJudgeIt(t *test
 	}
 }
 
+// An old cursor rests on the elections of an idle shard, and must go on in a cluster that is restored from these pages.
+func TestOnlyEntriesOnTheChainAreWithheld(t *testing.T) {
+	s := streamAfter("", oneAtATime(spell("-a/--|/--")), func([]Entry, string) error { return nil })
+	if err := s.Run(t.Context()); err != nil || s.Cursor.Places[0] != (Place{Index: 4, Epoch: 2}) {
+		t.Errorf("it ended with %v at %v", err, s.Cursor.Places[0])
+	}
+}
+
 func TestACursorPassesMoreEntriesWithoutRecordsThanAStreamWithholds(t *testing.T) {
 	log := spell("a" + strings.Repeat("-", maxWithheldBytes/entryOverhead))
 	var got []Entry

@@ -235,7 +235,8 @@ func (s *Stream) take(slot int, x Excerpt) (more bool, err error) {
 			invariant.Fail("the feed got entry %d of %v after entry %d", e.Index, p.id, p.at.Index)
 		}
 		p.at = PlaceOf(e)
-		if !s.shows(e) && p.withhold(e, maxWithheldBytes/len(s.shards)) {
+		// A cursor of an earlier release may name any entry from before the chain, so a backup must hold them all.
+		if e.Chained() && !s.shows(e) && p.withhold(e, maxWithheldBytes/len(s.shards)) {
 			continue
 		}
 		if err := s.release(slot, e); err != nil {
