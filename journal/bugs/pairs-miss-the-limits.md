@@ -77,7 +77,8 @@ So would counting every path to a starved node as narrow. That left none of nine
 `2+2+1/starved@north/dead@south` takes no bet for over two minutes in about one seed of five. In the one that we traced, the new owner made 730 entries of the waiting bets at once, and its starved
 neighbour, which every majority needs, acknowledged none. [Its test had passed by its seed alone](../simulation.md#tests-that-passed-by-their-dice).
 
-With North dead, 48 shards of 2+2+3 at four bets a second each need 1 Mbit/s to the witness site. At 700 kbit/s some shard waits for 10 to 25 s. That rate was just enough, in three runs of four, before each entry held a hash.
+With North dead, 48 shards of 2+2+3 at four bets a second each fill a link of 700 kbit/s to the witness site, and some shard waits for 10 to 25 s. Before each entry held a hash, that was so in
+one run of four, and it is now in every run. At 1 and at 1.5 Mbit/s it is so in about one run of eight.
 
 A suspension waits too, if large bursts of bets come as the link turns thin. With the witness dead, the regions are left 2 Mbit/s and offered twice what that carries, on four shards.
 Each shard takes its bursts whole until its path is known to be narrow, and [a suspension must follow them](suspension-behind-a-thin-link.md). In one simulated run of each, the slowest took 4.2 s with bursts of 600 bets, 8.9 s with 1,200,
@@ -96,7 +97,7 @@ An operator ends the stall by mending either fault. `status` names the replica t
 CI plays the matrix, and fails for a miss that is not listed and for a listed one that has gone. A small machine plays only a sample of the pairs,
 so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail. So are `TestARestartBesideAThinWitnessMovesAShardOnlyTwice`,
 `TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin`, and `TestAStarvedOwnerBesideAStarvedRegionStopsNoShard`, which plays seeds until one misses.
-`TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead` and `TestManyShardsTakeBetsOverALinkThatTheirEntriesFill` are expected to fail too.
+`TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead` and `TestManyShardsTakeBetsOverAVeryThinLink` are expected to fail too.
 `TestAStallEndsWhileItsFaultLasts`, `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
 
 ## Cost

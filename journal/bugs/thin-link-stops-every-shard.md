@@ -33,7 +33,7 @@ The longest stall on real processes, on three cores of a busy machine, in one ru
 | `thin-regions-without-the-witness`: 1 Mbit/s and 48 shards | As long as the fault | 4.5 s |
 
 ## Test
-`TestManyShardsTakeBetsOverAThinLink` and `TestManyShardsTakeBetsOverAVeryThinLink`. `TestFramesAreOverdueBeforeTheirQueueIsProven`, `TestAPathStaysNarrowUntilItHasBeenTried` and
+`TestManyShardsTakeBetsOverAThinLink`. `TestManyShardsTakeBetsOverAVeryThinLink` [now fails](pairs-miss-the-limits.md). `TestFramesAreOverdueBeforeTheirQueueIsProven`, `TestAPathStaysNarrowUntilItHasBeenTried` and
 `TestANarrowPathIsGivenACrowdInRoundsThatGrow`. `TestResolvesLeaveBetsATurnOnANarrowPath`. On real processes, the scenarios of `test/promises` whose names begin with `thin`.
 
 ## Cost

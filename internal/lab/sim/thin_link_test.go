@@ -24,16 +24,8 @@ func TestManyShardsTakeBetsOverAThinLink(t *testing.T) {
 	}
 }
 
-func TestManyShardsTakeBetsOverAVeryThinLink(t *testing.T) {
-	if testing.Short() {
-		t.Skip("48 shards take some seconds")
-	}
-	t.Parallel()
-	loseNorthAndThinTheWitness(t, "2+2+3", 1e6)
-}
-
 // Each entry goes to three witnesses, and with one bet in it, its hash is over a quarter of an append.
-func TestManyShardsTakeBetsOverALinkThatTheirEntriesFill(t *testing.T) {
+func TestManyShardsTakeBetsOverAVeryThinLink(t *testing.T) {
 	if testing.Short() {
 		t.Skip("48 shards take some seconds")
 	}
