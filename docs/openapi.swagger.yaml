@@ -2126,11 +2126,6 @@ definitions:
         $ref: '#/definitions/LogEnd'
         description: It was emptied, and is fetching the log. Until it reaches this
           entry, it votes only for a log that does.
-      newestRecordAt:
-        type: string
-        format: date-time
-        description: When the newest record that it has applied was decided. Absent
-          at the witness, and if there is none.
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object

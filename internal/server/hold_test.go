@@ -56,7 +56,7 @@ func TestANodeThatCouldLeaveNoHoldExitsOnlyOnceItHasOrIsToldTo(t *testing.T) {
 			if !mended {
 				return
 			}
-			if _, err := open(fs.Durable()); !strings.Contains(fmt.Sprint(err), "no recovery explains it") {
+			if _, err := open(fs.Durable()); !strings.Contains(fmt.Sprint(err), shard.ErrTwoLedgers.Error()) {
 				t.Errorf("the next start gives %v", err)
 			}
 		})

@@ -16,7 +16,7 @@ import (
 )
 
 func TestANodesFileCannotRaiseTheProtocolOfARunningCluster(t *testing.T) {
-	const inForce = protocol.Newest - 1
+	const inForce = protocol.Newest
 	id, _ := topology.ParseNode("south-1")
 	me := config.Node{ID: id, DataDir: filepath.Join(t.TempDir(), "data")}
 	disk, err := store.Open(me.DataDir, "c", id, store.Options{})

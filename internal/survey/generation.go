@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -67,7 +66,7 @@ func (g Generation) Reach() string {
 		clock(g.VerifiedThrough), clock(g.NewestKept))
 }
 
-func clock(t *timestamppb.Timestamp) string { return t.AsTime().Format(time.RFC3339) }
+func clock(t *timestamppb.Timestamp) string { return t.AsTime().Format("2006-01-02 15:04:05.000 MST") }
 
 // presentGeneration chooses among those of the nodes that answered. A generation gives way to one that descends
 // from it. Of two that know nothing of each other, the operator's is the one that accepts the operator's token.

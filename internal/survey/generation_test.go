@@ -32,7 +32,7 @@ func TestASalvageIsToldForEver(t *testing.T) {
 		s.Generation = &pb.Generation{Id: "00000000000000b0", Kind: pb.GenerationKind_GENERATION_KIND_RESTORED, Earlier: append(earlier.Earlier, earlier)}
 	}
 	d := Of(statuses...).Diagnose(false)
-	const want = "Generation 000000000000005a was salvaged without north-1 and north-2 at 2027-01-08T12:30:00Z. The ledger before it is verified through 2027-01-08T12:01:00Z"
+	const want = "Generation 000000000000005a was salvaged without north-1 and north-2 at 2027-01-08 12:30:00.000 UTC. The ledger before it is verified through 2027-01-08 12:01:00.000 UTC"
 	if len(d.History) != 2 || !strings.HasPrefix(d.History[0], want) || !strings.HasPrefix(d.Bets.Short, "Since the salvage") || d.Level != Well {
 		t.Errorf("got %+v", d)
 	}

@@ -100,9 +100,9 @@ func TestARecoveryOnOldDisksClaimsOnlyWhatItVerified(t *testing.T) {
 		return mentions(out, "these disks are old", "not confirmed")
 	})
 	_, rest, _ := strings.Cut(out, "verified through ")
-	through, err := time.Parse(time.RFC3339, strings.TrimSuffix(strings.Fields(rest + " none")[0], "."))
+	through, err := time.Parse("2006-01-02 15:04:05.000", strings.Split(rest, " UTC")[0])
 	must(t, err)
-	if through.Before(kept.DecidedAt.AsTime().Truncate(time.Second)) || !through.Before(forgotten.DecidedAt.AsTime()) {
+	if through.Before(kept.DecidedAt.AsTime().Truncate(time.Millisecond)) || !through.Before(forgotten.DecidedAt.AsTime()) {
 		t.Errorf("the disks have a bet of %v and lack one of %v, but are verified through %v", kept.DecidedAt.AsTime(), forgotten.DecidedAt.AsTime(), through)
 	}
 	if claim := regexp.MustCompile(`(?i)(no answered bet|nothing) is lost|loses no|hold every`).FindString(out); claim != "" {
@@ -141,7 +141,7 @@ func TestRecoverSeesTheVotersOnADrainingNode(t *testing.T) {
 
 	await(t, "the status to ask for an operator", func() error {
 		out, _ := harness.Homeward(t, on(c.options.Dir, "status")...) // It fails until some node is up.
-		return mentions(out, "6 of 6 nodes answer", "Run homeward recover --without south-1.")
+		return mentions(out, "6 of 6 nodes answer", "run homeward recover --without south-1\n")
 	})
 	c.operate("recover --yes --without south-1", "Most of each shard's voters still have their data", "4 of 4 shards take bets")
 	c.acceptEverywhere("north-1")

@@ -953,11 +953,9 @@ type Replica struct {
 	// What would end the wait, if the silent nodes stay away.
 	Cure Cure `protobuf:"varint,31,opt,name=cure,proto3,enum=homeward.v1.Cure" json:"cure,omitempty"`
 	// It was emptied, and is fetching the log. Until it reaches this entry, it votes only for a log that does.
-	Floor *LogEnd `protobuf:"bytes,32,opt,name=floor,proto3" json:"floor,omitempty"`
-	// When the newest record that it has applied was decided. Absent at the witness, and if there is none.
-	NewestRecordAt *timestamppb.Timestamp `protobuf:"bytes,33,opt,name=newest_record_at,json=newestRecordAt,proto3" json:"newest_record_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Floor         *LogEnd `protobuf:"bytes,32,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -1189,13 +1187,6 @@ func (x *Replica) GetCure() Cure {
 func (x *Replica) GetFloor() *LogEnd {
 	if x != nil {
 		return x.Floor
-	}
-	return nil
-}
-
-func (x *Replica) GetNewestRecordAt() *timestamppb.Timestamp {
-	if x != nil {
-		return x.NewestRecordAt
 	}
 	return nil
 }
@@ -1972,7 +1963,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x83\b\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xbd\a\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -2006,8 +1997,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\tdisk_hung\x18\x1d \x01(\bR\bdiskHung\x12\x1c\n" +
 	"\texhausted\x18\x1e \x01(\bR\texhausted\x12%\n" +
 	"\x04cure\x18\x1f \x01(\x0e2\x11.homeward.v1.CureR\x04cure\x12)\n" +
-	"\x05floor\x18  \x01(\v2\x13.homeward.v1.LogEndR\x05floor\x12D\n" +
-	"\x10newest_record_at\x18! \x01(\v2\x1a.google.protobuf.TimestampR\x0enewestRecordAtJ\x04\b\x19\x10\x1d\"2\n" +
+	"\x05floor\x18  \x01(\v2\x13.homeward.v1.LogEndR\x05floorJ\x04\b\x19\x10\x1d\"2\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"K\n" +
@@ -2152,24 +2142,23 @@ var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	23, // 20: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
 	1,  // 21: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
 	11, // 22: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
-	22, // 23: homeward.v1.Replica.newest_record_at:type_name -> google.protobuf.Timestamp
-	3,  // 24: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
-	23, // 25: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
-	23, // 26: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
-	23, // 27: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	23, // 28: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
-	14, // 29: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
-	4,  // 30: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	17, // 31: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	19, // 32: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
-	5,  // 33: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	18, // 34: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	20, // 35: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
-	33, // [33:36] is the sub-list for method output_type
-	30, // [30:33] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	3,  // 23: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
+	23, // 24: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
+	23, // 25: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
+	23, // 26: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	23, // 27: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
+	14, // 28: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
+	4,  // 29: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	17, // 30: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	19, // 31: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
+	5,  // 32: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	18, // 33: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	20, // 34: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
+	32, // [32:35] is the sub-list for method output_type
+	29, // [29:32] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }

@@ -663,18 +663,6 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
-	if m.NewestRecordAt != nil {
-		size, err := (*timestamppb.Timestamp)(m.NewestRecordAt).MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x8a
-	}
 	if m.Floor != nil {
 		size, err := m.Floor.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1881,10 +1869,6 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.Floor != nil {
 		l = m.Floor.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.NewestRecordAt != nil {
-		l = (*timestamppb.Timestamp)(m.NewestRecordAt).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Halts) > 0 {
@@ -4486,42 +4470,6 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				m.Floor = &LogEnd{}
 			}
 			if err := m.Floor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 33:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NewestRecordAt", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.NewestRecordAt == nil {
-				m.NewestRecordAt = &timestamppb1.Timestamp{}
-			}
-			if err := (*timestamppb.Timestamp)(m.NewestRecordAt).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -266,27 +266,17 @@ func (c *Command) placeAt(v verdict, index uint64) (place shard.Place, err error
 	return place, err
 }
 
-// maxLookBack bounds the entries that are read to find a shard's newest record. Only elections and restarts write others.
-const maxLookBack = 4096
-
-// newestRecord reads ever more of the end of the kept log, until it finds a record.
-func (c *Command) newestRecord(v verdict) (newest ledger.Micros, err error) {
-	for count, last := uint64(4), v.End.Index; newest == 0 && last > 0 && count <= maxLookBack && err == nil; count *= 4 {
+// newestRecord asks the parts of the kept log, from the last, until one has a record.
+func (c *Command) newestRecord(v verdict) (ledger.Micros, error) {
+	for last := v.End.Index; last > 0; {
 		source, _ := v.log.partAt(last)
-		first := max(last-min(last, count)+1, source.first)
-		err = c.read(source.node, v.Shard, first, last, func(entries []shard.Entry) error {
-			for _, e := range entries {
-				if batch := e.Batch(); batch != nil {
-					if err := ledger.Scan(e.Epoch, batch, func(r *ledger.Record) { newest = max(newest, r.DecidedAt) }); err != nil {
-						return err
-					}
-				}
-			}
-			return nil
-		})
-		last = first - 1
+		reply, err := c.call(source.node, Request{Step: Date, Shard: v.Shard, First: source.first, Last: last})
+		if err != nil || reply.Newest != 0 {
+			return reply.Newest, err
+		}
+		last = source.first - 1
 	}
-	return newest, err
+	return 0, nil
 }
 
 // copyTails gives the holder what only witnesses have of the kept log.

@@ -69,6 +69,9 @@ func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
 	switch {
 	case req.Step == Peek:
 		return Reply{Saved: f.Saved}, nil
+	case req.Step == Date && req.First > f.base:
+		newest, err := NewestRecord(req.First, req.Last, func(index uint64) (shard.Entry, error) { return f.log[index-1], nil })
+		return Reply{Newest: newest}, err
 	case req.Step == Stop:
 		f.run = req.Run
 		h := shard.Holding{Base: f.place(f.base), Committed: f.place(f.committed), End: f.place(uint64(len(f.log)))}

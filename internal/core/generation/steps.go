@@ -2,6 +2,7 @@ package generation
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -12,6 +13,7 @@ type Step string
 // The steps.
 const (
 	Peek    Step = "peek" // It says its generation, and goes on as it was.
+	Date    Step = "date" // It says when the newest record in a range of entries was decided, and goes on likewise.
 	Stop    Step = "stop"
 	Release Step = "release"
 	Read    Step = "read"
@@ -28,8 +30,8 @@ type Request struct {
 	Step Step
 	Run  uint64 `json:",omitzero"` // Random, and never zero.
 
-	Shard       topology.ShardID `json:",omitzero"` // For Read and Extend.
-	First, Last uint64           `json:",omitzero"` // For Read.
+	Shard       topology.ShardID `json:",omitzero"` // For Date, Read and Extend.
+	First, Last uint64           `json:",omitzero"` // For Date and Read.
 	Prev        shard.Point      `json:",omitzero"` // For Extend, with Entries.
 	Entries     []shard.Entry    `json:",omitempty"`
 
@@ -49,4 +51,19 @@ type Reply struct {
 	Holdings    []shard.Holding      `json:",omitempty"` // In the order of topology.Shards.
 
 	Entries []shard.Entry `json:",omitempty"` // After Read.
+	Newest  ledger.Micros `json:",omitzero"`  // After Date. Zero if there is no record.
+}
+
+// maxLookBack bounds the entries that are read to find a shard's newest record. Only elections and restarts write others.
+const maxLookBack = 4096
+
+// NewestRecord answers Date. It reads a log back from the end of a range, an entry at a time, until it finds a record.
+func NewestRecord(first, last uint64, read func(index uint64) (shard.Entry, error)) (newest ledger.Micros, err error) {
+	for index := last; newest == 0 && err == nil && index >= max(first, 1) && last-index < maxLookBack; index-- {
+		var e shard.Entry
+		if e, err = read(index); err == nil && e.Batch() != nil {
+			err = ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { newest = max(newest, r.DecidedAt) })
+		}
+	}
+	return newest, err
 }

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -61,6 +63,9 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 		err = errors.New("this node is restarting, to enter a new generation: try again")
 	case req.Step == generation.Peek:
 		done(generation.Reply{Saved: n.lineage.Saved}, nil)
+		return
+	case req.Step == generation.Date:
+		n.jobs.start(copyLane, func() { reply.Newest, err = newestRecord(n.disk.disk, req) }, func() { done(reply, err) })
 		return
 	case req.Step == generation.Apply && req.Generation != 0 && req.Generation == n.lineage.Current.Name():
 	case req.Step == generation.Stop && req.Run != 0:
@@ -179,4 +184,15 @@ func (f *fence) applyPlan(req generation.Request) error {
 	n.out.Writes = append(n.out.Writes, generation.Saved{Current: plan}.Write())
 	f.onceSynced(func(error) { n.asker.after(answerTime, func() { invariant.Must(ErrNewGeneration) }) })
 	return nil
+}
+
+// newestRecord goes by the disk. After a restart, the ledger has yet to apply the end of the log.
+func newestRecord(disk Disk, req generation.Request) (ledger.Micros, error) {
+	return generation.NewestRecord(req.First, req.Last, func(index uint64) (shard.Entry, error) {
+		entries, err := disk.Entries(req.Shard, index, index, generation.MaxReadBytes)
+		if len(entries) == 0 {
+			return shard.Entry{}, cmp.Or(err, fmt.Errorf("this node has no entry %d of shard %v", index, req.Shard))
+		}
+		return entries[0], nil
+	})
 }

@@ -32,9 +32,6 @@ func (o *outlook) status() Status {
 	}
 	st.Role, st.Epoch = o.role()
 	st.Wait, st.Waiting = o.waitingFor()
-	if o.release.ledger != nil {
-		st.Through = o.release.ledger.Newest()
-	}
 	st.DiskHung = o.group.hung(o.saver)
 	if t := o.leading(); t != nil {
 		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.witnessStandsIn()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
@@ -34,6 +35,8 @@ const (
 	stepPause    = 50 * time.Millisecond
 	// lostSettle is how long a node that has just died or started is given to show it.
 	lostSettle = 3 * time.Second
+	// maxAsked bounds the logs that are asked for their newest record at once.
+	maxAsked = 32
 )
 
 // Keyring keeps a generation's first token. Hold comes before any node saves the generation, and Adopt once one has begun it.
@@ -198,7 +201,7 @@ func (r *run) call(id topology.NodeID, step generation.Request) (reply generatio
 		ctx, patience = context.WithoutCancel(ctx), 0
 	}
 	for began := time.Now(); ; {
-		if reply, err = r.send(ctx, id, step); err == nil {
+		if reply, err = r.o.obey(ctx, r.nodes[id], step); err == nil {
 			return reply, nil
 		}
 		restarting := step.Step == generation.Peek && connect.CodeOf(err) == connect.CodeFailedPrecondition
@@ -208,16 +211,15 @@ func (r *run) call(id topology.NodeID, step generation.Request) (reply generatio
 	}
 }
 
-func (r *run) send(ctx context.Context, id topology.NodeID, step generation.Request) (reply generation.Reply, err error) {
+func (o Operator) obey(ctx context.Context, n *survey.Node, step generation.Request) (reply generation.Reply, err error) {
 	encoded, err := json.Marshal(step)
 	if err != nil {
 		return reply, err
 	}
-	n := r.nodes[id]
-	err = r.o.WithAnyToken(n, func() error {
+	err = o.WithAnyToken(n, func() error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		web := r.o.HTTPClient(n)
+		web := o.HTTPClient(n)
 		defer web.CloseIdleConnections()
 		response, err := homewardv1connect.NewClusterServiceClient(web, n.URL).Obey(ctx, connect.NewRequest(&pb.ObeyRequest{Step: encoded}))
 		if err != nil {
@@ -257,4 +259,30 @@ func (o Operator) AwaitGeneration(ctx context.Context, id string, patience time.
 func idOf(name string) topology.NodeID {
 	id, _ := topology.ParseNode(name)
 	return id
+}
+
+// VerifiedThrough returns the time of the newest record that any node can read in a stopped shard, or zero. If
+// the disks have all been put back to an earlier copy, only the operator can tell, by knowing of a later one.
+func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey) (newest time.Time) {
+	logs, shards := s.StoppedLogs(), make(map[string]topology.ShardID)
+	for _, id := range topology.Shards(len(s.Shards) / 2) {
+		shards[id.String()] = id
+	}
+	replies := make([]generation.Reply, len(logs))
+	var asking errgroup.Group
+	asking.SetLimit(maxAsked)
+	for i, log := range logs {
+		asking.Go(func() error {
+			// A log that cannot be read verifies nothing, and so can only make the time earlier.
+			replies[i], _ = o.obey(ctx, &log.Node, generation.Request{Step: generation.Date, Shard: shards[log.Shard], First: log.First, Last: log.Last})
+			return nil
+		})
+	}
+	_ = asking.Wait()
+	for _, reply := range replies {
+		if at := time.UnixMicro(int64(reply.Newest)).UTC(); reply.Newest != 0 && at.After(newest) {
+			newest = at
+		}
+	}
+	return newest
 }

@@ -102,6 +102,8 @@ func TestRequestsReachTheBackendWhole(t *testing.T) {
 			ledger.Request{Op: ledger.Read, Key: market, Local: true}},
 	} {
 		h.post(c.method, `{`+c.body+`}`)
+		caller, _ := h.server.findToken("Bearer " + token)
+		c.want.Bearer = caller.ID()
 		if got := <-seen; got != c.want {
 			t.Errorf("%s became %+v, want %+v", c.body, got, c.want)
 		}

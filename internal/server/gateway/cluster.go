@@ -160,7 +160,6 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Halts:          each(r.Halts, haltID),
 		Exhausted:      r.Wait.Reason == shard.DiskFull,
 		Cure:           cures[r.Wait.Cure],
-		NewestRecordAt: timeIfAny(r.Through),
 		DiskHung:       r.DiskHung,
 	}
 	if r.Floor.Index > 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,7 +26,7 @@ func (s clusterService) Obey(ctx context.Context, req *connect.Request[pb.ObeyRe
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	if step.Step != generation.Peek && step.Step != generation.Read {
+	if !slices.Contains([]generation.Step{generation.Peek, generation.Date, generation.Read}, step.Step) {
 		s.log.Warn("admin action", "by", callerOf(ctx), "kind", "a step toward a new generation", "detail", step.Step)
 	}
 	encoded, err := json.Marshal(reply)
