@@ -91,7 +91,7 @@ func TestRecoverWithoutTheDeadRegion(t *testing.T) {
 	c.awaitRefusal("south-2", derby, "unavailable", "silent: north-1, north-2")
 	c.mustRefuse("status", "0 of 4 shards take bets", "run homeward recover --without north. That keeps every answered bet")
 	c.mustRefuse("recover --without north --without south-2 --yes", "south-2 still answers", "nothing was changed")
-	c.mustRefuse("recover --without north", "hold every\nacknowledged bet", "put back to an earlier copy", "not confirmed")
+	c.mustRefuse("recover --without north", "Most of each shard's voters still have their data", "verified through", "put back to an earlier copy", "not confirmed")
 	c.awaitRefusal("south-2", derby, "unavailable", "silent: north-1, north-2")
 
 	c.operate("recover --without north --yes", "4 of 4 shards take bets")

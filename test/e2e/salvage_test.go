@@ -50,6 +50,7 @@ func (c *cluster) emptyAsAsked(node string) {
 
 // South is down while a bet is accepted and its market closed. North then dies, and the witness loses its disk.
 func TestASalvageReopensNothingAndIsToldForEver(t *testing.T) {
+	skipIfShort(t)
 	c := startSmall(t, rig.Options{Nodes: 1, Copies: 1})
 	kept := c.accept("north-1", derby).Record
 	c.audit("south")

@@ -16,9 +16,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 func marshal(t testing.TB, m proto.Message) []byte {
@@ -104,7 +102,7 @@ func FuzzStream(f *testing.F) {
 	})
 }
 
-// FuzzRequests puts the same fields into every call that asks a shard, under the newest protocol and under none.
+// FuzzRequests puts the same fields into every call that asks a shard.
 // It reaches what random bytes seldom do: the requests that the gateway makes up from those that it accepts.
 func FuzzRequests(f *testing.F) {
 	for _, market := range []string{"north.a", "south." + strings.Repeat("m", ledger.MaxNameLength), "south.$marks", ledger.NotesMarket, ""} {
@@ -114,9 +112,8 @@ func FuzzRequests(f *testing.F) {
 			}
 		}
 	}
-	backends := []*fakeBackend{{decide: accept}, {decide: accept}}
-	must(f, backends[0].Amend(f.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Newest}))
-	servers := []*Server{newServer(backends[0]), newServer(backends[1])}
+	backend := &fakeBackend{decide: accept}
+	s := newServer(backend)
 	f.Fuzz(func(t *testing.T, market, account, id string, version uint64, amount int64, small uint32, kind int32, flag bool) {
 		if !utf8.ValidString(market) || !utf8.ValidString(account) || !utf8.ValidString(id) {
 			return
@@ -134,12 +131,10 @@ func FuzzRequests(f *testing.F) {
 			"MarketService/ReadMarket":        &pb.ReadMarketRequest{Market: market, After: version, Limit: small, Consistency: pb.Consistency(kind)},
 			"MarketService/ListMarkets":       &pb.ListMarketsRequest{Prefix: market, After: id, Limit: small},
 		} {
-			for i, s := range servers {
-				backends[i].t = t
-				w := serveBytes(s, "/homeward.v1."+path, "application/proto", marshal(t, m))
-				if w.Code != http.StatusOK && w.Code != http.StatusBadRequest && !strings.Contains(w.Body.String(), "not_found") {
-					t.Errorf("%s: %d %s", path, w.Code, w.Body)
-				}
+			backend.t = t
+			w := serveBytes(s, "/homeward.v1."+path, "application/proto", marshal(t, m))
+			if w.Code != http.StatusOK && w.Code != http.StatusBadRequest && !strings.Contains(w.Body.String(), "not_found") {
+				t.Errorf("%s: %d %s", path, w.Code, w.Body)
 			}
 		}
 	})

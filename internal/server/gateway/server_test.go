@@ -125,7 +125,7 @@ func TestGetStatus(t *testing.T) {
 		"peers":[{"node":"south-1","heard":true,"silent":"3s","via":"witness-1","linkCut":true,"late":true,"roundTrip":"1s","speed":{"syncTime":"0s","turnLateness":"0s"}}],
 		"speed":{"slow":"SLOWNESS_DISK","syncTime":"2s","turnLateness":"0s"},
 		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4","verified":true,"verifiedBytes":"5","verifyBytes":"6"},`+
-		fmt.Sprintf(`"neverStandsIn":true,"protocol":{"inForce":%d,"oldest":%[1]d,"newest":%d}}`, protocol.Oldest, protocol.Newest))
+		fmt.Sprintf(`"generation":{"id":"0000000000000001"},"neverStandsIn":true,"protocol":{"inForce":%d,"oldest":%[1]d,"newest":%d}}`, protocol.Oldest, protocol.Newest))
 }
 
 // An old program that asks to accept a loss must not be told that it has.
