@@ -317,8 +317,8 @@ func (x *exchange) send() {
 	}
 	watchdog := time.AfterFunc(x.sendTimeout, x.interruptWrite)
 	defer watchdog.Stop()
-	if !x.started && len(x.answer) == 0 {
-		x.frameAsTrailersOnly()
+	if !x.started {
+		x.finishGRPCHeaders()
 	}
 	if !x.started && x.status != 0 {
 		x.ResponseWriter.WriteHeader(x.status)

@@ -32,6 +32,16 @@ func (x *exchange) translateNotFound() {
 	}
 }
 
+// finishGRPCHeaders is called just before the headers are sent.
+func (x *exchange) finishGRPCHeaders() {
+	// Connect names any compression that the client accepts, though no answer is ever compressed.
+	// gRPC's C core 1.51, and so Debian's Python, crashes if its watch of health is answered so.
+	delete(x.Header(), "Grpc-Encoding")
+	if len(x.answer) == 0 {
+		x.frameAsTrailersOnly()
+	}
+}
+
 // frameAsTrailersOnly has a call that ends without a message answered in one frame, which holds
 // its headers and its trailers. A library commits to an attempt as soon as it sees headers
 // by themselves, and then never retries, whatever the status that follows.

@@ -28,7 +28,8 @@ var grpcBet = &pb.PlaceBetRequest{Market: "north.final", Account: "ana", Request
 func (h *harness) callInFrames(path, bearer string, body []byte) (kinds string, fields map[string]string) {
 	const dataFrame = 0
 	c := h.dial()
-	request := headerBlocks()(":method", "POST", ":scheme", "http", ":path", path, "te", "trailers", "content-type", "application/grpc", "authorization", "Bearer "+bearer)
+	request := headerBlocks()(":method", "POST", ":scheme", "http", ":path", path, "te", "trailers", "content-type", "application/grpc",
+		"grpc-accept-encoding", "gzip", "authorization", "Bearer "+bearer)
 	c.send(http2Start + frame(headersFrame, endHeadersFlag, 1, request) + frame(dataFrame, endStreamFlag, 1, string(body)))
 	frames := http2.NewFramer(nil, c.in)
 	frames.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
@@ -83,6 +84,7 @@ func TestAnErrorBeforeAnyMessageIsTrailersOnly(t *testing.T) {
 			want := maps.Clone(got)
 			want[":status"], want["content-type"], want["grpc-status"] = "200", "application/grpc", c.status
 			delete(want, "trailer")
+			delete(want, "grpc-encoding")
 			if frames != c.frames || !maps.Equal(got, want) || got["grpc-retry-pushback-ms"] != c.pushback {
 				t.Errorf("got %s, with %v", frames, got)
 			}
