@@ -26,7 +26,7 @@ import (
 func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 	t.Run("as shipped", func(t *testing.T) { expectStrangerBreaksNoStream(t) })
 	t.Run("on the wallet's connections", func(t *testing.T) { // Another proxy may still do so, and the nodes must bear it.
-		expectStrangerBreaksNoStream(t, "use_backend alone", "use_backend anywhere", "use_backend writes", "use_backend anywhere")
+		expectStrangerBreaksNoStream(t, "http-reuse never", "http-reuse always")
 	})
 }
 
@@ -73,7 +73,7 @@ func expectStrangerBreaksNoStream(t *testing.T, edits ...string) {
 
 	time.Sleep(time.Second) // The probes go on beside the full pools.
 
-	// The calls share about 50 connections. If each of 32 strangers had one to each of six nodes, handshakes could starve the probes.
+	// If each of 32 strangers had one to each of six nodes, handshakes could starve the probes.
 	if opened := connectionsOpened(t, stats, "anywhere"); opened >= 32*5 {
 		t.Errorf("the proxy opened %d connections to the nodes", opened)
 	}

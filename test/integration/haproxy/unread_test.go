@@ -15,56 +15,37 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
 // HAProxy stops reading a connection to a node while one large answer on it is unread.
 func TestAnUnreadAnswerHoldsUpNoOtherClient(t *testing.T) {
-	p := startPatient(t, "UP", allAlone...)
-	t.Run("metrics", func(t *testing.T) { p.expectAnswers(t, harness.Patience, p.metrics, p.bets, p.feed, p.page) })
-	t.Run("feed", func(t *testing.T) { p.expectAnswers(t, harness.Patience, p.feed, p.bets, p.feed, p.page) })
-	t.Run("pages", func(t *testing.T) { p.expectAnswers(t, harness.Patience, p.page, p.bet, p.bets, p.feed) })
-	t.Run("bets", func(t *testing.T) { p.expectAnswers(t, harness.Patience, p.bets, p.bet, p.bets, p.feed) })
+	startPatient(t, "UP").expectNobodyIsHeldUp(t)
 }
 
-func TestAnUnreadAnswerHoldsUpNoBetWhenStreamsShareConnections(t *testing.T) {
-	p := startPatient(t, "UP", noneAlone...)
-	t.Run("metrics", func(t *testing.T) { p.expectAnswers(t, harness.Patience, p.metrics, p.bets, p.feed) })
-	t.Run("feed", func(t *testing.T) { p.expectAnswers(t, harness.Patience, p.feed, p.bets) })
+func TestAnUnreadAnswerHoldsUpNoOtherClientOfLastResort(t *testing.T) {
+	startPatient(t, "DOWN", "uri /readyz ver", "uri /nowhere ver").expectNobodyIsHeldUp(t)
 }
 
-func TestAnUnreadAnswerHoldsUpNoBetOfLastResort(t *testing.T) {
-	p := startPatient(t, "DOWN", "uri /readyz ver", "uri /nowhere ver")
-	t.Run("metrics", func(t *testing.T) { p.expectAnswers(t, harness.Patience, p.metrics, p.bet, p.bets) })
-	t.Run("pages", func(t *testing.T) { p.expectAnswers(t, harness.Patience, p.page, p.bet, p.bets) })
-}
-
-func TestAnUnreadStreamOfBetsHoldsUpNoOtherWhenStreamsShareConnections(t *testing.T) {
-	if knownissue.StillFails(t, "calls-of-a-kind-wait-behind-the-proxy", `a call got no answer`) {
-		return
+// expectNobodyIsHeldUp leaves each kind of large answer unread in turn, and tries every kind of call beside it.
+func (p *proxy) expectNobodyIsHeldUp(t *testing.T) {
+	for name, unread := range map[string]call{"metrics": p.metrics, "feed": p.feed, "pages": p.page, "bets": p.bets, "creations": p.creations} {
+		t.Run(name, func(t *testing.T) { p.expectAnswers(t, unread, p.bet, p.bets, p.feed, p.page, p.creations, p.metrics) })
 	}
-	p := startPatient(t, "UP", noneAlone...)
-	p.expectAnswers(t, 3*time.Second, p.bets, p.bets)
 }
 
-// Each stream that is alone costs a node a handshake, and the proxy cannot tell a token from a guess.
+// Each connection costs a node a handshake, and the proxy cannot tell a token from a guess.
 func TestAStrangerGetsFewConnectionsOfItsOwn(t *testing.T) {
-	p, stats := startWithStats(t, "http_req_rate(1s)", "http_req_rate(1h)", "connect 200ms", "connect 1m") // So a slow machine opens no more.
+	p, stats := startWithStats(t, "connect 200ms", "connect 1m", "fall 2", "fall 1000000") // So a slow machine opens no more.
+	harness.Await(t, "every node to pass its probes", func() error { return expectEveryNodeUp(t, stats) })
 	stranger := &http.Client{Transport: withToken{p.web.Transport.(withToken).next, "guess"}}
 	for range 200 {
 		harness.Must(t, harness.Expect(p.feed(t.Context(), stranger, readAll) != nil, "a stranger read the feed"))
 	}
-	if opened := connectionsOpened(t, stats, "alone"); opened > 5 {
+	if opened := connectionsOpened(t, stats, "feeds"); opened == 0 || opened > 5 {
 		t.Errorf("the proxy opened %d connections to the nodes", opened)
 	}
 }
-
-// These have the proxy act as it does when few streams are opened in a second, and when many are.
-var (
-	allAlone  = []string{"sc0_http_req_rate le 5", "sc0_http_req_rate le 1000"}
-	noneAlone = []string{"sc0_http_req_rate le 5", "sc0_http_req_rate le 0"}
-)
 
 // startPatient starts a proxy with one thread, so that calls which can share a connection do. It has no time-outs
 // to speak of, so a call that is held up stays so, and one that is only slow is answered. North's market has 1,000 records.
@@ -111,7 +92,7 @@ type call func(ctx context.Context, web *http.Client, beforeReading func()) erro
 func readAll() {}
 
 // expectAnswers leaves enough of one call unread to reach every node, and then makes as many of each of the others.
-func (p *proxy) expectAnswers(t *testing.T, patience time.Duration, unread call, others ...call) {
+func (p *proxy) expectAnswers(t *testing.T, unread call, others ...call) {
 	const clients = 12
 	ctx := t.Context()
 	for range clients {
@@ -135,9 +116,9 @@ func (p *proxy) expectAnswers(t *testing.T, patience time.Duration, unread call,
 			case err := <-answered:
 				stop()
 				harness.Must(t, err)
-			case <-time.After(patience):
+			case <-time.After(harness.Patience):
 				stop()
-				t.Fatalf("a call got no answer in %v", patience)
+				t.Fatalf("a call got no answer in %v", harness.Patience)
 			}
 		}
 	}
@@ -182,6 +163,15 @@ func (p *proxy) feed(ctx context.Context, web *http.Client, beforeReading func()
 func (p *proxy) page(ctx context.Context, web *http.Client, beforeReading func()) error {
 	const body = `{"market": "north.final", "limit": 1000, "consistency": "CONSISTENCY_LOCAL"}`
 	return p.fetch(ctx, web, beforeReading, "POST", homewardv1connect.MarketServiceReadMarketProcedure, body)
+}
+
+// creations asks for the same markets each time, which is safe.
+func (p *proxy) creations(ctx context.Context, web *http.Client, beforeReading func()) error {
+	var markets []string
+	for i := range 1000 {
+		markets = append(markets, fmt.Sprintf(`{"id": "south.%048d", "selections": 2}`, i))
+	}
+	return p.fetch(ctx, web, beforeReading, "POST", homewardv1connect.MarketServiceCreateMarketsProcedure, `{"markets": [`+strings.Join(markets, ",")+`]}`)
 }
 
 func (p *proxy) metrics(ctx context.Context, web *http.Client, beforeReading func()) error {
