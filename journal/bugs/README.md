@@ -31,7 +31,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends](syncs-of-seconds-miss-the-limit.md)
 - [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
 - [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
-- [Behind HAProxy, an unread answer can hold up other calls of its kind](calls-of-a-kind-wait-behind-the-proxy.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
 - [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
 - [An older release's recovery can pass for a second ledger](an-old-recovery-passes-for-a-second-ledger.md)
@@ -232,6 +231,11 @@ These, and all below, are mended.
 - [The last defence dropped the innocent, and raised its allowance without limit](the-guard-drops-the-innocent.md)
 - [A stranger could close a connection that tokens shared](strangers-close-shared-connections.md)
 - [Behind HAProxy, a client that read slowly stopped other clients' bets](a-slow-reader-stops-bets-behind-the-proxy.md)
+- [Behind HAProxy, an unread answer held up other clients' calls of its kind](calls-of-a-kind-wait-behind-the-proxy.md)
+- [A signal, a lost log or an interrupted call ended a node](a-signal-ends-a-node.md)
+- [A node misjudged its descriptors and its volumes](descriptors-and-volumes.md)
+- [A crowd of valid callers evicted itself](a-crowd-evicts-itself.md)
+- [gRPC's own retries never happened](grpc-never-retries.md)
 - [Markets, and their filters, had no bound](markets-without-bound.md)
 - [A revoked token kept its memory and its connections](a-revoked-token-keeps-its-memory.md)
 - [`OPTIONS *` never waited for its turn](options-outside-the-quota.md)

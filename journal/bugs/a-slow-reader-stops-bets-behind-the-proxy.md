@@ -1,6 +1,6 @@
 # Behind HAProxy, a client that read slowly stopped other clients' bets
 
-**Mended.** Bets got no answer, with every node well. It took no token. No record was lost or wrong. [Calls of one kind can still hold up each other](calls-of-a-kind-wait-behind-the-proxy.md).
+**Mended.** Bets got no answer, with every node well. It took no token. No record was lost or wrong. The fix below has been [replaced by a simpler one](calls-of-a-kind-wait-behind-the-proxy.md), which also keeps calls of one kind apart.
 
 ## How it showed
 A tester of the clients found it, with 48 streams of `PlaceBets` and 16 callers of `PlaceBet` behind the shipped configuration.
@@ -23,7 +23,7 @@ In `deploy/haproxy.cfg` alone. Backends share no connection, so each kind of cal
 and the rest, which is where any unknown path goes. The last resort has two. Five streams or lists a second get a connection of their own. More would give a stranger [too many handshakes](strangers-close-shared-connections.md).
 
 ## Test
-In `test/integration/haproxy`: `TestAnUnreadAnswerHoldsUpNoOtherClient`, `TestAnUnreadAnswerHoldsUpNoBetWhenStreamsShareConnections` and `TestAnUnreadAnswerHoldsUpNoBetOfLastResort`. Each of their eight cases fails with the old file.
+`TestAnUnreadAnswerHoldsUpNoOtherClient` and `TestAnUnreadAnswerHoldsUpNoOtherClientOfLastResort` (`test/integration/haproxy`).
 `TestAStrangerGetsFewConnectionsOfItsOwn` checks the bound.
 
 ## Cost

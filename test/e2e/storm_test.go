@@ -61,6 +61,7 @@ func TestAStormOfConnectionsAfterARegionDies(t *testing.T) {
 }
 
 func playStayers(t *testing.T, count int, protocol string) {
+	t.Setenv("GOMAXPROCS", "4") // For each node and for the movers, which stand for machines of their own.
 	c := harness.Start(t, rig.Options{Nodes: 3, TLS: true, Lease: config.DefaultLease, RTT: 35 * time.Millisecond, WitnessRTT: 50 * time.Millisecond})
 	must(t, c.Client().CreateMarkets(t.Context(), &client.Market{Id: "north.final", Selections: 2}, &client.Market{Id: "south.final", Selections: 2}))
 	c.AwaitEveryCopy()
@@ -81,14 +82,14 @@ func playStayers(t *testing.T, count int, protocol string) {
 	c.Fault("kill", "north")
 	must(t, tell.Close())
 	waits := stayers.betOnceEach(topology.South, "south.final", stormBetEvery)
-	var worst time.Duration
+	var p99s []time.Duration
 	for second := range slices.Chunk(waits, count/int(stormBetEvery/time.Second)) {
-		worst = max(worst, quantile(second, 0.99))
+		p99s = append(p99s, quantile(second, 0.99))
 	}
 	report, _ := io.ReadAll(said)
-	t.Logf("%d stayed: p99 %v in the worst second, and %v in all. %s", count, worst, quantile(waits, 0.99), report)
+	t.Logf("%d stayed: p99 %v in each second, and %v in all. %s", count, p99s, quantile(waits, 0.99), report)
 	must(t, movers.Wait())
-	must(t, expect(worst < stormP99, "those that stayed waited too long"))
+	must(t, expect(slices.Max(p99s) < stormP99, "those that stayed waited too long"))
 }
 
 func playMovers(t *testing.T, movers *crowd) {

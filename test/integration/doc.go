@@ -5,7 +5,7 @@
 // go.mod lists no browser driver. Each test starts the programs that it needs, and
 // fails saying what to install if one is missing. On Debian, all of them are:
 //
-//	apt-get install postgresql chromium prometheus nodejs npm systemd haproxy
+//	apt-get install postgresql chromium prometheus nodejs npm systemd haproxy nginx python3-grpcio python3-pyflakes
 //
 // What the folders share is in test/harness.
 package integration

@@ -8,11 +8,13 @@ require (
 	github.com/jackc/pgx/v5 v5.13.0
 	github.com/kestrel-odds/homeward v0.0.0
 	go.yaml.in/yaml/v3 v3.0.5
+	google.golang.org/grpc v1.85.0
 	google.golang.org/protobuf v1.36.12
 )
 
 require (
 	github.com/google/btree v1.1.3 // indirect
+	golang.org/x/net v0.60.0 // indirect
 	golang.org/x/time v0.16.0 // indirect
 )
 

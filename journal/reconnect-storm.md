@@ -1,0 +1,1 @@
+# A storm of connections
