@@ -1990,6 +1990,11 @@ definitions:
         type: boolean
         description: Its owner says that its replicas are on the nodes where they
           should be.
+      placedIn:
+        type: array
+        items:
+          type: string
+        description: Until then, the sites in which they are.
     description: Route says where a shard is.
   Rules:
     type: object

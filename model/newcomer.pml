@@ -4,7 +4,8 @@
  *
  * The shard is 1+1+1. north-1 owns it throughout, though in several epochs, and South's voter is being
  * replaced. Every log is a prefix of the owner's, so it is just a length. The witness keeps up, so entries commit
- * without South. A swap may end at any time after it has begun, as it does if the newcomer is silent and no longer wanted.
+ * without South. A swap may end at any time after it has begun, as it does if the newcomer cannot
+ * catch up, and is no longer wanted or holds up another swap (stillJoining).
  */
 
 #include "sites.pml"

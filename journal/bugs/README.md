@@ -15,7 +15,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
-- [One full witness of three stops every shard](one-full-witness-of-three.md)
 - [A dead newcomer blocks the election after a power cut](a-dead-newcomer-blocks-the-election.md)
 - [Before protocol 10, a witness takes lagging witnesses for another ledger](lagging-witnesses-before-protocol-10.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
@@ -30,7 +29,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends](syncs-of-seconds-miss-the-limit.md)
 - [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
-- [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
 - [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
 - [An older release's recovery can pass for a second ledger](an-old-recovery-passes-for-a-second-ledger.md)
@@ -110,6 +108,7 @@ These, and all below, are mended.
 ## Stalls
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)
 - [An owner that could not search its index kept its shard](an-owner-that-cannot-search-keeps-its-shard.md)
+- [One full witness of three stopped every shard](one-full-witness-of-three.md)
 - [Slow answers shut the window](slow-answers-shut-the-window.md)
 - [A surge never ends](surge-never-ends.md)
 - [An overload on starved cores was shed too late](overload-on-starved-cores.md)
@@ -310,6 +309,7 @@ These, and all below, are mended.
 - [`first_protocol` in one node's file stopped the older nodes](one-file-raises-the-protocol.md)
 - [`node restart` stopped a node that `status` said not to stop](a-restart-ignores-a-detour.md)
 - [A node whose index folder was lost exited, and did not rebuild it](a-lost-index-folder-stops-the-node.md)
+- [A removal waited for a move in another site](a-removal-waits-for-another-site.md)
 - [A hung disk kept the removal of a node in another site from ending](a-hung-disk-holds-up-a-removal.md)
 
 ## Checks

@@ -1,7 +1,7 @@
 # A move that waited for a dead node held up replacements in the other sites
 
 **Mended.** A dead node was not replaced, although its site had a spare. One more failure then stopped a shard. Nothing was lost.
-Its replicas now move, but `node remove` [still does not end](a-removal-waits-for-another-site.md) until the other move has.
+That `node remove` then did not end was [another bug](a-removal-waits-for-another-site.md).
 
 ## How it showed
 A tester of the operator's tools found it with real nodes. North died with a move pending inside it, and then south-2 died.

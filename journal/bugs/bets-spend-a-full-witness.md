@@ -10,7 +10,7 @@ Four shards needed the full witness, and refused bets. The other two went on unt
 That fix let a shard take bets if it could do without the full witness, but the owner still sent them there. A disk's reserve is shared by all its shards.
 
 ## Fix
-That fix is undone, for a witness that still takes entries. Holding them back from it was built too, and [had bugs of its own](one-full-witness-of-three.md).
+That fix was undone. [The one that stands](one-full-witness-of-three.md) sends a full witness no bets.
 
 The power cut was [an older bug](an-exhausted-voter-blocks-the-election.md), which this one made easy to reach.
 
@@ -18,4 +18,4 @@ The power cut was [an older bug](an-exhausted-voter-blocks-the-election.md), whi
 `TestAFullWitnessGetsNoBets`. In the tester's case 24 of 24 markets are suspended.
 
 ## Cost
-The first bug is open again.
+The first bug was open again, until that fix.

@@ -562,7 +562,9 @@ type Route struct {
 	// The node that should own it.
 	Preferred string `protobuf:"bytes,5,opt,name=preferred,proto3" json:"preferred,omitempty"`
 	// Its owner says that its replicas are on the nodes where they should be.
-	Placed        bool `protobuf:"varint,6,opt,name=placed,proto3" json:"placed,omitempty"`
+	Placed bool `protobuf:"varint,6,opt,name=placed,proto3" json:"placed,omitempty"`
+	// Until then, the sites in which they are.
+	PlacedIn      []string `protobuf:"bytes,7,rep,name=placed_in,json=placedIn,proto3" json:"placed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +639,13 @@ func (x *Route) GetPlaced() bool {
 		return x.Placed
 	}
 	return false
+}
+
+func (x *Route) GetPlacedIn() []string {
+	if x != nil {
+		return x.PlacedIn
+	}
+	return nil
 }
 
 // Replica is one replica's account of itself.
@@ -1756,14 +1765,15 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\x9d\x01\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\"\xba\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x89\b\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\x12\x1b\n" +
+	"\tplaced_in\x18\a \x03(\tR\bplacedIn\"\x89\b\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +

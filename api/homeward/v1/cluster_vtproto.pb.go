@@ -433,6 +433,15 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PlacedIn) > 0 {
+		for iNdEx := len(m.PlacedIn) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PlacedIn[iNdEx])
+			copy(dAtA[i:], m.PlacedIn[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PlacedIn[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.Placed {
 		i--
 		if m.Placed {
@@ -1621,6 +1630,12 @@ func (m *Route) SizeVT() (n int) {
 	}
 	if m.Placed {
 		n += 2
+	}
+	if len(m.PlacedIn) > 0 {
+		for _, s := range m.PlacedIn {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3209,6 +3224,38 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Placed = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacedIn", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PlacedIn = append(m.PlacedIn, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,8 +49,14 @@ type Sites uint8
 // BothRegions is where a record is durable unless the witness stood in.
 const BothRegions = Sites(1<<North | 1<<South)
 
+// AllSites has both regions and the witness.
+const AllSites = BothRegions | 1<<Witness
+
 // With returns the set with s added.
 func (set Sites) With(s Site) Sites { return set | 1<<s }
+
+// Without returns the set with s taken out.
+func (set Sites) Without(s Site) Sites { return set &^ (1 << s) }
 
 // Has reports whether s is in the set.
 func (set Sites) Has(s Site) bool { return set&(1<<s) != 0 }

@@ -89,7 +89,11 @@ func (p *planner) under(r *registry.Registry, h heartbeat) *route {
 }
 
 func owning(placed bool) heartbeat {
-	return heartbeat{replicas: []replicaState{{role: shard.Owning, epoch: 1, placed: placed}}}
+	state := replicaState{role: shard.Owning, epoch: 1}
+	if placed {
+		state.placedIn = topology.AllSites
+	}
+	return heartbeat{replicas: []replicaState{state}}
 }
 
 func after(r *registry.Registry, kind registry.Kind, id topology.NodeID) *registry.Registry {

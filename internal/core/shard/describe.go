@@ -46,9 +46,8 @@ func (o *outlook) status() Status {
 		st.Lag = t.followers.takeoverLag()
 		st.CatchUp = t.followers.catchUpTime(st.Lag)
 		st.Takeover = t.lease.Newest().Length + o.cfg.electionTime() + st.CatchUp
-		if st.Replaceable = t.followers.replaceable(); t.placed() {
-			st.PlacedAs = o.group.rank
-		}
+		st.Replaceable = t.followers.replaceable()
+		st.PlacedAs, st.PlacedIn = o.group.rank, t.placedIn()
 		for _, p := range t.followers.all() {
 			if o.group.members.Has(p.node) {
 				st.Followers = append(st.Followers, Follower{Node: p.node, Synced: p.match, Healthy: t.followers.healthy(p.node)})

@@ -26,7 +26,14 @@ func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
 		"it is silent, and wanted: false":     func(r *replicaRig) { join(r); r.silent(south3) },
 		"it is heard, and unwanted: false":    func(r *replicaRig) { join(r); r.Steer(five) },
 		"it is silent, and unwanted: true":    func(r *replicaRig) { join(r); r.Steer(five); r.silent(south3) },
-		"only an old voter lacks it: true":    func(r *replicaRig) { join(r); r.acks(south3); r.progress(south).match = 0 },
+		"it is silent, and another waits: true": func(r *replicaRig) {
+			join(r)
+			north3 := topology.Node(topology.North, 3)
+			r.Steer([]topology.NodeID{north, north3, south, south3, witness})
+			r.node(north3).HeardAt = r.now.Awake
+			r.silent(south3)
+		},
+		"only an old voter lacks it: true": func(r *replicaRig) { join(r); r.acks(south3); r.progress(south).match = 0 },
 	})
 
 	r := newSwapRig(t)
@@ -58,11 +65,13 @@ func TestWhenAShardIsInPlace(t *testing.T) {
 		r.group.membersAt = 2
 		r.reports(nil, r.others()...)
 		return r
-	}, func(r *replicaRig) any { return r.tenure.placed() }, map[string]func(*replicaRig){
-		"all is well: true":                  func(*replicaRig) {},
-		"a voter is unwanted: false":         func(r *replicaRig) { r.Steer(five[1:]) },
-		"there is a learner: false":          func(r *replicaRig) { r.group.members.Learners = []topology.NodeID{south3} },
-		"a swap is under way: false":         func(r *replicaRig) { r.group.members.Outgoing = five },
+	}, func(r *replicaRig) any { return r.tenure.placedIn() == topology.AllSites }, map[string]func(*replicaRig){
+		"all is well: true":          func(*replicaRig) {},
+		"a voter is unwanted: false": func(r *replicaRig) { r.Steer(five[1:]) },
+		"there is a learner: false":  func(r *replicaRig) { r.group.members.Learners = []topology.NodeID{south3} },
+		"a swap is under way: false": func(r *replicaRig) {
+			r.group.members.Outgoing = []topology.NodeID{north, north2, south, south3, witness}
+		},
 		"a change is proposed: false":        func(r *replicaRig) { r.tenure.followers.changeAt = 3 },
 		"the grant is uncommitted: false":    func(r *replicaRig) { r.raft.committed = 1 },
 		"one that answers is unaware: false": func(r *replicaRig) { r.reports(only(unaware, south), south) },
@@ -72,6 +81,20 @@ func TestWhenAShardIsInPlace(t *testing.T) {
 			r.silent(south, south2, witness)
 		},
 	})
+}
+
+func TestASwapLeavesTheOtherSitesInPlace(t *testing.T) {
+	r := newSwapRig(t)
+	r.reports(nil, r.others()...)
+	elsewhere := topology.AllSites.Without(topology.South)
+	r.want("with a learner", r.tenure.placedIn(), elsewhere)
+	r.acks(south3)
+	r.run(RenewEvery)
+	r.want("while a change is on its way", r.tenure.placedIn(), topology.Sites(0))
+	r.acks(north2, south, south2, witness)
+	r.Steer(five)
+	r.reports(nil, r.others()...)
+	r.want("while both vote", r.tenure.placedIn(), elsewhere)
 }
 
 func TestARestartDuringASwapEndsTheEpoch(t *testing.T) {

@@ -17,7 +17,8 @@ type room struct {
 	followers *followers
 }
 
-func (t *tenure) room() room { return room{t.env, t.group, t.followers} }
+func roomOf(f *followers) room { return room{f.env, f.group, f} }
+func (t *tenure) room() room   { return roomOf(t.followers) }
 
 // whyFull explains why the owner must refuse bets for lack of disk, or is empty.
 func (r room) whyFull() string {
@@ -43,21 +44,66 @@ func (r room) haveRoomForResolves() bool {
 	return !full(r.cfg.Self) && r.witnessFull(full) == 0 && r.enoughHaveRoom(full)
 }
 
-// witnessFull returns a witness that has spent its disk budget, if this shard's
-// entries would pile up there. One that takes no entries at all counts as down, if the others are enough.
+// witnessFull returns a full witness that the shard needs, and at which its entries would pile up.
 func (r room) witnessFull(full func(topology.NodeID) bool) topology.NodeID {
-	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && r.followers.healthy(n) }
 	for _, p := range r.group.peers {
-		// A disk that only hangs is stalled too. It would wake, and take the backlog.
-		exhausted := p.standing.Stalled && r.group.node(p.node).LastSync < r.cfg.stallTimeout()/2
-		if exhausted && r.enoughHaveRoom(full) {
-			continue
-		}
-		if full(p.node) && p.node.Site() == topology.Witness && r.group.answering(p) && !r.group.members.Majority(keeps) {
+		if full(p.node) && r.wouldOverfill(p.node) && r.group.answering(p) && !r.canDoWithout(p.node) {
 			return p.node
 		}
 	}
 	return 0
+}
+
+// withholds reports whether a replica is sent no entries, so that it is as good as down.
+//
+// That is for a full witness. Its reserve is shared by all its shards, and is for the suspensions of those that need
+// it. So a shard that can do without it sends it nothing. Once such a shard does need it, the witness must first take
+// all that it has missed. If that cannot fit, sending it would gain this shard nothing, and stop the others.
+func (r room) withholds(n topology.NodeID) bool {
+	return r.wouldOverfill(n) && (r.canDoWithout(n) || !r.backlogFits(r.followers.of(n)))
+}
+
+// wouldOverfill reports whether a node is a full witness that could not trim what it is sent.
+func (r room) wouldOverfill(n topology.NodeID) bool {
+	if n.Site() != topology.Witness || !r.noRoomForBets(n) {
+		return false
+	}
+	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && r.followers.healthy(n) }
+	return !r.group.members.Majority(keeps)
+}
+
+// canDoWithout reports whether the voters that have more room than a full one are enough.
+func (r room) canDoWithout(n topology.NodeID) bool {
+	if r.noRoomForResolves(n) {
+		return r.enoughHaveRoom(r.noRoomForResolves)
+	}
+	return r.enoughHaveRoom(r.noRoomForBets)
+}
+
+// backlogFits reports whether a full witness has the room for the entries that were committed without it.
+// A long backlog may use only the part of the reserve that is for resolves, and stops when that is spent.
+func (r room) backlogFits(p *progress) bool {
+	f, node := r.followers, r.group.node(p.node)
+	has := max(p.match, p.standing.End.Index, f.trimIndex())
+	if has >= f.raft.committed || f.log.roomAfter(has, maxBatchBytes) >= 0 {
+		return true
+	}
+	if !node.RoomForResolves {
+		return false
+	}
+	if node.Spare.Resolves == 0 {
+		return true
+	}
+	// A small disk could be overrun before its word arrives, so each shard keeps to its share.
+	const bytesPerSpareResolve = 400 // As storage/space counts them.
+	backlog := int64(f.raft.committed-has) * int64(f.log.meanEntryBytes())
+	return backlog <= node.Spare.Resolves*bytesPerSpareResolve/int64(r.cfg.Shards)
+}
+
+// takesNoEntries reports whether an owner would wait in vain for a replica, until its disk has room.
+func (r room) takesNoEntries(n topology.NodeID) bool {
+	exhausted := r.group.peer(n).standing.Stalled && r.noRoomForBets(n)
+	return exhausted || r.withholds(n)
 }
 
 // neededAndFull returns a replica in a region whose disk is full, if the shard

@@ -7,7 +7,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func requireBetsBesideAWitnessWith(t *testing.T, free int64) {
@@ -31,9 +30,6 @@ func TestOneFullWitnessOfThreeIsNoWorseThanADeadOne(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "one-full-witness-of-three", "decided no bet") {
-		return
-	}
 	requireBetsBesideAWitnessWith(t, nearlyFull)
 }
 
@@ -131,16 +127,80 @@ func (s *story) requireSaid(want string) {
 
 func (s *story) requireSuspension(at string) {
 	s.Helper()
+	s.requireSuspensionOf(storyMarket, at)
+}
+
+func (s *story) requireSuspensionOf(market, at string) {
+	s.Helper()
 	var answer *shard.Answer
-	suspend := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: storyMarket, RequestID: "stop"}, Status: ledger.Suspended}
+	suspend := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: "stop"}, Status: ledger.Suspended}
 	s.c.client.call(s.nodes(at)[0], suspend, func(a *shard.Answer) { answer = a })
 	if s.wait(func() bool { return answer != nil }); answer == nil || answer.Record.Outcome != ledger.Accepted {
 		s.Fatalf("the suspension got %+v", answer)
 	}
 }
 
-// A disk that hangs comes back, unlike one that is exhausted, and is then sent every bet that it has missed.
-func TestBetsDoNotSpendAFullWitnessWhoseDiskHangs(t *testing.T) {
+// A disk that hangs comes back, unlike one that is exhausted, and could then be sent every bet that it has missed.
+// That backlog does not fit. The shard that made it must wait, as it would for a dead witness, but no other may.
+func TestABacklogDoesNotSpendAFullWitness(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	for name, c := range map[string]struct {
+		free int64
+		bets int
+	}{
+		"with room only for suspensions": {3350 << 10, 5000},
+		"with some room for resolves":    {5 << 20, 25_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &story{T: t, catchUp: 32 << 20}
+			s.play("cluster 2+2+3 \n crash north-2 \n run 2s")
+			const quiet = "south.quiet"
+			s.c.client.insist(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: quiet}, Rules: ledger.Rules{Selections: 2}}, func(*shard.Answer) {})
+			witness := s.nodes("witness-1")[0]
+			witness.leaveFree(c.free)
+			s.play("run 1s \n stall witness-1 \n tokens 1 \n run 2s")
+			before := statusOf(witness).Last
+			s.writeLongBets(s.nodes("north-1")[0], c.bets)
+			s.play("bet taken at north-1")
+			s.requireSaid("bet taken: accepted")
+
+			s.play("heal witness-1 \n run 10s \n crash witness-2,witness-3 \n run 15s")
+			if got := statusOf(witness).Last - before; got > 0 {
+				t.Errorf("the full witness took %d entries", got)
+			}
+			s.requireSuspensionOf(quiet, "south-1")
+
+			s.play("enlarge witness-1 \n run 8s")
+			s.requireSuspension("north-1")
+			s.play("rest")
+		})
+	}
+}
+
+func TestANodeIsReplacedBesideAFullWitness(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	s := &story{T: t}
+	s.play(`cluster 2+2+3
+		crash north-2,south-2
+		fill witness-1
+		run 2s
+		bets 20 at north-1
+		swap north-2
+		run 10s
+		remove north-2
+		bet after at north-1`)
+	s.requireSaid("bet after: accepted")
+	s.requireGone("north-2")
+}
+
+// Every node is up in the end. Those that have not restarted are a majority only with the full witness, which can take no entry.
+func TestAFullWitnessWithABacklogLetsRestartedVotersRejoin(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a second or two")
 	}
@@ -148,14 +208,9 @@ func TestBetsDoNotSpendAFullWitnessWhoseDiskHangs(t *testing.T) {
 	s := &story{T: t}
 	s.play("cluster 2+2+3 \n crash north-2 \n run 2s")
 	s.nodes("witness-1")[0].leaveFree(3350 << 10)
-	s.play(`run 1s
-		stall witness-1
-		tokens 1
-		run 2s
-		bets 5000 at north-1
-		heal witness-1
-		run 10s
-		crash witness-2,witness-3
-		run 5s`)
-	s.requireSuspension("north-1")
+	s.play("run 1s")
+	s.writeLongBets(s.nodes("north-1")[0], 5000)
+	s.play("crash witness-2,witness-3 \n run 15s \n start north-2,witness-2,witness-3")
+	s.betWithin(stallLimit, "after")
+	s.play("enlarge all \n rest")
 }

@@ -1,17 +1,15 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 func TestANodeIsRemovedWhileAMoveInAnotherSiteWaitsForADeadNode(t *testing.T) {
-	if knownissue.StillFails(t, "a-removal-waits-for-another-site", `not every shard is known to have left south-2`) {
-		return
-	}
 	s := &story{T: t, lease: config.DefaultLease}
 	s.play("cluster 2+2+1\nswap north-2 &\nuntil north-1 members changed\ncrash north-3\nrun 2s\ncrash south-2\nswap south-2\nrun 10s")
 	leaver := s.nodes("south-2")[0].id
@@ -21,4 +19,13 @@ func TestANodeIsRemovedWhileAMoveInAnotherSiteWaitsForADeadNode(t *testing.T) {
 		}
 	}
 	s.must(s.amend("north-1", registry.Change{Kind: registry.NodeRemoved, Node: registry.Node{ID: leaver}}))
+}
+
+// requireGone fails unless a node has been removed from the cluster.
+func (s *story) requireGone(name string) {
+	s.Helper()
+	id := s.nodes(name)[0].id
+	if slices.ContainsFunc(s.nodes("north-1")[0].process.host.Status().Members, func(m node.Member) bool { return m.ID == id }) {
+		s.Fatalf("%s is still a member, after %q", name, s.said)
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -102,11 +101,8 @@ func TestASwapThatWaitsForADeadNodeHoldsUpNoneInAnotherSite(t *testing.T) {
 	}
 }
 
-// The newcomer dies as it becomes a voter, so its swap can neither end nor give way.
+// The newcomer dies as it becomes a voter, so its swap cannot give way. It must end.
 func TestASwapWhoseNewcomerDiesHalfwayHoldsUpNoneInAnotherSite(t *testing.T) {
-	if knownissue.StillFails(t, "a-removal-waits-for-another-site", "the members are") {
-		return
-	}
 	s := &story{T: t, lease: config.DefaultLease}
 	s.play("cluster 2+2+1\nswap north-2 &\nuntil north-3 vouched for")
 	north3 := s.nodes("north-3")[0]
@@ -115,6 +111,9 @@ func TestASwapWhoseNewcomerDiesHalfwayHoldsUpNoneInAnotherSite(t *testing.T) {
 	if members := statusOf(s.nodes("north-1")[0]).Members; members.IsVoter(north3.id) && members.IsVoter(s.nodes("south-2")[0].id) {
 		t.Errorf("the members are %+v", members)
 	}
+	s.play("remove south-2")
+	s.requireGone("south-2")
+	s.play("rest")
 }
 
 // Each reports that it has stalled in every sync, since the voters are quicker.

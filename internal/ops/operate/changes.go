@@ -32,8 +32,15 @@ const nameTaken = "is already a member, at"
 // propagating is the line of progress until a survey shows the change.
 const propagating = "waiting for the nodes to hear of the change"
 
+const inPlace = "have their replicas where they should be"
+
 func pendingPlacement(s *survey.Survey) string {
-	return pendingUntilAll(s, func(shard survey.Shard) bool { return shard.Placed }, "have their replicas where they should be")
+	return pendingUntilAll(s, func(shard survey.Shard) bool { return shard.Placed }, inPlace)
+}
+
+// pendingPlacementBeside waits for the moves in one node's site. Adding or draining it causes none elsewhere.
+func pendingPlacementBeside(s *survey.Survey, name string) string {
+	return pendingUntilAll(s, func(shard survey.Shard) bool { return shard.PlacedBeside(name) }, inPlace)
 }
 
 // Add makes a node a member, and waits until it has its share of the shards.
@@ -59,7 +66,7 @@ func pendingAdd(s *survey.Survey, name string, placed *time.Time) string {
 	if n := s.Node(name); n == nil || n.Draining {
 		return propagating
 	}
-	if pending := pendingPlacement(s); pending != "" {
+	if pending := pendingPlacementBeside(s, name); pending != "" {
 		return pending
 	}
 	*placed = cmp.Or(*placed, time.Now())
@@ -100,7 +107,7 @@ func pendingDrain(s *survey.Survey, name string) string {
 	if n := s.Node(name); n != nil && !n.Draining {
 		return propagating
 	}
-	line := pendingPlacement(s)
+	line := pendingPlacementBeside(s, name)
 	for _, n := range s.Nodes {
 		if line != "" && n.Silent() && !n.Draining && strings.HasPrefix(name, n.Site) {
 			line += fmt.Sprintf("; replicas that are to move to %s wait until you start it, or run `homeward node drain %[1]s` too", n.Name)
@@ -132,7 +139,7 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	if err := o.Drain(ctx, name); err != nil {
 		return err
 	}
-	// The node that is asked must see for itself that every shard is in place, and
+	// The node that is asked must see for itself that every shard has left it, and
 	// cannot while any is between owners.
 	_, interrupted := o.await(ctx, func(*survey.Survey) string {
 		if err = o.ask(ctx, remove); notYet {

@@ -242,3 +242,14 @@ func TestAnAttemptThatWasGivenUpUndoesNoLaterChange(t *testing.T) {
 		t.Error("the first attempt emptied North again")
 	}
 }
+
+func TestADrainWaitsOnlyForItsOwnSite(t *testing.T) {
+	s := survey.Of(&pb.GetStatusResponse{
+		Node:   "north-1",
+		Nodes:  []*pb.Node{{Name: "north-1"}, {Name: "north-2", Draining: true}, {Name: "south-1", Draining: true}},
+		Routes: []*pb.Route{{Shard: "north/0", PlacedIn: []string{"south", "witness"}}},
+	})
+	if north, south := pendingDrain(s, "north-2"), pendingDrain(s, "south-1"); north == "" || south != "" {
+		t.Errorf("North waits with %q, and South with %q", north, south)
+	}
+}

@@ -154,10 +154,16 @@ func (s clusterService) mayBeMember(id topology.NodeID) bool {
 }
 
 func encodeRoute(r node.Route) *pb.Route {
-	return &pb.Route{
+	m := &pb.Route{
 		Shard: r.Shard.String(), Epoch: uint64(r.Epoch), Owner: nodeName(r.Owner), Entrances: each(r.Entrances, nodeName),
 		Preferred: nodeName(r.Preferred), Placed: r.Placed,
 	}
+	for site := topology.North; site <= topology.Witness; site++ {
+		if !r.Placed && r.PlacedIn.Has(site) {
+			m.PlacedIn = append(m.PlacedIn, site.String())
+		}
+	}
+	return m
 }
 
 var roles = [...]pb.Role{
