@@ -13,7 +13,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
-- [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [A dead newcomer blocks the election after a power cut](a-dead-newcomer-blocks-the-election.md)
 - [Before protocol 10, a witness takes lagging witnesses for another ledger](lagging-witnesses-before-protocol-10.md)
@@ -27,12 +26,19 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
 - [A merge of two recoveries removes a voter that was not drained](a-merge-removes-a-voter.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
-- [Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends](syncs-of-seconds-miss-the-limit.md)
+- [Two slow voters and a dead owner elect nobody](a-slow-vote-looks-free.md)
 - [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
 - [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
 - [An older release's recovery can pass for a second ledger](an-old-recovery-passes-for-a-second-ledger.md)
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
+
+## Requirements
+These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
+
+- [Where a needed disk takes seconds to sync, a failover takes over 10 s](syncs-of-seconds-miss-the-limit.md)
+- [A backlog takes as long as its bottleneck needs](a-backlog-needs-its-bandwidth.md)
+- [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.

@@ -1,6 +1,7 @@
 # Some pairs of faults stop a shard for over 10 s
 
 **Open.** When two faults leave only a majority that needs a starved node or a thin link, a shard can take no bets for over 10 s. If a replica must catch up through a thin link, that can be minutes.
+The waits for a backlog are arithmetic, and now [a requirement](a-backlog-needs-its-bandwidth.md). The `stall` and `moves` cells, the starved owner and the wrong clocks are not, and stay open.
 
 ## How it showed
 In [the matrix](../matrix.md), where 76 of 5,622 cells missed a limit at `73b537c`. [.ci/known-misses](../../.ci/known-misses) names those that still do, about 30.

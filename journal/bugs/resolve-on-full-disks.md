@@ -1,6 +1,6 @@
 # A key stays in doubt once resolves have spent their part of a full disk
 
-**Open.** While no majority has room, resolves that find no record may use a quarter of the reserve. After that they are refused, and their keys stay in doubt until there is room.
+**A requirement.** While no majority has room, resolves that find no record may use a quarter of the reserve. After that they are refused, and their keys stay in doubt until there is room.
 
 ## How it showed
 With the disks of both regions under their reserve, `resolve` got `resource_exhausted` for as long as that lasted. No answer was wrong.

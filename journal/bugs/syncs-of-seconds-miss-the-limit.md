@@ -1,14 +1,16 @@
-# Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends
+# Where a needed disk takes seconds to sync, a failover takes over 10 s
 
-**Open.** It takes syncs of 2 s or more on a disk that every majority needs. At over 4.8 s the shard takes no bets until a disk is quicker. Nothing is lost.
+**A requirement.** It takes syncs of 2 s or more on a disk that every majority needs. At over 4.8 s the shard takes no bets until a disk is quicker. Nothing is lost.
 
 ## How it showed
 In the simulator, while we mended [a tester's case of 1.3 s](slow-disks-elect-for-ever.md). At 4 s a sync, the first bet was answered after 12 s.
 A tester then hung an owner beside syncs of 2 s, with real nodes. That cost 11 s, and up to 16 with a `lease` of 2 s, where it had cost 10 before that fix.
-Another killed north-1 in 2+2+1 while north-2 and south-1 took 3.3 s a sync. The two quick voters stood in turn, each before the slow one that it needed had saved a vote, and 11 of 12 markets took no bet in over 30 s. We have not traced that, and the simulator does not show it.
+Another saw two such voters elect nobody at all. That is not arithmetic, and is [a bug of its own](a-slow-vote-looks-free.md).
 
 ## Cause
 A failover takes three or four syncs in a row: the candidate's vote, the voters', and the grant with the first bet. And a disk that takes over 4.8 s counts as hung.
+
+A slow voter that is behind adds more, and that part is our own doing: it is sent one append for each sync, and those start small. With syncs of 3.3 s, a busy shard had not begun to take bets 29 s after its election. We did not trace those appends.
 
 ## Fix
 None. Each of those syncs must end before the next begins, so no rule could meet the 10 s at 4 s a sync. The limit of 4.8 s could be raised, but a shard would then wait as long for a disk that has really hung.

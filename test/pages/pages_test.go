@@ -21,9 +21,11 @@ var project = os.DirFS("../..")
 
 func TestTheIndexListsEveryBug(t *testing.T) {
 	open, mended := bugPages(t)
-	openPart, mendedPart := section(t, index, "Open")
+	openPart, _ := section(t, index, "Open")
+	requiredPart, mendedPart := section(t, index, "Requirements")
 	const entry = `(?m)^- \[.*\]\((.+)\.md\)$`
 	wantSame(t, "the Open pages", open, "the open bugs in "+index, findAll(entry, openPart))
+	wantSame(t, "the pages of requirements", requirementPages(t), "the requirements in "+index, findAll(entry, requiredPart))
 	wantSame(t, "the Mended pages", mended, "the mended bugs in "+index, findAll(entry, mendedPart))
 }
 
@@ -47,6 +49,18 @@ func TestEveryOpenBugHasARowAndATestThatFails(t *testing.T) {
 	marked = append(marked, findAll(row+`.*\.ci/known-misses`, table)...)
 	slices.Sort(marked)
 	wantSame(t, "the Open pages", open, "the names given to knownissue.StillFails", slices.Compact(marked))
+}
+
+func TestEveryRequirementIsStatedAndHasATestThatFails(t *testing.T) {
+	table, _ := section(t, "docs/operating.md", "What the hardware must do")
+	wantSame(t, "the pages of requirements", requirementPages(t), "those that docs/operating.md states", findAll(bugs+`/([^)]+)\.md\)`, table))
+
+	var marked []string
+	for _, source := range files(t, "_test.go") {
+		marked = append(marked, findAll(`knownissue\.BelowRequirement\(t, "([^"]+)"`, source)...)
+	}
+	slices.Sort(marked)
+	wantSame(t, "the pages of requirements", requirementPages(t), "the names given to knownissue.BelowRequirement", slices.Compact(marked))
 }
 
 func TestTheChangelogTellsOfEachBugThatCouldHaveHarmedALedger(t *testing.T) {
@@ -85,16 +99,28 @@ func bugPages(t *testing.T) (open, mended []string) {
 	for file, text := range files(t, ".md") {
 		name := strings.TrimSuffix(path.Base(file), ".md")
 		switch {
-		case path.Dir(file) != bugs || file == index:
+		case path.Dir(file) != bugs || file == index || strings.Contains(text, requirement):
 		case strings.Contains(text, "\n\n**Open.** "):
 			open = append(open, name)
 		case strings.Contains(text, "\n\n**Mended.** "):
 			mended = append(mended, name)
 		default:
-			t.Errorf("%s says neither **Open.** nor **Mended.**", file)
+			t.Errorf("%s says neither **Open.**, **Mended.** nor **A requirement.**", file)
 		}
 	}
 	return open, mended
+}
+
+// requirement opens the page of a failure that only enough hardware can prevent.
+const requirement = "\n\n**A requirement.** "
+
+func requirementPages(t *testing.T) (names []string) {
+	for file, text := range files(t, ".md") {
+		if path.Dir(file) == bugs && strings.Contains(text, requirement) {
+			names = append(names, strings.TrimSuffix(path.Base(file), ".md"))
+		}
+	}
+	return names
 }
 
 // wantSame takes a name that is in the second list twice for a mistake too.

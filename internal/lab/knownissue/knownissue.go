@@ -29,14 +29,26 @@ const Variable = "HOMEWARD_KNOWN_ISSUES"
 // It returns false in that second run, which so goes on to the test's body.
 func StillFails(t *testing.T, issue, symptom string) bool {
 	t.Helper()
+	return expectFailure(t, "known issue "+issue, symptom)
+}
+
+// BelowRequirement is StillFails for a test that plays less hardware than docs/operating.md requires. Its failure
+// is only arithmetic, and so no known issue. The page is the one in journal/bugs that works the figures out.
+func BelowRequirement(t *testing.T, page, symptom string) bool {
+	t.Helper()
+	return expectFailure(t, "requirement "+page, symptom)
+}
+
+func expectFailure(t *testing.T, name, symptom string) bool {
+	t.Helper()
 	if os.Getenv(Variable) != "" {
 		return false
 	}
 	output, err := runAlone(t)
 	if err := judge(output, err, regexp.MustCompile(symptom)); err != nil {
-		t.Fatalf("known issue %s: %v\n%s", issue, err, output)
+		t.Fatalf("%s: %v\n%s", name, err, output)
 	}
-	t.Logf("known issue %s: failed as expected; %s=1 shows how", issue, Variable)
+	t.Logf("%s: failed as expected; %s=1 shows how", name, Variable)
 	return true
 }
 

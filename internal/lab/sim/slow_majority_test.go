@@ -22,7 +22,12 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet for") {
+			const symptom = "decided no bet for"
+			if cause == "a laggard is needed" {
+				if knownissue.BelowRequirement(t, "a-backlog-needs-its-bandwidth", symptom) {
+					return
+				}
+			} else if knownissue.StillFails(t, "pairs-miss-the-limits", symptom) {
 				return
 			}
 			c := newTrial(mustFindCell(t, name), 0, nil)

@@ -62,7 +62,7 @@ func TestSlowDisksTakeBetsIfNoQuickOneCan(t *testing.T) {
 func TestAFailoverAmongDisksThatTakeSecondsKeepsTheLimit(t *testing.T) {
 	for _, sync := range []time.Duration{4 * time.Second, 6 * time.Second} {
 		t.Run(fmt.Sprint(sync), func(t *testing.T) {
-			if knownissue.StillFails(t, "syncs-of-seconds-miss-the-limit", "had no answer") {
+			if knownissue.BelowRequirement(t, "syncs-of-seconds-miss-the-limit", "had no answer") {
 				return
 			}
 			s := &story{T: t}
@@ -73,6 +73,30 @@ func TestAFailoverAmongDisksThatTakeSecondsKeepsTheLimit(t *testing.T) {
 			s.play("crash north")
 			s.betWithin(stallLimit, "first")
 		})
+	}
+}
+
+// Each vote takes longer to save than its promise lasts. Whether rivals fall into step with the syncs depends on the moment, so several are tried.
+func TestTwoSlowVotersElectAnOwner(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-slow-vote-looks-free", "had no answer") {
+		return
+	}
+	for _, sync := range []time.Duration{3300 * ms, 3700 * ms, 4000 * ms} {
+		for _, diesAfter := range []time.Duration{7 * time.Second, 8 * time.Second} {
+			s := &story{T: t, lease: 200 * ms, shards: 3}
+			s.play("cluster 2+2+1 \n bet kept at north-1")
+			for _, n := range s.nodes("north-2,south-2") {
+				n.disk.slowBy = sync
+			}
+			s.betEvery(50*ms, s.nodes("south-2")[0])
+			s.c.runFor(diesAfter)
+			s.play("crash north-1")
+			s.betWithin(4*sync, "first")
+		}
 	}
 }
 

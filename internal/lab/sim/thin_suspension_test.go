@@ -56,7 +56,7 @@ func TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin(t *testing.T) {
 		t.Skip("it takes some seconds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "pairs-miss-the-limits", "a suspension waited for") {
+	if knownissue.BelowRequirement(t, "a-backlog-needs-its-bandwidth", "a suspension waited for") {
 		return
 	}
 	s, markets := loseTheWitness(t)

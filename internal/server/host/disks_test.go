@@ -363,7 +363,7 @@ func TestEveryKeyIsResolvedOnFullDisks(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.StillFails(t, "resolve-on-full-disks", "a key stays in doubt") {
+	if knownissue.BelowRequirement(t, "resolve-on-full-disks", "a key stays in doubt") {
 		return
 	}
 	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 12})
