@@ -24,4 +24,4 @@ We did not build a way back to the outgoing voters. It would keep a live copy, b
 `TestANodeIsRemovedWhileAMoveInAnotherSiteWaitsForADeadNode`, `TestASwapWhoseNewcomerDiesHalfwayHoldsUpNoneInAnotherSite`, `TestASwapLeavesTheOtherSitesInPlace` and `TestADrainWaitsOnlyForItsOwnSite`.
 
 ## Cost
-One more byte in a heartbeat for each shard that is moving. A swap that ends without its newcomer leaves the shard a copy short, as if the newcomer had died a moment later.
+One more byte in a heartbeat for each shard whose move has waited for a second. To say so at once sent heartbeats to every node at each step of each swap. A swap that ends without its newcomer leaves the shard a copy short, as if the newcomer had died a moment later.

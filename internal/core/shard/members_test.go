@@ -86,14 +86,15 @@ func TestWhenAShardIsInPlace(t *testing.T) {
 func TestASwapLeavesTheOtherSitesInPlace(t *testing.T) {
 	r := newSwapRig(t)
 	r.reports(nil, r.others()...)
+	r.want("at first", r.tenure.placedIn(), topology.Sites(0))
+	r.run(quickSwapStep)
 	elsewhere := topology.AllSites.Without(topology.South)
 	r.want("with a learner", r.tenure.placedIn(), elsewhere)
 	r.acks(south3)
 	r.run(RenewEvery)
 	r.want("while a change is on its way", r.tenure.placedIn(), topology.Sites(0))
 	r.acks(north2, south, south2, witness)
-	r.Steer(five)
-	r.reports(nil, r.others()...)
+	r.run(quickSwapStep)
 	r.want("while both vote", r.tenure.placedIn(), elsewhere)
 }
 
