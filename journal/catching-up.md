@@ -3,7 +3,7 @@
 This stands.
 
 - **Decision:** an append that was refused is no longer timed, and the reads for a throttled follower grow for as long as each takes under 120 ms. An owner paces its reads only while it can commit bets without the replicas that lag.
-- **The number:** FIGURES
+- **The number:** at the peak, a wiped region has every copy of 35 s of bets after 2.8 to 3.1 s, where it took 29. That is 11 to 12 times the rate at which the final wrote them.
 - **Price:** up to 1 MiB in one read, where it was 64 KiB. A path with a round trip of over 120 ms that is presumed narrow still carries 64 KiB a trip, for those 5 s.
 
 ## The problem
@@ -20,6 +20,16 @@ We logged each append to a replica that lagged, on real nodes, with the state of
 3. **The window had no bound.** It tripled with each of those small appends, and we saw it at 4·10^17 bytes, a few trips short of overflow.
 
 Our first guess was the second alone. It is not what slowed the wiped region.
+
+## Old and new, in turn
+On 32 idle cores of an AMD EPYC, at 60,000 bets a second with 25,000 on one market. Three runs of each, alternately. The times run from North's start until every shard has every copy.
+
+| North is wiped, and | `ccb1f64` | With these changes | The worst second's p99.9 meanwhile, old and new |
+| --- | --- | --- | --- |
+| Starts after 14 s of bets | 11.1, 10.6 and 11.3 s | 1.5, 1.7 and 1.4 s | 214 and 211 ms |
+| Starts after 35 s of bets. The load ends 10 s later | 29.4, 28.7 and 29.2 s | 2.8, 3.1 and 2.8 s | 194 and 153 ms |
+
+The second is `homeward drill region-wipe --seed 7 --fault-at 20s --outage 15s --duration 45s`. The p99.9 is of the first three seconds, and of the first eight.
 
 ## What each change gains
 Real nodes on five cores of a busy machine, with 27,000 bets a second, 25,000 of them on one market. One run each, so only the large differences count.
