@@ -28,6 +28,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Upgrades with no stop](upgrades.md): one version in the registry, raised once every node speaks it, and a lease that nodes need not agree on.
 - [One stop](one-stop.md) for the upgrade to protocol 12, in place of six versions of gates.
 - [Something to install](packaging.md): one Go program writes the archives, packages and images, and the package restarts nothing.
+- [A storm of connections](reconnect-storm.md): handshakes wait their turn, newest first.
 - [Behind HAProxy](load-balancer.md): calls go to their market's home, and a short time-out turned a failover into an outage.
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
@@ -68,6 +69,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Real storage on a simulated disk](simulated-disk.md): one file interface, one task runner, and no Pebble.
 - [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [The tail at the peak](the-tail-at-the-peak.md): where each millisecond goes, and a disk that stops every ten seconds.
+- [Catching up at the peak](catching-up.md): a refused append passed for a queue, and a throttled one held a single read.
 - [When a cut heals](when-a-cut-heals.md): stale bets arrive all at once, and each costs a read of the log.
 - [Batching](batching.md): the cost is in events, not in bets. [Fewer wake-ups](wake-ups.md) replaced its pace.
 - [More than one core](more-than-one-core.md): a heavy turn's replicas are served side by side.

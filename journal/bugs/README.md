@@ -7,19 +7,22 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
-- [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
-- [One full witness of three stops every shard](one-full-witness-of-three.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [A region that is 900 ms away and a little behind needs over 10 s to take over](a-slow-start-over-a-long-path.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
-- [Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends](syncs-of-seconds-miss-the-limit.md)
-- [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
-- [Behind HAProxy, an unread answer can hold up other calls of its kind](calls-of-a-kind-wait-behind-the-proxy.md)
+- [Two slow voters and a dead owner elect nobody](a-slow-vote-looks-free.md)
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
+
+## Requirements
+These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
+
+- [Where a needed disk takes seconds to sync, a failover takes over 10 s](syncs-of-seconds-miss-the-limit.md)
+- [A backlog takes as long as its bottleneck needs](a-backlog-needs-its-bandwidth.md)
+- [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
@@ -110,6 +113,7 @@ These, and all below, are mended.
 - [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)
 - [An owner that could not search its index kept its shard](an-owner-that-cannot-search-keeps-its-shard.md)
+- [One full witness of three stopped every shard](one-full-witness-of-three.md)
 - [Slow answers shut the window](slow-answers-shut-the-window.md)
 - [A surge never ends](surge-never-ends.md)
 - [An overload on starved cores was shed too late](overload-on-starved-cores.md)
@@ -232,6 +236,11 @@ These, and all below, are mended.
 - [The last defence dropped the innocent, and raised its allowance without limit](the-guard-drops-the-innocent.md)
 - [A stranger could close a connection that tokens shared](strangers-close-shared-connections.md)
 - [Behind HAProxy, a client that read slowly stopped other clients' bets](a-slow-reader-stops-bets-behind-the-proxy.md)
+- [Behind HAProxy, an unread answer held up other clients' calls of its kind](calls-of-a-kind-wait-behind-the-proxy.md)
+- [A signal, a lost log or an interrupted call ended a node](a-signal-ends-a-node.md)
+- [A node misjudged its descriptors and its volumes](descriptors-and-volumes.md)
+- [A crowd of valid callers evicted itself](a-crowd-evicts-itself.md)
+- [gRPC's own retries never happened](grpc-never-retries.md)
 - [Markets, and their filters, had no bound](markets-without-bound.md)
 - [A revoked token kept its memory and its connections](a-revoked-token-keeps-its-memory.md)
 - [`OPTIONS *` never waited for its turn](options-outside-the-quota.md)
@@ -306,6 +315,7 @@ These, and all below, are mended.
 - [`first_protocol` in one node's file stopped the older nodes](one-file-raises-the-protocol.md)
 - [`node restart` stopped a node that `status` said not to stop](a-restart-ignores-a-detour.md)
 - [A node whose index folder was lost exited, and did not rebuild it](a-lost-index-folder-stops-the-node.md)
+- [A removal waited for a move in another site](a-removal-waits-for-another-site.md)
 - [A hung disk kept the removal of a node in another site from ending](a-hung-disk-holds-up-a-removal.md)
 
 ## Checks
