@@ -58,6 +58,8 @@ The new ones, the plan and the steps of a salvage, are JSON.
   some disk knows to be committed. If no disk knows, the entry may still be cut, and is then exported.
 - **A witness that restarted at the plan's end** passed for a copy of entries that one disk alone had held, so a retry was answered from one copy. Seeds 71 and 109 showed it. It now restarts where both regions last had the log.
 - **A recovery's candidate must be intact,** since an owner counts its own copy. The design had only said that of the voters for whom the grant vouches. Spin loses an entry without it.
+- **`recover` went on past proof of a loss.** A tester put two sites on old disks and damaged the third. That node was given up, but ran, and knew of committed entries that the winner lacked. Now no such election is held
+  while any replica that answers knows more. It only withholds an election, so the models are unchanged.
 - We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Such a run is dropped, and so replayed.
 
 ## When to decide again

@@ -14,7 +14,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
-- [Two slow voters and a dead owner elect nobody](a-slow-vote-looks-free.md)
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
 
 ## Requirements
@@ -105,6 +104,7 @@ These, and all below, are mended.
 - [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
 
 ## Stalls
+- [Two slow voters and a dead owner elected nobody](a-slow-vote-looks-free.md)
 - [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
 - [A dead newcomer blocks the election after a power cut](a-dead-newcomer-blocks-the-election.md)
 - [Before protocol 10, a witness takes lagging witnesses for another ledger](lagging-witnesses-before-protocol-10.md)

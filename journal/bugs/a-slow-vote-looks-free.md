@@ -1,6 +1,6 @@
-# Two slow voters and a dead owner elect nobody
+# Two slow voters and a dead owner elected nobody
 
-**Open.** In 2+2+1, with two voters whose syncs take 2.5 s or more, the two quick ones depose each other for as long as that lasts. Nothing is lost.
+**Mended.** In 2+2+1, with two voters whose syncs took 2.5 s or more, the two quick ones deposed each other for as long as that lasted. Nothing was lost.
 
 ## How it showed
 A tester killed north-1 while north-2 and south-1 took 3.3 s a sync. The two quick voters stood in turn, and 11 of 12 markets took no bet in over 30 s.
@@ -24,12 +24,12 @@ We played the tester's case on real nodes too, with 500 bets a second. The witne
 because a vote that arrives during one sync must wait for the next. The simulator's disk is kinder.
 
 ## Fix
-None yet. A voter could report its promise as lasting for as long as its vote is unsaved. That changes only what rivals hope for, and no rule of safety.
+A voter reports its promise as lasting for as long as its vote is unsaved. That changes only what rivals hope for, and no rule of safety.
 With that, all 288 cases answered, the slowest in 11.8 s. On real nodes, in one run, the busiest shard elected an owner after 8 s.
 It still took no bet in 38 s, because its slow voters had [a backlog to take](syncs-of-seconds-miss-the-limit.md). A quieter one took bets after 12 s.
 
 ## Test
-`TestTwoSlowVotersElectAnOwner`, which is expected to fail.
+`TestTwoSlowVotersElectAnOwner`.
 
 ## Cost
 None.

@@ -337,3 +337,17 @@ func TestNobodyWinsWithALogThatFallsShortOfAFloor(t *testing.T) {
 		}
 	}
 }
+
+// Two disks are old unnoticed, and the one that is damaged is the only proof of it.
+func TestNoRecoveryGoesOnWithoutAnEntryThatAnyReplicaKnowsToBeCommitted(t *testing.T) {
+	for committed, want := range map[uint64]Mandate{9: Recovery, 10: NoMandate} {
+		p := Poll{Electorate: Electorate{Members: five, Permission: Permission{Without: []topology.NodeID{n1}}}}
+		for _, n := range []topology.NodeID{s1, s2, w1, n2} {
+			p.Standings = append(p.Standings, Standing{Voter: Voter{Node: n}, End: LogEnd{9, 2}, Hears: five.Voters})
+		}
+		p.Standings = append(p.Standings, Standing{Voter: Voter{Node: n1, Memory: Lost}, End: LogEnd{20, 2}, Committed: LogEnd{committed, 2}})
+		if got := p.Prospect(p.Standings[0]); got != want || p.Winnable() != (want != NoMandate) {
+			t.Errorf("with entry %d committed, a log of 9 entries has the prospect %v", committed, got)
+		}
+	}
+}

@@ -87,9 +87,10 @@ func (f *followers) sharedWith(p *progress) (shared Place, ready bool) {
 	if p.node.Site() != topology.Witness {
 		return Place{}, true
 	}
-	if !f.log.knows(p.committed) {
+	committed := p.standing.Committed.Index
+	if !f.log.knows(committed) {
 		return Place{}, p.reported
 	}
-	shared, ready = p.sharedHash.find(f.log, f.out.Effects, p.committed)
+	shared, ready = p.sharedHash.find(f.log, f.out.Effects, committed)
 	return shared, ready && p.reported
 }

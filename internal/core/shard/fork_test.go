@@ -141,7 +141,7 @@ func newLongOwnerRig(t *testing.T) (r *replicaRig, log []Entry) {
 
 func TestAnOwnerShowsARestartedWitnessItsHashAtWhatThatHasCommitted(t *testing.T) {
 	r, log := newLongOwnerRig(t)
-	r.hear(witness, &Report{Committed: 4})
+	r.hear(witness, &Report{Committed: Point{4, 1}})
 	r.acks(north2, south)
 	r.want("it may rejoin before that is read", r.progress(witness).mayRejoin, false)
 	finishReads(&r.effects)

@@ -81,8 +81,8 @@ type Report struct {
 	End     Point
 	Settled Point // A committed point, no earlier than the sender's last change of members.
 	Floor   Point // Zero if End reaches it. See trust.floor.
-	// Committed is sent by a witness that follows no owner. See followers.sharedWith.
-	Committed uint64
+	// Committed is zero while the sender is vouched for and has an owner. See lease.Poll and followers.sharedWith.
+	Committed Point
 	Stalled   bool
 	Behind    bool
 	Resting   bool

@@ -139,12 +139,7 @@ func (o *outlook) waitingForVotes() Wait {
 
 // cureWithout is for a shard whose voters all answer. It goes by their logs and what they have lost, and not by their room.
 func (o *outlook) cureWithout(amnesiac []topology.NodeID) Cure {
-	poll := lease.Poll{Electorate: lease.Electorate{Members: o.group.members}, Standings: []lease.Standing{o.standing()}}
-	for _, p := range o.group.peers {
-		if o.group.polled(p) {
-			poll.Standings = append(poll.Standings, p.standing)
-		}
-	}
+	poll := lease.Poll{Electorate: lease.Electorate{Members: o.group.members}, Standings: o.standings()}
 	for i := range poll.Standings {
 		poll.Standings[i].Stalled = false
 	}
@@ -165,16 +160,22 @@ func (o *outlook) seemsStuck() bool {
 	if !o.seekingOwner() {
 		return false
 	}
-	end, floor := lease.LogEnd(o.log.end()), o.standing().Floor
+	standings := o.standings()
+	suffices := func(c lease.Standing) bool {
+		return o.group.members.IsVoter(c.Node) && !slices.ContainsFunc(standings, func(v lease.Standing) bool { return v.KnowsMoreThan(c.End) })
+	}
+	return o.stranded() || !slices.ContainsFunc(standings, suffices)
+}
+
+// standings returns this replica's, and those of the peers that answer.
+func (o *outlook) standings() []lease.Standing {
+	standings := []lease.Standing{o.standing()}
 	for _, p := range o.group.peers {
-		if o.group.polled(p) && p.standing.End.Covers(end) {
-			end = p.standing.End
-		}
-		if o.group.polled(p) && p.standing.Floor.Covers(floor) {
-			floor = p.standing.Floor
+		if o.group.polled(p) {
+			standings = append(standings, p.standing)
 		}
 	}
-	return o.stranded() || !end.Covers(floor)
+	return standings
 }
 
 func (w Wait) describeVotes() string {

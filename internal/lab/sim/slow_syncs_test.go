@@ -82,9 +82,6 @@ func TestTwoSlowVotersElectAnOwner(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-slow-vote-looks-free", "had no answer") {
-		return
-	}
 	for _, sync := range []time.Duration{3300 * ms, 3700 * ms, 4000 * ms} {
 		for _, diesAfter := range []time.Duration{7 * time.Second, 8 * time.Second} {
 			s := &story{T: t, lease: 200 * ms, shards: 3}
