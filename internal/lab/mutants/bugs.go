@@ -41,8 +41,6 @@ var caughtBy = map[string]tests{
 	"Answer a lookup again after it has expired":          {"core/shard", "TestADiskThatHangs"},
 	"Keep a change of members that was replaced":          {"core/shard", "TestABootFindsThe"},
 	"Use old entries that were replaced after their read": {"core/shard", "TestEntriesThatWereReplacedAfter"},
-	"Accept loss in shards that nobody was warned of":     {"core/shard", "TestAReplicaAcceptsLoss"},
-	"Let a node that was given up win by its higher era":  {"lab/sim", "TestANodeThatWasGivenUp"},
 	"Count an old disk as intact in a recovery":           {"core/lease", "TestMandates"},
 
 	"Wait for a command's caller that has given up":  {"server/driver", "TestACommandCanEndAfter"},
@@ -318,7 +316,7 @@ var bugs = []bug{
 	},
 	{
 		"Never save a newer registry", "core/node/registrar.go",
-		"err = g.disk.SaveRegistry(r.EncodeWith(kept))",
+		"err = g.disk.SaveRegistry(r.Encode())",
 		"err = nil",
 	},
 	{
@@ -333,8 +331,8 @@ var bugs = []bug{
 	},
 	{
 		"Confirm the registry without taking in what was read", "core/node/registrar.go",
-		"			g.adopt(r)\n			if g.owes(",
-		"			if g.owes(",
+		"g.adopt(r)\n\t\t\tg.tokens.renew(began)",
+		"g.tokens.renew(began)",
 	},
 	{
 		"Append without a sync", "storage/segment/tail.go",
@@ -368,7 +366,7 @@ var bugs = []bug{
 	},
 	{
 		"Elect among old voters without asking the new ones", "core/shard/outlook.go",
-		"mandate != lease.Majority && mandate != lease.Reseating && o.mayHaveMoved()",
+		"mandate != lease.Majority && o.mayHaveMoved()",
 		"false",
 	},
 	{
@@ -447,24 +445,14 @@ var bugs = []bug{
 		"if lo < c.first {",
 	},
 	{
-		"Accept loss in shards that nobody was warned of", "core/shard/election.go",
-		"= p.For(e.cfg.Shard), now",
-		"= p, now",
-	},
-	{
-		"Let a node that was given up win by its higher era", "core/shard/recover.go",
-		"return !found",
-		"return !found && false",
-	},
-	{
 		"Advise a recovery that no replica asks for", "survey/cure.go",
-		"case asking.Replica == nil:",
-		"case asking.Replica == nil && len(targets) == 0:",
+		"case !asked && len(s.formerVoters(waiting)) == 0 && ",
+		"case false && ",
 	},
 	{
 		"Count an old disk as intact in a recovery", "core/lease/mandate.go",
-		"func(v Voter) bool { return !v.Amnesiac() && !v.Parted }",
-		"func(v Voter) bool { return v.Memory != Lost && !v.Parted }",
+		"intact := votedAnd(func(v Voter) bool { return !v.Amnesiac() })",
+		"intact := votedAnd(func(v Voter) bool { return v.Memory != Lost })",
 	},
 	{
 		"Wait for a command's caller that has given up", "server/driver/calls.go",
@@ -515,5 +503,110 @@ var bugs = []bug{
 		"Drop a lost cursor's flag between nodes", "server/feed/codec.go",
 		"(b, x.Lost)",
 		"(b, false)",
+	},
+	{
+		"Let a recovery's grant vouch for a wiped voter", "core/shard/vouch.go",
+		"if mandate == lease.Unanimous || v.Memory == lease.Intact {",
+		"if true {",
+	},
+	{
+		"Let a wiped voter win a recovery", "core/lease/mandate.go",
+		" && intact(candidate)",
+		"",
+	},
+	{
+		"Vote for a log that is short of the floor", "core/lease/succession.go",
+		" && end.Covers(s.Floor)",
+		"",
+	},
+	{
+		"Count an emptied replica again without a floor", "core/shard/vouch.go",
+		"\t\tt.floor = entry\n",
+		"",
+	},
+	{
+		"Never give an emptied replica a floor", "core/shard/vouch.go",
+		"if committed && t.voter().Memory == lease.Lost {",
+		"if false {",
+	},
+	{
+		"Link an entry to no parent", "core/shard/entry.go",
+		"append(room[:0], parent[:]...)",
+		"room[:sha256.Size]",
+	},
+	{
+		"Take packets of another generation", "core/node/lineage.go",
+		"if l.empty() || theirs == 0 || theirs == l.Current.Generation {",
+		"if true {",
+	},
+	{
+		"Let a stopped node go on replicating", "core/node/obey.go",
+		"return f.run != 0 || f.node.lineage.Next != nil",
+		"return f.node.lineage.Next != nil",
+	},
+	{
+		"Obey a run after another has stopped the node", "core/node/obey.go",
+		"case req.Run == 0 || req.Run != f.run:",
+		"case req.Run == 0:",
+	},
+	{
+		"Apply a plan before every node has saved it", "core/generation/command.go",
+		"\t\tc.stopped[i].Next = plan\n",
+		"\t\tc.stopped[i].Next = plan\n\t\t_, _ = c.call(a.node, Request{Step: Apply, Generation: plan.Generation})\n",
+	},
+	{
+		"Make a new plan beside one that has been applied", "core/generation/command.go",
+		"if a.Next != nil && slices.ContainsFunc(nodes, applied) {",
+		"if a.Next != nil && slices.ContainsFunc(nodes, applied) && false {",
+	},
+	{
+		"Salvage without the witness's tail", "core/generation/keep.go",
+		"if l.holds(w.Base.Point) && !l.holds(w.End.Point) {",
+		"if false {",
+	},
+	{
+		"Salvage the longest log, whatever its epoch", "core/generation/keep.go",
+		"cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Index, b.Index))",
+		"cmp.Compare(a.Index, b.Index)",
+	},
+	{
+		"Hand over nothing that a salvage cuts off", "core/generation/keep.go",
+		"if cut.First <= cut.Last {",
+		"if false {",
+	},
+	{
+		"Restart a witness at the end of a salvaged log", "core/generation/command.go",
+		"c.placeAt(v, v.InBoth.Index)",
+		"c.placeAt(v, v.End.Index)",
+	},
+	{
+		"Enter a generation without its floor", "core/shard/start.go",
+		"\tst.floor = opening.Point\n",
+		"",
+	},
+	{
+		"Let an opening halt nothing", "core/ledger/halt.go",
+		"if rec.Kind() == KindHalt {",
+		"if rec.Kind() == KindHalt && rec.Leap == 0 {",
+	},
+	{
+		"Keep the old tokens through a salvage", "core/registry/registry.go",
+		"next.Tokens = []Token{first}",
+		"next.Tokens = append(slices.Clone(r.Tokens), first)",
+	},
+	{
+		"Confirm the registry by a read begun on an empty disk", "core/node/registrar.go",
+		"if err == nil && r.Generation != g.newest.Generation {",
+		"if false {",
+	},
+	{
+		"Finish a step of a salvage with entries unwritten", "core/node/obey.go",
+		" && !slices.ContainsFunc(n.replicas, unwritten)",
+		" && unwritten != nil",
+	},
+	{
+		"Wait for a node of another generation to come back", "survey/cure.go",
+		"case len(foreign) > 0 && (",
+		"case false && (",
 	},
 }
