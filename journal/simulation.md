@@ -96,6 +96,63 @@ All thirteen from the review are in `make mutants`. Six are caught by seeds. The
 | Release from the near side while the members change | A unit test, which pins the rule. We found no run in which it does harm | |
 | Go on appending after a new manifest has failed | A unit test. It needs two tasks to overlap | |
 
+## Generations
+
+2027-01-08. `recover --accept-loss` gave way to `salvage`, and the simulator had to judge that.
+
+**One set of referees for each generation.** The old referee had one log for each shard, and wrote records off whenever a recovery might have given them up. So each of its checks
+had an exception for a loss, and it could not follow two ledgers at once. Now a machine is judged by the referees of the generation on its disk, and nothing is written off. The side that
+was given up may go on taking bets beside the salvaged one, and each must keep every promise. A new generation inherits the entries up to the plan's end, and what clients were told of those.
+
+| Check | What it looks at |
+| --- | --- |
+| Nothing committed is given up | Each write that replaces a tail, and each new owner's log |
+| Generations never mix | Every change of a disk's plan; every entry that is new to a generation; every vote and registry |
+| Every node saves a plan before any applies it | The signers' disks |
+| A salvage keeps all that its disks hold | The signers' disks as they stopped, from which it works out for itself every log that they could supply. Whatever is not kept must be handed to the operator before a plan is saved |
+| A salvage starts halted; tokens belong to a generation | Each accepted bet; the plan's registry |
+| The log is a chain | Each entry's hash, which it computes again |
+| A vote respects the floor; a recovery's grant vouches for no wiped voter | The floor in the saved state, and the votes |
+| Doing as status says brings every shard back | The operator has ten looks, 3 s apart, and takes the status's `Remedy` and nothing else |
+
+**The operator runs the commands' own code.** `generation.Command` is sequential, so each of its calls lets the world run until the node has answered. We did not need the coroutine that we had
+expected to. A fault can strike before any step: the command dies, a node restarts, loses its disk or dies in a write, everything loses power, or a second operator runs the whole command meanwhile.
+
+Every seed founds its cluster, one in eight under such faults. Four seeds in 24 go beyond the fault model. `disaster` and `ruin` lose disks in two sites, and `ruin`, which only a test used to play,
+is now among them. `schism` salvages up to three times in the middle of a storm and of swaps, for no reason, and among whichever nodes it draws.
+
+**The old stories are one table.** Fourteen files of tests told how eras, landmarks, reseating, rival registries and parted logs had gone wrong. `testdata/losses.table` has their faults as some 65 short stories, with `salvage`
+in place of `--accept-loss`. Stories that differed only in which guard they aimed at became one. Each ends with every node back and the operator doing as status says, and names the bets that must then stand. No story needed a change to the core.
+
+### What it found
+
+| Seed | What went wrong | Fix |
+| ---: | --- | --- |
+| 71, 109 | **After a salvage, a retry was answered from one copy, or with a false `durableIn`.** An empty witness started its log at the plan's end, and an owner takes whatever a witness has skipped to be in both regions. The plan may keep a tail that only one disk ever had. | It starts where both regions last had the log, and is sent the rest. |
+| 2523 | **A node confirmed a registry that lacked revocations.** Its read began while its disk was empty, and the result was dropped as another generation's. The lease on the plan's first tokens was renewed all the same. | Such a read fails. |
+| 2197 | A starved node said that a step was on its disk while a replica that its turns had passed over had not written. It could have restarted without the end of the kept log. | A step waits for those entries too. |
+| 52 | With `stand_in_after = "never"`, the status said for ever to bring back a region that was running, on disks of another generation. | It says to empty them. |
+| 148 | A node of another generation had saved a plan that nobody applied. The status said for ever to finish a salvage, which could never use that node. | Only a plan of the present generation counts. |
+| 1249 | The status advised a recovery because a node that was no voter had an empty disk. | Only a voter's counts. |
+
+The referee was wrong five times, each with a false alarm. It asked one generation's referee about another's horizon. It did not move a call to a new referee when an empty node joined with that call in its inbox.
+It held a plan against the disks as they were when the operator agreed, although a second run had freed one; such a plan cannot be saved, and it now checks that. It forgot which sites had held an inherited entry. And one plot
+went on salvaging after a second operator had done so.
+
+### Tests that passed by their dice
+Founding draws random numbers, so it dealt every scripted test another run, and six then failed. We played each with other dice, on the commit before any of this too.
+
+| Test | Failed before, with other dice | What it was |
+| --- | ---: | --- |
+| `TestShardsDoNotChaseIndexesThatAreStuckInTurn` | 4 of 4 | Six to eight moves, where its own run had three. Now [a known issue](bugs/shards-tour-disks-that-all-crawl.md), beside a test of the stalls that passes |
+| `TestARegionIsEmptiedAndReturnedOverALongPath` | 3 of 4 | Partly the test, whose return could overtake its emptying. With that mended, 2+2+1 still fails with three dice of eight: the home region's nodes call their links slow for good, and are handed nothing. It passes with its own |
+| `TestManyShardsTakeBetsOverAVeryThinLink` | 1 of 4 | Now 12 of 12, since each entry is 32 bytes longer. [A known issue](bugs/pairs-miss-the-limits.md) |
+| `TestAStallEndsWhileItsFaultLasts`, one cell | 1 of 4 | The same known issue. Its test now plays seeds until one fails |
+| `TestAStarvedOwnerBesideAStarvedRegionStopsNoShard` | It passed in 2 of 4 | It is expected to fail, and named three seeds. It now looks for one |
+| The script `no-bid-against-a-winner` | 1 of 8 | Its cut ended before the votes that it speaks of were cast |
+
+A test with one seed and a limit that was set from that seed's run measures little. We did not play the others with other dice.
+
 ## Bare replicas
 
 The rest of this page is from before, when the simulator ran only the shard, lease, ledger and placement code. The seeds belong to the parent of the commit that names them.
@@ -326,5 +383,6 @@ the monotonic reading in the driver's starting time: no test steps the clock of 
 - Two background tasks at the same moment, or a turn in the middle of one.
 - A slow disk on most voters, or a thin link, as a failure that lasts. They occur only within storms, because fixed time-outs can then defeat every election.
 - Load. A run has a few thousand calls, so only full disks and slow turns make a node refuse any.
-- Disks going bad in two sites at once, except for one story: a region dies and the witness loses its disk.
+- Old disks that nobody can notice, and so a second ledger within a generation.
+- Disks of an earlier release, and restores.
 - The exhaustive model found holes in elections that need several rare steps in a row. Some 70,000 seeds had passed over them.

@@ -2,21 +2,22 @@
 // their promises at every step. Everything from host.Host down is the server's own code:
 // routing, frames, replicas, ledgers, segments and the index.
 //
-// A seed draws a cluster, a workload and a plot, which is usually a storm of faults. When
-// the faults end, the cluster has ten seconds to finish all its work. A seed and a commit
+// A seed draws a cluster, founds it on empty disks, and gives it a workload and a plot, which is usually
+// a storm of faults. When the faults end, the cluster has ten seconds to finish all its work. A seed and a commit
 // replay the same run, to the same hash, on any machine. Start at Run.
 //
 //	cluster.go, shape.go, agenda.go   the world, its settings, and its queue of things to do
 //	machine.go, process.go            starting and stopping a node, and the loop of one boot
 //	clock.go, network.go, disk.go     what a node runs on
 //	client.go, workload.go            calls, their retries, and who makes them
-//	operator.go                       changes to the cluster, and recoveries
+//	operator*.go, obey.go             changes, found, recover and salvage, and doing as status says
 //	storm.go, faults*.go              many short faults at once
-//	grey.go, disaster.go, exodus.go   the other plots
-//	ruin.go                           one that only tests play, until every seed of it passes
+//	grey.go, exodus.go                the other plots within the fault model
+//	disaster.go, ruin.go, schism.go   those beyond it, which take a salvage
 //	matrix*.go, bottleneck.go         every lasting fault, alone and in pairs; start at Matrix
 //	referee*.go, replica.go           the checks, and the evidence for them
-//	testdata/                         scripts, one story each; see story_test.go
+//	history.go                        one generation, and its referees
+//	testdata/                         scripts, one story each, and a table of losses; see story_test.go
 //
 // # What a node knows
 //
@@ -32,10 +33,14 @@
 // disk whose newest segment has rotted: see lookAtDisk. Nor does it believe a shard that asks
 // for an operator: see referee_majority.go.
 //
+// Each generation has its own referees, and no promise is ever waived. A salvage's plan is
+// held against the disks of its signers, and its generation then starts from what that keeps.
+//
 // # The fault model
 //
 // Anything may happen to processes, links and clocks. Any disk may be slow, full or failing,
 // and any index may rot. But logs come back old, empty or damaged in only one site at a time.
+// The plots that go beyond that leave some node to notice: old disks in every site lose bets in silence.
 //
 // # Time
 //
