@@ -86,7 +86,7 @@ func printSurvey(w io.Writer, s *survey.Survey) {
 		if n.Answered() {
 			fmt.Fprintf(t, "%s\t%s\t%d\t%d\t%s\t%s\n", n.Name, n.URL, n.Owns, n.Replicas, describeLog(&n), describeNode(&n))
 		} else if n.Foreign {
-			fmt.Fprintf(t, "%s\t%s\t0\t-\t-\trefused: %s\n", n.Name, n.URL, n.Problem)
+			fmt.Fprintf(t, "%s\t%s\t0\t-\t-\tapart: %s\n", n.Name, n.URL, n.Problem)
 		} else {
 			fmt.Fprintf(t, "%s\t%s\t%d\t-\t-\tsilent: %s\n", n.Name, n.URL, n.Owns, n.Problem)
 		}

@@ -197,6 +197,30 @@ func TestEntriesThatNoVoterHasNeedASalvage(t *testing.T) {
 	}
 }
 
+// North-1's disk is damaged, and the witness's has been put back. An election would keep South's log, which lacks what north-1 knows to be committed.
+func TestTheLogOfAVoterThatHasLostItsDataMakesNoRecoverySafe(t *testing.T) {
+	for name, c := range map[string]struct {
+		southHas, southsEpoch uint64
+		want                  Action
+	}{
+		"South has it all":                 {31, 2, Recover},
+		"South is behind":                  {28, 2, Salvage},
+		"South has a deposed owner's tail": {50, 1, Salvage},
+	} {
+		statuses := statusesOf(stop, func(w *world) {
+			w.Names = []string{"north-1", "south-1", "witness-1"}
+			w.LostData, w.Restarted, w.Cure = w.Names[:1], w.Names, pb.Cure_CURE_RECOVER
+		})
+		north, south := statuses[0].Replicas[0], statuses[1].Replicas[0]
+		north.Last, north.Committed, north.Grant = 41, 31, &pb.Grant{Epoch: 2}
+		south.Last, south.LastEpoch = c.southHas, c.southsEpoch
+		s := Of(statuses...)
+		if plan, _ := s.PlanRecovery([]string{"north-1"}); s.Remedy().Action != c.want || plan.MayLose() != (c.want == Salvage) {
+			t.Errorf("%s: it advises %v, and the risks are %v", name, s.Remedy(), plan.Risks)
+		}
+	}
+}
+
 // South-1 was rebuilding when North died. It counts as a voter, but only for a log that has all which it was promised.
 func TestARecoveryNeedsALogThatReachesEveryFloor(t *testing.T) {
 	for floor, mayLose := range map[uint64]bool{9: false, 10: true} {

@@ -97,6 +97,9 @@ func (n *Node) setApart(present Generation, all []Node) {
 	if n.Foreign = n.Generation != "" && n.Generation != present.ID(); n.Foreign {
 		n.ownsElsewhere = slices.ContainsFunc(n.status.GetReplicas(), func(r *pb.Replica) bool { return r.Role == pb.Role_ROLE_OWNING })
 		n.Problem, n.status = fmt.Sprintf("its disk is of generation %s, and the cluster is of %s", n.Generation, present.ID()), nil
+		if n.next.GetId() == present.ID() {
+			n.Problem = fmt.Sprintf("it has saved generation %s, and has yet to begin it", present.ID())
+		}
 	}
 }
 
@@ -147,6 +150,15 @@ func (e examination) commandUnfinished() []Trouble {
 }
 
 const howToEmpty = "Stop each, move its data folder aside, and start it again. Keep that folder: it may hold bets that this generation lacks."
+
+// ifGivenUp returns a further sentence for advice to bring nodes back. A survey cannot see whether a silent one has rejoined since a salvage.
+func (s *Survey) ifGivenUp(silent nodes) string {
+	givenUp := silent.where(func(n *Node) bool { return slices.Contains(s.Generation.GetWithout(), n.Name) })
+	if len(givenUp) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" The salvage gave up %v: first move the data folder aside on any that has not rejoined since, or it will be refused.", givenUp)
+}
 
 // nodesForeign is for nodes that a salvage or a restore left behind, and that have come back with their disks.
 func (e examination) nodesForeign() []Trouble {

@@ -38,6 +38,16 @@ func TestASalvageIsToldForEver(t *testing.T) {
 	}
 }
 
+func TestARegionThatWasGivenUpIsToBeEmptiedBeforeItReturns(t *testing.T) {
+	statuses := statusesOf(loseNorth)
+	for _, s := range statuses {
+		s.Generation = salvaged()
+	}
+	if do := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(do, "gave up north-1 and north-2: first move the data folder aside") {
+		t.Errorf("it advises: %s", do)
+	}
+}
+
 // North was given up, and is back with a longer log and a newer list of members.
 func TestANodeOfAnEarlierGenerationCountsForNothing(t *testing.T) {
 	for owns, level := range map[bool]Level{false: Warning, true: Alarm} {
@@ -71,7 +81,7 @@ func TestACommandThatWasCutShortIsToBeRunAgain(t *testing.T) {
 		"one node began the ledger": {func(*pb.GetStatusResponse) {}, func(s *pb.GetStatusResponse) { empty(s); s.NextGeneration = surveytest.Founded() }, "homeward found"},
 		"salvage stopped one node":  {func(s *pb.GetStatusResponse) { s.Stopped = true }, func(*pb.GetStatusResponse) {}, "homeward salvage --without north"},
 		"one node began the salvage": {
-			func(s *pb.GetStatusResponse) { s.Generation = salvaged() }, func(s *pb.GetStatusResponse) { s.NextGeneration = salvaged() }, "homeward salvage --without north",
+			func(s *pb.GetStatusResponse) { s.Generation = salvaged() }, func(s *pb.GetStatusResponse) { s.NextGeneration = salvaged() }, "homeward salvage --without north-1,north-2",
 		},
 	} {
 		statuses := statusesOf(stop, func(w *world) {

@@ -13,7 +13,7 @@ type Risk struct {
 	Shard   string
 	Lost    []string // The voters that are dead or have lost their data.
 	Voters  int
-	Kept    uint64 // The longest log that a remaining voter in a region has, or can get from the witness.
+	Kept    uint64 // The longest log that a voter in a region that has its data holds, or can get from the witness.
 	Missing uint64 // Entries beyond that which are known to have been committed.
 	// Damaged lists the nodes that have damaged entries, if no other that remains can have copies of them.
 	Damaged []string
@@ -25,7 +25,7 @@ func (r Risk) String() string {
 		s = fmt.Sprintf("%s: the voters' log ends at entry %d", r.Shard, r.Kept)
 	}
 	if r.Missing > 0 {
-		s += fmt.Sprintf("; at least the next %d were committed, and no voter has them", r.Missing)
+		s += fmt.Sprintf("; at least the next %d were committed, and no sound voter has them", r.Missing)
 	} else {
 		s += "; any that followed may be gone"
 	}
@@ -43,35 +43,39 @@ func (s *Survey) risk(shard string) (risk Risk, found bool) {
 	intact := func(name string) bool {
 		return slices.ContainsFunc(replicas, func(r replica) bool { return r.node.Name == name && !r.LostData })
 	}
-	risk = Risk{Shard: shard, Kept: keptByVoters(replicas, newest), Damaged: s.unhealable(shard)}
+	risk = Risk{Shard: shard, Damaged: s.unhealable(shard)}
+	// No election takes the log of a voter that has lost its data, however much is left of it.
+	risk.Kept, risk.Missing = shortfall(replicas, func(r replica) bool { return newest.countsAsVoter(r) && !r.LostData })
 	for _, voters := range [][]string{newest.GetVoters(), newest.GetOutgoingVoters()} {
 		if lost := slices.DeleteFunc(slices.Clone(voters), intact); len(voters) > 0 && len(lost) >= len(risk.Lost) {
 			risk.Lost, risk.Voters = lost, len(voters)
 		}
 	}
-	for _, r := range replicas {
-		committed := max(r.Committed, r.Base, r.Floor.GetLast())
-		risk.Missing = max(risk.Missing, committed-min(committed, risk.Kept))
-	}
 	_, asked := s.asking(shard, pb.Cure_CURE_SALVAGE)
 	return risk, !newest.mostVoters(intact) || risk.Missing > 0 || len(risk.Damaged) > 0 || asked
 }
 
-// keptByVoters returns how far an owner's log could reach. A witness's tail counts only if a region has all that it has trimmed.
-func keptByVoters(replicas []replica, newest replica) (kept uint64) {
-	voters := slices.DeleteFunc(slices.Clone(replicas), func(r replica) bool { return !newest.countsAsVoter(r) })
-	for _, r := range voters {
-		if inRegion(r.node) {
-			kept = max(kept, r.Last)
+// shortfall returns how far a log could reach that some replicas supply, and how many later entries any replica knows
+// to be committed. A witness's tail counts only if a region has all that it has trimmed.
+func shortfall(replicas []replica, supplies func(replica) bool) (kept, missing uint64) {
+	// A log from before a committed grant may be longer than what was committed, but only with a deposed owner's tail.
+	var committed, committedEpoch, keptEpoch, inRegions uint64
+	for _, r := range replicas {
+		committed = max(committed, r.Committed, r.Base, r.Floor.GetLast())
+		committedEpoch = max(committedEpoch, r.Grant.GetEpoch(), r.Floor.GetEpoch())
+		if supplies(r) && inRegion(r.node) {
+			inRegions = max(inRegions, r.Last)
 		}
 	}
-	inRegions := kept
-	for _, seat := range voters {
-		if seat.Base <= inRegions {
-			kept = max(kept, seat.Last)
+	for _, r := range replicas {
+		if supplies(r) && r.Base <= inRegions {
+			kept, keptEpoch = max(kept, r.Last), max(keptEpoch, r.LastEpoch, r.Grant.GetEpoch())
 		}
 	}
-	return kept
+	if committedEpoch > keptEpoch {
+		missing = 1
+	}
+	return kept, max(missing, committed-min(committed, kept))
 }
 
 // asking returns a replica which has found that its shard needs an operator's cure. Only they can tell: a survey cannot see which
@@ -94,10 +98,11 @@ func (s *Survey) shortened() []Shard {
 		return nil
 	}
 	return slices.DeleteFunc(s.Waiting(), func(shard Shard) bool {
-		risk, _ := s.risk(shard.Name)
+		replicas := s.replicas(shard.Name)
+		_, missing := shortfall(replicas, bestInformed(replicas).countsAsVoter)
 		// A survey is one glimpse, and the replicas have watched for longer. But they would wait for ever for a voter that has been removed.
 		_, asked := s.asking(shard.Name, pb.Cure_CURE_SALVAGE)
-		return risk.Missing == 0 || !asked && len(s.formerVoters([]Shard{shard})) == 0
+		return missing == 0 || !asked && len(s.formerVoters([]Shard{shard})) == 0
 	})
 }
 

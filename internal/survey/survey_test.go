@@ -170,9 +170,9 @@ func TestRecoveryWorksOutWhatItMayLose(t *testing.T) {
 	}{
 		"a majority has its data": {holding("south-1", 0, 9, false), holding("witness-1", 9, 9, false), "[]"},
 		"a third copy is wiped": {holding("south-1", 0, 0, true), holding("witness-1", 5, 5, false),
-			"[north/0: 3 of its 5 voters are lost (north-1, north-2, south-1), and the remaining log ends at entry 5; at least the next 1 were committed, and no voter has them]"},
+			"[north/0: 3 of its 5 voters are lost (north-1, north-2, south-1), and the remaining log ends at entry 5; at least the next 1 were committed, and no sound voter has them]"},
 		"the witness knows of more": {holding("south-1", 0, 7, false), holding("witness-1", 9, 9, false),
-			"[north/0: 2 of its 5 voters are lost (north-1, north-2), and the remaining log ends at entry 7; at least the next 2 were committed, and no voter has them]"},
+			"[north/0: 2 of its 5 voters are lost (north-1, north-2), and the remaining log ends at entry 7; at least the next 2 were committed, and no sound voter has them]"},
 	} {
 		// South-9 is no voter, so its log is not kept. It does show what was committed.
 		s := summarize(allHeard(silent("north-1"), silent("north-2"), c.south1, holding("south-2", 0, 5, false), holding("south-9", 0, 6, false), c.witness))

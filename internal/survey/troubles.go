@@ -41,7 +41,7 @@ func (e examination) sitesLost() (found []Trouble) {
 			found = append(found, Trouble{
 				Level:    Warning,
 				Happened: Answer{"The witness is lost", "Neither region hears it."},
-				Do:       Answer{"Bring the witness back", "Restart nothing else meanwhile."},
+				Do:       Answer{"Bring the witness back", "Restart nothing else meanwhile." + e.ifGivenUp(site.nodes)},
 				Alert:    "HomewardWitnessLost",
 			})
 		default:
@@ -59,7 +59,7 @@ func (e examination) regionLost(gone Site) Trouble {
 			gone.title() + " is lost",
 			fmt.Sprintf("Neither %s nor the witness hears it. %[1]s has taken over %d of its %d shards.", survivor, e.takenOver(gone.ID), len(e.Shards)/2),
 		},
-		Do:    Answer{"Bring " + gone.title() + " back", "It will catch up by itself. Restart nothing else meanwhile."},
+		Do:    Answer{"Bring " + gone.title() + " back", "It will catch up by itself. Restart nothing else meanwhile." + e.ifGivenUp(gone.nodes)},
 		Alert: "HomewardRegionLost",
 	}
 	if e.Emptied == gone.ID.String() {
@@ -100,7 +100,7 @@ func (e examination) nodesSilent() []Trouble {
 	return []Trouble{{
 		Level:    Warning,
 		Happened: Answer{silent.saying("is silent", "are silent"), fmt.Sprintf("%d of %d shards are short of a copy.", short, len(e.Shards))},
-		Do:       Answer{"Bring " + silent.String() + " back", "Restart nothing else until every shard has every copy."},
+		Do:       Answer{"Bring " + silent.String() + " back", "Restart nothing else until every shard has every copy." + e.ifGivenUp(silent)},
 		Alert:    "HomewardNodeDown",
 	}}
 }

@@ -173,7 +173,7 @@ func TestRecoverRefusesToLoseABetAndSalvageGoesOn(t *testing.T) {
 	c.fault("start", "south-1")
 	c.awaitFound("south-1", "empty")
 
-	c.mustRefuse("recover --without north --without south-1 --yes", "may give up acknowledged bets", "3 of its 5 voters are lost", "no voter has them", "homeward salvage")
+	c.mustRefuse("recover --without north --without south-1 --yes", "may give up acknowledged bets", "3 of its 5 voters are lost", "no sound voter has them", "homeward salvage")
 	c.mustRefuse("status", "0 of 4 shards take bets", "homeward salvage --without north")
 	c.salvage("north,south-1")
 

@@ -84,7 +84,7 @@ func TestTokensComeAndGoWhileBetsDo(t *testing.T) {
 		return expect(revoked == connect.CodeUnauthenticated && created == admitted, "it answers %v and %v", revoked, created)
 	})
 	stop()
-	succeeds(t, on(c.Dir, "actions"), "init-", "token created  wallet with the role bets", "token revoked  wallet", "late with the role read")
+	succeeds(t, on(c.Dir, "actions"), "first-admin", "token created  wallet with the role bets", "token revoked  wallet", "late with the role read")
 	wantNoSecrets(t, c, wallet, spare, late, c.Token)
 }
 
