@@ -1,7 +1,7 @@
 # The operator's side of found and salvage
 
 **Stands.** The status names one next step, as a typed value, and `salvage` is the only command that can give up a bet.
-The survey's planning fell from 1,039 lines to about 600, since it no longer predicts which of several histories an election would keep.
+The survey's planning fell from 1,039 lines to 748, generations included, since it no longer predicts which of several histories an election would keep.
 The price is two tokens in `cluster.json`, and one more command for a new cluster.
 
 ## The problem
@@ -28,6 +28,12 @@ The cluster keeps only a token's hash, which is in the plan. None of these but t
 | Hold it in a file named for the generation, and adopt it afterwards | It does not. Runs that race each have their own file |
 
 A survey offers each node the file's token, the operator's, and every held one, until one is accepted. So `status` sees a cluster that is half way between two generations, and says to run the command again.
+
+## Two wrong guesses
+
+- **The survey first counted every voter's log** as one that a recovery could keep. But no election takes the log of a voter that has lost its data. With one disk damaged and the witness's put back, `recover` gave up
+  entries which the damaged node still knew to be committed. It now refuses, and a salvage keeps that log. `TestTheLogOfAVoterThatHasLostItsDataMakesNoRecoverySafe` plays it.
+- **"Verified through" first came from each ledger.** After a restart a ledger has applied only up to its saved commit index, so sound disks showed an early time, or none. The nodes now read the end of the log.
 
 ## Which generation is the cluster?
 

@@ -1,5 +1,5 @@
 // Package backup copies a running cluster's logs into a folder, and from there
-// onto the first disks of a new cluster.
+// onto the disks of a new cluster.
 //
 //	manifest.json  which parts make up the backup, their checksums, and how far they reach
 //	000001.part    entries of the logs, each a length and a homeward.v1.LogEntry

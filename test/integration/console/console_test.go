@@ -77,7 +77,7 @@ func TestARegionIsLostAndReturns(t *testing.T) {
 	c.Fault("kill", "north")
 	b.await("the loss", says{
 		"#happened":   {"North is lost", "South has taken over 24 of its 24 shards", "Silent for"},
-		"#bets":       {"Yes, and betting goes on", "No answered bet is lost, and all 48 shards take bets", "The witness holds the second copy"},
+		"#bets":       {"Yes, and betting goes on", "No node knows of a lost bet, and all 48 shards take bets", "The witness holds the second copy"},
 		"#do":         {"Bring North back", "Restart nothing else", "the witness is full in"},
 		"#site-north": {"Lost"}, "#site-witness": {"Standing in on 48 shards"},
 		"#link-north-south": {"down"}, "#link-north-witness": {"down"}, "#link-south-witness": {"up"},
