@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
@@ -52,6 +53,9 @@ func LoadCluster(path string) (Cluster, error) {
 func parseCluster(text []byte) (Cluster, error) {
 	var cluster Cluster
 	if err := json.Unmarshal(text, &cluster); err != nil {
+		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+			err = fmt.Errorf("line %d is not JSON, which has no comments and no comma after a last item: %w", bytes.Count(text[:syntax.Offset], []byte("\n"))+1, err)
+		}
 		return Cluster{}, err
 	}
 	return cluster.Checked()

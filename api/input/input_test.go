@@ -44,7 +44,7 @@ func TestURLs(t *testing.T) {
 func TestRowsAsASpreadsheetSavesThem(t *testing.T) {
 	var got []string
 	add := func(fields []string) error { got = append(got, strings.Join(fields, "/")); return nil }
-	if err := EachRow(strings.NewReader("\ufeff,\r\nAT, Op\r\n1 , \"a\"\r\n,\r\n2,b"), "at,op", add); err != nil || strings.Join(got, " ") != "1/a 2/b" {
+	if err := EachRow(strings.NewReader("\ufeff,\r\nAT, Op\r\n1 , \"a\"\r\n,\r\n2,b,,"), "at,op", add); err != nil || strings.Join(got, " ") != "1/a 2/b" {
 		t.Errorf("got %q, %v", got, err)
 	}
 	if err := EachRow(strings.NewReader("\n1;a\n"), "at,op", add); err == nil || !strings.Contains(err.Error(), "line 2: its fields are not separated by commas") {

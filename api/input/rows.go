@@ -8,11 +8,12 @@ import (
 	"strings"
 )
 
-// EachRow gives add the rows of a CSV file, as a spreadsheet or an editor saves it. Fields lose the spaces around them, and empty
-// rows are skipped. So is a first row that is header in any case. add must not keep the slice. Its error gains the line's number.
+// EachRow gives add the rows of a CSV file, as a spreadsheet or an editor saves it. Fields lose the spaces around them, and empty rows
+// and spare columns are skipped. So is a first row that is header in any case. add must not keep the slice. Its error gains the line's number.
 func EachRow(from io.Reader, header string, add func(fields []string) error) error {
 	rows := csv.NewReader(bufio.NewReaderSize(NewReader(from), 1<<20))
 	rows.ReuseRecord, rows.FieldsPerRecord, rows.TrimLeadingSpace = true, -1, true
+	columns := strings.Count(header, ",") + 1
 	for first := true; ; {
 		fields, err := rows.Read()
 		if err == io.EOF {
@@ -27,6 +28,9 @@ func EachRow(from io.Reader, header string, add func(fields []string) error) err
 		}
 		if length == 0 {
 			continue
+		}
+		for len(fields) > columns && fields[len(fields)-1] == "" {
+			fields = fields[:len(fields)-1]
 		}
 		isHeader := first && strings.EqualFold(strings.Join(fields, ","), header)
 		if first = false; isHeader {
