@@ -121,7 +121,7 @@ expected to. A fault can strike before any step: the command dies, a node restar
 Every seed founds its cluster, one in eight under such faults. Four seeds in 24 go beyond the fault model. `disaster` and `ruin` lose disks in two sites, and `ruin`, which only a test used to play,
 is now among them. `schism` salvages up to three times in the middle of a storm and of swaps, for no reason, and among whichever nodes it draws.
 
-**The old stories are one table.** Fourteen files of tests told how eras, landmarks, reseating, rival registries and parted logs had gone wrong. `testdata/losses.table` has their faults as some 65 short stories, with `salvage`
+**The old stories are one table.** Fourteen files of tests told how eras, landmarks, reseating, rival registries and parted logs had gone wrong. `testdata/losses.table` has their faults as about 70 short stories, with `salvage`
 in place of `--accept-loss`. Stories that differed only in which guard they aimed at became one. Each ends with every node back and the operator doing as status says, and names the bets that must then stand. No story needed a change to the core.
 
 ### What it found
@@ -135,8 +135,8 @@ in place of `--accept-loss`. Stories that differed only in which guard they aime
 | 148 | A node of another generation had saved a plan that nobody applied. The status said for ever to finish a salvage, which could never use that node. | Only a plan of the present generation counts. |
 | 1249 | The status advised a recovery because a node that was no voter had an empty disk. | Only a voter's counts. |
 
-The referee was wrong five times, each with a false alarm. It asked one generation's referee about another's horizon. It did not move a call to a new referee when an empty node joined with that call in its inbox.
-It held a plan against the disks as they were when the operator agreed, although a second run had freed one; such a plan cannot be saved, and it now checks that. It forgot which sites had held an inherited entry. And one plot
+The referee was wrong six times, each with a false alarm. It asked one generation's referee about another's horizon. It did not move a call to a new referee when an empty node joined with that call in its inbox.
+It held a plan against the disks as they were when the operator agreed, although a second run had freed one; such a plan cannot be saved, and it now checks that. It forgot which sites had held an inherited entry. It held a vote to a floor that its replica got while the vote waited for the disk (seed 7843). And one plot
 went on salvaging after a second operator had done so.
 
 ### Tests that passed by their dice
