@@ -75,12 +75,12 @@ func TestIdleStrangersCannotUseUpTheDescriptors(t *testing.T) {
 	}
 	limit := 2 * (open() + 16)
 	must(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: uint64(limit), Max: uint64(limit)}, nil))
-	for range 2 * limit {
-		stranger, err := net.Dial("tcp", strings.TrimPrefix(c.node("north-1").URL, "http://"))
-		must(t, err)
-		defer stranger.Close()
-	}
 	await(t, "strangers to be evicted", func() error {
+		for range limit {
+			stranger, err := net.Dial("tcp", strings.TrimPrefix(c.node("north-1").URL, "http://"))
+			must(t, err)
+			defer stranger.Close()
+		}
 		response, err := c.http.Get(c.node("north-1").URL + "/metrics")
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@
 package descriptors
 
 import (
+	"errors"
 	"math"
 	"syscall"
 
@@ -29,5 +30,8 @@ func Spare() (int, error) {
 		return 0, err
 	}
 	open, err := self.FileDescriptorsLen()
+	if errors.Is(err, syscall.EMFILE) { // Before Linux 6.2, counting takes a descriptor too.
+		open, err = Limit(), nil
+	}
 	return Limit()/4*3 - open, err
 }

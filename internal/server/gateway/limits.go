@@ -66,8 +66,8 @@ type limits struct {
 	unread int64
 	// A token's requests give way after this many.
 	quota int
-	// TLS handshakes that have been answered and wait for their callers, and how long each counts
-	// as one. It may still finish afterwards. So callers that stall cannot stop the others.
+	// TLS handshakes that wait for the callers at one address, and how long each counts as one.
+	// It may still finish afterwards. So callers that stall cannot stop the others there.
 	handshakes   int
 	finishWithin time.Duration
 

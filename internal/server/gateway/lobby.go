@@ -101,7 +101,8 @@ func (b *lobby) handshake(c *conn, settings *tls.Config) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	turn := b.turnstile.await(c.closing)
+	address, _, _ := net.SplitHostPort(c.RemoteAddr().String())
+	turn := b.turnstile.await(address, c.closing)
 	if turn == nil {
 		return nil, net.ErrClosed
 	}

@@ -75,11 +75,15 @@ func TestCallersThatSendNoWholeClientHelloTakeNoTurn(t *testing.T) {
 func TestTheTurnstileLetsTheNewestInAndOutwaitsOneThatStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, began := newTurnstile(limits{handshakes: 1, finishWithin: time.Second}), time.Now()
-		gate.await(nil).leaveCore()
+		gate.await("crowded", nil).leaveCore()
+		gate.await("elsewhere", nil).end()
+		if time.Since(began) > 0 {
+			t.Error("a caller waited for another address")
+		}
 		order, gone := make(chan string, 3), make(chan struct{})
 		for _, name := range []string{"older", "newer", "gone"} {
 			go func() {
-				if turn := gate.await(map[string]chan struct{}{"gone": gone}[name]); turn != nil {
+				if turn := gate.await("crowded", map[string]chan struct{}{"gone": gone}[name]); turn != nil {
 					order <- name
 					turn.end()
 				}
@@ -90,6 +94,9 @@ func TestTheTurnstileLetsTheNewestInAndOutwaitsOneThatStalls(t *testing.T) {
 		if got := <-order + " " + <-order; got != "newer older" || time.Since(began) != time.Second {
 			t.Errorf("%s went through after %v", got, time.Since(began))
 		}
+		if synctest.Wait(); len(gate.addresses) > 0 {
+			t.Errorf("it still knows %v", gate.addresses)
+		}
 	})
 }
 
@@ -99,4 +106,23 @@ func (h *harness) dialTCP() net.Conn {
 	must(h.t, err)
 	h.t.Cleanup(func() { c.Close() })
 	return c
+}
+
+func TestAddressesTakeTurnsAtTheCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newTurnstile(defaultLimits)
+		gate.cores = make(chan struct{}, 1)
+		first, order := gate.await("flood", nil), make(chan string, 5)
+		for _, address := range []string{"flood", "flood", "probe", "flood", "flood"} {
+			go func() {
+				defer gate.await(address, nil).end()
+				order <- address
+			}()
+			synctest.Wait()
+		}
+		first.end()
+		if got := <-order + " " + <-order; got != "flood probe" {
+			t.Errorf("the first to go were %s", got)
+		}
+	})
 }
