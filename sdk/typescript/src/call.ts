@@ -1,6 +1,7 @@
 import { otherRegion, type Region } from "./cluster.js";
 import { type Endpoint, Health } from "./endpoint.js";
 import { finalError, HomewardError, InDoubtError, type Key, pushbackMs } from "./errors.js";
+import type { Pacer } from "./pacer.js";
 import type { Router } from "./router.js";
 
 // A failed attempt is repeated after the node's pushback and a random wait, whose range doubles between these bounds.
@@ -63,6 +64,7 @@ export class Call<Response> {
   constructor(
     private readonly router: Router,
     private readonly hedges: HedgeBudget,
+    private readonly pacer: Pacer,
     private readonly plan: Plan<Response>,
   ) {
     this.result = new Promise((resolve, reject) => {
@@ -72,7 +74,7 @@ export class Call<Response> {
     this.next = plan.first;
     this.deadline = setTimeout(() => this.giveUp("unanswered", `no final answer in ${plan.patienceMs} ms`), plan.patienceMs);
     hedges.earn();
-    this.advance();
+    pacer.run(this.advance);
   }
 
   /** Ends the call with no final answer. Attempts that are open run on, so a write is in doubt. */
@@ -81,11 +83,11 @@ export class Call<Response> {
     this.fail(this.plan.key ? new InDoubtError(this.plan.key, why) : new HomewardError(failure, why));
   }
 
-  private advance(): void {
+  private readonly advance = (): void => {
     const [waitsAt, ...others] = this.open.values();
     if (waitsAt === undefined) this.sendToBetterRegion();
     else if (others.length === 0) this.hedge(waitsAt);
-  }
+  };
 
   private sendToBetterRegion(): void {
     const usual = this.router.pick(this.next);
@@ -147,8 +149,13 @@ export class Call<Response> {
   }
 
   private advanceAfter(ms: number): void {
+    this.cancelAdvance();
+    this.timer = setTimeout(() => this.pacer.run(this.advance), ms);
+  }
+
+  private cancelAdvance(): void {
     clearTimeout(this.timer);
-    this.timer = setTimeout(() => this.advance(), ms);
+    this.pacer.cancel(this.advance);
   }
 
   private fail(error: Error): void {
@@ -158,7 +165,7 @@ export class Call<Response> {
 
   private finish(): void {
     this.finished = true;
-    clearTimeout(this.timer);
+    this.cancelAdvance();
     clearTimeout(this.deadline);
   }
 }

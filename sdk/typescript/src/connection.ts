@@ -1,5 +1,7 @@
+import { create, type DescMessage, type DescMethodUnary, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import { BetStream } from "./bets.js";
 import type { Cluster } from "./cluster.js";
 
 /** Far above the largest page that a node sends. */
@@ -9,6 +11,7 @@ const maxResponseBytes = 64 << 20;
 export class Connection {
   readonly transport: Transport;
   private readonly session: Http2SessionManager;
+  private bets?: BetStream;
 
   constructor(cluster: Cluster, url: string) {
     const authorize: Interceptor = (next) => (request) => {
@@ -25,8 +28,20 @@ export class Connection {
     });
   }
 
+  async call<I extends DescMessage, O extends DescMessage>(
+    method: DescMethodUnary<I, O>,
+    request: MessageInitShape<I>,
+    timeoutMs: number,
+  ): Promise<MessageShape<O>> {
+    if (!BetStream.carries(request)) return (await this.transport.unary(method, undefined, timeoutMs, undefined, request)).message;
+    if (this.bets === undefined || this.bets.ended) this.bets = new BetStream(this.transport);
+    const { record, durableIn } = await this.bets.send(request, timeoutMs);
+    return create(method.output as DescMessage, { record, durableIn }) as MessageShape<O>;
+  }
+
   /** Fails the calls that are open. */
   drop(): void {
+    this.bets?.end(new Error("the connection was dropped"));
     this.session.abort();
   }
 }

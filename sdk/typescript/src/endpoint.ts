@@ -107,8 +107,8 @@ export class Endpoint {
     timeoutMs: number,
   ): Promise<MessageShape<O>> {
     this.owedSince ??= performance.now();
-    const { message } = await this.connection.transport.unary(method, undefined, timeoutMs, undefined, request);
+    const response = await this.connection.call(method, request, timeoutMs);
     this.owedSince = undefined;
-    return message;
+    return response;
   }
 }

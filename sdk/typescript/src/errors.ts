@@ -71,11 +71,13 @@ export function finalError(error: unknown): HomewardError | undefined {
   return failure && new HomewardError(failure, rawMessage);
 }
 
+export const pushbackHeader = "grpc-retry-pushback-ms";
+
 /** Bounds how long one node's pushback can keep a request from both regions. */
 const maxPushbackMs = 5000;
 
 /** How long the node asked us to stay away. */
 export function pushbackMs(error: unknown): number {
-  const asked = Number(ConnectError.from(error).metadata.get("grpc-retry-pushback-ms"));
+  const asked = Number(ConnectError.from(error).metadata.get(pushbackHeader));
   return asked > 0 ? Math.min(asked, maxPushbackMs) : 0;
 }

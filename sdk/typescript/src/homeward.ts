@@ -17,6 +17,7 @@ import { readFeed } from "./feed.js";
 import { BetService, type PlaceBetRequestSchema } from "./gen/homeward/v1/bet_pb.js";
 import { ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
 import type { Record } from "./gen/homeward/v1/record_pb.js";
+import { Pacer } from "./pacer.js";
 import { Router } from "./router.js";
 
 interface Timing {
@@ -50,6 +51,7 @@ export class Homeward {
   private readonly cluster: Cluster;
   private readonly router: Router;
   private readonly hedges = new HedgeBudget();
+  private readonly pacer = new Pacer();
   private readonly calls = new Set<Pick<Call<unknown>, "giveUp">>();
   private readonly closing = new AbortController();
 
@@ -148,7 +150,7 @@ export class Homeward {
     if (this.calls.size >= this.options.maxInFlight) throw new HomewardError("busy", "too many calls in flight: wait for some to finish");
 
     const request = snapshot(method.input, init);
-    const call = new Call(this.router, this.hedges, {
+    const call = new Call(this.router, this.hedges, this.pacer, {
       attempt: (endpoint, timeoutMs) => endpoint.call(method, request, timeoutMs),
       key,
       first: this.options.region ?? (keyOf(request).market.startsWith("south.") ? "south" : "north"),

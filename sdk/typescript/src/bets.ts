@@ -1,0 +1,95 @@
+import { PassThrough } from "node:stream";
+import { create } from "@bufbuild/protobuf";
+import { durationMs } from "@bufbuild/protobuf/wkt";
+import { ConnectError, createClient, type Transport } from "@connectrpc/connect";
+import { finalError, pushbackHeader } from "./errors.js";
+import { type Answer, BetService, type Item, ItemSchema, type PlaceBetRequest, type ResolveBetRequest } from "./gen/homeward/v1/bet_pb.js";
+
+/** Far beyond any that is valid. With the pacer's bound on a batch, it keeps every message small. */
+const maxTextLength = 256;
+
+interface Waiter {
+  resolve(answer: Answer): void;
+  reject(error: Error): void;
+  timer: NodeJS.Timeout;
+}
+
+/**
+ * One PlaceBets stream, which carries a node's bets and resolves until it ends. A batch is whatever came in one turn of the
+ * event loop, so a busier client pays less for each bet. A call for each bet costs it several times the CPU.
+ */
+export class BetStream {
+  ended = false;
+  private readonly batches = new PassThrough({ objectMode: true });
+  private readonly hangUp = new AbortController();
+  private readonly waiters = new Map<bigint, Waiter>();
+  private batch: Item[] = [];
+  private lastTag = 0n;
+
+  /** A request that is too large could break a whole message, and other people's bets with it. */
+  static carries(request: object): request is PlaceBetRequest | ResolveBetRequest {
+    const type = (request as { $typeName?: string }).$typeName;
+    const isBet = type === BetService.method.placeBet.input.typeName || type === BetService.method.resolveBet.input.typeName;
+    return isBet && Object.values(request).every((value) => typeof value !== "string" || value.length <= maxTextLength);
+  }
+
+  constructor(transport: Transport) {
+    void this.receive(transport);
+  }
+
+  /** Fails as a call of its own would. If no answer comes in time, the whole stream is taken to be lost. */
+  send({ $typeName, ...fields }: PlaceBetRequest | ResolveBetRequest, timeoutMs: number): Promise<Answer> {
+    const tag = ++this.lastTag;
+    if (this.batch.length === 0) setImmediate(() => this.flush());
+    this.batch.push(create(ItemSchema, { ...fields, tag, resolve: $typeName === "homeward.v1.ResolveBetRequest" }));
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => this.end(new Error(`a bet had no answer for ${timeoutMs} ms`)), timeoutMs);
+      this.waiters.set(tag, { resolve, reject, timer });
+    });
+  }
+
+  end(error: Error): void {
+    this.ended = true;
+    for (const tag of this.waiters.keys()) this.take(tag)?.reject(error);
+    this.batches.end();
+    this.hangUp.abort();
+  }
+
+  private flush(): void {
+    if (!this.ended) this.batches.write({ items: this.batch });
+    this.batch = [];
+  }
+
+  private async receive(transport: Transport): Promise<void> {
+    let answered = false;
+    try {
+      for await (const { answers } of createClient(BetService, transport).placeBets(this.batches, { signal: this.hangUp.signal })) {
+        answered = true;
+        for (const answer of answers) this.deliver(answer);
+      }
+      this.end(new Error("the node ended the stream"));
+    } catch (error) {
+      // If the token was refused before any answer, no item was processed. After any other error they are undecided, whatever its code.
+      const { message, metadata } = ConnectError.from(error);
+      const refused = !answered && finalError(error)?.failure === "denied";
+      this.end(refused ? (error as Error) : new ConnectError(`the stream ended: ${message}`, undefined, metadata));
+    }
+  }
+
+  private deliver(answer: Answer): void {
+    const waiter = this.take(answer.tag);
+    if (answer.error === undefined) {
+      waiter?.resolve(answer);
+      return;
+    }
+    const { message, code, retryAfter } = answer.error;
+    waiter?.reject(new ConnectError(message, code as number, { [pushbackHeader]: String(retryAfter ? durationMs(retryAfter) : 0) }));
+  }
+
+  private take(tag: bigint): Waiter | undefined {
+    const waiter = this.waiters.get(tag);
+    this.waiters.delete(tag);
+    clearTimeout(waiter?.timer);
+    return waiter;
+  }
+}
