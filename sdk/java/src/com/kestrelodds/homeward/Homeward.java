@@ -1,0 +1,140 @@
+package com.kestrelodds.homeward;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.DescriptorProtos.MethodOptions.IdempotencyLevel;
+import com.google.protobuf.Message;
+import com.kestrelodds.homeward.Call.Effect;
+import com.kestrelodds.homeward.HomewardException.Failure;
+import com.kestrelodds.homeward.v1.BetServiceGrpc;
+import com.kestrelodds.homeward.v1.GetBetRequest;
+import com.kestrelodds.homeward.v1.GetBetResponse;
+import com.kestrelodds.homeward.v1.PlaceBetRequest;
+import com.kestrelodds.homeward.v1.PlaceBetResponse;
+import com.kestrelodds.homeward.v1.ReadFeedRequest;
+import com.kestrelodds.homeward.v1.ResolveBetRequest;
+import com.kestrelodds.homeward.v1.ResolveBetResponse;
+import io.grpc.MethodDescriptor;
+import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Talks to one cluster. It is safe for any number of threads, and is meant to live as long as the program.
+ *
+ * <p>A method that blocks does so for at most the client's patience, and an interrupt does not cut that short. One that
+ * ends in Async fails its future with the same exceptions. To cancel such a future takes nothing back. Futures are completed
+ * by a few threads that all calls share, so give a continuation that blocks an executor of its own.
+ */
+public final class Homeward implements AutoCloseable {
+  private final Session session;
+  private final Options options;
+
+  /** Does not wait for any node. */
+  public Homeward(Cluster cluster, Options options) {
+    this(new Session(cluster, options), options);
+  }
+
+  private Homeward(Session session, Options options) {
+    this.session = session;
+    this.options = options;
+  }
+
+  /** Returns a view of this client whose calls are tried for that long. It is cheap to make, and to close one closes all. */
+  public Homeward withPatience(Duration patience) {
+    return new Homeward(session, options.withPatience(patience));
+  }
+
+  /** Returns a view for calls that are slow even when all is well, such as the creation of thousands of markets. */
+  public Homeward withHedgeAfter(Duration hedgeAfter) {
+    return new Homeward(session, options.withHedgeAfter(hedgeAfter));
+  }
+
+  /**
+   * Returns the record of the bet's key: accepted, rejected, or aborted if a resolve got there first.
+   *
+   * <p>A bet with no request id is given one. To learn its fate after a crash of your own, store an id before you send it.
+   */
+  public PlaceBetResponse placeBet(PlaceBetRequest bet) throws InDoubtException, HomewardException {
+    return awaitWrite(placeBetAsync(bet));
+  }
+
+  public CompletableFuture<PlaceBetResponse> placeBetAsync(PlaceBetRequest bet) {
+    PlaceBetRequest named = bet.getRequestId().isEmpty() ? bet.toBuilder().setRequestId(UUID.randomUUID().toString()).build() : bet;
+    return writeAsync(BetServiceGrpc.getPlaceBetMethod(), named);
+  }
+
+  /** Ends doubt. Returns the key's record, or else aborts the key, so that a bet that is still on its way cannot get in. */
+  public ResolveBetResponse resolveBet(Key key) throws InDoubtException, HomewardException {
+    return awaitWrite(resolveBetAsync(key));
+  }
+
+  public CompletableFuture<ResolveBetResponse> resolveBetAsync(Key key) {
+    return writeAsync(BetServiceGrpc.getResolveBetMethod(),
+        ResolveBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId()).build());
+  }
+
+  /** Returns a key's record, or fails as {@code NOT_FOUND}, which is never final. */
+  public GetBetResponse getBet(Key key) throws HomewardException {
+    return read(BetServiceGrpc.getGetBetMethod(),
+        GetBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId()).build());
+  }
+
+  /** Calls any method that records something and is safe to repeat, such as {@code MarketServiceGrpc.getSetMarketStatusMethod()}. */
+  public <Q extends Message, R> R write(MethodDescriptor<Q, R> method, Q request) throws InDoubtException, HomewardException {
+    return awaitWrite(writeAsync(method, request));
+  }
+
+  public <Q extends Message, R> CompletableFuture<R> writeAsync(MethodDescriptor<Q, R> method, Q request) {
+    return start(method, request, Effect.WRITES);
+  }
+
+  /** Calls any method that changes nothing, such as {@code MarketServiceGrpc.getReadMarketMethod()}. It is never in doubt. */
+  public <Q extends Message, R> R read(MethodDescriptor<Q, R> method, Q request) throws HomewardException {
+    try {
+      return readAsync(method, request).join();
+    } catch (CompletionException e) {
+      Throwables.throwIfInstanceOf(e.getCause(), HomewardException.class);
+      throw e;
+    }
+  }
+
+  public <Q extends Message, R> CompletableFuture<R> readAsync(MethodDescriptor<Q, R> method, Q request) {
+    return start(method, request, Effect.READS);
+  }
+
+  /** The caller must close the reader. */
+  public FeedReader readFeed(ReadFeedRequest request) throws HomewardException {
+    return session.start(new FeedReader(session, options, request));
+  }
+
+  /** Drops the connections, and ends every call that has no result yet: a write ends in doubt. */
+  @Override
+  public void close() {
+    session.close();
+  }
+
+  private <Q extends Message, R> CompletableFuture<R> start(MethodDescriptor<Q, R> method, Q request, Effect effect) {
+    if (method.getType() != MethodDescriptor.MethodType.UNARY || !isSafeToRepeat(method)) {
+      String why = method.getFullMethodName() + " is a stream, or is not safe to repeat: call it at one node, with a stock client";
+      return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, why));
+    }
+    return session.start(new Call<>(session, options, method, request, effect));
+  }
+
+  private static boolean isSafeToRepeat(MethodDescriptor<?, ?> method) {
+    ProtoMethodDescriptorSupplier schema = (ProtoMethodDescriptorSupplier) method.getSchemaDescriptor();
+    return schema.getMethodDescriptor().getOptions().getIdempotencyLevel() != IdempotencyLevel.IDEMPOTENCY_UNKNOWN;
+  }
+
+  private static <R> R awaitWrite(CompletableFuture<R> future) throws InDoubtException, HomewardException {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfInstanceOf(e.getCause(), InDoubtException.class);
+      Throwables.throwIfInstanceOf(e.getCause(), HomewardException.class);
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,135 @@
+import com.kestrelodds.homeward.Cluster;
+import com.kestrelodds.homeward.FeedReader;
+import com.kestrelodds.homeward.Homeward;
+import com.kestrelodds.homeward.HomewardException;
+import com.kestrelodds.homeward.InDoubtException;
+import com.kestrelodds.homeward.Key;
+import com.kestrelodds.homeward.Options;
+import com.kestrelodds.homeward.Region;
+import com.kestrelodds.homeward.v1.Bet;
+import com.kestrelodds.homeward.v1.CreateMarketsRequest;
+import com.kestrelodds.homeward.v1.Market;
+import com.kestrelodds.homeward.v1.MarketServiceGrpc;
+import com.kestrelodds.homeward.v1.PlaceBetRequest;
+import com.kestrelodds.homeward.v1.ReadFeedRequest;
+import com.kestrelodds.homeward.v1.ReadFeedResponse;
+import com.kestrelodds.homeward.v1.ReadMarketRequest;
+import com.kestrelodds.homeward.v1.Record;
+import com.kestrelodds.homeward.v1.Side;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Lets the scenarios in test/integration/sdks, which describe its commands, drive this SDK. */
+public final class Driver {
+  private final Homeward homeward;
+
+  private Driver(Homeward homeward) {
+    this.homeward = homeward;
+  }
+
+  public static void main(String[] args) throws IOException {
+    Options options = Options.DEFAULTS.withRegion(args.length > 1 ? Region.valueOf(args[1].toUpperCase(Locale.ROOT)) : null);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try (Homeward homeward = new Homeward(Cluster.load(Path.of(args[0])), options)) {
+      Driver driver = new Driver(homeward);
+      new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).lines()
+          .forEach(line -> driver.answer(line.split(" ", -1), threads));
+    }
+    threads.shutdown();
+  }
+
+  /** Commands that come by the thousand take no thread. Every other has one, and uses the methods that block. */
+  private void answer(String[] words, ExecutorService threads) {
+    CompletableFuture<String> answer;
+    switch (words[1]) {
+      case "place":
+        Key key = key(words);
+        PlaceBetRequest bet = PlaceBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId())
+            .setBet(Bet.newBuilder().setSelection(1).setSide(Side.SIDE_BACK).setPrice(250).setStake(Long.parseLong(words[6]))).build();
+        answer = patient(words).placeBetAsync(bet).thenApply(placed -> describe(placed.getRecord()));
+        break;
+      case "resolve":
+        answer = patient(words).resolveBetAsync(key(words)).thenApply(resolved -> describe(resolved.getRecord()));
+        break;
+      case "escrow":
+        ReadMarketRequest read = ReadMarketRequest.newBuilder().setMarket(key(words).market()).build();
+        answer = patient(words).readAsync(MarketServiceGrpc.getReadMarketMethod(), read).thenApply(got -> "escrow " + got.getEscrow());
+        break;
+      default:
+        answer = CompletableFuture.supplyAsync(() -> {
+          try {
+            return obey(words);
+          } catch (InDoubtException | HomewardException | InterruptedException e) {
+            return describeError(e);
+          }
+        }, threads);
+    }
+    answer.exceptionally(error -> describeError(error.getCause())).thenAccept(text -> say(words[0], text));
+  }
+
+  private String obey(String[] words) throws InDoubtException, HomewardException, InterruptedException {
+    switch (words[1]) {
+      case "get":
+        return describe(patient(words).getBet(key(words)).getRecord());
+      case "create":
+        patient(words).write(MarketServiceGrpc.getCreateMarketsMethod(),
+            CreateMarketsRequest.newBuilder().addMarkets(Market.newBuilder().setId(key(words).market()).setSelections(2)).build());
+        return "created";
+      case "read":
+      case "follow":
+        return readFeed(words);
+      case "close":
+        homeward.close();
+        return "closed";
+      default:
+        throw new IllegalArgumentException("unknown command " + words[1]);
+    }
+  }
+
+  private Homeward patient(String[] words) {
+    return homeward.withPatience(Duration.ofMillis(Long.parseLong(words[2])));
+  }
+
+  private static Key key(String[] words) {
+    return new Key(words[3], words[4], words[5]);
+  }
+
+  private String readFeed(String[] words) throws HomewardException, InterruptedException {
+    ReadFeedRequest request = ReadFeedRequest.newBuilder().setAfter(words[2]).setFollow(words[1].equals("follow")).build();
+    try (FeedReader feed = homeward.readFeed(request)) {
+      for (Optional<ReadFeedResponse> page = feed.next(); page.isPresent(); page = feed.next()) {
+        page.get().getRecordsList().forEach(record -> say(words[0], describe(record)));
+        say(words[0], "cursor " + page.get().getCursor());
+      }
+    }
+    return "end";
+  }
+
+  private static String describe(Record record) {
+    String outcome = record.getOutcome().name().substring("OUTCOME_".length());
+    return "record " + Key.of(record) + " " + outcome + " " + record.getPosition() + " " + record.getLiability();
+  }
+
+  private static String describeError(Throwable error) {
+    if (error instanceof InDoubtException) {
+      return "doubt " + ((InDoubtException) error).key();
+    }
+    if (error instanceof HomewardException) {
+      return "error " + ((HomewardException) error).failure().name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+    return error.toString();
+  }
+
+  private static void say(String id, String text) {
+    System.out.print(id + " " + text + "\n");
+  }
+}
