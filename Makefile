@@ -25,7 +25,8 @@ test-long:
 	go test -count 1 -timeout 30m -p 2 -parallel 4 \
 		$$(grep -rl --include '*_test.go' 'testing.Short()' api client cmd internal test | grep -v ^test/integration | xargs dirname | sort -u | sed 's|^|$(MODULE)/|')
 
-# Homeward beside the real PostgreSQL, Chromium, Prometheus, HAProxy and Node.js; see test/integration/doc.go.
+# Homeward beside the real PostgreSQL, Chromium, Prometheus, HAProxy, Node.js and Java; see test/integration/doc.go.
+# It lints the TypeScript and the Java too.
 # It also checks the modules that the server does not depend on, which take long to fetch and build.
 test-integration:
 	for module in bench test/integration test/promises; do \

@@ -5,7 +5,8 @@
 // go.mod lists no browser driver. Each test starts the programs that it needs, and
 // fails saying what to install if one is missing. On Debian, all of them are:
 //
-//	apt-get install postgresql chromium prometheus nodejs npm systemd haproxy nginx python3-grpcio python3-pyflakes
+//	apt-get install postgresql chromium prometheus nodejs npm systemd haproxy nginx python3-grpcio python3-pyflakes \
+//		git checkstyle $(cat sdk/java/debian-packages)
 //
 // What the folders share is in test/harness.
 package integration

@@ -1,0 +1,17 @@
+// Package sdks holds the Go, TypeScript and Java SDKs to one set of scenarios.
+//
+// Each SDK has a driver: a program that takes a cluster.json and perhaps a region, and obeys
+// commands on its standard input, any number at once. A command is a line that begins with an id,
+// and so is each line of its answer.
+//
+//	ID place|resolve|get|create|escrow PATIENCE_MS MARKET ACCOUNT REQUEST_ID STAKE
+//	ID read|follow CURSOR
+//	ID close
+//
+// The answers are "record KEY OUTCOME POSITION LIABILITY", "doubt KEY", "error FAILURE", "created",
+// "escrow AMOUNT" and "closed". The feed gives records, "cursor CURSOR" after each page, and then "end" or an error.
+//
+// The scenarios assert no speed. To measure the loss of a region, and hold it to its limits, use a quiet machine:
+//
+//	go test -C test/integration ./sdks -run 'TestSDKs/.*/RegionLoss' -parallel 1 -v -measure
+package sdks

@@ -1,0 +1,111 @@
+// Command driver lets the scenarios in the folder above, which describe its commands, drive the Go SDK.
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+func main() {
+	var options client.Options
+	if len(os.Args) > 2 {
+		options.Region = os.Args[2]
+	}
+	sdk := must(client.New(must(client.LoadCluster(os.Args[1])), options))
+	defer sdk.Close()
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		words := strings.Split(lines.Text(), " ")
+		go func() {
+			say := func(text string) { fmt.Println(words[0], text) }
+			answer, err := obey(sdk, words[1], words[2:], say)
+			if err != nil {
+				answer = describeError(err)
+			}
+			say(answer)
+		}()
+	}
+}
+
+func obey(sdk *client.Client, verb string, words []string, say func(string)) (string, error) {
+	switch verb {
+	case "close":
+		sdk.Close()
+		return "closed", nil
+	case "read", "follow":
+		return "end", readFeed(sdk, client.Feed{After: words[0], Follow: verb == "follow"}, say)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), must(time.ParseDuration(words[0]+"ms")))
+	defer cancel()
+	key := client.Key{Market: words[1], Account: words[2], RequestID: words[3]}
+	switch verb {
+	case "place":
+		receipt, err := sdk.PlaceBet(ctx, client.Bet{
+			Market: key.Market, Account: key.Account, RequestID: key.RequestID,
+			Selection: 1, Side: client.Back, Price: 250, Stake: must(strconv.ParseInt(words[4], 10, 64)),
+		})
+		return describe(receipt.Record), err
+	case "resolve":
+		receipt, err := sdk.ResolveBet(ctx, key)
+		return describe(receipt.Record), err
+	case "get":
+		record, err := sdk.GetBet(ctx, key)
+		return describe(record), err
+	case "create":
+		return "created", sdk.CreateMarkets(ctx, &client.Market{Id: key.Market, Selections: 2})
+	case "escrow":
+		reading, err := sdk.ReadMarket(ctx, client.Read{Market: key.Market})
+		return fmt.Sprint("escrow ", reading.GetEscrow()), err
+	}
+	panic("unknown command " + verb)
+}
+
+func readFeed(sdk *client.Client, feed client.Feed, say func(string)) error {
+	for page, err := range sdk.ReadFeed(context.Background(), feed) {
+		if err != nil {
+			return err
+		}
+		for _, record := range page.Records {
+			say(describe(record))
+		}
+		say("cursor " + page.Cursor)
+	}
+	return nil
+}
+
+func describe(r *client.Record) string {
+	key := client.Key{Market: r.GetMarket(), Account: r.GetAccount(), RequestID: r.GetRequestId()}
+	return fmt.Sprintf("record %v %s %d %d", key, strings.TrimPrefix(r.GetOutcome().String(), "OUTCOME_"), r.GetPosition(), r.GetLiability())
+}
+
+var failures = map[string]error{
+	"conflict": client.ErrConflict, "invalid": client.ErrInvalid, "denied": client.ErrDenied, "not-found": client.ErrNotFound,
+	"cursor-refused": client.ErrCursorRefused, "busy": client.ErrBusy, "closed": client.ErrClosed,
+}
+
+func describeError(err error) string {
+	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
+		return "doubt " + doubt.Key.String()
+	}
+	for name, failure := range failures {
+		if errors.Is(err, failure) {
+			return "error " + name
+		}
+	}
+	return "error unanswered"
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
