@@ -7,22 +7,19 @@ import (
 	"io"
 	"os"
 	"path"
+	"path/filepath"
 	"time"
 )
 
 // writeArchive lays the files out as in a checkout after `make build`, so the README's commands
 // and the pages' links work in both.
 func writeArchive(w io.Writer, b build) error {
-	names, err := b.manualFiles()
-	if err != nil {
-		return err
-	}
 	top := "homeward_" + b.version + "_linux_" + b.arch
 	compressed := gzip.NewWriter(w)
 	t := newTarball(compressed, b.time)
 	t.copy(path.Join(top, "bin/homeward"), 0o755, b.program)
-	for _, name := range names {
-		t.copy(path.Join(top, name), 0o644, b.path(name))
+	for _, name := range b.manuals {
+		t.copy(path.Join(top, name), 0o644, filepath.Join(b.staged, name))
 	}
 	return errors.Join(t.close(), compressed.Close())
 }

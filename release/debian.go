@@ -61,11 +61,10 @@ func packageContents(b build) (contents files.Contents, err error) {
 	add(b.program, "/usr/bin/homeward", 0o755)
 	add(unit, "/lib/systemd/system/homeward@.service", 0o644)
 	add(b.path("LICENSE"), "/usr/share/doc/homeward/copyright", 0o644)
-	names, err := b.manualFiles()
-	for _, name := range names {
-		add(b.path(name), path.Join("/usr/share/doc/homeward", name), 0o644)
+	for _, name := range b.manuals {
+		add(filepath.Join(b.staged, name), path.Join("/usr/share/doc/homeward", name), 0o644)
 	}
-	return contents, err
+	return contents, nil
 }
 
 // packagedUnit writes the unit beside the program, and returns its path. The one in deploy/ is for

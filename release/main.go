@@ -31,7 +31,9 @@ var architectures = []string{"amd64", "arm64"}
 type build struct {
 	source
 	arch    string
-	program string // Its path.
+	program string   // Its path.
+	staged  string   // The folder that has the manuals.
+	manuals []string // Their names in it.
 }
 
 // formats maps the end of a file's name, given the architecture, to what writes it.
@@ -68,12 +70,18 @@ func release(src source, out string) error {
 	if err := prepare(out); err != nil {
 		return err
 	}
+	staged := filepath.Join(scratch, "manuals")
+	names, err := stageManuals(src, staged)
+	if err != nil {
+		return err
+	}
 	var checksums strings.Builder
 	for _, arch := range architectures {
 		b, err := compile(src, arch, scratch)
 		if err != nil {
 			return err
 		}
+		b.staged, b.manuals = staged, names
 		for _, format := range formats {
 			name := "homeward_" + src.version + "_" + fmt.Sprintf(format.name, arch)
 			sum, err := create(filepath.Join(out, name), func(w io.Writer) error { return format.write(w, b) })

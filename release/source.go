@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io/fs"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -12,13 +10,11 @@ import (
 	"time"
 )
 
-// manuals go beside the program, in the archive and in the package.
-var manuals = []string{"README.md", "CHANGELOG.md", "CONTRIBUTING.md", "LICENSE", "docs", "deploy", "proto"}
-
 // source is the checkout that a release is made from.
 type source struct {
 	root    string
 	version string    // Semantic, with no v: 1.2.0, or 1.2.0+3.g26e6541 three commits later.
+	commit  string    // Empty without git.
 	time    time.Time // Of the commit. Every file gets it, so that builds can be compared.
 }
 
@@ -40,6 +36,7 @@ func describe(root, version string) (src source, err error) {
 		return src, fmt.Errorf("the version is %q: use one such as v1.2.0 or v1.2.0-rc.1", version)
 	}
 	src.version = parts[1]
+	src.commit = src.git("rev-parse", "HEAD")
 	src.time = time.Now()
 	if seconds, err := strconv.ParseInt(src.git("log", "-1", "--format=%ct"), 10, 64); err == nil {
 		src.time = time.Unix(seconds, 0).UTC()
@@ -79,19 +76,3 @@ func (s source) git(args ...string) string {
 }
 
 func (s source) path(name string) string { return filepath.Join(s.root, name) }
-
-// manualFiles lists the files under manuals, by their names in the repository.
-func (s source) manualFiles() (names []string, err error) {
-	for _, top := range manuals {
-		err := fs.WalkDir(os.DirFS(s.root), top, func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Type().IsRegular() {
-				names = append(names, name)
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return names, nil
-}
