@@ -4,7 +4,7 @@ go 1.26.0
 
 require (
 	connectrpc.com/connect v1.21.1
-	github.com/kestrel-odds/homeward/api v0.1.0
+	github.com/kestrel-odds/homeward/api v0.0.0-00010101000000-000000000000
 	github.com/zeebo/xxh3 v1.1.0
 	golang.org/x/sys v0.50.0
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20261214173527-5f09e1c32006
@@ -17,6 +17,6 @@ require (
 	golang.org/x/text v0.42.0 // indirect
 )
 
-// Only a checkout uses this. A program that fetches the SDK gets the version required above,
-// so a release tags api/vX.Y.Z and client/vX.Y.Z together.
+// Only a checkout uses this. Until a release requires its own tag above, the version there is below every
+// commit's, so that a program can fetch both modules at any one commit: see docs/sdks.md.
 replace github.com/kestrel-odds/homeward/api => ../api

@@ -34,6 +34,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
+- [Three SDKs](three-sdks.md), one set of scenarios, and installs that need no tag.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 - [One diagnosis](one-diagnosis.md) for the status and the console: every trouble with its cure, and what one more failure would stop.
 

@@ -23,7 +23,7 @@ import path instead, and `make lint` also builds each of the two modules alone. 
 because a module's tests count among its requirements.
 
 We tagged a scratch clone, ran `go get github.com/kestrel-odds/homeward/client` against it from an empty module, and built the example
-wallet. That worked, and so did the `replace` lines in [the API's page](../docs/api.md#the-go-sdk). Until the tags exist, only those do.
+wallet. That worked, and so did the `replace` lines in [the SDKs' page](../docs/sdks.md#go). Without tags, [both modules are fetched together](three-sdks.md#installs).
 
 The SDK repeats three small things from the server: the hash that finds a market's shard, which a test compares with the server's, the choice of
 TCP congestion control, and a sleep.
