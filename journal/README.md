@@ -25,7 +25,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Upgrades with no stop](upgrades.md): one version in the registry, raised once every node speaks it, and a lease that nodes need not agree on.
 - [Something to install](packaging.md): one Go program writes the archives, packages and images, and the package restarts nothing.
-- [A storm of connections](reconnect-storm.md): handshakes wait their turn, newest first.
+- [A storm of connections](reconnect-storm.md): handshakes wait their turn, and addresses take turns.
 - [Behind HAProxy](load-balancer.md): calls go to their market's home, and a short time-out turned a failover into an outage.
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.

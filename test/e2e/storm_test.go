@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -99,9 +100,17 @@ func playMovers(t *testing.T, movers *crowd) {
 	for _, web := range movers.webs {
 		web.CloseIdleConnections()
 	}
+	before := ownCPU(t)
 	waits := movers.betOnceEach(topology.South, "north.final", 0)
-	fmt.Printf("%d moved: median %v, slowest %v\n", len(waits), quantile(waits, 0.5), slices.Max(waits))
+	fmt.Printf("%d moved: median %v, slowest %v, with %v of their own CPU\n", len(waits), quantile(waits, 0.5), quantile(waits, 1), ownCPU(t)-before)
 	must(t, expect(slices.Max(waits) < stormAnswerWithin, "those that moved waited too long"))
+}
+
+// ownCPU tells whether the clients were the limit.
+func ownCPU(t *testing.T) time.Duration {
+	var usage syscall.Rusage
+	must(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Round(time.Millisecond)
 }
 
 func quantile(waits []time.Duration, q float64) time.Duration {
