@@ -39,6 +39,8 @@ Java met the limits with unary calls on 16 cores, at 174 to 178 ms. With the clu
 on a pool that grew with its backlog, and the driver took a thread for each resolve. With neither, it fell 4 s behind, with 7 s of CPU gone to the JIT compiler. That still misses the limits, though every answer was right.
 TypeScript meets them on the same three cores. Java keeps the stream, since it spares the nodes, and so that the three behave alike.
 
+With `-loss cut`, where North still answers its clients, one run each put no bet in doubt either. The p99 of the first second was 189 ms for TypeScript, 193 for Java and 247 for Go.
+
 ## Java from Debian's packages
 | Option | |
 | --- | --- |
@@ -68,6 +70,11 @@ a token sent to a learnt plain URL, and no check of the host's name. With no pac
 So the program installs by `git clone` and `go install`. A test takes these commands and the three examples from the pages, and runs them against a local repository with no tag.
 
 131 of a release's 288 links were dead. Nearly all led to this journal, so a release now includes it. Links to source code are rewritten to the repository at the release's commit.
+
+## Kubernetes
+The image has no shell, so a pod cannot work out its paths. Ordinals from 1 make a pod's name its node's. A mount's path cannot depend on the pod, and one with `subPathExpr` would not follow a renewed certificate.
+So each pod mounts its volume under each of its site's names, and all of that site's credentials. The price is that a pod can read its neighbours' keys. The gain is that `init`'s configuration needs no edit.
+No cluster has run the manifests: a test decodes them into Kubernetes' Go types, which checks names and types but not the API server's other rules, and runs the pods as processes.
 
 ## Decide again if
 - somebody needs the peak from one TypeScript or Java process: entrances and windows would come next;
