@@ -28,7 +28,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Upgrades with no stop](upgrades.md): one version in the registry, raised once every node speaks it, and a lease that nodes need not agree on.
 - [One stop](one-stop.md) for the upgrade to protocol 12, in place of six versions of gates.
 - [Something to install](packaging.md): one Go program writes the archives, packages and images, and the package restarts nothing.
-- [A storm of connections](reconnect-storm.md): handshakes wait their turn, newest first.
+- [A storm of connections](reconnect-storm.md): handshakes wait their turn, and addresses take turns.
 - [Behind HAProxy](load-balancer.md): calls go to their market's home, and a short time-out turned a failover into an outage.
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
@@ -38,6 +38,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
 - [Cursors on the chain](cursors-on-the-chain.md): an index and a hash, moved only by what a reader is shown, and backups that keep every entry.
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
+- [Three SDKs](three-sdks.md), one set of scenarios, and installs that need no tag.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 - [One diagnosis](one-diagnosis.md) for the status and the console: every trouble with its cure, and what one more failure would stop.
 
