@@ -45,7 +45,8 @@ ordered with the replicas' writes, so "before it saves anything else" needs no w
 have that permission again. So the command passes on a normal `recover`, which lapses.
 
 **Letters of introduction went.** An empty disk now takes its registry only from an owner, which ends the harm in believing an old letter. A caller with a good certificate, under a name that the reader
-has never known, now introduces itself. One whose name the reader has as removed is never believed. What that gives up: a reused name cannot meet a node that missed its second add, until a member tells that node.
+has never known, now introduces itself. We first believed no name that the reader had as removed. The outside check then stalled a safe majority, with a witness whose name
+was used again during a cut. Such a name is now believed under a certificate that was issued after the removal. That compares the operator's clock with an owner's: a slow one only brings the stall back.
 
 **A dead newcomer.** Waiting for silent newcomers protects against old disks in every site only if the newcomers could have run the shard by themselves. So the wait is now unbounded only then.
 The script in which all the old voters are put back still elects nobody.
@@ -60,6 +61,7 @@ The new ones, the plan and the steps of a salvage, are JSON.
 - **A recovery's candidate must be intact,** since an owner counts its own copy. The design had only said that of the voters for whom the grant vouches. Spin loses an entry without it.
 - **`recover` went on past proof of a loss.** A tester put two sites on old disks and damaged the third. That node was given up, but ran, and knew of committed entries that the winner lacked. Now no such election is held
   while any replica that answers knows more. It only withholds an election, so the models are unchanged.
+- **One rotten entry in a witness's tail stopped every shard for good.** The tail was first read after the plan had been saved, and each later run made the same plan. It is now read before, and the log ends short of the rot.
 - We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Such a run is dropped, and so replayed.
 
 ## When to decide again

@@ -84,7 +84,7 @@ func (c *Command) run(kind Kind, makePlan func() (*Plan, []verdict, error)) (_ *
 		return nil, err
 	}
 	for _, cut := range survey.CutOff {
-		if err := c.read(cut.Node, cut.Shard, cut.First, cut.Last, func(entries []shard.Entry) error { return c.Keep(cut, entries) }); err != nil {
+		if err := c.export(cut); err != nil {
 			return nil, err
 		}
 	}
@@ -193,15 +193,15 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 			if len(a.Holdings) != len(shards) {
 				return nil, nil, fmt.Errorf("%v has %d shards, and %v has %d: give every node the same file", a.node, len(a.Holdings), c.stopped[0].node, len(shards))
 			}
-			logs = append(logs, held{a.node, a.Holdings[slot]})
+			logs = append(logs, held{node: a.node, Holding: a.Holdings[slot]})
 			newest = max(newest, a.Holdings[slot].Epoch)
 		}
-		v, err := judge(shards[slot], rank, logs)
+		v, err := c.judgeReadable(shards[slot], rank, logs)
 		if err == nil {
 			err = c.checkClaims(v)
 		}
 		if err == nil {
-			v.InBoth, err = c.placeAt(v, v.InBoth.Index)
+			v.InBoth, err = c.placeUpTo(v, v.InBoth.Index)
 		}
 		if err == nil {
 			v.Through, err = c.newestRecord(v)
@@ -213,6 +213,28 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 	}
 	plan.inherit(parent.Lineage(), max(newest, parent.Epoch))
 	return plan.seal(), verdicts, nil
+}
+
+// judgeReadable reads the tails that a verdict takes from witnesses, and judges again if an entry has rotted. It must be known
+// now. A plan that was saved, and could not be carried out, would leave every node stopped.
+func (c *Command) judgeReadable(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, error) {
+	for {
+		v, err := judge(id, rank, logs)
+		if err != nil {
+			return v, err
+		}
+		err = c.readTails(v, func(entries []shard.Entry) error {
+			v.End = entries[len(entries)-1].Place()
+			return nil
+		})
+		rot, rotted := errors.AsType[*rotError](err)
+		if !rotted {
+			return v, err
+		}
+		h := &logs[slices.IndexFunc(logs, func(h held) bool { return h.node == rot.node })]
+		h.rotted = append(h.rotted, rot.index)
+		slices.Sort(h.rotted)
+	}
 }
 
 func (c *Command) requireNamed(members []topology.NodeID) error {
@@ -240,6 +262,9 @@ func (c *Command) checkClaims(v verdict) error {
 			continue
 		}
 		kept, err := c.placeAt(v, claim.Index)
+		if _, rotted := errors.AsType[*rotError](err); rotted {
+			continue // The replica still compares its log with its owner's, before it is vouched for.
+		}
 		if err != nil {
 			return err
 		}
@@ -248,6 +273,16 @@ func (c *Command) checkClaims(v verdict) error {
 		}
 	}
 	return nil
+}
+
+// placeUpTo is placeAt, or if that entry has rotted, the last before it that has not.
+func (c *Command) placeUpTo(v verdict, index uint64) (shard.Place, error) {
+	for ; ; index-- {
+		place, err := c.placeAt(v, index)
+		if _, rotted := errors.AsType[*rotError](err); !rotted {
+			return place, err
+		}
+	}
 }
 
 // placeAt returns the place at an index of the kept log.
@@ -279,14 +314,11 @@ func (c *Command) newestRecord(v verdict) (ledger.Micros, error) {
 	return 0, nil
 }
 
-// copyTails gives the holder what only witnesses have of the kept log.
-func (c *Command) copyTails(v verdict) error {
+// readTails visits, in order, the entries of the kept log that its holder lacks.
+func (c *Command) readTails(v verdict, visit func([]shard.Entry) error) error {
 	for next := v.log.inPlace() + 1; next <= v.End.Index; {
 		source, last := v.log.partAt(next)
-		if err := c.read(source.node, v.Shard, next, last, func(entries []shard.Entry) error {
-			_, err := c.call(v.log.holder(), Request{Step: Extend, Shard: v.Shard, Prev: v.log.point(entries[0].Index - 1), Entries: entries})
-			return err
-		}); err != nil {
+		if err := c.read(source.node, v.Shard, next, last, visit); err != nil {
 			return err
 		}
 		next = last + 1
@@ -294,10 +326,32 @@ func (c *Command) copyTails(v verdict) error {
 	return nil
 }
 
+func (c *Command) copyTails(v verdict) error {
+	return c.readTails(v, func(entries []shard.Entry) error {
+		_, err := c.call(v.log.holder(), Request{Step: Extend, Shard: v.Shard, Prev: v.log.point(entries[0].Index - 1), Entries: entries})
+		return err
+	})
+}
+
+// export gives Keep all that can be read of some entries.
+func (c *Command) export(cut CutOff) error {
+	for first := cut.First; ; {
+		err := c.read(cut.Node, cut.Shard, first, cut.Last, func(entries []shard.Entry) error { return c.Keep(cut, entries) })
+		rot, rotted := errors.AsType[*rotError](err)
+		if !rotted {
+			return err
+		}
+		first = rot.index + 1
+	}
+}
+
 // read visits a range of one node's entries, some at a time.
 func (c *Command) read(n topology.NodeID, id topology.ShardID, first, last uint64, visit func([]shard.Entry) error) error {
 	for first <= last {
 		reply, err := c.call(n, Request{Step: Read, Shard: id, First: first, Last: last})
+		if reply.Damaged {
+			return &rotError{n, id, first}
+		}
 		if err == nil && (len(reply.Entries) == 0 || reply.Entries[0].Index != first) {
 			err = fmt.Errorf("%v did not return entry %d of shard %v", n, first, id)
 		}

@@ -35,10 +35,11 @@ type fake struct {
 	run             uint64
 	log             []shard.Entry // From entry 1, even at a witness.
 	base, committed uint64
+	rotted          []uint64
 }
 
 // holding makes a node from a picture of its log. A digit is an entry of that epoch, and a letter after it
-// makes it another ledger's. The log starts after "[", and is committed up to "|". Only "-" is an empty disk.
+// makes it another ledger's, and "!" comes before one that has rotted. The log starts after "[", and is committed up to "|". Only "-" is an empty disk.
 func holding(picture string) *fake {
 	if picture == "-" {
 		return new(fake)
@@ -48,6 +49,8 @@ func holding(picture string) *fake {
 		switch last := uint64(len(f.log)); word {
 		case "[":
 			f.base, f.committed = last, last
+		case "!":
+			f.rotted = append(f.rotted, last+1)
 		case "|":
 			f.committed = last
 		default:
@@ -86,6 +89,10 @@ func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
 		return Reply{}, errors.New("another run has stopped it")
 	case req.Step == Release:
 		f.run = 0
+	case req.Step == Read && slices.Contains(f.rotted, req.First):
+		return Reply{Damaged: true}, nil
+	case req.Step == Read && slices.Contains(f.rotted, req.First+1):
+		return Reply{Entries: f.log[req.First-1 : req.First]}, nil
 	case req.Step == Read && req.First > f.base:
 		return Reply{Entries: f.log[req.First-1 : min(req.Last, req.First+1)]}, nil
 	case req.Step == Save:
@@ -134,6 +141,12 @@ func TestWhatASalvageKeeps(t *testing.T) {
 			map[topology.NodeID]string{s1: "1 1 |", s2: "1 | 2", w1: "1 ["}, "2 of epoch 1, cut south-2 2-2"},
 		"one that only a witness has": {
 			map[topology.NodeID]string{s1: "1 | 2", s2: "-", w1: "1 [ 1 |"}, "2 of epoch 1, cut south-1 2-2"},
+		"a witness's tail up to an entry that has rotted": {
+			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [ 1 1 ! 1 1 | 1"}, "3 of epoch 1, 2 missing, restarts [witness-1], cut witness-1 4-6 beyond a gap"},
+		"even if that is not known to be committed": {
+			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [ 1 | ! 1 1"}, "2 of epoch 1, cut witness-1 3-4 beyond a gap"},
+		"all of it, if a full replica has that entry": {
+			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [ ! 1 1 1 |"}, "4 of epoch 1"},
 		"a former voter's log": {
 			map[topology.NodeID]string{s1: "-", s2: "-", s3: "1 1 |", w1: "-"}, "2 of epoch 1, restarts [witness-1], seats south-3"},
 		"no choice between two ledgers": {
@@ -155,7 +168,7 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		cmd.Keep = func(_ CutOff, entries []shard.Entry) error { kept += len(entries); return nil }
 		cmd.Agree = func(_ *Plan, s Survey) error {
 			for _, cut := range s.CutOff {
-				kept -= int(cut.Last - cut.First + 1)
+				kept -= int(cut.Last-cut.First+1) - len(fs[cut.Node].rotted)
 				cuts += fmt.Sprintf(", cut %v %d-%d%s", cut.Node, cut.First, cut.Last, map[bool]string{true: " beyond a gap"}[cut.BeyondGap])
 			}
 			return nil

@@ -62,6 +62,17 @@ func (e *NoMajorityError) Error() string {
 	return fmt.Sprintf("shard %v would have no majority in two sites: start some of %s on empty disks, and run this again", e.Shard, names(e.Missing))
 }
 
+// rotError is that of a read that met a damaged entry.
+type rotError struct {
+	node  topology.NodeID
+	shard topology.ShardID
+	index uint64
+}
+
+func (e *rotError) Error() string {
+	return fmt.Sprintf("entry %d of shard %v has rotted on %v: run the command again, which plans without it", e.index, e.shard, e.node)
+}
+
 func names(nodes []topology.NodeID) string {
 	var all []string
 	for _, n := range nodes {

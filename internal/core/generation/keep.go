@@ -19,6 +19,7 @@ import (
 type held struct {
 	node topology.NodeID
 	shard.Holding
+	rotted []uint64 // The entries of a witness that a run has failed to read, in order.
 }
 
 func (h held) atWitness() bool { return !h.node.Site().IsRegion() }
@@ -29,10 +30,20 @@ type keptLog []part
 type part struct {
 	held
 	first uint64
+	last  shard.Place // It has no hash if the part stops short of a rotten entry.
+}
+
+// tailAfter returns what a witness can supply after an index, which is up to the first entry that it cannot read.
+func (h held) tailAfter(shared uint64) part {
+	p := part{h, shared + 1, h.End}
+	if i := slices.IndexFunc(h.rotted, func(index uint64) bool { return index > shared }); i >= 0 {
+		p.last = shard.Place{Point: h.Point(h.rotted[i] - 1)}
+	}
+	return p
 }
 
 func (l keptLog) holder() topology.NodeID { return l[0].node }
-func (l keptLog) end() shard.Place        { return l[len(l)-1].End }
+func (l keptLog) end() shard.Place        { return l[len(l)-1].last }
 
 // partAt returns the part that has an index, which must not be beyond the end, and the last index that it supplies.
 func (l keptLog) partAt(index uint64) (p part, last uint64) {
@@ -67,14 +78,17 @@ func suppliable(logs []held) (all []keptLog) {
 		if h.atWitness() {
 			witnesses = append(witnesses, h)
 		} else {
-			all = append(all, keptLog{{h, 1}})
+			all = append(all, keptLog{{h, 1, h.End}})
 		}
 	}
 	slices.SortStableFunc(witnesses, func(a, b held) int { return cmp.Compare(a.Base.Index, b.Base.Index) }) // One's tail may reach the next one's base.
 	for _, w := range witnesses {
 		for _, l := range all {
-			if l.holds(w.Base.Point) && !l.holds(w.End.Point) {
-				all = append(all, append(slices.Clone(l), part{w, l.sharedWith(w) + 1}))
+			if !l.holds(w.Base.Point) {
+				continue
+			}
+			if tail := w.tailAfter(l.sharedWith(w)); tail.first <= tail.last.Index {
+				all = append(all, append(slices.Clone(l), tail))
 			}
 		}
 	}
@@ -108,7 +122,7 @@ type CutOff struct {
 	Shard       topology.ShardID
 	Node        topology.NodeID
 	First, Last uint64
-	// BeyondGap means that they follow entries which no remaining disk has, and are likely to hold bets that were
+	// BeyondGap means that they follow entries which no remaining disk can read, and are likely to hold bets that were
 	// answered. Otherwise the kept log has other entries in their place, and no disk knows these to have been committed.
 	BeyondGap bool
 }
@@ -136,7 +150,7 @@ func judge(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, e
 	v.log = chooseLog(candidates, logs)
 	v.End = v.log.end()
 	for _, h := range logs {
-		if err := v.account(h, h.atWitness() && !anyHolds(candidates, h.Base.Point)); err != nil {
+		if err := v.account(h, h.atWitness() && !anyHolds(candidates, h.Committed.Point)); err != nil {
 			return v, err
 		}
 	}
@@ -172,10 +186,12 @@ func (v *verdict) account(h held, beyondGap bool) error {
 		if shared == h.End.Index && h.End != h.Committed {
 			v.claims = append(v.claims, claim{h.node, h.End})
 		}
-		cut.First = shared + 1
+		cut.First, cut.BeyondGap = shared+1, shared == v.End.Index // Only a rotten entry keeps a log from going on so.
 	case beyondGap:
 		v.Restarts = append(v.Restarts, h.node)
-		cut.First, cut.BeyondGap = h.Base.Index+1, true
+		if cut.First, cut.BeyondGap = h.Base.Index+1, true; v.log.holds(h.Base.Point) {
+			cut.First = v.log.sharedWith(h) + 1
+		}
 	default:
 		return &ConflictError{Shard: v.Shard, Index: h.Committed.Index, Kept: v.log.holder(), Other: h.node}
 	}

@@ -51,6 +51,7 @@ type Reply struct {
 	Holdings    []shard.Holding      `json:",omitempty"` // In the order of topology.Shards.
 
 	Entries []shard.Entry `json:",omitempty"` // After Read.
+	Damaged bool          `json:",omitzero"`  // In place of Entries, if the first has rotted.
 	Newest  ledger.Micros `json:",omitzero"`  // After Date. Zero if there is no record.
 }
 

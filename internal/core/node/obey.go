@@ -77,7 +77,9 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 		n.out.log(Info, "the command that stopped this node has freed it")
 	case req.Step == generation.Read:
 		n.jobs.start(copyLane, func() {
-			reply.Entries, err = n.disk.disk.Entries(req.Shard, req.First, req.Last, generation.MaxReadBytes)
+			if reply.Entries, err = n.disk.disk.Entries(req.Shard, req.First, req.Last, generation.MaxReadBytes); shard.Rotted(err) {
+				reply.Damaged, err = true, nil
+			}
 		}, func() { done(reply, err) })
 		return
 	case req.Step == generation.Save:

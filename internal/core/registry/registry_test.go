@@ -140,17 +140,20 @@ func TestAnOldReturnOfARegionMeansWhatItDid(t *testing.T) {
 
 func TestWhichIntroductionsAreNews(t *testing.T) {
 	known := &Registry{Generation: 7, Stamp: Stamp{1, 5}, Nodes: []Node{{ID: north1, State: Removed}}}
+	dated := known.After(Entry{Stamp: known.Stamp, At: 50e6, Changes: []Change{{Kind: NodeRemoved, Node: Node{ID: north1}, Generation: 7}}})
 	for name, c := range map[string]struct {
 		reader *Registry
 		in     Introduction
 		want   bool
 	}{
-		"an add that it missed":      {known, Introduction{north2, "a", 7, Stamp{1, 6}}, true},
-		"one that it would have had": {known, Introduction{north2, "a", 7, Stamp{1, 5}}, false},
-		"a node that it has removed": {known, Introduction{north1, "a", 7, Stamp{9, 9}}, false},
-		"another generation's":       {known, Introduction{north2, "a", 8, Stamp{1, 6}}, false},
-		"none at all":                {new(Registry), Introduction{}, false},
-		"any, to an empty disk":      {new(Registry), Introduction{north2, "a", 8, Stamp{1, 6}}, true},
+		"an add that it missed":                {known, Introduction{north2, "a", 7, Stamp{1, 6}, 0}, true},
+		"one that it would have had":           {known, Introduction{north2, "a", 7, Stamp{1, 5}, 0}, false},
+		"a node that it has removed":           {known, Introduction{north1, "a", 7, Stamp{9, 9}, 99e6}, false},
+		"one with the certificate that it had": {dated, Introduction{north1, "a", 7, Stamp{9, 9}, 49e6}, false},
+		"that name, added again":               {dated, Introduction{north1, "a", 7, Stamp{1, 6}, 50e6}, true},
+		"another generation's":                 {known, Introduction{north2, "a", 8, Stamp{1, 6}, 0}, false},
+		"none at all":                          {new(Registry), Introduction{}, false},
+		"any, to an empty disk":                {new(Registry), Introduction{north2, "a", 8, Stamp{1, 6}, 0}, true},
 	} {
 		if got := c.reader.IsNews(c.in); got != c.want {
 			t.Errorf("%s: got %v", name, got)

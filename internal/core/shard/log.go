@@ -222,6 +222,11 @@ func (l *replicaLog) cached(index uint64) *pb.Entry { return *l.tail.At(int(inde
 // out as damage is, but says nothing against the entry.
 var ErrReadLater = fmt.Errorf("the disk cannot be read just now: %w", ledger.ErrMending)
 
+// Rotted reports whether a read met an entry that is damaged, and waits for a peer's copy.
+func Rotted(err error) bool {
+	return errors.Is(err, ledger.ErrMending) && !errors.Is(err, ErrReadLater)
+}
+
 // mending reports whether a read hit damage that is being healed, and should be retried later.
 // It panics on any other error.
 func mending(err error) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // checkpoint is the content of a run of tier 0.
@@ -23,7 +24,7 @@ func (c *checkpoint) begin() (footer, error) {
 	c.links = x.store.sorter.sort(c.links)
 	slices.SortFunc(c.Rows, func(a, b ledger.Row) int { return cmp.Or(cmp.Compare(a.Hash, b.Hash), cmp.Compare(a.ID, b.ID)) })
 	fingerprint, err := x.source.fingerprint(c.span.last)
-	if isHole(err) { // The run is good all the same.
+	if shard.Rotted(err) { // The run is good all the same.
 		fingerprint, err = noFingerprint, nil
 	}
 	return footer{shard: x.id, salt: x.salt, span: c.span, fingerprint: fingerprint, epoch: c.Epoch}, err

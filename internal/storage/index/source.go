@@ -1,7 +1,6 @@
 package index
 
 import (
-	"errors"
 	"math"
 	"slices"
 
@@ -43,7 +42,7 @@ func (s source) produced(r *run) (bool, error) {
 		return false, nil
 	}
 	fingerprint, err := s.fingerprint(r.last)
-	if isHole(err) || r.fingerprint == noFingerprint {
+	if shard.Rotted(err) || r.fingerprint == noFingerprint {
 		return s.matchesNearHole(r)
 	}
 	return fingerprint == r.fingerprint, err
@@ -66,7 +65,7 @@ func (s source) matchesNearHole(r *run) (bool, error) {
 			return false, nil
 		}
 		entries, err := s.log.Entries(index, index+1, 0)
-		if isHole(err) {
+		if shard.Rotted(err) {
 			continue
 		} else if err != nil {
 			return false, err
@@ -138,9 +137,4 @@ func (r *run) linksAllAfter(entry uint64) bool {
 		return true
 	}}
 	return s.through(r.links()) == nil && uint64(len(linked)) == r.last-entry
-}
-
-// isHole reports whether a read met an entry that has rotted, and waits for a peer's copy.
-func isHole(err error) bool {
-	return errors.Is(err, ledger.ErrMending) && !errors.Is(err, shard.ErrReadLater)
 }

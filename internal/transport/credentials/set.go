@@ -88,7 +88,7 @@ func (s *set) judgeDatesAt(now time.Time) time.Time {
 	if !now.Before(own.NotBefore) {
 		return now
 	}
-	return own.NotBefore.Add(min(Backdating, own.NotAfter.Sub(own.NotBefore)))
+	return IssuedAt(own)
 }
 
 // parsePair words its own error, since the library's may quote a key's file.
@@ -118,4 +118,9 @@ func ParseAuthorities(bundle []byte) (authorities []*x509.Certificate, err error
 		return nil, errors.New("it holds no certificate")
 	}
 	return authorities, nil
+}
+
+// IssuedAt undoes Backdating.
+func IssuedAt(c *x509.Certificate) time.Time {
+	return c.NotBefore.Add(min(Backdating, c.NotAfter.Sub(c.NotBefore)))
 }

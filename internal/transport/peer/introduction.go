@@ -1,6 +1,12 @@
 package peer
 
-import "github.com/kestrel-odds/homeward/internal/core/registry"
+import (
+	"crypto/x509"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/transport/credentials"
+)
 
 // A node that was away during an add does not know the newcomer, and all whom it does know may be gone when it returns.
 // So a node that was added says so in each hello. Until that has made it a peer, nothing else that it sends is read.
@@ -19,7 +25,8 @@ func (m *Mesh) introduction() (in registry.Introduction) {
 	return in
 }
 
-func (m *Mesh) meet(in registry.Introduction) {
+func (m *Mesh) meet(in registry.Introduction, theirs *x509.Certificate) {
+	in.Certified = ledger.Micros(credentials.IssuedAt(theirs).UnixMicro())
 	if node := m.opts.Introductions; node.Registry != nil && node.Registry().IsNews(in) {
 		node.Meet(in)
 	}
