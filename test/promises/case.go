@@ -10,7 +10,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,6 +30,9 @@ var cases = map[string]func(*Case){
 	"disasters":               disasters,
 	"emergency-stop":          emergencyStop,
 	"generations":             generations,
+	"floors":                  floors,
+	"founding":                founding,
+	"long-cut":                longCut,
 	"health":                  health,
 	"greedy-token":            greedyToken,
 	"postgres":                postgres,
@@ -46,6 +48,7 @@ var cases = map[string]func(*Case){
 	"recover-beside-rot":      recoverBesideRot,
 	"recover-with-loss":       recoverWithLoss,
 	"reopen-races-suspend":    reopenRacesSuspend,
+	"planted-refusals":        plantedRefusals,
 	"restart-with-a-bad-file": restartWithABadFile,
 	"restores":                restores,
 	"revocations":             revocations,
@@ -60,17 +63,25 @@ var cases = map[string]func(*Case){
 type Case struct {
 	*Rig
 	Setup
-	docs, admin string
-	markets     []string
-	client      *http.Client
-	began       time.Time
-	dice        *rand.Rand     // for the story's own choices
-	callsMade   map[string]int // see interrupt
-	interrupted int
+	docs            string
+	admin, operator string // tokens; see token
+	markets         []string
+	client          *http.Client
+	began           time.Time
+	dice            *rand.Rand     // for the story's own choices
+	callsMade       map[string]int // see interrupt
+	interrupted     int
+
+	generations      []*Generation          // the last is the cluster's
+	disks            map[string]*Generation // by site
+	givenUp          map[string][]string    // by node: the bets on a disk that the last salvage gave up; nil once those are emptied
+	safe, lost       int                    // answers: see secure; those that salvages gave up
+	mayRefuseSalvage bool                   // the operator's folder may list nodes that the survivors never heard of
 
 	mu      sync.Mutex
 	verdict Verdict
 	answers []*pb.Record // every record that a bet was answered with
+	sources map[*pb.Record]Source
 	sent    int
 }
 
@@ -78,11 +89,9 @@ func newCase(rig *Rig, s Setup) *Case {
 	transport := &http.Transport{MaxIdleConnsPerHost: 16, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}} // certificates checks them itself
 	c := &Case{Rig: rig, Setup: s, client: &http.Client{Timeout: 4 * time.Second, Transport: transport}, began: time.Now(), callsMade: map[string]int{}}
 	c.verdict = Verdict{Breaches: Breaches{}, Starved: Breaches{}, Met: []string{s.Case}}
-	text, err := os.ReadFile(filepath.Join(rig.dir, "cluster.json"))
-	must(err)
-	var file struct{ Token string }
-	must(json.Unmarshal(text, &file))
-	c.admin = file.Token
+	c.admin, c.operator = rig.tokens()
+	c.generations, c.disks, c.sources = []*Generation{{token: c.admin}}, map[string]*Generation{}, map[*pb.Record]Source{}
+	c.forgetGivenUp()
 	return c
 }
 
@@ -266,10 +275,34 @@ func betJSON(market, id string, stake int64) string {
 	return fmt.Sprintf(`{"market":%q,"account":"ana","requestId":%q,"bet":{"selection":1,"side":"SIDE_BACK","price":200,"stake":"%d"}}`, market, id, stake)
 }
 
-func (c *Case) note(r *pb.Record) {
+func (c *Case) note(r *pb.Record, token string, durableIn []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.answers = append(c.answers, r)
+	c.sources[r] = Source{token, durableIn}
+}
+
+func (c *Case) sourceOf(r *pb.Record) Source {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sources[r]
+}
+
+func (c *Case) generation() *Generation { return c.generations[len(c.generations)-1] }
+
+// token is admin, for the goroutines that run on while a salvage replaces it.
+func (c *Case) token() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.admin
+}
+
+// send makes one attempt at a bet.
+func (c *Case) send(node, body string) {
+	token, out := c.token(), new(pb.PlaceBetResponse)
+	if c.call(node, token, "BetService/PlaceBet", body, out) == success {
+		c.note(out.Record, token, out.DurableIn)
+	}
 }
 
 func (c *Case) answered() []*pb.Record {
@@ -284,7 +317,7 @@ func (c *Case) bet(node, market string, stake int64) *pb.PlaceBetResponse {
 	if c.insist(node, c.admin, "BetService/PlaceBet", betJSON(market, c.newID(), stake), out) != success {
 		return nil
 	}
-	c.note(out.Record)
+	c.note(out.Record, c.admin, out.DurableIn)
 	return out
 }
 
@@ -317,19 +350,26 @@ func (c *Case) wallet() (stop func()) {
 	return repeatedly(16, 10*time.Millisecond, func() {
 		body := betJSON(anyOf(c.markets), c.newID(), 100)
 		for range 2 {
-			out := new(pb.PlaceBetResponse)
-			if c.call(anyOf(c.nodes).Name, c.admin, "BetService/PlaceBet", body, out) == success {
-				c.note(out.Record)
-			}
+			c.send(anyOf(c.nodes).Name, body)
 		}
 	})
 }
 
 func keyOf(r *pb.Record) string { return r.Market + "/" + r.Account + "/" + r.RequestId }
 
-// audit holds every answer against the ledger, as an export gives it, and returns the ledger's bets by key.
-// Only the answers that mayBeLost picks out may be missing.
-func (c *Case) audit(mayBeLost func(*pb.Record) bool) map[string]*pb.Record {
+// audit holds every answer that this generation owes against its ledger, and returns that.
+func (c *Case) audit() map[string]*pb.Record {
+	answers, ledger := c.answered(), c.ledger()
+	for _, r := range answers {
+		if c.owes(c.generation(), r) {
+			c.expect("answer-is-in-ledger", proto.Equal(r, ledger[keyOf(r)]), "the answer was {%v}, and the ledger has {%v}", r, ledger[keyOf(r)])
+		}
+	}
+	return ledger
+}
+
+// ledger gives the bets by key, as an export has them.
+func (c *Case) ledger() map[string]*pb.Record {
 	name := c.newID() + ".json"
 	out, ok := c.try("export --out " + name)
 	if !c.expect("feed-is-whole", ok, "%s", lastLines(out, 1)) {
@@ -347,11 +387,6 @@ func (c *Case) audit(mayBeLost func(*pb.Record) bool) map[string]*pb.Record {
 		if r.Account != "" {
 			c.expect("exactly-once", ledger[keyOf(r)] == nil, "{%v} repeats {%v}", r, ledger[keyOf(r)])
 			ledger[keyOf(r)] = r
-		}
-	}
-	for _, r := range c.answered() {
-		if mayBeLost == nil || !mayBeLost(r) {
-			c.expect("answer-is-in-ledger", proto.Equal(r, ledger[keyOf(r)]), "the answer was {%v}, and the ledger has {%v}", r, ledger[keyOf(r)])
 		}
 	}
 	return ledger

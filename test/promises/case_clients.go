@@ -80,7 +80,7 @@ func badInput(c *Case) {
 	c.badItem(market)
 	c.hugeBets(c.markets[1])
 	c.hugeVersion(c.markets[2])
-	c.audit(nil)
+	c.audit()
 }
 
 func (c *Case) badItem(market string) {
@@ -166,7 +166,7 @@ func emergencyStop(c *Case) {
 	c.insist("north-1", c.admin, "MarketService/SetMarketStatus", delayed, nil)
 	shut("blanket-outlasts-a-late-reopen", "north-1")
 	stop()
-	c.audit(nil)
+	c.audit()
 }
 
 // sdk drives the Go SDK through the commands that use it: many short bets with short deadlines, and one long load.
@@ -185,7 +185,7 @@ func sdk(c *Case) {
 		case err == nil:
 			answer := new(pb.PlaceBetResponse)
 			must(protojson.Unmarshal([]byte(out), answer))
-			c.note(answer.Record)
+			c.note(answer.Record, c.admin, answer.DurableIn)
 		case strings.Contains(out, "in doubt"):
 			doubts = append(doubts, strings.Join(key, " "))
 		default:
@@ -213,10 +213,10 @@ func sdk(c *Case) {
 		out, err := c.cli(time.Minute, strings.Fields("bet resolve --json "+key)...)
 		if c.expect("every-key-resolves", err == nil, "%s: %s", key, out) {
 			must(protojson.Unmarshal([]byte(out), answer))
-			c.note(answer.Record)
+			c.note(answer.Record, c.admin, answer.DurableIn)
 		}
 	}
-	ledger := c.audit(nil)
+	ledger := c.audit()
 	c.expect("doubt-is-never-failure", len(doubts) > 0, "no bet was ever said to be in doubt")
 	for key, says := range failures {
 		c.expect("doubt-is-never-failure", ledger[key] == nil, "%s is in the ledger, but the SDK said %s", key, says)

@@ -33,20 +33,19 @@ func (c *Case) crashAsItStarts(node string) {
 }
 
 // bothRegionsAgree has each region serve the feed, and some retries, with the other dead.
-func (c *Case) bothRegionsAgree(mayBeLost func(*pb.Record) bool) {
+func (c *Case) bothRegionsAgree() {
 	for side := range 2 {
 		c.faults("kill " + sites[1-side])
 		c.expect("bets-go-on", c.serves(15*time.Second), "the cluster was whole, and %s does not go on alone", sites[side])
-		c.retryEverywhere(c.audit(mayBeLost), []string{sites[side] + "-1"})
+		c.retryEverywhere(c.audit(), []string{sites[side] + "-1"})
 		c.faults("start " + sites[1-side])
 		c.whole()
 	}
 }
 
-// crashPoints gives a node something to do as it starts: to catch up, fill an empty disk, mend rot, or set aside a log that a recovery gave up.
+// crashPoints gives a node something to do as it starts: to catch up, fill an empty disk, mend rot, or be refused with a log that a salvage gave up, and then fill its disk anew.
 // It crashes in the middle of that, more than once, and must still become a true copy.
 func crashPoints(c *Case) {
-	givenUp := map[*pb.Record]bool{}
 	for range c.rounds {
 		stop := c.crowd()
 		side := c.dice.IntN(2)
@@ -61,20 +60,19 @@ func crashPoints(c *Case) {
 			c.say("STEP rot %s %s", node, c.rot(node))
 			syncDisk(c.hosts.folder(node))
 		case chore == "parted" && node != "witness-1":
-			before := len(c.answered())
+			c.safe = len(c.answered())
 			time.Sleep(300 * time.Millisecond)
 			c.faults("kill " + sites[1-side])
 			c.serves(10 * time.Second)
 			c.pile(node, 3000)
 			c.faults("kill "+sites[side], "wipe witness")
-			time.Sleep(50 * time.Millisecond) // for the last answers to be noted
-			for _, r := range c.answered()[before:] {
-				givenUp[r] = true
-			}
 			c.faults("start witness", "start "+sites[1-side])
-			if _, serving := c.recoverIfStopped(sites[side] + ",witness"); !serving {
+			if !c.recoverIfStopped(sites[1-side], sites[side]+",witness", c.salvage) {
 				c.abandon(errors.New("the cluster is stopped"))
 			}
+			c.crashAsItStarts(node)
+			c.faults("start " + node)
+			c.emptyGivenUp()
 		default:
 			c.faults("kill " + node)
 			c.pile(sites[1-side]+"-1", 3000)
@@ -83,8 +81,9 @@ func crashPoints(c *Case) {
 		c.startAll()
 		stop()
 	}
-	c.bothRegionsAgree(func(r *pb.Record) bool { return givenUp[r] })
-	c.verdict.Figures = fmt.Sprintf("crashes=%d ", c.interrupted)
+	c.bothRegionsAgree()
+	c.expectDecidedOnce()
+	c.verdict.Figures = c.salvageFigures() + fmt.Sprintf("crashes=%d ", c.interrupted)
 }
 
 // failedWrites leaves bets with two sites, and makes one kind of call fail in one of them, once or from then on. That site may start again on what its cache holds.
@@ -124,7 +123,7 @@ func failedWrites(c *Case) {
 		stop()
 	}
 	c.verdict.Met = append(c.verdict.Met, "power-cut")
-	c.bothRegionsAgree(nil)
+	c.bothRegionsAgree()
 }
 
 // hibernations stops some nodes with their clocks. Meanwhile a token is revoked and a market is suspended, and requests wait in their sockets.
@@ -150,7 +149,7 @@ func hibernations(c *Case) {
 			c.faults("cut " + target)
 		}
 		done := func() {}
-		revoked := c.tryToRevoke(name)
+		revoked := c.tryToRevoke(name, nodes)
 		version := c.suspend(market)
 		if revoked {
 			done = c.useRevoked(secret, "after a hibernation of "+target, nodes)
@@ -185,5 +184,5 @@ func hibernations(c *Case) {
 		c.insist("north-1", c.admin, "MarketService/SetMarketStatus", c.reopening(market, version), nil)
 	}
 	stop()
-	c.nothingRevoked(c.audit(nil))
+	c.nothingRevoked(c.audit())
 }

@@ -12,56 +12,19 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// recoverIfStopped does as a careful operator does: it waits, tries recover, and accepts loss only if that refuses.
-// It returns the list of shards that were given up, and whether bets go on.
-func (c *Case) recoverIfStopped(without string) (listed string, serving bool) {
-	if c.serves(3 * time.Second) {
-		return "", true
-	}
-	command := "recover --yes --timeout 500ms --wait 12s --without " + without
-	out, ok := c.try(command)
-	if !ok && strings.Contains(out, "--accept-loss") {
-		out, ok = c.try(command + " --accept-loss")
-		if !ok && strings.Contains(out, "nobody was elected yet") { // It has only set aside a log that was cut short.
-			out, ok = c.try(command + " --accept-loss")
-		}
-		_, listed, _ = strings.Cut(out, "give up")
-	}
-	if !ok {
-		c.try("status")
-	}
-	// It may refuse, as it does if the folder lists a node that the survivors never heard of. If it goes ahead, it must work.
-	c.expect("recover-goes-ahead", ok || strings.Contains(out, "refusing") || c.serves(time.Second), "%s", lastLines(out, 3))
-	return listed, ok
-}
-
-// startAll starts every node, and runs the recover that status asks for, if it does. That accepts no loss.
-func (c *Case) startAll() {
-	c.faults("heal", "start north", "start south", "start witness")
-	if !c.serves(8 * time.Second) {
-		out, _ := c.try("status")
-		if all := withoutFlag.FindAllStringSubmatch(out, -1); all != nil {
-			c.try("recover --yes --wait 12s --without " + strings.Trim(all[len(all)-1][1], ","))
-		}
-	}
-	c.whole()
-}
-
 // disasters draws, round after round, a swap of members and a disaster in the middle of it: a region dies, the rest restart, and it or the witness may lose its disks.
-// The other region may have missed the swap, and the dead one may later recover too, knowing nothing of the first recovery.
-// A bet may be lost only if it came after the cluster was last whole, on a shard that recover listed. A revocation from before must stay.
+// The other region may have missed the swap, and the dead one may later go on alone too, knowing nothing of the first recovery.
+// A revocation from before must stay.
 func disasters(c *Case) {
 	stop := c.crowd()
-	givenUp := map[*pb.Record]bool{}
-	members, losses := c.members("north-1"), 0
+	c.mayRefuseSalvage = true
+	members := c.members("north-1")
 	for round := range c.rounds {
 		name := fmt.Sprint("leaked-", round)
 		token := new(pb.CreateTokenResponse)
 		c.insist(members[0], c.admin, "AccessService/CreateToken", tokenJSON(name, "admin"), token)
 		c.do("token revoke " + name)
-		safe := len(c.answered())
-		time.Sleep(500 * time.Millisecond)
-		c.whole()
+		c.secure(500 * time.Millisecond)
 
 		side := c.dice.IntN(2)
 		survivor, doomed, site := sites[side], sites[1-side], sites[c.dice.IntN(2)]
@@ -93,21 +56,18 @@ func disasters(c *Case) {
 
 		recoverAlone := func(survivor, doomed, doomedFate, witnessFate string) bool {
 			c.faults(doomedFate+" "+doomed, witnessFate+" witness", "kill "+survivor, "heal", "start witness", "start "+survivor)
-			atRisk := c.answered()[safe:]
 			if witnessFate == "wipe" {
 				doomed += ",witness"
 			}
-			listed, serving := c.recoverIfStopped(doomed)
-			losses += count(listed != "")
-			for _, r := range atRisk {
-				givenUp[r] = givenUp[r] || strings.Contains(listed, c.shardOf(r.Market)+":")
-			}
+			serving := c.recoverIfStopped(survivor, doomed, c.salvage)
 			time.Sleep(c.upTo(time.Second))
 			return serving
 		}
 		fate := draw(c, "kill", "kill", "wipe")
 		if recoverAlone(survivor, doomed, fate, draw(c, "wipe", "wipe", "kill")) && fate == "kill" && c.dice.IntN(2) == 0 {
-			recoverAlone(doomed, survivor, "kill", "wipe")
+			if !recoverAlone(doomed, survivor, "kill", "wipe") && c.disks[doomed] != c.generation() {
+				recoverAlone(survivor, doomed, "kill", "wipe") // Of two generations, neither can go on with the other's disks.
+			}
 		}
 		c.startAll()
 		for _, command := range swap {
@@ -124,58 +84,48 @@ func disasters(c *Case) {
 		}
 	}
 	stop()
-	ledger := c.audit(func(r *pb.Record) bool { return givenUp[r] })
-	c.retryEverywhere(ledger, members)
-	c.expectOneRecordAPlace()
-	c.verdict.Figures = fmt.Sprintf("losses-accepted=%d ", losses)
+	c.retryEverywhere(c.audit(), members)
+	c.expectDecidedOnce()
+	c.verdict.Figures = c.salvageFigures()
 }
 
-// expectOneRecordAPlace holds even of the answers that were given up, since an epoch is never used again.
-func (c *Case) expectOneRecordAPlace() {
-	places := map[string]*pb.Record{}
-	for _, r := range c.answered() {
-		place := fmt.Sprint(r.Market, " ", r.Epoch, " ", r.Position)
-		first := places[place]
-		c.expect("epochs-are-never-reused", first == nil || keyOf(first) == keyOf(r), "{%v} and {%v}", first, r)
-		places[place] = r
-	}
-}
-
-// rivalRegistries has each region recover with loss, and change its tokens, knowing nothing of the other. The second revokes a token.
-// The first then returns with its disk, and is sent that token, and changes from the operator, from the moment that it starts.
+// rivalRegistries has each region salvaged, and change its tokens, knowing nothing of the other. The second revokes a token.
+// The first then returns with its disk. From the moment that it starts it is sent that token, one from before both salvages,
+// one that only it has known, and changes from the operator.
 func rivalRegistries(c *Case) {
 	for round := range c.rounds {
 		first, second := sites[round%2], sites[1-round%2]
 		name := fmt.Sprint("leaked-", round)
-		secret := c.newToken(name, "admin")
-		c.whole()
-		recoverAlone := func(survivor, without string, changes int) {
-			c.faults("kill north", "kill south", "wipe witness", "start witness", "start "+survivor)
-			if _, serving := c.recoverIfStopped(without + ",witness"); !serving {
-				c.abandon(errors.New("the cluster is stopped"))
-			}
+		secrets := []string{c.newToken(name, "admin")}
+		c.secure(0)
+		goOnAlone := func(survivor, without string, changes int) {
+			c.goOnAlone(survivor, without)
 			for range changes {
 				c.insist(survivor+"-1", c.admin, "AccessService/CreateToken", tokenJSON(c.newID(), "read"), nil)
 			}
+			secrets = append(secrets, c.newTokenAt(survivor+"-1", name+"-"+survivor, "admin"))
 		}
-		recoverAlone(first, second, 1+c.dice.IntN(6))
-		recoverAlone(second, first, c.dice.IntN(2))
-		if !c.tryToRevoke(name) {
+		goOnAlone(first, second, 1+c.dice.IntN(6))
+		goOnAlone(second, first, c.dice.IntN(2))
+		if !c.tryToRevoke(name+"-"+second, c.named(first)) {
 			c.abandon(errors.New("the token could not be revoked"))
 		}
-		kept := c.betFor(300 * time.Millisecond)
-		stop := c.useRevoked(secret, "as the side that was given up returned", c.named(first))
-		stopChanges := repeatedly(2, 20*time.Millisecond, func() {
+		c.betFor(300 * time.Millisecond)
+		var stops []func()
+		for _, secret := range secrets {
+			stops = append(stops, c.useRevoked(secret, "as the side that was given up returned", c.named(first)))
+		}
+		stops = append(stops, repeatedly(2, 20*time.Millisecond, func() {
 			c.call(first+"-1", c.admin, "AccessService/CreateToken", tokenJSON(c.newID(), "read"), nil)
-		})
-		c.faults("start " + first)
-		c.whole()
-		stopChanges()
-		stop()
-		c.refusedEverywhere(secret, "once the side that was given up had caught up")
-		c.answers = kept
-		c.nothingRevoked(c.audit(nil))
+		}))
+		c.startAll()
+		together(stops...)
+		for _, secret := range secrets {
+			c.refusedEverywhere(secret, "once the side that was given up had caught up")
+		}
+		c.nothingRevoked(c.audit())
 	}
+	c.verdict.Figures = c.salvageFigures()
 }
 
 // generations restores a cluster from its backup again and again. Each time two backups share the folder through the loss of a region,
@@ -195,12 +145,16 @@ func generations(c *Case) {
 		})
 		stop()
 		c.expect("backup-is-whole", backups > 0, "neither of two backups succeeded")
-		if round > 0 {
-			older := filepath.Join(c.work, fmt.Sprint("backup-", round-1))
-			_, continued := now.try("backup " + older)
-			out, ok := now.try("backup --verify " + older)
-			c.expect("backup-stays-good", ok && !continued, "a restored cluster was backed up into the old one's folder (ok=%v): %s", continued, lastLines(out, 1))
+		if round > 0 { // This cluster has all that is in the first folder, and lacks a bet that is in the second.
+			for name, may := range map[string]bool{"backup-": true, "ahead-": false} {
+				older := filepath.Join(c.work, fmt.Sprint(name, round-1))
+				_, continued := now.try("backup " + older)
+				out, ok := now.try("backup --verify " + older)
+				c.expect("backup-stays-good", ok && continued == may, "a restored cluster was backed up into %s (ok=%v): %s", older, continued, lastLines(out, 1))
+			}
 		}
+		now.bet(sites[count(lost == sites[0])]+"-1", c.markets[0], 100)
+		now.do("backup " + filepath.Join(c.work, fmt.Sprint("ahead-", round)))
 		for _, r := range now.answered()[inherited:] {
 			place := fmt.Sprint(r.Market, " ", r.Epoch)
 			used, was := epochs[place]
@@ -223,12 +177,12 @@ func generations(c *Case) {
 				c.expect("restore-is-whole", err == nil, "%s", lastLines(out, 1))
 			}
 		}
-		must(rig.hosts.found())
+		must(rig.hosts.launch())
 		next := newCase(rig, c.Setup)
 		next.markets, next.answers, inherited, next.sent, next.began = c.markets, kept, len(kept), now.sent+1000, c.began
 		next.verdict.Breaches = c.verdict.Breaches
 		now = next
-		if !c.expect("restore-is-whole", rig.serves(20*time.Second), "a restore exited 0, and the cluster does not start") {
+		if !c.expect("restore-is-whole", rig.owned(20*time.Second), "a restore exited 0, and the cluster does not start") {
 			return
 		}
 		lost = draw(c, sites[0], sites[1])
@@ -240,7 +194,7 @@ func generations(c *Case) {
 		now.endHalts()
 		open = now.openMarkets()
 		c.expect("blanket-is-lifted", len(open) == len(c.markets), "after a restore, only %v are open", open)
-		now.retryEverywhere(now.audit(nil), []string{"north-1", "south-1"})
+		now.retryEverywhere(now.audit(), []string{"north-1", "south-1"})
 		c.verdict.Tried = append(c.verdict.Tried, now.verdict.Tried...)
 		c.verdict.Figures = fmt.Sprintf("restores=%d ", round+1)
 	}

@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -112,9 +111,9 @@ func (c *Case) plainCluster(name string) *Rig {
 
 // expectLedger starts a restored cluster, whose records must lie between two others'.
 func (c *Case) expectLedger(rig *Rig, from string, least, most Pages) {
-	must(rig.hosts.found())
+	must(rig.hosts.launch())
 	defer rig.stop()
-	serving := rig.serves(20 * time.Second)
+	serving := rig.owned(20 * time.Second)
 	out, err := rig.cli(time.Minute, "export")
 	if !c.expect("restore-is-whole", serving && err == nil, "a restore of %s exited 0, and the cluster cannot be read: %s %s", from, rig.log("dev.log"), lastLines(out, 1)) {
 		return
@@ -126,40 +125,57 @@ func (c *Case) expectLedger(rig *Rig, from string, least, most Pages) {
 	c.expect("backup-is-whole", least.stray(restored) == nil, "%s lacks {%v}", from, least.stray(restored))
 }
 
-// follower runs `export --follow` into a new file. What it returns ends that, and judges it: it may have quit only for a loss, and must have for one.
-// A later recovery may bring back what an earlier one gave up, so it takes the feeds that were read after each.
-func (c *Case) follower() (judge func(earlier []string)) {
-	name := c.newID() + ".json"
-	cmd := c.spawn(name+".log", "export", "--follow", "--out", name)
-	ended := make(chan struct{})
+// follower keeps `export --follow` running into one file. It may quit only for a loss, and must for one.
+type follower struct {
+	*Case
+	name  string
+	cmd   *exec.Cmd
+	ended chan struct{}
+	began *Generation
+}
+
+// follow starts it, and starts it again if a salvage has ended its token.
+func (f *follower) follow() {
+	if f.began == f.generation() {
+		return
+	}
+	f.kill()
+	cmd, ended := f.spawn(f.name+".log", "export", "--follow", "--out", f.name), make(chan struct{})
+	f.cmd, f.ended, f.began = cmd, ended, f.generation()
 	go func() {
 		_ = cmd.Wait()
 		close(ended)
 	}()
-	return func(earlier []string) {
-		ledger := pagesOf(c.wholeFeed())
-		quit := false
-		caughtUp := within(15*time.Second, func() bool {
-			select {
-			case <-ended:
-				quit = true
-				return true
-			default:
-				return ledger.stray(pagesOf(c.log(name))) == nil
-			}
-		})
-		_ = cmd.Process.Signal(syscall.SIGKILL)
-		<-ended
-		held := pagesOf(c.log(name))
-		lost := held.stray(pagesOf(c.wholeFeed()))
-		if quit {
-			wasLost := slices.ContainsFunc(earlier, func(feed string) bool { return held.stray(pagesOf(feed)) != nil })
-			c.expect("export-keeps-going", lost != nil || wasLost, "%s had read nothing that was given up: %s", name, lastLines(c.log(name+".log"), 1))
-			return
-		}
-		c.expect("lost-cursor-is-refused", lost == nil, "%s follows on, although it has {%v}", name, lost)
-		c.expect("export-keeps-going", caughtUp || lost != nil, "%s has not caught up in 15 s: %s", name, lastLines(c.log(name+".log"), 1))
+}
+
+func (f *follower) kill() {
+	if f.cmd != nil {
+		_ = f.cmd.Process.Kill()
+		<-f.ended
 	}
+}
+
+// judge waits for it to quit or to catch up.
+func (f *follower) judge() {
+	ledger := pagesOf(f.wholeFeed())
+	quit := false
+	caughtUp := within(15*time.Second, func() bool {
+		select {
+		case <-f.ended:
+			quit = true
+			return true
+		default:
+			return ledger.stray(pagesOf(f.log(f.name))) == nil
+		}
+	})
+	held := pagesOf(f.log(f.name))
+	lost, says := held.stray(pagesOf(f.wholeFeed())), lastLines(f.log(f.name+".log"), 1)
+	if quit {
+		f.expect("export-keeps-going", lost != nil, "%s had read nothing that was given up: %s", f.name, says)
+		return
+	}
+	f.expect("lost-cursor-is-refused", lost == nil, "%s follows on, although it has {%v}", f.name, lost)
+	f.expect("export-keeps-going", caughtUp || lost != nil, "%s has not caught up in 15 s: %s", f.name, says)
 }
 
 // stopAll is a power cut.
@@ -170,41 +186,41 @@ func (c *Case) stopAll() {
 	}
 }
 
-// histories has the regions take turns to go on alone, up to four times running. No region's disk is ever erased, the witness's often is,
-// a recover may be killed, and the other region may look in for a moment. Cursors, exports and backups are kept from each turn, and carried on in later ones.
-// A bet may be lost only if it came after the cluster was last whole, and before a recover that listed its shard.
+// histories has the regions take turns to go on alone, up to four times running. No region's disk is erased until the turns are over, the witness's often is,
+// a salvage may be killed, and the other region may look in for a moment. Cursors, exports and backups are kept from each turn, and carried on in later ones.
 func histories(c *Case) {
 	k := &keepsakes{Case: c}
-	givenUp := map[*pb.Record]bool{}
-	losses := 0
 	for range c.rounds {
 		stop := c.crowd()
-		safe, first := len(c.answered()), len(k.feeds)
-		time.Sleep(300 * time.Millisecond)
-		c.whole()
+		first := len(k.feeds)
+		c.secure(300 * time.Millisecond)
 		k.take()
-		judgeFollower := c.follower()
+		f := &follower{Case: c, name: c.newID() + ".json"}
+		f.follow()
 		side := c.dice.IntN(2)
 		for range 1 + c.dice.IntN(4) {
 			side = draw(c, side, 1-side, 1-side, 1-side)
 			survivor, without := sites[side], sites[1-side]
 			c.stopAll()
-			if c.dice.IntN(3) > 0 {
+			wiped := c.dice.IntN(3) > 0
+			if !wiped && c.disks["witness"] != c.disks[survivor] {
+				c.faults("start witness", "start "+survivor)
+				time.Sleep(time.Second)
+				out, ok := c.try("recover --yes --timeout 500ms --wait 2s --without " + without)
+				c.expect("recover-refuses", !ok, "it went ahead with the witness of another generation: %s", lastLines(out, 2))
+				wiped = true
+			}
+			if wiped {
 				c.faults("wipe witness")
 				without += ",witness"
 			}
-			time.Sleep(50 * time.Millisecond) // for the last answers to be noted
-			atRisk := c.answered()[safe:]
 			c.faults("start witness", "start "+survivor)
-			listed, serving := c.recoverClumsily(without)
-			losses += count(listed != "")
-			for _, r := range atRisk {
-				givenUp[r] = givenUp[r] || strings.Contains(listed, c.shardOf(r.Market)+":")
-			}
-			if serving {
+			if c.recoverIfStopped(survivor, without, c.salvageClumsily) {
+				f.follow()
 				time.Sleep(c.upTo(500 * time.Millisecond))
 				k.carryOn(first + c.dice.IntN(len(k.feeds)-first))
 				k.take()
+				f.judge()
 			}
 			if visitor := draw(c, "", "", sites[1-side], sites[1-side]+"-1"); visitor != "" {
 				c.faults("start " + visitor)
@@ -212,29 +228,17 @@ func histories(c *Case) {
 			}
 		}
 		c.startAll()
-		judgeFollower(k.feeds[first+1:])
+		f.judge()
+		f.kill()
 		for i := first; i < len(k.feeds); i++ {
 			k.carryOn(i)
 		}
 		stop()
-		c.audit(func(r *pb.Record) bool { return givenUp[r] })
+		c.audit()
 	}
-	c.retryEverywhere(c.audit(func(r *pb.Record) bool { return givenUp[r] }), c.members("north-1"))
-	c.expectOneRecordAPlace()
-	c.verdict.Figures = fmt.Sprintf("losses-accepted=%d cursors-honoured=%d refused=%d ", losses, k.honoured, k.refused)
-}
-
-// recoverClumsily sometimes kills a first recover. If that one accepted loss, what its refusal had listed counts as given up.
-func (c *Case) recoverClumsily(without string) (listed string, serving bool) {
-	if c.dice.IntN(3) == 0 && !c.serves(2*time.Second) {
-		command := "recover --yes --timeout 500ms --wait 1s --without " + without
-		if out, ok := c.try(command); !ok && strings.Contains(out, "--accept-loss") {
-			listed = out
-			c.interrupt(command+" --accept-loss", "write")
-		}
-	}
-	more, serving := c.recoverIfStopped(without)
-	return listed + more, serving
+	c.retryEverywhere(c.audit(), c.members("north-1"))
+	c.expectDecidedOnce()
+	c.verdict.Figures = c.salvageFigures() + fmt.Sprintf("cursors-honoured=%d refused=%d ", k.honoured, k.refused)
 }
 
 // briefReturns has the regions take turns, each after a power cut and a recover. The one that is next returns, or one of its nodes does,
@@ -276,6 +280,6 @@ func briefReturns(c *Case) {
 	}
 	c.startAll()
 	stop()
-	c.audit(nil)
+	c.audit()
 	c.verdict.Figures = fmt.Sprintf("recoveries=%d ", recoveries)
 }

@@ -163,7 +163,6 @@ func interruptions(c *Case) {
 		if slices.Contains(members, spare) {
 			old, spare = spare, old
 		}
-		must(os.RemoveAll(filepath.Join(c.dir, spare, "data")))
 		c.interrupt(fmt.Sprintf("node add %s --host %s --port %d --peer-port %d", spare, c.hosts.addresses[spare], c.hosts.port, c.hosts.peerPort), calls())
 		ctx, cancel := context.WithTimeout(context.Background(), mendLimit)
 		defer cancel()
@@ -196,7 +195,7 @@ func interruptions(c *Case) {
 		draw(c, backups, backups, exports, exports, exports, restores, restores, restores, blankets, swaps, swaps, changes)()
 	}
 	stop()
-	c.audit(nil)
+	c.audit()
 	c.verdict.Figures = fmt.Sprintf("killed=%d ", c.interrupted)
 }
 

@@ -42,7 +42,7 @@ func (c *Case) batch(node string, items []*pb.Item) (inDoubt []*pb.Item) {
 				c.expect("errors-are-retryable", code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE || code == pb.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED, "{%v}", a.Error)
 				continue
 			}
-			c.note(a.Record)
+			c.note(a.Record, c.admin, a.DurableIn)
 			c.expect("two-sites", len(a.DurableIn) >= 2, "{%v}", a)
 			c.expect("right-decision", a.Record.Outcome == pb.Outcome_OUTCOME_ACCEPTED || items[a.Tag].Resolve && a.Record.Outcome == pb.Outcome_OUTCOME_ABORTED, "{%v}", a.Record)
 			inDoubt[a.Tag] = nil
@@ -104,7 +104,7 @@ func spentBudget(c *Case) {
 			c.expect("bets-go-on", answer.GetRecord().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED, "every copy is back, and %s gave {%v}", market, answer)
 		}
 	}
-	c.retryEverywhere(c.audit(nil), []string{"north-1", "south-1"})
+	c.retryEverywhere(c.audit(), []string{"north-1", "south-1"})
 	c.verdict.Figures = fmt.Sprintf("budgets-spent=%d ", spent)
 }
 
@@ -202,7 +202,7 @@ func greedyToken(c *Case) {
 			"under %d unread streams of %s, north-1 has %d MiB, and took another token's bet: %v", attack.streams, attack.method, size, served)
 	}
 	c.whole()
-	c.audit(nil)
+	c.audit()
 }
 
 // ready is a message that has been encoded already.
@@ -279,6 +279,6 @@ func postgres(c *Case) {
 	}
 	text, err = query("SELECT * FROM homeward.trial_balance WHERE balance <> 0 OR missing_records <> 0 OR misstated_records <> 0")
 	c.expect("postgres-matches-ledger", err == nil && text == "", "the trial balance has %s", text)
-	c.audit(nil)
+	c.audit()
 	c.verdict.Figures = fmt.Sprintf("rows=%d ", len(rows))
 }

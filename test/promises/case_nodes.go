@@ -41,7 +41,7 @@ func syncs(c *Case) {
 		}
 		c.whole()
 	}
-	c.audit(nil)
+	c.audit()
 }
 
 // health looks at what a node tells a balancer, a monitor and a caller when it cannot serve.
@@ -85,7 +85,7 @@ func health(c *Case) {
 		return within(7*time.Second, func() bool { return c.pid("north-1") == 0 }), "north-1 still runs"
 	})
 	stop()
-	c.audit(nil)
+	c.audit()
 }
 
 func (c *Case) metrics() {
@@ -132,7 +132,7 @@ func restartWithABadFile(c *Case) {
 	}
 	c.whole()
 	stop()
-	c.audit(nil)
+	c.audit()
 }
 
 // peak sends the brief's whole load, and kills North under it, with 40,000 retries a second.

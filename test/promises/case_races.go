@@ -59,12 +59,7 @@ func (c *Case) successes(limit time.Duration, commands ...string) (ok []bool, to
 func (c *Case) crowd() (stop func()) {
 	var sent sync.WaitGroup
 	stopSending := repeatedly(1, 3*time.Millisecond, func() {
-		sent.Go(func() {
-			out := new(pb.PlaceBetResponse)
-			if c.call(anyOf(c.nodes).Name, c.admin, "BetService/PlaceBet", betJSON(anyOf(c.markets), c.newID(), 100), out) == success {
-				c.note(out.Record)
-			}
-		})
+		sent.Go(func() { c.send(anyOf(c.nodes).Name, betJSON(anyOf(c.markets), c.newID(), 100)) })
 	})
 	return func() {
 		stopSending()
@@ -186,7 +181,7 @@ func reopenRacesSuspend(c *Case) {
 	open := c.openMarkets()
 	c.expect("blanket-is-lifted", len(open) == all, "%d of %d markets are open", len(open), all)
 	stop()
-	c.audit(nil)
+	c.audit()
 	c.verdict.Figures = fmt.Sprintf("races=%d ", races)
 }
 
@@ -250,9 +245,13 @@ func revocations(c *Case) {
 			before, after = []string{"slow " + target, "cut witness>" + target, "cut north:south"}, []string{"resume " + target}
 		}
 		c.faults(slices.DeleteFunc(before, func(fault string) bool { return fault == "cut witness>witness" })...)
+		var away []int
+		if round%5 < 3 {
+			away = nodes
+		}
 		time.Sleep(c.upTo(300 * time.Millisecond))
 		done := func() {}
-		if c.tryToRevoke(name) {
+		if c.tryToRevoke(name, away) {
 			confirmed++
 			done = c.useRevoked(secret, fmt.Sprint("after ", before), nodes)
 			item := c.item(c.markets[1], 5)
@@ -266,9 +265,10 @@ func revocations(c *Case) {
 		c.whole()
 		done()
 		cancel()
+		c.revokeForGood(name, secret)
 	}
 	stop()
-	c.nothingRevoked(c.audit(nil))
+	c.nothingRevoked(c.audit())
 	c.verdict.Figures = fmt.Sprintf("revocations=%d ", confirmed)
 }
 
@@ -356,7 +356,7 @@ func rivalOperators(c *Case) {
 	c.whole()
 	stop()
 	vias = c.members(left[0])
-	c.retryEverywhere(c.audit(nil), vias)
+	c.retryEverywhere(c.audit(), vias)
 
 	// The last two admin tokens revoke each other.
 	var secrets [2]string
@@ -365,9 +365,7 @@ func rivalOperators(c *Case) {
 		c.insist(vias[0], c.admin, "AccessService/CreateToken", tokenJSON(fmt.Sprint("last-", i), "admin"), out)
 		secrets[i] = out.Secret
 	}
-	tokens := new(pb.ListTokensResponse)
-	c.insist(vias[0], c.admin, "AccessService/ListTokens", "{}", tokens)
-	c.do("token revoke " + tokens.Tokens[0].Name + " --token " + secrets[0])
+	c.do("token revoke " + c.lastAdmin(vias[0], "last-0", "last-1") + " --token " + secrets[0])
 	atBoth(func(i int) string { return secrets[i] }, "AccessService/RevokeToken", func(i int) string { return fmt.Sprintf(`{"name":"last-%d"}`, 1-i) })
 	c.expect("last-admin-stays", atBoth(func(i int) string { return secrets[i] }, "AccessService/ListTokens", func(int) string { return "{}" }) > 0, "two revoked each other")
 }

@@ -48,53 +48,59 @@ func (c *Case) shardOf(market string) string {
 }
 
 // recoverWithLoss gives up one region and the witness's disk, and then the other region and that disk, and then the first again.
-// Each time only the bets that the surviving region missed may go, and only with --accept-loss.
+// Each time only the bets that the surviving region missed may go, and only by a salvage. A suspension goes with them.
 func recoverWithLoss(c *Case) {
-	givenUp := map[*pb.Record]bool{}
-	for turn := range 3 {
+	for turn := range 3 - 2*count(c.Planted) {
 		survivor, doomed := sites[turn%2], sites[1-turn%2]
 		c.betFor(time.Second)
-		c.whole()
+		c.secure(0)
 		early := c.cursor()
-		out, ok := c.try("recover --yes --wait 2s --accept-loss --without " + doomed)
-		c.expect("recover-refuses", !ok, "it went ahead without %s, which was alive: %s", doomed, lastLines(out, 2))
+		c.refuses("recover-refuses", "recover --without "+doomed, "although that was alive")
+		c.refuses("salvage-refuses", "salvage --without "+doomed, "although that was alive")
 
 		c.faults("kill " + survivor)
 		c.serves(10 * time.Second)
 		missed := c.betFor(time.Second)
+		lateReopen := c.reopening(c.markets[turn], c.suspend(c.markets[turn]))
 		late := c.cursor()
 		c.faults("kill "+doomed, "wipe witness", "start "+survivor)
 		time.Sleep(time.Second)
-		out, ok = c.try("recover --yes --wait 2s --accept-loss --without " + doomed)
-		c.expect("recover-refuses", !ok, "it went ahead while the witness was silent: %s", lastLines(out, 2))
+		c.refuses("recover-refuses", "recover --without "+doomed, "while the witness was silent")
+		c.refuses("salvage-refuses", "salvage --without "+doomed, "while the witness was silent")
 
 		c.faults("start witness")
 		time.Sleep(2 * time.Second)
-		command := "recover --yes --without " + doomed + ",witness"
-		out, ok = c.try(command + " --wait 2s")
-		c.expect("recover-refuses", !ok, "it went ahead without --accept-loss: %s", lastLines(out, 2))
+		without := doomed + ",witness"
+		out := c.refuses("recover-refuses", "recover --without "+without, "with most voters lost")
+		c.expect("recover-refuses", atRisk(out) != "", "it did not name salvage: %s", lastLines(out, 2))
 		c.askTheNodesToRecover(survivor, doomed)
 
-		listed, ok := c.try(command + " --wait 20s --accept-loss")
-		if !c.expect("recover-goes-ahead", ok, "%s", lastLines(listed, 2)) {
-			c.abandon(errors.New("the cluster is stopped"))
-		}
-		_, listed, _ = strings.Cut(listed, "give up")
-		for _, r := range missed {
-			givenUp[r] = strings.Contains(listed, c.shardOf(r.Market)+":")
-		}
+		c.salvage(survivor, without, atRisk(out))
+		c.suspend(c.markets[turn])
+		change := new(pb.SetMarketStatusResponse)
+		c.insist(survivor+"-1", c.admin, "MarketService/SetMarketStatus", lateReopen, change)
+		c.expect("old-reopen-spares-a-restore", change.Record.GetOutcome() == pb.Outcome_OUTCOME_REJECTED, "a reopen from before the salvage got {%v}", change.Record)
 		c.expectNewEpochs(missed, c.betFor(time.Second))
-		c.faults("wipe "+doomed, "start "+doomed)
-		c.whole()
+		c.startAll()
 		says, ok := c.readsOn(early)
 		c.expect("cursor-is-honoured", ok, "one from before the loss: %s", says)
 		says, ok = c.readsOn(late)
-		c.expect("lost-cursor-is-refused", !ok || len(missed) == 0, "one into records that were given up: %s", says)
+		c.expect("lost-cursor-is-refused", !ok, "one into records that were given up: %s", says)
 	}
-	c.audit(func(r *pb.Record) bool { return givenUp[r] })
+	c.audit()
+	c.expectDecidedOnce()
+	c.verdict.Figures = c.salvageFigures()
 }
 
-// askTheNodesToRecover bypasses the command, and accepts no loss. No shard may then take a bet.
+// refuses runs a recover or a salvage that must change nothing, and returns what it printed.
+func (c *Case) refuses(rule, command, when string) string {
+	out, ok := c.try(command + " --yes --wait 2s")
+	token, _ := c.tokens()
+	c.expect(rule, !ok && token == c.admin, "%s went ahead %s: %s", command, when, lastLines(out, 2))
+	return out
+}
+
+// askTheNodesToRecover bypasses the command. No shard may then take a bet.
 func (c *Case) askTheNodesToRecover(survivor, doomed string) {
 	var without []string
 	for _, i := range append(c.named(doomed), c.named("witness")...) {
@@ -105,46 +111,47 @@ func (c *Case) askTheNodesToRecover(survivor, doomed string) {
 		c.say("Recover at %s: %s", c.nodes[i].Name, code)
 	}
 	taken := c.betFor(time.Second)
-	c.expect("recover-refuses", len(taken) == 0, "the nodes took %d bets after a Recover that accepted no loss", len(taken))
+	c.expect("recover-refuses", len(taken) == 0, "the nodes took %d bets after a Recover with most voters lost", len(taken))
 }
 
-// blindRecoveries has each region recover with loss, knowing nothing of the other's recovery. The first then returns with its disk.
+// goOnAlone starts a region beside an empty witness, and salvages it.
+func (c *Case) goOnAlone(survivor, without string) {
+	c.faults("kill north", "kill south", "wipe witness", "start witness", "start "+survivor)
+	before := len(c.generations)
+	if !c.recoverIfStopped(survivor, without+",witness", c.salvage) {
+		c.expect("salvage-goes-ahead", false, "recover neither went ahead nor named salvage")
+		c.abandon(errors.New("the cluster is stopped"))
+	}
+	c.expect("recover-refuses", len(c.generations) > before, "%s went on with no salvage, beside an empty witness", survivor)
+}
+
+// blindRecoveries has each region salvaged, knowing nothing of the other's salvage. The first then returns with its disk.
 // Its bets since the regions parted are given up. The second's must all stay, in epochs of their own.
 func blindRecoveries(c *Case) {
-	givenUp := map[*pb.Record]bool{}
-	recoverAlone := func(survivor, without string) []*pb.Record {
-		c.faults("kill all", "wipe witness", "start witness", "start "+survivor)
-		time.Sleep(2 * time.Second)
-		out, ok := c.try("recover --yes --wait 20s --accept-loss --without " + without + ",witness")
-		if !c.expect("recover-goes-ahead", ok, "%s", lastLines(out, 2)) {
-			c.abandon(errors.New("the cluster is stopped"))
-		}
-		return c.betFor(time.Second)
-	}
 	for turn := range 2 {
 		first, second := sites[turn%2], sites[1-turn%2]
 		c.betFor(time.Second)
-		c.whole()
-		lost := recoverAlone(first, second)
+		c.secure(0)
+		c.goOnAlone(first, second)
+		lost := c.betFor(time.Second)
 		cursor := c.cursor()
-		for _, r := range lost {
-			givenUp[r] = true
-		}
-		c.expectNewEpochs(lost, recoverAlone(second, first))
+		c.goOnAlone(second, first)
+		c.expectNewEpochs(lost, c.betFor(time.Second))
 		stop := c.wallet()
-		c.faults("start " + first)
-		c.whole()
+		c.startAll()
 		stop()
 		says, ok := c.readsOn(cursor)
-		c.expect("lost-cursor-is-refused", !ok || len(lost) == 0, "one into records that were given up: %s", says)
+		c.expect("lost-cursor-is-refused", !ok, "one into records that were given up: %s", says)
 	}
-	c.audit(func(r *pb.Record) bool { return givenUp[r] })
+	c.audit()
+	c.expectDecidedOnce()
+	c.verdict.Figures = c.salvageFigures()
 }
 
 func (c *Case) expectNewEpochs(lost, since []*pb.Record) {
 	for _, r := range since {
 		reused := slices.ContainsFunc(lost, func(old *pb.Record) bool { return old.Market == r.Market && old.Epoch == r.Epoch })
-		c.expect("epochs-are-never-reused", !reused, "after a recovery, {%v}", r)
+		c.expect("epochs-are-never-reused", !reused, "after a salvage, {%v}", r)
 	}
 }
 
@@ -180,12 +187,13 @@ func recoverBesideRot(c *Case) {
 	}
 	c.faults("start south")
 	c.whole()
-	c.audit(nil)
+	c.audit()
 }
 
 // restores takes a backup, changes a market after it, and restores it in the ways in which an operator can slip.
 func restores(c *Case) {
 	kept := c.betFor(2 * time.Second)
+	early := c.cursor()
 	c.do("backup backup")
 	lateReopen := c.reopening(c.markets[0], c.suspend(c.markets[0]))
 	cursor := c.cursor()
@@ -216,7 +224,7 @@ func restores(c *Case) {
 		wg.Wait()
 		c.say("two restores, %v apart: %v", gap, errs)
 		if errs[0] == nil || errs[1] == nil {
-			c.checkRestored(fresh, kept, lateReopen, cursor)
+			c.checkRestored(fresh, kept, lateReopen, early, cursor)
 		}
 	}
 }
@@ -232,20 +240,26 @@ func (c *Case) newCluster(name string) *Rig {
 	return r
 }
 
-func (c *Case) checkRestored(rig *Rig, kept []*pb.Record, lateReopen, oldCursor string) {
-	must(rig.hosts.found())
+func (c *Case) checkRestored(rig *Rig, kept []*pb.Record, lateReopen, earlyCursor, lateCursor string) {
+	must(rig.hosts.launch())
 	defer rig.stop()
-	if !rig.serves(20 * time.Second) {
+	if !rig.owned(20 * time.Second) {
 		says, _ := rig.cli(10*time.Second, "status")
 		c.expect("restore-is-whole", false, "a restore exited 0, and the cluster does not start: %s %s", rig.log("dev.log"), lastLines(says, 8))
 		return
 	}
 	restored := newCase(rig, c.Setup)
 	restored.answers = kept
-	restored.audit(nil)
+	restored.audit()
 	c.expect("restore-is-whole", len(restored.verdict.Breaches) == 0, "a restore exited 0, and its ledger breaks %v", restored.verdict.Breaches.rules())
-	says, ok := restored.readsOn(oldCursor)
-	c.expect("lost-cursor-is-refused", !ok, "the old cluster's: %s", says)
+	says, ok := restored.readsOn(earlyCursor)
+	c.expect("cursor-is-honoured", ok, "one from before the backup: %s", says)
+	says, ok = restored.readsOn(lateCursor)
+	c.expect("lost-cursor-is-refused", !ok, "one from after the backup: %s", says)
+	restored.markets = c.markets
+	for _, code := range restored.tryTokens(c.generations, "north-1") {
+		c.expect("old-tokens-are-refused", code == "unauthenticated", "after a restore, the old cluster's token got %s", code)
+	}
 	out := new(pb.SetMarketStatusResponse)
 	restored.insist("north-1", restored.admin, "MarketService/SetMarketStatus", lateReopen, out)
 	c.expect("old-reopen-spares-a-restore", out.Record.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED,

@@ -21,9 +21,11 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-func (c *Case) newToken(name, role string) string {
+func (c *Case) newToken(name, role string) string { return c.newTokenAt("north-1", name, role) }
+
+func (c *Case) newTokenAt(node, name, role string) string {
 	out := new(pb.CreateTokenResponse)
-	if code := c.insist("north-1", c.admin, "AccessService/CreateToken", tokenJSON(name, role), out); code != success {
+	if code := c.insist(node, c.admin, "AccessService/CreateToken", tokenJSON(name, role), out); code != success {
 		c.abandon(fmt.Errorf("creating the token %s: %s", name, code))
 	}
 	return out.Secret
@@ -60,7 +62,7 @@ func tokens(c *Case) {
 	c.refusedEverywhere(secrets["admin"], "after every node had restarted")
 	c.whole()
 	stop()
-	c.audit(nil)
+	c.audit()
 
 	actions := c.do("actions")
 	for _, action := range []string{`created\s+some-bets`, `created\s+some-admin`, `revoked\s+some-bets`, `revoked\s+some-admin`} {
@@ -69,16 +71,27 @@ func tokens(c *Case) {
 	c.do("node add north-3")
 	c.expect("actions-are-recorded", strings.Contains(c.do("actions"), "north-3"), "a node was added")
 	c.try("token revoke heir")
-	_, ok := c.try("token revoke " + regexp.MustCompile(`init-\w+`).FindString(actions))
+	_, ok := c.try("token revoke " + c.lastAdmin("north-1"))
 	c.expect("last-admin-stays", !ok, "it was revoked")
 
-	secrets["first"] = c.admin
+	secrets["first"], secrets["operator"] = c.admin, c.operator
 	eachFile(c.dir, func(path string, text []byte) {
 		operators := filepath.Base(path) == "cluster.json" || filepath.Base(path) == "dev.json"
 		for role, secret := range secrets {
 			c.expect("secrets-stay-secret", operators || !bytes.Contains(text, []byte(secret)), "%s has the token %s", path, role)
 		}
 	})
+}
+
+// lastAdmin gives the name of the one token that has the role admin, leaving out some.
+func (c *Case) lastAdmin(via string, but ...string) string {
+	list := new(pb.ListTokensResponse)
+	c.insist(via, c.admin, "AccessService/ListTokens", "{}", list)
+	admins := slices.DeleteFunc(list.Tokens, func(t *pb.Token) bool { return t.Role != "admin" || slices.Contains(but, t.Name) })
+	if len(admins) != 1 {
+		c.abandon(fmt.Errorf("the admin tokens are %v", admins))
+	}
+	return admins[0].Name
 }
 
 // roles follows the table in docs/security.md.
@@ -101,6 +114,7 @@ func (c *Case) roles(secrets map[string]string) {
 		{"AccessService/CreateToken", "{}", ""},
 		{"AccessService/RevokeToken", "{}", ""},
 		{"ClusterService/Recover", `{"without":["nobody"]}`, ""},
+		{"ClusterService/Obey", "{}", ""},
 		{"NodeService/RemoveNode", "{}", ""},
 		{"NodeService/EmptyRegion", "{}", ""},
 	} {
@@ -122,9 +136,62 @@ func (c *Case) roles(secrets map[string]string) {
 }
 
 // tryToRevoke reports whether the command has promised that no node takes a write from the token, as it may without every node.
-func (c *Case) tryToRevoke(name string) bool {
+// While some nodes are away, it must fail and name them.
+func (c *Case) tryToRevoke(name string, away []int) bool {
 	out, ok := c.try("token revoke " + name)
-	return ok || strings.Contains(out, "No node takes a bet or a change")
+	promised := strings.Contains(out, "No node takes a bet or a change")
+	for _, i := range away {
+		named := strings.Contains(out, c.nodes[i].Name)
+		c.expect("revoke-waits-for-every-node", !ok && (named || !promised), "with %s away, it exited 0=%v: %s", c.nodes[i].Name, ok, lastLines(out, 3))
+	}
+	return ok || promised
+}
+
+// revokeForGood runs the command again, in a cluster that is whole. It must succeed, and no node may then show the token a bet.
+func (c *Case) revokeForGood(name, secret string) {
+	out, ok := c.try("token revoke " + name)
+	if !c.expect("revoke-waits-for-every-node", ok, "with every node back: %s", lastLines(out, 3)) {
+		return
+	}
+	for _, node := range c.nodes {
+		code := c.readLocally(node.Name, secret)
+		c.expect("revocation-holds", code != success, "after the command had succeeded, %s gave a local read", node.Name)
+	}
+}
+
+func (c *Case) readLocally(node, token string) (code string) {
+	return c.call(node, token, "MarketService/ReadMarket", localRead(c.markets[0]), nil)
+}
+
+func localRead(market string) string {
+	return fmt.Sprintf(`{"market":%q,"consistency":"CONSISTENCY_LOCAL"}`, market)
+}
+
+// longCut leaves a region cut off while a token is revoked. After a minute it must show no bet to any token.
+func longCut(c *Case) {
+	secret := c.newToken("leaked", "admin")
+	bet := c.bet("south-1", c.markets[0], 5)
+	c.whole()
+	stop := c.wallet()
+	if !c.Planted {
+		c.faults("cut south")
+	}
+	cut := time.Now()
+	c.tryToRevoke("leaked", c.named("south"))
+	time.Sleep(time.Until(cut.Add(time.Duration(c.Seconds) * time.Second)))
+	for _, i := range c.named("south") {
+		for _, token := range []string{secret, c.admin} {
+			node := c.nodes[i].Name
+			retry := c.call(node, token, "BetService/PlaceBet", betJSON(c.markets[0], bet.Record.RequestId, 5), nil)
+			read := c.readLocally(node, token)
+			c.expect("cut-off-node-goes-quiet", retry != success && read != success, "after %v, %s answered a retry with %s and a local read with %s", time.Since(cut), node, retry, read)
+		}
+	}
+	c.faults("heal")
+	c.whole()
+	stop()
+	c.revokeForGood("leaked", secret)
+	c.audit()
 }
 
 func (c *Case) revokeUnderAStream(name, secret string) {
@@ -162,7 +229,7 @@ func (c *Case) refusedEverywhere(secret, when string) {
 // revokeBehindACut uses a revoked admin token at a node that has not heard, just before that node's links return.
 func (c *Case) revokeBehindACut(name, secret string) {
 	c.faults("cut south-2")
-	c.try("token revoke " + name)
+	c.tryToRevoke(name, c.named("south-2"))
 	var wg sync.WaitGroup
 	for _, call := range [][2]string{
 		{"AccessService/CreateToken", tokenJSON("heir", "admin")},
@@ -244,7 +311,7 @@ func certificates(c *Case) {
 	c.expect("certificates-roll", c.pid("north-1") == pid, "north-1 restarted")
 	c.whole()
 	stop()
-	c.audit(nil)
+	c.audit()
 }
 
 func residentMiB(pid int) int {
@@ -321,5 +388,5 @@ func hostileClients(c *Case) {
 	c.faults("start south-1")
 	c.whole()
 	stop()
-	c.audit(nil)
+	c.audit()
 }

@@ -92,8 +92,19 @@ func copyTree(from, to string) error {
 	return nil
 }
 
-// found installs and starts the nodes that init made.
+// found starts a new cluster, and its ledger.
 func (h *Hosts) found() error {
+	if err := h.launch(); err != nil {
+		return err
+	}
+	if out, err := h.rig.cli(time.Minute, "found"); err != nil {
+		return errors.New("found: " + lastLines(out, 2))
+	}
+	return nil
+}
+
+// launch installs and starts the nodes that init made, with the disks of a restore if there has been one.
+func (h *Hosts) launch() error {
 	for _, node := range h.rig.nodes {
 		if exists(filepath.Join(h.rig.dir, node.Name)) {
 			if err := h.install(node.Name); err != nil {
@@ -131,17 +142,7 @@ func (h *Hosts) byHand(node string) (done func()) {
 }
 
 // add begins `node add`, and returns once that has said what to copy. The result comes when the command ends.
-// The first disk that init left in the operator's folder is erased only if the command refuses to go on with it there.
-func (h *Hosts) add(ctx context.Context, node string) (result <-chan error, begun bool) {
-	result, begun = h.tryAdd(ctx, node)
-	if first := filepath.Join(h.rig.dir, node, "data"); !begun && exists(first) {
-		must(os.RemoveAll(first))
-		return h.tryAdd(ctx, node)
-	}
-	return result, begun
-}
-
-func (h *Hosts) tryAdd(ctx context.Context, node string) (ended <-chan error, begun bool) {
+func (h *Hosts) add(ctx context.Context, node string) (ended <-chan error, begun bool) {
 	cmd := h.rig.command(ctx, "node", "add", node, "--host", h.addresses[node], "--port", fmt.Sprint(h.port), "--peer-port", fmt.Sprint(h.peerPort))
 	out, err := cmd.StdoutPipe()
 	must(err)

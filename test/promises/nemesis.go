@@ -673,7 +673,7 @@ func (n *Nemesis) replace(old int) {
 	}
 }
 
-// recover runs the command that status gives, never with --accept-loss, and wipes the dead nodes that it gave up on, or leaves them their disks.
+// recover runs the command that status gives, never a salvage, and wipes the dead nodes that it gave up on, or leaves them their disks.
 func (n *Nemesis) recover(p *Played, keepDisks bool) error {
 	n.mu.Lock()
 	without, allUp := n.without, n.Frames[len(n.Frames)-1].AllUp

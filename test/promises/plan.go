@@ -26,6 +26,7 @@ type Setup struct {
 	Budget               int  // such a cluster's witness_budget in MiB, if not the default
 	RTT, WitnessRTT      int  // dev's round trips, if not the defaults
 	TLS                  bool
+	Planted              bool   // the case spoils what it does or sees, and so must fail
 	Upgrade              bool   // the cluster begins on the previous release
 	Case                 string // one of cases, which is played instead of steps
 	Seed                 int    // of a case's choices; a fresh one if it is zero
@@ -76,7 +77,7 @@ func (p *Plan) String() string {
 
 func (s *Setup) switches() map[string]*bool {
 	return map[string]*bool{"capped": &s.Capped, "never": &s.Never, "quiet": &s.Quiet, "early": &s.Early,
-		"init": &s.Init, "small-disks": &s.SmallDisks, "real-disks": &s.RealDisks, "second-witness": &s.SecondWitness, "lossy": &s.Lossy, "tls": &s.TLS, "upgrade": &s.Upgrade}
+		"init": &s.Init, "small-disks": &s.SmallDisks, "real-disks": &s.RealDisks, "second-witness": &s.SecondWitness, "lossy": &s.Lossy, "tls": &s.TLS, "upgrade": &s.Upgrade, "planted": &s.Planted}
 }
 
 func secs(t Tick) string { return fmt.Sprintf("%.2f", float64(t)/1e6) }

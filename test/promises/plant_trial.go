@@ -39,7 +39,12 @@ func plantTrial(play func(*Plan, []int, ...string) (dir, output string, status i
 	for name, rules := range map[string][]string{
 		"planted-secrets": {"no-node-exits", "bets-go-on", "doubt-ends-in-10s"},
 		// Its readers see no gap: their cursors are from the ledger that was lost, and get them no further.
-		"planted-loss": {"answer-is-in-ledger", "read-is-a-prefix", "feed-matches-ledger", "cursor-is-honoured", "feed-is-whole", "restore-is-a-prefix"},
+		"planted-loss":     {"answer-is-in-ledger", "read-is-a-prefix", "feed-matches-ledger", "cursor-is-honoured", "feed-is-whole", "restore-is-a-prefix"},
+		"planted-salvage":  append(rulesOf(salvageSpoilings), "given-up-node-is-refused", "given-up-disk-is-kept", "decided-once-in-a-generation"),
+		"planted-founding": {"no-ledger-before-found", "found-only-once", "operator-token-cannot-bet"},
+		"planted-floor":    {"floor-needs-no-operator"},
+		"planted-cut":      {"revoke-waits-for-every-node", "cut-off-node-goes-quiet"},
+		"planted-refusals": {"salvage-refuses", "salvage-goes-ahead"},
 	} {
 		dir, out, _ := run(name)
 		for _, rule := range rules {

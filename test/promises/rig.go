@@ -151,6 +151,48 @@ func (r *Rig) serves(limit time.Duration) bool {
 	})
 }
 
+// owned waits for every shard to have an owner. That is as far as a halted cluster gets.
+func (r *Rig) owned(limit time.Duration) bool {
+	return within(limit, func() bool {
+		shards := r.report().Shards
+		return len(shards) > 0 && !slices.ContainsFunc(shards, func(s ShardReport) bool { return s.Owner == "" || s.Waiting != "" })
+	})
+}
+
+// Report is a part of what `homeward status --json` prints.
+type Report struct {
+	Shards    []ShardReport
+	Diagnosis struct {
+		Remedy struct {
+			Action string
+			Nodes  []string
+		}
+	}
+}
+
+// ShardReport is one of its shards.
+type ShardReport struct{ Owner, Waiting string }
+
+func (r *Rig) report() (report Report) {
+	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+	defer cancel()
+	out, _ := r.command(ctx, "status", "--json").Output() // It is printed whatever the exit status, unless no node answers.
+	_ = json.Unmarshal(out, &report)
+	return report
+}
+
+// tokens reads the generation's first token, and the operator's, from cluster.json.
+func (r *Rig) tokens() (admin, operator string) {
+	text, err := os.ReadFile(filepath.Join(r.dir, "cluster.json"))
+	must(err)
+	var file struct {
+		Token    string
+		Operator string `json:"operator_token"`
+	}
+	must(json.Unmarshal(text, &file))
+	return file.Token, file.Operator
+}
+
 // named gives the nodes that a site, a node or "all" stands for.
 func (r *Rig) named(target string) (found []int) {
 	for i, node := range r.nodes {
