@@ -365,7 +365,9 @@ func rivalOperators(c *Case) {
 		c.insist(vias[0], c.admin, "AccessService/CreateToken", tokenJSON(fmt.Sprint("last-", i), "admin"), out)
 		secrets[i] = out.Secret
 	}
-	c.do("token revoke " + c.lastAdmin(vias[0], "last-0", "last-1") + " --token " + secrets[0])
+	for _, name := range c.administrators(vias[0], "last-0", "last-1") {
+		c.do("token revoke " + name + " --token " + secrets[0])
+	}
 	atBoth(func(i int) string { return secrets[i] }, "AccessService/RevokeToken", func(i int) string { return fmt.Sprintf(`{"name":"last-%d"}`, 1-i) })
 	c.expect("last-admin-stays", atBoth(func(i int) string { return secrets[i] }, "AccessService/ListTokens", func(int) string { return "{}" }) > 0, "two revoked each other")
 }

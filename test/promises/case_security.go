@@ -42,6 +42,7 @@ func tokens(c *Case) {
 	for _, role := range []string{"bets", "trading", "read", "admin"} {
 		secrets[role] = c.newToken("some-"+role, role)
 	}
+	secrets["operator"] = c.operator
 	c.roles(secrets)
 
 	out := new(pb.SetMarketStatusResponse)
@@ -71,10 +72,12 @@ func tokens(c *Case) {
 	c.do("node add north-3")
 	c.expect("actions-are-recorded", strings.Contains(c.do("actions"), "north-3"), "a node was added")
 	c.try("token revoke heir")
-	_, ok := c.try("token revoke " + c.lastAdmin("north-1"))
-	c.expect("last-admin-stays", !ok, "it was revoked")
+	last := c.administrators("north-1")
+	c.do("token revoke " + last[0])
+	_, ok := c.try("token revoke " + last[1])
+	c.expect("last-admin-stays", !ok && len(c.administrators("north-1")) == 1, "of %v, the first was revoked, and then the second", last)
 
-	secrets["first"], secrets["operator"] = c.admin, c.operator
+	secrets["first"] = c.admin
 	eachFile(c.dir, func(path string, text []byte) {
 		operators := filepath.Base(path) == "cluster.json" || filepath.Base(path) == "dev.json"
 		for role, secret := range secrets {
@@ -83,15 +86,18 @@ func tokens(c *Case) {
 	})
 }
 
-// lastAdmin gives the name of the one token that has the role admin, leaving out some.
-func (c *Case) lastAdmin(via string, but ...string) string {
+// administrators gives the names of the tokens that may administer, leaving out some. The operator's comes first.
+func (c *Case) administrators(via string, but ...string) (names []string) {
 	list := new(pb.ListTokensResponse)
 	c.insist(via, c.admin, "AccessService/ListTokens", "{}", list)
-	admins := slices.DeleteFunc(list.Tokens, func(t *pb.Token) bool { return t.Role != "admin" || slices.Contains(but, t.Name) })
-	if len(admins) != 1 {
-		c.abandon(fmt.Errorf("the admin tokens are %v", admins))
+	for _, role := range []string{"operator", "admin"} {
+		for _, t := range list.Tokens {
+			if t.Role == role && !slices.Contains(but, t.Name) {
+				names = append(names, t.Name)
+			}
+		}
 	}
-	return admins[0].Name
+	return names
 }
 
 // roles follows the table in docs/security.md.
@@ -101,7 +107,7 @@ func (c *Case) roles(secrets map[string]string) {
 	for _, call := range []struct{ method, body, roles string }{
 		{"BetService/GetBet", key, "bets trading read"},
 		{"MarketService/ReadMarket", fmt.Sprintf(`{"market":%q}`, market), "bets trading read"},
-		{"ClusterService/GetStatus", "{}", "bets trading read"},
+		{"ClusterService/GetStatus", "{}", "bets trading read operator"},
 		{"BetService/PlaceBet", betJSON(market, "roles", 1), "bets"},
 		{"BetService/ResolveBet", key, "bets"},
 		{"MarketService/CreateMarkets", `{"markets":[{"id":"north.roles","selections":2}]}`, "trading"},
@@ -109,14 +115,14 @@ func (c *Case) roles(secrets map[string]string) {
 		{"MarketService/SetMarketStatuses", `{"changes":[` + c.reopening(market, 99) + `]}`, "trading"},
 		{"MarketService/ListMarkets", "{}", "trading read"},
 		{"MarketService/ListHalts", "{}", "trading read"},
-		{"AccessService/ListTokens", "{}", ""},
-		{"AccessService/ListActions", "{}", ""},
-		{"AccessService/CreateToken", "{}", ""},
-		{"AccessService/RevokeToken", "{}", ""},
-		{"ClusterService/Recover", `{"without":["nobody"]}`, ""},
-		{"ClusterService/Obey", "{}", ""},
-		{"NodeService/RemoveNode", "{}", ""},
-		{"NodeService/EmptyRegion", "{}", ""},
+		{"AccessService/ListTokens", "{}", "operator"},
+		{"AccessService/ListActions", "{}", "operator"},
+		{"AccessService/CreateToken", "{}", "operator"},
+		{"AccessService/RevokeToken", "{}", "operator"},
+		{"ClusterService/Recover", `{"without":["nobody"]}`, "operator"},
+		{"ClusterService/Obey", "{}", "operator"},
+		{"NodeService/RemoveNode", "{}", "operator"},
+		{"NodeService/EmptyRegion", "{}", "operator"},
 	} {
 		node := anyOf(c.nodes[:2*c.Nodes+1]).Name
 		for role, secret := range secrets {

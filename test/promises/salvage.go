@@ -45,7 +45,7 @@ func (c *Case) recoverIfStopped(survivor, without string, salvage func(survivor,
 	}
 	out, ok := c.try("recover --yes --timeout 500ms --wait 12s --without " + without)
 	if refusal := atRisk(out); !ok && refusal != "" {
-		c.expect("status-never-denies-a-loss", !deniesLoss.MatchString(out), "with a salvage ahead: %s", deniesLoss.FindString(out))
+		c.expect("status-never-denies-a-loss", !deniesLoss.MatchString(out) && !knowsOfNone.MatchString(out), "with a salvage ahead: %s", out)
 		return salvage(survivor, without, refusal)
 	}
 	if !ok {
@@ -219,8 +219,9 @@ type Owed struct {
 }
 
 var (
-	deniesLoss = regexp.MustCompile(`(?i)\b(no (\w+ )?(bet|record)s?|nothing) (is|was|are|were|has been|have been) (lost|gone)|no node knows of a lost bet|bets safe\? yes`)
-	admitsLoss = regexp.MustCompile(`(?s)was salvaged.*may be gone`)
+	deniesLoss  = regexp.MustCompile(`(?i)\b(no (\w+ )?(bet|record)s?|nothing) (is|was|are|were|has been|have been) (lost|gone)|bets safe\? yes`)
+	knowsOfNone = regexp.MustCompile(`.*No node knows of a lost bet.*`)
+	admitsLoss  = regexp.MustCompile(`(?s)was salvaged.*may be gone`)
 )
 
 // An expecter tries a rule, as Case.expect does.
@@ -245,8 +246,11 @@ func (s *Salvage) judge(expect expecter) {
 	judgeStatusAfterSalvage(expect, s.Status)
 }
 
+// judgeStatusAfterSalvage lets it say that no node knows of a lost bet only of the time since, in a line that admits the loss.
 func judgeStatusAfterSalvage(expect expecter, status string) {
-	expect("status-never-denies-a-loss", admitsLoss.MatchString(status) && !deniesLoss.MatchString(status), "after a salvage it says %s", lastLines(status, 3))
+	claim := knowsOfNone.FindString(status)
+	bounded := claim == "" || strings.Contains(claim, "Since the salvage") && strings.Contains(claim, "may be gone")
+	expect("status-never-denies-a-loss", admitsLoss.MatchString(status) && !deniesLoss.MatchString(status) && bounded, "after a salvage it says %s", lastLines(status, 3))
 }
 
 var requestID = regexp.MustCompile(`r\d+`)
