@@ -1083,7 +1083,8 @@ definitions:
         format: date-time
         description: |-
           Each shard was kept up to some record, with none missing before it. This is the time of the
-          earliest such record. Bets that were answered after it may have been given up. Absent if no record was kept.
+          earliest such record. Bets that were answered after it may have been given up. Absent if
+          some shard kept no record, since that one is verified through no time at all.
       newestKept:
         type: string
         format: date-time
@@ -1095,6 +1096,16 @@ definitions:
           $ref: '#/definitions/Generation'
         description: The generations that it descends from, oldest first. Those list
           none themselves.
+      shardsWithoutRecords:
+        type: integer
+        format: int64
+        description: How many shards kept no record. Any bet that they ever took was
+          given up.
+      withoutRecords:
+        type: array
+        items:
+          type: string
+        description: Their names. An earlier generation lists none.
     description: Generation names one history of the ledger. Only homeward found,
       salvage and restore make one.
   GenerationKind:

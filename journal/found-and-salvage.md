@@ -29,11 +29,13 @@ The cluster keeps only a token's hash, which is in the plan. None of these but t
 
 A survey offers each node the file's token, the operator's, and every held one, until one is accepted. So `status` sees a cluster that is half way between two generations, and says to run the command again.
 
-## Two wrong guesses
+## Wrong guesses
 
 - **The survey first counted every voter's log** as one that a recovery could keep. But no election takes the log of a voter that has lost its data. With one disk damaged and the witness's put back, `recover` gave up
   entries which the damaged node still knew to be committed. It now refuses, and a salvage keeps that log. `TestTheLogOfAVoterThatHasLostItsDataMakesNoRecoverySafe` plays it.
 - **"Verified through" first came from each ledger.** After a restart a ledger has applied only up to its saved commit index, so sound disks showed an early time, or none. The nodes now read the end of the log.
+- **One time stood for all shards.** `recover` gave the newest, which hid shards whose disks were old. A salvage gave the oldest, but passed over shards that kept nothing. Now `recover` lists each, and a shard with no record is named.
+- **The latest generation was always the one to keep.** When only the witness was left of it, the status said to empty the region that held the last ledger. It now says to empty the witness, and salvage again.
 
 ## Which generation is the cluster?
 

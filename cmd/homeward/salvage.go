@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -71,17 +70,14 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	table := newColumns(w)
 	fmt.Fprintln(table, "SHARD\tENTRIES\tVERIFIED THROUGH\tKNOWN TO BE GONE")
 	for _, s := range plan.Shards {
-		through, gone := "no record", "-"
-		if s.Through != 0 {
-			through = time.UnixMicro(int64(s.Through)).UTC().Format(recordTime)
-		}
+		gone := "-"
 		if s.Missing > 0 {
 			gone = fmt.Sprintf("the next %d", s.Missing)
 		}
-		fmt.Fprintf(table, "%v\t%d\t%s\t%s\n", s.Shard, s.End.Index, through, gone)
+		fmt.Fprintf(table, "%v\t%d\t%s\t%s\n", s.Shard, s.End.Index, describeThrough(s.Through), gone)
 	}
 	table.Flush()
-	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater is given up, and its key can be used again.")
+	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater is given up, and its key can be used again. So is all that a shard with no record ever took.")
 	if len(found.CutOff) > 0 {
 		fmt.Fprintf(w, "\nThese entries are cut off, and will be saved in %s:\n", cutOffFolder)
 	}

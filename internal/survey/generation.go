@@ -59,8 +59,12 @@ func (g Generation) History() (lines []string) {
 
 // Reach says how far a salvage or a restore is known to have kept the ledger.
 func (g Generation) Reach() string {
-	if g.GetVerifiedThrough() == nil {
+	if g.GetNewestKept() == nil {
 		return "No record from before it was kept."
+	}
+	if g.VerifiedThrough == nil {
+		bare := cmp.Or(words.List(g.WithoutRecords), words.Count(int(g.ShardsWithoutRecords), "shard"))
+		return fmt.Sprintf("It kept no record of %s, so any bet that was ever answered there is gone. No other shard is verified beyond %s.", bare, clock(g.NewestKept))
 	}
 	return fmt.Sprintf("The ledger before it is verified through %s on every shard, and through %s on some. Bets that were answered later may be gone.",
 		clock(g.VerifiedThrough), clock(g.NewestKept))
@@ -160,10 +164,27 @@ func (s *Survey) ifGivenUp(silent nodes) string {
 	return fmt.Sprintf(" The salvage gave up %v: first move the data folder aside on any that has not rejoined since, or it will be refused.", givenUp)
 }
 
+// lastLedgers returns the foreign nodes in the regions, if no node there that runs has a ledger of the present generation. They must not be emptied.
+func (s *Survey) lastLedgers() nodes {
+	if len(s.where(func(n *Node) bool { return inRegion(n) && !n.Silent() && !n.isEmpty() })) > 0 {
+		return nil
+	}
+	return s.where(func(n *Node) bool { return inRegion(n) && n.Foreign })
+}
+
+// fallBack advises on a generation that only the witness is left of, beside a region's ledger of another.
+func (s *Survey) fallBack(ledgers nodes) (Answer, Remedy) {
+	witnesses := s.where(func(n *Node) bool { return n.Answered() && !n.isEmpty() })
+	return Answer{
+		fmt.Sprintf("Start a node in a region that has a disk of generation %s, and do not empty %v", s.Generation.ID(), ledgers),
+		fmt.Sprintf("If there is none, the only ledger left is on %v, and is of another generation. To go on from that, stop %v, move each data folder aside, start again, and look again.", ledgers, witnesses),
+	}, Remedy{Empty, witnesses.names()}
+}
+
 // nodesForeign is for nodes that a salvage or a restore left behind, and that have come back with their disks.
 func (e examination) nodesForeign() []Trouble {
 	foreign := e.where(func(n *Node) bool { return n.Foreign && n.next.GetId() != e.Generation.ID() })
-	if len(foreign) == 0 {
+	if len(foreign) == 0 || len(e.lastLedgers()) > 0 {
 		return nil
 	}
 	t := Trouble{

@@ -109,3 +109,30 @@ func TestANodeOfAReleaseBeforeGenerationsIsNotTakenForAnEmptyOne(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAShardThatKeptNoRecordIsVerifiedThroughNoTime(t *testing.T) {
+	g := salvaged()
+	g.VerifiedThrough, g.ShardsWithoutRecords = nil, 2
+	for want, names := range map[string][]string{"no record of north/0 and south/0": {"north/0", "south/0"}, "no record of 2 shards": nil} {
+		g.WithoutRecords = names
+		if reach := (Generation{g}).Reach(); !strings.Contains(reach, want) || strings.Contains(reach, "verified through") {
+			t.Errorf("it says: %s", reach)
+		}
+	}
+}
+
+// South's disks were put back to the copy that was taken before the salvage. Only the witness is of the new generation.
+func TestTheOnlyLedgerIsNeverToBeEmptied(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.Kill("north") })
+	statuses[2].Generation = salvaged()
+	d := Of(statuses...).Diagnose(false)
+	for _, trouble := range d.Troubles {
+		if trouble.Remedy.Action != "" && fmt.Sprint(trouble.Remedy) != "{empty [witness-1]}" {
+			t.Errorf("it advises: %v", trouble.Do)
+		}
+	}
+	statuses[2].Generation, statuses[2].Replicas = nil, nil
+	if next := Of(statuses...).Remedy(); d.Remedy.Action != Empty || next.Command() != "homeward salvage --without north,witness-1" {
+		t.Errorf("it advises %v, and then %v", d.Remedy, next)
+	}
+}

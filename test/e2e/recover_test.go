@@ -99,8 +99,10 @@ func TestARecoveryOnOldDisksClaimsOnlyWhatItVerified(t *testing.T) {
 		out, _ = harness.Homeward(t, "recover", "--without", "south-1", "--cluster", oldFile)
 		return mentions(out, "these disks are old", "not confirmed")
 	})
-	_, rest, _ := strings.Cut(out, "verified through ")
-	through, err := time.Parse("2006-01-02 15:04:05.000", strings.Split(rest, " UTC")[0])
+	_, table, _ := strings.Cut(out, "VERIFIED THROUGH")
+	_, row, _ := strings.Cut(table, shardOf(derby).String())
+	through, err := time.Parse("2006-01-02 15:04:05.000", strings.TrimSpace(strings.Split(row, " UTC")[0]))
+	must(t, expect(strings.Count(table, " UTC") == len(markets), "not every shard has a time of its own:\n%s", out))
 	must(t, err)
 	if through.Before(kept.DecidedAt.AsTime().Truncate(time.Millisecond)) || !through.Before(forgotten.DecidedAt.AsTime()) {
 		t.Errorf("the disks have a bet of %v and lack one of %v, but are verified through %v", kept.DecidedAt.AsTime(), forgotten.DecidedAt.AsTime(), through)

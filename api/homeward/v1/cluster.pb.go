@@ -570,14 +570,19 @@ type Generation struct {
 	// The halt that it began with, if any.
 	Halt string `protobuf:"bytes,5,opt,name=halt,proto3" json:"halt,omitempty"`
 	// Each shard was kept up to some record, with none missing before it. This is the time of the
-	// earliest such record. Bets that were answered after it may have been given up. Absent if no record was kept.
+	// earliest such record. Bets that were answered after it may have been given up. Absent if
+	// some shard kept no record, since that one is verified through no time at all.
 	VerifiedThrough *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=verified_through,json=verifiedThrough,proto3" json:"verified_through,omitempty"`
 	// The time of the latest such record.
 	NewestKept *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=newest_kept,json=newestKept,proto3" json:"newest_kept,omitempty"`
 	// The generations that it descends from, oldest first. Those list none themselves.
-	Earlier       []*Generation `protobuf:"bytes,8,rep,name=earlier,proto3" json:"earlier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Earlier []*Generation `protobuf:"bytes,8,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// How many shards kept no record. Any bet that they ever took was given up.
+	ShardsWithoutRecords uint32 `protobuf:"varint,9,opt,name=shards_without_records,json=shardsWithoutRecords,proto3" json:"shards_without_records,omitempty"`
+	// Their names. An earlier generation lists none.
+	WithoutRecords []string `protobuf:"bytes,10,rep,name=without_records,json=withoutRecords,proto3" json:"without_records,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Generation) Reset() {
@@ -662,6 +667,20 @@ func (x *Generation) GetNewestKept() *timestamppb.Timestamp {
 func (x *Generation) GetEarlier() []*Generation {
 	if x != nil {
 		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Generation) GetShardsWithoutRecords() uint32 {
+	if x != nil {
+		return x.ShardsWithoutRecords
+	}
+	return 0
+}
+
+func (x *Generation) GetWithoutRecords() []string {
+	if x != nil {
+		return x.WithoutRecords
 	}
 	return nil
 }
@@ -1945,7 +1964,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x18\x1f \x01(\v2\x17.homeward.v1.GenerationR\n" +
 	"generation\x12@\n" +
 	"\x0fnext_generation\x18  \x01(\v2\x17.homeward.v1.GenerationR\x0enextGeneration\x12\x18\n" +
-	"\astopped\x18! \x01(\bR\astopped\"\xe7\x02\n" +
+	"\astopped\x18! \x01(\bR\astopped\"\xc6\x03\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
@@ -1956,7 +1975,10 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x10verified_through\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0fverifiedThrough\x12;\n" +
 	"\vnewest_kept\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"newestKept\x121\n" +
-	"\aearlier\x18\b \x03(\v2\x17.homeward.v1.GenerationR\aearlier\"U\n" +
+	"\aearlier\x18\b \x03(\v2\x17.homeward.v1.GenerationR\aearlier\x124\n" +
+	"\x16shards_without_records\x18\t \x01(\rR\x14shardsWithoutRecords\x12'\n" +
+	"\x0fwithout_records\x18\n" +
+	" \x03(\tR\x0ewithoutRecords\"U\n" +
 	"\bProtocol\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\rR\ainForce\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\rR\x06oldest\x12\x16\n" +

@@ -359,6 +359,20 @@ func (m *Generation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WithoutRecords) > 0 {
+		for iNdEx := len(m.WithoutRecords) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WithoutRecords[iNdEx])
+			copy(dAtA[i:], m.WithoutRecords[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WithoutRecords[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if m.ShardsWithoutRecords != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsWithoutRecords))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Earlier) > 0 {
 		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Earlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1688,6 +1702,15 @@ func (m *Generation) SizeVT() (n int) {
 	if len(m.Earlier) > 0 {
 		for _, e := range m.Earlier {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ShardsWithoutRecords != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardsWithoutRecords))
+	}
+	if len(m.WithoutRecords) > 0 {
+		for _, s := range m.WithoutRecords {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3239,6 +3262,57 @@ func (m *Generation) UnmarshalVT(dAtA []byte) error {
 			if err := m.Earlier[len(m.Earlier)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardsWithoutRecords", wireType)
+			}
+			m.ShardsWithoutRecords = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardsWithoutRecords |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutRecords", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WithoutRecords = append(m.WithoutRecords, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

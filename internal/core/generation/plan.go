@@ -46,6 +46,8 @@ type Summary struct {
 	Seed       uint64              `json:",omitzero"`  // Random, so that no two plans are the same.
 	// Through and Newest are the earliest and the latest ShardPlan.Through that is not zero.
 	Through, Newest ledger.Micros `json:",omitzero"`
+	// Bare counts the shards for which it is zero. Nothing is known of what those held, so Through does not speak for them.
+	Bare int `json:",omitzero"`
 }
 
 // Kind says how a generation began. The words are stored.
@@ -159,6 +161,8 @@ func (p *Plan) seal() *Plan {
 	for _, s := range p.Shards {
 		if s.Through != 0 {
 			p.Through, p.Newest = min(cmp.Or(p.Through, s.Through), s.Through), max(p.Newest, s.Through)
+		} else {
+			p.Bare++
 		}
 	}
 	p.Generation = hashOf(mustMarshal(p))

@@ -261,9 +261,9 @@ func idOf(name string) topology.NodeID {
 	return id
 }
 
-// VerifiedThrough returns the time of the newest record that any node can read in a stopped shard, or zero. If
-// the disks have all been put back to an earlier copy, only the operator can tell, by knowing of a later one.
-func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey) (newest time.Time) {
+// VerifiedThrough returns, for each stopped shard, the time of the newest record that any node can read there, or zero.
+// If a shard's disks have all been put back to an earlier copy, only the operator can tell, by knowing of a later one.
+func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey) map[string]ledger.Micros {
 	logs, shards := s.StoppedLogs(), make(map[string]topology.ShardID)
 	for _, id := range topology.Shards(len(s.Shards) / 2) {
 		shards[id.String()] = id
@@ -279,10 +279,9 @@ func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey) (newest
 		})
 	}
 	_ = asking.Wait()
-	for _, reply := range replies {
-		if at := time.UnixMicro(int64(reply.Newest)).UTC(); reply.Newest != 0 && at.After(newest) {
-			newest = at
-		}
+	newest := make(map[string]ledger.Micros)
+	for i, log := range logs {
+		newest[log.Shard] = max(newest[log.Shard], replies[i].Newest)
 	}
 	return newest
 }

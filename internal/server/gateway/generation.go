@@ -49,14 +49,23 @@ func encodeGeneration(plan *generation.Plan) *pb.Generation {
 	}
 	m := encodeSummary(plan.Summary)
 	m.Halt, m.Earlier = string(plan.Halt), each(plan.Earlier, encodeSummary)
+	for _, s := range plan.Shards {
+		if s.Through == 0 {
+			m.WithoutRecords = append(m.WithoutRecords, s.Shard.String())
+		}
+	}
 	return m
 }
 
 func encodeSummary(g generation.Summary) *pb.Generation {
-	return &pb.Generation{
+	m := &pb.Generation{
 		Id: g.Generation.String(), Kind: generationKinds[g.Kind], MadeAt: timeIfAny(g.At), Without: each(g.Without, nodeName),
-		VerifiedThrough: timeIfAny(g.Through), NewestKept: timeIfAny(g.Newest),
+		NewestKept: timeIfAny(g.Newest), ShardsWithoutRecords: uint32(g.Bare),
 	}
+	if g.Bare == 0 {
+		m.VerifiedThrough = timeIfAny(g.Through)
+	}
+	return m
 }
 
 func timeIfAny(at ledger.Micros) *timestamppb.Timestamp {

@@ -149,6 +149,12 @@ func TestTheStatusTellsOfGenerations(t *testing.T) {
 	if !proto.Equal(m.Generation, want) || m.Peers[0].OtherGeneration != "" || m.Peers[1].OtherGeneration != want.Earlier[0].Id {
 		t.Errorf("got %v", m)
 	}
+
+	bare := &generation.Plan{Summary: salvaged, Shards: []generation.ShardPlan{{Shard: topology.Shards(1)[0]}}}
+	bare.Bare = 1
+	if g := encodeGeneration(bare); g.VerifiedThrough != nil || !slices.Equal(g.WithoutRecords, []string{"north/0"}) {
+		t.Errorf("with a shard that kept no record, got %v", g)
+	}
 }
 
 func TestRecover(t *testing.T) {
