@@ -21,9 +21,11 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-func (c *Case) newToken(name, role string) string {
+func (c *Case) newToken(name, role string) string { return c.newTokenAt("north-1", name, role) }
+
+func (c *Case) newTokenAt(node, name, role string) string {
 	out := new(pb.CreateTokenResponse)
-	if code := c.insist("north-1", c.admin, "AccessService/CreateToken", tokenJSON(name, role), out); code != success {
+	if code := c.insist(node, c.admin, "AccessService/CreateToken", tokenJSON(name, role), out); code != success {
 		c.abandon(fmt.Errorf("creating the token %s: %s", name, code))
 	}
 	return out.Secret
@@ -40,6 +42,7 @@ func tokens(c *Case) {
 	for _, role := range []string{"bets", "trading", "read", "admin"} {
 		secrets[role] = c.newToken("some-"+role, role)
 	}
+	secrets["operator"] = c.operator
 	c.roles(secrets)
 
 	out := new(pb.SetMarketStatusResponse)
@@ -60,7 +63,7 @@ func tokens(c *Case) {
 	c.refusedEverywhere(secrets["admin"], "after every node had restarted")
 	c.whole()
 	stop()
-	c.audit(nil)
+	c.audit()
 
 	actions := c.do("actions")
 	for _, action := range []string{`created\s+some-bets`, `created\s+some-admin`, `revoked\s+some-bets`, `revoked\s+some-admin`} {
@@ -69,8 +72,10 @@ func tokens(c *Case) {
 	c.do("node add north-3")
 	c.expect("actions-are-recorded", strings.Contains(c.do("actions"), "north-3"), "a node was added")
 	c.try("token revoke heir")
-	_, ok := c.try("token revoke " + regexp.MustCompile(`init-\w+`).FindString(actions))
-	c.expect("last-admin-stays", !ok, "it was revoked")
+	last := c.administrators("north-1")
+	c.do("token revoke " + last[0])
+	_, ok := c.try("token revoke " + last[1])
+	c.expect("last-admin-stays", !ok && len(c.administrators("north-1")) == 1, "of %v, the first was revoked, and then the second", last)
 
 	secrets["first"] = c.admin
 	eachFile(c.dir, func(path string, text []byte) {
@@ -81,6 +86,20 @@ func tokens(c *Case) {
 	})
 }
 
+// administrators gives the names of the tokens that may administer, leaving out some. The operator's comes first.
+func (c *Case) administrators(via string, but ...string) (names []string) {
+	list := new(pb.ListTokensResponse)
+	c.insist(via, c.admin, "AccessService/ListTokens", "{}", list)
+	for _, role := range []string{"operator", "admin"} {
+		for _, t := range list.Tokens {
+			if t.Role == role && !slices.Contains(but, t.Name) {
+				names = append(names, t.Name)
+			}
+		}
+	}
+	return names
+}
+
 // roles follows the table in docs/security.md.
 func (c *Case) roles(secrets map[string]string) {
 	market := c.markets[0]
@@ -88,7 +107,7 @@ func (c *Case) roles(secrets map[string]string) {
 	for _, call := range []struct{ method, body, roles string }{
 		{"BetService/GetBet", key, "bets trading read"},
 		{"MarketService/ReadMarket", fmt.Sprintf(`{"market":%q}`, market), "bets trading read"},
-		{"ClusterService/GetStatus", "{}", "bets trading read"},
+		{"ClusterService/GetStatus", "{}", "bets trading read operator"},
 		{"BetService/PlaceBet", betJSON(market, "roles", 1), "bets"},
 		{"BetService/ResolveBet", key, "bets"},
 		{"MarketService/CreateMarkets", `{"markets":[{"id":"north.roles","selections":2}]}`, "trading"},
@@ -96,13 +115,14 @@ func (c *Case) roles(secrets map[string]string) {
 		{"MarketService/SetMarketStatuses", `{"changes":[` + c.reopening(market, 99) + `]}`, "trading"},
 		{"MarketService/ListMarkets", "{}", "trading read"},
 		{"MarketService/ListHalts", "{}", "trading read"},
-		{"AccessService/ListTokens", "{}", ""},
-		{"AccessService/ListActions", "{}", ""},
-		{"AccessService/CreateToken", "{}", ""},
-		{"AccessService/RevokeToken", "{}", ""},
-		{"ClusterService/Recover", `{"without":["nobody"]}`, ""},
-		{"NodeService/RemoveNode", "{}", ""},
-		{"NodeService/EmptyRegion", "{}", ""},
+		{"AccessService/ListTokens", "{}", "operator"},
+		{"AccessService/ListActions", "{}", "operator"},
+		{"AccessService/CreateToken", "{}", "operator"},
+		{"AccessService/RevokeToken", "{}", "operator"},
+		{"ClusterService/Recover", `{"without":["nobody"]}`, "operator"},
+		{"ClusterService/Obey", "{}", "operator"},
+		{"NodeService/RemoveNode", "{}", "operator"},
+		{"NodeService/EmptyRegion", "{}", "operator"},
 	} {
 		node := anyOf(c.nodes[:2*c.Nodes+1]).Name
 		for role, secret := range secrets {
@@ -122,9 +142,62 @@ func (c *Case) roles(secrets map[string]string) {
 }
 
 // tryToRevoke reports whether the command has promised that no node takes a write from the token, as it may without every node.
-func (c *Case) tryToRevoke(name string) bool {
+// While some nodes are away, it must fail and name them.
+func (c *Case) tryToRevoke(name string, away []int) bool {
 	out, ok := c.try("token revoke " + name)
-	return ok || strings.Contains(out, "No node takes a bet or a change")
+	promised := strings.Contains(out, "No node takes a bet or a change")
+	for _, i := range away {
+		named := strings.Contains(out, c.nodes[i].Name)
+		c.expect("revoke-waits-for-every-node", !ok && (named || !promised), "with %s away, it exited 0=%v: %s", c.nodes[i].Name, ok, lastLines(out, 3))
+	}
+	return ok || promised
+}
+
+// revokeForGood runs the command again, in a cluster that is whole. It must succeed, and no node may then show the token a bet.
+func (c *Case) revokeForGood(name, secret string) {
+	out, ok := c.try("token revoke " + name)
+	if !c.expect("revoke-waits-for-every-node", ok, "with every node back: %s", lastLines(out, 3)) {
+		return
+	}
+	for _, node := range c.nodes {
+		code := c.readLocally(node.Name, secret)
+		c.expect("revocation-holds", code != success, "after the command had succeeded, %s gave a local read", node.Name)
+	}
+}
+
+func (c *Case) readLocally(node, token string) (code string) {
+	return c.call(node, token, "MarketService/ReadMarket", localRead(c.markets[0]), nil)
+}
+
+func localRead(market string) string {
+	return fmt.Sprintf(`{"market":%q,"consistency":"CONSISTENCY_LOCAL"}`, market)
+}
+
+// longCut leaves a region cut off while a token is revoked. After a minute it must show no bet to any token.
+func longCut(c *Case) {
+	secret := c.newToken("leaked", "admin")
+	bet := c.bet("south-1", c.markets[0], 5)
+	c.whole()
+	stop := c.wallet()
+	if !c.Planted {
+		c.faults("cut south")
+	}
+	cut := time.Now()
+	c.tryToRevoke("leaked", c.named("south"))
+	time.Sleep(time.Until(cut.Add(time.Duration(c.Seconds) * time.Second)))
+	for _, i := range c.named("south") {
+		for _, token := range []string{secret, c.admin} {
+			node := c.nodes[i].Name
+			retry := c.call(node, token, "BetService/PlaceBet", betJSON(c.markets[0], bet.Record.RequestId, 5), nil)
+			read := c.readLocally(node, token)
+			c.expect("cut-off-node-goes-quiet", retry != success && read != success, "after %v, %s answered a retry with %s and a local read with %s", time.Since(cut), node, retry, read)
+		}
+	}
+	c.faults("heal")
+	c.whole()
+	stop()
+	c.revokeForGood("leaked", secret)
+	c.audit()
 }
 
 func (c *Case) revokeUnderAStream(name, secret string) {
@@ -162,7 +235,7 @@ func (c *Case) refusedEverywhere(secret, when string) {
 // revokeBehindACut uses a revoked admin token at a node that has not heard, just before that node's links return.
 func (c *Case) revokeBehindACut(name, secret string) {
 	c.faults("cut south-2")
-	c.try("token revoke " + name)
+	c.tryToRevoke(name, c.named("south-2"))
 	var wg sync.WaitGroup
 	for _, call := range [][2]string{
 		{"AccessService/CreateToken", tokenJSON("heir", "admin")},
@@ -244,7 +317,7 @@ func certificates(c *Case) {
 	c.expect("certificates-roll", c.pid("north-1") == pid, "north-1 restarted")
 	c.whole()
 	stop()
-	c.audit(nil)
+	c.audit()
 }
 
 func residentMiB(pid int) int {
@@ -321,5 +394,5 @@ func hostileClients(c *Case) {
 	c.faults("start south-1")
 	c.whole()
 	stop()
-	c.audit(nil)
+	c.audit()
 }
