@@ -8,6 +8,9 @@ It takes bad disks in both regions at once, at the same entry. Bets go on at fir
 With one copy a region, each restart of another node then leaves no safe majority, and the shard stops with all its markets. It asks for `homeward recover --without` the empty node, which loses nothing and starts it again.
 With two copies a region it bears one restart at a time.
 
+A salvage meets it with one bad disk, if that has the only log that is left. It names the entries that the nodes have found before it asks.
+If the operator goes on, the other shards start, and that one stays stopped, since no empty node can catch up. To refuse outright would hold the sound shards too, and to end the log before the entry could give up years of bets.
+
 A replica also waits at the entry if it must replay it: because it lost that part of its index,
 or because the entry was after its last checkpoint and it stopped before it had found the rot.
 

@@ -31,8 +31,8 @@ type Command struct {
 // Survey is what a run has found beside its plan.
 type Survey struct {
 	CutOff []CutOff
-	// StillRunning are the nodes that are given up, and yet answer with a ledger. Nothing in the new generation can stop them.
-	StillRunning []topology.NodeID
+	// Unreadable are kept entries that are known to have rotted on every remaining disk. No empty node can catch up past them.
+	Unreadable []Hole
 }
 
 type answer struct {
@@ -56,7 +56,7 @@ func (c *Command) Found() (*Plan, error) {
 func (c *Command) Salvage() (*Plan, error) { return c.run(KindSalvaged, c.planSalvage) }
 
 func (c *Command) run(kind Kind, makePlan func() (*Plan, []verdict, error)) (_ *Plan, err error) {
-	taking, survey, err := c.peek(kind)
+	taking, err := c.peek(kind)
 	if err != nil {
 		return nil, err
 	}
@@ -77,8 +77,9 @@ func (c *Command) run(kind Kind, makePlan func() (*Plan, []verdict, error)) (_ *
 	if err != nil {
 		return nil, err
 	}
+	var survey Survey
 	for _, v := range verdicts {
-		survey.CutOff = append(survey.CutOff, v.cutOff...)
+		survey.CutOff, survey.Unreadable = append(survey.CutOff, v.cutOff...), append(survey.Unreadable, v.unreadable...)
 	}
 	if err := c.Agree(plan, survey); err != nil {
 		return nil, err
@@ -103,27 +104,25 @@ func (c *Command) run(kind Kind, makePlan func() (*Plan, []verdict, error)) (_ *
 }
 
 // peek returns the nodes to stop. It refuses what it can now, since stopping them stops every shard.
-func (c *Command) peek(kind Kind) (taking []topology.NodeID, survey Survey, err error) {
+func (c *Command) peek(kind Kind) (taking []topology.NodeID, err error) {
 	var all []answer
 	for _, n := range c.Nodes {
 		reply, err := c.call(n, Request{Step: Peek})
 		if err != nil {
-			return nil, survey, err
+			return nil, err
 		}
 		all = append(all, answer{n, reply})
 	}
 	unfinished := unfinishedPlan(all)
 	all = slices.DeleteFunc(all, func(a answer) bool {
 		givenUp := slices.Contains(c.Without, a.node) && a.Current != nil && a.Current.Name() != unfinished.Name()
-		if givenUp {
-			survey.StillRunning = append(survey.StillRunning, a.node)
-		} else {
+		if !givenUp {
 			taking = append(taking, a.node)
 		}
 		return givenUp
 	})
 	_, err = admit(kind, all)
-	return taking, survey, err
+	return taking, err
 }
 
 // unfinishedPlan returns one that some node has applied, and another has only saved. Every signer has then saved it.
@@ -193,7 +192,7 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 			if len(a.Holdings) != len(shards) {
 				return nil, nil, fmt.Errorf("%v has %d shards, and %v has %d: give every node the same file", a.node, len(a.Holdings), c.stopped[0].node, len(shards))
 			}
-			logs = append(logs, held{node: a.node, Holding: a.Holdings[slot]})
+			logs = append(logs, held{a.node, a.Holdings[slot], indexesIn(a.Holes, shards[slot])})
 			newest = max(newest, a.Holdings[slot].Epoch)
 		}
 		v, err := c.judgeReadable(shards[slot], rank, logs)

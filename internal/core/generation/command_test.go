@@ -84,7 +84,13 @@ func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
 			}
 		}
 		empty := shard.Holding{Base: shard.Root, Committed: shard.Root, End: shard.Root}
-		return Reply{Saved: f.Saved, Cluster: cluster, Self: registry.Node{ID: id}, Registry: parent.Registry, Holdings: []shard.Holding{h, empty}}, nil
+		reply := Reply{Saved: f.Saved, Cluster: cluster, Self: registry.Node{ID: id}, Registry: parent.Registry, Holdings: []shard.Holding{h, empty}}
+		for _, index := range f.rotted {
+			if id.Site().IsRegion() { // A witness's is found only by reading.
+				reply.Holes = append(reply.Holes, Hole{first, index, index})
+			}
+		}
+		return reply, nil
 	case req.Run != f.run:
 		return Reply{}, errors.New("another run has stopped it")
 	case req.Step == Release:
@@ -147,6 +153,10 @@ func TestWhatASalvageKeeps(t *testing.T) {
 			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [ 1 | ! 1 1"}, "2 of epoch 1, cut witness-1 3-4 beyond a gap"},
 		"all of it, if a full replica has that entry": {
 			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [ ! 1 1 1 |"}, "4 of epoch 1"},
+		"a rotten entry that another disk can mend": {
+			map[topology.NodeID]string{s1: "1 ! 1 1 |", s2: "1 1 |", w1: "1 1 1 ["}, "3 of epoch 1"},
+		"and those that none can, of which the operator is told": {
+			map[topology.NodeID]string{s1: "1 ! 1 ! 1 1 |", s2: "1 ! 1 |", w1: "1 1 1 [ 1"}, "4 of epoch 1, 2-3 unreadable"},
 		"a former voter's log": {
 			map[topology.NodeID]string{s1: "-", s2: "-", s3: "1 1 |", w1: "-"}, "2 of epoch 1, restarts [witness-1], seats south-3"},
 		"no choice between two ledgers": {
@@ -167,6 +177,9 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		cmd, kept, cuts := fs.command(1), 0, ""
 		cmd.Keep = func(_ CutOff, entries []shard.Entry) error { kept += len(entries); return nil }
 		cmd.Agree = func(_ *Plan, s Survey) error {
+			for _, h := range s.Unreadable {
+				cuts += fmt.Sprintf(", %d-%d unreadable", h.First, h.Last)
+			}
 			for _, cut := range s.CutOff {
 				kept -= int(cut.Last-cut.First+1) - len(fs[cut.Node].rotted)
 				cuts += fmt.Sprintf(", cut %v %d-%d%s", cut.Node, cut.First, cut.Last, map[bool]string{true: " beyond a gap"}[cut.BeyondGap])

@@ -19,7 +19,23 @@ import (
 type held struct {
 	node topology.NodeID
 	shard.Holding
-	rotted []uint64 // The entries of a witness that a run has failed to read, in order.
+	rotted []uint64 // The entries that it is known to be unable to read, in order.
+}
+
+// Hole is a range of one shard's entries that cannot be read.
+type Hole struct {
+	Shard       topology.ShardID
+	First, Last uint64
+}
+
+func indexesIn(holes []Hole, id topology.ShardID) (indexes []uint64) {
+	for _, h := range holes {
+		for index := h.First; h.Shard == id && index <= h.Last; index++ {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
 }
 
 func (h held) atWitness() bool { return !h.node.Site().IsRegion() }
@@ -36,7 +52,7 @@ type part struct {
 // tailAfter returns what a witness can supply after an index, which is up to the first entry that it cannot read.
 func (h held) tailAfter(shared uint64) part {
 	p := part{h, shared + 1, h.End}
-	if i := slices.IndexFunc(h.rotted, func(index uint64) bool { return index > shared }); i >= 0 {
+	if i := slices.IndexFunc(h.rotted, func(index uint64) bool { return index > shared && index <= h.End.Index }); i >= 0 {
 		p.last = shard.Place{Point: h.Point(h.rotted[i] - 1)}
 	}
 	return p
@@ -130,8 +146,9 @@ type CutOff struct {
 // verdict is what becomes of one shard.
 type verdict struct {
 	ShardPlan
-	log    keptLog
-	cutOff []CutOff
+	log        keptLog
+	cutOff     []CutOff
+	unreadable []Hole
 	// claims are the committed places whose points are on the kept log. Their hashes must be too.
 	claims []claim
 }
@@ -154,6 +171,7 @@ func judge(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, e
 			return v, err
 		}
 	}
+	v.findUnreadable(logs)
 	v.Voters = chooseVoters(rank, logs, v.log.holder())
 	missing := slices.DeleteFunc(slices.Clone(v.Voters), func(n topology.NodeID) bool {
 		return slices.ContainsFunc(logs, func(h held) bool { return h.node == n })
@@ -168,6 +186,23 @@ func judge(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, e
 		}
 	}
 	return v, nil
+}
+
+// findUnreadable notes the holes in the holder's log that no other disk can fill.
+func (v *verdict) findUnreadable(logs []held) {
+	for _, index := range v.log[0].rotted {
+		hasCopy := func(h held) bool {
+			_, rotted := slices.BinarySearch(h.rotted, index)
+			return !rotted && index > h.Base.Index && index <= h.End.Index && v.log.holds(h.Point(index))
+		}
+		switch n := len(v.unreadable); {
+		case index > v.log.inPlace() || slices.ContainsFunc(logs, hasCopy):
+		case n > 0 && v.unreadable[n-1].Last+1 == index:
+			v.unreadable[n-1].Last++
+		default:
+			v.unreadable = append(v.unreadable, Hole{v.Shard, index, index})
+		}
+	}
 }
 
 // account notes what the kept log leaves of another.

@@ -49,6 +49,7 @@ type Reply struct {
 	Self        registry.Node        `json:",omitzero"` // With the addresses in its own configuration.
 	Registry    *registry.Registry   `json:",omitempty"`
 	Holdings    []shard.Holding      `json:",omitempty"` // In the order of topology.Shards.
+	Holes       []Hole               `json:",omitempty"` // Those that it has found so far.
 
 	Entries []shard.Entry `json:",omitempty"` // After Read.
 	Damaged bool          `json:",omitzero"`  // In place of Entries, if the first has rotted.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
@@ -60,10 +61,7 @@ type DiskState struct {
 }
 
 // Hole is a range of one shard's entries that cannot be read.
-type Hole struct {
-	Shard       topology.ShardID
-	First, Last uint64
-}
+type Hole = generation.Hole
 
 type copies struct {
 	shard   topology.ShardID

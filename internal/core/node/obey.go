@@ -136,6 +136,7 @@ func (f *fence) describeHoldings(run uint64) (generation.Reply, error) {
 	reply := generation.Reply{
 		Saved: n.lineage.Saved, Cluster: n.cfg.cluster(), Incarnation: n.disk.state.Incarnation,
 		Self: registry.Node{ID: n.cfg.Self, URL: own.URL, PeerAddress: own.Peer}, Registry: n.registrar.newest,
+		Holes: n.disk.state.Holes,
 	}
 	for _, r := range n.replicas {
 		reply.Holdings = append(reply.Holdings, r.Upkeep().Holding())
@@ -192,6 +193,9 @@ func (f *fence) applyPlan(req generation.Request) error {
 func newestRecord(disk Disk, req generation.Request) (ledger.Micros, error) {
 	return generation.NewestRecord(req.First, req.Last, func(index uint64) (shard.Entry, error) {
 		entries, err := disk.Entries(req.Shard, index, index, generation.MaxReadBytes)
+		if shard.Rotted(err) {
+			return shard.Entry{}, nil // It dates nothing.
+		}
 		if len(entries) == 0 {
 			return shard.Entry{}, cmp.Or(err, fmt.Errorf("this node has no entry %d of shard %v", index, req.Shard))
 		}
