@@ -1,5 +1,7 @@
 package main
 
+import "strings"
+
 // bug replaces one piece of text in one file under internal.
 type bug struct{ name, file, old, new string }
 
@@ -7,6 +9,11 @@ type bug struct{ name, file, old, new string }
 type tests struct{ pkg, pattern string }
 
 func script(name string) tests { return tests{"lab/sim", "TestScripts/^" + name + "$"} }
+
+// loss names a story of the simulator's table by its first words.
+func loss(name string) tests {
+	return tests{"lab/sim", "TestLosses/^" + strings.ReplaceAll(name, " ", "_")}
+}
 
 // caughtBy lists the bugs that seeds would not find soon, or whose harm the referee cannot
 // tell from a fault's.
@@ -56,6 +63,23 @@ var caughtBy = map[string]tests{
 	"Write back where a sync is due":                {"storage/files", "TestASyncReachesTheKernel"},
 	"Let the last market of a batch answer for all": {"server/gateway", "TestCreateMarketsIsUndecided"},
 	"Drop a lost cursor's flag between nodes":       {"server/feed", "TestEveryNodeRefuses"},
+
+	"Let a wiped voter win a recovery":                      {"core/lease", "TestMandates"},
+	"Vote for a log that is short of the floor":             loss("only an emptied replica's floor"),
+	"Count an emptied replica again without a floor":        loss("only an emptied replica's floor"),
+	"Never give an emptied replica a floor":                 {"core/shard", "TestAnEmptiedReplicaTakes"},
+	"Let a stopped node go on replicating":                  {"core/node", "TestAStoppedOwnerTakesNoPart"},
+	"Obey a run after another has stopped the node":         {"core/node", "TestANodeObeysOnlyTheRun"},
+	"Make a new plan beside one that has been applied":      {"core/generation", "TestRunsThatDieAtAnyStep"},
+	"Salvage without the witness's tail":                    loss("only the witness has the last bet"),
+	"Salvage the longest log, whatever its epoch":           loss("a deposed owner's tail is longer"),
+	"Hand over nothing that a salvage cuts off":             loss("a deposed owner's tail is longer"),
+	"Restart a witness at the end of a salvaged log":        loss("a tail that only one disk ever had"),
+	"Enter a generation without its floor":                  {"core/shard", "TestHowEachReplicaEnters"},
+	"Keep the old tokens through a salvage":                 loss("only the region that is lost knows of a revocation"),
+	"Confirm the registry by a read begun on an empty disk": loss("an empty node is asked to confirm"),
+	"Finish a step of a salvage with entries unwritten":     {"lab/sim", "TestAStarvedNodeSaysWhatItHolds"},
+	"Wait for a node of another generation to come back":    loss("the region that was given up is needed"),
 }
 
 var bugs = []bug{

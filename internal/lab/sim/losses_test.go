@@ -60,6 +60,33 @@ func (s *story) playLoss(script string) {
 	}
 }
 
+// Its turns pass replicas over, and each of those may hold entries that it has yet to write.
+func TestAStarvedNodeSaysWhatItHoldsOnlyOnceThatIsWritten(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	s := &story{T: t, shards: 8}
+	s.play("cluster 1+1+1")
+	s.betOnEveryShard()
+	south := s.nodes("south-1")[0]
+	for range 10 {
+		s.play("run 1s")
+		south.busyFor = 20 * ms
+		s.play("run 300ms")
+		r := s.c.operator.newRun([]*machine{south}, nil)
+		stopped, err := r.call(south.id, generation.Request{Step: generation.Stop, Run: 1})
+		s.must(err)
+		for slot, holding := range stopped.Holdings {
+			if synced := r.stopped[south.id].logs[slot].end(); synced != holding.End.Point {
+				t.Fatalf("it says that its log ends at %v, and its disk has %v", holding.End.Point, synced)
+			}
+		}
+		south.busyFor = 0
+		_, err = r.call(south.id, generation.Request{Step: generation.Release, Run: 1})
+		s.must(err)
+	}
+}
+
 // operate has the commands of a story that only an operator gives.
 func (s *story) operate(verb string, args []string) {
 	o := &s.c.operator
@@ -79,6 +106,12 @@ func (s *story) operate(verb string, args []string) {
 	case "unsalvaged": // Requires that the cluster is still in its first generation.
 		if s.c.inherits() {
 			s.Fatal("it took a salvage")
+		}
+	case "confirm": // NODE for DURATION, again and again
+		d, err := time.ParseDuration(args[2])
+		s.must(err)
+		for end := s.c.now + d; s.c.now < end && s.c.violation == nil; s.c.runFor(20 * ms) {
+			o.confirm(s.nodes(args[0])[0], func(error) {})
 		}
 	case "grant", "revoke", "note", "drain", "remove": // [TOKEN | NODE] at NODE [&]
 		s.amendAt(verb, args)
