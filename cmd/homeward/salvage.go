@@ -78,6 +78,9 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	}
 	table.Flush()
 	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater is given up, and its key can be used again. So is all that a shard with no record ever took.")
+	for _, line := range before.Generation.History() {
+		fmt.Fprintf(w, "\nWhat was given up before stays so. %s\n", line)
+	}
 	if len(found.CutOff) > 0 {
 		fmt.Fprintf(w, "\nThese entries are cut off, and will be saved in %s:\n", cutOffFolder)
 	}
@@ -101,7 +104,7 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 		fmt.Fprintf(w, "\nYou must stop %s for good. Nothing here can, and a node that is only cut off may go on taking bets.\n", words.List(givenUp))
 	}
 	if len(before.Waiting()) == 0 && before.Remedy().Action != survey.Salvage {
-		fmt.Fprintln(w, "\nEvery shard was taking bets, so this salvage is not needed.")
+		fmt.Fprintln(w, "\nEvery shard had an owner, so this salvage is not needed.")
 	} else if remedy := before.Remedy(); remedy.Action == survey.Recover {
 		fmt.Fprintf(w, "\nThis salvage is not needed: %s would do, with no halt and no new tokens.\n", remedy.Command())
 	}

@@ -18,7 +18,7 @@ func (e examination) troubles() []Trouble {
 		return e.unfounded()
 	}
 	found := slices.Concat(
-		e.nodesForeign(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
+		e.nodesForeign(), e.nodesNotAsked(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
 		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
 		e.disksFull(), e.shardsStopped(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
@@ -105,8 +105,22 @@ func (e examination) nodesSilent() []Trouble {
 	}}
 }
 
+// nodesNotAsked is for members without TLS that the operator did not give.
+func (e examination) nodesNotAsked() []Trouble {
+	unasked := e.where(func(n *Node) bool { return n.untrusted })
+	if len(unasked) == 0 {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Warning,
+		Happened: Answer{unasked.saying("was not asked", "were not asked"), "Without TLS, a token goes only to a URL that you gave."},
+		Do:       Answer{"Use the newest cluster.json", "If that lacks a node whose add was interrupted, run homeward node add again."},
+		Alert:    "HomewardNodeDown",
+	}}
+}
+
 func (e examination) nodesHeardOnly() []Trouble {
-	mute := e.where(func(n *Node) bool { return !n.Answered() && n.Heard && n.Slow == "" })
+	mute := e.where(func(n *Node) bool { return !n.Answered() && n.Heard && n.Slow == "" && !n.untrusted })
 	if len(mute) == 0 {
 		return nil
 	}

@@ -73,8 +73,7 @@ func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
 	case req.Step == Peek:
 		return Reply{Saved: f.Saved}, nil
 	case req.Step == Date && req.First > f.base:
-		newest, err := NewestRecord(req.First, req.Last, func(index uint64) (shard.Entry, error) { return f.log[index-1], nil })
-		return Reply{Newest: newest}, err
+		return Reply{Newest: ledger.Micros(req.Last)}, nil // Entry N was decided at time N.
 	case req.Step == Stop:
 		f.run = req.Run
 		h := shard.Holding{Base: f.place(f.base), Committed: f.place(f.committed), End: f.place(uint64(len(f.log)))}
@@ -317,5 +316,12 @@ func TestASavedPlanIsReadBackWhole(t *testing.T) {
 	}
 	if got := fmt.Sprint(plan.Unfilled()); got != "[north-1 north-2]" {
 		t.Errorf("the seats that are not filled are %s", got)
+	}
+}
+
+func TestTheHaltOfAnEarlierSalvageVerifiesNothing(t *testing.T) {
+	f := holding("1 2")
+	if newest, err := NewestRecord(1, 2, func(index uint64) (shard.Entry, error) { return f.log[index-1], nil }); newest != 0 || err != nil {
+		t.Errorf("a log of two openings is verified through %d, with error %v", newest, err)
 	}
 }

@@ -60,11 +60,16 @@ type Reply struct {
 const maxLookBack = 4096
 
 // NewestRecord answers Date. It reads a log back from the end of a range, an entry at a time, until it finds a record.
+// Halts do not count. An earlier salvage wrote one, whose time would pass over the bets that it gave up.
 func NewestRecord(first, last uint64, read func(index uint64) (shard.Entry, error)) (newest ledger.Micros, err error) {
 	for index := last; newest == 0 && err == nil && index >= max(first, 1) && last-index < maxLookBack; index-- {
 		var e shard.Entry
 		if e, err = read(index); err == nil && e.Batch() != nil {
-			err = ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { newest = max(newest, r.DecidedAt) })
+			err = ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) {
+				if !r.IsOfHalt() {
+					newest = max(newest, r.DecidedAt)
+				}
+			})
 		}
 	}
 	return newest, err

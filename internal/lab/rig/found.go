@@ -20,7 +20,7 @@ const unfoundedFile = "unfounded"
 
 // found starts the ledger of a cluster that has never had one. It returns nil if ctx ends, since that is a request to stop.
 func (s *supervisor) found(stop context.Context, c *config.Config) error {
-	if _, err := os.Stat(s.path(unfoundedFile)); err != nil {
+	if _, err := os.Stat(s.path(unfoundedFile)); err != nil || s.opts.mockNodes {
 		return nil
 	}
 	cluster, err := s.access(c)

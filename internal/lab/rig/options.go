@@ -37,6 +37,8 @@ type Options struct {
 	// The round trips between the regions, and from each to the witness. Zero
 	// adds no delay.
 	RTT, WitnessRTT time.Duration
+
+	mockNodes bool // Binary only plays at being a node, for this package's tests, so there is no ledger to found.
 }
 
 // Defaults returns the options of a bare `homeward dev`.

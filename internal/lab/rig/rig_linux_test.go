@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 }
 
 func playSupervisor(args []string) error {
-	var o Options
+	o := Options{mockNodes: true}
 	flags := flag.NewFlagSet("dev", flag.ExitOnError)
 	flags.StringVar(&o.Dir, "dir", "", "")
 	flags.IntVar(&o.Port, "port", 0, "")
@@ -63,6 +63,9 @@ func playNode(path, name string) error {
 	}
 	id, _ := topology.ParseNode(name)
 	self, _ := c.Node(id)
+	if err := errors.Join(os.MkdirAll(self.DataDir, 0o700), os.WriteFile(filepath.Join(self.DataDir, "log"), []byte(strings.Repeat(name, 100)), 0o600)); err != nil {
+		return err
+	}
 	return http.ListenAndServe(self.APIListen, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/crash" {
 			fmt.Println("out of luck")
