@@ -139,6 +139,9 @@ The referee was wrong six times, each with a false alarm. It asked one generatio
 It held a plan against the disks as they were when the operator agreed, although a second run had freed one; such a plan cannot be saved, and it now checks that. It forgot which sites had held an inherited entry. It held a vote to a floor that its replica got while the vote waited for the disk (seed 7843). And one plot
 went on salvaging after a second operator had done so.
 
+**Twenty-one bugs were planted in the new rules,** and `make mutants` catches each. Seeds catch five, within the first 50, and the table's stories seven. Nine need a test of their own. We hunted two of those with 1,200 seeds, in vain:
+a wiped voter that wins a recovery, and a vote for a log that is short of the floor. Within the fault model any majority has another voter with the floor's entry, so that rule matters only beside a second bad disk.
+
 ### Tests that passed by their dice
 Founding draws random numbers, so it dealt every scripted test another run, and six then failed. We played each with other dice, on the commit before any of this too.
 
@@ -385,4 +388,5 @@ the monotonic reading in the driver's starting time: no test steps the clock of 
 - Load. A run has a few thousand calls, so only full disks and slow turns make a node refuse any.
 - Old disks that nobody can notice, and so a second ledger within a generation.
 - Disks of an earlier release, and restores.
+- A salvage from a disk with rot that no peer can heal.
 - The exhaustive model found holes in elections that need several rare steps in a row. Some 70,000 seeds had passed over them.

@@ -351,3 +351,12 @@ func TestNoRecoveryGoesOnWithoutAnEntryThatAnyReplicaKnowsToBeCommitted(t *testi
 		}
 	}
 }
+
+func TestAReplicaAcceptsNoLogThatIsShortOfItsFloor(t *testing.T) {
+	emptied := Standing{Floor: LogEnd{7, 2}}
+	for end, want := range map[LogEnd]bool{{6, 2}: false, {9, 1}: false, {7, 2}: true, {8, 3}: true} {
+		if emptied.Accepts(end) != want {
+			t.Errorf("a log that ends at %v: got %t", end, !want)
+		}
+	}
+}

@@ -432,3 +432,15 @@ func TestABatchFromAnotherClusterChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+// What it has read belongs on the plan's registry. It would be dropped, and yet renew the lease on the plan's first tokens.
+func TestAReadBegunOnAnEmptyDiskConfirmsNothing(t *testing.T) {
+	g := newTestRegistrar(new(fakeDisk))
+	var outcomes []error
+	g.confirm(func(err error) { outcomes = append(outcomes, err) })
+	g.load(generation.Found(g.cfg.cluster(), nil, generation.Occasion{}))
+	g.answer(shard.Answer{Reading: new(shard.Reading)}, confirmGap)
+	if len(outcomes) != 1 || outcomes[0] == nil {
+		t.Errorf("got %v", outcomes)
+	}
+}

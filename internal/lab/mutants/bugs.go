@@ -65,19 +65,19 @@ var caughtBy = map[string]tests{
 	"Drop a lost cursor's flag between nodes":       {"server/feed", "TestEveryNodeRefuses"},
 
 	"Let a wiped voter win a recovery":                      {"core/lease", "TestMandates"},
-	"Vote for a log that is short of the floor":             loss("only an emptied replica's floor"),
+	"Vote for a log that is short of the floor":             {"core/lease", "TestAReplicaAcceptsNoLog"},
 	"Count an emptied replica again without a floor":        loss("only an emptied replica's floor"),
 	"Never give an emptied replica a floor":                 {"core/shard", "TestAnEmptiedReplicaTakes"},
 	"Let a stopped node go on replicating":                  {"core/node", "TestAStoppedOwnerTakesNoPart"},
 	"Obey a run after another has stopped the node":         {"core/node", "TestANodeObeysOnlyTheRun"},
-	"Make a new plan beside one that has been applied":      {"core/generation", "TestRunsThatDieAtAnyStep"},
+	"Make a new plan beside one that has been applied":      loss("a plan that one node has applied"),
 	"Salvage without the witness's tail":                    loss("only the witness has the last bet"),
 	"Salvage the longest log, whatever its epoch":           loss("a deposed owner's tail is longer"),
 	"Hand over nothing that a salvage cuts off":             loss("a deposed owner's tail is longer"),
 	"Restart a witness at the end of a salvaged log":        loss("a tail that only one disk ever had"),
 	"Enter a generation without its floor":                  {"core/shard", "TestHowEachReplicaEnters"},
 	"Keep the old tokens through a salvage":                 loss("only the region that is lost knows of a revocation"),
-	"Confirm the registry by a read begun on an empty disk": loss("an empty node is asked to confirm"),
+	"Confirm the registry by a read begun on an empty disk": {"core/node", "TestAReadBegunOnAnEmptyDisk"},
 	"Finish a step of a salvage with entries unwritten":     {"lab/sim", "TestAStarvedNodeSaysWhatItHolds"},
 	"Wait for a node of another generation to come back":    loss("the region that was given up is needed"),
 }
@@ -585,8 +585,8 @@ var bugs = []bug{
 	},
 	{
 		"Salvage without the witness's tail", "core/generation/keep.go",
-		"if l.holds(w.Base.Point) && !l.holds(w.End.Point) {",
-		"if false {",
+		"if !l.holds(w.Base.Point) {",
+		"if true {",
 	},
 	{
 		"Salvage the longest log, whatever its epoch", "core/generation/keep.go",
@@ -600,8 +600,8 @@ var bugs = []bug{
 	},
 	{
 		"Restart a witness at the end of a salvaged log", "core/generation/command.go",
-		"c.placeAt(v, v.InBoth.Index)",
-		"c.placeAt(v, v.End.Index)",
+		"c.placeUpTo(v, v.InBoth.Index)",
+		"c.placeUpTo(v, v.End.Index)",
 	},
 	{
 		"Enter a generation without its floor", "core/shard/start.go",
