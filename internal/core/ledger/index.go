@@ -146,9 +146,6 @@ type Row struct {
 	Value []byte
 }
 
-// MaxRowSize is more than the ID and Value of any row take together.
-const MaxRowSize = 192
-
 // Restored is an index's last checkpoint, and the settings for its ledger.
 type Restored struct {
 	// Salt goes into every hash, so that a client cannot choose request ids that
