@@ -27,6 +27,7 @@ var cases = map[string]func(*Case){
 	"blind-recoveries":        blindRecoveries,
 	"brief-returns":           briefReturns,
 	"certificates":            certificates,
+	"claims":                  claims,
 	"disasters":               disasters,
 	"emergency-stop":          emergencyStop,
 	"generations":             generations,

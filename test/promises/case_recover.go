@@ -155,6 +155,65 @@ func (c *Case) expectNewEpochs(lost, since []*pb.Record) {
 	}
 }
 
+// claims loses bets in two ways that a command cannot see, and holds it to the times through which it says that it has verified each shard.
+// First some shards lose every copy, and the salvage is run twice. Then both regions' disks of some shards are old, and the witness is dead.
+func claims(c *Case) {
+	judge := func(rule string, answers []*pb.Record, through map[string]time.Time, throughAll time.Time) {
+		ledger, lost := c.ledger(), 0
+		for _, r := range answers {
+			if shard, at := c.shardOf(r.Market), r.DecidedAt.AsTime(); ledger[keyOf(r)] == nil {
+				lost++
+				c.expect(rule, !at.Before(through[shard]) && !at.Before(throughAll), "%s is verified through %v, and every shard through %v, without {%v}", shard, through[shard], throughAll, r)
+			}
+		}
+		c.expect(rule, lost > 0 && len(through) > 0, "%d bets were lost, and it gave a time for %d shards", lost, len(through))
+	}
+	c.betFor(time.Second)
+	c.faults("kill south-2")
+	c.betFor(time.Second)
+	answers := c.answered()
+	c.faults("kill north", "wipe south-1", "wipe witness", "start south", "start witness")
+	time.Sleep(2 * time.Second)
+	for again := range 2 {
+		out, ok := c.try(salvageCommand("north,south-1,witness"))
+		if !ok && again == 0 {
+			c.expect("salvage-goes-ahead", false, "%s", lastLines(out, 3))
+			c.abandon(errors.New("the cluster is stopped"))
+		} else if !ok { // The nodes that it names now have data.
+			if out, ok = c.try(salvageCommand("north")); !ok {
+				break
+			}
+		}
+		c.admin, _ = c.tokens()
+		view := new(pb.GetStatusResponse)
+		c.insist("south-2", c.admin, "ClusterService/GetStatus", "{}", view)
+		judge("salvage-claims-only-what-it-has", answers, verifiedThrough(out), view.Generation.GetVerifiedThrough().AsTime())
+	}
+	c.faults("wipe north", "start north")
+	c.endHalts()
+	c.whole()
+	for _, market := range c.markets { // Some were lost with their shards.
+		c.do("market create " + market)
+	}
+
+	answers = c.betFor(time.Second)
+	c.faults("kill all", "snapshot north-1", "snapshot south-1", "start all")
+	c.whole()
+	answers = slices.Concat(answers, c.betFor(time.Second))
+	c.faults("kill all", "rollback north-1", "rollback south-1", "start north", "start south")
+	time.Sleep(2 * time.Second)
+	out, ok := c.try("recover --yes --wait 12s --without witness")
+	through := verifiedThrough(out)
+	if c.Planted {
+		for shard := range through {
+			through[shard] = time.Now()
+		}
+	}
+	if ok { // It may notice that the disks are old, and refuse.
+		judge("recover-claims-only-what-it-has", answers, through, time.Time{})
+	}
+}
+
 // recoverBesideRot has bets that only South and the witness hold, and spoils the witness's copy of one.
 // South then seems lost. Recover must refuse. Whatever it does, the operator does as it says, and no bet may be gone.
 func recoverBesideRot(c *Case) {

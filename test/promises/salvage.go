@@ -183,9 +183,9 @@ func (c *Case) resendLost(s *Salvage, via string) {
 	together(resends...)
 }
 
-var keptRow = regexp.MustCompile(`(?m)^((?:north|south)/\d+)\s+\d+\s+(\S+ \S+) UTC`)
+var keptRow = regexp.MustCompile(`(?m)^((?:north|south)/\d+)\s+(?:\d+\s+)?(\S+ \S+) UTC`)
 
-// verifiedThrough reads the table that salvage prints.
+// verifiedThrough reads the table that salvage or recover prints.
 func verifiedThrough(printed string) map[string]time.Time {
 	through := map[string]time.Time{}
 	for _, row := range keptRow.FindAllStringSubmatch(printed, -1) {
