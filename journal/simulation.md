@@ -135,11 +135,11 @@ in place of `--accept-loss`. Stories that differed only in which guard they aime
 | 148 | A node of another generation had saved a plan that nobody applied. The status said for ever to finish a salvage, which could never use that node. | Only a plan of the present generation counts. |
 | 1249 | The status advised a recovery because a node that was no voter had an empty disk. | Only a voter's counts. |
 
-The referee was wrong six times, each with a false alarm. It asked one generation's referee about another's horizon. It did not move a call to a new referee when an empty node joined with that call in its inbox.
-It held a plan against the disks as they were when the operator agreed, although a second run had freed one; such a plan cannot be saved, and it now checks that. It forgot which sites had held an inherited entry. It held a vote to a floor that its replica got while the vote waited for the disk (seed 7843). And one plot
-went on salvaging after a second operator had done so.
+The referee was wrong eight times, each with a false alarm. It asked one generation's referee about another's horizon. It did not move a call to a new referee when an empty node joined with that call in its inbox.
+It held a plan against the disks as they were when the operator agreed, although a second run had freed one; such a plan cannot be saved, and it now checks that. It forgot which sites had held an inherited entry. It held a vote to a floor that its replica got while the vote waited for the disk (seed 7843). It did not see a plan that was saved behind rot. And one plot
+went on salvaging after a second operator had done so, and after a fault had taken the last disk.
 
-**Twenty-one bugs were planted in the new rules,** and `make mutants` catches each. Seeds catch five, within the first 50, and the table's stories seven. Nine need a test of their own. We hunted two of those with 1,200 seeds, in vain:
+**Twenty-one bugs were planted in the new rules,** and `make mutants` catches each. Seeds catch five, within the first 50, and the table's stories eight. Eight have a test of their own. We hunted two of those with 1,200 seeds, in vain:
 a wiped voter that wins a recovery, and a vote for a log that is short of the floor. Within the fault model any majority has another voter with the floor's entry, so that rule matters only beside a second bad disk.
 
 ### Tests that passed by their dice

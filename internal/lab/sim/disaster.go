@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 )
 
 // disaster goes beyond the fault model, to the case that salvage exists for. One region falls behind, the other
@@ -47,7 +49,10 @@ func (s *storm) disaster() {
 	// The operator does not wait to be told. If the witness's disk is old unnoticed, the status would advise a recovery.
 	s.disturbCommands()
 	for first := s.history; s.history == first && s.violation == nil; s.runFor(time.Second) {
-		if err := s.operator.salvageAmong(s.allBut(lost)); err != nil && s.now > time.Minute {
+		err := s.operator.salvageAmong(s.allBut(lost))
+		if errors.Is(err, generation.ErrNoLedger) {
+			break // A fault has taken the last disk, and only the dead region has a ledger.
+		} else if err != nil && s.now > time.Minute {
 			s.fail("salvage can be run again", "%v", err)
 		}
 	}

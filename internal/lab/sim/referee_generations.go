@@ -52,6 +52,10 @@ func (n *machine) followDisk() {
 func (p *process) sawPlansWritten(state []byte) {
 	saved, err := generation.DecodeSaved(state)
 	invariant.Must(err)
+	if p.disk.rottenTail != "" { // See lookAtDisk.
+		defer p.disk.plans.see(state)
+		p.everSaved[saved.Next.Name()] = true
+	}
 	h := p.histories[saved.Current.Name()]
 	switch {
 	case saved.Current.Name() == p.generation:
