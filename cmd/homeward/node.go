@@ -136,8 +136,10 @@ func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, pla
 	switch {
 	case listed && host != "" && host != n.Host():
 		return n, fmt.Errorf("%s is already on %s: choose another name", name, n.Host())
-	case listed && devdir.Exists(dir): // Now, since the add goes on if the command does not.
-		return n, devdir.SetMember(dir, n, true)
+	case listed && devdir.Exists(dir):
+		// A spare gets a new certificate as any new node does, since its name may have been removed.
+		// It is listed now, since the add goes on if the command does not.
+		return n, errors.Join(bootstrap.Issue(dir, c, n, bootstrap.DefaultLifetime), devdir.SetMember(dir, n, true))
 	case devdir.Exists(dir):
 		return n, fmt.Errorf("this cluster has no machine for %s: make it with `homeward dev --spares 1`", name)
 	case !listed && host == "":
