@@ -3,6 +3,7 @@ package sim
 import (
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -25,18 +26,34 @@ func TestLosses(t *testing.T) {
 			script = scripts[earlier] + "\n" + script
 		}
 		scripts[name] = strings.ReplaceAll(script, ";", "\n")
-		if script := scripts[name]; !testing.Short() || i%16 == 0 {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				(&story{T: t}).playLoss(script)
-			})
+		for j, script := range variants(scripts[name]) {
+			if !testing.Short() || i%16 == 0 && j == 0 {
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					(&story{T: t}).playLoss(script)
+				})
+			}
 		}
 	}
+}
+
+// variants returns a script once for each choice of every {this|that} in it.
+func variants(script string) (scripts []string) {
+	before, rest, found := strings.Cut(script, "{")
+	if !found {
+		return []string{script}
+	}
+	choices, after, _ := strings.Cut(rest, "}")
+	for choice := range strings.SplitSeq(choices, "|") {
+		scripts = append(scripts, variants(before+choice+after)...)
+	}
+	return scripts
 }
 
 func (s *story) playLoss(script string) {
 	said := s.play(script)
 	s.play("deliver \n heal all \n enlarge all \n obey \n rest")
+	s.play(strings.Join(s.finally, "\n"))
 	at := s.c.members()[0].id.String()
 	for line := range strings.Lines(script) {
 		words := strings.Fields(line)
@@ -56,6 +73,8 @@ func (s *story) playLoss(script string) {
 	for _, n := range s.c.members() {
 		if r := n.process.host.Registry(); s.c.inherits() && slices.Contains(r.Tokens, stolenToken) {
 			s.Errorf("%v takes a token of another generation: it has %s", n.id, r.Encode())
+		} else if !holdsTokenLease(n) {
+			s.Errorf("%v takes no token at all", n.id)
 		}
 	}
 }
@@ -113,10 +132,45 @@ func (s *story) operate(verb string, args []string) {
 		for end := s.c.now + d; s.c.now < end && s.c.violation == nil; s.c.runFor(20 * ms) {
 			o.confirm(s.nodes(args[0])[0], func(error) {})
 		}
+	case "finally": // COMMAND, once a story of the table has come to rest.
+		s.finally = append(s.finally, strings.Join(args, " "))
+	case "active", "removed": // NODES. Requires that every member's registry says so.
+		s.requireState(args[0], map[string]registry.NodeState{"active": registry.Active, "removed": registry.Removed}[verb])
+	case "fewer": // than COUNT entries at NODE
+		count, err := strconv.ParseUint(args[1], 10, 64)
+		if s.must(err); statusOf(s.nodes(args[4])[0]).Last >= count {
+			s.Fatalf("%s has %d entries", args[4], statusOf(s.nodes(args[4])[0]).Last)
+		}
+	case "return": // NODE for DURATION. Starts a node that was given up, and requires that it is left alone.
+		s.requireLeftAlone(s.nodes(args[0])[0], args[2])
 	case "grant", "revoke", "note", "drain", "remove": // [TOKEN | NODE] at NODE [&]
 		s.amendAt(verb, args)
 	default:
 		s.Fatalf("unknown command %q", verb)
+	}
+}
+
+func (s *story) requireState(names string, want registry.NodeState) {
+	for _, n := range s.c.members() {
+		for _, named := range s.nodes(names) {
+			if r := n.process.host.Registry(); r.Node(named.id).State != want {
+				s.Errorf("%v should be %v, and %v has %s", named.id, want, n.id, r.Encode())
+			}
+		}
+	}
+}
+
+func (s *story) requireLeftAlone(n *machine, duration string) {
+	n.start()
+	its, stops, logs := n.history, n.stops, n.asStopped().logs
+	s.do("run", []string{duration})
+	if n.history != its || its == s.c.history || n.stops > stops {
+		s.Fatalf("%v is of generation %v, and has stopped %d times", n.id, n.plan.Name(), n.stops-stops)
+	}
+	for slot, r := range n.replicas {
+		if was := logs[slot]; r.written.base != was.base || r.written.end() != was.end() {
+			s.Errorf("%v had the entries from %v to %v, and has those from %v to %v", r, was.base, was.end(), r.written.base, r.written.end())
+		}
 	}
 }
 

@@ -102,12 +102,13 @@ type seenView struct {
 
 // checkView holds a view against the moments at which its market had that position.
 func (ref *referee) checkView(market string, v seenView, moments []book) {
-	// A salvage may have given up halts that the view showed, and no record of the market.
+	// A salvage may have given up halts that the view showed, and no record of the market. Its own status must still fit.
 	haltsMayBeLost := v.in != ref.history && ref.sentHalts
 	fits := func(b book) bool {
 		want := b.shown()
 		underHalts := v.Status == want.Status && v.Halted == want.Halted && v.Version == want.Version && !precedes(b.newestHalt, v.newestHalt)
-		return v.Escrow == want.Escrow && v.Rules == want.Rules && (underHalts || haltsMayBeLost)
+		underLostHalts := haltsMayBeLost && (v.Halted && b.Status == ledger.Open || !v.Halted && v.Status == b.Status)
+		return v.Escrow == want.Escrow && v.Rules == want.Rules && (underHalts || underLostHalts)
 	}
 	if !slices.ContainsFunc(moments, fits) {
 		ref.fail("the books balance", "%s was shown as %+v, and its records and halts add up to one of %+v", market, v.View, moments)
