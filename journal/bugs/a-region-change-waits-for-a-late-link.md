@@ -21,10 +21,13 @@ Leaving the distance out of the node's reported delay was tried first. The empti
 Beyond 1 s there is no fix yet, and the handover is not what is missing. With South 1.5 s from both other sites, it took no bet in the 15 s after North had died.
 Letting a full owner hand over at any distance was tried: such an heir was given the shard every 6 s, and took no bet.
 
+Nor does every `region return` end below 1 s. In 2+2+1, with the regions 300 ms apart and the witness 150 ms from each, a shard had not gone home after 40 s in two seeds of eight, and in one of those not after 160 s.
+The home region's nodes [go on calling their links slow](../simulation.md#tests-that-passed-by-their-dice), and are handed nothing.
+
 ## Test
 `TestARegionReturnsAlthoughItsShardsFailOverMeanwhile`, `TestARegionIsEmptiedIntoOneThatIsFarFromBothOtherSites` and `TestAFarRegionKeepsTheShardsOfOneThatIsEmptiedUntilItHasReasonNotTo`.
 
-`TestARegionIsEmptiedIntoOneThatIsOverASecondAway` and `TestAFullRegionHandsOverToOneThatIsOverASecondAway` are expected to fail.
+`TestARegionReturnsOverALongPathInEverySeed`, `TestARegionIsEmptiedIntoOneThatIsOverASecondAway` and `TestAFullRegionHandsOverToOneThatIsOverASecondAway` are expected to fail.
 
 ## Cost
 One more stamp in the registry, once a region has been returned. In the simulator such an emptying takes 12 to 16 s, and stops a shard for 1 s at 300 ms and 2.8 s at 900 ms. Every bet then waits for that round trip, until the region is returned.

@@ -99,7 +99,7 @@ CI plays the matrix, and fails for a miss that is not listed and for a listed on
 so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail. So are `TestARestartBesideAThinWitnessMovesAShardOnlyTwice`,
 `TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin`, and `TestAStarvedOwnerBesideAStarvedRegionStopsNoShard`, which plays seeds until one misses.
 `TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead` and `TestManyShardsTakeBetsOverAVeryThinLink` are expected to fail too.
-`TestAStallEndsWhileItsFaultLasts`, `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
+`TestAStallEndsWhileItsFaultLasts`, `TestAStallOfAStarvedRegionEndsInSomeSeeds`, `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
 
 ## Cost
 A long catch-up takes five to ten more round trips to reach its full speed, and so does a failover that has to wait for one.

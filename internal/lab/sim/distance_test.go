@@ -13,7 +13,10 @@ import (
 
 // distantTrial is a cluster under load whose sites have long been so many round trips apart.
 func distantTrial(layout Layout, regions, witness time.Duration) *trial {
-	c := newTrial(Cell{Layout: layout}, 1, nil)
+	return newTrial(Cell{Layout: layout}, 1, nil).moveApart(regions, witness)
+}
+
+func (c *trial) moveApart(regions, witness time.Duration) *trial {
 	c.runFor(time.Second)
 	c.regionRTT = regions
 	c.witnessRTT = witness
@@ -34,6 +37,34 @@ func (c *trial) awaitOwnersIn(limit time.Duration, wanted func(topology.ShardID)
 	})
 }
 
+func (c *trial) emptyAndReturnNorth(t *testing.T) {
+	c.operator.empty(topology.North, true, func(bool) {})
+	if left := c.awaitOwnersIn(40*time.Second, func(topology.ShardID) topology.Site { return topology.South }); left != "" {
+		t.Fatalf("%s has not left North", left)
+	}
+	for c.operator.changing > 0 && c.violation == nil { // A failover may have moved the shards already, and the return must not overtake the emptying.
+		c.runFor(100 * ms)
+	}
+	c.operator.empty(topology.North, false, func(bool) {})
+	if left := c.awaitOwnersIn(40*time.Second, topology.ShardID.Home); left != "" {
+		t.Fatalf("%s has not gone home", left)
+	}
+}
+
+// The test below plays one seed. In about one of four, a shard has not gone home in time.
+func TestARegionReturnsOverALongPathInEverySeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-region-change-waits-for-a-late-link", "has not gone home") {
+		return
+	}
+	for seed := range uint64(48) {
+		newTrial(Cell{Layout: Layout{2, 1}}, seed, nil).moveApart(300*ms, 150*ms).emptyAndReturnNorth(t)
+	}
+}
+
 func TestARegionIsEmptiedAndReturnedOverALongPath(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each case takes a second or two")
@@ -44,17 +75,7 @@ func TestARegionIsEmptiedAndReturnedOverALongPath(t *testing.T) {
 				t.Parallel()
 				c := distantTrial(layout, trips[0], trips[1])
 				began := c.now
-				c.operator.empty(topology.North, true, func(bool) {})
-				if left := c.awaitOwnersIn(40*time.Second, func(topology.ShardID) topology.Site { return topology.South }); left != "" {
-					t.Fatalf("%s has not left North", left)
-				}
-				for c.operator.changing > 0 && c.violation == nil { // A failover may have moved the shards already, and the return must not overtake the emptying.
-					c.runFor(100 * ms)
-				}
-				c.operator.empty(topology.North, false, func(bool) {})
-				if left := c.awaitOwnersIn(40*time.Second, topology.ShardID.Home); left != "" {
-					t.Fatalf("%s has not gone home", left)
-				}
+				c.emptyAndReturnNorth(t)
 				if c.runFor(5 * time.Second); c.violation != nil {
 					t.Fatal(c.violation)
 				}

@@ -97,20 +97,43 @@ func TestAStallOfAStarvedRegionEndsWhileTheOtherIsDead(t *testing.T) {
 	}
 }
 
+// The test above would go on failing as expected if that stall never ended at all.
+func TestAStallOfAStarvedRegionEndsInSomeSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes some seconds")
+	}
+	t.Parallel()
+	const seeds, wanted = 8, 2
+	ended := 0
+	for seed := uint64(0); seed < seeds && ended < wanted; seed++ {
+		if awaitEndOfStall(t, "2+2+1/starved@north/dead@south", seed, 2*time.Minute) == "" {
+			ended++
+		}
+	}
+	if ended < wanted {
+		t.Errorf("it ended in %d seeds of %d", ended, seeds)
+	}
+}
+
 func requireStallToEnd(t *testing.T, cell string, seed uint64, limit time.Duration) {
+	if waiting := awaitEndOfStall(t, cell, seed, limit); waiting != "" {
+		t.Fatalf("%s decided no bet in %v", waiting, limit)
+	}
+}
+
+// awaitEndOfStall returns a shard that has decided no bet within a limit of a cell's second fault, or nothing.
+func awaitEndOfStall(t *testing.T, cell string, seed uint64, limit time.Duration) (waiting string) {
 	c := newTrial(mustFindCell(t, cell), seed, nil)
 	c.playPhase(0)
 	c.saboteur.inflict(c.cell.faults[1])
 	c.runFor(grace)
 	from := c.now
-	waiting := c.await(limit-grace, func() string { return c.undecidedSince(from) })
+	waiting = c.await(limit-grace, func() string { return c.undecidedSince(from) })
 	if c.violation != nil {
 		t.Fatal(c.violation)
 	}
-	if waiting != "" {
-		t.Fatalf("%s decided no bet in %v", waiting, limit)
-	}
-	t.Logf("bets were decided again after %v", (c.now - from + grace).Round(time.Second))
+	t.Logf("seed %d waited for %v", seed, (c.now - from + grace).Round(time.Second))
+	return waiting
 }
 
 // The calls of a node that waits for a catch-up are a crowd that is offered again and again. When a relay took over from the
