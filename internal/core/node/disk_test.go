@@ -116,10 +116,13 @@ func TestOnlyASmallDiskSaysWhatItCanSpare(t *testing.T) {
 // logDisk has one shard's log, in which an entry with no data has rotted.
 type logDisk struct {
 	Disk
-	log []shard.Entry
+	log    []shard.Entry
+	filled bool
 }
 
-func (d logDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]shard.Entry, error) {
+func (d *logDisk) Fill(topology.ShardID, []shard.Entry) { d.filled = true }
+
+func (d *logDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]shard.Entry, error) {
 	if first > uint64(len(d.log)) || d.log[first-1].Data == nil {
 		return nil, ledger.ErrMending
 	}
@@ -136,11 +139,15 @@ func TestAHoleIsNotFilledFromAnotherLedger(t *testing.T) {
 		}
 		return log
 	}
-	disk := logDisk{log: logOf("a b c d")}
+	disk := &logDisk{Disk: new(fakeDisk), log: logOf("a b c d")}
 	disk.log[1].Data, disk.log[2].Data = nil, nil
 	for theirs, want := range map[string]bool{"a b c d": true, "a b": true, "x b c": false, "a x c d": false, "a b x d": false} {
-		if got := fitsChain(disk, copies{entries: logOf(theirs)[1:]}); got != want {
-			t.Errorf("copies from %q are taken: %v", theirs, got)
+		out := Effects{Outbox: *newOutbox()}
+		d := newDiskWatch(disk, new(newJobs(&out, 0)), &out)
+		d.receive(&Frame{From: Sender{Node: s1}, copies: []copies{{entries: logOf(theirs)[1:]}}})
+		disk.filled = false
+		if finishJobs(&out); disk.filled != want {
+			t.Errorf("copies from %q are taken: %v", theirs, disk.filled)
 		}
 	}
 }

@@ -186,8 +186,13 @@ func (c *cluster) mustKeepOut(older, newer string) {
 	harness.Await(c.t, "north-2 to say why it is turned away", func() error {
 		return harness.Mentions(harness.Log(c.Dir, "north-2"), "install a newer release here")
 	})
+	harness.Await(c.t, "the status to say so", func() error {
+		said, _ := c.run(newer, "status")
+		return harness.Mentions(said, "north-2", "too old")
+	})
 	c.Fault("kill", "north-2")
 	c.install(newer)
+	c.refuse(newer, "node restart --all", "no node was touched", "north-2 does not answer")
 	c.Fault("start", "north-2")
 	c.AwaitEveryCopy()
 }

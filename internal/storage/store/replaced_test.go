@@ -1,0 +1,111 @@
+package store
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+)
+
+// logOf returns entries of the epoch after a place, each with one record.
+func logOf(last shard.Place, keys ...string) shard.Write {
+	w, epoch := shard.Write{Shard: shards[0]}, last.Epoch+1
+	for _, key := range keys {
+		e := shard.Link(last, epoch, ledger.Opening(w.Shard, ledger.HaltID(key), 0, 1))
+		w.Entries, last = append(w.Entries, e), e.Place()
+	}
+	return w
+}
+
+var (
+	answeredKeys = []string{"first", "second", "third"}
+	answeredLog  = logOf(shard.Root, answeredKeys...)
+	rivalLog     = logOf(shard.Place{Point: shard.Point{Epoch: 1}}, "rival")
+)
+
+// withAnsweredLog returns a directory whose last boot stored that log.
+func withAnsweredLog(t *testing.T) directory {
+	dir := formatted(t)
+	d := mustOpen(t, dir)
+	must(t, write(d, answeredLog))
+	must(t, d.Close())
+	return dir
+}
+
+// copiedOut returns the keys on the lines of replaced.jsonl that can be parsed.
+func copiedOut(t *testing.T, dir directory) (keys []string) {
+	for line := range strings.Lines(contentsOf(t, dir.fs, dir.path)[filepath.Join(dir.join(asideName), replacedName)]) {
+		var record struct{ RequestID string }
+		if json.Unmarshal([]byte(line), &record) == nil {
+			keys = append(keys, record.RequestID)
+		}
+	}
+	return keys
+}
+
+// The owner sends its entry again after each power cut, so in the end the log is replaced.
+func TestPowerLossWhileATailIsReplacedLeavesItInPlaceOrCopied(t *testing.T) {
+	dir := withAnsweredLog(t)
+	runner := dir.runner
+	dir.runner = new(background.Manual)
+	d := mustOpen(t, dir)
+	var remains []directory
+	dir.mem().Intercept(func(op memfs.Op) error {
+		for _, percent := range []int{0, 30, 50, 70, 100} {
+			if op.Kind.Changes() {
+				remains = append(remains, crashed(dir, percent))
+			}
+		}
+		return nil
+	})
+	d.Write([]shard.Write{rivalLog}, func(err error) { must(t, err) })
+	must(t, d.Close())
+	for i, dir := range append(remains, crashed(dir, 0)) {
+		dir.runner = runner
+		d := mustOpen(t, dir)
+		must(t, write(d, rivalLog))
+		must(t, d.Close())
+		if kept := copiedOut(t, crashed(dir, 0)); slices.ContainsFunc(answeredKeys, func(key string) bool { return !slices.Contains(kept, key) }) {
+			t.Fatalf("after crash %d of %d, only %q are kept", i, len(remains), kept)
+		}
+	}
+}
+
+func TestATailWithARottenEntryHasItsOtherRecordsCopiedOut(t *testing.T) {
+	dir := withAnsweredLog(t)
+	must(t, mustOpen(t, dir).Close()) // This finalizes the newest segment.
+	for path, data := range contentsOf(t, dir.fs, dir.join(logName)) {
+		putFile(t, dir.fs, path, []byte(strings.ReplaceAll(data, "second", "secomd")))
+	}
+	dir.alone = false
+	d := mustOpen(t, dir)
+	must(t, write(d, rivalLog))
+	must(t, d.Close())
+	if kept := fmt.Sprint(copiedOut(t, dir)); kept != "[first third]" {
+		t.Errorf("it has kept %s", kept)
+	}
+}
+
+// The tail is nearly always a deposed owner's, and the shard may need this replica. So that is the price: no copy is kept.
+func TestATailThatCannotBeCopiedOutHoldsNoOwnerUp(t *testing.T) {
+	dir := withAnsweredLog(t)
+	d := mustOpen(t, dir)
+	dir.mem().Intercept(func(op memfs.Op) error {
+		if op.Kind == memfs.OpWrite && strings.Contains(op.Path, asideName) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	must(t, write(d, rivalLog))
+	if im, err := readImage(d, shards[0]); err != nil || !sameEntries(im.entries, rivalLog.Entries) {
+		t.Errorf("it holds %v, %v", im.entries, err)
+	}
+}
