@@ -22,7 +22,7 @@ A read now also fails if a recovery comes between two of its pages. It would hav
 
 ## Test
 
-`TestAChangeIsMadeHoweverLongTheLogIs`, `TestARecoveryWritesItsNoteHoweverLongTheLogIs`, and the others in `bookmark_test.go`.
+`TestAChangeIsMadeHoweverLongTheLogIs`.
 
 ## Cost
 
