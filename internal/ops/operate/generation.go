@@ -261,10 +261,10 @@ func idOf(name string) topology.NodeID {
 	return id
 }
 
-// VerifiedThrough returns, for each stopped shard, the time of the newest record that any node can read there, or zero.
+// VerifiedThrough returns, for each stopped shard, the time of the newest record that a recovery is sure to keep, or zero.
 // If a shard's disks have all been put back to an earlier copy, only the operator can tell, by knowing of a later one.
-func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey) map[string]ledger.Micros {
-	logs, shards := s.StoppedLogs(), make(map[string]topology.ShardID)
+func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey, plan survey.Recovery) map[string]ledger.Micros {
+	logs, shards := s.KeptLogs(plan.Without), make(map[string]topology.ShardID)
 	for _, id := range topology.Shards(len(s.Shards) / 2) {
 		shards[id.String()] = id
 	}
