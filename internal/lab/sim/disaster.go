@@ -52,6 +52,8 @@ func (s *storm) disaster() {
 		err := s.operator.salvageAmong(s.allBut(lost))
 		if errors.Is(err, generation.ErrNoLedger) {
 			break // A fault has taken the last disk, and only the dead region has a ledger.
+		} else if _, mixed := errors.AsType[*generation.MixedError](err); mixed {
+			break // A second operator's run has begun a generation without some of these nodes.
 		} else if err != nil && s.now > time.Minute {
 			s.fail("salvage can be run again", "%v", err)
 		}
