@@ -30,14 +30,16 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 			} else if knownissue.StillFails(t, "pairs-miss-the-limits", symptom) {
 				return
 			}
-			c := newTrial(mustFindCell(t, name), 0, nil)
-			c.playPhase(0)
-			phase := c.playPhase(1)
-			if c.violation != nil {
-				t.Fatal(c.violation)
-			}
-			if phase.Stall >= stallLimit {
-				t.Errorf("%s: a shard decided no bet for %v", name, phase.Stall)
+			for seed := range uint64(16) { // Not all miss, and any change to the node deals them anew.
+				c := newTrial(mustFindCell(t, name), seed, nil)
+				c.playPhase(0)
+				phase := c.playPhase(1)
+				if c.violation != nil {
+					t.Fatal(c.violation)
+				}
+				if phase.Stall >= stallLimit {
+					t.Fatalf("%s, seed %d: a shard decided no bet for %v", name, seed, phase.Stall)
+				}
 			}
 		})
 	}
