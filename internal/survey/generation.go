@@ -138,6 +138,10 @@ func (e examination) commandUnfinished() []Trouble {
 	if len(held) == 0 && !e.tokenIsHeld {
 		return nil
 	}
+	savedASalvage := func(n *Node) bool { return n.next.GetKind() == pb.GenerationKind_GENERATION_KIND_SALVAGED }
+	if e.Generation.IsZero() && slices.ContainsFunc(held, savedASalvage) {
+		return nil // The disks that it would have kept are gone or silent, so it cannot be finished yet.
+	}
 	t := Trouble{Level: Alarm, Remedy: Remedy{Salvage, e.lostForSalvage()}, Alert: "HomewardShardsStopped"}
 	t.Happened.Detail = "It has yet to put the new token in the cluster file."
 	if len(held) > 0 {

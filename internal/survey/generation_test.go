@@ -103,6 +103,17 @@ func TestACommandThatWasCutShortIsToBeRunAgain(t *testing.T) {
 	}
 }
 
+func TestASalvageThatLostItsLastLedgerIsNotTakenForAFounding(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.Kill("north") })
+	for _, s := range statuses {
+		s.Generation, s.Replicas = nil, nil
+	}
+	statuses[0].NextGeneration = salvaged()
+	if remedy := Of(statuses...).Remedy(); remedy.Action != BringBack {
+		t.Errorf("it advises %v, although North may have the ledger", remedy)
+	}
+}
+
 func TestANodeOfAReleaseBeforeGenerationsIsNotTakenForAnEmptyOne(t *testing.T) {
 	old := serve(t, &pb.GetStatusResponse{Node: "north-1", Release: "v0.1", Protocol: &pb.Protocol{Newest: 11}, Nodes: []*pb.Node{{Name: "north-1"}}})
 	if _, err := surveyorOf(client.Node{URL: old}).Take(t.Context()); err == nil || !strings.Contains(err.Error(), "it runs v0.1, which is too old") {
