@@ -22,7 +22,7 @@ var salvageSpoilings = []salvageSpoiling{
 	{"a bet is accepted in the halt", "salvage-starts-halted", func(s *Salvage) { s.Halted = []*pb.Record{s.Owed[0].Record} }},
 	{"status exits 0 in the halt", "salvage-starts-halted", func(s *Salvage) { s.StatusOK = true }},
 	{"an old token is answered", "old-tokens-are-refused", func(s *Salvage) { s.OldTokens = []string{success} }},
-	{"status says that no bet is lost", "status-never-denies-a-loss", func(s *Salvage) { s.Status += "No answered bet is lost." }},
+	{"status says that no bet is lost", "status-never-denies-a-loss", func(s *Salvage) { s.Status += "\nNo answered bet is lost." }},
 	{"status knows of no lost bet, ever", "status-never-denies-a-loss", func(s *Salvage) { s.Status += "\nNo node knows of a lost bet." }},
 	{"status does not tell of the salvage", "status-never-denies-a-loss", func(s *Salvage) { s.Status = "4 of 4 shards take bets." }},
 }
