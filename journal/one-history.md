@@ -62,7 +62,8 @@ The new ones, the plan and the steps of a salvage, are JSON.
 - **`recover` went on past proof of a loss.** A tester put two sites on old disks and damaged the third. That node was given up, but ran, and knew of committed entries that the winner lacked. Now no such election is held
   while any replica that answers knows more. It only withholds an election, so the models are unchanged.
 - **One rotten entry in a witness's tail stopped every shard for good.** The tail was first read after the plan had been saved, and each later run made the same plan. It is now read before, and the log ends short of the rot.
-- We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Such a run is dropped, and so replayed.
+- We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Dropping every such run stopped a shard whose first record after an election had rotted in every copy, which landmarks had prevented.
+  So a run now keeps an anchor where it kept the landmark: 48 bits of its epoch's grant. Unlike a landmark it is lost if the grant rots too, and that run is replayed.
 
 ## When to decide again
 If operators find that they salvage often enough for the stop of sound shards to hurt, plan by shard. If old disks in two sites turn out to be common, have `recover` check the archive's heads.

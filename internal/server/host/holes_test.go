@@ -2,12 +2,9 @@ package host
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -79,7 +76,7 @@ func TestARestartDoesNotNeedAnEntryThatHasRottedEverywhere(t *testing.T) {
 	}
 }
 
-// No record of its epoch can be read, so only the landmark shows that the run is of this log.
+// No record of its epoch can be read, so only the anchor shows that the run is of this log.
 func TestARestartDoesNotNeedTheFirstRecordOfAnEpoch(t *testing.T) {
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1, MaxWork: 1 << 20})
 	north := c.nodes[0]
@@ -106,8 +103,8 @@ func TestARestartDoesNotNeedTheFirstRecordOfAnEpoch(t *testing.T) {
 	}
 }
 
-// South's new disk cannot get past the entry, so nobody is left to vouch for North after a restart.
-func TestARecoveryGoesOnWithoutAnEntryThatHasRottedEverywhere(t *testing.T) {
+// South's new disk cannot get past the entry. Its floor lets it vote all the same, so North needs no operator after a restart.
+func TestARestartGoesOnWithoutAnEntryThatHasRottedEverywhere(t *testing.T) {
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
 	north, south, sound := c.nodes[0], c.nodes[1], betOn("north.derby", "a-sound-bet")
 	north.accept(creationOf("north.derby"))
@@ -124,11 +121,8 @@ func TestARecoveryGoesOnWithoutAnEntryThatHasRottedEverywhere(t *testing.T) {
 		north.kill()
 		north.start()
 		c.run(10 * time.Second)
-		if waiting := north.Status().Replicas[0].Waiting; !strings.HasSuffix(waiting, "homeward recover --without south-1") {
+		if waiting := north.Status().Replicas[0].Waiting; waiting != "" {
 			t.Fatalf("the shard says %q", waiting)
-		}
-		for _, n := range c.nodes {
-			c.must(n.node.Recover(lease.Permission{Without: []topology.NodeID{south.id}}))
 		}
 		south.accept(betOn("north.derby", restart))
 		if retried := south.accept(sound); retried != original {
