@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/ops/backup"
 )
 
@@ -31,9 +32,14 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 		folder, w := backup.In(args[0]), cmd.OutOrStdout()
 		if *verify {
 			origin, err := folder.Verify(cmd.Context())
+			if err != nil {
+				return err
+			}
+			lineage, err := folder.Lineage()
 			if err == nil {
 				printRestoredShards(w, origin)
 				fmt.Fprintf(w, "The backup is good. It holds %s.\n", describeOrigin(origin))
+				printGaps(w, lineage)
 			}
 			return err
 		}
@@ -46,10 +52,25 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 		if err == nil {
 			fmt.Fprintf(w, "Added %s, making %s. It holds every record that cluster %s acknowledged before %s.\n",
 				describeBytes(added), describeBytes(m.Bytes()), m.Cluster, m.CompleteBefore.Format(recordTime))
+			printGaps(w, m.Lineage)
 		}
 		return err
 	}
 	return cmd
+}
+
+// printGaps follows every claim of how far a backup reaches. No copy has what an earlier salvage or restore gave up.
+func printGaps(w io.Writer, lineage []generation.Summary) {
+	for _, g := range lineage {
+		if g.Kind != generation.KindSalvaged && g.Kind != generation.KindRestored {
+			continue
+		}
+		from := "the beginning"
+		if g.Bare == 0 {
+			from = describeThrough(g.Through)
+		}
+		fmt.Fprintf(w, "But its ledger was %s at %s, as generation %v. Bets that were answered from %s until then may be gone.\n", g.Kind, describeThrough(g.At), g.Generation, from)
+	}
 }
 
 func describeOrigin(o *pb.Origin) string {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -50,6 +52,7 @@ Every other node must answer. If it is interrupted, run it again.`,
 			return err
 		}
 		fmt.Fprintf(w, afterSalvage, id, keys.File, generation.HaltOf(generation.KindSalvaged, id))
+		defer f.printSurvivingTokens(cmd) // Even if some shard stays stopped.
 		return f.awaitGeneration(cmd, id)
 	}
 	return cmd
@@ -70,22 +73,16 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	table := newColumns(w)
 	fmt.Fprintln(table, "SHARD\tENTRIES\tVERIFIED THROUGH\tKNOWN TO BE GONE")
 	for _, s := range plan.Shards {
-		gone := "-"
-		if s.Missing > 0 {
-			gone = fmt.Sprintf("the next %d", s.Missing)
-		}
-		fmt.Fprintf(table, "%v\t%d\t%s\t%s\n", s.Shard, s.End.Index, describeThrough(s.Through), gone)
+		fmt.Fprintf(table, "%v\t%d\t%s\t%s\n", s.Shard, s.End.Index, describeThrough(s.Through), describeGone(s, found.Unreadable))
 	}
 	table.Flush()
-	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater is given up, and its key can be used again. So is all that a shard with no record ever took.")
-	for _, line := range before.Generation.History() {
-		fmt.Fprintf(w, "\nWhat was given up before stays so. %s\n", line)
-	}
+	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater may be given up, and its key can be used again. So may be all that a shard with no record ever took.")
+	fmt.Fprint(w, describeEarlierLosses(before))
 	if len(found.CutOff) > 0 {
 		fmt.Fprintf(w, "\nThese entries are cut off, and will be saved in %s:\n", cutOffFolder)
 	}
 	for _, cut := range found.CutOff {
-		why := "a later owner replaced them, so none was answered"
+		why := "a later owner replaced them, and no remaining disk knows that any was answered"
 		if cut.BeyondGap {
 			why = "they follow entries that are gone, and may hold bets that were answered"
 		}
@@ -107,5 +104,35 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 		fmt.Fprintln(w, "\nEvery shard had an owner, so this salvage is not needed.")
 	} else if remedy := before.Remedy(); remedy.Action == survey.Recover {
 		fmt.Fprintf(w, "\nThis salvage is not needed: %s would do, with no halt and no new tokens.\n", remedy.Command())
+	}
+}
+
+// describeGone gives the entries that a shard is known to lack.
+func describeGone(s generation.ShardPlan, unreadable []generation.Hole) string {
+	var gone []string
+	for _, h := range unreadable {
+		if h.Shard == s.Shard {
+			gone = append(gone, fmt.Sprintf("%d to %d (rotted)", h.First, h.Last))
+		}
+	}
+	if s.Missing > 0 {
+		gone = append(gone, fmt.Sprintf("the next %d", s.Missing))
+	}
+	return cmp.Or(strings.Join(gone, ", "), "-")
+}
+
+// printSurvivingTokens warns that a revocation is lost like any other change, if only the nodes that were given up knew of it.
+func (f *lostFlags) printSurvivingTokens(cmd *cobra.Command) {
+	var names []string
+	o, err := f.operator(cmd)
+	if err == nil {
+		names, err = o.ConfiguredTokens(cmd.Context())
+	}
+	if err != nil {
+		names = append(names, "any that homeward token list shows with the role operator")
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(cmd.OutOrStdout(), "\nThese tokens from the nodes' configuration stay valid: %s.\n"+
+			"If you had revoked one, that was lost. Revoke it again now, with homeward token revoke NAME.\n", words.List(names))
 	}
 }

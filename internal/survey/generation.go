@@ -60,11 +60,11 @@ func (g Generation) History() (lines []string) {
 // Reach says how far a salvage or a restore is known to have kept the ledger.
 func (g Generation) Reach() string {
 	if g.GetNewestKept() == nil {
-		return "No record from before it was kept."
+		return "It verified no record, so any bet from before it may be gone."
 	}
 	if g.VerifiedThrough == nil {
 		bare := cmp.Or(words.List(g.WithoutRecords), words.Count(int(g.ShardsWithoutRecords), "shard"))
-		return fmt.Sprintf("It kept no record of %s, so any bet that was ever answered there is gone. No other shard is verified beyond %s.", bare, clock(g.NewestKept))
+		return fmt.Sprintf("It verified no record of %s, so any bet that was ever answered there may be gone. No other shard is verified beyond %s.", bare, clock(g.NewestKept))
 	}
 	return fmt.Sprintf("The ledger before it is verified through %s on every shard, and through %s on some. Bets that were answered later may be gone.",
 		clock(g.VerifiedThrough), clock(g.NewestKept))
@@ -154,6 +154,11 @@ func (e examination) commandUnfinished() []Trouble {
 	}
 	t.Happened.Short = fmt.Sprintf("A run of homeward %s is not finished", t.Remedy.Action)
 	t.Do = Answer{"Unless it is still running, run " + t.Remedy.Command() + " again", "It takes up where the other left off."}
+	hasPlan := func(n *Node) bool { return n.next != nil }
+	if needless := len(e.Shards) > 0 && len(e.Waiting()) == 0; needless && !e.tokenIsHeld && !slices.ContainsFunc(e.where(e.reached), hasPlan) {
+		t.Do = Answer{"Unless it is still running, restart " + held.String(), "Every shard has an owner and no node has saved a plan, so no salvage is needed."}
+		t.Remedy = Remedy{Restart, held.names()}
+	}
 	return []Trouble{t}
 }
 

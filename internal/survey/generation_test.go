@@ -147,3 +147,11 @@ func TestTheOnlyLedgerIsNeverToBeEmptied(t *testing.T) {
 		t.Errorf("it advises %v, and then %v", d.Remedy, next)
 	}
 }
+
+func TestAStoppedNodeOfAClusterThatTakesBetsNeedsNoSalvage(t *testing.T) {
+	statuses := statusesOf()
+	statuses[1].Stopped = true
+	if d := Of(statuses...).Diagnose(false); fmt.Sprint(d.Remedy) != "{restart [north-2]}" {
+		t.Errorf("it advises %v, as %v", d.Do, d.Remedy)
+	}
+}

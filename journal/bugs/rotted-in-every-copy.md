@@ -10,6 +10,7 @@ With two copies a region it bears one restart at a time.
 
 A salvage meets it with one bad disk, if that has the only log that is left. It names the entries that the nodes have found before it asks.
 If the operator goes on, the other shards start, and that one stays stopped, since no empty node can catch up. To refuse outright would hold the sound shards too, and to end the log before the entry could give up years of bets.
+The shard counts as verified only up to the entry. `status` warns of this before the salvage, and afterwards advises a restore, since another salvage would end the same way.
 
 A replica also waits at the entry if it must replay it: because it lost that part of its index,
 or because the entry was after its last checkpoint and it stopped before it had found the rot.

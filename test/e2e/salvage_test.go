@@ -27,7 +27,7 @@ func (c *cluster) salvageHalted(without string) (reopen string) {
 	if without != "" {
 		command += " --without " + without
 	}
-	out := c.operate(command, "A halt covers 4")
+	out := c.operate(command, "A halt covers 4", "stay valid: init-")
 	must(c.t, c.rig.Reload())
 	return regexp.MustCompile(`market reopen --all --halt \S+`).FindString(out)
 }
@@ -66,6 +66,8 @@ func TestASalvageReopensNothingAndIsToldForEver(t *testing.T) {
 	// Until the operator agrees, nothing is changed.
 	c.mustRefuse("salvage --without north,witness", "verified through", "not confirmed")
 	c.mustRefuse("status", "run homeward salvage --without north,witness-1.")
+	said, _ := harness.Homeward(t, on(c.options.Dir, "status")...)
+	must(t, expect(!strings.Contains(said, "homeward found"), "the status speaks of founding a cluster that has a ledger:\n%s", said))
 	reopen := c.salvageHalted("north,witness")
 	c.shown = []*pb.Record{kept}
 	if late := c.place("south-1", c.newBet(derby)).Record; late.Outcome != pb.Outcome_OUTCOME_REJECTED || late.Epoch <= kept.Epoch {

@@ -300,11 +300,15 @@ func (c *Command) placeAt(v verdict, index uint64) (place shard.Place, err error
 	return place, err
 }
 
-// newestRecord asks the parts of the kept log, from the last, until one has a record.
+// newestRecord asks the parts of the kept log, from the last, until one has a record. The log is verified only up to its first hole.
 func (c *Command) newestRecord(v verdict) (ledger.Micros, error) {
-	for last := v.End.Index; last > 0; {
+	last := v.End.Index
+	if len(v.unreadable) > 0 {
+		last = v.unreadable[0].First - 1
+	}
+	for last > 0 {
 		source, _ := v.log.partAt(last)
-		reply, err := c.call(source.node, Request{Step: Date, Shard: v.Shard, First: source.first, Last: last})
+		reply, err := c.call(source.node, Request{Step: Date, Shard: v.Shard, First: source.first, Last: last, Now: c.At})
 		if err != nil || reply.Newest != 0 {
 			return reply.Newest, err
 		}

@@ -175,8 +175,11 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		}
 		cmd, kept, cuts := fs.command(1), 0, ""
 		cmd.Keep = func(_ CutOff, entries []shard.Entry) error { kept += len(entries); return nil }
-		cmd.Agree = func(_ *Plan, s Survey) error {
+		var readable uint64
+		cmd.Agree = func(plan *Plan, s Survey) error {
+			readable = plan.Shards[0].End.Index
 			for _, h := range s.Unreadable {
+				readable = min(readable, h.First-1)
 				cuts += fmt.Sprintf(", %d-%d unreadable", h.First, h.Last)
 			}
 			for _, cut := range s.CutOff {
@@ -208,7 +211,7 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		if slices.Contains(own.Voters, s3) {
 			got += ", seats south-3"
 		}
-		if got += cuts; got != c.want || kept != 0 || own.Through != ledger.Micros(own.End.Index) {
+		if got += cuts; got != c.want || kept != 0 || own.Through != ledger.Micros(readable) {
 			t.Errorf("%s: got %q through %d, and %d entries too many were exported", name, got, own.Through, kept)
 		}
 		canWin := func(n topology.NodeID) bool {
@@ -321,7 +324,7 @@ func TestASavedPlanIsReadBackWhole(t *testing.T) {
 
 func TestTheHaltOfAnEarlierSalvageVerifiesNothing(t *testing.T) {
 	f := holding("1 2")
-	if newest, err := NewestRecord(1, 2, func(index uint64) (shard.Entry, error) { return f.log[index-1], nil }); newest != 0 || err != nil {
+	if newest, err := NewestRecord(parent, Request{First: 1, Last: 2, Now: 9}, func(index uint64) (shard.Entry, error) { return f.log[index-1], nil }); newest != 0 || err != nil {
 		t.Errorf("a log of two openings is verified through %d, with error %v", newest, err)
 	}
 }

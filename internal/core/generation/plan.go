@@ -71,7 +71,7 @@ type Signer struct {
 type ShardPlan struct {
 	Shard topology.ShardID
 	End   shard.Place
-	// Through is the time of the newest record up to End, or zero if none was found. Any later record is lost.
+	// Through is the time of the newest record up to End that dates the log, or zero if none was found. Any later record may be lost. See NewestRecord.
 	Through ledger.Micros `json:",omitzero"`
 	// Missing is the least number of entries that some disk knows to have been committed, and that the log lacks.
 	Missing uint64 `json:",omitzero"`
@@ -208,6 +208,16 @@ func (p *Plan) Unfilled() (nodes []topology.NodeID) {
 	return slices.Compact(nodes)
 }
 
+// shardPlan finds none unless there is a plan, and it inherits a ledger.
+func (p *Plan) shardPlan(id topology.ShardID) (_ ShardPlan, found bool) {
+	if p != nil {
+		if i := slices.IndexFunc(p.Shards, func(s ShardPlan) bool { return s.Shard == id }); i >= 0 {
+			return p.Shards[i], true
+		}
+	}
+	return ShardPlan{}, false
+}
+
 func (p *Plan) signedBy(n topology.NodeID) bool {
 	return slices.ContainsFunc(p.Signers, func(s Signer) bool { return s.Node == n })
 }
@@ -245,8 +255,7 @@ func (s Saved) Start(id topology.ShardID, self topology.NodeID) shard.Start {
 	if i := slices.IndexFunc(p.Signers, func(s Signer) bool { return s.Node == self }); i >= 0 {
 		start.Incarnation = p.Signers[i].Incarnation
 	}
-	if i := slices.IndexFunc(p.Shards, func(s ShardPlan) bool { return s.Shard == id }); i >= 0 {
-		own := p.Shards[i]
+	if own, inherits := p.shardPlan(id); inherits {
 		start.End, start.InBoth, start.Voters = own.End, own.InBoth, own.Voters
 		start.Opening = ledger.Opening(id, p.Halt, p.Leap, p.At)
 		start.Restart = !s.Joined && slices.Contains(own.Restarts, self)

@@ -32,6 +32,7 @@ type Request struct {
 
 	Shard       topology.ShardID `json:",omitzero"` // For Date, Read and Extend.
 	First, Last uint64           `json:",omitzero"` // For Date and Read.
+	Now         ledger.Micros    `json:",omitzero"` // For Date, by the operator's clock.
 	Prev        shard.Point      `json:",omitzero"` // For Extend, with Entries.
 	Entries     []shard.Entry    `json:",omitempty"`
 
@@ -54,23 +55,4 @@ type Reply struct {
 	Entries []shard.Entry `json:",omitempty"` // After Read.
 	Damaged bool          `json:",omitzero"`  // In place of Entries, if the first has rotted.
 	Newest  ledger.Micros `json:",omitzero"`  // After Date. Zero if there is no record.
-}
-
-// maxLookBack bounds the entries that are read to find a shard's newest record. Only elections and restarts write others.
-const maxLookBack = 4096
-
-// NewestRecord answers Date. It reads a log back from the end of a range, an entry at a time, until it finds a record.
-// Halts do not count. An earlier salvage wrote one, whose time would pass over the bets that it gave up.
-func NewestRecord(first, last uint64, read func(index uint64) (shard.Entry, error)) (newest ledger.Micros, err error) {
-	for index := last; newest == 0 && err == nil && index >= max(first, 1) && last-index < maxLookBack; index-- {
-		var e shard.Entry
-		if e, err = read(index); err == nil && e.Batch() != nil {
-			err = ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) {
-				if !r.IsOfHalt() {
-					newest = max(newest, r.DecidedAt)
-				}
-			})
-		}
-	}
-	return newest, err
 }

@@ -48,7 +48,7 @@ func (f *fence) whyAbsent() string {
 	case len(l.offers) > 1:
 		return "its disk is empty, and it hears the owners of two generations: stop the nodes that were given up"
 	case l.empty():
-		return "its disk is empty, and it has yet to hear an owner; a new cluster needs homeward found"
+		return "its disk is empty, and it has yet to hear an owner"
 	}
 	return ""
 }
@@ -65,7 +65,8 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 		done(generation.Reply{Saved: n.lineage.Saved}, nil)
 		return
 	case req.Step == generation.Date:
-		n.jobs.start(copyLane, func() { reply.Newest, err = newestRecord(n.disk.disk, req) }, func() { done(reply, err) })
+		plan := n.lineage.Current
+		n.jobs.start(copyLane, func() { reply.Newest, err = newestRecord(n.disk.disk, plan, req) }, func() { done(reply, err) })
 		return
 	case req.Step == generation.Apply && req.Generation != 0 && req.Generation == n.lineage.Current.Name():
 	case req.Step == generation.Stop && req.Run != 0:
@@ -190,8 +191,8 @@ func (f *fence) applyPlan(req generation.Request) error {
 }
 
 // newestRecord goes by the disk. After a restart, the ledger has yet to apply the end of the log.
-func newestRecord(disk Disk, req generation.Request) (ledger.Micros, error) {
-	return generation.NewestRecord(req.First, req.Last, func(index uint64) (shard.Entry, error) {
+func newestRecord(disk Disk, plan *generation.Plan, req generation.Request) (ledger.Micros, error) {
+	return generation.NewestRecord(plan, req, func(index uint64) (shard.Entry, error) {
 		entries, err := disk.Entries(req.Shard, index, index, generation.MaxReadBytes)
 		if shard.Rotted(err) {
 			return shard.Entry{}, nil // It dates nothing.

@@ -67,6 +67,11 @@ func (o *operator) takeStep(seen *survey.Survey, remedy survey.Remedy) bool {
 			n.start()
 		}
 		_ = o.salvageAmong(o.where(func(n *machine) bool { return n.history == o.history || n.disk.plans.Current == nil }))
+	case survey.Restart:
+		for _, n := range named {
+			n.crash(powerLost)
+			n.start()
+		}
 	case survey.Found:
 		_, _ = o.newRun(o.where((*machine).up), nil).Found()
 	case survey.Empty:

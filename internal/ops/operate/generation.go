@@ -269,12 +269,13 @@ func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey, plan su
 		shards[id.String()] = id
 	}
 	replies := make([]generation.Reply, len(logs))
+	now := ledger.Micros(time.Now().UnixMicro())
 	var asking errgroup.Group
 	asking.SetLimit(maxAsked)
 	for i, log := range logs {
 		asking.Go(func() error {
 			// A log that cannot be read verifies nothing, and so can only make the time earlier.
-			replies[i], _ = o.obey(ctx, &log.Node, generation.Request{Step: generation.Date, Shard: shards[log.Shard], First: log.First, Last: log.Last})
+			replies[i], _ = o.obey(ctx, &log.Node, generation.Request{Step: generation.Date, Shard: shards[log.Shard], First: log.First, Last: log.Last, Now: now})
 			return nil
 		})
 	}

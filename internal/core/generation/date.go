@@ -1,0 +1,54 @@
+package generation
+
+import (
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// maxLookBack bounds the entries that are read to date a shard.
+const maxLookBack = 4096
+
+// NewestRecord answers Date for a node of the current generation. It reads a log back from the end of the range, an entry at a time.
+//
+// A shard that inherits its log goes on recording while it is halted: rejected bets, changes to markets and the registry's
+// notes. Their times would pass over the bets that were given up, before the operator has accounted for those and ended the
+// halt. So what it has written since its opening counts only once it has accepted a bet. Until then it keeps the time in the plan.
+func NewestRecord(current *Plan, req Request, read func(index uint64) (shard.Entry, error)) (ledger.Micros, error) {
+	inherited, inherits := current.shardPlan(req.Shard)
+	end := inherited.End.Index
+	if !inherits || req.Last < end {
+		newest, _, err := lookBack(req.First, req.Last, req.Now, read, func(*ledger.Record) bool { return true })
+		if inherits {
+			newest = min(newest, inherited.Through)
+		}
+		return newest, err
+	}
+	newest, reopened, err := lookBack(max(req.First, end+1), req.Last, req.Now, read, isAcceptedBet)
+	switch {
+	case reopened || err != nil:
+		return newest, err
+	case req.First > end+1: // It is a witness's tail, and the entries before it may have such a bet.
+		return 0, nil
+	}
+	return inherited.Through, nil
+}
+
+func isAcceptedBet(r *ledger.Record) bool {
+	return r.Kind() == ledger.KindBet && r.Outcome == ledger.Accepted
+}
+
+// lookBack returns the newest time among the records that it reads, which it does until it has found one that it seeks.
+// It passes over halts, and over times that have yet to come. After a clock that ran ahead, a market repeats such a time, in the bets that are lost too.
+func lookBack(first, last uint64, now ledger.Micros, read func(uint64) (shard.Entry, error), seeks func(*ledger.Record) bool) (newest ledger.Micros, found bool, err error) {
+	for index := last; !found && err == nil && index >= max(first, 1) && last-index < maxLookBack; index-- {
+		var e shard.Entry
+		if e, err = read(index); err == nil && e.Batch() != nil {
+			err = ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) {
+				if !r.IsOfHalt() && r.DecidedAt <= now {
+					newest, found = max(newest, r.DecidedAt), found || seeks(r)
+				}
+			})
+		}
+	}
+	return newest, found, err
+}

@@ -1,0 +1,56 @@
+package generation
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// batchOf returns a batch of one record. That is a header of the first format, whose base time is zero, and the record without its epoch.
+func batchOf(rec ledger.Record) []byte {
+	return append([]byte{1, 0}, ledger.AppendRecord(nil, &rec)[len(wire.Uint(nil, rec.Epoch)):]...)
+}
+
+// In a log's picture, a is an accepted bet, r a rejected one, n a note, and f a bet from the future. A salvage's opening is |.
+// Entry N was decided at time N.
+func TestWhatDatesAShard(t *testing.T) {
+	for name, c := range map[string]struct {
+		log   string
+		first uint64
+		want  ledger.Micros
+	}{
+		"any record, in a ledger that has lost nothing": {"arn", 1, 3},
+		"no note after a salvage":                       {"ar|n", 1, 2},
+		"no bet that its halt rejected":                 {"ar|nr", 1, 2},
+		"nor in a shard that it kept nothing of":        {"|nr", 1, 0},
+		"nor in a witness's tail":                       {"ar|ar", 5, 0},
+		"any record, once a bet has been accepted":      {"ar|rar", 1, 6},
+		"no time that has yet to come":                  {"aff", 1, 1},
+	} {
+		plan, log := new(Plan), []shard.Entry(nil)
+		for i, letter := range c.log {
+			rec := ledger.Record{Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: ledger.Accepted, DecidedAt: ledger.Micros(i + 1)}
+			rec.Bet = ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 10}
+			switch letter {
+			case 'r':
+				rec.Outcome, rec.Reason = ledger.Rejected, ledger.MarketSuspended
+			case 'n':
+				rec.Market, rec.Account, rec.Note, rec.Status = ledger.NotesMarket, "", "a token was made", ledger.Open
+			case 'f':
+				rec.DecidedAt += 3600
+			}
+			batch := batchOf(rec)
+			if letter == '|' {
+				batch = ledger.Opening(first, "salvaged", 0, rec.DecidedAt)
+				plan.Shards = []ShardPlan{{Shard: first, End: shard.Place{Point: shard.Point{Index: uint64(i)}}, Through: ledger.Micros(i)}}
+			}
+			log = append(log, shard.Link(shard.Root, 1, batch))
+		}
+		req := Request{Shard: first, First: c.first, Last: uint64(len(log)), Now: 100}
+		if got, err := NewestRecord(plan, req, func(index uint64) (shard.Entry, error) { return log[index-1], nil }); got != c.want || err != nil {
+			t.Errorf("%s: it is verified through %d, with error %v", name, got, err)
+		}
+	}
+}
