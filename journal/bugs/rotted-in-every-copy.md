@@ -1,12 +1,11 @@
 # An entry that has rotted in every copy ends by stopping its shard
 
-**Open.** If every copy of one old entry rots, no node can catch up past it, and after a lost disk a restart can stop the whole shard until an operator runs `recover`.
+**Open.** If every copy of one old entry rots, no node can catch up past it.
 
 ## How it showed
 
-It takes bad disks in both regions at once, at the same entry. Bets go on at first. A node that then loses its disk stays just before that entry, and so is never vouched for.
-With one copy a region, each restart of another node then leaves no safe majority, and the shard stops with all its markets. It asks for `homeward recover --without` the empty node, which loses nothing and starts it again.
-With two copies a region it bears one restart at a time.
+It takes bad disks in both regions at once, at the same entry. Bets go on at first. A node that then loses its disk stays just before that entry, so later bets have fewer copies.
+Its floor lets it vote all the same. Before the floor, each restart of another node could stop the shard until an operator ran `recover`.
 
 A salvage meets it with one bad disk, if that has the only log that is left. It names the entries that the nodes have found before it asks.
 If the operator goes on, the other shards start, and that one stays stopped, since no empty node can catch up. To refuse outright would hold the sound shards too, and to end the log before the entry could give up years of bets.
@@ -24,7 +23,7 @@ A log has no gaps, and a ledger is the sum of all its entries. Nothing can stand
 None yet. To skip the entry would forget its keys, so that their retries were charged again, and would leave gaps in its markets' positions. Only an operator can accept that, so it needs a command, and a kind of entry that says what was given up.
 A command that fills the hole from a backup would lose nothing, and should come first. Today the cure is to [restore a backup](../../docs/backup.md).
 
-There are two ways that might spare the operator that `recover`:
+Before the floor, we weighed two other ways to spare the operator that `recover`:
 
 | Idea | Why not |
 | --- | --- |
@@ -36,7 +35,7 @@ While an owner has a hole, `set-aside/` is not reclaimed. That is on purpose: th
 
 ## Test
 
-`TestAShardOutlivesAnEntryThatHasRottedEverywhere` in `internal/server/host`, which is expected to fail. `TestARecoveryGoesOnWithoutAnEntryThatHasRottedEverywhere` passes.
+`TestAShardOutlivesAnEntryThatHasRottedEverywhere` in `internal/server/host`, which is expected to fail. `TestARestartGoesOnWithoutAnEntryThatHasRottedEverywhere` passes.
 
 ## Cost
 

@@ -66,7 +66,7 @@ func (o *outlook) waitingFor() (Wait, string) {
 	}
 	switch t := o.leading(); {
 	case t != nil && o.cfg.StandInAfter == 0 && !t.followers.anyHealthy(o.cfg.Self.Site().Other()):
-		return because(AwaitsRegion, "waiting for %v, because stand_in_after is never", o.cfg.Self.Site().Other())
+		return because(AwaitsRegion, awaitsRegion, o.cfg.Self.Site().Other())
 	case t != nil && t.lapsed():
 		return because(LeaseLapsed, "waiting for a majority to renew its lease")
 	case t != nil && o.release.stuck():
@@ -86,10 +86,19 @@ func (o *outlook) waitingFor() (Wait, string) {
 		return w, w.describeVotes()
 	case !o.trust.vouched():
 		return because(CatchingUp, "catching up after a restart, at entry %d of %d", o.log.synced, o.trust.vouchedBy)
+	case !o.following.serving && o.cfg.StandInAfter == 0 && o.otherRegionIsSilent():
+		return because(AwaitsTakeover, awaitsRegion, o.cfg.Self.Site().Other())
 	case !o.following.serving:
 		return because(AwaitsTakeover, "waiting for %v to take over", o.following.owner)
 	}
 	return Wait{}, ""
+}
+
+const awaitsRegion = "waiting for %v, because stand_in_after is never"
+
+func (o *outlook) otherRegionIsSilent() bool {
+	site := o.cfg.Self.Site()
+	return site.IsRegion() && o.group.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site.Other() || !o.group.node(n).Alive })
 }
 
 func (o *outlook) waitingForVotes() Wait {
