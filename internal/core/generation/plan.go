@@ -142,7 +142,9 @@ func Restore(c Cluster, ends []ShardPlan, earlier []Summary, note string, o Occa
 }
 
 func newPlan(kind Kind, from *registry.Registry, o Occasion) *Plan {
-	return &Plan{Summary: Summary{Kind: kind, At: o.At, By: o.By, Seed: o.Seed}, Registry: from.Successor(o.Token)}
+	first := from.Successor(o.Token)
+	first.Inherited = kind != KindFounded
+	return &Plan{Summary: Summary{Kind: kind, At: o.At, By: o.By, Seed: o.Seed}, Registry: first}
 }
 
 // inherit makes p the successor of a history whose epochs are known to have reached newest.

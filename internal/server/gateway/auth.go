@@ -32,6 +32,7 @@ type keyring struct {
 	tokens   map[[sha256.Size]byte]*registry.Token
 	accepts  map[string]bool // The same hashes, in hex.
 	// revokedAt is when this node first saw the registry's latest revocation, which may be when it started. Zero if there has been none.
+	// A salvage or a restore counts as one, since it ends tokens, and takes betting and trading from the configuration's.
 	revokedAt time.Time
 }
 
@@ -42,9 +43,9 @@ func (s *Server) keyringOf(r *registry.Registry) *keyring {
 		return last
 	}
 	k := &keyring{registry: r, tokens: make(map[[sha256.Size]byte]*registry.Token), accepts: make(map[string]bool)}
-	if last != nil && slices.Equal(last.registry.Tombstones, r.Tombstones) && slices.Equal(last.registry.Revoked, r.Revoked) {
+	if last != nil && last.registry.Inherited == r.Inherited && slices.Equal(last.registry.Tombstones, r.Tombstones) && slices.Equal(last.registry.Revoked, r.Revoked) {
 		k.revokedAt = last.revokedAt
-	} else if len(r.Tombstones)+len(r.Revoked) > 0 {
+	} else if len(r.Tombstones)+len(r.Revoked) > 0 || r.Inherited {
 		k.revokedAt = time.Now()
 	}
 	for _, t := range r.Accepted(s.config.TokenHashes) {
@@ -165,7 +166,8 @@ func (s *Server) requireToken(next http.Handler) http.Handler {
 }
 
 func (s *Server) deny(x *exchange, refusal failure) {
-	if refusal == wrongToken && x.mayRepeatAnAcceptedCall() {
+	r, _ := s.backend.Registry()
+	if (refusal == wrongToken || refusal.code == connect.CodePermissionDenied && r.Inherited) && x.mayRepeatAnAcceptedCall() {
 		refusal = latelyRevoked
 	}
 	switch refusal.code {

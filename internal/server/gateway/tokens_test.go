@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -104,6 +105,18 @@ func TestRecoverIsRecordedOnceTheRegistryIsBack(t *testing.T) {
 	if a := page.Actions[0]; a.By != initName || a.Kind != "noted" || !strings.HasPrefix(a.Detail, "recover without [south-1], asked of north-1 at ") {
 		t.Errorf("got %v", a)
 	}
+}
+
+// The first attempt may have been accepted, and kept by the new generation.
+func TestARepeatedBetIsNotRefusedForGoodByANewGeneration(t *testing.T) {
+	h := start(t, accept)
+	try := func(headers ...string) response {
+		return h.do(http.DefaultClient, "POST", homewardv1connect.BetServicePlaceBetProcedure, placeJSON, append(headers, "Authorization", "Bearer former")...)
+	}
+	wantError(t, try("Homeward-May-Be-Repeated", "1"), "unauthenticated", "does not accept")
+	h.Begin(&generation.Plan{Registry: &registry.Registry{Inherited: true}})
+	wantError(t, try("Homeward-May-Be-Repeated", "1"), "unavailable", "resolve this with another token")
+	wantError(t, try(), "unauthenticated", "does not accept")
 }
 
 func TestACutOffNodeRefusesNoTokenForGood(t *testing.T) {

@@ -40,6 +40,9 @@ func (m *Memory) Registry() (r *registry.Registry, current bool) {
 	return cmp.Or(m.newest.Load(), unchanged), !m.Behind.Load()
 }
 
+// Begin replaces the registry with a generation's first.
+func (m *Memory) Begin(plan *generation.Plan) { m.newest.Store(plan.Registry) }
+
 // LeasedRegistry is as on a node.
 func (m *Memory) LeasedRegistry() (r *registry.Registry, leased bool) {
 	r, _ = m.Registry()
