@@ -87,8 +87,8 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 
 The bugs that are open are the README's [known issues](../README.md#known-issues). These are the other weaknesses, worst first.
 
-1. **Recoveries, and changes of members under bad disks, are young.** Most of [the bugs that could lose a bet](bugs/README.md#lost-data-and-wrong-answers) were there, and their fixes are newer still.
-   Spin covers the guard against [a second ledger](a-second-ledger.md) and retiring, but with each election as one step, and not the near side's partners. If a second ledger did arise, the last guard [might not see it](bugs/the-right-copies-are-set-aside.md#fix).
+1. **[Generations, salvage and the floor](one-history.md) are young.** Most of [the bugs that could lose a bet](bugs/README.md#lost-data-and-wrong-answers) were in what they replace, and both independent attacks found commands that claimed too much.
+   Spin leaves out the hash chain, a second salvage, and swaps in a generation's first epochs. Where every disk in reach is old, no node can tell.
 2. **The tests miss more than they should.** Readers of the source found most of [the bugs](bugs/README.md), which every test had passed. [Large searches](searches.md) of the simulator have each found a few violations, and it
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
 3. **Slow things are borne, but that is new,** and several known issues are about them. On starved cores, [one check](third-check.md) waited 16 s, which was never reproduced. A disk that is slow only in bursts has its shards moved back and forth.
@@ -100,7 +100,7 @@ The bugs that are open are the README's [known issues](../README.md#known-issues
    left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
 8. **A market with `maxLiability`** costs its owner four times the CPU a bet, and [a read of the index](capped-markets.md) for an account that returns after leaving a node's cache of 262,144.
 9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. CI's older release is only a stand-in.
-10. **A node that is cut off honours a revoked token** for local reads. Nothing is limited by address.
+10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours a revoked token of its configuration until it joins. Nothing is limited by address.
 11. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.
 12. **Seen by [the outside check](../test/promises) or a tester, and not traced.** With 1% of packets lost, the witness stood in for 6% and 10% of answers in two runs, against a limit of 5%, and for under 2% in others.
     On four cores that could not carry its load, seed 101 kept keys in doubt for 12.5 s. With round trips of 300 and 600 ms, a restarted owner handed nothing over, and its shards stopped for 5 s.

@@ -66,4 +66,7 @@ The new ones, the plan and the steps of a salvage, are JSON.
   So a run now keeps an anchor where it kept the landmark: 48 bits of its epoch's grant. Unlike a landmark it is lost if the grant rots too, and that run is replayed.
 
 ## When to decide again
+Each entry carries its whole hash on the wire, which is over a quarter of an append with one bet, and [costs bets on the thinnest links](bugs/pairs-miss-the-limits.md). A follower computes the hash anyway, so 8 bytes of the last one
+would do for each append, except where a witness starts after a gap. That is not built.
+
 If operators find that they salvage often enough for the stop of sound shards to hurt, plan by shard. If old disks in two sites turn out to be common, have `recover` check the archive's heads.

@@ -11,6 +11,8 @@ A salvage meets it with one bad disk, if that has the only log that is left. It 
 If the operator goes on, the other shards start, and that one stays stopped, since no empty node can catch up. To refuse outright would hold the sound shards too, and to end the log before the entry could give up years of bets.
 The shard counts as verified only up to the entry. `status` warns of this before the salvage, and afterwards advises a restore, since another salvage would end the same way.
 
+If the rotten entry is the last of that log, the node gives it up as it restarts, and falls below the plan. The second salvage that `status` then advises brings the shard back.
+
 A replica also waits at the entry if it must replay it: because it lost that part of its index,
 or because the entry was after its last checkpoint and it stopped before it had found the rot.
 
