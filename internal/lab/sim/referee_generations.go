@@ -83,7 +83,7 @@ func (p *process) enter(h *history) {
 	p.reach(JoinedAGeneration)
 	p.join(h)
 	for _, r := range p.replicas {
-		r.synced, r.written, r.loss = image{}, image{}, lostForGood
+		r.synced, r.written, r.loss, r.epoch = image{}, image{}, lostForGood, 0
 	}
 	for _, c := range p.unanswered() { // They are in its inbox.
 		if c.referee != nil {
