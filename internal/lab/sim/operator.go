@@ -184,18 +184,18 @@ func (o *operator) attend() {
 		return // One has stopped by itself, and will be started again.
 	}
 	o.judgeAdvice(members)
-	var named []*machine
+	var lost []*machine
 	for _, ref := range o.referees {
 		if o.now-ref.ledAt < time.Second { // It may only be between owners.
 			continue
 		}
 		for _, n := range members {
-			if lost := n.replica(ref.shard).asksToRecoverWithout(); lost != nil && !slices.Equal(lost, named) {
-				o.reach(OperatorNeeded)
-				o.recoverWithout(lost)
-				named = lost
-			}
+			lost = append(lost, n.replica(ref.shard).asksToRecoverWithout()...)
 		}
+	}
+	if len(lost) > 0 { // Replicas may differ on who votes. The status names them all, since each permission replaces the last.
+		o.reach(OperatorNeeded)
+		o.recoverWithout(o.where(func(n *machine) bool { return slices.Contains(lost, n) }))
 	}
 }
 
