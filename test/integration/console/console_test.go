@@ -138,7 +138,7 @@ func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
 	b.await("the link to another node", says{"#source": {"north-1"}, "#happened": {"South is lost"}, "#bets": {"all 4 shards take bets"}})
 
 	c.Fault("kill", "north-2")
-	b.await("a second failure", says{"#bets": {"Yes, but 4 of 4 shards take no new ones"}, "#do": {"Bring north-2 and South back now", "Too few voters", "an empty disk"}})
+	b.await("a second failure", says{"#bets": {"Yes, but 4 of 4 shards take no new ones"}, "#do": {"Bring north-2 and South back now", "Too few voters", "with empty disks"}})
 	b.look("8-stopped")
 
 	// Two voters of five can elect nobody, whatever is given up. Three can.
