@@ -144,7 +144,7 @@ func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
 	// Two voters of five can elect nobody, whatever is given up. Three can.
 	c.Fault("wipe", "north-2")
 	c.Fault("start", "north-2")
-	b.await("an empty disk", says{"#do": {"Bring South back now", "homeward recover --without south,north-2", "may lose"}})
+	b.await("an empty disk", says{"#do": {"Bring South back now", "homeward salvage --without south,north-2", "may give up answered bets"}})
 }
 
 func TestMaintenanceIsNotTrouble(t *testing.T) {
