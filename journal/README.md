@@ -55,6 +55,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [A second one](second-check.md), of the feed, backups, tokens and changes. It found a good token refused for good.
 - [The final check](final-check.md), at the peak, on one machine and on several. No bet was lost; some limits on waiting were missed.
 - [A third check](third-check.md), after routing. No answer was wrong; on starved cores, one run missed the 10 s.
+- [A fourth](fourth-check.md), of generations. No bet was lost; no export ends over a 600 ms link, and two limits were missed.
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
 - [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
