@@ -35,16 +35,23 @@ func (r *run) recoverWhenAsked(ctx context.Context) error {
 	surveyor := survey.Surveyor{Cluster: r.rig.WithSpares(), Timeout: pollTimeout}
 	for wait := pollEvery; pause.For(ctx, wait) == nil; {
 		wait = pollEvery
-		without := r.watcher.askedToGiveUp()
-		if len(without) == 0 {
+		if !r.watcher.asksForRecovery() {
 			continue
 		}
-		if node := unharmed(without, r.history.Faults()); node != "" {
-			return fmt.Errorf("a shard asks for a recovery without %s, whose disk was not the last to go bad", node)
-		}
-		s, err := surveyor.Take(ctx)
+		s, err := surveyor.Take(ctx) // Unlike the watcher, it has the one token that an empty node knows.
 		if err != nil || len(s.Waiting()) == 0 {
 			continue
+		}
+		var without []string
+		for _, n := range s.Nodes {
+			if n.LostData {
+				without = append(without, n.Name)
+			}
+		}
+		if len(without) == 0 {
+			continue
+		} else if node := unharmed(without, r.history.Faults()); node != "" {
+			return fmt.Errorf("a shard asks for a recovery without %s, whose disk was not the last to go bad", node)
 		}
 		// Either step fails if the next fault has struck, and the shards will then ask again.
 		plan, err := s.PlanRecovery(without)
@@ -77,24 +84,14 @@ func unharmed(nodes []string, faults []history.Fault) string {
 	return ""
 }
 
-// askedToGiveUp returns the nodes that any shard says an operator should recover without.
-func (w *watcher) askedToGiveUp() (nodes []string) {
+// asksForRecovery reports whether any shard says that an operator should run homeward recover.
+func (w *watcher) asksForRecovery() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, status := range w.statuses {
-		for _, r := range status.GetReplicas() {
-			if r.GetCure() == pb.Cure_CURE_RECOVER {
-				nodes = append(nodes, w.withoutTheirData(r.Shard, slices.Concat(r.Voters, r.OutgoingVoters))...)
-			}
+		if slices.ContainsFunc(status.GetReplicas(), func(r *pb.Replica) bool { return r.GetCure() == pb.Cure_CURE_RECOVER }) {
+			return true
 		}
 	}
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
-}
-
-// withoutTheirData returns those of a shard's voters that say that they have lost it.
-func (w *watcher) withoutTheirData(shard string, voters []string) []string {
-	return slices.DeleteFunc(voters, func(name string) bool {
-		return !slices.ContainsFunc(w.statuses[name].GetReplicas(), func(r *pb.Replica) bool { return r.Shard == shard && r.LostData })
-	})
+	return false
 }
