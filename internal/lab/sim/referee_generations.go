@@ -57,6 +57,10 @@ func (p *process) sawPlansWritten(state []byte) {
 		p.everSaved[saved.Next.Name()] = true
 	}
 	h := p.histories[saved.Current.Name()]
+	holdsEntries := slices.ContainsFunc(p.replicas, func(r *replica) bool { return r.written.last() > 0 })
+	if saved.Current == nil && saved.Next != nil && saved.Next.Kind == generation.KindSalvaged && !holdsEntries {
+		p.moveTo(p.histories[saved.Next.Parent]) // It may be given a witness's tail.
+	}
 	switch {
 	case saved.Current.Name() == p.generation:
 	case h == nil:
@@ -67,7 +71,7 @@ func (p *process) sawPlansWritten(state []byte) {
 				p.fail("every node saves a plan before any applies it", "%v applies %v, which %v has not saved", p.id, h.plan.Generation, signer.Node)
 			}
 		}
-	case p.generation != 0 || !saved.Joined || slices.ContainsFunc(p.replicas, func(r *replica) bool { return r.written.last() > 0 }):
+	case p.generation != 0 || !saved.Joined || holdsEntries:
 		p.fail(neverMix, "%v leaves generation %v for %v, whose plan it has not saved", p.id, p.generation, h.plan.Generation)
 	default:
 		p.enter(h)
@@ -77,10 +81,17 @@ func (p *process) sawPlansWritten(state []byte) {
 // enter is for a process that began on an empty disk.
 func (p *process) enter(h *history) {
 	p.generation, p.generationOf[p.boot] = h.plan.Generation, h.plan.Generation
+	if h != p.history {
+		p.reach(JoinedAGeneration)
+	}
+	p.moveTo(h)
+}
+
+// moveTo gives a process that holds no entries to the referees of a generation.
+func (p *process) moveTo(h *history) {
 	if h == p.history {
 		return
 	}
-	p.reach(JoinedAGeneration)
 	p.join(h)
 	for _, r := range p.replicas {
 		r.synced, r.written, r.loss, r.epoch = image{}, image{}, lostForGood, 0
