@@ -17,6 +17,8 @@ Most had three cores, which they shared, on a machine of 32 whose load was betwe
 | P40: bets go on behind a thin link | `thinner-link-completes-the-majority` | A shard stalled for 15.0 s. In turns with `ccb1f64`, the longest stalls were then 8.6, 10.2 and 8.7 s, against its 2.9, 9.4 and 7.3 s | Not for the 10.2 s, when no gauge was over 11 ms. The hash in each entry may be the cause, but three runs do not show that |
 | P48: 1% loss leaves no region behind | `packet-loss` | The witness stood in for up to 60% of answers, against a limit of 5%. On six cores, in turns: 10.2% and 3.0% at worst, against 5.3% and 3.5% for `ccb1f64` | Probably the 60%, when nodes ran 125 ms late. Both builds miss without that |
 
+The first is mended since: a fetch had 1 s for two round trips, and now has that beyond them (`TestAnEndIsFetchedOverALongPath`).
+
 The later runs were made to learn the cause, and do not cancel the first.
 
 ## Found and mended

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -146,6 +147,38 @@ func TestANodeOfAnotherGenerationGivesAStreamNothing(t *testing.T) {
 		n.generations[northNode]++
 		if got, err := n.read(t.Context(), witnessNode, ""); err == nil || errors.Is(err, ErrRefused) || len(got[0]) > 0 {
 			t.Errorf("it read %d entries, and ended with %v", len(got[0]), err)
+		}
+	})
+}
+
+// farEndpoint is a Node whose peers are all a long round trip away, on sound links.
+type farEndpoint struct{ endpoint }
+
+const farRoundTrip = 600 * time.Millisecond
+
+func (e farEndpoint) Status() *node.Status {
+	status := e.endpoint.Status()
+	status.Peers = []node.Peer{{Facts: peers.Facts{Alive: true, RoundTrip: farRoundTrip}}}
+	return status
+}
+
+func (e farEndpoint) AskHorizon(id topology.ShardID, ticket shard.Ticket) {
+	time.AfterFunc(farRoundTrip, func() { e.endpoint.AskHorizon(id, ticket) })
+}
+
+func (e farEndpoint) Send(to topology.NodeID, payload []byte) {
+	time.AfterFunc(farRoundTrip/2, func() { e.fetchers[to].Receive(e.self, payload) })
+}
+
+func TestAnEndIsFetchedOverALongPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		end := shard.Point{Index: 1, Epoch: 1}
+		n := newBadNetwork(t.Context(), 1, map[topology.ShardID]memoryLog{north: {{Point: end}}, south: {{Point: end}}})
+		for id := range n.fetchers {
+			n.fetchers[id] = NewFetcher(t.Context(), farEndpoint{endpoint{n, id}}, 0)
+		}
+		if x := n.fetchers[southNode].Fetch(t.Context(), []Want{{Shard: north, Generation: lineage[0], End: true}})[0]; x.Horizon != end {
+			t.Errorf("it gets %+v", x)
 		}
 	})
 }

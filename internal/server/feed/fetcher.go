@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// fetchTimeout is how long a node waits for excerpts, its own included.
+	// fetchTimeout is how long a node waits for excerpts, its own included, beyond the round trips that they need.
 	fetchTimeout = time.Second
 	// maxServedFetches bounds those that a node works on at once. More are dropped.
 	maxServedFetches = 64
@@ -54,7 +54,7 @@ func NewFetcher(ctx context.Context, n Node, firstID uint64) *Fetcher {
 // Fetch implements Source. A want goes where a bet would: to the nearest replica that
 // hears an owner.
 func (f *Fetcher) Fetch(ctx context.Context, wants []Want) []Excerpt {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, f.patience())
 	defer cancel()
 	excerpts, shares, status := make([]Excerpt, len(wants)), map[topology.NodeID][]int{}, f.node.Status()
 	for i, w := range wants {
@@ -83,6 +83,17 @@ func (f *Fetcher) Fetch(ctx context.Context, wants []Want) []Excerpt {
 	}
 	asking.Wait()
 	return excerpts
+}
+
+// patience allows for a round trip to an owner, and the one by which that confirms an end. It is at most three times fetchTimeout.
+func (f *Fetcher) patience() time.Duration {
+	var longest time.Duration
+	for _, p := range f.node.Status().Peers {
+		if p.Alive {
+			longest = max(longest, p.RoundTrip)
+		}
+	}
+	return fetchTimeout + 2*min(longest, fetchTimeout)
 }
 
 // ask waits for this node as it does for any other, since its own disk may hang too.
@@ -129,7 +140,7 @@ func (f *Fetcher) serve(wants []Want, answer func([]Excerpt)) {
 	}
 	go func() {
 		defer func() { <-f.serving }()
-		ctx, cancel := context.WithTimeout(f.running, fetchTimeout)
+		ctx, cancel := context.WithTimeout(f.running, f.patience())
 		defer cancel()
 		answer(f.reader.excerpts(ctx, wants))
 	}()
