@@ -1,7 +1,7 @@
 # A fourth independent check
 
 2027-01-08. A record, and no decision. A model that had written none of the product ported [the outside check](../test/promises) to generations, from the documents alone,
-and played it while the redesign was still being mended, from `6f673078` to `831a1311`. So no one commit has met every plan.
+and played it while the redesign was still being mended, from `cb794784` to `f30736fd`. So no one commit has met every plan.
 
 **No run lost or doubled a bet that it had to keep, or answered one wrongly. Three faults were found and mended. Three promises were still missed at the end.**
 
@@ -26,8 +26,8 @@ The later runs were made to learn the cause, and do not cancel the first.
 | Plan | What happened | Passed at |
 | --- | --- | --- |
 | `witness-replaced-during-a-cut` | A region that had missed the return of a removed name refused that node. With the other region dead, bets stopped for 15 s, until that one was back. The first fix did not work under `dev` | `7f5ecbb0` |
-| `disasters-in-a-swap` | After a `node add` was killed under `dev`, `status` could never ask the new member. It exited 1, and blamed overload or a firewall | `e8491505`, with the same seed |
-| `claims` | A second salvage said that shards were verified through the time of the first, although earlier bets were gone. The first fix left one shard so | `831a1311` |
+| `disasters-in-a-swap` | After a `node add` was killed under `dev`, `status` could never ask the new member. It exited 1, and blamed overload or a firewall | `1cc178cb`, with the same seed |
+| `claims` | A second salvage said that shards were verified through the time of the first, although earlier bets were gone. The first fix left one shard so | `f30736fd` |
 
 ## Where the check itself was wrong
 
