@@ -25,7 +25,7 @@ The later runs were made to learn the cause, and do not cancel the first.
 
 | Plan | What happened | Passed at |
 | --- | --- | --- |
-| `witness-replaced-during-a-cut` | A region that had missed the return of a removed name refused that node. With the other region dead, bets stopped for 15 s, until that one was back. The first fix did not work under `dev` | `7f5ecbb0` |
+| `witness-replaced-during-a-cut` | A region that had missed the return of a removed name refused that node. With the other region dead, bets stopped for 15 s, until that one was back. The first fix did not work under `dev` | `613dc83a` |
 | `disasters-in-a-swap` | After a `node add` was killed under `dev`, `status` could never ask the new member. It exited 1, and blamed overload or a firewall | `1cc178cb`, with the same seed |
 | `claims` | A second salvage said that shards were verified through the time of the first, although earlier bets were gone. The first fix left one shard so | `f30736fd` |
 
