@@ -54,6 +54,22 @@ The script in which all the old voters are put back still elects nobody.
 **Control messages stay hand-written.** With the gates gone, those that no beat sends are about 80 lines. Protobuf would have added more than that, and a field that an old node ignores in a vote needs a gate anyway.
 The new ones, the plan and the steps of a salvage, are JSON.
 
+## What it costs
+Three runs each, in turns, on a 32-core machine that ran nothing else: `drill peak --duration 12s`, and `drill region-loss --duration 22s --fault-at 5s --outage 10s`.
+The host was short of CPU in the second run of `b8e9e12d` and the third of `ccb1f64`.
+
+| | `ccb1f64` | `b8e9e12d` |
+| --- | --- | --- |
+| The peak: p50, ms | 47.8, 47.3, 50.4 | 47.3, 47.4, 48.4 |
+| p99.9, ms | 62, 57, 96 | 58, 60, 61 |
+| CPU seconds a million bets | 77, 66, 82 | 66, 71, 79 |
+| Bytes on disk a bet | 74.8, 74.9, 74.8 | 77.7, 77.7, 77.8 |
+| A region's loss: recovery, s | 0.36, 0.39, 0.39 | 0.41, 0.49, 0.40 |
+| p99.9 around the loss, ms | 354, 374, 382 | 390, 462, 370 |
+| Markets that stay: p99 in the worst second, ms | 179, 180, 180 | 180, 209, 177 |
+
+The chain costs 3 bytes a bet at the peak, and no CPU that these runs can show. Recovery may be about 20 ms slower, which three runs do not settle.
+
 ## What we got wrong
 - **"The highest epoch, then index" can cut an answered bet.** Spin found it within minutes: it is figure 8 of the Raft paper, with the winning logs lost. The plan now takes the highest log that has every entry which
   some disk knows to be committed. If no disk knows, the entry may still be cut, and is then exported.

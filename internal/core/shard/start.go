@@ -99,8 +99,8 @@ func (u Upkeep) Holding() Holding {
 	}
 }
 
-// Unwritten reports whether the replica holds entries that it has yet to hand to the disk.
-func (u Upkeep) Unwritten() bool { return u.log.written < u.log.last }
+// Unwritten reports whether the replica has yet to hand the end of its log to the disk.
+func (u Upkeep) Unwritten() bool { return u.log.written < u.log.last || u.log.reset }
 
 // Point returns the point at an index from Base to End.
 func (h Holding) Point(index uint64) Point { return pointAt(h.Base.Point, h.Epochs, index) }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // operatorTimeout is how long an operator waits for one node before asking another.
@@ -182,6 +183,12 @@ func (o *operator) attend() {
 	members := o.members()
 	if slices.ContainsFunc(members, func(n *machine) bool { return !n.up() }) {
 		return // One has stopped by itself, and will be started again.
+	}
+	if slices.ContainsFunc(members, func(n *machine) bool { return n.disk.plans.Current == nil && n.disk.plans.Next != nil }) {
+		if seen := o.survey(members); seen.Remedy().Action == survey.Found { // A repair has taken a disk back to the midst of the founding.
+			o.takeStep(seen, seen.Remedy())
+			return
+		}
 	}
 	o.judgeAdvice(members)
 	var lost []*machine
