@@ -100,6 +100,14 @@ With the core of `91ee10b`, and no promise of safety broken:
 | 2+2+1 | 9 of 1,807 | 24 of 127 | 13 | 0 of 29 |
 | 2+2+3 | 5 of the first 1,931 of 2,619, when we stopped the run | 8 of 75 | 4 | 0 of 21 |
 
+With generations, 29 cells miss, as at `ccb1f64`. Founding changes every cell's timing, so three lines differ. Other timings (`--seed`) show no change behind them:
+
+| Cell | The change in the list | At `ccb1f64` | With generations |
+| --- | --- | --- | --- |
+| `2+2+1/starved@north/starved@south-1` | It now misses `stall`, at 12.2 s | 3 of 60 timings miss | 4 of 60 |
+| `2+2+1/starved@north/dead@south` | It gains `no-end` | 3 of 12 | 2 of 12 |
+| `1+1+1/uplink-thin@north-1/cut@south:witness` | It no longer misses | Not played again | Not played again |
+
 ## That it can fail
 Besides those 1,637, `TestEachLimitCanBeMissed` plays clusters that are worse than their cell says, or better, and five of the limits must each object.
 In no cell of class `none` was a bet decided, so the referee and the core agree on where a majority ends.
