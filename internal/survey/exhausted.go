@@ -1,6 +1,20 @@
 package survey
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// RequireRoom is for a command that has every node which answers write. One that takes no entries would stop in the midst of that.
+func (s *Survey) RequireRoom() error {
+	full := s.where(func(n *Node) bool { return slices.ContainsFunc(n.status.GetReplicas(), (*pb.Replica).GetExhausted) })
+	if len(full) > 0 {
+		return fmt.Errorf("there is no room on the disk of %v: make some, and run this again", full)
+	}
+	return nil
+}
 
 // exhaustedVoters returns those of a shard's voters that take no entries. Such a voter still votes, but only in an election
 // by everyone or a recovery, and it stands only in the former, to pass its log on.

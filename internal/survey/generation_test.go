@@ -114,6 +114,17 @@ func TestASalvageThatLostItsLastLedgerIsNotTakenForAFounding(t *testing.T) {
 	}
 }
 
+func TestASalvageNeedsRoomOnEveryNode(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.Kill("north") })
+	if err := Of(statuses...).RequireRoom(); err != nil {
+		t.Errorf("with room, it gets %v", err)
+	}
+	statuses[0].Replicas[0].Exhausted = true
+	if err := Of(statuses...).RequireRoom(); !strings.Contains(fmt.Sprint(err), statuses[0].Node) {
+		t.Errorf("with none on %s, it gets %v", statuses[0].Node, err)
+	}
+}
+
 func TestANodeOfAReleaseBeforeGenerationsIsNotTakenForAnEmptyOne(t *testing.T) {
 	old := serve(t, &pb.GetStatusResponse{Node: "north-1", Release: "v0.1", Protocol: &pb.Protocol{Newest: 11}, Nodes: []*pb.Node{{Name: "north-1"}}})
 	if _, err := surveyorOf(client.Node{URL: old}).Take(t.Context()); err == nil || !strings.Contains(err.Error(), "it runs v0.1, which is too old") {

@@ -107,7 +107,7 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 		return "", err
 	}
 	without, taking, err := s.PlanSalvage(salvage.Without)
-	if err != nil && o.Held[s.Generation.ID()] == "" {
+	if err = errors.Join(err, s.RequireRoom()); err != nil && o.Held[s.Generation.ID()] == "" {
 		return "", fmt.Errorf("refusing to salvage, and nothing was changed:\n%w", err)
 	}
 	run := newRun(ctx, o, keys, taking)
