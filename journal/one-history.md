@@ -78,6 +78,7 @@ The chain costs 3 bytes a bet at the peak, and no CPU that these runs can show. 
 - **`recover` went on past proof of a loss.** A tester put two sites on old disks and damaged the third. That node was given up, but ran, and knew of committed entries that the winner lacked. Now no such election is held
   while any replica that answers knows more. It only withholds an election, so the models are unchanged.
 - **One rotten entry in a witness's tail stopped every shard for good.** The tail was first read after the plan had been saved, and each later run made the same plan. It is now read before, and the log ends short of the rot.
+- **"Run it again" could give up a node that the first run had kept.** If one died before any had begun the plan, `status` listed it in `--without`, and the new plan lost its shards. It now says to bring such a node back first, and what may be lost.
 - We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Dropping every such run stopped a shard whose first record after an election had rotted in every copy, which landmarks had prevented.
   So a run now keeps an anchor where it kept the landmark: 48 bits of its epoch's grant. Unlike a landmark it is lost if the grant rots too, and that run is replayed.
 

@@ -154,6 +154,13 @@ func (e examination) commandUnfinished() []Trouble {
 	}
 	t.Happened.Short = fmt.Sprintf("A run of homeward %s is not finished", t.Remedy.Action)
 	t.Do = Answer{"Unless it is still running, run " + t.Remedy.Command() + " again", "It takes up where the other left off."}
+	// Until some node has begun the plan, a run makes another, and would give up a node that the first one kept.
+	if titles, _ := e.missing(); t.Remedy.Action == Salvage && len(titles) > 0 && len(e.Behind()) == 0 && !e.tokenIsHeld {
+		t.Do = Answer{
+			"First bring back " + words.List(titles) + ", unless lost for good",
+			"Then, unless it is still running, run " + t.Remedy.Command() + " again, naming only the nodes that are lost. No node has begun a plan, so that makes a new one, which may give up answered bets.",
+		}
+	}
 	hasPlan := func(n *Node) bool { return n.next != nil }
 	if needless := len(e.Shards) > 0 && len(e.Waiting()) == 0; needless && !e.tokenIsHeld && !slices.ContainsFunc(e.where(e.reached), hasPlan) {
 		t.Do = Answer{"Unless it is still running, restart " + held.String(), "Every shard has an owner and no node has saved a plan, so no salvage is needed."}

@@ -114,6 +114,15 @@ func TestASalvageThatLostItsLastLedgerIsNotTakenForAFounding(t *testing.T) {
 	}
 }
 
+func TestANodeThatDiesInASalvageIsNotGivenUpUnawares(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.Kill("north"); w.Kill("south-2") })
+	statuses[0].NextGeneration = salvaged()
+	do := Of(statuses...).Diagnose(false).Do
+	if !strings.HasPrefix(do.Short, "First bring back") || !strings.Contains(do.Short, "south-2") || !strings.Contains(do.Detail, "may give up answered bets") {
+		t.Errorf("it advises %v", do)
+	}
+}
+
 func TestASalvageNeedsRoomOnEveryNode(t *testing.T) {
 	statuses := statusesOf(stop, func(w *world) { w.Kill("north") })
 	if err := Of(statuses...).RequireRoom(); err != nil {
