@@ -104,4 +104,5 @@ The bugs that are open are the README's [known issues](../README.md#known-issues
 10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours a revoked token of its configuration until it joins. Nothing is limited by address.
 11. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.
 12. **Seen by [the outside check](../test/promises) or a tester, and not traced.** With 1% of packets lost, the witness stood in for 6% and 10% of answers in two runs, against a limit of 5%, and for under 2% in others.
+    With the sites 600 ms apart, seeds 3901072639 and 3938847871 kept a key in doubt for 11.7 s, and in the second `status` exited 0 while a shard had taken no bet for 5 s.
     On four cores that could not carry its load, seed 101 kept keys in doubt for 12.5 s. With round trips of 300 and 600 ms, a restarted owner handed nothing over, and its shards stopped for 5 s.

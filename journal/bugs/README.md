@@ -15,6 +15,9 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
+- [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
+- [A restore that is killed as it puts the disks in place cannot be run again](a-killed-restore-cannot-go-on.md)
+- [Beside two wild clocks, a shard changes owners again and again](wild-clocks-move-a-shard.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func TestSeeds(t *testing.T) {
@@ -85,4 +87,12 @@ func TestASeedReplaysTheSameEvenWhenTraced(t *testing.T) {
 		}
 		seeds[hash] = seed
 	}
+}
+
+// In this seed, two nodes' clocks go wrong for good, and sound nodes then step aside as slow, one after another.
+func TestAShardRestsBesideTwoWildClocks(t *testing.T) {
+	if knownissue.StillFails(t, "wild-clocks-move-a-shard", "epochs do not churn") {
+		return
+	}
+	mustHold(t, 1799415344396)
 }

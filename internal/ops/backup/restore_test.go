@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -162,4 +163,20 @@ func planOn(t *testing.T, disk *store.Disk) *generation.Plan {
 	saved, err := generation.DecodeSaved(slot.State)
 	must(t, err)
 	return saved.Current
+}
+
+// The disks are put in place one by one. This one was killed after the first.
+func TestAKilledRestoreCanBeRunAgain(t *testing.T) {
+	if knownissue.StillFails(t, "a-killed-restore-cannot-go-on", "has been used") {
+		return
+	}
+	f, c := on(newDisk()), blankCluster(t)
+	take(t, f, withRecords(t, restoredRecords))
+	_, err := restore(t, f, c)
+	must(t, err)
+	for _, n := range c.Nodes[1:] {
+		must(t, os.Rename(n.DataDir, n.DataDir+stagedSuffix))
+	}
+	_, err = restore(t, f, c)
+	must(t, err)
 }
