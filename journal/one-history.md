@@ -70,6 +70,17 @@ The host was short of CPU in the second run of `b8e9e12d` and the third of `ccb1
 
 The chain costs 3 bytes a bet at the peak, and no CPU that these runs can show. Recovery may be about 20 ms slower, which three runs do not settle.
 
+Other faults at the peak, by `drill --trace` and `--faults`, likewise in turns, in ms. For a cut it is the p99 of the markets that stay, and for a slow part the worst second's p99 from 3 s after each fault:
+
+| | Limit | `ccb1f64` | `4f2bb79e` |
+| --- | --- | --- | --- |
+| A region is cut off | 250 | 213, 186, 189 | 201, 194, 206 |
+| It is cut off twice | 250 | 198, 188, 198 | 210, 227, 204 |
+| One node is slow after another | 400 | 126, 124, 128 | 128, 147, 160 |
+| A region is slow | 400 | 196, 192, 192 | 195, 198, 210 |
+
+Every median is higher, by 6 to 21 ms, and three are outside the old range. We have not traced that.
+
 ## What we got wrong
 - **"The highest epoch, then index" can cut an answered bet.** Spin found it within minutes: it is figure 8 of the Raft paper, with the winning logs lost. The plan now takes the highest log that has every entry which
   some disk knows to be committed. If no disk knows, the entry may still be cut, and is then exported.

@@ -51,8 +51,11 @@ Three nodes a region, 35 ms apart, and each with `GOMAXPROCS=4`. Those that stay
 | | 98 | 4.9, **6.5** | 148, **449** | 0 |
 | | 116 | **5.6, 7.3** | **289, 950** | 0 |
 | | 136 | **5.4, 5.9** | **297, 326** | 0 |
+| `4f2bb79e`, on 32 cores | Idle | 2.6, 2.7 | 98, 111 | 0 |
+| | Idle | 2.7, 2.8 | 100, 128 | 0 |
+| | Idle | 2.7, 2.9 | 114, 130 | 0 |
 
-Bold misses the limits of 5 s and 250 ms. We have no run on an idle machine. In the runs at 57 and 63, the process that played the movers spent 9 to 10 s of CPU on its four cores, so it set the time, and not the nodes.
+Bold misses the limits of 5 s and 250 ms. In the runs at 57 and 63, the process that played the movers spent 9 to 10 s of CPU on its four cores, so it set the time, and not the nodes.
 Our first run left every process its default of 16 threads, and those that stayed had 965 ms: half of the cores, for each of three nodes on one machine, is all of them.
 
 We did not measure the separate budget by itself. By arithmetic, the old one and the pool together held 3,200 connections of HTTP/2 for one token, and each node here ends with 6,667.
