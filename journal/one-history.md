@@ -90,8 +90,11 @@ Every median is higher, by 6 to 21 ms, and three are outside the old range. We h
   while any replica that answers knows more. It only withholds an election, so the models are unchanged.
 - **One rotten entry in a witness's tail stopped every shard for good.** The tail was first read after the plan had been saved, and each later run made the same plan. It is now read before, and the log ends short of the rot.
 - **"Run it again" could give up a node that the first run had kept.** If one died before any had begun the plan, `status` listed it in `--without`, and the new plan lost its shards. It now says to bring such a node back first, and what may be lost.
-- We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Dropping every such run stopped a shard whose first record after an election had rotted in every copy, which landmarks had prevented.
-  So a run now keeps an anchor where it kept the landmark: 48 bits of its epoch's grant. Unlike a landmark it is lost if the grant rots too, and that run is replayed.
+- **`status` took a generation for a ledger.** An empty node that had begun a salvage, while the only full one had not, made `status` advise giving that one up, and every bet with it. A node now counts only if it holds entries.
+- Not mended: with both regions empty, `status` advises a restore, and does not say that `salvage` would first export the witness's tail.
+- We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Such a run is dropped, and so replayed. That stops a shard whose first record after an election has rotted in every copy, which landmarks had prevented.
+  We tried keeping 48 bits of the epoch's grant in each run instead (`0d2300c8`), and took it out: two forks had the same grant, and a tester had one key accepted twice. It took every site rolled back, an index of the other fork, and rot in its last entry.
+  By reading, the same may still happen if the run before ends at the election's first entry. The cure for both is a random number in that entry, so that forks part there.
 
 ## When to decide again
 Each entry carries its whole hash on the wire, which is over a quarter of an append with one bet, and [costs bets on the thinnest links](bugs/pairs-miss-the-limits.md). A follower computes the hash anyway, so 8 bytes of the last one

@@ -110,6 +110,11 @@ func (n *Node) setApart(present Generation, all []Node) {
 // isEmpty reports whether the node runs on a disk that belongs to no generation yet.
 func (n *Node) isEmpty() bool { return n.Answered() && n.Generation == "" }
 
+// holdsEntries is false too for a node that began a salvage's generation on an empty disk, and has been sent nothing since.
+func (n *Node) holdsEntries() bool {
+	return slices.ContainsFunc(n.status.GetReplicas(), func(r *pb.Replica) bool { return r.Last > 0 || r.Role == pb.Role_ROLE_OWNING })
+}
+
 // Behind names the nodes that have saved the present generation's plan, and were not told to begin it.
 func (s *Survey) Behind() []string {
 	return s.where(func(n *Node) bool { return n.next != nil && n.next.Id == s.Generation.ID() }).names()
@@ -135,7 +140,7 @@ func (e examination) unfounded() []Trouble {
 // commandUnfinished is for a found or a salvage that is under way, or was cut short.
 func (e examination) commandUnfinished() []Trouble {
 	held := e.where(func(n *Node) bool { return e.reached(n) && (n.Stopped || n.next != nil) })
-	if len(held) == 0 && !e.tokenIsHeld {
+	if len(held) == 0 && !e.tokenIsHeld || len(e.lastLedgers()) > 0 { // To go on would give those up.
 		return nil
 	}
 	savedASalvage := func(n *Node) bool { return n.next.GetKind() == pb.GenerationKind_GENERATION_KIND_SALVAGED }
@@ -158,7 +163,7 @@ func (e examination) commandUnfinished() []Trouble {
 	if titles, _ := e.missing(); t.Remedy.Action == Salvage && len(titles) > 0 && len(e.Behind()) == 0 && !e.tokenIsHeld {
 		t.Do = Answer{
 			"First bring back " + words.List(titles) + ", unless lost for good",
-			"Then, unless it is still running, run " + t.Remedy.Command() + " again, naming only the nodes that are lost. No node has begun a plan, so that makes a new one, which may give up answered bets.",
+			"Then, unless it is still running, run " + t.Remedy.Command() + " again, naming only the nodes that are lost. No node that answers has begun a plan, so that makes a new one, which may give up answered bets.",
 		}
 	}
 	hasPlan := func(n *Node) bool { return n.next != nil }
@@ -182,13 +187,16 @@ func (s *Survey) ifGivenUp(silent nodes) string {
 
 // lastLedgers returns the foreign nodes in the regions, if no node there that runs has a ledger of the present generation. They must not be emptied.
 func (s *Survey) lastLedgers() nodes {
-	if len(s.where(func(n *Node) bool { return inRegion(n) && !n.Silent() && !n.isEmpty() })) > 0 {
+	if len(s.where(func(n *Node) bool { return inRegion(n) && !n.Silent() && (!n.Answered() || n.holdsEntries()) })) > 0 {
 		return nil
+	}
+	if len(s.where(func(n *Node) bool { return inRegion(n) && n.Foreign && s.reached(n) })) > 0 {
+		return nil // It has saved the present plan, and has only to begin it.
 	}
 	return s.where(func(n *Node) bool { return inRegion(n) && n.Foreign })
 }
 
-// fallBack advises on a generation that only the witness is left of, beside a region's ledger of another.
+// fallBack advises on a generation of which no region holds anything, beside a region's ledger of another.
 func (s *Survey) fallBack(ledgers nodes) (Answer, Remedy) {
 	witnesses := s.where(func(n *Node) bool { return n.Answered() && !n.isEmpty() })
 	return Answer{

@@ -168,6 +168,21 @@ func TestTheOnlyLedgerIsNeverToBeEmptied(t *testing.T) {
 	}
 }
 
+func TestANodeThatBeganASalvageEmptyIsNoLedger(t *testing.T) {
+	statuses := statusesOf(stop)
+	for _, s := range statuses {
+		if !strings.HasPrefix(s.Node, "south") {
+			s.Generation = salvaged()
+			for _, r := range s.Replicas {
+				r.Last = 0
+			}
+		}
+	}
+	if d := Of(statuses...).Diagnose(false); !strings.Contains(d.Do.Short, "do not empty south-1") || slices.Contains(d.Remedy.Nodes, "south-1") {
+		t.Errorf("it advises %v, as %v", d.Do, d.Remedy)
+	}
+}
+
 func TestAStoppedNodeOfAClusterThatTakesBetsNeedsNoSalvage(t *testing.T) {
 	statuses := statusesOf()
 	statuses[1].Stopped = true

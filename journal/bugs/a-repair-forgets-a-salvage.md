@@ -21,4 +21,4 @@ None yet. The repair could carry the newest plan over, with every replica marked
 
 ## Cost
 
-No bet is lost. The shards are a copy short until the node is emptied.
+The shards are a copy short until the node is emptied. If it has the only ledger it must not be emptied, and `status` says so.
