@@ -79,6 +79,9 @@ func TestARestartDoesNotNeedAnEntryThatHasRottedEverywhere(t *testing.T) {
 
 // No record of its epoch can be read, so nothing shows that the run is of this log.
 func TestARestartDoesNotNeedTheFirstRecordOfAnEpoch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
 	if knownissue.StillFails(t, "rotted-in-every-copy", "catching up") {
 		return
 	}
