@@ -17,6 +17,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 )
 
+const notAfterUsage = "give every bet a notAfter that is this long after it is due, such as 5s"
+
 type loadFlags struct {
 	options                             load.Options
 	workload                            load.Workload
@@ -71,6 +73,7 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.Float64Var(&w.Resolves, "resolves", 0, "the share of bets that race a resolve")
 	flags.Float64Var(&w.Conflicts, "conflicts", 0, "the share of bets whose key is also sent with other terms")
 	flags.Float64Var(&w.Deadlines, "deadlines", 0, "the share of bets that have a notAfter, which many of them miss")
+	flags.DurationVar(&w.NotAfter, "not-after", 0, notAfterUsage)
 	flags.Uint64Var(&w.Seed, "seed", 0, "fix the traffic, all but its request ids (default random)")
 	cmd.Flags().AddFlagSet(flags)
 	cmd.Flags().StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of generating traffic")

@@ -84,6 +84,7 @@ func TestAnEmptyReportHasEveryKey(t *testing.T) {
 		`"steady_p999_ms":null`, `"bystander_p99_ms":null`, `"recovery_s":null`, `"redundancy_s":null`,
 		`"stand_in_share":null`, `"server_cpu_s":0`, `"max_rss_mb":0`, `"disk_bytes_per_bet":null`,
 		`"missed":[]`, `"accepted":0`, `"rejected":0`, `"aborted":0`, `"fault_p999_ms":null`, `"handovers":0`,
+		`"worst_10s_p999_ms":null`, `"vote_s":null`,
 	} {
 		if !strings.Contains(string(text), want) {
 			t.Errorf("%s is missing from %s", want, text)

@@ -22,9 +22,26 @@ const longest = time.Hour
 // histogram holds durations to three digits. The zero value is empty and small.
 type histogram struct{ counts *hdrhistogram.Histogram }
 
+func newCounts() *hdrhistogram.Histogram { return hdrhistogram.New(8, longest.Microseconds(), 3) }
+
+// merge returns a histogram of everything in the parts.
+func merge(parts []histogram) *histogram {
+	sum := new(histogram)
+	for _, part := range parts {
+		if part.counts == nil {
+			continue
+		}
+		if sum.counts == nil {
+			sum.counts = newCounts()
+		}
+		sum.counts.Merge(part.counts)
+	}
+	return sum
+}
+
 func (h *histogram) add(d time.Duration) {
 	if h.counts == nil {
-		h.counts = hdrhistogram.New(8, longest.Microseconds(), 3)
+		h.counts = newCounts()
 	}
 	_ = h.counts.RecordValue(min(max(d, 0), longest).Microseconds()) // It fails only out of range.
 }

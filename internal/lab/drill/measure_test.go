@@ -186,3 +186,40 @@ func TestRedundancyNeedsEveryNodeToSaySoAfterTheLastAction(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWorstTenSecondsMayBeginAtAnySecond(t *testing.T) {
+	s := newStory()
+	s.act(40*time.Second, "kill")
+	for due := time.Duration(0); due < 39*time.Second; due += ms {
+		took := 40 * ms
+		if due >= 19_993*ms && due < 20_007*ms { // Too few on either side of 20 s to show in a p99.9.
+			took = 300 * ms
+		}
+		s.bet("north.final", 1, due, took)
+	}
+	for range 30 {
+		s.bet("north.final", 2, 39_990*ms, time.Second) // In flight at the fault.
+	}
+	r := s.report()
+	near(t, "p99.9 of the worst 10 s", r.Worst10sP999, 300)
+}
+
+func TestANodeVotesOnceItIsVouchedForInEveryShard(t *testing.T) {
+	now := time.Second
+	w := newWatcher(func() time.Duration { return now }, []string{"north-1", "south-1"})
+	say := func(node string, replicas ...*homewardv1.Replica) (time.Duration, bool) {
+		now += time.Second
+		w.observe(node, now, &homewardv1.GetStatusResponse{Replicas: replicas})
+		return w.votingAt(history.Fault{Action: "start", Target: "north"})
+	}
+	say("south-1", &homewardv1.Replica{Shard: "north/0", Role: homewardv1.Role_ROLE_OWNING, Voters: []string{"north-1", "south-1"}})
+	if _, votes := say("north-1"); votes {
+		t.Error("a node votes before it knows its shards")
+	}
+	if _, votes := say("north-1", &homewardv1.Replica{Shard: "north/0", Role: homewardv1.Role_ROLE_UNVOUCHED}); votes {
+		t.Error("a node votes before it is vouched for")
+	}
+	if at, _ := say("north-1", &homewardv1.Replica{Shard: "north/0", Role: homewardv1.Role_ROLE_FOLLOWING}); at != now {
+		t.Errorf("it could vote at %v, want %v", at, now)
+	}
+}

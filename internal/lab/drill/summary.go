@@ -41,6 +41,9 @@ func (r *Report) Print(out io.Writer) {
 	if r.Restart != nil {
 		row("Restart", "every node was ready %.2f s after the last start", *r.Restart)
 	}
+	if r.Vote != nil {
+		row("Vote", "every replica of the nodes that were last started could vote after %.2f s", *r.Vote)
+	}
 	if r.Redundancy != nil {
 		row("Redundancy", "regained %.2f s after the last start or heal", *r.Redundancy)
 	}
@@ -75,6 +78,9 @@ func (r *Report) printLatency(out io.Writer) {
 		if l := class.Latency; l != nil {
 			fmt.Fprintf(out, "  %-36s %10d %8.1f %8.1f %8.1f %8.1f\n", class.name, l.Count, l.P50, l.P99, l.P999, l.Max)
 		}
+	}
+	if r.Worst10sP999 != nil {
+		fmt.Fprintf(out, "In the worst 10 s of steady bets that met no fault, p99.9 was %.1f ms.\n", *r.Worst10sP999)
 	}
 	if len(r.Faults) > 0 {
 		fmt.Fprintln(out, "Steady bets leave out those due in the 10 s after a fault, but not those already in flight when it struck.")

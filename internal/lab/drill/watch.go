@@ -41,6 +41,7 @@ type watcher struct {
 	since    time.Duration                            // The last action of the rig.
 	regained time.Duration                            // When the cluster was first redundant after that, or zero.
 	ready    time.Duration                            // When every node was first ready after that, or zero.
+	voting   map[string]time.Duration                 // When each node could first vote in all of its shards after that.
 
 	voters   map[string][]string   // By shard, as its owner last named them.
 	caughtUp map[string][]caughtUp // By shard: each replica's first word of that after each action of the rig.
@@ -52,6 +53,7 @@ func newWatcher(now func() time.Duration, nodes []string) *watcher {
 		nodes:    nodes,
 		statuses: map[string]*homewardv1.GetStatusResponse{},
 		reigns:   map[string][]reign{},
+		voting:   map[string]time.Duration{},
 		voters:   map[string][]string{},
 		caughtUp: map[string][]caughtUp{},
 	}
@@ -101,6 +103,9 @@ func (w *watcher) observe(node string, asked time.Duration, status *homewardv1.G
 	}
 	if asked >= w.since {
 		w.statuses[node] = status
+		if _, known := w.voting[node]; !known && w.votesEverywhere(node, status) {
+			w.voting[node] = w.now()
+		}
 		if w.ready == 0 && !slices.ContainsFunc(w.nodes, func(n string) bool { return !servesAll(w.statuses[n]) }) {
 			w.ready = w.now()
 		}
@@ -118,6 +123,37 @@ func (w *watcher) noteCatchUp(node string, r *homewardv1.Replica) {
 	if !slices.ContainsFunc(reports, func(c caughtUp) bool { return c.node == node && c.at >= w.since }) {
 		w.caughtUp[r.GetShard()] = append(reports, caughtUp{w.now(), node})
 	}
+}
+
+// votesEverywhere goes by the owners' lists of voters, since a node with an empty disk may not know its shards yet.
+func (w *watcher) votesEverywhere(node string, status *homewardv1.GetStatusResponse) bool {
+	votes := map[string]bool{}
+	for _, r := range status.GetReplicas() {
+		votes[r.GetShard()] = r.GetRole() != homewardv1.Role_ROLE_UNVOUCHED && !r.GetLostData()
+	}
+	for shard, voters := range w.voters {
+		if slices.Contains(voters, node) && !votes[shard] {
+			return false
+		}
+	}
+	return status != nil
+}
+
+// votingAt returns when every replica of the nodes that an action started could vote, if they all can.
+func (w *watcher) votingAt(start history.Fault) (last time.Duration, _ bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, node := range w.nodes {
+		if !touches(start, node, node) {
+			continue
+		}
+		at, votes := w.voting[node]
+		if !votes {
+			return 0, false
+		}
+		last = max(last, at)
+	}
+	return last, true
 }
 
 // safeSpans returns when a shard had a safe majority, given what the rig did. The voters
@@ -139,6 +175,7 @@ func (w *watcher) reset() {
 	defer w.mu.Unlock()
 	w.since, w.regained, w.ready = w.now(), 0, 0
 	clear(w.statuses)
+	clear(w.voting)
 }
 
 // lacks says what keeps the cluster from being redundant, or nothing if it is.

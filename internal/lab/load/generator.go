@@ -36,6 +36,8 @@ func (g *generator) appendBet(rows []row, due time.Duration) []row {
 	r.via = g.via(r.Market)
 	if g.Deadlines > 0 && g.random.Float64() < g.Deadlines {
 		r.notAfter = due + g.timeToDeadline()
+	} else if g.NotAfter > 0 {
+		r.notAfter = due + g.NotAfter
 	}
 	rows = append(rows, r)
 	if g.random.Float64() < g.Conflicts {

@@ -67,6 +67,7 @@ func (p *preload) rates() (writes, reads float64) { return preloadRate, 0 }
 func (p *preload) rows(part, parts int) iter.Seq[row] {
 	w := p.Workload
 	w.Resolves, w.Conflicts, w.Seed = 0, 0, math.MaxUint64-w.Seed
+	w.NotAfter = 0 // These bets are all due at once, and wait their turn for minutes.
 	return func(yield func(row) bool) {
 		g := newGenerator(w, part)
 		var one []row

@@ -29,6 +29,8 @@ type Workload struct {
 	Resolves    float64 // The share of bets that race a resolve of their key.
 	Conflicts   float64 // The share of bets that race a bet with the same key and other terms.
 	Deadlines   float64 // The share of bets that have a notAfter, which many of them miss.
+	// NotAfter, if set, gives each of the other bets a notAfter that is this long after it is due.
+	NotAfter time.Duration
 
 	Surge Surge
 
@@ -89,6 +91,8 @@ func (w Workload) validate() error {
 	switch {
 	case w.Duration <= 0:
 		return errors.New("the duration must be positive")
+	case w.NotAfter < 0:
+		return fmt.Errorf("--not-after is %v: give the time that a bet has to be decided, such as 5s", w.NotAfter)
 	case w.Accounts < 1 || w.Markets < minMarkets || w.Markets > maxMarkets:
 		return fmt.Errorf("a load needs at least 1 account, and from %d to %d markets", minMarkets, maxMarkets)
 	case !within(w.Rate, maxRate) || !within(w.Reads, maxRate) || !within(w.Suspensions, maxRate):
