@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// singles holds, by path, each method that makes one request of a shard and returns its answer.
+var singles = map[string]*single{
+	homewardv1connect.BetServicePlaceBetProcedure: singleOf(ledger.Place,
+		func(r *ledger.Request, m *pb.PlaceBetRequest) error { return decodePlace(r, m) },
+		func(a *shard.Answer) *pb.PlaceBetResponse {
+			return &pb.PlaceBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}
+		}),
+	homewardv1connect.BetServiceResolveBetProcedure: singleOf(ledger.Resolve,
+		func(r *ledger.Request, m *pb.ResolveBetRequest) error { return decodeLookup(r, ledger.Resolve, m) },
+		func(a *shard.Answer) *pb.ResolveBetResponse {
+			return &pb.ResolveBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}
+		}),
+	homewardv1connect.BetServiceGetBetProcedure: singleOf(ledger.Get,
+		func(r *ledger.Request, m *pb.GetBetRequest) error {
+			err := decodeLookup(r, ledger.Get, m)
+			r.Local = true // See needsOwner.
+			return err
+		},
+		func(a *shard.Answer) *pb.GetBetResponse { return &pb.GetBetResponse{Record: encodeRecord(&a.Record)} }),
+	homewardv1connect.MarketServiceReadMarketProcedure: singleOf(ledger.Read,
+		func(r *ledger.Request, m *pb.ReadMarketRequest) error { return decodeRead(r, m) },
+		func(a *shard.Answer) *pb.ReadMarketResponse { return encodeReading(a.Reading) }),
+}
+
+// single is all that differs between those methods.
+type single struct {
+	op         ledger.Op
+	newMessage func() any
+	decode     func(r *ledger.Request, message any) error
+	encode     func(*shard.Answer) any
+}
+
+func singleOf[Req, Res any](op ledger.Op, decode func(*ledger.Request, *Req) error, encode func(*shard.Answer) *Res) *single {
+	return &single{
+		op:         op,
+		newMessage: func() any { return new(Req) },
+		decode:     func(r *ledger.Request, message any) error { return decode(r, message.(*Req)) },
+		encode:     func(a *shard.Answer) any { return encode(a) },
+	}
+}
+
+// needsOwner reports whether a request that failed must now go to the owner. A lookup asks a nearby
+// replica first, since a record never changes. But that replica may lag.
+func needsOwner(r *ledger.Request, code connect.Code) bool {
+	askedNearby := r.Op == ledger.Get && r.Local
+	return askedNearby && (code == connect.CodeNotFound || code == connect.CodeUnavailable)
+}
+
+// serveSingle is Connect's handler for each of singles.
+func serveSingle[Res, Req any](ctx context.Context, s *Server, req *connect.Request[Req]) (_ *connect.Response[Res], err error) {
+	method, start := singles[req.Spec().Procedure], time.Now()
+	defer s.metrics.observeCall(method.op, start, &err)
+	var r ledger.Request
+	if err := method.decode(&r, req.Msg); err != nil {
+		return nil, invalid(err)
+	}
+	a, err := s.ask(ctx, r)
+	if needsOwner(&r, connect.CodeOf(err)) {
+		r.Local = false
+		a, err = s.ask(ctx, r)
+	}
+	exchangeOf(ctx).traceCall(&r, start, a, err)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(method.encode(a).(*Res)), nil
+}
