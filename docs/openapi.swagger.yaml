@@ -39,7 +39,7 @@ tags:
     description: BackupService is what homeward backup reads.
   - name: MarketService
     description: |-
-      MarketService creates, changes and reads markets. Its errors mean what
+      MarketService creates, changes, settles and reads markets. Its errors mean what
       BetService's do.
   - name: NodeService
     description: |-
@@ -181,7 +181,7 @@ paths:
   /homeward.v1.BetService/PlaceBets:
     post:
       summary: |-
-        PlaceBets is PlaceBet and ResolveBet in bulk. Every item gets one answer, in
+        PlaceBets is PlaceBet, CancelBet and their resolves in bulk. Every item gets one answer, in
         any order, and a bad item fails alone. After the client closes its side, the
         remaining answers still arrive. If the stream breaks, the items that have no
         answer are undecided.
@@ -405,7 +405,7 @@ paths:
       summary: |-
         CreateMarkets is safe to repeat. If any market is malformed, none is created.
         Otherwise each is created on its own, so after an error some may exist. An id
-        that exists with other rules is already_exists.
+        that was created with other rules or another status is already_exists.
       operationId: MarketService_CreateMarkets
       responses:
         "200":
@@ -841,6 +841,27 @@ definitions:
         description: Where other nodes reach it, as HOST:PORT.
   AddNodeResponse:
     type: object
+  Amendment:
+    type: object
+    properties:
+      selections:
+        type: integer
+        format: int64
+      removedSelections:
+        type: array
+        items:
+          type: integer
+          format: int64
+      minStake:
+        type: string
+        format: int64
+      maxStake:
+        type: string
+        format: int64
+      maxLiability:
+        type: string
+        format: int64
+    description: Amendment holds an amendment's terms. Its fields are those of AmendMarketRequest.
   Answer:
     type: object
     properties:
@@ -917,8 +938,8 @@ definitions:
         items:
           type: object
           $ref: '#/definitions/Market'
-        description: 'In the order asked for, and as they were when created: open,
-          although a halt may cover them.'
+        description: In the order asked for, and as they were when created. A halt
+          may cover one that is open.
   CreateTokenRequest:
     type: object
     properties:
@@ -1133,6 +1154,10 @@ definitions:
         type: string
       requestId:
         type: string
+      kind:
+        $ref: '#/definitions/RecordKind'
+        description: 'Whose key it is: a bet''s (the default), a cancel''s, a release''s
+          or a payout''s.'
   GetBetResponse:
     type: object
     properties:
@@ -1341,8 +1366,27 @@ definitions:
           because every answer also names its key.
       resolve:
         type: boolean
-        description: Resolve the key, as ResolveBet does. Leave fields 4 to 6 out.
-    description: Item is one request on a stream. Fields 1 to 6 are those of PlaceBetRequest.
+        description: Resolve the key, as ResolveBet does. Give only the key, its kind
+          and a tag.
+      ref:
+        type: string
+      sentAt:
+        type: string
+        format: date-time
+      kind:
+        $ref: '#/definitions/RecordKind'
+        description: On PlaceBets, a bet (the default) or a cancel. On MoveFunds,
+          a release or a payout.
+      betRequestId:
+        type: string
+      cause:
+        $ref: '#/definitions/ReleaseCause'
+      amount:
+        type: string
+        format: int64
+    description: |-
+      Item is one request on a stream. Its fields are those of the single call for
+      its kind. It is invalid if it has any that the call lacks.
   ItemError:
     type: object
     properties:
@@ -1360,6 +1404,8 @@ definitions:
         type: string
       requestId:
         type: string
+      kind:
+        $ref: '#/definitions/RecordKind'
     description: ItemError is the error that an item would have got as a call of its
       own.
   ListActionsRequest:
@@ -1487,7 +1533,7 @@ definitions:
       id:
         type: string
         description: |-
-          north.NAME or south.NAME, where NAME is [a-z0-9_-]{1,48}. The prefix is the
+          north.NAME or south.NAME, where NAME is [a-z0-9_.-]{1,48}. The prefix is the
           region that owns the market whenever it can.
       selections:
         type: integer
@@ -1502,10 +1548,11 @@ definitions:
       maxLiability:
         type: string
         format: int64
-        description: Caps the sum of one account's accepted liabilities.
+        description: Caps the sum of one account's accepted liabilities, less their
+          releases.
       status:
         $ref: '#/definitions/MarketStatus'
-        description: Set in answers. A request may only leave it out, or say open.
+        description: 'In a request: open, which is the default, or suspended.'
       version:
         type: string
         format: uint64
@@ -1519,6 +1566,13 @@ definitions:
         type: boolean
         description: Set in a list, if the market is suspended only because of a halt.
           Ignored in requests.
+      removedSelections:
+        type: array
+        items:
+          type: integer
+          format: int64
+        description: 'Set in a list: the selections that amendments have removed.
+          A request must leave it out.'
     description: Market is a market's id and rules. A limit of zero is no limit.
   MarketStatus:
     type: string
@@ -1635,14 +1689,14 @@ definitions:
     properties:
       market:
         type: string
-        description: north.NAME or south.NAME, where NAME is [a-z0-9_-]{1,48}.
+        description: north.NAME or south.NAME, where NAME is [a-z0-9_.-]{1,48}.
       account:
         type: string
         description: '[A-Za-z0-9_-]{1,64}.'
       requestId:
         type: string
-        description: '[A-Za-z0-9_-]{1,64}. The client chooses it, and repeats it in
-          every retry.'
+        description: '[A-Za-z0-9_.:-]{1,64}. The client chooses it, and repeats it
+          in every retry.'
       bet:
         $ref: '#/definitions/Bet'
       marketVersion:
@@ -1653,6 +1707,17 @@ definitions:
         type: string
         format: date-time
         description: If set, reject the bet if it is decided later than this.
+      ref:
+        type: string
+        description: |-
+          Optional, and [A-Za-z0-9_.:-]{1,64}: for the operator's own use, such as the
+          accumulator that the bet is a leg of. It is a term, so a retry repeats it.
+      sentAt:
+        type: string
+        format: date-time
+        description: |-
+          With not_after: when this attempt was sent, by the clock that gave not_after.
+          It is no term: set it afresh in each attempt. The SDKs do.
   PlaceBetResponse:
     type: object
     properties:
@@ -1838,7 +1903,8 @@ definitions:
       escrow:
         type: string
         format: int64
-        description: The sum of the accepted liabilities up to position.
+        description: The accepted liabilities, less the accepted releases and payouts,
+          up to position.
       epoch:
         type: string
         format: uint64
@@ -1864,6 +1930,10 @@ definitions:
         type: boolean
         description: The market is suspended only because of a halt, and will open
           when that ends.
+      paidOut:
+        type: string
+        format: int64
+        description: The sum of the accepted payouts up to position.
   ReadMarketsRequest:
     type: object
     properties:
@@ -1895,6 +1965,10 @@ definitions:
       - REASON_ABOVE_MAX_STAKE
       - REASON_OVER_LIABILITY_CAP
       - REASON_ESCROW_FULL
+      - REASON_UNKNOWN_BET
+      - REASON_OVER_RELEASE
+      - REASON_INSUFFICIENT_ESCROW
+      - REASON_SELECTION_REMOVED
     default: REASON_UNSPECIFIED
     description: |-
       Reason says why a request was rejected. Overload and handover never are one.
@@ -1904,6 +1978,10 @@ definitions:
        - REASON_ESCROW_FULL: The market's escrow would pass 2^63 - 1, or the bet's liability is over 10^12
       and the escrow would pass 2^62. That keeps room for ordinary bets, whatever
       the market's rules.
+       - REASON_UNKNOWN_BET: A cancel or a release named no accepted bet of its account.
+       - REASON_OVER_RELEASE: Less is left of the bet's liability than the release asked for, or nothing is.
+       - REASON_INSUFFICIENT_ESCROW: A release or a payout would take the market's escrow below zero.
+       - REASON_SELECTION_REMOVED: An amendment has removed the bet's selection.
   Record:
     type: object
     properties:
@@ -1931,12 +2009,12 @@ definitions:
         description: Why it was rejected.
       bet:
         $ref: '#/definitions/Bet'
-        description: Absent for an aborted key and for a change to the market.
+        description: Only on a bet, and absent if its key was aborted.
       liability:
         type: string
         format: int64
         description: |-
-          What moved from the account to escrow, in minor units. Zero unless accepted.
+          What moved from the account to escrow, in minor units. Zero on all but an accepted bet.
           For a back it is the stake, and for a lay stake * (price - 100) / 100,
           rounded up.
       decidedAt:
@@ -1949,19 +2027,21 @@ definitions:
           early by as long as their messages took.
       status:
         $ref: '#/definitions/MarketStatus'
-        description: 'For a change to the market: the status that was asked for.'
+        description: 'For a creation or a change of status: the status that was asked
+          for.'
       version:
         type: string
         format: uint64
         description: 'For a change to the market: its version afterwards.'
       rules:
         $ref: '#/definitions/Rules'
-        description: Only on the record that creates the market.
+        description: 'For a creation or an accepted amendment: the market''s rules
+          afterwards.'
       marketVersion:
         type: string
         format: uint64
-        description: 'For a change of status: the version that its request named,
-          if any.'
+        description: 'For a bet or a change to the market: the version that its request
+          named, if any.'
       blanket:
         type: boolean
         description: |-
@@ -1975,21 +2055,56 @@ definitions:
           that: before protocol 7 was in force.
       kind:
         $ref: '#/definitions/RecordKind'
+      ref:
+        type: string
+        description: 'For a bet: the operator''s own reference, if its request had
+          one.'
+      notAfter:
+        type: string
+        format: date-time
+        description: 'For a bet: the deadline of the attempt that was decided, if
+          it had one.'
+      betRequestId:
+        type: string
+        description: 'For a cancel or a release: the request id of its bet, which
+          has the same market and account.'
+      cause:
+        $ref: '#/definitions/ReleaseCause'
+        description: 'For a release: why the money goes back.'
+      amount:
+        type: string
+        format: int64
+        description: |-
+          For a release or a payout, in minor units. If it was accepted, this much moved
+          from escrow to the account. If it was rejected, this much was asked for.
+      remaining:
+        type: string
+        format: int64
+        description: 'For a release: what is left of the bet''s liability afterwards.'
+      amendment:
+        $ref: '#/definitions/Amendment'
+        description: 'For an amendment: what it asked for.'
     description: |-
       Record is one decision about one market. It never changes, and it is kept for
-      ever under its key: market, account and request id.
+      ever under its key: kind, market, account and request id.
   RecordKind:
     type: string
     enum:
       - RECORD_KIND_UNSPECIFIED
       - RECORD_KIND_BET
       - RECORD_KIND_CHANGE
+      - RECORD_KIND_CANCEL
+      - RECORD_KIND_RELEASE
+      - RECORD_KIND_PAYOUT
     default: RECORD_KIND_UNSPECIFIED
     description: |-
       RecordKind says what a record is.
 
        - RECORD_KIND_BET: A bet, or the aborted key of one.
-       - RECORD_KIND_CHANGE: A market's creation, or a change of its status.
+       - RECORD_KIND_CHANGE: A market's creation, a change of its status, or an amendment of its rules.
+       - RECORD_KIND_CANCEL: A customer's wish to withdraw a bet. It moves no money.
+       - RECORD_KIND_RELEASE: Some or all of a bet's liability, given back.
+       - RECORD_KIND_PAYOUT: Winnings or commission, paid from the escrow.
   RecoverRequest:
     type: object
     properties:
@@ -2006,6 +2121,20 @@ definitions:
         description: |-
           The node did not take the permission, since it is out of touch and cannot vouch
           for the token. Ask it again.
+  ReleaseCause:
+    type: string
+    enum:
+      - RELEASE_CAUSE_UNSPECIFIED
+      - RELEASE_CAUSE_CANCELLED
+      - RELEASE_CAUSE_LAPSED
+      - RELEASE_CAUSE_VOID
+    default: RELEASE_CAUSE_UNSPECIFIED
+    description: |-
+      ReleaseCause says why a bet's money goes back. The ledger treats all causes alike.
+
+       - RELEASE_CAUSE_CANCELLED: The customer cancelled what had not been matched.
+       - RELEASE_CAUSE_LAPSED: It was never matched, or was matched at a better price.
+       - RELEASE_CAUSE_VOID: The bet does not stand.
   RemoveNodeRequest:
     type: object
     properties:
@@ -2294,8 +2423,16 @@ definitions:
       maxLiability:
         type: string
         format: int64
-        description: Caps the sum of one account's accepted liabilities.
-    description: Rules are fixed when a market is created. A limit of zero is no limit.
+        description: Caps the sum of one account's accepted liabilities, less their
+          releases.
+      removedSelections:
+        type: array
+        items:
+          type: integer
+          format: int64
+        description: The selections that take no more bets, in rising order.
+    description: Rules are set when a market is created, and changed by AmendMarket.
+      A limit of zero is no limit.
   SetMarketStatusRequest:
     type: object
     properties:
@@ -2303,7 +2440,7 @@ definitions:
         type: string
       requestId:
         type: string
-        description: '[A-Za-z0-9_-]{1,64}. A retry repeats it, with the same status
+        description: '[A-Za-z0-9_.:-]{1,64}. A retry repeats it, with the same status
           and version.'
       status:
         $ref: '#/definitions/MarketStatus'

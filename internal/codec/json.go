@@ -19,7 +19,9 @@ func AppendJSON(b []byte, message proto.Message) ([]byte, error) {
 	w := writer{b: b}
 	switch m := message.(type) {
 	case *pb.PlaceBetResponse:
-		w.placeResponse(m)
+		w.receipt(m.Record, m.DurableIn)
+	case *pb.Receipt:
+		w.receipt(m.Record, m.DurableIn)
 	case *pb.Record:
 		w.bareRecord(m)
 	default:

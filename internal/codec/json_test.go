@@ -13,13 +13,13 @@ import (
 
 const (
 	terms    = `"account":"ana","requestId":"b7","bet":{"selection":1,"side":"SIDE_BACK","price":250,"stake":"30"}`
-	request  = `{"market":"north.final",` + terms + `,"marketVersion":"2","notAfter":"2027-01-15T08:00:00Z"}`
+	request  = `{"market":"north.final",` + terms + `,"marketVersion":"2","notAfter":"2027-01-15T08:00:00Z","ref":"acca:7","sentAt":"2027-01-15T07:59:58Z"}`
 	response = `{"record":{"market":"north.final","position":"7","epoch":"3","outcome":"OUTCOME_REJECTED","reason":"REASON_TOO_LATE",` +
 		terms + `,"liability":"30","decidedAt":"2027-01-15T08:00:00.000250Z"},"durableIn":["north","south"]}`
 )
 
 func messages() []proto.Message {
-	return []proto.Message{new(pb.PlaceBetRequest), new(pb.PlaceBetResponse)}
+	return []proto.Message{new(pb.PlaceBetRequest), new(pb.PlaceBetResponse), new(pb.Receipt)}
 }
 
 func TestEverydaySpellingsTakeTheShortcut(t *testing.T) {
@@ -32,7 +32,7 @@ func TestEverydaySpellingsTakeTheShortcut(t *testing.T) {
 
 // The shortcut would drop a field that it has not heard of.
 func TestTheWriterKnowsEveryField(t *testing.T) {
-	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Record): 17, new(pb.Bet): 4} {
+	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Receipt): 2, new(pb.Record): 24, new(pb.Bet): 4} {
 		if fields := m.ProtoReflect().Descriptor().Fields().Len(); fields != known {
 			t.Errorf("%s has %d fields, and the writer knows %d: teach it the rest", proto.MessageName(m), fields, known)
 		}
@@ -47,6 +47,9 @@ func FuzzJSON(f *testing.F) {
 		`{"bet":{"price":4294967296}}`, `{"bet":{"stake":"9223372036854775808"}}`, `{"marketVersion":"18446744073709551615"}`,
 		`{"notAfter":"2027-01-15T08:00:00.1234567891Z"}`, `{"notAfter":"2027-01-15T8:00:00.1234567891Z"}`,
 		`{"notAfter":"0000-01-15T08:00:00Z"}`, `{"notAfter":"2027-01-15T08:00:00.12+01:00"}`,
+		`{"record":{"marketVersion":"2","kind":"RECORD_KIND_BET","ref":"acca:7","notAfter":"2027-01-15T08:00:00Z"}}`,
+		`{"record":{"kind":"RECORD_KIND_RELEASE","betRequestId":"b7","cause":"RELEASE_CAUSE_VOID","amount":"10","remaining":"20"}}`,
+		`{"record":{"amendment":{"minStake":"0"}}}`,
 		`{"record":{"status":"MARKET_STATUS_OPEN","rules":{}},"durableIn":[""]}`,
 	} {
 		f.Add([]byte(seed))

@@ -33,6 +33,10 @@ func (r *reader) placeRequest(m *pb.PlaceBetRequest) {
 			m.MarketVersion = r.number(64)
 		case "notAfter":
 			m.NotAfter = r.time()
+		case "ref":
+			m.Ref = r.text()
+		case "sentAt":
+			m.SentAt = r.time()
 		default:
 			r.require(false)
 		}

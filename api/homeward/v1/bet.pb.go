@@ -89,17 +89,23 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 
 type PlaceBetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// north.NAME or south.NAME, where NAME is [a-z0-9_-]{1,48}.
+	// north.NAME or south.NAME, where NAME is [a-z0-9_.-]{1,48}.
 	Market string `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
 	// [A-Za-z0-9_-]{1,64}.
 	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
-	// [A-Za-z0-9_-]{1,64}. The client chooses it, and repeats it in every retry.
+	// [A-Za-z0-9_.:-]{1,64}. The client chooses it, and repeats it in every retry.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Bet       *Bet   `protobuf:"bytes,4,opt,name=bet,proto3" json:"bet,omitempty"`
 	// If not zero, reject the bet unless the market is at this version.
 	MarketVersion uint64 `protobuf:"varint,5,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
 	// If set, reject the bet if it is decided later than this.
-	NotAfter      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	NotAfter *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	// Optional, and [A-Za-z0-9_.:-]{1,64}: for the operator's own use, such as the
+	// accumulator that the bet is a leg of. It is a term, so a retry repeats it.
+	Ref string `protobuf:"bytes,9,opt,name=ref,proto3" json:"ref,omitempty"`
+	// With not_after: when this attempt was sent, by the clock that gave not_after.
+	// It is no term: set it afresh in each attempt. The SDKs do.
+	SentAt        *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +178,20 @@ func (x *PlaceBetRequest) GetMarketVersion() uint64 {
 func (x *PlaceBetRequest) GetNotAfter() *timestamppb.Timestamp {
 	if x != nil {
 		return x.NotAfter
+	}
+	return nil
+}
+
+func (x *PlaceBetRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *PlaceBetRequest) GetSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SentAt
 	}
 	return nil
 }
@@ -274,7 +294,8 @@ func (x *PlaceBetsRequest) GetItems() []*Item {
 	return nil
 }
 
-// Item is one request on a stream. Fields 1 to 6 are those of PlaceBetRequest.
+// Item is one request on a stream. Its fields are those of the single call for
+// its kind. It is invalid if it has any that the call lacks.
 type Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Market        string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -286,8 +307,15 @@ type Item struct {
 	// Comes back on the answer, and means nothing to the server. It is optional,
 	// because every answer also names its key.
 	Tag uint64 `protobuf:"varint,7,opt,name=tag,proto3" json:"tag,omitempty"`
-	// Resolve the key, as ResolveBet does. Leave fields 4 to 6 out.
-	Resolve       bool `protobuf:"varint,8,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	// Resolve the key, as ResolveBet does. Give only the key, its kind and a tag.
+	Resolve bool                   `protobuf:"varint,8,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	Ref     string                 `protobuf:"bytes,9,opt,name=ref,proto3" json:"ref,omitempty"`
+	SentAt  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// On PlaceBets, a bet (the default) or a cancel. On MoveFunds, a release or a payout.
+	Kind          RecordKind   `protobuf:"varint,11,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
+	BetRequestId  string       `protobuf:"bytes,12,opt,name=bet_request_id,json=betRequestId,proto3" json:"bet_request_id,omitempty"`
+	Cause         ReleaseCause `protobuf:"varint,13,opt,name=cause,proto3,enum=homeward.v1.ReleaseCause" json:"cause,omitempty"`
+	Amount        *int64       `protobuf:"varint,14,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +404,48 @@ func (x *Item) GetResolve() bool {
 		return x.Resolve
 	}
 	return false
+}
+
+func (x *Item) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *Item) GetSentAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SentAt
+	}
+	return nil
+}
+
+func (x *Item) GetKind() RecordKind {
+	if x != nil {
+		return x.Kind
+	}
+	return RecordKind_RECORD_KIND_UNSPECIFIED
+}
+
+func (x *Item) GetBetRequestId() string {
+	if x != nil {
+		return x.BetRequestId
+	}
+	return ""
+}
+
+func (x *Item) GetCause() ReleaseCause {
+	if x != nil {
+		return x.Cause
+	}
+	return ReleaseCause_RELEASE_CAUSE_UNSPECIFIED
+}
+
+func (x *Item) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
 }
 
 type PlaceBetsResponse struct {
@@ -500,9 +570,10 @@ type ItemError struct {
 	// Set if the item is undecided: how soon it is worth sending again.
 	RetryAfter *durationpb.Duration `protobuf:"bytes,3,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// The item's key.
-	Market        string `protobuf:"bytes,4,opt,name=market,proto3" json:"market,omitempty"`
-	Account       string `protobuf:"bytes,5,opt,name=account,proto3" json:"account,omitempty"`
-	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Market        string     `protobuf:"bytes,4,opt,name=market,proto3" json:"market,omitempty"`
+	Account       string     `protobuf:"bytes,5,opt,name=account,proto3" json:"account,omitempty"`
+	RequestId     string     `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Kind          RecordKind `protobuf:"varint,7,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +648,13 @@ func (x *ItemError) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *ItemError) GetKind() RecordKind {
+	if x != nil {
+		return x.Kind
+	}
+	return RecordKind_RECORD_KIND_UNSPECIFIED
 }
 
 type ResolveBetRequest struct {
@@ -693,10 +771,12 @@ func (x *ResolveBetResponse) GetDurableIn() []string {
 }
 
 type GetBetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Market        string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
-	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
-	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Market    string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	Account   string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	RequestId string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Whose key it is: a bet's (the default), a cancel's, a release's or a payout's.
+	Kind          RecordKind `protobuf:"varint,4,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +832,13 @@ func (x *GetBetRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *GetBetRequest) GetKind() RecordKind {
+	if x != nil {
+		return x.Kind
+	}
+	return RecordKind_RECORD_KIND_UNSPECIFIED
+}
+
 type GetBetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -796,11 +883,285 @@ func (x *GetBetResponse) GetRecord() *Record {
 	return nil
 }
 
+type CancelBetRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Market  string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	Account string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The cancel's own id. Each kind has its own keys, so it may equal the bet's.
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The request id of the bet.
+	BetRequestId  string `protobuf:"bytes,4,opt,name=bet_request_id,json=betRequestId,proto3" json:"bet_request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelBetRequest) Reset() {
+	*x = CancelBetRequest{}
+	mi := &file_homeward_v1_bet_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelBetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelBetRequest) ProtoMessage() {}
+
+func (x *CancelBetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_bet_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelBetRequest.ProtoReflect.Descriptor instead.
+func (*CancelBetRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_bet_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CancelBetRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *CancelBetRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *CancelBetRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CancelBetRequest) GetBetRequestId() string {
+	if x != nil {
+		return x.BetRequestId
+	}
+	return ""
+}
+
+type ReleaseBetRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Market  string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	Account string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The release's own id. A bet may have many releases, each under its own.
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The request id of the bet.
+	BetRequestId string       `protobuf:"bytes,4,opt,name=bet_request_id,json=betRequestId,proto3" json:"bet_request_id,omitempty"`
+	Cause        ReleaseCause `protobuf:"varint,5,opt,name=cause,proto3,enum=homeward.v1.ReleaseCause" json:"cause,omitempty"`
+	// In minor units, and positive. Leave it out to release all that is left.
+	// Zero is invalid_argument, so a sum that came to nothing cannot release everything.
+	Amount        *int64 `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseBetRequest) Reset() {
+	*x = ReleaseBetRequest{}
+	mi := &file_homeward_v1_bet_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseBetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseBetRequest) ProtoMessage() {}
+
+func (x *ReleaseBetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_bet_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseBetRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseBetRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_bet_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReleaseBetRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *ReleaseBetRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ReleaseBetRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ReleaseBetRequest) GetBetRequestId() string {
+	if x != nil {
+		return x.BetRequestId
+	}
+	return ""
+}
+
+func (x *ReleaseBetRequest) GetCause() ReleaseCause {
+	if x != nil {
+		return x.Cause
+	}
+	return ReleaseCause_RELEASE_CAUSE_UNSPECIFIED
+}
+
+func (x *ReleaseBetRequest) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
+// ResolveRequest names the key of a cancel, a release, a payout or an amendment.
+type ResolveRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	// An amendment has none.
+	Account       string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveRequest) Reset() {
+	*x = ResolveRequest{}
+	mi := &file_homeward_v1_bet_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveRequest) ProtoMessage() {}
+
+func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_bet_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
+func (*ResolveRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_bet_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ResolveRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *ResolveRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ResolveRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+// Receipt answers a cancel, a release, a payout or an amendment, or a resolve of one.
+type Receipt struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// The two or more sites that have synced the record.
+	DurableIn     []string `protobuf:"bytes,2,rep,name=durable_in,json=durableIn,proto3" json:"durable_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_homeward_v1_bet_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_bet_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_bet_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Receipt) GetRecord() *Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *Receipt) GetDurableIn() []string {
+	if x != nil {
+		return x.DurableIn
+	}
+	return nil
+}
+
 var File_homeward_v1_bet_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\n" +
-	"\x15homeward/v1/bet.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/record.proto\"\xe6\x01\n" +
+	"\x15homeward/v1/bet.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/record.proto\"\xad\x02\n" +
 	"\x0fPlaceBetRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -808,13 +1169,16 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\"\n" +
 	"\x03bet\x18\x04 \x01(\v2\x10.homeward.v1.BetR\x03bet\x12%\n" +
 	"\x0emarket_version\x18\x05 \x01(\x04R\rmarketVersion\x127\n" +
-	"\tnot_after\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\"^\n" +
+	"\tnot_after\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12\x10\n" +
+	"\x03ref\x18\t \x01(\tR\x03ref\x123\n" +
+	"\asent_at\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x06sentAt\"^\n" +
 	"\x10PlaceBetResponse\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
 	"durable_in\x18\x02 \x03(\tR\tdurableIn\";\n" +
 	"\x10PlaceBetsRequest\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.homeward.v1.ItemR\x05items\"\x87\x02\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.homeward.v1.ItemR\x05items\"\xfa\x03\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -824,7 +1188,15 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\x0emarket_version\x18\x05 \x01(\x04R\rmarketVersion\x127\n" +
 	"\tnot_after\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12\x10\n" +
 	"\x03tag\x18\a \x01(\x04R\x03tag\x12\x18\n" +
-	"\aresolve\x18\b \x01(\bR\aresolve\"B\n" +
+	"\aresolve\x18\b \x01(\bR\aresolve\x12\x10\n" +
+	"\x03ref\x18\t \x01(\tR\x03ref\x123\n" +
+	"\asent_at\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x06sentAt\x12+\n" +
+	"\x04kind\x18\v \x01(\x0e2\x17.homeward.v1.RecordKindR\x04kind\x12$\n" +
+	"\x0ebet_request_id\x18\f \x01(\tR\fbetRequestId\x12/\n" +
+	"\x05cause\x18\r \x01(\x0e2\x19.homeward.v1.ReleaseCauseR\x05cause\x12\x1b\n" +
+	"\x06amount\x18\x0e \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"B\n" +
 	"\x11PlaceBetsResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\"\x94\x01\n" +
 	"\x06Answer\x12+\n" +
@@ -832,7 +1204,7 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\n" +
 	"durable_in\x18\x02 \x03(\tR\tdurableIn\x12\x10\n" +
 	"\x03tag\x18\x03 \x01(\x04R\x03tag\x12,\n" +
-	"\x05error\x18\x04 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error\"\xde\x01\n" +
+	"\x05error\x18\x04 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error\"\x8b\x02\n" +
 	"\tItemError\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.homeward.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
@@ -841,7 +1213,8 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\x06market\x18\x04 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x05 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x06 \x01(\tR\trequestId\"d\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\x12+\n" +
+	"\x04kind\x18\a \x01(\x0e2\x17.homeward.v1.RecordKindR\x04kind\"d\n" +
 	"\x11ResolveBetRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -850,14 +1223,39 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\x12ResolveBetResponse\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn\"`\n" +
+	"durable_in\x18\x02 \x03(\tR\tdurableIn\"\x8d\x01\n" +
 	"\rGetBetRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"=\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12+\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x17.homeward.v1.RecordKindR\x04kind\"=\n" +
 	"\x0eGetBetResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record*\xc0\x01\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\"\x89\x01\n" +
+	"\x10CancelBetRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12$\n" +
+	"\x0ebet_request_id\x18\x04 \x01(\tR\fbetRequestId\"\xe3\x01\n" +
+	"\x11ReleaseBetRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12$\n" +
+	"\x0ebet_request_id\x18\x04 \x01(\tR\fbetRequestId\x12/\n" +
+	"\x05cause\x18\x05 \x01(\x0e2\x19.homeward.v1.ReleaseCauseR\x05cause\x12\x1b\n" +
+	"\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"a\n" +
+	"\x0eResolveRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"U\n" +
+	"\aReceipt\x12+\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
+	"\n" +
+	"durable_in\x18\x02 \x03(\tR\tdurableIn*\xc0\x01\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x03\x12\x18\n" +
@@ -886,7 +1284,7 @@ func file_homeward_v1_bet_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_bet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_bet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_homeward_v1_bet_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_homeward_v1_bet_proto_goTypes = []any{
 	(ErrorCode)(0),                // 0: homeward.v1.ErrorCode
 	(*PlaceBetRequest)(nil),       // 1: homeward.v1.PlaceBetRequest
@@ -900,38 +1298,52 @@ var file_homeward_v1_bet_proto_goTypes = []any{
 	(*ResolveBetResponse)(nil),    // 9: homeward.v1.ResolveBetResponse
 	(*GetBetRequest)(nil),         // 10: homeward.v1.GetBetRequest
 	(*GetBetResponse)(nil),        // 11: homeward.v1.GetBetResponse
-	(*Bet)(nil),                   // 12: homeward.v1.Bet
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*Record)(nil),                // 14: homeward.v1.Record
-	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*CancelBetRequest)(nil),      // 12: homeward.v1.CancelBetRequest
+	(*ReleaseBetRequest)(nil),     // 13: homeward.v1.ReleaseBetRequest
+	(*ResolveRequest)(nil),        // 14: homeward.v1.ResolveRequest
+	(*Receipt)(nil),               // 15: homeward.v1.Receipt
+	(*Bet)(nil),                   // 16: homeward.v1.Bet
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*Record)(nil),                // 18: homeward.v1.Record
+	(RecordKind)(0),               // 19: homeward.v1.RecordKind
+	(ReleaseCause)(0),             // 20: homeward.v1.ReleaseCause
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
 }
 var file_homeward_v1_bet_proto_depIdxs = []int32{
-	12, // 0: homeward.v1.PlaceBetRequest.bet:type_name -> homeward.v1.Bet
-	13, // 1: homeward.v1.PlaceBetRequest.not_after:type_name -> google.protobuf.Timestamp
-	14, // 2: homeward.v1.PlaceBetResponse.record:type_name -> homeward.v1.Record
-	4,  // 3: homeward.v1.PlaceBetsRequest.items:type_name -> homeward.v1.Item
-	12, // 4: homeward.v1.Item.bet:type_name -> homeward.v1.Bet
-	13, // 5: homeward.v1.Item.not_after:type_name -> google.protobuf.Timestamp
-	6,  // 6: homeward.v1.PlaceBetsResponse.answers:type_name -> homeward.v1.Answer
-	14, // 7: homeward.v1.Answer.record:type_name -> homeward.v1.Record
-	7,  // 8: homeward.v1.Answer.error:type_name -> homeward.v1.ItemError
-	0,  // 9: homeward.v1.ItemError.code:type_name -> homeward.v1.ErrorCode
-	15, // 10: homeward.v1.ItemError.retry_after:type_name -> google.protobuf.Duration
-	14, // 11: homeward.v1.ResolveBetResponse.record:type_name -> homeward.v1.Record
-	14, // 12: homeward.v1.GetBetResponse.record:type_name -> homeward.v1.Record
-	1,  // 13: homeward.v1.BetService.PlaceBet:input_type -> homeward.v1.PlaceBetRequest
-	3,  // 14: homeward.v1.BetService.PlaceBets:input_type -> homeward.v1.PlaceBetsRequest
-	8,  // 15: homeward.v1.BetService.ResolveBet:input_type -> homeward.v1.ResolveBetRequest
-	10, // 16: homeward.v1.BetService.GetBet:input_type -> homeward.v1.GetBetRequest
-	2,  // 17: homeward.v1.BetService.PlaceBet:output_type -> homeward.v1.PlaceBetResponse
-	5,  // 18: homeward.v1.BetService.PlaceBets:output_type -> homeward.v1.PlaceBetsResponse
-	9,  // 19: homeward.v1.BetService.ResolveBet:output_type -> homeward.v1.ResolveBetResponse
-	11, // 20: homeward.v1.BetService.GetBet:output_type -> homeward.v1.GetBetResponse
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 0: homeward.v1.PlaceBetRequest.bet:type_name -> homeward.v1.Bet
+	17, // 1: homeward.v1.PlaceBetRequest.not_after:type_name -> google.protobuf.Timestamp
+	17, // 2: homeward.v1.PlaceBetRequest.sent_at:type_name -> google.protobuf.Timestamp
+	18, // 3: homeward.v1.PlaceBetResponse.record:type_name -> homeward.v1.Record
+	4,  // 4: homeward.v1.PlaceBetsRequest.items:type_name -> homeward.v1.Item
+	16, // 5: homeward.v1.Item.bet:type_name -> homeward.v1.Bet
+	17, // 6: homeward.v1.Item.not_after:type_name -> google.protobuf.Timestamp
+	17, // 7: homeward.v1.Item.sent_at:type_name -> google.protobuf.Timestamp
+	19, // 8: homeward.v1.Item.kind:type_name -> homeward.v1.RecordKind
+	20, // 9: homeward.v1.Item.cause:type_name -> homeward.v1.ReleaseCause
+	6,  // 10: homeward.v1.PlaceBetsResponse.answers:type_name -> homeward.v1.Answer
+	18, // 11: homeward.v1.Answer.record:type_name -> homeward.v1.Record
+	7,  // 12: homeward.v1.Answer.error:type_name -> homeward.v1.ItemError
+	0,  // 13: homeward.v1.ItemError.code:type_name -> homeward.v1.ErrorCode
+	21, // 14: homeward.v1.ItemError.retry_after:type_name -> google.protobuf.Duration
+	19, // 15: homeward.v1.ItemError.kind:type_name -> homeward.v1.RecordKind
+	18, // 16: homeward.v1.ResolveBetResponse.record:type_name -> homeward.v1.Record
+	19, // 17: homeward.v1.GetBetRequest.kind:type_name -> homeward.v1.RecordKind
+	18, // 18: homeward.v1.GetBetResponse.record:type_name -> homeward.v1.Record
+	20, // 19: homeward.v1.ReleaseBetRequest.cause:type_name -> homeward.v1.ReleaseCause
+	18, // 20: homeward.v1.Receipt.record:type_name -> homeward.v1.Record
+	1,  // 21: homeward.v1.BetService.PlaceBet:input_type -> homeward.v1.PlaceBetRequest
+	3,  // 22: homeward.v1.BetService.PlaceBets:input_type -> homeward.v1.PlaceBetsRequest
+	8,  // 23: homeward.v1.BetService.ResolveBet:input_type -> homeward.v1.ResolveBetRequest
+	10, // 24: homeward.v1.BetService.GetBet:input_type -> homeward.v1.GetBetRequest
+	2,  // 25: homeward.v1.BetService.PlaceBet:output_type -> homeward.v1.PlaceBetResponse
+	5,  // 26: homeward.v1.BetService.PlaceBets:output_type -> homeward.v1.PlaceBetsResponse
+	9,  // 27: homeward.v1.BetService.ResolveBet:output_type -> homeward.v1.ResolveBetResponse
+	11, // 28: homeward.v1.BetService.GetBet:output_type -> homeward.v1.GetBetResponse
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_bet_proto_init() }
@@ -940,13 +1352,15 @@ func file_homeward_v1_bet_proto_init() {
 		return
 	}
 	file_homeward_v1_record_proto_init()
+	file_homeward_v1_bet_proto_msgTypes[3].OneofWrappers = []any{}
+	file_homeward_v1_bet_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_bet_proto_rawDesc), len(file_homeward_v1_bet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

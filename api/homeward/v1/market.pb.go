@@ -122,7 +122,7 @@ func (x *CreateMarketsRequest) GetMarkets() []*Market {
 
 type CreateMarketsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order asked for, and as they were when created: open, although a halt may cover them.
+	// In the order asked for, and as they were when created. A halt may cover one that is open.
 	Markets       []*Market `protobuf:"bytes,1,rep,name=markets,proto3" json:"markets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -168,16 +168,16 @@ func (x *CreateMarketsResponse) GetMarkets() []*Market {
 // Market is a market's id and rules. A limit of zero is no limit.
 type Market struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// north.NAME or south.NAME, where NAME is [a-z0-9_-]{1,48}. The prefix is the
+	// north.NAME or south.NAME, where NAME is [a-z0-9_.-]{1,48}. The prefix is the
 	// region that owns the market whenever it can.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// How many selections there are to bet on.
 	Selections uint32 `protobuf:"varint,2,opt,name=selections,proto3" json:"selections,omitempty"`
 	MinStake   int64  `protobuf:"varint,3,opt,name=min_stake,json=minStake,proto3" json:"min_stake,omitempty"`
 	MaxStake   int64  `protobuf:"varint,4,opt,name=max_stake,json=maxStake,proto3" json:"max_stake,omitempty"`
-	// Caps the sum of one account's accepted liabilities.
+	// Caps the sum of one account's accepted liabilities, less their releases.
 	MaxLiability int64 `protobuf:"varint,5,opt,name=max_liability,json=maxLiability,proto3" json:"max_liability,omitempty"`
-	// Set in answers. A request may only leave it out, or say open.
+	// In a request: open, which is the default, or suspended.
 	Status MarketStatus `protobuf:"varint,6,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// Set in answers, and ignored in requests.
 	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
@@ -185,9 +185,11 @@ type Market struct {
 	// suspension. Ignored in requests.
 	Blanket bool `protobuf:"varint,8,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	// Set in a list, if the market is suspended only because of a halt. Ignored in requests.
-	Halted        bool `protobuf:"varint,9,opt,name=halted,proto3" json:"halted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Halted bool `protobuf:"varint,9,opt,name=halted,proto3" json:"halted,omitempty"`
+	// Set in a list: the selections that amendments have removed. A request must leave it out.
+	RemovedSelections []uint32 `protobuf:"varint,10,rep,packed,name=removed_selections,json=removedSelections,proto3" json:"removed_selections,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Market) Reset() {
@@ -283,10 +285,17 @@ func (x *Market) GetHalted() bool {
 	return false
 }
 
+func (x *Market) GetRemovedSelections() []uint32 {
+	if x != nil {
+		return x.RemovedSelections
+	}
+	return nil
+}
+
 type SetMarketStatusRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
-	// [A-Za-z0-9_-]{1,64}. A retry repeats it, with the same status and version.
+	// [A-Za-z0-9_.:-]{1,64}. A retry repeats it, with the same status and version.
 	RequestId string       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Status    MarketStatus `protobuf:"varint,3,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// The version to change. If the market is at any other, the change is rejected.
@@ -510,6 +519,273 @@ func (x *SetMarketStatusesResponse) GetAnswers() []*Answer {
 	return nil
 }
 
+// AmendMarketRequest changes the rules that it gives, and at least one. A retry repeats it exactly.
+type AmendMarketRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Market    string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Required: the version to change. If the market is at any other, the amendment is rejected.
+	MarketVersion uint64 `protobuf:"varint,3,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
+	// How many selections there are from now on. The number can only rise.
+	Selections uint32 `protobuf:"varint,4,opt,name=selections,proto3" json:"selections,omitempty"`
+	// Selections that take no more bets, besides those removed before. None comes back.
+	RemovedSelections []uint32 `protobuf:"varint,5,rep,packed,name=removed_selections,json=removedSelections,proto3" json:"removed_selections,omitempty"`
+	// Zero lifts the limit.
+	MinStake *int64 `protobuf:"varint,6,opt,name=min_stake,json=minStake,proto3,oneof" json:"min_stake,omitempty"`
+	// Zero lifts the limit.
+	MaxStake *int64 `protobuf:"varint,7,opt,name=max_stake,json=maxStake,proto3,oneof" json:"max_stake,omitempty"`
+	// Only for a market that was created with one, and positive.
+	MaxLiability  *int64 `protobuf:"varint,8,opt,name=max_liability,json=maxLiability,proto3,oneof" json:"max_liability,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendMarketRequest) Reset() {
+	*x = AmendMarketRequest{}
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendMarketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendMarketRequest) ProtoMessage() {}
+
+func (x *AmendMarketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendMarketRequest.ProtoReflect.Descriptor instead.
+func (*AmendMarketRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AmendMarketRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *AmendMarketRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *AmendMarketRequest) GetMarketVersion() uint64 {
+	if x != nil {
+		return x.MarketVersion
+	}
+	return 0
+}
+
+func (x *AmendMarketRequest) GetSelections() uint32 {
+	if x != nil {
+		return x.Selections
+	}
+	return 0
+}
+
+func (x *AmendMarketRequest) GetRemovedSelections() []uint32 {
+	if x != nil {
+		return x.RemovedSelections
+	}
+	return nil
+}
+
+func (x *AmendMarketRequest) GetMinStake() int64 {
+	if x != nil && x.MinStake != nil {
+		return *x.MinStake
+	}
+	return 0
+}
+
+func (x *AmendMarketRequest) GetMaxStake() int64 {
+	if x != nil && x.MaxStake != nil {
+		return *x.MaxStake
+	}
+	return 0
+}
+
+func (x *AmendMarketRequest) GetMaxLiability() int64 {
+	if x != nil && x.MaxLiability != nil {
+		return *x.MaxLiability
+	}
+	return 0
+}
+
+type AmendMarketsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 1,000.
+	Amendments    []*AmendMarketRequest `protobuf:"bytes,1,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendMarketsRequest) Reset() {
+	*x = AmendMarketsRequest{}
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendMarketsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendMarketsRequest) ProtoMessage() {}
+
+func (x *AmendMarketsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendMarketsRequest.ProtoReflect.Descriptor instead.
+func (*AmendMarketsRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AmendMarketsRequest) GetAmendments() []*AmendMarketRequest {
+	if x != nil {
+		return x.Amendments
+	}
+	return nil
+}
+
+type AmendMarketsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each amendment, in the same order. Their tags are not used.
+	Answers       []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendMarketsResponse) Reset() {
+	*x = AmendMarketsResponse{}
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendMarketsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendMarketsResponse) ProtoMessage() {}
+
+func (x *AmendMarketsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendMarketsResponse.ProtoReflect.Descriptor instead.
+func (*AmendMarketsResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AmendMarketsResponse) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+type PayOutRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	// Who is paid. It need not have bet on the market.
+	Account   string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// In minor units, and positive.
+	Amount        int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayOutRequest) Reset() {
+	*x = PayOutRequest{}
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayOutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayOutRequest) ProtoMessage() {}
+
+func (x *PayOutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayOutRequest.ProtoReflect.Descriptor instead.
+func (*PayOutRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PayOutRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *PayOutRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *PayOutRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *PayOutRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type ListMarketsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lists only the markets whose ids start with this, such as "north.tennis-".
@@ -530,7 +806,7 @@ type ListMarketsRequest struct {
 
 func (x *ListMarketsRequest) Reset() {
 	*x = ListMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	mi := &file_homeward_v1_market_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +818,7 @@ func (x *ListMarketsRequest) String() string {
 func (*ListMarketsRequest) ProtoMessage() {}
 
 func (x *ListMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	mi := &file_homeward_v1_market_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +831,7 @@ func (x *ListMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMarketsRequest.ProtoReflect.Descriptor instead.
 func (*ListMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListMarketsRequest) GetPrefix() string {
@@ -607,7 +883,7 @@ type ListMarketsResponse struct {
 
 func (x *ListMarketsResponse) Reset() {
 	*x = ListMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	mi := &file_homeward_v1_market_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +895,7 @@ func (x *ListMarketsResponse) String() string {
 func (*ListMarketsResponse) ProtoMessage() {}
 
 func (x *ListMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	mi := &file_homeward_v1_market_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +908,7 @@ func (x *ListMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMarketsResponse.ProtoReflect.Descriptor instead.
 func (*ListMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListMarketsResponse) GetMarkets() []*Market {
@@ -670,7 +946,7 @@ type ReadMarketRequest struct {
 
 func (x *ReadMarketRequest) Reset() {
 	*x = ReadMarketRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	mi := &file_homeward_v1_market_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +958,7 @@ func (x *ReadMarketRequest) String() string {
 func (*ReadMarketRequest) ProtoMessage() {}
 
 func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	mi := &file_homeward_v1_market_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +971,7 @@ func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadMarketRequest) GetMarket() string {
@@ -731,7 +1007,7 @@ type ReadMarketResponse struct {
 	Status MarketStatus           `protobuf:"varint,1,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// Each change to the market bumps it. Until it closes, so does each halt and resume.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// The sum of the accepted liabilities up to position.
+	// The accepted liabilities, less the accepted releases and payouts, up to position.
 	Escrow int64 `protobuf:"varint,3,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// The ownership under which the read was served.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -744,14 +1020,16 @@ type ReadMarketResponse struct {
 	Records       []*Record `protobuf:"bytes,8,rep,name=records,proto3" json:"records,omitempty"`
 	Rules         *Rules    `protobuf:"bytes,9,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The market is suspended only because of a halt, and will open when that ends.
-	Halted        bool `protobuf:"varint,10,opt,name=halted,proto3" json:"halted,omitempty"`
+	Halted bool `protobuf:"varint,10,opt,name=halted,proto3" json:"halted,omitempty"`
+	// The sum of the accepted payouts up to position.
+	PaidOut       int64 `protobuf:"varint,11,opt,name=paid_out,json=paidOut,proto3" json:"paid_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadMarketResponse) Reset() {
 	*x = ReadMarketResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1041,7 @@ func (x *ReadMarketResponse) String() string {
 func (*ReadMarketResponse) ProtoMessage() {}
 
 func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1054,7 @@ func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadMarketResponse) GetStatus() MarketStatus {
@@ -849,6 +1127,13 @@ func (x *ReadMarketResponse) GetHalted() bool {
 	return false
 }
 
+func (x *ReadMarketResponse) GetPaidOut() int64 {
+	if x != nil {
+		return x.PaidOut
+	}
+	return 0
+}
+
 type ReadMarketsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
@@ -859,7 +1144,7 @@ type ReadMarketsRequest struct {
 
 func (x *ReadMarketsRequest) Reset() {
 	*x = ReadMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[11]
+	mi := &file_homeward_v1_market_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1156,7 @@ func (x *ReadMarketsRequest) String() string {
 func (*ReadMarketsRequest) ProtoMessage() {}
 
 func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[11]
+	mi := &file_homeward_v1_market_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1169,7 @@ func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadMarketsRequest) GetItems() []*ReadItem {
@@ -909,7 +1194,7 @@ type ReadItem struct {
 
 func (x *ReadItem) Reset() {
 	*x = ReadItem{}
-	mi := &file_homeward_v1_market_proto_msgTypes[12]
+	mi := &file_homeward_v1_market_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1206,7 @@ func (x *ReadItem) String() string {
 func (*ReadItem) ProtoMessage() {}
 
 func (x *ReadItem) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[12]
+	mi := &file_homeward_v1_market_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1219,7 @@ func (x *ReadItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
 func (*ReadItem) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadItem) GetMarket() string {
@@ -981,7 +1266,7 @@ type ReadMarketsResponse struct {
 
 func (x *ReadMarketsResponse) Reset() {
 	*x = ReadMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[13]
+	mi := &file_homeward_v1_market_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1278,7 @@ func (x *ReadMarketsResponse) String() string {
 func (*ReadMarketsResponse) ProtoMessage() {}
 
 func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[13]
+	mi := &file_homeward_v1_market_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1291,7 @@ func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{13}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadMarketsResponse) GetAnswers() []*ReadAnswer {
@@ -1029,7 +1314,7 @@ type ReadAnswer struct {
 
 func (x *ReadAnswer) Reset() {
 	*x = ReadAnswer{}
-	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	mi := &file_homeward_v1_market_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1326,7 @@ func (x *ReadAnswer) String() string {
 func (*ReadAnswer) ProtoMessage() {}
 
 func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	mi := &file_homeward_v1_market_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1339,7 @@ func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAnswer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{14}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadAnswer) GetReading() *ReadMarketResponse {
@@ -1086,7 +1371,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x14CreateMarketsRequest\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"F\n" +
 	"\x15CreateMarketsResponse\x12-\n" +
-	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\x96\x02\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xc5\x02\n" +
 	"\x06Market\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1098,7 +1383,9 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x18\n" +
 	"\ablanket\x18\b \x01(\bR\ablanket\x12\x16\n" +
-	"\x06halted\x18\t \x01(\bR\x06halted\"\xc3\x01\n" +
+	"\x06halted\x18\t \x01(\bR\x06halted\x12-\n" +
+	"\x12removed_selections\x18\n" +
+	" \x03(\rR\x11removedSelections\"\xc3\x01\n" +
 	"\x16SetMarketStatusRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1d\n" +
 	"\n" +
@@ -1113,7 +1400,36 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x18SetMarketStatusesRequest\x12=\n" +
 	"\achanges\x18\x01 \x03(\v2#.homeward.v1.SetMarketStatusRequestR\achanges\"J\n" +
 	"\x19SetMarketStatusesResponse\x12-\n" +
-	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\"\x91\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\"\xdd\x02\n" +
+	"\x12AmendMarketRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12%\n" +
+	"\x0emarket_version\x18\x03 \x01(\x04R\rmarketVersion\x12\x1e\n" +
+	"\n" +
+	"selections\x18\x04 \x01(\rR\n" +
+	"selections\x12-\n" +
+	"\x12removed_selections\x18\x05 \x03(\rR\x11removedSelections\x12 \n" +
+	"\tmin_stake\x18\x06 \x01(\x03H\x00R\bminStake\x88\x01\x01\x12 \n" +
+	"\tmax_stake\x18\a \x01(\x03H\x01R\bmaxStake\x88\x01\x01\x12(\n" +
+	"\rmax_liability\x18\b \x01(\x03H\x02R\fmaxLiability\x88\x01\x01B\f\n" +
+	"\n" +
+	"_min_stakeB\f\n" +
+	"\n" +
+	"_max_stakeB\x10\n" +
+	"\x0e_max_liability\"V\n" +
+	"\x13AmendMarketsRequest\x12?\n" +
+	"\n" +
+	"amendments\x18\x01 \x03(\v2\x1f.homeward.v1.AmendMarketRequestR\n" +
+	"amendments\"E\n" +
+	"\x14AmendMarketsResponse\x12-\n" +
+	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\"x\n" +
+	"\rPayOutRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\"\x91\x01\n" +
 	"\x12ListMarketsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -1129,7 +1445,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xdf\x02\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xfa\x02\n" +
 	"\x12ReadMarketResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1141,7 +1457,8 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\arecords\x18\b \x03(\v2\x13.homeward.v1.RecordR\arecords\x12(\n" +
 	"\x05rules\x18\t \x01(\v2\x12.homeward.v1.RulesR\x05rules\x12\x16\n" +
 	"\x06halted\x18\n" +
-	" \x01(\bR\x06halted\"A\n" +
+	" \x01(\bR\x06halted\x12\x19\n" +
+	"\bpaid_out\x18\v \x01(\x03R\apaidOut\"A\n" +
 	"\x12ReadMarketsRequest\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\"\x9c\x01\n" +
 	"\bReadItem\x12\x16\n" +
@@ -1186,7 +1503,7 @@ func file_homeward_v1_market_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_market_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_homeward_v1_market_proto_goTypes = []any{
 	(Consistency)(0),                  // 0: homeward.v1.Consistency
 	(*CreateMarketsRequest)(nil),      // 1: homeward.v1.CreateMarketsRequest
@@ -1196,67 +1513,73 @@ var file_homeward_v1_market_proto_goTypes = []any{
 	(*SetMarketStatusResponse)(nil),   // 5: homeward.v1.SetMarketStatusResponse
 	(*SetMarketStatusesRequest)(nil),  // 6: homeward.v1.SetMarketStatusesRequest
 	(*SetMarketStatusesResponse)(nil), // 7: homeward.v1.SetMarketStatusesResponse
-	(*ListMarketsRequest)(nil),        // 8: homeward.v1.ListMarketsRequest
-	(*ListMarketsResponse)(nil),       // 9: homeward.v1.ListMarketsResponse
-	(*ReadMarketRequest)(nil),         // 10: homeward.v1.ReadMarketRequest
-	(*ReadMarketResponse)(nil),        // 11: homeward.v1.ReadMarketResponse
-	(*ReadMarketsRequest)(nil),        // 12: homeward.v1.ReadMarketsRequest
-	(*ReadItem)(nil),                  // 13: homeward.v1.ReadItem
-	(*ReadMarketsResponse)(nil),       // 14: homeward.v1.ReadMarketsResponse
-	(*ReadAnswer)(nil),                // 15: homeward.v1.ReadAnswer
-	(MarketStatus)(0),                 // 16: homeward.v1.MarketStatus
-	(*Record)(nil),                    // 17: homeward.v1.Record
-	(*Answer)(nil),                    // 18: homeward.v1.Answer
-	(*Rules)(nil),                     // 19: homeward.v1.Rules
-	(*ItemError)(nil),                 // 20: homeward.v1.ItemError
-	(*HaltRequest)(nil),               // 21: homeward.v1.HaltRequest
-	(*ResumeRequest)(nil),             // 22: homeward.v1.ResumeRequest
-	(*ListHaltsRequest)(nil),          // 23: homeward.v1.ListHaltsRequest
-	(*HaltResponse)(nil),              // 24: homeward.v1.HaltResponse
-	(*ResumeResponse)(nil),            // 25: homeward.v1.ResumeResponse
-	(*ListHaltsResponse)(nil),         // 26: homeward.v1.ListHaltsResponse
+	(*AmendMarketRequest)(nil),        // 8: homeward.v1.AmendMarketRequest
+	(*AmendMarketsRequest)(nil),       // 9: homeward.v1.AmendMarketsRequest
+	(*AmendMarketsResponse)(nil),      // 10: homeward.v1.AmendMarketsResponse
+	(*PayOutRequest)(nil),             // 11: homeward.v1.PayOutRequest
+	(*ListMarketsRequest)(nil),        // 12: homeward.v1.ListMarketsRequest
+	(*ListMarketsResponse)(nil),       // 13: homeward.v1.ListMarketsResponse
+	(*ReadMarketRequest)(nil),         // 14: homeward.v1.ReadMarketRequest
+	(*ReadMarketResponse)(nil),        // 15: homeward.v1.ReadMarketResponse
+	(*ReadMarketsRequest)(nil),        // 16: homeward.v1.ReadMarketsRequest
+	(*ReadItem)(nil),                  // 17: homeward.v1.ReadItem
+	(*ReadMarketsResponse)(nil),       // 18: homeward.v1.ReadMarketsResponse
+	(*ReadAnswer)(nil),                // 19: homeward.v1.ReadAnswer
+	(MarketStatus)(0),                 // 20: homeward.v1.MarketStatus
+	(*Record)(nil),                    // 21: homeward.v1.Record
+	(*Answer)(nil),                    // 22: homeward.v1.Answer
+	(*Rules)(nil),                     // 23: homeward.v1.Rules
+	(*ItemError)(nil),                 // 24: homeward.v1.ItemError
+	(*HaltRequest)(nil),               // 25: homeward.v1.HaltRequest
+	(*ResumeRequest)(nil),             // 26: homeward.v1.ResumeRequest
+	(*ListHaltsRequest)(nil),          // 27: homeward.v1.ListHaltsRequest
+	(*HaltResponse)(nil),              // 28: homeward.v1.HaltResponse
+	(*ResumeResponse)(nil),            // 29: homeward.v1.ResumeResponse
+	(*ListHaltsResponse)(nil),         // 30: homeward.v1.ListHaltsResponse
 }
 var file_homeward_v1_market_proto_depIdxs = []int32{
 	3,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
 	3,  // 1: homeward.v1.CreateMarketsResponse.markets:type_name -> homeward.v1.Market
-	16, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
-	16, // 3: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
-	17, // 4: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
+	20, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
+	20, // 3: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
+	21, // 4: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
 	4,  // 5: homeward.v1.SetMarketStatusesRequest.changes:type_name -> homeward.v1.SetMarketStatusRequest
-	18, // 6: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
-	3,  // 7: homeward.v1.ListMarketsResponse.markets:type_name -> homeward.v1.Market
-	0,  // 8: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
-	16, // 9: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
-	17, // 10: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
-	19, // 11: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
-	13, // 12: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
-	0,  // 13: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
-	15, // 14: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
-	11, // 15: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
-	20, // 16: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
-	1,  // 17: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
-	4,  // 18: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
-	6,  // 19: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
-	21, // 20: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
-	22, // 21: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
-	23, // 22: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
-	8,  // 23: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
-	10, // 24: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
-	12, // 25: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
-	2,  // 26: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
-	5,  // 27: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
-	7,  // 28: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
-	24, // 29: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
-	25, // 30: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
-	26, // 31: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
-	9,  // 32: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
-	11, // 33: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
-	14, // 34: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 6: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
+	8,  // 7: homeward.v1.AmendMarketsRequest.amendments:type_name -> homeward.v1.AmendMarketRequest
+	22, // 8: homeward.v1.AmendMarketsResponse.answers:type_name -> homeward.v1.Answer
+	3,  // 9: homeward.v1.ListMarketsResponse.markets:type_name -> homeward.v1.Market
+	0,  // 10: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
+	20, // 11: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
+	21, // 12: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
+	23, // 13: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
+	17, // 14: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
+	0,  // 15: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
+	19, // 16: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
+	15, // 17: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
+	24, // 18: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
+	1,  // 19: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
+	4,  // 20: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
+	6,  // 21: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
+	25, // 22: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
+	26, // 23: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
+	27, // 24: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
+	12, // 25: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
+	14, // 26: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
+	16, // 27: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
+	2,  // 28: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
+	5,  // 29: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
+	7,  // 30: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
+	28, // 31: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
+	29, // 32: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
+	30, // 33: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
+	13, // 34: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
+	15, // 35: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
+	18, // 36: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_market_proto_init() }
@@ -1267,13 +1590,14 @@ func file_homeward_v1_market_proto_init() {
 	file_homeward_v1_bet_proto_init()
 	file_homeward_v1_halt_proto_init()
 	file_homeward_v1_record_proto_init()
+	file_homeward_v1_market_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_market_proto_rawDesc), len(file_homeward_v1_market_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,8 +29,14 @@ const (
 	RecordKind_RECORD_KIND_UNSPECIFIED RecordKind = 0
 	// A bet, or the aborted key of one.
 	RecordKind_RECORD_KIND_BET RecordKind = 1
-	// A market's creation, or a change of its status.
+	// A market's creation, a change of its status, or an amendment of its rules.
 	RecordKind_RECORD_KIND_CHANGE RecordKind = 2
+	// A customer's wish to withdraw a bet. It moves no money.
+	RecordKind_RECORD_KIND_CANCEL RecordKind = 5
+	// Some or all of a bet's liability, given back.
+	RecordKind_RECORD_KIND_RELEASE RecordKind = 6
+	// Winnings or commission, paid from the escrow.
+	RecordKind_RECORD_KIND_PAYOUT RecordKind = 7
 )
 
 // Enum value maps for RecordKind.
@@ -39,11 +45,17 @@ var (
 		0: "RECORD_KIND_UNSPECIFIED",
 		1: "RECORD_KIND_BET",
 		2: "RECORD_KIND_CHANGE",
+		5: "RECORD_KIND_CANCEL",
+		6: "RECORD_KIND_RELEASE",
+		7: "RECORD_KIND_PAYOUT",
 	}
 	RecordKind_value = map[string]int32{
 		"RECORD_KIND_UNSPECIFIED": 0,
 		"RECORD_KIND_BET":         1,
 		"RECORD_KIND_CHANGE":      2,
+		"RECORD_KIND_CANCEL":      5,
+		"RECORD_KIND_RELEASE":     6,
+		"RECORD_KIND_PAYOUT":      7,
 	}
 )
 
@@ -72,6 +84,62 @@ func (x RecordKind) Number() protoreflect.EnumNumber {
 // Deprecated: Use RecordKind.Descriptor instead.
 func (RecordKind) EnumDescriptor() ([]byte, []int) {
 	return file_homeward_v1_record_proto_rawDescGZIP(), []int{0}
+}
+
+// ReleaseCause says why a bet's money goes back. The ledger treats all causes alike.
+type ReleaseCause int32
+
+const (
+	ReleaseCause_RELEASE_CAUSE_UNSPECIFIED ReleaseCause = 0
+	// The customer cancelled what had not been matched.
+	ReleaseCause_RELEASE_CAUSE_CANCELLED ReleaseCause = 1
+	// It was never matched, or was matched at a better price.
+	ReleaseCause_RELEASE_CAUSE_LAPSED ReleaseCause = 2
+	// The bet does not stand.
+	ReleaseCause_RELEASE_CAUSE_VOID ReleaseCause = 3
+)
+
+// Enum value maps for ReleaseCause.
+var (
+	ReleaseCause_name = map[int32]string{
+		0: "RELEASE_CAUSE_UNSPECIFIED",
+		1: "RELEASE_CAUSE_CANCELLED",
+		2: "RELEASE_CAUSE_LAPSED",
+		3: "RELEASE_CAUSE_VOID",
+	}
+	ReleaseCause_value = map[string]int32{
+		"RELEASE_CAUSE_UNSPECIFIED": 0,
+		"RELEASE_CAUSE_CANCELLED":   1,
+		"RELEASE_CAUSE_LAPSED":      2,
+		"RELEASE_CAUSE_VOID":        3,
+	}
+)
+
+func (x ReleaseCause) Enum() *ReleaseCause {
+	p := new(ReleaseCause)
+	*p = x
+	return p
+}
+
+func (x ReleaseCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReleaseCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_homeward_v1_record_proto_enumTypes[1].Descriptor()
+}
+
+func (ReleaseCause) Type() protoreflect.EnumType {
+	return &file_homeward_v1_record_proto_enumTypes[1]
+}
+
+func (x ReleaseCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReleaseCause.Descriptor instead.
+func (ReleaseCause) EnumDescriptor() ([]byte, []int) {
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{1}
 }
 
 // Side says whether a bet is for its selection or against it.
@@ -108,11 +176,11 @@ func (x Side) String() string {
 }
 
 func (Side) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[1].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[2].Descriptor()
 }
 
 func (Side) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[1]
+	return &file_homeward_v1_record_proto_enumTypes[2]
 }
 
 func (x Side) Number() protoreflect.EnumNumber {
@@ -121,7 +189,7 @@ func (x Side) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Side.Descriptor instead.
 func (Side) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{1}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{2}
 }
 
 // Outcome is what became of a request. Every outcome is final.
@@ -162,11 +230,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[2].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[3].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[2]
+	return &file_homeward_v1_record_proto_enumTypes[3]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -175,7 +243,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{3}
 }
 
 // Reason says why a request was rejected. Overload and handover never are one.
@@ -198,6 +266,14 @@ const (
 	// and the escrow would pass 2^62. That keeps room for ordinary bets, whatever
 	// the market's rules.
 	Reason_REASON_ESCROW_FULL Reason = 10
+	// A cancel or a release named no accepted bet of its account.
+	Reason_REASON_UNKNOWN_BET Reason = 11
+	// Less is left of the bet's liability than the release asked for, or nothing is.
+	Reason_REASON_OVER_RELEASE Reason = 12
+	// A release or a payout would take the market's escrow below zero.
+	Reason_REASON_INSUFFICIENT_ESCROW Reason = 13
+	// An amendment has removed the bet's selection.
+	Reason_REASON_SELECTION_REMOVED Reason = 14
 )
 
 // Enum value maps for Reason.
@@ -214,19 +290,27 @@ var (
 		8:  "REASON_ABOVE_MAX_STAKE",
 		9:  "REASON_OVER_LIABILITY_CAP",
 		10: "REASON_ESCROW_FULL",
+		11: "REASON_UNKNOWN_BET",
+		12: "REASON_OVER_RELEASE",
+		13: "REASON_INSUFFICIENT_ESCROW",
+		14: "REASON_SELECTION_REMOVED",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":        0,
-		"REASON_UNKNOWN_MARKET":     1,
-		"REASON_MARKET_SUSPENDED":   2,
-		"REASON_MARKET_CLOSED":      3,
-		"REASON_VERSION_CHANGED":    4,
-		"REASON_TOO_LATE":           5,
-		"REASON_UNKNOWN_SELECTION":  6,
-		"REASON_BELOW_MIN_STAKE":    7,
-		"REASON_ABOVE_MAX_STAKE":    8,
-		"REASON_OVER_LIABILITY_CAP": 9,
-		"REASON_ESCROW_FULL":        10,
+		"REASON_UNSPECIFIED":         0,
+		"REASON_UNKNOWN_MARKET":      1,
+		"REASON_MARKET_SUSPENDED":    2,
+		"REASON_MARKET_CLOSED":       3,
+		"REASON_VERSION_CHANGED":     4,
+		"REASON_TOO_LATE":            5,
+		"REASON_UNKNOWN_SELECTION":   6,
+		"REASON_BELOW_MIN_STAKE":     7,
+		"REASON_ABOVE_MAX_STAKE":     8,
+		"REASON_OVER_LIABILITY_CAP":  9,
+		"REASON_ESCROW_FULL":         10,
+		"REASON_UNKNOWN_BET":         11,
+		"REASON_OVER_RELEASE":        12,
+		"REASON_INSUFFICIENT_ESCROW": 13,
+		"REASON_SELECTION_REMOVED":   14,
 	}
 )
 
@@ -241,11 +325,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[3].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[4].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[3]
+	return &file_homeward_v1_record_proto_enumTypes[4]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -254,7 +338,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 // MarketStatus says whether a market takes bets.
@@ -296,11 +380,11 @@ func (x MarketStatus) String() string {
 }
 
 func (MarketStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[4].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[5].Descriptor()
 }
 
 func (MarketStatus) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[4]
+	return &file_homeward_v1_record_proto_enumTypes[5]
 }
 
 func (x MarketStatus) Number() protoreflect.EnumNumber {
@@ -309,11 +393,11 @@ func (x MarketStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MarketStatus.Descriptor instead.
 func (MarketStatus) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 // Record is one decision about one market. It never changes, and it is kept for
-// ever under its key: market, account and request id.
+// ever under its key: kind, market, account and request id.
 type Record struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -328,9 +412,9 @@ type Record struct {
 	Outcome   Outcome `protobuf:"varint,6,opt,name=outcome,proto3,enum=homeward.v1.Outcome" json:"outcome,omitempty"`
 	// Why it was rejected.
 	Reason Reason `protobuf:"varint,7,opt,name=reason,proto3,enum=homeward.v1.Reason" json:"reason,omitempty"`
-	// Absent for an aborted key and for a change to the market.
+	// Only on a bet, and absent if its key was aborted.
 	Bet *Bet `protobuf:"bytes,8,opt,name=bet,proto3" json:"bet,omitempty"`
-	// What moved from the account to escrow, in minor units. Zero unless accepted.
+	// What moved from the account to escrow, in minor units. Zero on all but an accepted bet.
 	// For a back it is the stake, and for a lay stake * (price - 100) / 100,
 	// rounded up.
 	Liability int64 `protobuf:"varint,9,opt,name=liability,proto3" json:"liability,omitempty"`
@@ -339,13 +423,13 @@ type Record struct {
 	// While no majority agrees with that clock, it is the median of the replicas' clocks, which can be
 	// early by as long as their messages took.
 	DecidedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
-	// For a change to the market: the status that was asked for.
+	// For a creation or a change of status: the status that was asked for.
 	Status MarketStatus `protobuf:"varint,11,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// For a change to the market: its version afterwards.
 	Version uint64 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
-	// Only on the record that creates the market.
+	// For a creation or an accepted amendment: the market's rules afterwards.
 	Rules *Rules `protobuf:"bytes,13,opt,name=rules,proto3" json:"rules,omitempty"`
-	// For a change of status: the version that its request named, if any.
+	// For a bet or a change to the market: the version that its request named, if any.
 	MarketVersion uint64 `protobuf:"varint,14,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
 	// For a suspension: it was one of many, to be ended together. See
 	// SetMarketStatusRequest.blanket.
@@ -353,8 +437,23 @@ type Record struct {
 	// For a change to the market, its creation included: the name of the token that
 	// asked for it first, or "(restore)". Empty if the cluster could not yet record
 	// that: before protocol 7 was in force.
-	AskedBy       string     `protobuf:"bytes,16,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
-	Kind          RecordKind `protobuf:"varint,17,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
+	AskedBy string     `protobuf:"bytes,16,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	Kind    RecordKind `protobuf:"varint,17,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
+	// For a bet: the operator's own reference, if its request had one.
+	Ref string `protobuf:"bytes,18,opt,name=ref,proto3" json:"ref,omitempty"`
+	// For a bet: the deadline of the attempt that was decided, if it had one.
+	NotAfter *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	// For a cancel or a release: the request id of its bet, which has the same market and account.
+	BetRequestId string `protobuf:"bytes,20,opt,name=bet_request_id,json=betRequestId,proto3" json:"bet_request_id,omitempty"`
+	// For a release: why the money goes back.
+	Cause ReleaseCause `protobuf:"varint,21,opt,name=cause,proto3,enum=homeward.v1.ReleaseCause" json:"cause,omitempty"`
+	// For a release or a payout, in minor units. If it was accepted, this much moved
+	// from escrow to the account. If it was rejected, this much was asked for.
+	Amount int64 `protobuf:"varint,22,opt,name=amount,proto3" json:"amount,omitempty"`
+	// For a release: what is left of the bet's liability afterwards.
+	Remaining int64 `protobuf:"varint,23,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	// For an amendment: what it asked for.
+	Amendment     *Amendment `protobuf:"bytes,24,opt,name=amendment,proto3" json:"amendment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +607,55 @@ func (x *Record) GetKind() RecordKind {
 	return RecordKind_RECORD_KIND_UNSPECIFIED
 }
 
+func (x *Record) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *Record) GetNotAfter() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NotAfter
+	}
+	return nil
+}
+
+func (x *Record) GetBetRequestId() string {
+	if x != nil {
+		return x.BetRequestId
+	}
+	return ""
+}
+
+func (x *Record) GetCause() ReleaseCause {
+	if x != nil {
+		return x.Cause
+	}
+	return ReleaseCause_RELEASE_CAUSE_UNSPECIFIED
+}
+
+func (x *Record) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Record) GetRemaining() int64 {
+	if x != nil {
+		return x.Remaining
+	}
+	return 0
+}
+
+func (x *Record) GetAmendment() *Amendment {
+	if x != nil {
+		return x.Amendment
+	}
+	return nil
+}
+
 // Bet holds a bet's terms. A retry must repeat them exactly.
 type Bet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -580,17 +728,19 @@ func (x *Bet) GetStake() int64 {
 	return 0
 }
 
-// Rules are fixed when a market is created. A limit of zero is no limit.
+// Rules are set when a market is created, and changed by AmendMarket. A limit of zero is no limit.
 type Rules struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many selections there are to bet on.
 	Selections uint32 `protobuf:"varint,1,opt,name=selections,proto3" json:"selections,omitempty"`
 	MinStake   int64  `protobuf:"varint,2,opt,name=min_stake,json=minStake,proto3" json:"min_stake,omitempty"`
 	MaxStake   int64  `protobuf:"varint,3,opt,name=max_stake,json=maxStake,proto3" json:"max_stake,omitempty"`
-	// Caps the sum of one account's accepted liabilities.
-	MaxLiability  int64 `protobuf:"varint,4,opt,name=max_liability,json=maxLiability,proto3" json:"max_liability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Caps the sum of one account's accepted liabilities, less their releases.
+	MaxLiability int64 `protobuf:"varint,4,opt,name=max_liability,json=maxLiability,proto3" json:"max_liability,omitempty"`
+	// The selections that take no more bets, in rising order.
+	RemovedSelections []uint32 `protobuf:"varint,5,rep,packed,name=removed_selections,json=removedSelections,proto3" json:"removed_selections,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Rules) Reset() {
@@ -651,11 +801,95 @@ func (x *Rules) GetMaxLiability() int64 {
 	return 0
 }
 
+func (x *Rules) GetRemovedSelections() []uint32 {
+	if x != nil {
+		return x.RemovedSelections
+	}
+	return nil
+}
+
+// Amendment holds an amendment's terms. Its fields are those of AmendMarketRequest.
+type Amendment struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Selections        uint32                 `protobuf:"varint,1,opt,name=selections,proto3" json:"selections,omitempty"`
+	RemovedSelections []uint32               `protobuf:"varint,2,rep,packed,name=removed_selections,json=removedSelections,proto3" json:"removed_selections,omitempty"`
+	MinStake          *int64                 `protobuf:"varint,3,opt,name=min_stake,json=minStake,proto3,oneof" json:"min_stake,omitempty"`
+	MaxStake          *int64                 `protobuf:"varint,4,opt,name=max_stake,json=maxStake,proto3,oneof" json:"max_stake,omitempty"`
+	MaxLiability      *int64                 `protobuf:"varint,5,opt,name=max_liability,json=maxLiability,proto3,oneof" json:"max_liability,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Amendment) Reset() {
+	*x = Amendment{}
+	mi := &file_homeward_v1_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendment) ProtoMessage() {}
+
+func (x *Amendment) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
+func (*Amendment) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Amendment) GetSelections() uint32 {
+	if x != nil {
+		return x.Selections
+	}
+	return 0
+}
+
+func (x *Amendment) GetRemovedSelections() []uint32 {
+	if x != nil {
+		return x.RemovedSelections
+	}
+	return nil
+}
+
+func (x *Amendment) GetMinStake() int64 {
+	if x != nil && x.MinStake != nil {
+		return *x.MinStake
+	}
+	return 0
+}
+
+func (x *Amendment) GetMaxStake() int64 {
+	if x != nil && x.MaxStake != nil {
+		return *x.MaxStake
+	}
+	return 0
+}
+
+func (x *Amendment) GetMaxLiability() int64 {
+	if x != nil && x.MaxLiability != nil {
+		return *x.MaxLiability
+	}
+	return 0
+}
+
 var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe5\x04\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf3\x06\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -676,24 +910,53 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x0emarket_version\x18\x0e \x01(\x04R\rmarketVersion\x12\x18\n" +
 	"\ablanket\x18\x0f \x01(\bR\ablanket\x12\x19\n" +
 	"\basked_by\x18\x10 \x01(\tR\aaskedBy\x12+\n" +
-	"\x04kind\x18\x11 \x01(\x0e2\x17.homeward.v1.RecordKindR\x04kind\"v\n" +
+	"\x04kind\x18\x11 \x01(\x0e2\x17.homeward.v1.RecordKindR\x04kind\x12\x10\n" +
+	"\x03ref\x18\x12 \x01(\tR\x03ref\x127\n" +
+	"\tnot_after\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12$\n" +
+	"\x0ebet_request_id\x18\x14 \x01(\tR\fbetRequestId\x12/\n" +
+	"\x05cause\x18\x15 \x01(\x0e2\x19.homeward.v1.ReleaseCauseR\x05cause\x12\x16\n" +
+	"\x06amount\x18\x16 \x01(\x03R\x06amount\x12\x1c\n" +
+	"\tremaining\x18\x17 \x01(\x03R\tremaining\x124\n" +
+	"\tamendment\x18\x18 \x01(\v2\x16.homeward.v1.AmendmentR\tamendment\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +
 	"\x05price\x18\x03 \x01(\rR\x05price\x12\x14\n" +
-	"\x05stake\x18\x04 \x01(\x03R\x05stake\"\x86\x01\n" +
+	"\x05stake\x18\x04 \x01(\x03R\x05stake\"\xb5\x01\n" +
 	"\x05Rules\x12\x1e\n" +
 	"\n" +
 	"selections\x18\x01 \x01(\rR\n" +
 	"selections\x12\x1b\n" +
 	"\tmin_stake\x18\x02 \x01(\x03R\bminStake\x12\x1b\n" +
 	"\tmax_stake\x18\x03 \x01(\x03R\bmaxStake\x12#\n" +
-	"\rmax_liability\x18\x04 \x01(\x03R\fmaxLiability*b\n" +
+	"\rmax_liability\x18\x04 \x01(\x03R\fmaxLiability\x12-\n" +
+	"\x12removed_selections\x18\x05 \x03(\rR\x11removedSelections\"\xf6\x01\n" +
+	"\tAmendment\x12\x1e\n" +
+	"\n" +
+	"selections\x18\x01 \x01(\rR\n" +
+	"selections\x12-\n" +
+	"\x12removed_selections\x18\x02 \x03(\rR\x11removedSelections\x12 \n" +
+	"\tmin_stake\x18\x03 \x01(\x03H\x00R\bminStake\x88\x01\x01\x12 \n" +
+	"\tmax_stake\x18\x04 \x01(\x03H\x01R\bmaxStake\x88\x01\x01\x12(\n" +
+	"\rmax_liability\x18\x05 \x01(\x03H\x02R\fmaxLiability\x88\x01\x01B\f\n" +
+	"\n" +
+	"_min_stakeB\f\n" +
+	"\n" +
+	"_max_stakeB\x10\n" +
+	"\x0e_max_liability*\xab\x01\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fRECORD_KIND_BET\x10\x01\x12\x16\n" +
-	"\x12RECORD_KIND_CHANGE\x10\x02\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04*9\n" +
+	"\x12RECORD_KIND_CHANGE\x10\x02\x12\x16\n" +
+	"\x12RECORD_KIND_CANCEL\x10\x05\x12\x17\n" +
+	"\x13RECORD_KIND_RELEASE\x10\x06\x12\x16\n" +
+	"\x12RECORD_KIND_PAYOUT\x10\a\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04*|\n" +
+	"\fReleaseCause\x12\x1d\n" +
+	"\x19RELEASE_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17RELEASE_CAUSE_CANCELLED\x10\x01\x12\x18\n" +
+	"\x14RELEASE_CAUSE_LAPSED\x10\x02\x12\x16\n" +
+	"\x12RELEASE_CAUSE_VOID\x10\x03*9\n" +
 	"\x04Side\x12\x14\n" +
 	"\x10SIDE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tSIDE_BACK\x10\x01\x12\f\n" +
@@ -702,7 +965,7 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_REJECTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x03*\xb0\x02\n" +
+	"\x0fOUTCOME_ABORTED\x10\x03*\x9f\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REASON_UNKNOWN_MARKET\x10\x01\x12\x1b\n" +
@@ -715,7 +978,11 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x16REASON_ABOVE_MAX_STAKE\x10\b\x12\x1d\n" +
 	"\x19REASON_OVER_LIABILITY_CAP\x10\t\x12\x16\n" +
 	"\x12REASON_ESCROW_FULL\x10\n" +
-	"*|\n" +
+	"\x12\x16\n" +
+	"\x12REASON_UNKNOWN_BET\x10\v\x12\x17\n" +
+	"\x13REASON_OVER_RELEASE\x10\f\x12\x1e\n" +
+	"\x1aREASON_INSUFFICIENT_ESCROW\x10\r\x12\x1c\n" +
+	"\x18REASON_SELECTION_REMOVED\x10\x0e*|\n" +
 	"\fMarketStatus\x12\x1d\n" +
 	"\x19MARKET_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MARKET_STATUS_OPEN\x10\x01\x12\x1b\n" +
@@ -734,33 +1001,38 @@ func file_homeward_v1_record_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_record_proto_rawDescData
 }
 
-var file_homeward_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_homeward_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_homeward_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_homeward_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_homeward_v1_record_proto_goTypes = []any{
 	(RecordKind)(0),               // 0: homeward.v1.RecordKind
-	(Side)(0),                     // 1: homeward.v1.Side
-	(Outcome)(0),                  // 2: homeward.v1.Outcome
-	(Reason)(0),                   // 3: homeward.v1.Reason
-	(MarketStatus)(0),             // 4: homeward.v1.MarketStatus
-	(*Record)(nil),                // 5: homeward.v1.Record
-	(*Bet)(nil),                   // 6: homeward.v1.Bet
-	(*Rules)(nil),                 // 7: homeward.v1.Rules
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(ReleaseCause)(0),             // 1: homeward.v1.ReleaseCause
+	(Side)(0),                     // 2: homeward.v1.Side
+	(Outcome)(0),                  // 3: homeward.v1.Outcome
+	(Reason)(0),                   // 4: homeward.v1.Reason
+	(MarketStatus)(0),             // 5: homeward.v1.MarketStatus
+	(*Record)(nil),                // 6: homeward.v1.Record
+	(*Bet)(nil),                   // 7: homeward.v1.Bet
+	(*Rules)(nil),                 // 8: homeward.v1.Rules
+	(*Amendment)(nil),             // 9: homeward.v1.Amendment
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 }
 var file_homeward_v1_record_proto_depIdxs = []int32{
-	2, // 0: homeward.v1.Record.outcome:type_name -> homeward.v1.Outcome
-	3, // 1: homeward.v1.Record.reason:type_name -> homeward.v1.Reason
-	6, // 2: homeward.v1.Record.bet:type_name -> homeward.v1.Bet
-	8, // 3: homeward.v1.Record.decided_at:type_name -> google.protobuf.Timestamp
-	4, // 4: homeward.v1.Record.status:type_name -> homeward.v1.MarketStatus
-	7, // 5: homeward.v1.Record.rules:type_name -> homeward.v1.Rules
-	0, // 6: homeward.v1.Record.kind:type_name -> homeward.v1.RecordKind
-	1, // 7: homeward.v1.Bet.side:type_name -> homeward.v1.Side
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: homeward.v1.Record.outcome:type_name -> homeward.v1.Outcome
+	4,  // 1: homeward.v1.Record.reason:type_name -> homeward.v1.Reason
+	7,  // 2: homeward.v1.Record.bet:type_name -> homeward.v1.Bet
+	10, // 3: homeward.v1.Record.decided_at:type_name -> google.protobuf.Timestamp
+	5,  // 4: homeward.v1.Record.status:type_name -> homeward.v1.MarketStatus
+	8,  // 5: homeward.v1.Record.rules:type_name -> homeward.v1.Rules
+	0,  // 6: homeward.v1.Record.kind:type_name -> homeward.v1.RecordKind
+	10, // 7: homeward.v1.Record.not_after:type_name -> google.protobuf.Timestamp
+	1,  // 8: homeward.v1.Record.cause:type_name -> homeward.v1.ReleaseCause
+	9,  // 9: homeward.v1.Record.amendment:type_name -> homeward.v1.Amendment
+	2,  // 10: homeward.v1.Bet.side:type_name -> homeward.v1.Side
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_record_proto_init() }
@@ -768,13 +1040,14 @@ func file_homeward_v1_record_proto_init() {
 	if File_homeward_v1_record_proto != nil {
 		return
 	}
+	file_homeward_v1_record_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_record_proto_rawDesc), len(file_homeward_v1_record_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   3,
+			NumEnums:      6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

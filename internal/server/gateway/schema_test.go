@@ -61,6 +61,10 @@ func TestEnumsHaveTheServersNumbers(t *testing.T) {
 		ledger.AboveMaxStake:    pb.Reason_REASON_ABOVE_MAX_STAKE,
 		ledger.OverLiabilityCap: pb.Reason_REASON_OVER_LIABILITY_CAP,
 		ledger.EscrowFull:       pb.Reason_REASON_ESCROW_FULL,
+		11:                      pb.Reason_REASON_UNKNOWN_BET,
+		12:                      pb.Reason_REASON_OVER_RELEASE,
+		13:                      pb.Reason_REASON_INSUFFICIENT_ESCROW,
+		14:                      pb.Reason_REASON_SELECTION_REMOVED,
 	})
 	wantSameNumbers(t, pb.ErrorCode_name, map[connect.Code]pb.ErrorCode{
 		connect.CodeInvalidArgument:   pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,

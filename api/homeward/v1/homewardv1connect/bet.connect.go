@@ -47,7 +47,7 @@ const (
 type BetServiceClient interface {
 	// PlaceBet returns the key's record, deciding the bet first if there is none.
 	PlaceBet(context.Context, *connect.Request[v1.PlaceBetRequest]) (*connect.Response[v1.PlaceBetResponse], error)
-	// PlaceBets is PlaceBet and ResolveBet in bulk. Every item gets one answer, in
+	// PlaceBets is PlaceBet, CancelBet and their resolves in bulk. Every item gets one answer, in
 	// any order, and a bad item fails alone. After the client closes its side, the
 	// remaining answers still arrive. If the stream breaks, the items that have no
 	// answer are undecided.
@@ -134,7 +134,7 @@ func (c *betServiceClient) GetBet(ctx context.Context, req *connect.Request[v1.G
 type BetServiceHandler interface {
 	// PlaceBet returns the key's record, deciding the bet first if there is none.
 	PlaceBet(context.Context, *connect.Request[v1.PlaceBetRequest]) (*connect.Response[v1.PlaceBetResponse], error)
-	// PlaceBets is PlaceBet and ResolveBet in bulk. Every item gets one answer, in
+	// PlaceBets is PlaceBet, CancelBet and their resolves in bulk. Every item gets one answer, in
 	// any order, and a bad item fails alone. After the client closes its side, the
 	// remaining answers still arrive. If the stream breaks, the items that have no
 	// answer are undecided.

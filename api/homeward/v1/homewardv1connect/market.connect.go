@@ -63,7 +63,7 @@ const (
 type MarketServiceClient interface {
 	// CreateMarkets is safe to repeat. If any market is malformed, none is created.
 	// Otherwise each is created on its own, so after an error some may exist. An id
-	// that exists with other rules is already_exists.
+	// that was created with other rules or another status is already_exists.
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
 	// Once a suspension is acknowledged, no later bet gets in until it is reopened.
@@ -235,7 +235,7 @@ func (c *marketServiceClient) ReadMarkets(ctx context.Context) *connect.BidiStre
 type MarketServiceHandler interface {
 	// CreateMarkets is safe to repeat. If any market is malformed, none is created.
 	// Otherwise each is created on its own, so after an error some may exist. An id
-	// that exists with other rules is already_exists.
+	// that was created with other rules or another status is already_exists.
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
 	// Once a suspension is acknowledged, no later bet gets in until it is reopened.
