@@ -47,6 +47,11 @@ var policies = [ledger.Ops]policy{
 	ledger.Resolve:   {urgent: true, flow: resolving, allowed: notBetsTurn, whileClosed: paceResolve},
 	ledger.Create:    {flow: unmetered, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
 	ledger.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},
+	// The ledger cannot decide these yet.
+	ledger.Cancel:  {allowed: refuseAll},
+	ledger.Release: {allowed: refuseAll},
+	ledger.PayOut:  {allowed: refuseAll},
+	ledger.Amend:   {allowed: refuseAll},
 	// A halt needs no ration. There are at most MaxHalts, and one more for each resume.
 	ledger.Halt:      {urgent: true, flow: vital, allowed: hasRoomForHalt},
 	ledger.AbortHalt: {urgent: true, flow: vital, whileClosed: rationOther},
