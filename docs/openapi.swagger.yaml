@@ -1055,6 +1055,7 @@ definitions:
       - ERROR_CODE_NOT_FOUND
       - ERROR_CODE_ALREADY_EXISTS
       - ERROR_CODE_RESOURCE_EXHAUSTED
+      - ERROR_CODE_FAILED_PRECONDITION
       - ERROR_CODE_UNAVAILABLE
     default: ERROR_CODE_UNSPECIFIED
     description: |-
@@ -1064,6 +1065,7 @@ definitions:
        - ERROR_CODE_NOT_FOUND: Only for a read: there is no such market yet.
        - ERROR_CODE_ALREADY_EXISTS: Final: the key was used with other terms.
        - ERROR_CODE_RESOURCE_EXHAUSTED: Undecided: a queue was full.
+       - ERROR_CODE_FAILED_PRECONDITION: Only for a read: its page has a kind of record that needs all_kinds.
        - ERROR_CODE_UNAVAILABLE: Undecided: no owner could be reached in time.
   Follower:
     type: object
@@ -1384,6 +1386,8 @@ definitions:
       amount:
         type: string
         format: int64
+      wholeMarket:
+        type: boolean
     description: |-
       Item is one request on a stream. Its fields are those of the single call for
       its kind. It is invalid if it has any that the call lacks.
@@ -1840,7 +1844,10 @@ definitions:
         format: uint64
         description: Comes back on the answer, which has no other way to name its
           read.
-    description: ReadItem is one read on a stream. Fields 1 to 4 are those of ReadMarketRequest.
+      allKinds:
+        type: boolean
+    description: ReadItem is one read on a stream. But for the tag, its fields are
+      those of ReadMarketRequest.
   ReadLogRequest:
     type: object
     properties:
@@ -1890,6 +1897,11 @@ definitions:
         description: The most records to return, from 0 to 1,000.
       consistency:
         $ref: '#/definitions/Consistency'
+      allKinds:
+        type: boolean
+        description: |-
+          Says that the reader looks at each record's kind. Without it, a page that has a
+          cancel, a release or a payout is failed_precondition, so that none is taken for a bet.
   ReadMarketResponse:
     type: object
     properties:
@@ -1969,6 +1981,9 @@ definitions:
       - REASON_OVER_RELEASE
       - REASON_INSUFFICIENT_ESCROW
       - REASON_SELECTION_REMOVED
+      - REASON_INVALID_AMENDMENT
+      - REASON_MARKET_PAID_OUT
+      - REASON_MARKET_VOIDED
     default: REASON_UNSPECIFIED
     description: |-
       Reason says why a request was rejected. Overload and handover never are one.
@@ -1982,6 +1997,10 @@ definitions:
        - REASON_OVER_RELEASE: Less is left of the bet's liability than the release asked for, or nothing is.
        - REASON_INSUFFICIENT_ESCROW: A release or a payout would take the market's escrow below zero.
        - REASON_SELECTION_REMOVED: An amendment has removed the bet's selection.
+       - REASON_INVALID_AMENDMENT: The amendment does not fit the market: it has fewer selections, removes too
+      many, puts min_stake above max_stake, or caps a market that has no cap.
+       - REASON_MARKET_PAID_OUT: A market that has an accepted payout cannot be voided.
+       - REASON_MARKET_VOIDED: A market that has been voided pays nothing out.
   Record:
     type: object
     properties:
@@ -2027,16 +2046,16 @@ definitions:
           early by as long as their messages took.
       status:
         $ref: '#/definitions/MarketStatus'
-        description: 'For a creation or a change of status: the status that was asked
-          for.'
+        description: |-
+          For a creation or a change of status: the status that was asked for. For an
+          amendment: the status that the market kept.
       version:
         type: string
         format: uint64
         description: 'For a change to the market: its version afterwards.'
       rules:
         $ref: '#/definitions/Rules'
-        description: 'For a creation or an accepted amendment: the market''s rules
-          afterwards.'
+        description: Only on the record that creates the market.
       marketVersion:
         type: string
         format: uint64
@@ -2084,6 +2103,9 @@ definitions:
       amendment:
         $ref: '#/definitions/Amendment'
         description: 'For an amendment: what it asked for.'
+      wholeMarket:
+        type: boolean
+        description: 'For a release: it was part of voiding the whole market.'
     description: |-
       Record is one decision about one market. It never changes, and it is kept for
       ever under its key: kind, market, account and request id.

@@ -32,7 +32,7 @@ func TestEverydaySpellingsTakeTheShortcut(t *testing.T) {
 
 // The shortcut would drop a field that it has not heard of.
 func TestTheWriterKnowsEveryField(t *testing.T) {
-	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Receipt): 2, new(pb.Record): 24, new(pb.Bet): 4} {
+	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Receipt): 2, new(pb.Record): 25, new(pb.Bet): 4} {
 		if fields := m.ProtoReflect().Descriptor().Fields().Len(); fields != known {
 			t.Errorf("%s has %d fields, and the writer knows %d: teach it the rest", proto.MessageName(m), fields, known)
 		}
@@ -48,7 +48,7 @@ func FuzzJSON(f *testing.F) {
 		`{"notAfter":"2027-01-15T08:00:00.1234567891Z"}`, `{"notAfter":"2027-01-15T8:00:00.1234567891Z"}`,
 		`{"notAfter":"0000-01-15T08:00:00Z"}`, `{"notAfter":"2027-01-15T08:00:00.12+01:00"}`,
 		`{"record":{"marketVersion":"2","kind":"RECORD_KIND_BET","ref":"acca:7","notAfter":"2027-01-15T08:00:00Z"}}`,
-		`{"record":{"kind":"RECORD_KIND_RELEASE","betRequestId":"b7","cause":"RELEASE_CAUSE_VOID","amount":"10","remaining":"20"}}`,
+		`{"record":{"kind":"RECORD_KIND_RELEASE","betRequestId":"b7","cause":"RELEASE_CAUSE_VOID","amount":"10","remaining":"20","wholeMarket":true}}`,
 		`{"record":{"amendment":{"minStake":"0"}}}`,
 		`{"record":{"status":"MARKET_STATUS_OPEN","rules":{}},"durableIn":[""]}`,
 	} {

@@ -36,6 +36,8 @@ const (
 	ErrorCode_ERROR_CODE_ALREADY_EXISTS ErrorCode = 6
 	// Undecided: a queue was full.
 	ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED ErrorCode = 8
+	// Only for a read: its page has a kind of record that needs all_kinds.
+	ErrorCode_ERROR_CODE_FAILED_PRECONDITION ErrorCode = 9
 	// Undecided: no owner could be reached in time.
 	ErrorCode_ERROR_CODE_UNAVAILABLE ErrorCode = 14
 )
@@ -48,15 +50,17 @@ var (
 		5:  "ERROR_CODE_NOT_FOUND",
 		6:  "ERROR_CODE_ALREADY_EXISTS",
 		8:  "ERROR_CODE_RESOURCE_EXHAUSTED",
+		9:  "ERROR_CODE_FAILED_PRECONDITION",
 		14: "ERROR_CODE_UNAVAILABLE",
 	}
 	ErrorCode_value = map[string]int32{
-		"ERROR_CODE_UNSPECIFIED":        0,
-		"ERROR_CODE_INVALID_ARGUMENT":   3,
-		"ERROR_CODE_NOT_FOUND":          5,
-		"ERROR_CODE_ALREADY_EXISTS":     6,
-		"ERROR_CODE_RESOURCE_EXHAUSTED": 8,
-		"ERROR_CODE_UNAVAILABLE":        14,
+		"ERROR_CODE_UNSPECIFIED":         0,
+		"ERROR_CODE_INVALID_ARGUMENT":    3,
+		"ERROR_CODE_NOT_FOUND":           5,
+		"ERROR_CODE_ALREADY_EXISTS":      6,
+		"ERROR_CODE_RESOURCE_EXHAUSTED":  8,
+		"ERROR_CODE_FAILED_PRECONDITION": 9,
+		"ERROR_CODE_UNAVAILABLE":         14,
 	}
 )
 
@@ -316,6 +320,7 @@ type Item struct {
 	BetRequestId  string       `protobuf:"bytes,12,opt,name=bet_request_id,json=betRequestId,proto3" json:"bet_request_id,omitempty"`
 	Cause         ReleaseCause `protobuf:"varint,13,opt,name=cause,proto3,enum=homeward.v1.ReleaseCause" json:"cause,omitempty"`
 	Amount        *int64       `protobuf:"varint,14,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	WholeMarket   bool         `protobuf:"varint,15,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +451,13 @@ func (x *Item) GetAmount() int64 {
 		return *x.Amount
 	}
 	return 0
+}
+
+func (x *Item) GetWholeMarket() bool {
+	if x != nil {
+		return x.WholeMarket
+	}
+	return false
 }
 
 type PlaceBetsResponse struct {
@@ -964,7 +976,10 @@ type ReleaseBetRequest struct {
 	Cause        ReleaseCause `protobuf:"varint,5,opt,name=cause,proto3,enum=homeward.v1.ReleaseCause" json:"cause,omitempty"`
 	// In minor units, and positive. Leave it out to release all that is left.
 	// Zero is invalid_argument, so a sum that came to nothing cannot release everything.
-	Amount        *int64 `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Amount *int64 `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// The release is part of voiding the whole market, so its cause is RELEASE_CAUSE_VOID.
+	// It is rejected if the market has an accepted payout. Once one is accepted, payouts are rejected.
+	WholeMarket   bool `protobuf:"varint,7,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1054,13 @@ func (x *ReleaseBetRequest) GetAmount() int64 {
 		return *x.Amount
 	}
 	return 0
+}
+
+func (x *ReleaseBetRequest) GetWholeMarket() bool {
+	if x != nil {
+		return x.WholeMarket
+	}
+	return false
 }
 
 // ResolveRequest names the key of a cancel, a release, a payout or an amendment.
@@ -1178,7 +1200,7 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\n" +
 	"durable_in\x18\x02 \x03(\tR\tdurableIn\";\n" +
 	"\x10PlaceBetsRequest\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.homeward.v1.ItemR\x05items\"\xfa\x03\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.homeward.v1.ItemR\x05items\"\x9d\x04\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1195,7 +1217,8 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\x04kind\x18\v \x01(\x0e2\x17.homeward.v1.RecordKindR\x04kind\x12$\n" +
 	"\x0ebet_request_id\x18\f \x01(\tR\fbetRequestId\x12/\n" +
 	"\x05cause\x18\r \x01(\x0e2\x19.homeward.v1.ReleaseCauseR\x05cause\x12\x1b\n" +
-	"\x06amount\x18\x0e \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\x06amount\x18\x0e \x01(\x03H\x00R\x06amount\x88\x01\x01\x12!\n" +
+	"\fwhole_market\x18\x0f \x01(\bR\vwholeMarketB\t\n" +
 	"\a_amount\"B\n" +
 	"\x11PlaceBetsResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\"\x94\x01\n" +
@@ -1237,7 +1260,7 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12$\n" +
-	"\x0ebet_request_id\x18\x04 \x01(\tR\fbetRequestId\"\xe3\x01\n" +
+	"\x0ebet_request_id\x18\x04 \x01(\tR\fbetRequestId\"\x86\x02\n" +
 	"\x11ReleaseBetRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1245,7 +1268,8 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12$\n" +
 	"\x0ebet_request_id\x18\x04 \x01(\tR\fbetRequestId\x12/\n" +
 	"\x05cause\x18\x05 \x01(\x0e2\x19.homeward.v1.ReleaseCauseR\x05cause\x12\x1b\n" +
-	"\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12!\n" +
+	"\fwhole_market\x18\a \x01(\bR\vwholeMarketB\t\n" +
 	"\a_amount\"a\n" +
 	"\x0eResolveRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
@@ -1255,13 +1279,14 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\aReceipt\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn*\xc0\x01\n" +
+	"durable_in\x18\x02 \x03(\tR\tdurableIn*\xe4\x01\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x03\x12\x18\n" +
 	"\x14ERROR_CODE_NOT_FOUND\x10\x05\x12\x1d\n" +
 	"\x19ERROR_CODE_ALREADY_EXISTS\x10\x06\x12!\n" +
-	"\x1dERROR_CODE_RESOURCE_EXHAUSTED\x10\b\x12\x1a\n" +
+	"\x1dERROR_CODE_RESOURCE_EXHAUSTED\x10\b\x12\"\n" +
+	"\x1eERROR_CODE_FAILED_PRECONDITION\x10\t\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x0e2\xcb\x02\n" +
 	"\n" +
 	"BetService\x12L\n" +

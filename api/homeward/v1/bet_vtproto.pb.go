@@ -245,6 +245,16 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WholeMarket {
+		i--
+		if m.WholeMarket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Amount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Amount))
 		i--
@@ -840,6 +850,16 @@ func (m *ReleaseBetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WholeMarket {
+		i--
+		if m.WholeMarket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Amount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Amount))
 		i--
@@ -1120,6 +1140,9 @@ func (m *Item) SizeVT() (n int) {
 	if m.Amount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Amount))
 	}
+	if m.WholeMarket {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1337,6 +1360,9 @@ func (m *ReleaseBetRequest) SizeVT() (n int) {
 	}
 	if m.Amount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Amount))
+	}
+	if m.WholeMarket {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2307,6 +2333,26 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Amount = &v
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeMarket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WholeMarket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3735,6 +3781,26 @@ func (m *ReleaseBetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Amount = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeMarket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WholeMarket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -938,8 +938,11 @@ type ReadMarketRequest struct {
 	// The page starts after this position.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// The most records to return, from 0 to 1,000.
-	Limit         uint32      `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Consistency   Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=homeward.v1.Consistency" json:"consistency,omitempty"`
+	Limit       uint32      `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Consistency Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=homeward.v1.Consistency" json:"consistency,omitempty"`
+	// Says that the reader looks at each record's kind. Without it, a page that has a
+	// cancel, a release or a payout is failed_precondition, so that none is taken for a bet.
+	AllKinds      bool `protobuf:"varint,6,opt,name=all_kinds,json=allKinds,proto3" json:"all_kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1003,13 @@ func (x *ReadMarketRequest) GetConsistency() Consistency {
 		return x.Consistency
 	}
 	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+func (x *ReadMarketRequest) GetAllKinds() bool {
+	if x != nil {
+		return x.AllKinds
+	}
+	return false
 }
 
 type ReadMarketResponse struct {
@@ -1179,7 +1189,7 @@ func (x *ReadMarketsRequest) GetItems() []*ReadItem {
 	return nil
 }
 
-// ReadItem is one read on a stream. Fields 1 to 4 are those of ReadMarketRequest.
+// ReadItem is one read on a stream. But for the tag, its fields are those of ReadMarketRequest.
 type ReadItem struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Market      string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -1188,6 +1198,7 @@ type ReadItem struct {
 	Consistency Consistency            `protobuf:"varint,4,opt,name=consistency,proto3,enum=homeward.v1.Consistency" json:"consistency,omitempty"`
 	// Comes back on the answer, which has no other way to name its read.
 	Tag           uint64 `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
+	AllKinds      bool   `protobuf:"varint,6,opt,name=all_kinds,json=allKinds,proto3" json:"all_kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1266,13 @@ func (x *ReadItem) GetTag() uint64 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *ReadItem) GetAllKinds() bool {
+	if x != nil {
+		return x.AllKinds
+	}
+	return false
 }
 
 type ReadMarketsResponse struct {
@@ -1440,12 +1458,13 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\x12\x1d\n" +
 	"\n" +
 	"next_after\x18\x02 \x01(\tR\tnextAfter\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x93\x01\n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\xb0\x01\n" +
 	"\x11ReadMarketRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xfa\x02\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\x12\x1b\n" +
+	"\tall_kinds\x18\x06 \x01(\bR\ballKinds\"\xfa\x02\n" +
 	"\x12ReadMarketResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1460,13 +1479,14 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	" \x01(\bR\x06halted\x12\x19\n" +
 	"\bpaid_out\x18\v \x01(\x03R\apaidOut\"A\n" +
 	"\x12ReadMarketsRequest\x12+\n" +
-	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\"\x9c\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\"\xb9\x01\n" +
 	"\bReadItem\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\x12\x10\n" +
-	"\x03tag\x18\x05 \x01(\x04R\x03tag\"H\n" +
+	"\x03tag\x18\x05 \x01(\x04R\x03tag\x12\x1b\n" +
+	"\tall_kinds\x18\x06 \x01(\bR\ballKinds\"H\n" +
 	"\x13ReadMarketsResponse\x121\n" +
 	"\aanswers\x18\x01 \x03(\v2\x17.homeward.v1.ReadAnswerR\aanswers\"\x87\x01\n" +
 	"\n" +

@@ -274,6 +274,13 @@ const (
 	Reason_REASON_INSUFFICIENT_ESCROW Reason = 13
 	// An amendment has removed the bet's selection.
 	Reason_REASON_SELECTION_REMOVED Reason = 14
+	// The amendment does not fit the market: it has fewer selections, removes too
+	// many, puts min_stake above max_stake, or caps a market that has no cap.
+	Reason_REASON_INVALID_AMENDMENT Reason = 15
+	// A market that has an accepted payout cannot be voided.
+	Reason_REASON_MARKET_PAID_OUT Reason = 16
+	// A market that has been voided pays nothing out.
+	Reason_REASON_MARKET_VOIDED Reason = 17
 )
 
 // Enum value maps for Reason.
@@ -294,6 +301,9 @@ var (
 		12: "REASON_OVER_RELEASE",
 		13: "REASON_INSUFFICIENT_ESCROW",
 		14: "REASON_SELECTION_REMOVED",
+		15: "REASON_INVALID_AMENDMENT",
+		16: "REASON_MARKET_PAID_OUT",
+		17: "REASON_MARKET_VOIDED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -311,6 +321,9 @@ var (
 		"REASON_OVER_RELEASE":        12,
 		"REASON_INSUFFICIENT_ESCROW": 13,
 		"REASON_SELECTION_REMOVED":   14,
+		"REASON_INVALID_AMENDMENT":   15,
+		"REASON_MARKET_PAID_OUT":     16,
+		"REASON_MARKET_VOIDED":       17,
 	}
 )
 
@@ -423,11 +436,12 @@ type Record struct {
 	// While no majority agrees with that clock, it is the median of the replicas' clocks, which can be
 	// early by as long as their messages took.
 	DecidedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
-	// For a creation or a change of status: the status that was asked for.
+	// For a creation or a change of status: the status that was asked for. For an
+	// amendment: the status that the market kept.
 	Status MarketStatus `protobuf:"varint,11,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// For a change to the market: its version afterwards.
 	Version uint64 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
-	// For a creation or an accepted amendment: the market's rules afterwards.
+	// Only on the record that creates the market.
 	Rules *Rules `protobuf:"bytes,13,opt,name=rules,proto3" json:"rules,omitempty"`
 	// For a bet or a change to the market: the version that its request named, if any.
 	MarketVersion uint64 `protobuf:"varint,14,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
@@ -453,7 +467,9 @@ type Record struct {
 	// For a release: what is left of the bet's liability afterwards.
 	Remaining int64 `protobuf:"varint,23,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// For an amendment: what it asked for.
-	Amendment     *Amendment `protobuf:"bytes,24,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	Amendment *Amendment `protobuf:"bytes,24,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	// For a release: it was part of voiding the whole market.
+	WholeMarket   bool `protobuf:"varint,25,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +670,13 @@ func (x *Record) GetAmendment() *Amendment {
 		return x.Amendment
 	}
 	return nil
+}
+
+func (x *Record) GetWholeMarket() bool {
+	if x != nil {
+		return x.WholeMarket
+	}
+	return false
 }
 
 // Bet holds a bet's terms. A retry must repeat them exactly.
@@ -889,7 +912,7 @@ var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf3\x06\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x96\a\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -917,7 +940,8 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x05cause\x18\x15 \x01(\x0e2\x19.homeward.v1.ReleaseCauseR\x05cause\x12\x16\n" +
 	"\x06amount\x18\x16 \x01(\x03R\x06amount\x12\x1c\n" +
 	"\tremaining\x18\x17 \x01(\x03R\tremaining\x124\n" +
-	"\tamendment\x18\x18 \x01(\v2\x16.homeward.v1.AmendmentR\tamendment\"v\n" +
+	"\tamendment\x18\x18 \x01(\v2\x16.homeward.v1.AmendmentR\tamendment\x12!\n" +
+	"\fwhole_market\x18\x19 \x01(\bR\vwholeMarket\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +
@@ -965,7 +989,7 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_REJECTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x03*\x9f\x03\n" +
+	"\x0fOUTCOME_ABORTED\x10\x03*\xf3\x03\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REASON_UNKNOWN_MARKET\x10\x01\x12\x1b\n" +
@@ -982,7 +1006,10 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x12REASON_UNKNOWN_BET\x10\v\x12\x17\n" +
 	"\x13REASON_OVER_RELEASE\x10\f\x12\x1e\n" +
 	"\x1aREASON_INSUFFICIENT_ESCROW\x10\r\x12\x1c\n" +
-	"\x18REASON_SELECTION_REMOVED\x10\x0e*|\n" +
+	"\x18REASON_SELECTION_REMOVED\x10\x0e\x12\x1c\n" +
+	"\x18REASON_INVALID_AMENDMENT\x10\x0f\x12\x1a\n" +
+	"\x16REASON_MARKET_PAID_OUT\x10\x10\x12\x18\n" +
+	"\x14REASON_MARKET_VOIDED\x10\x11*|\n" +
 	"\fMarketStatus\x12\x1d\n" +
 	"\x19MARKET_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MARKET_STATUS_OPEN\x10\x01\x12\x1b\n" +
