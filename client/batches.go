@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"iter"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -17,34 +18,56 @@ type batches[Req, Res any] interface {
 	decode(*Res) iter.Seq2[uint64, Result]
 }
 
-// betBatches is the messages of PlaceBets.
+// betBatches is the messages of PlaceBets and of MoveFunds.
 type betBatches struct {
 	items   []*v1.Item // Reused from one message to the next, as are terms.
 	terms   []*betTerms
 	message v1.PlaceBetsRequest
+	sentAt  timestamppb.Timestamp
 }
 
-// betTerms is the messages that a bet points to.
+// betTerms is what an item points to.
 type betTerms struct {
 	bet      v1.Bet
 	notAfter timestamppb.Timestamp
+	amount   int64
 }
 
 func (b *betBatches) encode(batch []taggedAttempt) *v1.PlaceBetsRequest {
 	for len(b.items) < len(batch) {
 		b.items, b.terms = append(b.items, new(v1.Item)), append(b.terms, new(betTerms))
 	}
+	timestamp(&b.sentAt, time.Now())
 	for i, p := range batch {
 		key, item := p.call.Request.key(), b.items[i]
-		*item = v1.Item{Market: key.Market, Account: key.Account, RequestId: key.RequestID, Tag: p.tag}
-		if bet, ok := p.call.Request.(Bet); ok {
-			item.Bet, item.MarketVersion, item.NotAfter = bet.terms(&b.terms[i].bet), bet.MarketVersion, bet.notAfter(&b.terms[i].notAfter)
-		} else {
-			item.Resolve = true
-		}
+		*item = v1.Item{Market: key.Market, Account: key.Account, RequestId: key.RequestID, Kind: key.Kind, Tag: p.tag}
+		b.terms[i].fill(item, p.call.Request, &b.sentAt)
 	}
 	b.message.Items = b.items[:len(batch)]
 	return &b.message
+}
+
+// fill gives an item all of a request but its key.
+func (t *betTerms) fill(item *v1.Item, request Request, sentAt *timestamppb.Timestamp) {
+	switch r := request.(type) {
+	case Bet:
+		t.bet = v1.Bet{Selection: r.Selection, Side: r.Side, Price: r.Price, Stake: r.Stake}
+		item.Bet, item.Ref, item.MarketVersion = &t.bet, r.Ref, r.MarketVersion
+		if !r.NotAfter.IsZero() {
+			item.NotAfter, item.SentAt = timestamp(&t.notAfter, r.NotAfter), sentAt
+		}
+	case Cancel:
+		item.BetRequestId = r.BetRequestID
+	case Release:
+		item.BetRequestId, item.Cause, item.WholeMarket = r.BetRequestID, r.Cause, r.WholeMarket
+		if !r.All {
+			t.amount, item.Amount = r.Amount, &t.amount
+		}
+	case Payout:
+		t.amount, item.Amount = r.Amount, &t.amount
+	case Resolve:
+		item.Resolve = true
+	}
 }
 
 func (*betBatches) decode(message *v1.PlaceBetsResponse) iter.Seq2[uint64, Result] {
@@ -63,7 +86,7 @@ func (b *readBatches) encode(batch []taggedAttempt) *v1.ReadMarketsRequest {
 	}
 	for i, p := range batch {
 		r := p.call.Request.(Read)
-		*b.items[i] = v1.ReadItem{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: r.consistency(), Tag: p.tag}
+		*b.items[i] = v1.ReadItem{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: r.consistency(), AllKinds: r.AllKinds, Tag: p.tag}
 	}
 	b.message.Items = b.items[:len(batch)]
 	return &b.message
@@ -108,15 +131,7 @@ func recordResult(record *Record, durableIn []string) Result {
 	return Result{Receipt: Receipt{record, durableIn}}
 }
 
-func (b *Bet) terms(into *v1.Bet) *v1.Bet {
-	*into = v1.Bet{Selection: b.Selection, Side: b.Side, Price: b.Price, Stake: b.Stake}
-	return into
-}
-
-func (b *Bet) notAfter(into *timestamppb.Timestamp) *timestamppb.Timestamp {
-	if b.NotAfter.IsZero() {
-		return nil
-	}
-	*into = timestamppb.Timestamp{Seconds: b.NotAfter.Unix(), Nanos: int32(b.NotAfter.Nanosecond())}
+func timestamp(into *timestamppb.Timestamp, t time.Time) *timestamppb.Timestamp {
+	*into = timestamppb.Timestamp{Seconds: t.Unix(), Nanos: int32(t.Nanosecond())}
 	return into
 }

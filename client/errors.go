@@ -39,7 +39,7 @@ var (
 type InDoubtError struct {
 	Key   Key
 	Cause error // Why the client stopped trying.
-	// MarketVersion is the version that a call of SetMarketStatus named. A retry must repeat it.
+	// MarketVersion is the version that a call of SetMarketStatus or AmendMarket named. A retry must repeat it.
 	MarketVersion uint64
 }
 
@@ -85,6 +85,9 @@ func classify(err error) error {
 // classifyItem is classify for one item of a stream.
 func classifyItem(e *v1.ItemError) error {
 	code := connect.Code(e.Code)
+	if code == connect.CodeFailedPrecondition { // A Read lacked AllKinds.
+		code = connect.CodeInvalidArgument
+	}
 	if final := finalError(code); final != nil {
 		return fmt.Errorf("%w: %s", final, e.Message)
 	}

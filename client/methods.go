@@ -16,14 +16,14 @@ func (c *Client) PlaceBet(ctx context.Context, bet Bet) (Receipt, error) {
 	return r.Receipt, r.Err
 }
 
-// ResolveBet ends the doubt about a key. It returns the key's record, or else
-// aborts the key, so that a bet still on its way cannot get in.
+// ResolveBet ends the doubt about a key of any kind. It returns the key's record, or else
+// aborts the key, so that a request still on its way cannot get in.
 func (c *Client) ResolveBet(ctx context.Context, key Key) (Receipt, error) {
 	r := c.await(ctx, Resolve(key))
 	return r.Receipt, r.Err
 }
 
-// GetBet returns a key's record, or [ErrNotFound], which is never final.
+// GetBet returns the record of a bet, cancel, release or payout, or [ErrNotFound], which is never final.
 func (c *Client) GetBet(ctx context.Context, key Key) (*Record, error) {
 	r := c.await(ctx, Lookup(key))
 	return r.Receipt.Record, r.Err

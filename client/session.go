@@ -31,8 +31,8 @@ type session struct {
 	markets homewardv1connect.MarketServiceClient
 	cluster homewardv1connect.ClusterServiceClient
 
-	// There is an outbox for each way to the node: the two streams, and unary calls.
-	writes, reads, unary outbox
+	// There is an outbox for each way to the node: the three streams, and unary calls.
+	writes, funds, reads, unary outbox
 
 	heard       atomic.Bool // Set by every answer, and cleared by the health check.
 	probing     atomic.Bool
@@ -59,24 +59,37 @@ func openSession(c *Client, url string) *session {
 		o.wake = make(chan struct{}, 1)
 	}
 	place := homewardv1connect.NewBetServiceClient(s.streams, url, common, connect.WithGRPC()).PlaceBets
+	move := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).MoveFunds
 	read := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).ReadMarkets
 	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.writes, place, new(betBatches)}).run)
+	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.funds, move, new(betBatches)}).run)
 	c.background.Go((&stream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]{s, &s.reads, read, new(readBatches)}).run)
 	c.background.Go(s.runUnary)
 	return s
 }
 
-func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.reads, &s.unary} }
+func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.funds, &s.reads, &s.unary} }
 
 // enqueue never blocks. It returns false if the session is full or closed.
 func (s *session) enqueue(a attempt) bool {
-	switch a.call.Request.(type) {
-	case Bet, Resolve:
-		return s.writes.put(a)
+	switch r := a.call.Request.(type) {
+	case Bet, Cancel, Release, Payout, Resolve:
+		return s.outboxOf(r.key().Kind).put(a)
 	case Read:
 		return s.reads.put(a)
 	}
 	return s.unary.put(a)
+}
+
+// outboxOf returns the way that the writes of a kind take, and their resolves.
+func (s *session) outboxOf(kind Kind) *outbox {
+	switch kind {
+	case KindRelease, KindPayout:
+		return &s.funds
+	case KindChange:
+		return &s.unary
+	}
+	return &s.writes
 }
 
 // rerouteAll sends every call elsewhere, but still listens for this node's answers.

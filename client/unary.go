@@ -46,12 +46,18 @@ func (s *session) call(a taggedAttempt) {
 func (s *session) invoke(ctx context.Context, request Request) Result {
 	switch r := request.(type) {
 	case Lookup:
-		m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
+		m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID, Kind: r.Kind})
 		return Result{Receipt: Receipt{Record: m.GetRecord()}, Err: err}
 	case StatusChange:
 		m, err := unary(ctx, s.markets.SetMarketStatus, &v1.SetMarketStatusRequest{
 			Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion,
 		})
+		return Result{Receipt: Receipt{m.GetRecord(), m.GetDurableIn()}, Err: err}
+	case amendment:
+		m, err := unary(ctx, s.markets.AmendMarket, r.message)
+		return Result{Receipt: Receipt{m.GetRecord(), m.GetDurableIn()}, Err: err}
+	case Resolve: // Of a change. The others go on streams.
+		m, err := unary(ctx, s.markets.ResolveAmendment, &v1.ResolveRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
 		return Result{Receipt: Receipt{m.GetRecord(), m.GetDurableIn()}, Err: err}
 	case creation:
 		_, err := unary(ctx, s.markets.CreateMarkets, &v1.CreateMarketsRequest{Markets: r})

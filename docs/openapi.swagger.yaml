@@ -260,6 +260,110 @@ paths:
             $ref: '#/definitions/GetBetRequest'
       tags:
         - BetService
+  /homeward.v1.BetService/CancelBet:
+    post:
+      summary: |-
+        CancelBet puts a customer's wish to withdraw a bet in the market's order, for the
+        matcher to act on. It moves no money. It is rejected once the market is closed, and
+        if it names no accepted bet of the account. If the bet's key has no record, that
+        key is aborted first, so the bet cannot land afterwards.
+      operationId: BetService_CancelBet
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/CancelBetRequest'
+      tags:
+        - BetService
+  /homeward.v1.BetService/ResolveCancel:
+    post:
+      summary: ResolveCancel is ResolveBet for a cancel's key.
+      operationId: BetService_ResolveCancel
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ResolveRequest names the key of a cancel, a release, a payout
+            or an amendment.
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResolveRequest'
+      tags:
+        - BetService
+  /homeward.v1.BetService/ReleaseBet:
+    post:
+      summary: |-
+        ReleaseBet gives back some or all of a bet's liability, whatever the market's status.
+        It lowers the escrow, and what counts against max_liability. A bet's releases never
+        add up to more than its liability. An unknown bet is treated as by CancelBet.
+        During a halt a release is undecided. MarketService.MoveFunds is its form in bulk.
+      operationId: BetService_ReleaseBet
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReleaseBetRequest'
+      tags:
+        - BetService
+  /homeward.v1.BetService/ResolveRelease:
+    post:
+      summary: ResolveRelease is ResolveBet for a release's key.
+      operationId: BetService_ResolveRelease
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ResolveRequest names the key of a cancel, a release, a payout
+            or an amendment.
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResolveRequest'
+      tags:
+        - BetService
   /homeward.v1.ClusterService/GetStatus:
     post:
       summary: GetStatus returns the node's view of itself and of the cluster.
@@ -477,6 +581,164 @@ paths:
           required: true
           schema:
             $ref: '#/definitions/SetMarketStatusesRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/AmendMarket:
+    post:
+      summary: |-
+        AmendMarket changes the rules of an open or suspended market, and bumps its version.
+        Bets that were accepted stand. Its record is of RECORD_KIND_CHANGE.
+      operationId: MarketService_AmendMarket
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: AmendMarketRequest changes the rules that it gives, and at
+            least one. A retry repeats it exactly.
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/AmendMarketRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/AmendMarkets:
+    post:
+      summary: AmendMarkets is AmendMarket for up to 1,000 markets, and behaves as
+        SetMarketStatuses does.
+      operationId: MarketService_AmendMarkets
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/AmendMarketsResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/AmendMarketsRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/ResolveAmendment:
+    post:
+      summary: |-
+        ResolveAmendment is ResolveBet for an amendment's key. Changes of status
+        share those keys, so it resolves one of them too.
+      operationId: MarketService_ResolveAmendment
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ResolveRequest names the key of a cancel, a release, a payout
+            or an amendment.
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResolveRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/PayOut:
+    post:
+      summary: |-
+        PayOut pays winnings or commission from a market's escrow, which never goes below
+        zero. During a halt a payout is undecided.
+      operationId: MarketService_PayOut
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/PayOutRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/ResolvePayout:
+    post:
+      summary: ResolvePayout is ResolveBet for a payout's key.
+      operationId: MarketService_ResolvePayout
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ResolveRequest names the key of a cancel, a release, a payout
+            or an amendment.
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResolveRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/MoveFunds:
+    post:
+      summary: |-
+        MoveFunds is ReleaseBet, PayOut and their resolves in bulk. It has the messages of
+        PlaceBets, and behaves as that does. Each item must give its kind.
+      operationId: MarketService_MoveFunds
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/PlaceBetsResponse'
+            title: Stream result of PlaceBetsResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ' (streaming inputs)'
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/PlaceBetsRequest'
       tags:
         - MarketService
   /homeward.v1.MarketService/Halt:
@@ -841,6 +1103,63 @@ definitions:
         description: Where other nodes reach it, as HOST:PORT.
   AddNodeResponse:
     type: object
+  AmendMarketRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      requestId:
+        type: string
+      marketVersion:
+        type: string
+        format: uint64
+        description: 'Required: the version to change. If the market is at any other,
+          the amendment is rejected.'
+      selections:
+        type: integer
+        format: int64
+        description: How many selections there are from now on. The number can only
+          rise.
+      removedSelections:
+        type: array
+        items:
+          type: integer
+          format: int64
+        description: Selections that take no more bets, besides those removed before.
+          None comes back.
+      minStake:
+        type: string
+        format: int64
+        description: Zero lifts the limit.
+      maxStake:
+        type: string
+        format: int64
+        description: Zero lifts the limit.
+      maxLiability:
+        type: string
+        format: int64
+        description: Only for a market that was created with one, and positive.
+    description: AmendMarketRequest changes the rules that it gives, and at least
+      one. A retry repeats it exactly.
+  AmendMarketsRequest:
+    type: object
+    properties:
+      amendments:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/AmendMarketRequest'
+        description: From 1 to 1,000.
+  AmendMarketsResponse:
+    type: object
+    properties:
+      answers:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Answer'
+        description: One for each amendment, in the same order. Their tags are not
+          used.
   Amendment:
     type: object
     properties:
@@ -896,6 +1215,20 @@ definitions:
         format: int64
         description: In minor units, and positive.
     description: Bet holds a bet's terms. A retry must repeat them exactly.
+  CancelBetRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      account:
+        type: string
+      requestId:
+        type: string
+        description: The cancel's own id. Each kind has its own keys, so it may equal
+          the bet's.
+      betRequestId:
+        type: string
+        description: The request id of the bet.
   CheckRestartRequest:
     type: object
   CheckRestartResponse:
@@ -1410,6 +1743,7 @@ definitions:
         type: string
       kind:
         $ref: '#/definitions/RecordKind'
+        description: Set for a cancel, a release or a payout.
     description: ItemError is the error that an item would have got as a call of its
       own.
   ListActionsRequest:
@@ -1655,6 +1989,20 @@ definitions:
       Outcome is what became of a request. Every outcome is final.
 
        - OUTCOME_ABORTED: A resolve claimed the key before any bet did, so no bet ever will.
+  PayOutRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      account:
+        type: string
+        description: Who is paid. It need not have bet on the market.
+      requestId:
+        type: string
+      amount:
+        type: string
+        format: int64
+        description: In minor units, and positive.
   Peer:
     type: object
     properties:
@@ -2001,6 +2349,18 @@ definitions:
       many, puts min_stake above max_stake, or caps a market that has no cap.
        - REASON_MARKET_PAID_OUT: A market that has an accepted payout cannot be voided.
        - REASON_MARKET_VOIDED: A market that has been voided pays nothing out.
+  Receipt:
+    type: object
+    properties:
+      record:
+        $ref: '#/definitions/Record'
+      durableIn:
+        type: array
+        items:
+          type: string
+        description: The two or more sites that have synced the record.
+    description: Receipt answers a cancel, a release, a payout or an amendment, or
+      a resolve of one.
   Record:
     type: object
     properties:
@@ -2143,6 +2503,33 @@ definitions:
         description: |-
           The node did not take the permission, since it is out of touch and cannot vouch
           for the token. Ask it again.
+  ReleaseBetRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      account:
+        type: string
+      requestId:
+        type: string
+        description: The release's own id. A bet may have many releases, each under
+          its own.
+      betRequestId:
+        type: string
+        description: The request id of the bet.
+      cause:
+        $ref: '#/definitions/ReleaseCause'
+      amount:
+        type: string
+        format: int64
+        description: |-
+          In minor units, and positive. Leave it out to release all that is left.
+          Zero is invalid_argument, so a sum that came to nothing cannot release everything.
+      wholeMarket:
+        type: boolean
+        description: |-
+          The release is part of voiding the whole market, so its cause is RELEASE_CAUSE_VOID.
+          It is rejected if the market has an accepted payout. Once one is accepted, payouts are rejected.
   ReleaseCause:
     type: string
     enum:
@@ -2308,6 +2695,18 @@ definitions:
         type: array
         items:
           type: string
+  ResolveRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      account:
+        type: string
+        description: An amendment has none.
+      requestId:
+        type: string
+    description: ResolveRequest names the key of a cancel, a release, a payout or
+      an amendment.
   RestartRequest:
     type: object
     properties:
@@ -2557,7 +2956,7 @@ definitions:
           the first eight digits of its hash.
       role:
         type: string
-        description: One of bets, trading, read and admin.
+        description: One of bets, trading, funds, read and admin.
     description: Token describes a bearer token, and is no secret.
   v1.Halt:
     type: object

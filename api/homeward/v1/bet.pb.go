@@ -582,9 +582,10 @@ type ItemError struct {
 	// Set if the item is undecided: how soon it is worth sending again.
 	RetryAfter *durationpb.Duration `protobuf:"bytes,3,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// The item's key.
-	Market        string     `protobuf:"bytes,4,opt,name=market,proto3" json:"market,omitempty"`
-	Account       string     `protobuf:"bytes,5,opt,name=account,proto3" json:"account,omitempty"`
-	RequestId     string     `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Market    string `protobuf:"bytes,4,opt,name=market,proto3" json:"market,omitempty"`
+	Account   string `protobuf:"bytes,5,opt,name=account,proto3" json:"account,omitempty"`
+	RequestId string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Set for a cancel, a release or a payout.
 	Kind          RecordKind `protobuf:"varint,7,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1287,14 +1288,19 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\x19ERROR_CODE_ALREADY_EXISTS\x10\x06\x12!\n" +
 	"\x1dERROR_CODE_RESOURCE_EXHAUSTED\x10\b\x12\"\n" +
 	"\x1eERROR_CODE_FAILED_PRECONDITION\x10\t\x12\x1a\n" +
-	"\x16ERROR_CODE_UNAVAILABLE\x10\x0e2\xcb\x02\n" +
+	"\x16ERROR_CODE_UNAVAILABLE\x10\x0e2\xee\x04\n" +
 	"\n" +
 	"BetService\x12L\n" +
 	"\bPlaceBet\x12\x1c.homeward.v1.PlaceBetRequest\x1a\x1d.homeward.v1.PlaceBetResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\tPlaceBets\x12\x1d.homeward.v1.PlaceBetsRequest\x1a\x1e.homeward.v1.PlaceBetsResponse\"\x03\x90\x02\x02(\x010\x01\x12R\n" +
 	"\n" +
 	"ResolveBet\x12\x1e.homeward.v1.ResolveBetRequest\x1a\x1f.homeward.v1.ResolveBetResponse\"\x03\x90\x02\x02\x12F\n" +
-	"\x06GetBet\x12\x1a.homeward.v1.GetBetRequest\x1a\x1b.homeward.v1.GetBetResponse\"\x03\x90\x02\x02B=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
+	"\x06GetBet\x12\x1a.homeward.v1.GetBetRequest\x1a\x1b.homeward.v1.GetBetResponse\"\x03\x90\x02\x02\x12E\n" +
+	"\tCancelBet\x12\x1d.homeward.v1.CancelBetRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12G\n" +
+	"\rResolveCancel\x12\x1b.homeward.v1.ResolveRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12G\n" +
+	"\n" +
+	"ReleaseBet\x12\x1e.homeward.v1.ReleaseBetRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12H\n" +
+	"\x0eResolveRelease\x12\x1b.homeward.v1.ResolveRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02B=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
 
 var (
 	file_homeward_v1_bet_proto_rawDescOnce sync.Once
@@ -1360,12 +1366,20 @@ var file_homeward_v1_bet_proto_depIdxs = []int32{
 	3,  // 22: homeward.v1.BetService.PlaceBets:input_type -> homeward.v1.PlaceBetsRequest
 	8,  // 23: homeward.v1.BetService.ResolveBet:input_type -> homeward.v1.ResolveBetRequest
 	10, // 24: homeward.v1.BetService.GetBet:input_type -> homeward.v1.GetBetRequest
-	2,  // 25: homeward.v1.BetService.PlaceBet:output_type -> homeward.v1.PlaceBetResponse
-	5,  // 26: homeward.v1.BetService.PlaceBets:output_type -> homeward.v1.PlaceBetsResponse
-	9,  // 27: homeward.v1.BetService.ResolveBet:output_type -> homeward.v1.ResolveBetResponse
-	11, // 28: homeward.v1.BetService.GetBet:output_type -> homeward.v1.GetBetResponse
-	25, // [25:29] is the sub-list for method output_type
-	21, // [21:25] is the sub-list for method input_type
+	12, // 25: homeward.v1.BetService.CancelBet:input_type -> homeward.v1.CancelBetRequest
+	14, // 26: homeward.v1.BetService.ResolveCancel:input_type -> homeward.v1.ResolveRequest
+	13, // 27: homeward.v1.BetService.ReleaseBet:input_type -> homeward.v1.ReleaseBetRequest
+	14, // 28: homeward.v1.BetService.ResolveRelease:input_type -> homeward.v1.ResolveRequest
+	2,  // 29: homeward.v1.BetService.PlaceBet:output_type -> homeward.v1.PlaceBetResponse
+	5,  // 30: homeward.v1.BetService.PlaceBets:output_type -> homeward.v1.PlaceBetsResponse
+	9,  // 31: homeward.v1.BetService.ResolveBet:output_type -> homeward.v1.ResolveBetResponse
+	11, // 32: homeward.v1.BetService.GetBet:output_type -> homeward.v1.GetBetResponse
+	15, // 33: homeward.v1.BetService.CancelBet:output_type -> homeward.v1.Receipt
+	15, // 34: homeward.v1.BetService.ResolveCancel:output_type -> homeward.v1.Receipt
+	15, // 35: homeward.v1.BetService.ReleaseBet:output_type -> homeward.v1.Receipt
+	15, // 36: homeward.v1.BetService.ResolveRelease:output_type -> homeward.v1.Receipt
+	29, // [29:37] is the sub-list for method output_type
+	21, // [21:29] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name

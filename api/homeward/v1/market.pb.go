@@ -1497,11 +1497,17 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_OWNER\x10\x01\x12\x15\n" +
-	"\x11CONSISTENCY_LOCAL\x10\x022\x99\x06\n" +
+	"\x11CONSISTENCY_LOCAL\x10\x022\xe9\t\n" +
 	"\rMarketService\x12[\n" +
 	"\rCreateMarkets\x12!.homeward.v1.CreateMarketsRequest\x1a\".homeward.v1.CreateMarketsResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\x0fSetMarketStatus\x12#.homeward.v1.SetMarketStatusRequest\x1a$.homeward.v1.SetMarketStatusResponse\"\x03\x90\x02\x02\x12g\n" +
-	"\x11SetMarketStatuses\x12%.homeward.v1.SetMarketStatusesRequest\x1a&.homeward.v1.SetMarketStatusesResponse\"\x03\x90\x02\x02\x12@\n" +
+	"\x11SetMarketStatuses\x12%.homeward.v1.SetMarketStatusesRequest\x1a&.homeward.v1.SetMarketStatusesResponse\"\x03\x90\x02\x02\x12I\n" +
+	"\vAmendMarket\x12\x1f.homeward.v1.AmendMarketRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12X\n" +
+	"\fAmendMarkets\x12 .homeward.v1.AmendMarketsRequest\x1a!.homeward.v1.AmendMarketsResponse\"\x03\x90\x02\x02\x12J\n" +
+	"\x10ResolveAmendment\x12\x1b.homeward.v1.ResolveRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12?\n" +
+	"\x06PayOut\x12\x1a.homeward.v1.PayOutRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12G\n" +
+	"\rResolvePayout\x12\x1b.homeward.v1.ResolveRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12S\n" +
+	"\tMoveFunds\x12\x1d.homeward.v1.PlaceBetsRequest\x1a\x1e.homeward.v1.PlaceBetsResponse\"\x03\x90\x02\x02(\x010\x01\x12@\n" +
 	"\x04Halt\x12\x18.homeward.v1.HaltRequest\x1a\x19.homeward.v1.HaltResponse\"\x03\x90\x02\x02\x12F\n" +
 	"\x06Resume\x12\x1a.homeward.v1.ResumeRequest\x1a\x1b.homeward.v1.ResumeResponse\"\x03\x90\x02\x02\x12O\n" +
 	"\tListHalts\x12\x1d.homeward.v1.ListHaltsRequest\x1a\x1e.homeward.v1.ListHaltsResponse\"\x03\x90\x02\x02\x12U\n" +
@@ -1550,12 +1556,16 @@ var file_homeward_v1_market_proto_goTypes = []any{
 	(*Answer)(nil),                    // 22: homeward.v1.Answer
 	(*Rules)(nil),                     // 23: homeward.v1.Rules
 	(*ItemError)(nil),                 // 24: homeward.v1.ItemError
-	(*HaltRequest)(nil),               // 25: homeward.v1.HaltRequest
-	(*ResumeRequest)(nil),             // 26: homeward.v1.ResumeRequest
-	(*ListHaltsRequest)(nil),          // 27: homeward.v1.ListHaltsRequest
-	(*HaltResponse)(nil),              // 28: homeward.v1.HaltResponse
-	(*ResumeResponse)(nil),            // 29: homeward.v1.ResumeResponse
-	(*ListHaltsResponse)(nil),         // 30: homeward.v1.ListHaltsResponse
+	(*ResolveRequest)(nil),            // 25: homeward.v1.ResolveRequest
+	(*PlaceBetsRequest)(nil),          // 26: homeward.v1.PlaceBetsRequest
+	(*HaltRequest)(nil),               // 27: homeward.v1.HaltRequest
+	(*ResumeRequest)(nil),             // 28: homeward.v1.ResumeRequest
+	(*ListHaltsRequest)(nil),          // 29: homeward.v1.ListHaltsRequest
+	(*Receipt)(nil),                   // 30: homeward.v1.Receipt
+	(*PlaceBetsResponse)(nil),         // 31: homeward.v1.PlaceBetsResponse
+	(*HaltResponse)(nil),              // 32: homeward.v1.HaltResponse
+	(*ResumeResponse)(nil),            // 33: homeward.v1.ResumeResponse
+	(*ListHaltsResponse)(nil),         // 34: homeward.v1.ListHaltsResponse
 }
 var file_homeward_v1_market_proto_depIdxs = []int32{
 	3,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
@@ -1580,23 +1590,35 @@ var file_homeward_v1_market_proto_depIdxs = []int32{
 	1,  // 19: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
 	4,  // 20: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
 	6,  // 21: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
-	25, // 22: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
-	26, // 23: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
-	27, // 24: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
-	12, // 25: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
-	14, // 26: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
-	16, // 27: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
-	2,  // 28: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
-	5,  // 29: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
-	7,  // 30: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
-	28, // 31: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
-	29, // 32: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
-	30, // 33: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
-	13, // 34: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
-	15, // 35: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
-	18, // 36: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
+	8,  // 22: homeward.v1.MarketService.AmendMarket:input_type -> homeward.v1.AmendMarketRequest
+	9,  // 23: homeward.v1.MarketService.AmendMarkets:input_type -> homeward.v1.AmendMarketsRequest
+	25, // 24: homeward.v1.MarketService.ResolveAmendment:input_type -> homeward.v1.ResolveRequest
+	11, // 25: homeward.v1.MarketService.PayOut:input_type -> homeward.v1.PayOutRequest
+	25, // 26: homeward.v1.MarketService.ResolvePayout:input_type -> homeward.v1.ResolveRequest
+	26, // 27: homeward.v1.MarketService.MoveFunds:input_type -> homeward.v1.PlaceBetsRequest
+	27, // 28: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
+	28, // 29: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
+	29, // 30: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
+	12, // 31: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
+	14, // 32: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
+	16, // 33: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
+	2,  // 34: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
+	5,  // 35: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
+	7,  // 36: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
+	30, // 37: homeward.v1.MarketService.AmendMarket:output_type -> homeward.v1.Receipt
+	10, // 38: homeward.v1.MarketService.AmendMarkets:output_type -> homeward.v1.AmendMarketsResponse
+	30, // 39: homeward.v1.MarketService.ResolveAmendment:output_type -> homeward.v1.Receipt
+	30, // 40: homeward.v1.MarketService.PayOut:output_type -> homeward.v1.Receipt
+	30, // 41: homeward.v1.MarketService.ResolvePayout:output_type -> homeward.v1.Receipt
+	31, // 42: homeward.v1.MarketService.MoveFunds:output_type -> homeward.v1.PlaceBetsResponse
+	32, // 43: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
+	33, // 44: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
+	34, // 45: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
+	13, // 46: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
+	15, // 47: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
+	18, // 48: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
+	34, // [34:49] is the sub-list for method output_type
+	19, // [19:34] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name

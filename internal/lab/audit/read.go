@@ -33,7 +33,7 @@ func (c *cluster) readFrom(ctx context.Context, n *probe.Node, ask *homewardv1.R
 	if ask.Limit <= maxStreamedRecords {
 		local := ask.Consistency == homewardv1.Consistency_CONSISTENCY_LOCAL
 		streamCtx, cancel := context.WithTimeout(ctx, streamPatience)
-		view, err := c.streams[n].ReadMarket(streamCtx, client.Read{Market: ask.Market, After: ask.After, Limit: ask.Limit, Local: local})
+		view, err := c.streams[n].ReadMarket(streamCtx, client.Read{Market: ask.Market, After: ask.After, Limit: ask.Limit, AllKinds: true, Local: local})
 		if cancel(); err == nil || errors.Is(err, client.ErrNotFound) {
 			return view, nil
 		}

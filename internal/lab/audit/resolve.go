@@ -90,7 +90,7 @@ func (c *cluster) resolveShare(ctx context.Context, keys []history.Key, h *histo
 			<-window
 			open.Done()
 		}
-		if err := sdk.Send(client.Call{Request: client.Resolve(keys[i]), Done: done}); err != nil {
+		if err := sdk.Send(client.Call{Request: client.Resolve{Market: keys[i].Market, Account: keys[i].Account, RequestID: keys[i].RequestID}, Done: done}); err != nil {
 			done(client.Result{Err: err})
 		}
 	}

@@ -106,9 +106,9 @@ func (r *row) request(marketVersion uint64, notAfter time.Time) client.Request {
 			NotAfter: notAfter,
 		}
 	case history.Resolve:
-		return client.Resolve(r.Key)
+		return client.Resolve{Market: r.Market, Account: r.Account, RequestID: r.RequestID}
 	case history.ReadOwner, history.ReadLocal:
-		return client.Read{Market: r.Market, Limit: uint32(r.limit), Local: r.op == history.ReadLocal}
+		return client.Read{Market: r.Market, Limit: uint32(r.limit), AllKinds: true, Local: r.op == history.ReadLocal}
 	}
 	return client.StatusChange{Market: r.Market, RequestID: r.RequestID, Status: statuses[r.op], MarketVersion: marketVersion}
 }

@@ -192,7 +192,7 @@ func invoke(ctx context.Context, stub Stub, request client.Request) client.Resul
 		var answer v1.SetMarketStatusResponse
 		return receipt(&answer, stub.Invoke(ctx, homewardv1connect.MarketServiceSetMarketStatusProcedure, change, &answer))
 	case client.Read:
-		read := &v1.ReadMarketRequest{Market: r.Market, After: r.After, Limit: r.Limit}
+		read := &v1.ReadMarketRequest{Market: r.Market, After: r.After, Limit: r.Limit, AllKinds: r.AllKinds}
 		if r.Local {
 			read.Consistency = v1.Consistency_CONSISTENCY_LOCAL
 		}

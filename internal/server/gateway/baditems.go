@@ -22,7 +22,7 @@ const unreadableField = protowire.MaxValidNumber
 func readItemByItem(b []byte, message any) (ok bool) {
 	switch batch := message.(type) {
 	case *pb.PlaceBetsRequest:
-		batch.Items, ok = readItems[pb.Item](b, "tag", "market", "account", "requestId", "request_id")
+		batch.Items, ok = readItems[pb.Item](b, "tag", "market", "account", "requestId", "request_id", "kind")
 	case *pb.ReadMarketsRequest:
 		batch.Items, ok = readItems[pb.ReadItem](b, "tag")
 	}

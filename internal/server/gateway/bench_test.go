@@ -20,7 +20,7 @@ type discard struct{ *httptest.ResponseRecorder }
 func (discard) Write(b []byte) (int, error) { return len(b), nil }
 
 func benchmark(b *testing.B, path, contentType string, body []byte, bets int, room int) {
-	answer := accept(&ledger.Request{Op: ledger.Place, Key: decodeKey(items(0, 1).Items[0]), Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: 30}})
+	answer := accept(&ledger.Request{Op: ledger.Place, Key: decodeKey(items(0, 1).Items[0], ledger.Place), Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: 30}})
 	s := newServer(instantBackend{new(fakeBackend), answer})
 	roomForBets(room)(&s.limits)
 	b.ReportAllocs()

@@ -88,6 +88,7 @@ func TestRequestsReachTheBackendWhole(t *testing.T) {
 	key := ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
 	bet := ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: 30}
 	market := ledger.Key{Market: "north.final"}
+	tagged := func(kind ledger.Kind) ledger.Key { k := key; k.Tagged = kind; return k }
 	for _, c := range []struct {
 		method, body string
 		want         ledger.Request
@@ -97,7 +98,19 @@ func TestRequestsReachTheBackendWhole(t *testing.T) {
 		{"BetService/PlaceBet", keyJSON + `,` + betJSON + `,"notAfter":"1970-01-01T00:00:00Z"`,
 			ledger.Request{Op: ledger.Place, Key: key, Bet: bet, NotAfter: 1}},
 		{"MarketService/ReadMarket", `"market":"north.final","after":5,"limit":9`,
-			ledger.Request{Op: ledger.Read, Key: market, After: 5, Limit: 9}},
+			ledger.Request{Op: ledger.Read, Key: market, After: 5, Limit: 9, BetsOnly: true}},
+		{"BetService/PlaceBet", keyJSON + `,` + betJSON + `,"ref":"acca:7.1","sentAt":"1970-01-01T00:00:02Z"`,
+			ledger.Request{Op: ledger.Place, Key: key, Bet: bet, Ref: "acca:7.1", SentAt: 2_000_000}},
+		{"BetService/CancelBet", keyJSON + `,"betRequestId":"b6"`,
+			ledger.Request{Op: ledger.Cancel, Key: tagged(ledger.KindCancel), BetRequestID: "b6"}},
+		{"BetService/ReleaseBet", keyJSON + `,"betRequestId":"b6","cause":"RELEASE_CAUSE_LAPSED","amount":5`,
+			ledger.Request{Op: ledger.Release, Key: tagged(ledger.KindRelease), BetRequestID: "b6", Amount: 5, ReleaseTerms: ledger.ReleaseTerms{ReleaseCause: ledger.Lapsed}}},
+		{"MarketService/PayOut", keyJSON + `,"amount":5`, ledger.Request{Op: ledger.PayOut, Key: tagged(ledger.KindPayout), Amount: 5}},
+		{"BetService/ResolveCancel", keyJSON, ledger.Request{Op: ledger.Resolve, Key: tagged(ledger.KindCancel)}},
+		{"BetService/ResolveRelease", keyJSON, ledger.Request{Op: ledger.Resolve, Key: tagged(ledger.KindRelease)}},
+		{"MarketService/ResolvePayout", keyJSON, ledger.Request{Op: ledger.Resolve, Key: tagged(ledger.KindPayout)}},
+		{"MarketService/ResolveAmendment", `"market":"north.final","requestId":"a"`,
+			ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.final", RequestID: "a"}, OfChange: true}},
 		{"MarketService/ReadMarket", `"market":"north.final","consistency":"CONSISTENCY_LOCAL"`,
 			ledger.Request{Op: ledger.Read, Key: market, Local: true}},
 	} {
@@ -141,6 +154,17 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 		{"BetService/PlaceBet", place("ana", strings.Repeat("a", maxSingleBytes)), "larger than"},
 		{"BetService/ResolveBet", `{"market":"north.final","requestId":"b7"}`, "account"},
 		{"BetService/GetBet", ``, "market"},
+		{"BetService/GetBet", `{` + keyJSON + `,"kind":3}`, "kind is 3"},
+		{"BetService/PlaceBet", place(`"bet"`, `"ref":"a b","bet"`), "ref"},
+		{"BetService/CancelBet", `{` + keyJSON + `}`, "betRequestId"},
+		{"BetService/ReleaseBet", `{` + keyJSON + `,"betRequestId":"b","cause":259}`, "cause is 259"},
+		{"BetService/ReleaseBet", `{` + keyJSON + `,"betRequestId":"b","cause":3,"amount":0}`, "amount is 0"},
+		{"BetService/ResolveRelease", `{"market":"north.final","requestId":"b7"}`, "account"},
+		{"MarketService/PayOut", `{` + keyJSON + `,"amount":-1}`, "amount"},
+		{"MarketService/AmendMarket", `{"market":"north.a","requestId":"a","selections":3}`, "marketVersion"},
+		{"MarketService/AmendMarket", `{"market":"north.a","requestId":"a","marketVersion":1}`, "changes nothing"},
+		{"MarketService/AmendMarkets", `{"amendments":[{"market":"north.a","requestId":"a","marketVersion":1,"minStake":0},{}]}`, "amendments[1]"},
+		{"MarketService/ResolveAmendment", `{` + keyJSON + `}`, "account"},
 		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":258}`, "status is 258"},
 		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":"MARKET_STATUS_OPEN"}`, "marketVersion"},
 		{"MarketService/ReadMarket", `{"market":"north.a","limit":1001}`, "limit"},
@@ -271,6 +295,9 @@ func TestCreateMarketsWithOtherRules(t *testing.T) {
 	const batch = `{"markets":[{"id":"north.new","selections":2},{"id":"north.old","selections":2}]}`
 	t.Run("creates nothing", func(t *testing.T) {
 		h := start(t, func(r *ledger.Request) *shard.Answer {
+			if r.Op == ledger.Create && r.Market == "north.old" {
+				return &shard.Answer{Code: shard.Conflict}
+			}
 			if r.Op != ledger.Read {
 				t.Errorf("the backend got %+v", r)
 			}

@@ -59,6 +59,8 @@ func failureOf(a *shard.Answer) failure {
 		return failure{code: connect.CodeNotFound, detail: cmp.Or(a.Detail, "there is no such record yet")}
 	case shard.Conflict:
 		return failure{code: connect.CodeAlreadyExists, detail: cmp.Or(a.Detail, "the key was used with other terms: repeat those, or use a new request id")}
+	case shard.OtherKind:
+		return failure{code: connect.CodeFailedPrecondition, detail: a.Detail}
 	case shard.Overloaded:
 		return undecided(connect.CodeResourceExhausted, cmp.Or(a.Detail, "a queue was full: send it again, in either region"), a.RetryAfter)
 	default:
@@ -101,6 +103,7 @@ func (m *errorMessage) encode(f failure, key ledger.Key) *pb.ItemError {
 		Market:    truncate(key.Market, maxEchoBytes),
 		Account:   truncate(key.Account, maxEchoBytes),
 		RequestId: truncate(key.RequestID, maxEchoBytes),
+		Kind:      pb.RecordKind(key.Tagged),
 	}
 	if f.retryAfter != 0 {
 		m.retryAfter = durationpb.Duration{Seconds: int64(f.retryAfter / time.Second), Nanos: int32(f.retryAfter % time.Second)}

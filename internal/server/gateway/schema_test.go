@@ -65,16 +65,16 @@ func TestEnumsHaveTheServersNumbers(t *testing.T) {
 		12:                      pb.Reason_REASON_OVER_RELEASE,
 		13:                      pb.Reason_REASON_INSUFFICIENT_ESCROW,
 		14:                      pb.Reason_REASON_SELECTION_REMOVED,
-15: pb.Reason_REASON_INVALID_AMENDMENT,
-16: pb.Reason_REASON_MARKET_PAID_OUT,
-17: pb.Reason_REASON_MARKET_VOIDED,
+		15:                      pb.Reason_REASON_INVALID_AMENDMENT,
+		16:                      pb.Reason_REASON_MARKET_PAID_OUT,
+		17:                      pb.Reason_REASON_MARKET_VOIDED,
 	})
 	wantSameNumbers(t, pb.ErrorCode_name, map[connect.Code]pb.ErrorCode{
-		connect.CodeInvalidArgument:   pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-		connect.CodeNotFound:          pb.ErrorCode_ERROR_CODE_NOT_FOUND,
-		connect.CodeAlreadyExists:     pb.ErrorCode_ERROR_CODE_ALREADY_EXISTS,
-		connect.CodeResourceExhausted: pb.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED,
-		connect.CodeUnavailable:       pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-connect.CodeFailedPrecondition: pb.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+		connect.CodeInvalidArgument:    pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		connect.CodeNotFound:           pb.ErrorCode_ERROR_CODE_NOT_FOUND,
+		connect.CodeAlreadyExists:      pb.ErrorCode_ERROR_CODE_ALREADY_EXISTS,
+		connect.CodeResourceExhausted:  pb.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED,
+		connect.CodeUnavailable:        pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		connect.CodeFailedPrecondition: pb.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
 	})
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,13 +21,16 @@ var singles = map[string]*single{
 			return &pb.PlaceBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}
 		}),
 	homewardv1connect.BetServiceResolveBetProcedure: singleOf(ledger.Resolve,
-		func(r *ledger.Request, m *pb.ResolveBetRequest) error { return decodeLookup(r, ledger.Resolve, m) },
+		func(r *ledger.Request, m *pb.ResolveBetRequest) error {
+			return decodeLookup(r, ledger.Resolve, ledger.Place, m)
+		},
 		func(a *shard.Answer) *pb.ResolveBetResponse {
 			return &pb.ResolveBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}
 		}),
 	homewardv1connect.BetServiceGetBetProcedure: singleOf(ledger.Get,
 		func(r *ledger.Request, m *pb.GetBetRequest) error {
-			err := decodeLookup(r, ledger.Get, m)
+			of, badKind := opOfKind(m.Kind)
+			err := cmp.Or(badKind, decodeLookup(r, ledger.Get, of, m))
 			r.Local = true // See needsOwner.
 			return err
 		},
@@ -34,6 +38,18 @@ var singles = map[string]*single{
 	homewardv1connect.MarketServiceReadMarketProcedure: singleOf(ledger.Read,
 		func(r *ledger.Request, m *pb.ReadMarketRequest) error { return decodeRead(r, m) },
 		func(a *shard.Answer) *pb.ReadMarketResponse { return encodeReading(a.Reading) }),
+
+	homewardv1connect.BetServiceCancelBetProcedure: singleOf(ledger.Cancel,
+		func(r *ledger.Request, m *pb.CancelBetRequest) error { return decodeCancel(r, m) }, encodeReceipt),
+	homewardv1connect.BetServiceReleaseBetProcedure: singleOf(ledger.Release,
+		func(r *ledger.Request, m *pb.ReleaseBetRequest) error { return decodeRelease(r, m, m.Amount) }, encodeReceipt),
+	homewardv1connect.MarketServicePayOutProcedure: singleOf(ledger.PayOut,
+		func(r *ledger.Request, m *pb.PayOutRequest) error { return decodePayout(r, m) }, encodeReceipt),
+
+	homewardv1connect.BetServiceResolveCancelProcedure:       resolverOf(ledger.Cancel),
+	homewardv1connect.BetServiceResolveReleaseProcedure:      resolverOf(ledger.Release),
+	homewardv1connect.MarketServiceResolvePayoutProcedure:    resolverOf(ledger.PayOut),
+	homewardv1connect.MarketServiceResolveAmendmentProcedure: resolverOf(ledger.Amend),
 }
 
 // single is all that differs between those methods.

@@ -41,6 +41,16 @@ const (
 	BetServiceResolveBetProcedure = "/homeward.v1.BetService/ResolveBet"
 	// BetServiceGetBetProcedure is the fully-qualified name of the BetService's GetBet RPC.
 	BetServiceGetBetProcedure = "/homeward.v1.BetService/GetBet"
+	// BetServiceCancelBetProcedure is the fully-qualified name of the BetService's CancelBet RPC.
+	BetServiceCancelBetProcedure = "/homeward.v1.BetService/CancelBet"
+	// BetServiceResolveCancelProcedure is the fully-qualified name of the BetService's ResolveCancel
+	// RPC.
+	BetServiceResolveCancelProcedure = "/homeward.v1.BetService/ResolveCancel"
+	// BetServiceReleaseBetProcedure is the fully-qualified name of the BetService's ReleaseBet RPC.
+	BetServiceReleaseBetProcedure = "/homeward.v1.BetService/ReleaseBet"
+	// BetServiceResolveReleaseProcedure is the fully-qualified name of the BetService's ResolveRelease
+	// RPC.
+	BetServiceResolveReleaseProcedure = "/homeward.v1.BetService/ResolveRelease"
 )
 
 // BetServiceClient is a client for the homeward.v1.BetService service.
@@ -58,6 +68,20 @@ type BetServiceClient interface {
 	// GetBet looks a key up and changes nothing. Its not_found is never final,
 	// because the bet may still be on its way: only ResolveBet settles that.
 	GetBet(context.Context, *connect.Request[v1.GetBetRequest]) (*connect.Response[v1.GetBetResponse], error)
+	// CancelBet puts a customer's wish to withdraw a bet in the market's order, for the
+	// matcher to act on. It moves no money. It is rejected once the market is closed, and
+	// if it names no accepted bet of the account. If the bet's key has no record, that
+	// key is aborted first, so the bet cannot land afterwards.
+	CancelBet(context.Context, *connect.Request[v1.CancelBetRequest]) (*connect.Response[v1.Receipt], error)
+	// ResolveCancel is ResolveBet for a cancel's key.
+	ResolveCancel(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
+	// ReleaseBet gives back some or all of a bet's liability, whatever the market's status.
+	// It lowers the escrow, and what counts against max_liability. A bet's releases never
+	// add up to more than its liability. An unknown bet is treated as by CancelBet.
+	// During a halt a release is undecided. MarketService.MoveFunds is its form in bulk.
+	ReleaseBet(context.Context, *connect.Request[v1.ReleaseBetRequest]) (*connect.Response[v1.Receipt], error)
+	// ResolveRelease is ResolveBet for a release's key.
+	ResolveRelease(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
 }
 
 // NewBetServiceClient constructs a client for the homeward.v1.BetService service. By default, it
@@ -99,15 +123,47 @@ func NewBetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		cancelBet: connect.NewClient[v1.CancelBetRequest, v1.Receipt](
+			httpClient,
+			baseURL+BetServiceCancelBetProcedure,
+			connect.WithSchema(betServiceMethods.ByName("CancelBet")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		resolveCancel: connect.NewClient[v1.ResolveRequest, v1.Receipt](
+			httpClient,
+			baseURL+BetServiceResolveCancelProcedure,
+			connect.WithSchema(betServiceMethods.ByName("ResolveCancel")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		releaseBet: connect.NewClient[v1.ReleaseBetRequest, v1.Receipt](
+			httpClient,
+			baseURL+BetServiceReleaseBetProcedure,
+			connect.WithSchema(betServiceMethods.ByName("ReleaseBet")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		resolveRelease: connect.NewClient[v1.ResolveRequest, v1.Receipt](
+			httpClient,
+			baseURL+BetServiceResolveReleaseProcedure,
+			connect.WithSchema(betServiceMethods.ByName("ResolveRelease")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // betServiceClient implements BetServiceClient.
 type betServiceClient struct {
-	placeBet   *connect.Client[v1.PlaceBetRequest, v1.PlaceBetResponse]
-	placeBets  *connect.Client[v1.PlaceBetsRequest, v1.PlaceBetsResponse]
-	resolveBet *connect.Client[v1.ResolveBetRequest, v1.ResolveBetResponse]
-	getBet     *connect.Client[v1.GetBetRequest, v1.GetBetResponse]
+	placeBet       *connect.Client[v1.PlaceBetRequest, v1.PlaceBetResponse]
+	placeBets      *connect.Client[v1.PlaceBetsRequest, v1.PlaceBetsResponse]
+	resolveBet     *connect.Client[v1.ResolveBetRequest, v1.ResolveBetResponse]
+	getBet         *connect.Client[v1.GetBetRequest, v1.GetBetResponse]
+	cancelBet      *connect.Client[v1.CancelBetRequest, v1.Receipt]
+	resolveCancel  *connect.Client[v1.ResolveRequest, v1.Receipt]
+	releaseBet     *connect.Client[v1.ReleaseBetRequest, v1.Receipt]
+	resolveRelease *connect.Client[v1.ResolveRequest, v1.Receipt]
 }
 
 // PlaceBet calls homeward.v1.BetService.PlaceBet.
@@ -130,6 +186,26 @@ func (c *betServiceClient) GetBet(ctx context.Context, req *connect.Request[v1.G
 	return c.getBet.CallUnary(ctx, req)
 }
 
+// CancelBet calls homeward.v1.BetService.CancelBet.
+func (c *betServiceClient) CancelBet(ctx context.Context, req *connect.Request[v1.CancelBetRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.cancelBet.CallUnary(ctx, req)
+}
+
+// ResolveCancel calls homeward.v1.BetService.ResolveCancel.
+func (c *betServiceClient) ResolveCancel(ctx context.Context, req *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.resolveCancel.CallUnary(ctx, req)
+}
+
+// ReleaseBet calls homeward.v1.BetService.ReleaseBet.
+func (c *betServiceClient) ReleaseBet(ctx context.Context, req *connect.Request[v1.ReleaseBetRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.releaseBet.CallUnary(ctx, req)
+}
+
+// ResolveRelease calls homeward.v1.BetService.ResolveRelease.
+func (c *betServiceClient) ResolveRelease(ctx context.Context, req *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.resolveRelease.CallUnary(ctx, req)
+}
+
 // BetServiceHandler is an implementation of the homeward.v1.BetService service.
 type BetServiceHandler interface {
 	// PlaceBet returns the key's record, deciding the bet first if there is none.
@@ -145,6 +221,20 @@ type BetServiceHandler interface {
 	// GetBet looks a key up and changes nothing. Its not_found is never final,
 	// because the bet may still be on its way: only ResolveBet settles that.
 	GetBet(context.Context, *connect.Request[v1.GetBetRequest]) (*connect.Response[v1.GetBetResponse], error)
+	// CancelBet puts a customer's wish to withdraw a bet in the market's order, for the
+	// matcher to act on. It moves no money. It is rejected once the market is closed, and
+	// if it names no accepted bet of the account. If the bet's key has no record, that
+	// key is aborted first, so the bet cannot land afterwards.
+	CancelBet(context.Context, *connect.Request[v1.CancelBetRequest]) (*connect.Response[v1.Receipt], error)
+	// ResolveCancel is ResolveBet for a cancel's key.
+	ResolveCancel(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
+	// ReleaseBet gives back some or all of a bet's liability, whatever the market's status.
+	// It lowers the escrow, and what counts against max_liability. A bet's releases never
+	// add up to more than its liability. An unknown bet is treated as by CancelBet.
+	// During a halt a release is undecided. MarketService.MoveFunds is its form in bulk.
+	ReleaseBet(context.Context, *connect.Request[v1.ReleaseBetRequest]) (*connect.Response[v1.Receipt], error)
+	// ResolveRelease is ResolveBet for a release's key.
+	ResolveRelease(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
 }
 
 // NewBetServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -182,6 +272,34 @@ func NewBetServiceHandler(svc BetServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	betServiceCancelBetHandler := connect.NewUnaryHandler(
+		BetServiceCancelBetProcedure,
+		svc.CancelBet,
+		connect.WithSchema(betServiceMethods.ByName("CancelBet")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	betServiceResolveCancelHandler := connect.NewUnaryHandler(
+		BetServiceResolveCancelProcedure,
+		svc.ResolveCancel,
+		connect.WithSchema(betServiceMethods.ByName("ResolveCancel")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	betServiceReleaseBetHandler := connect.NewUnaryHandler(
+		BetServiceReleaseBetProcedure,
+		svc.ReleaseBet,
+		connect.WithSchema(betServiceMethods.ByName("ReleaseBet")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	betServiceResolveReleaseHandler := connect.NewUnaryHandler(
+		BetServiceResolveReleaseProcedure,
+		svc.ResolveRelease,
+		connect.WithSchema(betServiceMethods.ByName("ResolveRelease")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/homeward.v1.BetService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BetServicePlaceBetProcedure:
@@ -192,6 +310,14 @@ func NewBetServiceHandler(svc BetServiceHandler, opts ...connect.HandlerOption) 
 			betServiceResolveBetHandler.ServeHTTP(w, r)
 		case BetServiceGetBetProcedure:
 			betServiceGetBetHandler.ServeHTTP(w, r)
+		case BetServiceCancelBetProcedure:
+			betServiceCancelBetHandler.ServeHTTP(w, r)
+		case BetServiceResolveCancelProcedure:
+			betServiceResolveCancelHandler.ServeHTTP(w, r)
+		case BetServiceReleaseBetProcedure:
+			betServiceReleaseBetHandler.ServeHTTP(w, r)
+		case BetServiceResolveReleaseProcedure:
+			betServiceResolveReleaseHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -215,4 +341,20 @@ func (UnimplementedBetServiceHandler) ResolveBet(context.Context, *connect.Reque
 
 func (UnimplementedBetServiceHandler) GetBet(context.Context, *connect.Request[v1.GetBetRequest]) (*connect.Response[v1.GetBetResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.BetService.GetBet is not implemented"))
+}
+
+func (UnimplementedBetServiceHandler) CancelBet(context.Context, *connect.Request[v1.CancelBetRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.BetService.CancelBet is not implemented"))
+}
+
+func (UnimplementedBetServiceHandler) ResolveCancel(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.BetService.ResolveCancel is not implemented"))
+}
+
+func (UnimplementedBetServiceHandler) ReleaseBet(context.Context, *connect.Request[v1.ReleaseBetRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.BetService.ReleaseBet is not implemented"))
+}
+
+func (UnimplementedBetServiceHandler) ResolveRelease(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.BetService.ResolveRelease is not implemented"))
 }

@@ -42,6 +42,22 @@ const (
 	// MarketServiceSetMarketStatusesProcedure is the fully-qualified name of the MarketService's
 	// SetMarketStatuses RPC.
 	MarketServiceSetMarketStatusesProcedure = "/homeward.v1.MarketService/SetMarketStatuses"
+	// MarketServiceAmendMarketProcedure is the fully-qualified name of the MarketService's AmendMarket
+	// RPC.
+	MarketServiceAmendMarketProcedure = "/homeward.v1.MarketService/AmendMarket"
+	// MarketServiceAmendMarketsProcedure is the fully-qualified name of the MarketService's
+	// AmendMarkets RPC.
+	MarketServiceAmendMarketsProcedure = "/homeward.v1.MarketService/AmendMarkets"
+	// MarketServiceResolveAmendmentProcedure is the fully-qualified name of the MarketService's
+	// ResolveAmendment RPC.
+	MarketServiceResolveAmendmentProcedure = "/homeward.v1.MarketService/ResolveAmendment"
+	// MarketServicePayOutProcedure is the fully-qualified name of the MarketService's PayOut RPC.
+	MarketServicePayOutProcedure = "/homeward.v1.MarketService/PayOut"
+	// MarketServiceResolvePayoutProcedure is the fully-qualified name of the MarketService's
+	// ResolvePayout RPC.
+	MarketServiceResolvePayoutProcedure = "/homeward.v1.MarketService/ResolvePayout"
+	// MarketServiceMoveFundsProcedure is the fully-qualified name of the MarketService's MoveFunds RPC.
+	MarketServiceMoveFundsProcedure = "/homeward.v1.MarketService/MoveFunds"
 	// MarketServiceHaltProcedure is the fully-qualified name of the MarketService's Halt RPC.
 	MarketServiceHaltProcedure = "/homeward.v1.MarketService/Halt"
 	// MarketServiceResumeProcedure is the fully-qualified name of the MarketService's Resume RPC.
@@ -74,6 +90,22 @@ type MarketServiceClient interface {
 	// malformed, none is made. Otherwise each is made on its own, and has its own
 	// answer: send again those that are undecided.
 	SetMarketStatuses(context.Context, *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error)
+	// AmendMarket changes the rules of an open or suspended market, and bumps its version.
+	// Bets that were accepted stand. Its record is of RECORD_KIND_CHANGE.
+	AmendMarket(context.Context, *connect.Request[v1.AmendMarketRequest]) (*connect.Response[v1.Receipt], error)
+	// AmendMarkets is AmendMarket for up to 1,000 markets, and behaves as SetMarketStatuses does.
+	AmendMarkets(context.Context, *connect.Request[v1.AmendMarketsRequest]) (*connect.Response[v1.AmendMarketsResponse], error)
+	// ResolveAmendment is ResolveBet for an amendment's key. Changes of status
+	// share those keys, so it resolves one of them too.
+	ResolveAmendment(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
+	// PayOut pays winnings or commission from a market's escrow, which never goes below
+	// zero. During a halt a payout is undecided.
+	PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.Receipt], error)
+	// ResolvePayout is ResolveBet for a payout's key.
+	ResolvePayout(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
+	// MoveFunds is ReleaseBet, PayOut and their resolves in bulk. It has the messages of
+	// PlaceBets, and behaves as that does. Each item must give its kind.
+	MoveFunds(context.Context) *connect.BidiStreamForClient[v1.PlaceBetsRequest, v1.PlaceBetsResponse]
 	// Halt suspends every market, including those that are created or reopened later,
 	// with one record in each shard. It succeeds once every shard has that. Until the
 	// halt is resumed, each bet is rejected with REASON_MARKET_SUSPENDED. An id whose
@@ -128,6 +160,48 @@ func NewMarketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		amendMarket: connect.NewClient[v1.AmendMarketRequest, v1.Receipt](
+			httpClient,
+			baseURL+MarketServiceAmendMarketProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("AmendMarket")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		amendMarkets: connect.NewClient[v1.AmendMarketsRequest, v1.AmendMarketsResponse](
+			httpClient,
+			baseURL+MarketServiceAmendMarketsProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("AmendMarkets")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		resolveAmendment: connect.NewClient[v1.ResolveRequest, v1.Receipt](
+			httpClient,
+			baseURL+MarketServiceResolveAmendmentProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("ResolveAmendment")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		payOut: connect.NewClient[v1.PayOutRequest, v1.Receipt](
+			httpClient,
+			baseURL+MarketServicePayOutProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("PayOut")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		resolvePayout: connect.NewClient[v1.ResolveRequest, v1.Receipt](
+			httpClient,
+			baseURL+MarketServiceResolvePayoutProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("ResolvePayout")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		moveFunds: connect.NewClient[v1.PlaceBetsRequest, v1.PlaceBetsResponse](
+			httpClient,
+			baseURL+MarketServiceMoveFundsProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("MoveFunds")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		halt: connect.NewClient[v1.HaltRequest, v1.HaltResponse](
 			httpClient,
 			baseURL+MarketServiceHaltProcedure,
@@ -178,6 +252,12 @@ type marketServiceClient struct {
 	createMarkets     *connect.Client[v1.CreateMarketsRequest, v1.CreateMarketsResponse]
 	setMarketStatus   *connect.Client[v1.SetMarketStatusRequest, v1.SetMarketStatusResponse]
 	setMarketStatuses *connect.Client[v1.SetMarketStatusesRequest, v1.SetMarketStatusesResponse]
+	amendMarket       *connect.Client[v1.AmendMarketRequest, v1.Receipt]
+	amendMarkets      *connect.Client[v1.AmendMarketsRequest, v1.AmendMarketsResponse]
+	resolveAmendment  *connect.Client[v1.ResolveRequest, v1.Receipt]
+	payOut            *connect.Client[v1.PayOutRequest, v1.Receipt]
+	resolvePayout     *connect.Client[v1.ResolveRequest, v1.Receipt]
+	moveFunds         *connect.Client[v1.PlaceBetsRequest, v1.PlaceBetsResponse]
 	halt              *connect.Client[v1.HaltRequest, v1.HaltResponse]
 	resume            *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
 	listHalts         *connect.Client[v1.ListHaltsRequest, v1.ListHaltsResponse]
@@ -199,6 +279,36 @@ func (c *marketServiceClient) SetMarketStatus(ctx context.Context, req *connect.
 // SetMarketStatuses calls homeward.v1.MarketService.SetMarketStatuses.
 func (c *marketServiceClient) SetMarketStatuses(ctx context.Context, req *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error) {
 	return c.setMarketStatuses.CallUnary(ctx, req)
+}
+
+// AmendMarket calls homeward.v1.MarketService.AmendMarket.
+func (c *marketServiceClient) AmendMarket(ctx context.Context, req *connect.Request[v1.AmendMarketRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.amendMarket.CallUnary(ctx, req)
+}
+
+// AmendMarkets calls homeward.v1.MarketService.AmendMarkets.
+func (c *marketServiceClient) AmendMarkets(ctx context.Context, req *connect.Request[v1.AmendMarketsRequest]) (*connect.Response[v1.AmendMarketsResponse], error) {
+	return c.amendMarkets.CallUnary(ctx, req)
+}
+
+// ResolveAmendment calls homeward.v1.MarketService.ResolveAmendment.
+func (c *marketServiceClient) ResolveAmendment(ctx context.Context, req *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.resolveAmendment.CallUnary(ctx, req)
+}
+
+// PayOut calls homeward.v1.MarketService.PayOut.
+func (c *marketServiceClient) PayOut(ctx context.Context, req *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.payOut.CallUnary(ctx, req)
+}
+
+// ResolvePayout calls homeward.v1.MarketService.ResolvePayout.
+func (c *marketServiceClient) ResolvePayout(ctx context.Context, req *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.resolvePayout.CallUnary(ctx, req)
+}
+
+// MoveFunds calls homeward.v1.MarketService.MoveFunds.
+func (c *marketServiceClient) MoveFunds(ctx context.Context) *connect.BidiStreamForClient[v1.PlaceBetsRequest, v1.PlaceBetsResponse] {
+	return c.moveFunds.CallBidiStream(ctx)
 }
 
 // Halt calls homeward.v1.MarketService.Halt.
@@ -246,6 +356,22 @@ type MarketServiceHandler interface {
 	// malformed, none is made. Otherwise each is made on its own, and has its own
 	// answer: send again those that are undecided.
 	SetMarketStatuses(context.Context, *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error)
+	// AmendMarket changes the rules of an open or suspended market, and bumps its version.
+	// Bets that were accepted stand. Its record is of RECORD_KIND_CHANGE.
+	AmendMarket(context.Context, *connect.Request[v1.AmendMarketRequest]) (*connect.Response[v1.Receipt], error)
+	// AmendMarkets is AmendMarket for up to 1,000 markets, and behaves as SetMarketStatuses does.
+	AmendMarkets(context.Context, *connect.Request[v1.AmendMarketsRequest]) (*connect.Response[v1.AmendMarketsResponse], error)
+	// ResolveAmendment is ResolveBet for an amendment's key. Changes of status
+	// share those keys, so it resolves one of them too.
+	ResolveAmendment(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
+	// PayOut pays winnings or commission from a market's escrow, which never goes below
+	// zero. During a halt a payout is undecided.
+	PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.Receipt], error)
+	// ResolvePayout is ResolveBet for a payout's key.
+	ResolvePayout(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
+	// MoveFunds is ReleaseBet, PayOut and their resolves in bulk. It has the messages of
+	// PlaceBets, and behaves as that does. Each item must give its kind.
+	MoveFunds(context.Context, *connect.BidiStream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]) error
 	// Halt suspends every market, including those that are created or reopened later,
 	// with one record in each shard. It succeeds once every shard has that. Until the
 	// halt is resumed, each bet is rejected with REASON_MARKET_SUSPENDED. An id whose
@@ -293,6 +419,48 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 		MarketServiceSetMarketStatusesProcedure,
 		svc.SetMarketStatuses,
 		connect.WithSchema(marketServiceMethods.ByName("SetMarketStatuses")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceAmendMarketHandler := connect.NewUnaryHandler(
+		MarketServiceAmendMarketProcedure,
+		svc.AmendMarket,
+		connect.WithSchema(marketServiceMethods.ByName("AmendMarket")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceAmendMarketsHandler := connect.NewUnaryHandler(
+		MarketServiceAmendMarketsProcedure,
+		svc.AmendMarkets,
+		connect.WithSchema(marketServiceMethods.ByName("AmendMarkets")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceResolveAmendmentHandler := connect.NewUnaryHandler(
+		MarketServiceResolveAmendmentProcedure,
+		svc.ResolveAmendment,
+		connect.WithSchema(marketServiceMethods.ByName("ResolveAmendment")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServicePayOutHandler := connect.NewUnaryHandler(
+		MarketServicePayOutProcedure,
+		svc.PayOut,
+		connect.WithSchema(marketServiceMethods.ByName("PayOut")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceResolvePayoutHandler := connect.NewUnaryHandler(
+		MarketServiceResolvePayoutProcedure,
+		svc.ResolvePayout,
+		connect.WithSchema(marketServiceMethods.ByName("ResolvePayout")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceMoveFundsHandler := connect.NewBidiStreamHandler(
+		MarketServiceMoveFundsProcedure,
+		svc.MoveFunds,
+		connect.WithSchema(marketServiceMethods.ByName("MoveFunds")),
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -346,6 +514,18 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 			marketServiceSetMarketStatusHandler.ServeHTTP(w, r)
 		case MarketServiceSetMarketStatusesProcedure:
 			marketServiceSetMarketStatusesHandler.ServeHTTP(w, r)
+		case MarketServiceAmendMarketProcedure:
+			marketServiceAmendMarketHandler.ServeHTTP(w, r)
+		case MarketServiceAmendMarketsProcedure:
+			marketServiceAmendMarketsHandler.ServeHTTP(w, r)
+		case MarketServiceResolveAmendmentProcedure:
+			marketServiceResolveAmendmentHandler.ServeHTTP(w, r)
+		case MarketServicePayOutProcedure:
+			marketServicePayOutHandler.ServeHTTP(w, r)
+		case MarketServiceResolvePayoutProcedure:
+			marketServiceResolvePayoutHandler.ServeHTTP(w, r)
+		case MarketServiceMoveFundsProcedure:
+			marketServiceMoveFundsHandler.ServeHTTP(w, r)
 		case MarketServiceHaltProcedure:
 			marketServiceHaltHandler.ServeHTTP(w, r)
 		case MarketServiceResumeProcedure:
@@ -377,6 +557,30 @@ func (UnimplementedMarketServiceHandler) SetMarketStatus(context.Context, *conne
 
 func (UnimplementedMarketServiceHandler) SetMarketStatuses(context.Context, *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.SetMarketStatuses is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) AmendMarket(context.Context, *connect.Request[v1.AmendMarketRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.AmendMarket is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) AmendMarkets(context.Context, *connect.Request[v1.AmendMarketsRequest]) (*connect.Response[v1.AmendMarketsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.AmendMarkets is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) ResolveAmendment(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ResolveAmendment is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.PayOut is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) ResolvePayout(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ResolvePayout is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) MoveFunds(context.Context, *connect.BidiStream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.MoveFunds is not implemented"))
 }
 
 func (UnimplementedMarketServiceHandler) Halt(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"fmt"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// kindGuard keeps cancels, releases and payouts from a reader of pages that did not set allKinds. Each has
+// an account and an outcome, so such a reader would take it for a bet. Leaving them out would leave gaps in
+// the positions, and an escrow that does not add up.
+//
+// It wraps the backend so that it covers every way in which a read can arrive.
+type kindGuard struct{ Backend }
+
+// Submit implements Backend.
+func (g kindGuard) Submit(calls []shard.Call) {
+	for i := range calls {
+		if c := &calls[i]; c.Request.BetsOnly {
+			c.Caller = betsOnly{c.Caller}
+		}
+	}
+	g.Backend.Submit(calls)
+}
+
+type betsOnly struct{ shard.Caller }
+
+// Answer implements shard.Caller.
+func (c betsOnly) Answer(tag uint64, a *shard.Answer) {
+	if a.Code == shard.OK {
+		for i := range a.Reading.Records {
+			if r := &a.Reading.Records[i]; r.Kind() > ledger.KindChange {
+				c.Caller.Answer(tag, &shard.Answer{Code: shard.OtherKind, Detail: fmt.Sprintf(
+					"the record at position %d is a cancel, a release or a payout: look at each record's kind, and set allKinds", r.Position)})
+				return
+			}
+		}
+	}
+	c.Caller.Answer(tag, a)
+}
