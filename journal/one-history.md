@@ -94,7 +94,7 @@ Every median is higher, by 6 to 21 ms, and three are outside the old range. We h
 - Not mended: with both regions empty, `status` advises a restore, and does not say that `salvage` would first export the witness's tail.
 - We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Such a run is dropped, and so replayed. That stops a shard whose first record after an election has rotted in every copy, which landmarks had prevented.
   We tried keeping 48 bits of the epoch's grant in each run instead (`0d2300c8`), and took it out: two forks had the same grant, and a tester had one key accepted twice. It took every site rolled back, an index of the other fork, and rot in its last entry.
-  By reading, the same may still happen if the run before ends at the election's first entry. The cure for both is a random number in that entry, so that forks part there.
+  The cause was that two forks could share the first entries of an epoch. An epoch's first entry now names its owner's boot, which is random, so forks part there. Each run keeps 48 bits of that entry.
 
 ## When to decide again
 Each entry carries its whole hash on the wire, which is over a quarter of an append with one bet, and [costs bets on the thinnest links](bugs/pairs-miss-the-limits.md). A follower computes the hash anyway, so 8 bytes of the last one

@@ -37,7 +37,7 @@ While an owner has a hole, `set-aside/` is not reclaimed. That is on purpose: th
 
 ## Test
 
-`TestAShardOutlivesAnEntryThatHasRottedEverywhere` and `TestARestartDoesNotNeedTheFirstRecordOfAnEpoch` in `internal/server/host`, which are expected to fail. The second passed at `ccb1f64`: see [what went wrong](../one-history.md#what-we-got-wrong). `TestARestartGoesOnWithoutAnEntryThatHasRottedEverywhere` passes.
+`TestAShardOutlivesAnEntryThatHasRottedEverywhere` in `internal/server/host`, which is expected to fail. `TestARestartGoesOnWithoutAnEntryThatHasRottedEverywhere` passes.
 
 ## Cost
 

@@ -54,7 +54,7 @@ const (
 	entryMembers                  // The members from here on.
 	entryOrigin                   // The backup that a release before protocol 12 restored the log from. Only ever the first.
 	entryLandmark                 // A random number, written by such a release. It means nothing now.
-	entryEpoch                    // Opens an epoch, and names the generation. Such a release left that entry empty.
+	entryEpoch                    // Opens an epoch, and names the generation and the owner's boot. Such a release left that entry empty.
 
 	chained byte = 0x80
 )

@@ -172,3 +172,19 @@ func TestAReplicaTakesNothingFromTwoOwnersOfOneEpoch(t *testing.T) {
 		r.want("its last entry, and its commit index", []uint64{r.log.last, r.raft.committed}, "[5 2]")
 	}
 }
+
+// Every site is put back to an old disk, and the same node wins the same epoch again.
+func TestTwoBootsOpenOneEpochWithDifferentEntries(t *testing.T) {
+	opening := func(boot topology.Boot) Place {
+		r := newReplicaRig(t, north)
+		r.cfg.Boot = boot
+		r.raft.campaign()
+		r.raft.win(r.group.members.Voters)
+		for range r.raft.ready() {
+		}
+		return r.log.place(1)
+	}
+	if a, b := opening(1), opening(2); a.Point != b.Point || a.Hash == b.Hash || a != opening(1) {
+		t.Errorf("they open it with %v and %v", a, b)
+	}
+}

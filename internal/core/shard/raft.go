@@ -126,7 +126,9 @@ func (r *replicator) vote(candidate topology.NodeID, end Point) {
 // are not vouched for, so it gets no votes until they make a mandate.
 func (r *replicator) win(voters []topology.NodeID) {
 	r.paced = false
-	r.opening = appendLink(nil, r.log.place(r.log.last), r.epoch, entryEpoch, wire.Word(wire.Uint(nil, r.cfg.Shard), r.cfg.Start.Generation))
+	// The boot is random, so two ledgers that have counted to the same epoch part at its first entry.
+	body := wire.Word(wire.Word(wire.Uint(nil, r.cfg.Shard), r.cfg.Start.Generation), r.cfg.Boot)
+	r.opening = appendLink(nil, r.log.place(r.log.last), r.epoch, entryEpoch, body)
 	for _, n := range voters {
 		r.step(r.message(pb.MsgVoteResp, n, Point{}))
 	}

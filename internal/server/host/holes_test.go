@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -77,14 +76,8 @@ func TestARestartDoesNotNeedAnEntryThatHasRottedEverywhere(t *testing.T) {
 	}
 }
 
-// No record of its epoch can be read, so nothing shows that the run is of this log.
+// No record of its epoch can be read, so only the anchor shows that the run is of this log.
 func TestARestartDoesNotNeedTheFirstRecordOfAnEpoch(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it plays minutes of a whole cluster")
-	}
-	if knownissue.StillFails(t, "rotted-in-every-copy", "catching up") {
-		return
-	}
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1, MaxWork: 1 << 20})
 	north := c.nodes[0]
 	north.accept(creationOf("north.derby"))

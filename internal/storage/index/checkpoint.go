@@ -27,7 +27,7 @@ func (c *checkpoint) begin() (footer, error) {
 	if shard.Rotted(err) { // The run is good all the same.
 		fingerprint, err = noFingerprint, nil
 	}
-	return footer{shard: x.id, salt: x.salt, span: c.span, fingerprint: fingerprint, epoch: c.Epoch}, err
+	return footer{shard: x.id, salt: x.salt, span: c.span, fingerprint: fingerprint, epoch: c.Epoch, anchor: x.source.anchor(c.span.last, c.Epoch)}, err
 }
 
 func (c *checkpoint) fill(w *writer) (done bool, err error) {

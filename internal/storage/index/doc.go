@@ -40,7 +40,7 @@
 // Each run carries a fingerprint of the log at its last entry, and is used only
 // beside a log that has the same. So a directory that was copied while in use, or
 // put together from the parts of several, also leaves an earlier checkpoint. If
-// that entry has rotted, the run is checked against its epoch and an earlier entry (source.go).
+// that entry has rotted, the run is checked against its epoch, its anchor and an earlier entry (source.go).
 //
 // # Assumptions
 //

@@ -18,7 +18,7 @@ import (
 //	page   = level:1 size:2 item* zeros checksum:8
 //	item   = key:8 size:1 value
 //	state  = the ledger's bytes; checksum:8
-//	footer = version shard salt after last fingerprint epoch-and-tier page-size link-pages row-pages state-size; checksum
+//	footer = version anchor-and-shard salt after last fingerprint epoch-and-tier page-size link-pages row-pages state-size; checksum
 //
 // Leaves have level 0. Items are sorted by key, and several may have the same:
 //
@@ -38,6 +38,8 @@ const (
 	// Format 5 keeps the epoch of the last entry in the same word as the tier, above its tierBits.
 	formatVersion = 5
 	tierBits      = 4
+	// It keeps an anchor above the shardBits of the shard's word. Protocol 11 kept a number there that now matches nothing.
+	shardBits = 16
 
 	wordSize       = 8
 	pageHeaderSize = 3
@@ -95,6 +97,7 @@ type footer struct {
 	span
 	fingerprint uint64         // Of the log, at the end of the span.
 	epoch       topology.Epoch // Of the entry there. It is zero before format 5.
+	anchor      uint64         // See source.anchor.
 	tier        uint64
 	pageSize    uint64
 	linkPages   uint64
@@ -152,7 +155,7 @@ func (f *footer) verify(part []byte, offset uint64) ([]byte, error) {
 
 func (f *footer) encode() (b []byte) {
 	for _, word := range [...]uint64{
-		f.version, uint64(f.shard), f.salt, f.after, f.last, f.fingerprint,
+		f.version, f.anchor<<shardBits | uint64(f.shard), f.salt, f.after, f.last, f.fingerprint,
 		uint64(f.epoch)<<tierBits | f.tier, f.pageSize, f.linkPages, f.rowPages, f.stateSize,
 	} {
 		b = wire.Word(b, word)
@@ -162,8 +165,8 @@ func (f *footer) encode() (b []byte) {
 
 func decodeFooter(b *[footerSize]byte) (footer, error) {
 	r := wire.NewReader(b[:])
-	version, shard := r.Word(), r.Word() // Protocol 11 kept a number above the shard, which is no longer used.
-	f := footer{version: version, shard: topology.ShardID(shard), salt: r.Word(), span: span{r.Word(), r.Word()}}
+	version, shard := r.Word(), r.Word()
+	f := footer{version: version, shard: topology.ShardID(shard), anchor: shard >> shardBits, salt: r.Word(), span: span{r.Word(), r.Word()}}
 	f.fingerprint, f.tier, f.pageSize = r.Word(), r.Word(), r.Word()
 	f.epoch = topology.Epoch(f.tier >> tierBits)
 	f.tier &= 1<<tierBits - 1

@@ -520,6 +520,23 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 	}
 }
 
+func TestAnAnchorTellsTwoOwnersOfOneEpochApart(t *testing.T) {
+	anchor := func(opening string, hole uint64) uint64 {
+		r, place := &replica{hole: hole}, shard.Root
+		for i, body := range []string{"record", opening, "grant", "record"} {
+			r.entries = append(r.entries, shard.Link(place, topology.Epoch(min(i+1, 2)), []byte(body)))
+			place = r.entries[i].Place()
+		}
+		return source{log: r}.anchor(4, 2)
+	}
+	if a := anchor("north's", 0); a == 0 || a != anchor("north's", 4) || a == anchor("south's", 4) {
+		t.Errorf("an opening has the anchor %x, and %x beside a hole, and another has %x", a, anchor("north's", 4), anchor("south's", 4))
+	}
+	if a := anchor("north's", 2); a != 0 {
+		t.Errorf("an opening that has rotted has the anchor %x", a)
+	}
+}
+
 // Such a run has no fingerprint, and the epoch cannot come from reading the entry.
 func TestARunThatWasWrittenBesideItsHoleKnowsItsEpoch(t *testing.T) {
 	r := newReplica(t)

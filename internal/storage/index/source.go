@@ -3,6 +3,7 @@ package index
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,6 +34,24 @@ func (s source) fingerprint(entry uint64) (uint64, error) {
 		return 0, err
 	}
 	return xxh3.HashSeed(entries[0].Data, uint64(entries[0].Epoch)), nil
+}
+
+// anchor is part of the fingerprint of the entry that opens an entry's epoch, which names the owner's boot. Logs that share it are the same
+// for the rest of that epoch. It is zero if that entry cannot be read, or lies too far back for matchesNearHole to meet an election.
+func (s source) anchor(entry uint64, epoch topology.Epoch) uint64 {
+	before := entry - min(entry, maxLookBack)
+	begins := before + 1 + uint64(sort.Search(int(entry-before), func(i int) bool {
+		entries, err := s.log.Entries(before+1+uint64(i), before+2+uint64(i), 0)
+		return err != nil || entries[0].Epoch >= epoch
+	}))
+	if begins >= entry || before > 0 && begins == before+1 {
+		return 0
+	}
+	entries, err := s.log.Entries(begins, begins+1, 0)
+	if err != nil || entries[0].Epoch != epoch || !entries[0].Chained() {
+		return 0
+	}
+	return xxh3.Hash(entries[0].Data) >> shardBits
 }
 
 // produced reports whether a run that was found at boot was made from this log. One
@@ -81,11 +100,11 @@ func (s source) matchesNearHole(r *run) (bool, error) {
 
 // agreesAfter reports whether a run that is of this log up to an entry, and has its epoch if it records one, must be so to its end.
 //
-// Histories part only where an epoch begins in one of them. The hashes that would tell two of the same epochs
-// apart have rotted, so neither may begin an epoch there. An election's first entry has no records, so an old run shows that by its links.
+// Histories part only where an epoch begins in one of them. An anchor tells two of the same epochs apart.
+// Without one, neither may begin an epoch there. An election's first entry has no records, so an old run shows that by its links.
 func (s source) agreesAfter(r *run, shared uint64) bool {
 	if s.epochOf(shared) != s.epochOf(r.last) {
-		return false
+		return r.anchor != 0 && r.anchor == s.anchor(r.last, r.epoch)
 	}
 	return shared == r.last || r.epoch != 0 || !s.mayBeOfABackup(shared) && r.linksAllAfter(shared)
 }
