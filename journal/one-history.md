@@ -91,6 +91,8 @@ Every median is higher, by 6 to 21 ms, and three are outside the old range. We h
 - **One rotten entry in a witness's tail stopped every shard for good.** The tail was first read after the plan had been saved, and each later run made the same plan. It is now read before, and the log ends short of the rot.
 - **"Run it again" could give up a node that the first run had kept.** If one died before any had begun the plan, `status` listed it in `--without`, and the new plan lost its shards. It now says to bring such a node back first, and what may be lost.
 - **`status` took a generation for a ledger.** An empty node that had begun a salvage, while the only full one had not, made `status` advise giving that one up, and every bet with it. A node now counts only if it holds entries.
+- **A second salvage brought back a tail that the first had cut off.** Seed 2027011437341 lost the kept log before Raft had replaced a deposed owner's tail, which was then the best log left. The operator had been handed
+  those records as lost. A plan now names the first entry of each such tail, and no replica offers it again. Truncating it at boot would be simpler, but the log can only replace entries, and has none to put there.
 - Not mended: with both regions empty, `status` advises a restore, and does not say that `salvage` would first export the witness's tail.
 - We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Such a run is dropped, and so replayed. That stops a shard whose first record after an election has rotted in every copy, which landmarks had prevented.
   We tried keeping 48 bits of the epoch's grant in each run instead (`0d2300c8`), and took it out: two forks had the same grant, and a tester had one key accepted twice. It took every site rolled back, an index of the other fork, and rot in its last entry.

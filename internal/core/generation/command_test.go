@@ -36,6 +36,7 @@ type fake struct {
 	log             []shard.Entry // From entry 1, even at a witness.
 	base, committed uint64
 	rotted          []uint64
+	dropped         shard.Point
 }
 
 // holding makes a node from a picture of its log. A digit is an entry of that epoch, and a letter after it
@@ -76,7 +77,7 @@ func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
 		return Reply{Newest: ledger.Micros(req.Last)}, nil // Entry N was decided at time N.
 	case req.Step == Stop:
 		f.run = req.Run
-		h := shard.Holding{Base: f.place(f.base), Committed: f.place(f.committed), End: f.place(uint64(len(f.log)))}
+		h := shard.Holding{Base: f.place(f.base), Committed: f.place(f.committed), End: f.place(uint64(len(f.log))), Dropped: f.dropped}
 		for _, e := range f.log {
 			if e.Epoch != h.Epoch {
 				h.Epoch, h.Epochs = e.Epoch, append(h.Epochs, e.Point)
@@ -220,6 +221,18 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		if !slices.ContainsFunc(own.Voters, canWin) || plan.Epoch < epochLeap || plan.Parent != parent.Generation {
 			t.Errorf("%s: no voter holds the log, or the plan does not follow its parent: %+v", name, plan)
 		}
+	}
+}
+
+func TestAPlanNamesEveryTailThatIsOrWasCutOff(t *testing.T) {
+	fs := fakes{s1: holding("1 | 1 1"), s2: holding("1 | 3"), w1: holding("1 [")}
+	fs[w1].dropped = shard.Point{Index: 2, Epoch: 2}
+	plan, err := fs.command(1).Salvage()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, want := plan.Shards[0].Dropped, []shard.Point{{Index: 2, Epoch: 1}, {Index: 2, Epoch: 2}}; !slices.Equal(got, want) {
+		t.Errorf("it drops %v, and not %v", got, want)
 	}
 }
 

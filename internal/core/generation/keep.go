@@ -230,8 +230,12 @@ func (v *verdict) account(h held, beyondGap bool) error {
 	default:
 		return &ConflictError{Shard: v.Shard, Index: h.Committed.Index, Kept: v.log.holder(), Other: h.node}
 	}
+	dropped := h.Dropped
 	if cut.First <= cut.Last {
-		v.cutOff = append(v.cutOff, cut)
+		v.cutOff, dropped = append(v.cutOff, cut), h.Point(cut.First)
+	}
+	if dropped.Index > 0 && !slices.Contains(v.Dropped, dropped) {
+		v.Dropped = append(v.Dropped, dropped)
 	}
 	return nil
 }

@@ -79,6 +79,7 @@ type ShardPlan struct {
 	Voters   []topology.NodeID
 	Restarts []topology.NodeID `json:",omitempty"` // See shard.Start.Restart.
 	InBoth   shard.Place
+	Dropped  []shard.Point `json:",omitempty"` // See shard.Start.Dropped.
 }
 
 // Cluster is what a plan needs to know of the configuration.
@@ -258,7 +259,7 @@ func (s Saved) Start(id topology.ShardID, self topology.NodeID) shard.Start {
 		start.Incarnation = p.Signers[i].Incarnation
 	}
 	if own, inherits := p.shardPlan(id); inherits {
-		start.End, start.InBoth, start.Voters = own.End, own.InBoth, own.Voters
+		start.End, start.InBoth, start.Voters, start.Dropped = own.End, own.InBoth, own.Voters, own.Dropped
 		start.Opening = ledger.Opening(id, p.Halt, p.Leap, p.At)
 		start.Restart = !s.Joined && slices.Contains(own.Restarts, self)
 	}

@@ -11,9 +11,10 @@ import (
 // A generation begins with a plan, which every remaining node has saved before any acts on it. See package generation.
 // The plan says where each shard's log ends, and who its voters are. A replica enters the generation as it boots:
 //
-//   - One whose log ends there appends the opening entry, which halts the shard. Its epoch is above all earlier ones.
+//   - One whose log reaches there puts the opening entry next, which halts the shard. Its epoch is above all earlier ones.
 //   - Every replica takes that entry as its floor. So only a log that has it can win, and that has all that the plan keeps.
 //   - Any other log stays as it is. The plan has checked that it has committed nothing else, so Raft can mend its tail.
+//     Until it has, that tail is no part of the ledger, and is not offered to another salvage.
 //
 // That depends only on the plan and on the disk, so a crash before it is saved only makes it happen again.
 
@@ -25,6 +26,7 @@ type Start struct {
 	End     Place          // Of the log that the generation inherits.
 	Epoch   topology.Epoch // Of the opening entry. It is zero if the generation inherits nothing, and has no such entry.
 	Opening []byte         // That entry's batch.
+	Dropped []Point        // The first entry of each tail that was cut off, and may still be on a disk.
 	// Restart is for a witness whose log is empty, or cannot be joined to End. It starts again from InBoth, the last place
 	// up to End that both regions have had. An owner takes a witness to lack only such entries, and sends it the rest.
 	Restart bool
@@ -62,7 +64,8 @@ func enterGeneration(cfg *Config, st *state, log *replicaLog) {
 	st.inBoth = min(st.inBoth, st.committed.Index)
 	opening := Link(start.End, start.Epoch, start.Opening)
 	st.floor = opening.Point
-	if log.place(log.last) == start.End && !start.Joined {
+	if log.knows(start.End.Index) && log.place(start.End.Index) == start.End && !start.Joined {
+		log.truncate(start.End.Index)
 		log.append(toRaft([]Entry{opening})[0])
 	}
 }
@@ -88,15 +91,22 @@ type Holding struct {
 	InBoth               uint64 // Its entries up to here are committed, and have been in both regions.
 	Floor                Point
 	Epochs               []Point // The first entry of each epoch. The oldest may lie before Base.
+	Dropped              Point   // The entry after End, if the disk still has a tail that an earlier salvage cut off.
 }
 
 // Holding describes the replica's log.
 func (u Upkeep) Holding() Holding {
-	return Holding{
+	h := Holding{
 		Epoch: u.raft.epoch, Floor: u.trust.floor, Epochs: append([]Point(nil), u.log.epochs...),
 		InBoth: max(u.log.base.Index, min(u.release.inBoth, u.raft.committed)),
 		Base:   u.log.base, Committed: u.log.place(max(u.raft.committed, u.release.applied())), End: u.log.place(u.log.last),
 	}
+	for _, first := range u.cfg.Start.Dropped {
+		if u.log.holds(first) && first.Index <= h.End.Index {
+			h.End, h.Dropped = u.log.place(first.Index-1), first
+		}
+	}
+	return h
 }
 
 // Unwritten reports whether the replica has yet to hand the end of its log to the disk.

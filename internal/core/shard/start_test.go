@@ -111,3 +111,18 @@ func TestAStoppedReplicaTakesOnlyATailThatJoinsItsLog(t *testing.T) {
 		r.want(name, []any{r.Upkeep().Holding().End, err == nil}, []any{c.end, c.end != endOf(ours)})
 	}
 }
+
+// The disk that had the kept log is lost before Raft has replaced another's tail, and the operator salvages again.
+func TestATailThatWasCutOffNeverReturns(t *testing.T) {
+	deposed := chain(nil, "deposed", 1, 6)
+	shared, dropped := deposed[3].Place(), deposed[4].Point
+	first := Start{Generation: 2, Voters: three.Voters, End: endOf(chain(deposed[:4], "kept", 2, 7)), Epoch: 50, Dropped: []Point{{6, 2}, dropped}}
+	r := bootWith(t, south, first, deposed, nil)
+	offered := r.Upkeep().Holding()
+	r.want("what it offers", []any{offered.End, offered.Dropped}, []any{shared, dropped})
+
+	second := Start{Generation: 3, Voters: three.Voters, End: shared, Epoch: 90, Opening: []byte("halt"), Dropped: []Point{dropped}}
+	r = bootWith(t, south, second, deposed, nil)
+	r.want("its end", r.log.place(r.log.last), Link(shared, second.Epoch, second.Opening).Place())
+	r.want("what it has still to drop", r.Upkeep().Holding().Dropped, Point{})
+}

@@ -213,13 +213,19 @@ func (c *cluster) checkPlan(plan *generation.Plan, found generation.Survey, toke
 			switch d := stopped[signer.Node]; d.history {
 			case nil:
 			case parent:
-				logs = append(logs, d.logs[slot])
+				logs = append(logs, ref.withoutCutOff(d.logs[slot]))
 			default:
 				c.fail(neverMix, "%v is of %v, and signs a plan that descends from %v", signer.Node, d.plan.Name(), plan.Parent)
 			}
 		}
 		ref.checkKept(plan.Shards[slot].End.Point, logs, found.CutOff)
 	}
+}
+
+// withoutCutOff leaves out what the generation's own salvage cut off. An operator has been told that it is lost, so it must not return.
+func (ref *referee) withoutCutOff(log stoppedLog) stoppedLog {
+	log.entries = slices.DeleteFunc(slices.Clone(log.entries), func(e shard.Entry) bool { return e.Epoch < ref.plan.Epoch && !ref.inherited[e.Point] })
+	return log
 }
 
 // checkKept requires that the log which ends at end is on the disks, that it has every committed entry which they can
