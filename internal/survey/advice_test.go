@@ -195,6 +195,10 @@ func TestEntriesThatNoVoterHasNeedASalvage(t *testing.T) {
 	if remedy := Of(statuses...).Remedy(); remedy.Command() != "homeward salvage --without north" {
 		t.Errorf("it advises %v", remedy)
 	}
+	// North may only be silent, so a script that obeys the remedy must not give it up.
+	if d := Of(statuses...).Diagnose(false); d.Remedy.Action != BringBack || d.IfLost.Action != Salvage {
+		t.Errorf("its remedy is %v, and if that fails %v", d.Remedy, d.IfLost)
+	}
 }
 
 // North-1's disk is damaged, and the witness's has been put back. An election would keep South's log, which lacks what north-1 knows to be committed.

@@ -165,6 +165,7 @@ func (e examination) commandUnfinished() []Trouble {
 			"First bring back " + words.List(titles) + ", unless lost for good",
 			"Then, unless it is still running, run " + t.Remedy.Command() + " again, naming only the nodes that are lost. No node that answers has begun a plan, so that makes a new one, which may give up answered bets.",
 		}
+		t = e.sparingTheSilent(t)
 	}
 	hasPlan := func(n *Node) bool { return n.next != nil }
 	if needless := len(e.Shards) > 0 && len(e.Waiting()) == 0; needless && !e.tokenIsHeld && !slices.ContainsFunc(e.where(e.reached), hasPlan) {

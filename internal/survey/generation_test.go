@@ -94,8 +94,8 @@ func TestACommandThatWasCutShortIsToBeRunAgain(t *testing.T) {
 			c.others(s)
 		}
 		s := Of(statuses...)
-		if d := s.Diagnose(false); d.Remedy.Command() != c.want || !strings.Contains(fmt.Sprint(d.Do), c.want) {
-			t.Errorf("%s: it advises %v, as %v", name, d.Do, d.Remedy)
+		if d := s.Diagnose(false); d.LastResort().Command() != c.want || !strings.Contains(fmt.Sprint(d.Do), c.want) {
+			t.Errorf("%s: it advises %v, as %v", name, d.Do, d.LastResort())
 		}
 		if _, _, err := s.Divide(s.Remedy().Nodes); err != nil {
 			t.Errorf("%s: that command would refuse: %v", name, err)
@@ -163,8 +163,8 @@ func TestTheOnlyLedgerIsNeverToBeEmptied(t *testing.T) {
 		}
 	}
 	statuses[2].Generation, statuses[2].Replicas = nil, nil
-	if next := Of(statuses...).Remedy(); d.Remedy.Action != Empty || next.Command() != "homeward salvage --without north,witness-1" {
-		t.Errorf("it advises %v, and then %v", d.Remedy, next)
+	if next := Of(statuses...).Remedy(); d.LastResort().Action != Empty || next.Command() != "homeward salvage --without north,witness-1" {
+		t.Errorf("it advises %v, and then %v", d.LastResort(), next)
 	}
 }
 

@@ -39,8 +39,8 @@ func TestRotInTheLastLogNeedsARestoreOnceASalvageHasFailed(t *testing.T) {
 				r.Base = 9
 			}
 		}
-		if d := Of(statuses...).Diagnose(false); d.Remedy.Action != c.want || !strings.Contains(d.Do.String(), c.says) {
-			t.Errorf("%s: it advises %v, as %v", name, d.Do, d.Remedy)
+		if d := Of(statuses...).Diagnose(false); d.LastResort().Action != c.want || !strings.Contains(d.Do.String(), c.says) {
+			t.Errorf("%s: it advises %v, as %v", name, d.Do, d.LastResort())
 		}
 	}
 }

@@ -194,13 +194,13 @@ func (e examination) shardsStopped() []Trouble {
 		return nil
 	}
 	do, remedy := e.unblock(waiting)
-	return []Trouble{{
+	return []Trouble{e.sparingTheSilent(Trouble{
 		Level:    Alarm,
 		Happened: Answer{words.Count(len(waiting), "shard") + " stopped", fmt.Sprintf("%s says: “%s”.", waiting[0].Name, waiting[0].Waiting)},
 		Do:       do,
 		Remedy:   remedy,
 		Alert:    "HomewardShardsStopped",
-	}}
+	})}
 }
 
 func (e examination) nodesCatchingUp() []Trouble {

@@ -31,7 +31,7 @@ func (o *operator) obey() {
 		o.follow(seen)
 		diagnosis := seen.Diagnose(false)
 		o.logf("homeward status says: %v %v", diagnosis.Happened, diagnosis.Do)
-		if !o.takeStep(seen, diagnosis.Remedy) && len(seen.Waiting()) == 0 && o.reopen() {
+		if !o.takeStep(seen, diagnosis.LastResort()) && len(seen.Waiting()) == 0 && o.reopen() {
 			return
 		}
 	}

@@ -35,7 +35,7 @@ func (o *operator) judgeAdvice(members []*machine) {
 		a.needless = 0
 	}
 	diagnosis := o.survey(members).Diagnose(false)
-	do, advised := diagnosis.Do, diagnosis.Remedy.Action == survey.Recover || diagnosis.Remedy.Action == survey.Salvage
+	do, advised := diagnosis.Do, diagnosis.LastResort().Action == survey.Recover || diagnosis.LastResort().Action == survey.Salvage
 	if !advised || slices.ContainsFunc(o.referees, func(ref *referee) bool { return ref.wayOn() == "" }) {
 		a.needless = 0
 	} else if a.needless++; a.needless == needlessSurveys {
