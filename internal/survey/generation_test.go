@@ -158,7 +158,7 @@ func TestTheOnlyLedgerIsNeverToBeEmptied(t *testing.T) {
 	statuses[2].Generation = salvaged()
 	d := Of(statuses...).Diagnose(false)
 	for _, trouble := range d.Troubles {
-		if trouble.Remedy.Action != "" && fmt.Sprint(trouble.Remedy) != "{empty [witness-1]}" {
+		if last := (Diagnosis{Remedy: trouble.Remedy, IfLost: trouble.IfLost}).LastResort(); last.Action != "" && fmt.Sprint(last) != "{empty [witness-1]}" {
 			t.Errorf("it advises: %v", trouble.Do)
 		}
 	}
