@@ -17,7 +17,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
 - [A restore that is killed as it puts the disks in place cannot be run again](a-killed-restore-cannot-go-on.md)
-- [Beside two wild clocks, a shard changes owners again and again](wild-clocks-move-a-shard.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -205,6 +204,7 @@ These, and all below, are mended.
 - [The feed waited for the lease on the tokens](the-feed-waits-for-the-tokens.md)
 - [One shard with no owner stopped an old export for every shard](an-old-export-waits-for-one-shard.md)
 - [Beside an exhausted witness, one restart stopped shards for up to 18 s](a-restart-beside-an-exhausted-witness.md)
+- [Beside two wild clocks, a shard changes owners again and again](wild-clocks-move-a-shard.md)
 
 ## Security
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)

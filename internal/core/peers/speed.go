@@ -136,10 +136,10 @@ func (v *View) judgeChosen() {
 
 // sharesSlowLinks reports whether a neighbour finds every path to the other sites late. That includes
 // the path by way of this node, which would find the same once it had the neighbour's load.
-// It does not if the link to that neighbour was lately cut: the trouble is then the neighbour's own.
+// It does not if the link to that neighbour was lately cut: the trouble is then the neighbour's own. Nor can a clock that runs wrong time a link.
 func (v *View) sharesSlowLinks(p *Peer) bool {
 	steady := p.InTouch && v.now.Awake.Since(p.InTouchSince) > steadyAfter
-	return p.ID.Site() == v.self.Site() && steady && !p.Late && p.Via == 0 && p.Slow == SlowLinks && p.Delay-p.ownDelay() > slowBy
+	return p.ID.Site() == v.self.Site() && steady && !p.ClockOff && !p.Late && p.Via == 0 && p.Slow == SlowLinks && p.Delay-p.ownDelay() > slowBy
 }
 
 // otherRegionIsSound reports whether there is anywhere to step aside to. Without it, two neighbours

@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func TestSeeds(t *testing.T) {
@@ -89,10 +88,22 @@ func TestASeedReplaysTheSameEvenWhenTraced(t *testing.T) {
 	}
 }
 
-// In this seed, two nodes' clocks go wrong for good, and sound nodes then step aside as slow, one after another.
+// To a clock that runs ten times too fast, every link looks late. Its neighbour must not take its word for that.
 func TestAShardRestsBesideTwoWildClocks(t *testing.T) {
-	if knownissue.StillFails(t, "wild-clocks-move-a-shard", "epochs do not churn") {
-		return
+	if testing.Short() {
+		t.Skip("it plays 12 s of seven nodes")
 	}
-	mustHold(t, 1799415344396)
+	s := &story{T: t, lease: 200 * ms}
+	s.play("cluster 2+2+3\nrun 1s")
+	for _, n := range append(s.nodes("north-1"), s.nodes("south-2")...) {
+		n.setClock(0, 1000)
+	}
+	for range 60 {
+		s.play("tokens 1\nbets 2 at north-1\nbets 2 at south-2")
+		for _, n := range append(s.nodes("north-2"), s.nodes("south-1")...) {
+			if cause := n.process.host.Status().Slow; cause != 0 {
+				t.Fatalf("at %v, %v has stepped aside for its %v", s.c.now, n.id, cause)
+			}
+		}
+	}
 }
