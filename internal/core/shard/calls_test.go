@@ -54,7 +54,7 @@ func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lea
 func (r *callsRig) durableIn(uint64) topology.Sites               { return topology.BothRegions }
 func (r *callsRig) reading() *Reading                             { return new(Reading) }
 func (r *callsRig) revoked(*ledger.Request) bool                  { return false }
-func (r *callsRig) looksTimely(*ledger.Request) bool              { return false }
+func (r *callsRig) needsClockCheck(*ledger.Request) bool          { return false }
 func (r *callsRig) clockCheckedAfter() (lease.Instant, bool)      { return 0, false }
 func (r *callsRig) awake() lease.Instant                          { return r.now }
 func (r *callsRig) whyWaiting() string                            { return "waiting" }

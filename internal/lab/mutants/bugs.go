@@ -115,7 +115,7 @@ var bugs = []bug{
 	},
 	{
 		"Judge a deadline by readings from before the bet", "core/shard/calls.go",
-		"if c.replica.looksTimely(req) {",
+		"if c.replica.needsClockCheck(req) {",
 		"if false {",
 	},
 	{

@@ -13,6 +13,37 @@ import (
 // slow by the length of the freeze, and with readings of its peers' clocks that still look new and still agree.
 // South is dead, so nobody has taken the shard over. Every other voter knows the time throughout.
 func TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline(t *testing.T) {
+	t.Run("with no sentAt", func(t *testing.T) { betAtAFrozenOwner(t, 0) })
+	t.Run("with a true one", func(t *testing.T) { betAtAFrozenOwner(t, eachAttempt) })
+	t.Run("with a slow one", func(t *testing.T) { betAtAFrozenOwner(t, wallAtStart-ledger.Micros(time.Minute.Microseconds())) })
+}
+
+// It was sent in time, during the freeze, and lay in the socket until long after its deadline.
+func TestAnOwnerThatWasFrozenAcceptsNoBetThatWaitedOutItsDeadline(t *testing.T) {
+	betAtAFrozenOwner(t, wallAtStart+ledger.Micros((6*time.Second).Microseconds()))
+}
+
+func TestADeadlineCostsNoRoundTripIfItsSenderAgrees(t *testing.T) {
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play("cluster 2+2+1\nrun 2s")
+	wait := func(id string, notAfter, sentAt ledger.Micros) time.Duration {
+		bet, start := storyRequest("bet", id), s.c.now
+		bet.NotAfter, bet.SentAt = notAfter, sentAt
+		var final *shard.Answer
+		s.c.client.call(s.nodes("north-1")[0], bet, func(a *shard.Answer) { final = a })
+		if s.wait(func() bool { return final != nil }); final.Record.Outcome != ledger.Accepted {
+			t.Errorf("the bet %s is %s", id, outcome(final))
+		}
+		return s.c.now - start
+	}
+	hour := ledger.Micros(time.Hour.Microseconds())
+	plain, stamped, fast := wait("plain", 0, 0), wait("stamped", wallAtStart+hour, eachAttempt), wait("fast", wallAtStart+hour, wallAtStart+2*hour)
+	if stamped > plain*3/2 || fast < plain*3/2 {
+		t.Errorf("a plain bet waits %v, one with a deadline %v, and one whose sender's clock is fast %v", plain, stamped, fast)
+	}
+}
+
+func betAtAFrozenOwner(t *testing.T, sentAt ledger.Micros) {
 	const frozenFor, lateBy = 20 * time.Second, 15 * time.Second
 	s := &story{T: t, lease: config.DefaultLease}
 	s.play("cluster 2+2+1\ncrash south\nrun 2s")
@@ -27,6 +58,7 @@ func TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline(t *testing.T) {
 	// The bet is sent well after its deadline. It arrives before the peers' connections have recovered.
 	bet := storyRequest("bet", "late")
 	bet.NotAfter = wallAtStart + ledger.Micros((s.c.now - lateBy).Microseconds())
+	bet.SentAt = sentAt
 	s.c.client.call(owner, bet, nil)
 	s.play("run 20ms\nmend north-1\nrun 3s")
 	owner.skewClock(0)
