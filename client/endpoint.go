@@ -42,6 +42,7 @@ type endpoint struct {
 	unready atomic.Bool           // Its last status said that it could not get a bet answered.
 	doubts  atomic.Int32          // How many good statuses it must yet give to be settled.
 	asked   atomic.Bool           // It has given a status.
+	toldAt  atomic.Int64          // When it last did, in Unix nanoseconds.
 }
 
 func openEndpoint(c *Client, url string) *endpoint {
@@ -79,6 +80,7 @@ func (e *endpoint) noteStatus(status *Status) {
 		e.doubts.Store(statusesToSettle)
 	}
 	e.asked.Store(true)
+	e.toldAt.Store(time.Now().UnixNano())
 }
 
 // awaitFailure watches a healthy node, and returns why it has failed.

@@ -447,10 +447,11 @@ paths:
         come in order of position, with no gap or repeat. Different markets have no
         order among themselves.
       description: |-
-        A message comes about twice a second even if there are no records. After three
+        A message comes at least twice a second even if there are no records. After three
         seconds of silence, or the error unavailable or resource_exhausted, call again
         at any node with the last cursor. failed_precondition is final: the cursor is
-        another ledger's, or it names records that a salvage or a restore gave up.
+        another ledger's or another filter's, or it names records that a salvage or a
+        restore gave up, or the next records need all_kinds.
       operationId: FeedService_ReadFeed
       responses:
         "200":
@@ -2144,6 +2145,36 @@ definitions:
         description: |-
           The end that an earlier call was given, if this call carries on for it. The stream
           then ends once it has given every record that was acknowledged before that call.
+      prefix:
+        type: string
+        description: |-
+          Only the markets whose ids begin with this, such as north.final. A cursor holds its
+          prefix, part and parts, and is refused under any others.
+      part:
+        type: integer
+        format: int64
+        description: Only the markets in this one of the parts, counting from 0.
+      parts:
+        type: integer
+        format: int64
+        description: How many parts the markets are split into, up to 1,024. A market
+          is always in the same one.
+      fromNow:
+        type: boolean
+        description: |-
+          If after is empty, leave out every record that was acknowledged before the call.
+          Whatever is requested after the first message has come is in the stream.
+      allKinds:
+        type: boolean
+        description: |-
+          The reader looks at each record's kind. Without this the stream ends with failed_precondition
+          short of its first cancel, release or payout, and the last cursor goes on once it is set.
+      linger:
+        type: string
+        description: |-
+          The least time between two messages that are not full, up to 0.5 s. With zero, each record is
+          sent as it is released, and a node that can read every shard sends a following reader a message at
+          least every 50 ms. The default is zero if any of the five fields above is set, and otherwise 0.25 s.
   ReadFeedResponse:
     type: object
     properties:

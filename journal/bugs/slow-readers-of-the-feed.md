@@ -20,7 +20,7 @@ A reader that is slower still must [join the messages that wait](../../docs/feed
 
 ## Test
 
-`TestAReaderThatHasCaughtUpGetsFourPagesASecond` and `TestAFeedThatWaitsForItsReaderIsCutOffOnlyAtItsOwnLimit`.
+`TestAStreamThatLingersAQuarterOfASecondSendsFourPagesASecond` and `TestAFeedThatWaitsForItsReaderIsCutOffOnlyAtItsOwnLimit`.
 
 ## Cost
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -98,11 +97,7 @@ func raceLogs[P interface{ GetCursor() string }](t *testing.T, read func(context
 	synctest.Test(t, func(t *testing.T) {
 		f := newFakeCluster(t)
 		c := f.connect(client.Options{})
-		l, err := ledger.Load(ledger.NewMemIndex(), nil)
-		must(t, err)
-		draft := l.BeginDraft()
-		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
-		logs := racingLogs{time.Now(), draft.Seal(nil)}
+		logs := racingLogs{time.Now(), oneRecord(t)}
 		f.logs.Store(new(feed.Source(logs)))
 		want := logs.end()
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

@@ -9,6 +9,7 @@ package homewardv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -30,7 +31,24 @@ type ReadFeedRequest struct {
 	Follow bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
 	// The end that an earlier call was given, if this call carries on for it. The stream
 	// then ends once it has given every record that was acknowledged before that call.
-	End           string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	End string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Only the markets whose ids begin with this, such as north.final. A cursor holds its
+	// prefix, part and parts, and is refused under any others.
+	Prefix string `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only the markets in this one of the parts, counting from 0.
+	Part uint32 `protobuf:"varint,5,opt,name=part,proto3" json:"part,omitempty"`
+	// How many parts the markets are split into, up to 1,024. A market is always in the same one.
+	Parts uint32 `protobuf:"varint,6,opt,name=parts,proto3" json:"parts,omitempty"`
+	// If after is empty, leave out every record that was acknowledged before the call.
+	// Whatever is requested after the first message has come is in the stream.
+	FromNow bool `protobuf:"varint,7,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	// The reader looks at each record's kind. Without this the stream ends with failed_precondition
+	// short of its first cancel, release or payout, and the last cursor goes on once it is set.
+	AllKinds bool `protobuf:"varint,8,opt,name=all_kinds,json=allKinds,proto3" json:"all_kinds,omitempty"`
+	// The least time between two messages that are not full, up to 0.5 s. With zero, each record is
+	// sent as it is released, and a node that can read every shard sends a following reader a message at
+	// least every 50 ms. The default is zero if any of the five fields above is set, and otherwise 0.25 s.
+	Linger        *durationpb.Duration `protobuf:"bytes,9,opt,name=linger,proto3" json:"linger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +102,48 @@ func (x *ReadFeedRequest) GetEnd() string {
 		return x.End
 	}
 	return ""
+}
+
+func (x *ReadFeedRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
+}
+
+func (x *ReadFeedRequest) GetAllKinds() bool {
+	if x != nil {
+		return x.AllKinds
+	}
+	return false
+}
+
+func (x *ReadFeedRequest) GetLinger() *durationpb.Duration {
+	if x != nil {
+		return x.Linger
+	}
+	return nil
 }
 
 type ReadFeedResponse struct {
@@ -378,11 +438,17 @@ var File_homeward_v1_feed_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"Q\n" +
+	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"\xfe\x01\n" +
 	"\x0fReadFeedRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\tR\x03end\"\xb2\x01\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x12\n" +
+	"\x04part\x18\x05 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x06 \x01(\rR\x05parts\x12\x19\n" +
+	"\bfrom_now\x18\a \x01(\bR\afromNow\x12\x1b\n" +
+	"\tall_kinds\x18\b \x01(\bR\ballKinds\x121\n" +
+	"\x06linger\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06linger\"\xb2\x01\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.homeward.v1.RecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
@@ -422,27 +488,29 @@ func file_homeward_v1_feed_proto_rawDescGZIP() []byte {
 
 var file_homeward_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_homeward_v1_feed_proto_goTypes = []any{
-	(*ReadFeedRequest)(nil),  // 0: homeward.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil), // 1: homeward.v1.ReadFeedResponse
-	(*ReadLogRequest)(nil),   // 2: homeward.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),  // 3: homeward.v1.ReadLogResponse
-	(*LogEntry)(nil),         // 4: homeward.v1.LogEntry
-	(*Record)(nil),           // 5: homeward.v1.Record
-	(*HaltRecord)(nil),       // 6: homeward.v1.HaltRecord
+	(*ReadFeedRequest)(nil),     // 0: homeward.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),    // 1: homeward.v1.ReadFeedResponse
+	(*ReadLogRequest)(nil),      // 2: homeward.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),     // 3: homeward.v1.ReadLogResponse
+	(*LogEntry)(nil),            // 4: homeward.v1.LogEntry
+	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
+	(*Record)(nil),              // 6: homeward.v1.Record
+	(*HaltRecord)(nil),          // 7: homeward.v1.HaltRecord
 }
 var file_homeward_v1_feed_proto_depIdxs = []int32{
-	5, // 0: homeward.v1.ReadFeedResponse.records:type_name -> homeward.v1.Record
-	6, // 1: homeward.v1.ReadFeedResponse.halts:type_name -> homeward.v1.HaltRecord
-	4, // 2: homeward.v1.ReadLogResponse.entries:type_name -> homeward.v1.LogEntry
-	0, // 3: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
-	2, // 4: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
-	1, // 5: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
-	3, // 6: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: homeward.v1.ReadFeedRequest.linger:type_name -> google.protobuf.Duration
+	6, // 1: homeward.v1.ReadFeedResponse.records:type_name -> homeward.v1.Record
+	7, // 2: homeward.v1.ReadFeedResponse.halts:type_name -> homeward.v1.HaltRecord
+	4, // 3: homeward.v1.ReadLogResponse.entries:type_name -> homeward.v1.LogEntry
+	0, // 4: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
+	2, // 5: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
+	1, // 6: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
+	3, // 7: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_feed_proto_init() }

@@ -62,7 +62,7 @@ func (log oneShard) equals(other oneShard) bool {
 func (log oneShard) ReadLog(_ context.Context, after string, _ func(error)) iter.Seq2[*client.LogPage, error] {
 	return func(yield func(*client.LogPage, error) bool) {
 		upgraded := generation.Summary{Generation: generation.OfUpgraded(oldCluster), Kind: generation.KindUpgraded}
-		cursor, _ := feed.Resume(after, []topology.Generation{upgraded.Generation}, 1)
+		cursor, _ := feed.Resume(after, feed.Filter{}, []topology.Generation{upgraded.Generation}, 1)
 		lineage, err := json.Marshal([]generation.Summary{upgraded})
 		if !yield(&client.LogPage{Cluster: oldCluster, Lineage: lineage, Cursor: cursor.String()}, err) {
 			return

@@ -14,7 +14,7 @@ func appendWants(b []byte, wants []Want) []byte {
 	b = wire.Uint(b, len(wants))
 	for _, w := range wants {
 		b = wire.Uint(wire.Word(b, uint64(w.Generation)), w.Shard)
-		b = wire.Bool(wire.Bool(appendPlace(b, w.After), w.Proven), w.End)
+		b = wire.Bool(wire.Bool(wire.Bool(appendPlace(b, w.After), w.Proven), w.End), w.Placed)
 	}
 	return b
 }
@@ -24,8 +24,8 @@ func readWants(r *wire.Reader) []Want {
 	wants := make([]Want, r.Count())
 	for i := range wants {
 		wants[i] = Want{
-			Generation: topology.Generation(r.Word()), Shard: topology.ShardID(r.UintUpTo(math.MaxUint16)),
-			After: readPlace(r), Proven: r.Bool(), End: r.Bool(),
+			Generation: topology.Generation(r.Word()), Shard: readShard(r),
+			After: readPlace(r), Proven: r.Bool(), End: r.Bool(), Placed: r.Bool(),
 		}
 	}
 	return wants
@@ -35,11 +35,8 @@ func readWants(r *wire.Reader) []Want {
 func appendExcerpts(b []byte, excerpts []Excerpt) []byte {
 	b = wire.Uint(b, len(excerpts))
 	for _, x := range excerpts {
-		b = wire.Bytes(appendPoint(b, x.Horizon), x.Problem)
-		b = wire.Uint(wire.Bool(b, x.Lost), len(x.Entries))
-		for _, e := range x.Entries {
-			b = wire.Bytes(appendPoint(b, e.Point), e.Data)
-		}
+		b = wire.Bytes(appendPlace(appendPoint(b, x.Horizon), x.Place), x.Problem)
+		b = appendEntries(wire.Bool(b, x.Lost), x.Entries)
 	}
 	return b
 }
@@ -48,14 +45,60 @@ func appendExcerpts(b []byte, excerpts []Excerpt) []byte {
 func readExcerpts(r *wire.Reader) []Excerpt {
 	excerpts := make([]Excerpt, r.Count())
 	for i := range excerpts {
-		x := Excerpt{Horizon: readPoint(r), Problem: r.String(), Lost: r.Bool()}
-		x.Entries = make([]shard.Entry, r.Count())
-		for j := range x.Entries {
-			x.Entries[j] = shard.Entry{Point: readPoint(r), Data: r.Bytes()}
-		}
-		excerpts[i] = x
+		excerpts[i] = Excerpt{Horizon: readPoint(r), Place: readPlace(r), Problem: r.String(), Lost: r.Bool(), Entries: readEntries(r)}
 	}
 	return excerpts
+}
+
+// appendShards encodes a watch.
+func appendShards(b []byte, shards []topology.ShardID) []byte {
+	b = wire.Uint(b, len(shards))
+	for _, id := range shards {
+		b = wire.Uint(b, id)
+	}
+	return b
+}
+
+func readShards(r *wire.Reader) []topology.ShardID {
+	shards := make([]topology.ShardID, r.Count())
+	for i := range shards {
+		shards[i] = readShard(r)
+	}
+	return shards
+}
+
+func readShard(r *wire.Reader) topology.ShardID { return topology.ShardID(r.UintUpTo(math.MaxUint16)) }
+
+func appendNews(b []byte, all []news) []byte {
+	b = wire.Uint(b, len(all))
+	for _, n := range all {
+		b = appendEntries(appendPoint(wire.Uint(wire.Uint(b, n.shard), n.role), n.horizon), n.entries)
+	}
+	return b
+}
+
+func readNews(r *wire.Reader) []news {
+	all := make([]news, r.Count())
+	for i := range all {
+		all[i] = news{shard: readShard(r), role: shard.Role(r.UintUpTo(uint64(shard.Owning))), horizon: readPoint(r), entries: readEntries(r)}
+	}
+	return all
+}
+
+func appendEntries(b []byte, entries []shard.Entry) []byte {
+	b = wire.Uint(b, len(entries))
+	for _, e := range entries {
+		b = wire.Bytes(appendPoint(b, e.Point), e.Data)
+	}
+	return b
+}
+
+func readEntries(r *wire.Reader) []shard.Entry {
+	entries := make([]shard.Entry, r.Count())
+	for i := range entries {
+		entries[i] = shard.Entry{Point: readPoint(r), Data: r.Bytes()}
+	}
+	return entries
 }
 
 func appendPoint(b []byte, p shard.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }

@@ -20,6 +20,8 @@ type Cursor struct {
 	Generation topology.Generation
 	// Places has one for each shard, in the order of topology.Shards.
 	Places []Place
+	// Filter is the one that it was read under. Under another, it would stand for records that its reader never got.
+	Filter Filter
 }
 
 // Place names an entry of a log. The zero Place is the beginning.
@@ -45,7 +47,9 @@ func (p Place) unchained() bool { return p.Epoch != 0 }
 const (
 	// Versions 1 to 3 are of releases before the chain, and are read for ever.
 	cursorVersion = 4
-	checksumBytes = 8
+	// filteredVersion is the same, followed by a filter.
+	filteredVersion = 5
+	checksumBytes   = 8
 )
 
 var (
@@ -53,14 +57,16 @@ var (
 	ErrMalformed = errors.New("that is not a cursor: pass one exactly as the feed gave it, or none to start at the beginning")
 	// ErrRefused is wrapped by the error for a cursor that this cluster can never go on from.
 	ErrRefused = errors.New("read the feed again from its beginning, and set aside what was read before")
+	// ErrOtherFilter is wrapped by the error for a cursor that was read under another filter.
+	ErrOtherFilter = errors.New("ask for the same prefix, part and parts as before, or begin with no cursor")
 )
 
 // Resume returns the cursor that a client's text stands for in a cluster. The empty text is the
 // beginning. The lineage is the cluster's generation, after those that it comes down from.
-func Resume(text string, lineage []topology.Generation, shardsPerHome int) (Cursor, error) {
+func Resume(text string, filter Filter, lineage []topology.Generation, shardsPerHome int) (Cursor, error) {
 	current := lineage[len(lineage)-1]
 	if text == "" {
-		return Cursor{Generation: current, Places: make([]Place, 2*shardsPerHome)}, nil
+		return Cursor{Generation: current, Places: make([]Place, 2*shardsPerHome), Filter: filter}, nil
 	}
 	c, err := ParseCursor(text)
 	if err != nil {
@@ -70,6 +76,9 @@ func Resume(text string, lineage []topology.Generation, shardsPerHome int) (Curs
 	unprovable := slices.ContainsFunc(c.Places, Place.unchained) && !slices.Contains(lineage, c.Generation)
 	if unprovable || c.ShardsPerHome() != shardsPerHome {
 		return Cursor{}, fmt.Errorf("it belongs to another ledger, of generation %v, and this is %v: %w", c.Generation, current, ErrRefused)
+	}
+	if c.Filter != filter {
+		return Cursor{}, fmt.Errorf("the cursor is for %v, not %v: %w", c.Filter, filter, ErrOtherFilter)
 	}
 	return c, nil
 }
@@ -83,6 +92,10 @@ func (c Cursor) String() string {
 	for _, p := range c.Places {
 		b = appendPlace(b, p)
 	}
+	if f := c.Filter; f != (Filter{}) {
+		b[0] = filteredVersion
+		b = wire.Uint(wire.Uint(wire.Bytes(b, f.Prefix), f.Part), f.Parts)
+	}
 	return base64.RawURLEncoding.EncodeToString(wire.Word(b, xxh3.Hash(b)))
 }
 
@@ -94,11 +107,14 @@ func ParseCursor(text string) (c Cursor, err error) {
 	}
 	body, sum := b[:len(b)-checksumBytes], wire.NewReader(b[len(b)-checksumBytes:])
 	version, r := body[0], wire.NewReader(body[1:])
-	if sum.Word() != xxh3.Hash(body) || version < 1 || version > cursorVersion {
+	if sum.Word() != xxh3.Hash(body) || version < 1 || version > filteredVersion {
 		return Cursor{}, ErrMalformed
 	}
-	if version == cursorVersion {
+	if version >= cursorVersion {
 		c = Cursor{Generation: topology.Generation(r.Word()), Places: readPlaces(&r, readPlace)}
+		if version == filteredVersion {
+			c.Filter = Filter{Prefix: r.String(), Part: uint32(r.UintUpTo(maxParts)), Parts: uint32(r.UintUpTo(maxParts))}
+		}
 		err = r.Close()
 	} else { // Whatever follows the places of versions 2 and 3 is no longer used.
 		c = Cursor{Generation: generation.OfUpgraded(r.String()), Places: readPlaces(&r, readUnchainedPlace)}

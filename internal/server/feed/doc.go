@@ -18,9 +18,12 @@
 // The cluster remembers nothing about its readers. The cursor is all the state there is.
 //
 //	cursor.go   a place in every shard's log
+//	filter.go   which markets a reader is shown, and so which shards it reads
 //	excerpt.go  one replica's answer to "what comes after this place?"
 //	reader.go   a node's answers, from its own disk
 //	fetcher.go  asking whichever node has the shard
-//	codec.go    those questions and answers between nodes
-//	stream.go   asking again and again
+//	publisher.go, tail.go   new entries, pushed to the nodes whose readers follow them
+//	codec.go    all of those messages between nodes
+//	stream.go   one reader's pass: its start, its rounds and its end
+//	pages.go    what goes on a page, and when that is sent
 package feed

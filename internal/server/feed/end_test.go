@@ -66,14 +66,14 @@ func (l growing) Fetch(ctx context.Context, wants []Want) []Excerpt {
 	return l.oneAtATime[:wants[0].After.Index+1].Fetch(ctx, wants)
 }
 
-func TestAReaderThatHasCaughtUpGetsFourPagesASecond(t *testing.T) {
+func TestAStreamThatLingersAQuarterOfASecondSendsFourPagesASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second-1)
 		defer cancel()
 		pages := 0
 		source := growing{oneAtATime(logOf(slices.Repeat([]topology.Epoch{1}, 99)...))}
 		s := streamAfter("", source, func([]Entry, string) error { pages++; return nil })
-		s.Follow = true
+		s.Follow, s.Linger = true, 250*time.Millisecond
 		if err := s.Run(ctx); err != context.DeadlineExceeded || pages != 20 {
 			t.Errorf("it sent %d pages in 5 s, and ended with %v", pages, err)
 		}

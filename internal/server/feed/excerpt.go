@@ -17,12 +17,15 @@ type Want struct {
 	// End asks the owner instead, and only for a horizon that covers every record
 	// which was acknowledged before now.
 	End bool
+	// Placed goes with End, and asks for the horizon's place too, which costs a read.
+	Placed bool
 }
 
 // Excerpt answers a Want.
 type Excerpt struct {
 	Entries []shard.Entry // They follow on from Want.After.
 	Horizon shard.Point   // How far the replica could have gone.
+	Place   Place         // The horizon's, for a Want that is Placed.
 	// Problem says why there is no answer just now. Another replica may have one.
 	Problem string
 	// Lost means that the shard has released another entry at the index of Want.After.

@@ -33,7 +33,7 @@ var lineage = []topology.Generation{1}
 
 // streamAfter returns a stream of that cluster.
 func streamAfter(saved string, source Source, send func([]Entry, string) error) *Stream {
-	cursor, _ := Resume(saved, lineage, 1)
+	cursor, _ := Resume(saved, Filter{}, lineage, 1)
 	return &Stream{Source: source, Generation: lineage[0], Cursor: cursor, Send: send}
 }
 
@@ -167,15 +167,15 @@ var someCursor = Cursor{Generation: lineage[0], Places: []Place{{Index: 300, Epo
 
 func TestOnlyTheClustersOwnCursorIsResumed(t *testing.T) {
 	text := someCursor.String()
-	if got, err := Resume(text, lineage, 1); err != nil || !reflect.DeepEqual(got, someCursor) {
+	if got, err := Resume(text, Filter{}, lineage, 1); err != nil || !reflect.DeepEqual(got, someCursor) {
 		t.Errorf("got %v, %v", got, err)
 	}
-	if _, err := Resume(text, stranger, 1); !errors.Is(err, ErrRefused) {
+	if _, err := Resume(text, Filter{}, stranger, 1); !errors.Is(err, ErrRefused) {
 		t.Errorf("another cluster said %v", err)
 	}
 	for i := 1; i < len(text)-1; i++ {
 		for _, wrong := range []string{text[:i], text[:i] + string(text[i]^1) + text[i+1:]} {
-			if _, err := Resume(wrong, lineage, 1); err != ErrMalformed {
+			if _, err := Resume(wrong, Filter{}, lineage, 1); err != ErrMalformed {
 				t.Errorf("%s for %s: %v", wrong, text, err)
 			}
 		}
@@ -184,6 +184,7 @@ func TestOnlyTheClustersOwnCursorIsResumed(t *testing.T) {
 
 func FuzzCursor(f *testing.F) {
 	f.Add(someCursor.String())
+	f.Add(Cursor{Places: someCursor.Places, Filter: Filter{"north.a", 1, 2}}.String())
 	for _, text := range releasedCursors {
 		f.Add(text)
 	}
@@ -202,6 +203,8 @@ func FuzzFetch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, readWants, appendWants)
 		roundTrip(t, b, readExcerpts, appendExcerpts)
+		roundTrip(t, b, readShards, appendShards)
+		roundTrip(t, b, readNews, appendNews)
 	})
 }
 

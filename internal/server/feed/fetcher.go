@@ -20,6 +20,14 @@ const (
 	maxServedFetches = 64
 )
 
+// Each message between nodes starts with one of these.
+const (
+	wantsMessage    byte = iota // And the fetch's id.
+	excerptsMessage             // The same.
+	watchMessage
+	newsMessage
+)
+
 // Node is what a Fetcher needs of the node that it runs beside. No method waits.
 type Node interface {
 	Status() *node.Status
@@ -32,6 +40,9 @@ type Node interface {
 // Fetcher is a Source. It lets any node serve the whole feed, although it keeps only
 // some of the shards. The gateway bounds how many fetches are open.
 type Fetcher struct {
+	Tail      *Tail
+	publisher publisher
+
 	node    Node
 	running context.Context
 	reader  *reader
@@ -45,9 +56,39 @@ type Fetcher struct {
 // NewFetcher returns a Fetcher that works until ctx ends. Its ids start at firstID,
 // which must be random, so that a late answer to an earlier boot matches nothing.
 func NewFetcher(ctx context.Context, n Node, firstID uint64) *Fetcher {
-	return &Fetcher{
+	f := &Fetcher{
 		node: n, running: ctx, reader: newReader(n), serving: make(chan struct{}, maxServedFetches),
 		nextID: firstID, open: map[uint64]chan []Excerpt{},
+	}
+	f.Tail = &Tail{status: n.Status, watch: f.watch, windows: map[topology.ShardID]*window{}}
+	f.publisher.watchers = map[topology.NodeID]*watcher{}
+	return f
+}
+
+// Publish passes on what the node's replicas have released. Call it after each turn, before the next. It never waits for a reader.
+func (f *Fetcher) Publish(replica func(topology.ShardID) Replica) {
+	f.publisher.publish(replica, f.tell)
+}
+
+func (f *Fetcher) watch(at topology.NodeID, shards []topology.ShardID) {
+	if at == f.node.Status().Node {
+		f.watchedBy(at, shards)
+	} else {
+		f.node.Send(at, appendShards([]byte{watchMessage}, shards))
+	}
+}
+
+func (f *Fetcher) watchedBy(by topology.NodeID, shards []topology.ShardID) {
+	status := f.node.Status()
+	unknown := func(id topology.ShardID) bool { return status.Route(id).Preferred == 0 }
+	f.publisher.watch(by, by.Site() == status.Node.Site(), slices.DeleteFunc(shards, unknown))
+}
+
+func (f *Fetcher) tell(to topology.NodeID, all []news) {
+	if to == f.node.Status().Node {
+		f.Tail.hear(to, all)
+	} else {
+		f.node.Send(to, appendNews([]byte{newsMessage}, all))
 	}
 }
 
@@ -103,7 +144,7 @@ func (f *Fetcher) ask(ctx context.Context, to topology.NodeID, wants []Want) []E
 	if to == f.node.Status().Node {
 		f.serve(wants, func(excerpts []Excerpt) { f.answered(id, excerpts) })
 	} else {
-		f.node.Send(to, appendWants(wire.Word(wire.Bool(nil, true), id), wants))
+		f.node.Send(to, appendWants(wire.Word([]byte{wantsMessage}, id), wants))
 	}
 	select {
 	case excerpts := <-answer:
@@ -115,18 +156,28 @@ func (f *Fetcher) ask(ctx context.Context, to topology.NodeID, wants []Want) []E
 	return unanswered(len(wants), to.String()+" did not answer in time")
 }
 
-// Receive takes another Fetcher's message: whether it asks or answers, the fetch's id,
-// and the wants or the excerpts.
+// Receive takes another Fetcher's message.
 func (f *Fetcher) Receive(from topology.NodeID, payload []byte) {
 	r := wire.NewReader(payload)
-	if asks, id := r.Bool(), r.Word(); !asks {
-		if excerpts := readExcerpts(&r); r.Close() == nil {
+	switch byte(r.UintUpTo(uint64(newsMessage))) {
+	case wantsMessage:
+		if id, wants := r.Word(), readWants(&r); r.Close() == nil {
+			f.serve(wants, func(excerpts []Excerpt) {
+				f.node.Send(from, appendExcerpts(wire.Word([]byte{excerptsMessage}, id), fitFrame(excerpts)))
+			})
+		}
+	case excerptsMessage:
+		if id, excerpts := r.Word(), readExcerpts(&r); r.Close() == nil {
 			f.answered(id, excerpts)
 		}
-	} else if wants := readWants(&r); r.Close() == nil {
-		f.serve(wants, func(excerpts []Excerpt) {
-			f.node.Send(from, appendExcerpts(wire.Word(wire.Bool(nil, false), id), fitFrame(excerpts)))
-		})
+	case watchMessage:
+		if shards := readShards(&r); r.Close() == nil {
+			f.watchedBy(from, shards)
+		}
+	case newsMessage:
+		if all := readNews(&r); r.Close() == nil {
+			f.Tail.hear(from, all)
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ type letterReader struct{ saved, got string }
 // read tries again, as a client does, until the stream ends well, is refused, or has failed too often.
 func (r *letterReader) read(t *testing.T, seed uint64, l ledgerOf, follow bool) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		hidden := func(_ topology.Epoch, records []byte) bool { return records[0] <= '9' }
+		shows := func(e Entry) (bool, error) { return e.Batch()[0] > '9', nil }
 		send := func(page []Entry, cursor string) error {
 			for _, e := range page {
 				r.got += strings.Trim(string(e.Batch()), "0123456789")
@@ -70,8 +70,8 @@ func (r *letterReader) read(t *testing.T, seed uint64, l ledgerOf, follow bool) 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for range 30 {
-			s := Stream{Source: source, Generation: l.lineage[len(l.lineage)-1], Follow: follow, Hidden: hidden, Send: send}
-			if s.Cursor, err = Resume(r.saved, l.lineage, 1); err == nil {
+			s := Stream{Source: source, Generation: l.lineage[len(l.lineage)-1], Follow: follow, Shows: shows, Send: send}
+			if s.Cursor, err = Resume(r.saved, Filter{}, l.lineage, 1); err == nil {
 				err = s.Run(ctx)
 			}
 			if errors.Is(err, context.DeadlineExceeded) && follow {

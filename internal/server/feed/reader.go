@@ -57,6 +57,8 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 		for i, st := range replicas {
 			if st != nil {
 				excerpts[i] = Read(st, r.node.Log(st.Shard), wants[i], maxExcerptBytes/max(sharers, 1))
+			} else if wants[i].Placed && excerpts[i].Horizon.Index > 0 {
+				excerpts[i] = placed(r.node.Log(wants[i].Shard), excerpts[i].Horizon)
 			}
 		}
 	})
@@ -64,6 +66,14 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 		return unanswered(len(wants), status.Node.String()+" is busy with other readers")
 	}
 	return excerpts
+}
+
+func placed(log shard.Log, horizon shard.Point) Excerpt {
+	at, err := log.Entries(horizon.Index, horizon.Index+1, 0)
+	if err != nil {
+		return Excerpt{Problem: err.Error()}
+	}
+	return Excerpt{Horizon: horizon, Place: PlaceOf(at[0])}
 }
 
 // ends answers the wants of an end, each with the horizon of an owner read.

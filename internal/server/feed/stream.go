@@ -1,35 +1,21 @@
 package feed
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/invariant"
-	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 const (
-	// pollEvery is how soon a stream that has caught up looks for more, and so the time that a reader has for
-	// each page. Nothing tells the node that small pages are piling up in the reader's buffers.
-	pollEvery = 250 * time.Millisecond
-	// beatEvery is the longest that a stream goes without a page, but for a slow round.
-	beatEvery = 500 * time.Millisecond
+	// pollEvery is how soon a shard is fetched again if that got no further, and how often a watch is renewed.
+	pollEvery = 50 * time.Millisecond
 	// stuckAfter is how long a shard may give no answer before the stream ends, so
 	// that its reader tries another node. It outlasts a failover.
 	stuckAfter = 3 * time.Second
-	// fullPage is the size of entries at which a page is sent. Their records then stay
-	// under the 4 MiB that gRPC clients accept by default, even as JSON.
-	fullPage = 128 << 10
-	// maxWithheldBytes is shared evenly by the shards. With 48, each may withhold dozens of elections.
-	// Beyond that its cursor moves on, so that no stream begins by reading much again.
-	maxWithheldBytes = 1 << 20
-	// entryOverhead is what an entry counts for beside its data, which may be empty.
-	entryOverhead = 48
 )
 
 // Source reaches the replicas. Any goroutine may call it.
@@ -47,50 +33,68 @@ type Entry struct {
 // Stream is one reader's pass over the feed.
 type Stream struct {
 	Source     Source
+	Tail       *Tail               // If set, a stream that follows gets each entry from it as that is released.
 	Generation topology.Generation // The cluster's.
 	Cursor     Cursor              // It moves as the stream runs.
+	// FromNow first moves the cursor past all that has been acknowledged. No page is sent until it has.
+	FromNow bool
 	// Follow never ends. Otherwise the stream ends once it has sent all that was
 	// acknowledged before it began.
 	Follow bool
+	// Linger is the least time between two pages, unless the second is full or the last.
+	Linger time.Duration
 	// EarlierEnd, if set, is what TellEnd gave in an earlier stream that this one carries on. Otherwise
 	// a reader who is slower than the bets, and must now and then begin again, would never reach an end.
 	EarlierEnd Cursor
-	// Hidden, if set, reports whether Send will show the reader nothing of a batch.
-	Hidden func(epoch topology.Epoch, records []byte) bool
-	// Send gets each page, and the cursor that follows it. The pages add up to a beginning of
-	// each shard's log, with the entries that hold no records. It must not keep the slice.
+	// Shows, if set, reports whether the reader is shown any of an entry's records, and only such entries go on a
+	// page. An error ends the stream just before that entry. If it is nil, the pages add up to a beginning of each log.
+	Shows func(Entry) (bool, error)
+	// Send gets each page, and the cursor that follows it. It must not keep the slice.
 	Send func(page []Entry, cursor string) error
 
-	shards    []progress
-	page      []Entry
-	pageBytes int
-	sentAt    time.Time
-	toldEnd   bool
+	shards        []progress    // Those that the filter reads.
+	wake          chan struct{} // Nil until the stream follows the Tail.
+	fetched       bool          // The present round has been to the Source.
+	page          []Entry
+	pageBytes     int
+	began, sentAt time.Time
+	toldEnd       bool
 }
 
 // progress is what a stream knows of one shard, beside the cursor.
 type progress struct {
 	id     topology.ShardID
+	slot   int
 	at     Place // The last entry that was read.
 	proven bool  // A replica has been found to hold the cursor's place.
-	// withheld is what lies between the cursor's place and at. It shows the reader nothing, and waits for an entry that does.
+	// What lies between the cursor's place and at shows the reader nothing, and waits for an entry that does.
 	withheld      []shard.Entry
 	withheldBytes int
 
-	end        shard.Point // Zero until the owner has said.
-	inherited  bool        // The end is an earlier stream's.
-	done       bool
+	end       shard.Point // Zero until the owner has said.
+	inherited bool        // The end is an earlier stream's.
+	done      bool
+
+	troubled   bool // Its last answer was a problem.
 	answeredAt time.Time
+	fetchAt    time.Time // It is fetched no sooner.
 }
 
-// Run sends pages until the end. An error that does not wrap ErrRefused is worth
-// another try at any node.
+// Run sends pages until the end. An error is worth another try at any node, unless it wraps ErrRefused or is from Shows.
 func (s *Stream) Run(ctx context.Context) error {
+	s.began = time.Now()
+	var read []topology.ShardID
 	for slot, id := range topology.Shards(s.Cursor.ShardsPerHome()) {
-		s.shards = append(s.shards, progress{id: id, at: s.Cursor.Places[slot]})
+		if s.Cursor.Filter.reads(id, s.Cursor.ShardsPerHome()) {
+			s.shards, read = append(s.shards, progress{id: id, slot: slot, at: s.Cursor.Places[slot]}), append(read, id)
+		}
 	}
 	if err := s.prepare(ctx); err != nil {
 		return err
+	}
+	if s.Follow && s.Tail != nil {
+		s.wake = make(chan struct{}, 1)
+		defer s.Tail.follow(read, s.wake)()
 	}
 	if err := s.askUntil(ctx, func(p *progress) bool { return p.done }, false, s.take); err != nil {
 		return err
@@ -105,11 +109,12 @@ func (s *Stream) Run(ctx context.Context) error {
 // then be good in neither generation, and its reader would hold parts of both.
 func (s *Stream) prepare(ctx context.Context) error {
 	crosses := s.Cursor.Generation != s.Generation
-	if crosses || !s.Follow {
+	if needsEnds := crosses || s.FromNow || !s.Follow; needsEnds {
 		if err := s.askUntil(ctx, (*progress).hasEnd, true, s.takeEnd); err != nil {
 			return err
 		}
 	}
+	s.FromNow = false
 	if !crosses {
 		return nil
 	}
@@ -120,7 +125,7 @@ func (s *Stream) prepare(ctx context.Context) error {
 			return s.refusal(&p)
 		}
 	}
-	dropEntries := func(int, Excerpt) (more bool, err error) { return true, nil }
+	dropEntries := func(*progress, Excerpt) (more bool, err error) { return true, nil }
 	if err := s.askUntil(ctx, func(p *progress) bool { return p.proven }, false, dropEntries); err != nil {
 		return err
 	}
@@ -129,63 +134,106 @@ func (s *Stream) prepare(ctx context.Context) error {
 }
 
 // handler takes one shard's answer, and reports whether to ask again at once.
-type handler func(slot int, x Excerpt) (more bool, err error)
+type handler func(*progress, Excerpt) (more bool, err error)
+
+// answer is one shard's part in a round.
+type answer struct {
+	*progress
+	Excerpt
+}
 
 // askUntil asks about each shard until it is settled: its owner for the end, or else a replica for entries.
 func (s *Stream) askUntil(ctx context.Context, settled func(*progress) bool, end bool, handle handler) error {
-	for slot := range s.shards {
-		s.shards[slot].answeredAt = time.Now()
+	var open []*progress
+	for i := range s.shards {
+		s.shards[i].answeredAt = time.Now()
+		open = append(open, &s.shards[i])
 	}
-	var nextRound time.Time
-	for ctx.Err() == nil {
-		var slots []int
-		var wants []Want
-		for slot := range s.shards {
-			if p := &s.shards[slot]; !settled(p) {
-				slots = append(slots, slot)
-				wants = append(wants, Want{Generation: s.Generation, Shard: p.id, After: p.at, Proven: p.proven, End: end})
-			}
-		}
-		if len(wants) == 0 {
+	timer, answers := time.NewTimer(pollEvery), make([]answer, 0, len(open))
+	for more := true; ctx.Err() == nil; clear(answers) {
+		if open = slices.DeleteFunc(open, settled); len(open) == 0 {
 			return nil
 		}
-		if err := pause.For(ctx, time.Until(nextRound)); err != nil {
-			return err
+		if !more && !s.rest(ctx, timer) {
+			break
 		}
-		nextRound = time.Now().Add(pollEvery)
-		if more, err := s.round(ctx, slots, wants, handle); err != nil {
+		var err error
+		answers = s.ask(ctx, answers[:0], open, end)
+		if more, err = s.round(answers, end, handle); err != nil {
 			return err
-		} else if more {
-			nextRound = time.Now()
 		}
 	}
 	return ctx.Err()
 }
 
-// round asks once, sends what it gets, and reports whether more is known to be there.
-// A shard that is stuck ends the stream only after the others have had their turn.
-func (s *Stream) round(ctx context.Context, slots []int, wants []Want, handle handler) (more bool, stuck error) {
-	excerpts := s.Source.Fetch(ctx, wants)
-	if i := slices.IndexFunc(excerpts, func(x Excerpt) bool { return x.Lost }); i >= 0 {
-		return false, s.refusal(&s.shards[slots[i]])
+// rest waits until another round is worth while, and reports false if ctx ends first.
+func (s *Stream) rest(ctx context.Context, timer *time.Timer) bool {
+	wake, wait := s.wake, pollEvery
+	if lingers := time.Until(s.sentAt.Add(s.Linger)); lingers > 0 {
+		wake, wait = nil, lingers
+	} else if beat := time.Until(s.pageDue()); beat > 0 {
+		wait = min(wait, beat)
 	}
-	for i, x := range excerpts {
-		p := &s.shards[slots[i]]
-		if x.Problem != "" {
-			if time.Since(p.answeredAt) > stuckAfter {
-				stuck = fmt.Errorf("cannot read shard %v: %s", p.id, x.Problem)
+	timer.Reset(wait)
+	select {
+	case <-wake:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// ask appends the Tail's answers, and fetches those that it lacks.
+func (s *Stream) ask(ctx context.Context, answers []answer, open []*progress, end bool) []answer {
+	var missed []*progress
+	var wants []Want
+	now := time.Now()
+	for _, p := range open {
+		want := Want{Generation: s.Generation, Shard: p.id, After: p.at, Proven: p.proven, End: end, Placed: s.FromNow}
+		if s.wake != nil {
+			if x, ok := s.Tail.answer(want, now); ok {
+				answers = append(answers, answer{p, x})
+				continue
+			}
+		}
+		if !now.Before(p.fetchAt) {
+			missed, wants, p.fetchAt = append(missed, p), append(wants, want), now.Add(pollEvery)
+		}
+	}
+	if s.fetched = len(wants) > 0; s.fetched {
+		for i, x := range s.Source.Fetch(ctx, wants) {
+			answers = append(answers, answer{missed[i], x})
+		}
+	}
+	return answers
+}
+
+// round sends what one asking has got, and reports whether more is known to be there.
+// A shard that is stuck ends the stream only after the others have had their turn.
+func (s *Stream) round(answers []answer, end bool, handle handler) (more bool, stuck error) {
+	if i := slices.IndexFunc(answers, func(a answer) bool { return a.Lost }); i >= 0 {
+		return false, s.refusal(answers[i].progress)
+	}
+	for _, a := range answers {
+		if a.troubled = a.Problem != ""; a.troubled {
+			if time.Since(a.answeredAt) > stuckAfter {
+				stuck = fmt.Errorf("cannot read shard %v: %s", a.id, a.Problem)
 			}
 			continue
 		}
-		p.proven = p.proven || !wants[i].End
-		hasMore, err := handle(slots[i], x)
+		a.proven = a.proven || !end
+		hasMore, err := handle(a.progress, a.Excerpt)
 		if err != nil {
 			return false, err
 		}
-		more, p.answeredAt = more || hasMore, time.Now()
+		if a.answeredAt = time.Now(); hasMore {
+			more, a.fetchAt = true, time.Time{}
+		}
 	}
-	if err := s.beat(); err != nil {
-		return false, err
+	if due := stuck != nil || time.Until(s.pageDue()) <= 0; due && !s.FromNow {
+		if err := s.flush(); err != nil {
+			return false, err
+		}
 	}
 	return more, stuck
 }
@@ -198,13 +246,15 @@ func (s *Stream) refusal(p *progress) error {
 func (p *progress) hasEnd() bool { return p.end.Index > 0 }
 
 // takeEnd prefers an earlier stream's end, unless a salvage may have given that up.
-func (s *Stream) takeEnd(slot int, x Excerpt) (more bool, err error) {
-	p := &s.shards[slot]
+func (s *Stream) takeEnd(p *progress, x Excerpt) (more bool, err error) {
 	p.end = x.Horizon
-	if len(s.EarlierEnd.Places) != len(s.shards) || s.EarlierEnd.Generation != s.Generation {
+	if s.FromNow {
+		s.Cursor.Places[p.slot], p.at, p.proven = x.Place, x.Place, true
+	}
+	if len(s.EarlierEnd.Places) != len(s.Cursor.Places) || s.EarlierEnd.Generation != s.Generation {
 		return true, nil
 	}
-	if earlier := s.EarlierEnd.Places[slot]; 0 < earlier.Index && earlier.Index <= p.end.Index {
+	if earlier := s.EarlierEnd.Places[p.slot]; 0 < earlier.Index && earlier.Index <= p.end.Index {
 		p.end, p.inherited = shard.Point{Index: earlier.Index, Epoch: earlier.Epoch}, true
 	}
 	return true, nil
@@ -216,75 +266,12 @@ func (s *Stream) TellEnd() string {
 		return ""
 	}
 	s.toldEnd = true
-	end := Cursor{Generation: s.Generation}
+	end := Cursor{Generation: s.Generation, Places: make([]Place, len(s.Cursor.Places))}
 	for _, p := range s.shards {
-		end.Places = append(end.Places, Place{Index: p.end.Index, Epoch: p.end.Epoch})
+		end.Places[p.slot] = Place{Index: p.end.Index, Epoch: p.end.Epoch}
 	}
 	return end.String()
 }
 
-// take moves past a shard's next entries.
-func (s *Stream) take(slot int, x Excerpt) (more bool, err error) {
-	p := &s.shards[slot]
-	reachedEnd := func() bool { return !s.Follow && p.at.Index >= p.end.Index }
-	if p.inherited && reachedEnd() {
-		x.Entries = nil // The cursor has been judged. If each stream sent more, each could be cut short again.
-	}
-	for _, e := range x.Entries {
-		if e.Index != p.at.Index+1 {
-			invariant.Fail("the feed got entry %d of %v after entry %d", e.Index, p.id, p.at.Index)
-		}
-		p.at = PlaceOf(e)
-		// A cursor of an earlier release may name any entry from before the chain, so a backup must hold them all.
-		if e.Chained() && !s.shows(e) && p.withhold(e, maxWithheldBytes/len(s.shards)) {
-			continue
-		}
-		if err := s.release(slot, e); err != nil {
-			return false, err
-		}
-	}
-	p.done = reachedEnd()
-	return p.at.Index < x.Horizon.Index, nil
-}
-
-func (s *Stream) shows(e shard.Entry) bool {
-	return len(e.Batch()) > 0 && (s.Hidden == nil || !s.Hidden(e.Epoch, e.Batch()))
-}
-
-// withhold reports whether there was room for e. It copies the data, which would keep a whole answer in memory.
-func (p *progress) withhold(e shard.Entry, room int) bool {
-	if p.withheldBytes += entryOverhead + len(e.Data); p.withheldBytes > room {
-		return false
-	}
-	p.withheld = append(p.withheld, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
-	return true
-}
-
-// release puts the entry that was last read on the page, after those that were withheld, and moves the cursor to it.
-func (s *Stream) release(slot int, last shard.Entry) error {
-	p := &s.shards[slot]
-	for _, e := range append(p.withheld, last) {
-		s.page = append(s.page, Entry{slot, e})
-		s.pageBytes += len(e.Data)
-	}
-	s.Cursor.Places[slot], p.withheld, p.withheldBytes = p.at, nil, 0
-	if s.pageBytes < fullPage {
-		return nil
-	}
-	return s.flush()
-}
-
-// beat sends a page if it has any entry, or the reader has waited long enough.
-func (s *Stream) beat() error {
-	if len(s.page) == 0 && time.Since(s.sentAt) < beatEvery {
-		return nil
-	}
-	return s.flush()
-}
-
-func (s *Stream) flush() error {
-	err := s.Send(s.page, s.Cursor.String())
-	clear(s.page)
-	s.page, s.pageBytes, s.sentAt = s.page[:0], 0, time.Now()
-	return err
-}
+// CaughtUp is for Send. It reports whether the present round needed nothing but the Tail.
+func (s *Stream) CaughtUp() bool { return !s.fetched }

@@ -4,23 +4,31 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
 const (
-	// feedRecordsPerSecond bounds what a node encodes for all of its readers together.
-	// Readers of old history would otherwise take a core or more from bets.
+	// feedRecordsPerSecond bounds what a node encodes for all of its readers that are catching up.
+	// They would otherwise take a core or more from bets.
 	feedRecordsPerSecond = 400_000
+	// tailRecordsPerSecond is the same for those that have caught up, so that they never wait behind the others.
+	tailRecordsPerSecond = 800_000
+	// plainLinger is for a request with none of the fields that came with pushing. Its reader was promised this long
+	// for each message, and nothing tells a node that small messages are piling up in a reader's buffers.
+	plainLinger = 250 * time.Millisecond
+	// needsTrailer tells an SDK that a failed_precondition says nothing against the cursor.
+	needsTrailer = "Homeward-Needs"
 	// feedBurst is more records than any page holds.
 	feedBurst = 32 << 10
 	// turnsPerToken is how many of one token's feeds may fetch at once. With two, one slow fetch does not stop the rest.
@@ -33,35 +41,57 @@ var (
 	noLedgerYet    = undecided(connect.CodeUnavailable, "this node's disk is empty, and it has yet to hear an owner: use another node", time.Second)
 
 	errFeedDoubted = errors.New("the token was revoked, or this node is out of touch and may have missed that: use another node")
+	errUnaskedKind = errors.New("have the reader look at each record's kind, set allKinds, and go on from the last cursor")
 )
 
 // feedService implements homeward.v1.FeedService and homeward.v1.BackupService.
 type feedService struct{ *Server }
 
 func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadFeedRequest], out *connect.ServerStream[pb.ReadFeedResponse]) error {
+	filter, err := feed.NewFilter(req.Msg.Prefix, req.Msg.Part, req.Msg.Parts)
+	if err != nil {
+		return invalid(err)
+	}
+	linger, err := lingerOf(req.Msg)
+	if err != nil {
+		return invalid(err)
+	}
 	reader := exchangeOf(ctx).account
 	if !reader.feeds.take(1, forFeeds) {
 		return tooManyFeeds.err()
 	}
 	defer reader.feeds.release(1)
-	var page recordPage
-	shards := topology.Shards(s.config.Shards)
-	stream := feed.Stream{Follow: req.Msg.Follow, Hidden: ledger.OnlyInternal}
+	page := newRecordPage(filter, req.Msg.AllKinds, s.config.Shards)
+	stream := &feed.Stream{
+		Tail: s.tail, Cursor: feed.Cursor{Filter: filter}, Shows: page.shows,
+		Follow: req.Msg.Follow, FromNow: req.Msg.FromNow && req.Msg.After == "", Linger: linger,
+	}
 	return s.run(ctx, reader.feedTurns, s.backend.Status().Plan, req.Msg, stream, func(entries []feed.Entry, cursor, end string) error {
-		page.reset()
-		for _, e := range entries {
-			if len(e.Batch()) == 0 {
-				continue
-			}
-			if err := page.addBatch(shards[e.Slot], e.Epoch, e.Batch()); err != nil {
-				return err
-			}
+		cost, err := page.fill(entries)
+		if err != nil {
+			return err
 		}
-		if err := reader.feedTurns.do(ctx, func() error { return s.feedLimiter.WaitN(ctx, len(page.records)) }); err != nil {
+		limiter := s.feedLimiter
+		if stream.CaughtUp() {
+			limiter = s.tailLimiter
+		}
+		if err := reader.feedTurns.pay(ctx, limiter, min(cost, feedBurst)); err != nil {
 			return err
 		}
 		return out.Send(&pb.ReadFeedResponse{Records: page.records, Shards: page.shards, Halts: page.halts, Cursor: cursor, End: end})
 	})
+}
+
+func lingerOf(req *pb.ReadFeedRequest) (time.Duration, error) {
+	if linger := req.Linger.AsDuration(); linger < 0 || linger > feed.MaxLinger {
+		return 0, fmt.Errorf("linger is %v: use 0 to %v", linger, feed.MaxLinger)
+	} else if req.Linger != nil {
+		return linger, nil
+	}
+	if knowsOfPushing := req.AllKinds || req.FromNow || req.Prefix != "" || req.Parts != 0; knowsOfPushing {
+		return 0, nil
+	}
+	return plainLinger, nil
 }
 
 func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLogRequest], out *connect.ServerStream[pb.ReadLogResponse]) error {
@@ -72,7 +102,7 @@ func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLo
 	}
 	defer reader.backups.release(1)
 	plan, told := s.backend.Status().Plan, false
-	return s.run(ctx, reader.backupTurns, plan, req.Msg, feed.Stream{}, func(entries []feed.Entry, cursor, end string) (err error) {
+	return s.run(ctx, reader.backupTurns, plan, req.Msg, new(feed.Stream), func(entries []feed.Entry, cursor, end string) (err error) {
 		page := &pb.ReadLogResponse{Entries: each(entries, encodeLogEntry), Cursor: cursor, End: end}
 		if !told {
 			page.Cluster, told = s.config.Cluster, true
@@ -94,12 +124,12 @@ type feedRequest interface {
 	GetEnd() string
 }
 
-func (s feedService) run(ctx context.Context, t turns, plan *generation.Plan, req feedRequest, stream feed.Stream, send func(page []feed.Entry, cursor, end string) error) (err error) {
+func (s feedService) run(ctx context.Context, t turns, plan *generation.Plan, req feedRequest, stream *feed.Stream, send func(page []feed.Entry, cursor, end string) error) (err error) {
 	if plan == nil {
 		return noLedgerYet.err()
 	}
 	lineage := each(plan.Lineage(), func(s generation.Summary) topology.Generation { return s.Generation })
-	if stream.Cursor, err = feed.Resume(req.GetAfter(), lineage, s.config.Shards); err != nil {
+	if stream.Cursor, err = feed.Resume(req.GetAfter(), stream.Cursor.Filter, lineage, s.config.Shards); err != nil {
 		return feedError(err)
 	}
 	if req.GetEnd() != "" {
@@ -129,6 +159,8 @@ func (s feedService) run(ctx context.Context, t turns, plan *generation.Plan, re
 // nothing, and goes on by the tokens that it knows, as it does for local reads.
 func (x *exchange) whileTokenHolds(ctx context.Context, send func([]feed.Entry, string) error) func([]feed.Entry, string) error {
 	s, renewed := x.server, false
+	renew := func() error { return s.backend.RenewTokens(s.stopping) }
+	first := s.feedRenewals.join(renew) // It runs beside the first fetch.
 	holds := func() bool {
 		if renewed && x.holds() {
 			return true
@@ -137,7 +169,10 @@ func (x *exchange) whileTokenHolds(ctx context.Context, send func([]feed.Entry, 
 			revoked, _ := x.judgeAgain()
 			return !revoked
 		}
-		renewed = x.holds() && s.feedRenewals.await(ctx, func() error { return s.backend.RenewTokens(s.stopping) }) == nil
+		if !x.holds() {
+			return false
+		}
+		renewed = first.wait(ctx) == nil || s.feedRenewals.join(renew).wait(ctx) == nil
 		return renewed && x.holds()
 	}
 	return func(page []feed.Entry, cursor string) error {
@@ -161,8 +196,9 @@ type renewal struct {
 	err  error
 }
 
-func (rs *renewals) await(ctx context.Context, renew func() error) error {
+func (rs *renewals) join(renew func() error) *renewal {
 	rs.mu.Lock()
+	defer rs.mu.Unlock()
 	if rs.next == nil {
 		rs.next = &renewal{done: make(chan struct{})}
 	}
@@ -170,8 +206,10 @@ func (rs *renewals) await(ctx context.Context, renew func() error) error {
 		rs.running = true
 		go rs.run(renew)
 	}
-	r := rs.next
-	rs.mu.Unlock()
+	return rs.next
+}
+
+func (r *renewal) wait(ctx context.Context) error {
 	select {
 	case <-r.done:
 		return r.err
@@ -209,6 +247,14 @@ func (t turns) do(ctx context.Context, work func() error) error {
 	return work()
 }
 
+// pay takes a turn only if it must wait, so that a reader which has caught up does not queue behind fetches.
+func (t turns) pay(ctx context.Context, limiter *rate.Limiter, records int) error {
+	if records == 0 || limiter.AllowN(time.Now(), records) {
+		return nil
+	}
+	return t.do(ctx, func() error { return limiter.WaitN(ctx, records) })
+}
+
 // fairSource fetches in a token's turn. A fetch keeps its turn until it has ended, even if its reader
 // leaves, because other nodes go on with it. Otherwise hanging up would be a way to ask for more.
 type fairSource struct {
@@ -233,8 +279,12 @@ func feedError(err error) error {
 		return nil
 	case errors.Is(err, feed.ErrMalformed):
 		return invalid(err)
-	case errors.Is(err, feed.ErrRefused):
+	case errors.Is(err, feed.ErrRefused), errors.Is(err, feed.ErrOtherFilter):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
+	case errors.Is(err, errUnaskedKind):
+		refusal := connect.NewError(connect.CodeFailedPrecondition, err)
+		refusal.Meta().Set(needsTrailer, "allKinds")
+		return refusal
 	}
 	return undecided(connect.CodeUnavailable, err.Error(), 0).err()
 }

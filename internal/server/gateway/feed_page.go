@@ -1,37 +1,86 @@
 package gateway
 
 import (
+	"fmt"
+
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
+
+// skipsPerRecord is about how many records can be decoded and passed over for the cost of sending one.
+const skipsPerRecord = 8
 
 // recordPage is what one message of the feed shows of some batches. It reuses its records' messages for every page.
 type recordPage struct {
+	filter   feed.Filter
+	allKinds bool
+	ids      []topology.ShardID // By slot,
+	names    []string           // as are these.
+
 	messages []*recordMessage
 	records  []*pb.Record
 	shards   []string // Of each of the records.
 	halts    []*pb.HaltRecord
+	skipped  int // Records that were passed over, and have yet to be paid for.
 }
 
-func (p *recordPage) reset() { p.records, p.shards, p.halts = p.records[:0], p.shards[:0], nil }
+func newRecordPage(filter feed.Filter, allKinds bool, shardsPerHome int) *recordPage {
+	ids := topology.Shards(shardsPerHome)
+	return &recordPage{filter: filter, allKinds: allKinds, ids: ids, names: each(ids, topology.ShardID.String)}
+}
 
-func (p *recordPage) addBatch(shard topology.ShardID, epoch topology.Epoch, batch []byte) error {
-	name := shard.String()
-	return ledger.Scan(epoch, batch, func(r *ledger.Record) {
+// passes reports whether the reader is shown a record. A halt covers every market of its shard, so it passes any filter.
+func (p *recordPage) passes(r *ledger.Record, slot int) bool {
+	return !r.IsHidden() && (r.IsOfHalt() || p.filter.Shows(r.Market, p.ids[slot], len(p.ids)/2))
+}
+
+// shows implements feed.Stream.Shows.
+func (p *recordPage) shows(e feed.Entry) (shows bool, err error) {
+	for r, err := range ledger.Records(e.Epoch, e.Batch()) {
 		switch {
-		case r.IsHidden():
-		case r.IsOfHalt():
-			p.halts = append(p.halts, &pb.HaltRecord{
-				Shard: name, Halt: r.RequestID, Resume: r.Kind() == ledger.KindResume, AfterRecords: uint32(len(p.records)),
-				Epoch: uint64(r.Epoch), DecidedAt: encodeTime(r.DecidedAt), AskedBy: r.AskedBy, Leap: r.Leap,
-			})
+		case err != nil:
+			return false, err
+		case !p.passes(r, e.Slot):
+			p.skipped++
+		case p.allKinds:
+			return true, nil
+		case r.Kind() > ledger.KindResume:
+			return false, fmt.Errorf("record %d of %s is a %v: %w", r.Position, r.Market, pb.RecordKind(r.Kind()), errUnaskedKind)
 		default:
-			if len(p.records) == len(p.messages) {
-				p.messages = append(p.messages, new(recordMessage))
-			}
-			p.records = append(p.records, p.messages[len(p.records)].encode(r))
-			p.shards = append(p.shards, name)
+			shows = true
 		}
-	})
+	}
+	return shows, nil
+}
+
+// fill makes the page of some entries, and returns its cost, in records.
+func (p *recordPage) fill(entries []feed.Entry) (cost int, err error) {
+	p.records, p.shards, p.halts = p.records[:0], p.shards[:0], nil
+	for _, e := range entries {
+		if err := ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { p.add(r, e.Slot) }); err != nil {
+			return 0, err
+		}
+	}
+	cost, p.skipped = len(p.records)+p.skipped/skipsPerRecord, 0
+	return cost, nil
+}
+
+func (p *recordPage) add(r *ledger.Record, slot int) {
+	switch {
+	case !p.passes(r, slot):
+		p.skipped++
+	case r.IsOfHalt():
+		p.halts = append(p.halts, &pb.HaltRecord{
+			Shard: p.names[slot], Halt: r.RequestID, Resume: r.Kind() == ledger.KindResume, AfterRecords: uint32(len(p.records)),
+			Epoch: uint64(r.Epoch), DecidedAt: encodeTime(r.DecidedAt), AskedBy: r.AskedBy, Leap: r.Leap,
+		})
+	default:
+		if len(p.records) == len(p.messages) {
+			p.messages = append(p.messages, new(recordMessage))
+		}
+		p.records = append(p.records, p.messages[len(p.records)].encode(r))
+		p.shards = append(p.shards, p.names[slot])
+	}
 }

@@ -192,10 +192,10 @@ func TestReadersShareARenewalButNoneThatBeganBeforeTheyAsked(t *testing.T) {
 		var begun, served atomic.Int32
 		finish := make(chan error)
 		ask := func() {
-			_ = rs.await(t.Context(), func() error {
+			_ = rs.join(func() error {
 				begun.Add(1)
 				return <-finish
-			})
+			}).wait(t.Context())
 			served.Add(1)
 		}
 		go ask()

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
 func TestNoClientCanNameAMarketOfTheClustersOwn(t *testing.T) {
@@ -58,8 +59,9 @@ func TestTheFeedShowsEachHaltInItsPlaceAndNoMark(t *testing.T) {
 	} {
 		draft.Decide(&req, 1)
 	}
-	var page recordPage
-	must(t, page.addBatch(id, 1, draft.Seal(nil)))
+	page := newRecordPage(feed.Filter{}, false, 24)
+	_, err = page.fill([]feed.Entry{{Slot: id.Number(), Entry: shard.Link(shard.Root, 1, draft.Seal(nil))}})
+	must(t, err)
 	if len(page.records) != 2 || !slices.Equal(page.shards, []string{"north/3", "north/3"}) || len(page.halts) != 2 {
 		t.Fatalf("it has %v of the shards %v, and %v", page.records, page.shards, page.halts)
 	}

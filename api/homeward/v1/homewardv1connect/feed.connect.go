@@ -47,10 +47,11 @@ type FeedServiceClient interface {
 	// come in order of position, with no gap or repeat. Different markets have no
 	// order among themselves.
 	//
-	// A message comes about twice a second even if there are no records. After three
+	// A message comes at least twice a second even if there are no records. After three
 	// seconds of silence, or the error unavailable or resource_exhausted, call again
 	// at any node with the last cursor. failed_precondition is final: the cursor is
-	// another ledger's, or it names records that a salvage or a restore gave up.
+	// another ledger's or another filter's, or it names records that a salvage or a
+	// restore gave up, or the next records need all_kinds.
 	ReadFeed(context.Context, *connect.Request[v1.ReadFeedRequest]) (*connect.ServerStreamForClient[v1.ReadFeedResponse], error)
 }
 
@@ -90,10 +91,11 @@ type FeedServiceHandler interface {
 	// come in order of position, with no gap or repeat. Different markets have no
 	// order among themselves.
 	//
-	// A message comes about twice a second even if there are no records. After three
+	// A message comes at least twice a second even if there are no records. After three
 	// seconds of silence, or the error unavailable or resource_exhausted, call again
 	// at any node with the last cursor. failed_precondition is final: the cursor is
-	// another ledger's, or it names records that a salvage or a restore gave up.
+	// another ledger's or another filter's, or it names records that a salvage or a
+	// restore gave up, or the next records need all_kinds.
 	ReadFeed(context.Context, *connect.Request[v1.ReadFeedRequest], *connect.ServerStream[v1.ReadFeedResponse]) error
 }
 
