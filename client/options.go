@@ -35,6 +35,9 @@ type Options struct {
 	// batches, and CPU is short.
 	Linger time.Duration
 
+	// MaxBatch is the most requests in one message of a stream. Default 1,024, which is also the limit.
+	MaxBatch int
+
 	// HedgeAfter is how long a region may be silent before the other is tried
 	// too. It should be well above the round trip to any node. Default 120 ms.
 	// A bet whose shard is answering, but late, waits longer, unless only the other region is ready.
@@ -60,6 +63,10 @@ func (o Options) withDefaults() (Options, error) {
 	o.HedgeAfter = cmp.Or(o.HedgeAfter, 120*time.Millisecond)
 	o.Patience = cmp.Or(o.Patience, 30*time.Second)
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, 1_000_000)
+	o.MaxBatch = cmp.Or(o.MaxBatch, maxBatch)
+	if o.MaxBatch < 0 || o.MaxBatch > maxBatch {
+		return o, fmt.Errorf("MaxBatch is %d: use 1 to %d, or leave it zero for the default", o.MaxBatch, maxBatch)
+	}
 	if o.Dial == nil {
 		o.Dial = dialTCP
 	}
