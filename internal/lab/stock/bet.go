@@ -46,7 +46,8 @@ type jsonAnswer struct {
 	DurableIn []string `json:"durableIn"`
 }
 
-func marshal(request proto.Message) ([]byte, error) {
+// EncodeJSON returns the body of a request.
+func EncodeJSON(request proto.Message) ([]byte, error) {
 	m, isBet := request.(*v1.PlaceBetRequest)
 	if !isBet {
 		return protojson.Marshal(request)

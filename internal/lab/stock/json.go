@@ -55,7 +55,7 @@ func newJSONStub(cluster client.Cluster, url string, transport *http.Transport) 
 
 // Invoke implements Stub.
 func (s jsonStub) Invoke(ctx context.Context, procedure string, request, response proto.Message) error {
-	body, err := marshal(request)
+	body, err := EncodeJSON(request)
 	if err != nil {
 		return err
 	}
@@ -69,6 +69,11 @@ func (s jsonStub) Invoke(ctx context.Context, procedure string, request, respons
 	if err != nil {
 		return err
 	}
+	return DecodeJSON(status, body, response)
+}
+
+// DecodeJSON reads an answer. An error that the node sent is a *connect.Error.
+func DecodeJSON(status int, body []byte, response proto.Message) error {
 	if status == http.StatusOK {
 		return unmarshal(body, response)
 	}
@@ -77,7 +82,7 @@ func (s jsonStub) Invoke(ctx context.Context, procedure string, request, respons
 		Message string
 	}
 	if json.Unmarshal(body, &refusal) != nil || refusal.Code == 0 {
-		return fmt.Errorf("%s answered %d", s.url, status) // Perhaps from a proxy.
+		return fmt.Errorf("the answer was %d, with no code", status) // Perhaps from a proxy.
 	}
 	return connect.NewError(refusal.Code, errors.New(refusal.Message))
 }
