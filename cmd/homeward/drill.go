@@ -20,6 +20,7 @@ type drillFlags struct {
 	markets, cores          int
 	trace, faults, protocol string
 	report, outcomes        string
+	profiles                string
 	strict                  bool
 }
 
@@ -47,7 +48,8 @@ print a verdict that names every limit on time that was missed.
 The drill exits 1, and keeps its data, for a wrong answer, a wait of over 10 s while a safe
 majority existed, or a node that exited by itself or never caught up. With --strict it also
 does so if p99.9 of the steady bets is over 400 ms, or if after a fault the markets that did
-not move have a p99 of 250 ms. At --scale 1 it needs a large machine.
+not move have a p99 of 250 ms, or if big-day misses one of its own limits.
+At --scale 1 it needs a large machine.
 
 Scenarios:`)
 	for _, kind := range drill.Kinds {
@@ -60,17 +62,18 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.Float64Var(&f.plan.Scale, "scale", 1, "multiply a scenario's rates, accounts and markets by this")
-	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json or json-http1 for one call per bet from net/http")
+	flags.StringVar(&f.protocol, "protocol", string(load.Stream), protocolUsage)
 	flags.StringVar(&f.report, "report", "", "also write the figures to this `file`, as JSON")
 	flags.StringVar(&f.outcomes, "outcomes", "", "write how each row of the load ended to this `file`, a line for each")
+	flags.StringVar(&f.profiles, "profiles", "", "write CPU profiles of each node and of the load, up to the first fault, to this `folder`")
 	// --strict gains a verdict on the tail, and not only on answers and the 10 s. It changes nothing in the run, so no gain was
 	// measured. It is off because on a small or busy machine it would time the machine. Turn it on on a quiet one, as before a
 	// release (journal/checks-that-can-fail.md).
-	flags.BoolVar(&f.strict, "strict", false, "also exit 1 for missing the 400 ms or the 250 ms")
+	flags.BoolVar(&f.strict, "strict", false, "also exit 1 for missing the 400 ms, the 250 ms or a limit of big-day")
 	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of a scenario")
 	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`")
 
-	flags.DurationVar(&f.plan.Duration, "duration", 0, "how long the load lasts (default 1m, or 45s with one fault)")
+	flags.DurationVar(&f.plan.Duration, "duration", 0, "how long the load lasts (default 1m, 45s with one fault, or 2m for big-day)")
 	flags.Float64Var(&f.rate, "rate", 60_000, "bets a second, the hot market's included")
 	flags.Float64Var(&f.hotRate, "hot-rate", 25_000, "bets a second on the hot market; unless set, at most 5/12 of --rate")
 	flags.IntVar(&f.markets, "markets", 200_000, "how many markets there are, half in each home")
@@ -111,6 +114,7 @@ func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
 		Cores:    f.cores,
 		Strict:   f.strict,
 		Outcomes: f.outcomes,
+		Profiles: f.profiles,
 		Out:      out,
 	})
 	if err != nil {

@@ -17,7 +17,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 )
 
-const notAfterUsage = "give every bet a notAfter that is this long after it is due, such as 5s"
+const (
+	notAfterUsage = "give every bet a notAfter that is this long after it is due, such as 5s"
+	protocolUsage = "stream, or one call per bet: grpc or json from a lean client, json-stock or json-http1 from net/http"
+)
 
 type loadFlags struct {
 	options                             load.Options
@@ -94,7 +97,7 @@ func (f *loadFlags) addRunFlags(cmd *cobra.Command) {
 	flags.DurationVar(&o.Storm.At, "storm-at", 0, "when the storm begins")
 	flags.DurationVar(&o.Storm.For, "storm-for", 10*time.Second, "how long the storm lasts")
 	flags.StringVar(&o.Storm.Via, "storm-via", "", "the `region` that the storm tries first (default either)")
-	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json or json-http1 for one call per bet from net/http")
+	flags.StringVar(&f.protocol, "protocol", string(load.Stream), protocolUsage)
 	// --no-resend keeps the offered load at its rate, with no retries of refused requests on top. Its gain was not measured, and it
 	// has no journal entry. It is off because those requests then get no answer. Turn it on to see how an overload is shed.
 	flags.BoolVar(&o.NoResend, "no-resend", false, "leave refused requests unanswered, for an overload test")

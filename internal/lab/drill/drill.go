@@ -29,8 +29,9 @@ type Options struct {
 	Scenario Scenario
 	Protocol load.Protocol
 	Cores    int       // If set, the nodes share this many until the load is over.
-	Strict   bool      // Missing the 400 ms or the 250 ms fails the drill too.
+	Strict   bool      // Missing a limit of under 10 s fails the drill too.
 	Outcomes string    // If set, this file gets a line for each row of the load.
+	Profiles string    // If set, this folder gets a CPU profile of each node and of the load.
 	Out      io.Writer // Gets live progress.
 }
 

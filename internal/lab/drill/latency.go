@@ -24,19 +24,15 @@ type histogram struct{ counts *hdrhistogram.Histogram }
 
 func newCounts() *hdrhistogram.Histogram { return hdrhistogram.New(8, longest.Microseconds(), 3) }
 
-// merge returns a histogram of everything in the parts.
-func merge(parts []histogram) *histogram {
-	sum := new(histogram)
-	for _, part := range parts {
-		if part.counts == nil {
-			continue
-		}
-		if sum.counts == nil {
-			sum.counts = newCounts()
-		}
-		sum.counts.Merge(part.counts)
+// merge adds everything that is in another histogram.
+func (h *histogram) merge(other histogram) {
+	if other.counts == nil {
+		return
 	}
-	return sum
+	if h.counts == nil {
+		h.counts = newCounts()
+	}
+	h.counts.Merge(other.counts)
 }
 
 func (h *histogram) add(d time.Duration) {

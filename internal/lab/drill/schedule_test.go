@@ -129,6 +129,9 @@ func TestEveryBuiltinScenarioFitsItsCluster(t *testing.T) {
 		if kind.Name == "rolling-upgrade" {
 			plan.From = "homeward-old"
 		}
+		if kind.Name == bigDayName {
+			plan.Rate = nil
+		}
 		s, err := Builtin(kind.Name, plan)
 		if err != nil {
 			t.Fatal(err)

@@ -11,6 +11,9 @@ func (r *Report) Print(out io.Writer) {
 		r.Audit.Print(out)
 	}
 	r.printLatency(out)
+	if r.Day != nil {
+		r.Day.print(out)
+	}
 	r.printFaults(out)
 	fmt.Fprintln(out)
 	row := func(name, format string, args ...any) {
@@ -49,6 +52,10 @@ func (r *Report) Print(out io.Writer) {
 	}
 	row("Cost", "%.1f CPU seconds (%s per million bets), %.0f MB in the largest node, %s bytes a bet on each copy's disk",
 		r.ServerCPU, figure("%.1f", r.CPUPerMillion, 1), r.MaxRSS, figure("%.0f", r.DiskBytesPerBet, 1))
+	if o := r.Overhead; o != nil {
+		row("Overhead", "%s", o.cost(r.ServerCPU))
+		row("", "%s", o.punctuality())
+	}
 	for _, missed := range r.Missed {
 		row("MISSED", "%s", missed)
 	}
@@ -60,8 +67,16 @@ func (r *Report) Print(out io.Writer) {
 	}
 }
 
+func printLatencyHeading(out io.Writer, title string) {
+	fmt.Fprintf(out, "\n%-38s %10s %8s %8s %8s %8s\n", title, "count", "p50", "p99", "p99.9", "max")
+}
+
+func (l *Latency) print(out io.Writer, name string) {
+	fmt.Fprintf(out, "  %-36s %10d %8.1f %8.1f %8.1f %8.1f\n", name, l.Count, l.P50, l.P99, l.P999, l.Max)
+}
+
 func (r *Report) printLatency(out io.Writer) {
-	fmt.Fprintf(out, "\n%-38s %10s %8s %8s %8s %8s\n", "Latency in ms", "count", "p50", "p99", "p99.9", "max")
+	printLatencyHeading(out, "Latency in ms")
 	for _, class := range []struct {
 		name string
 		*Latency
@@ -76,7 +91,7 @@ func (r *Report) printLatency(out io.Writer) {
 		{"the load's own lateness, included", r.Lateness},
 	} {
 		if l := class.Latency; l != nil {
-			fmt.Fprintf(out, "  %-36s %10d %8.1f %8.1f %8.1f %8.1f\n", class.name, l.Count, l.P50, l.P99, l.P999, l.Max)
+			l.print(out, class.name)
 		}
 	}
 	if r.Worst10sP999 != nil {

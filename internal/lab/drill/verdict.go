@@ -44,6 +44,11 @@ func (r *Report) misses() (misses []miss) {
 	if r.HaltMS != nil && *r.HaltMS > milliseconds(r.haltTarget) {
 		misses = append(misses, miss{fmt.Sprintf("%v: the halt was acknowledged after %.0f ms", r.haltTarget, *r.HaltMS), r.Strict})
 	}
+	if r.Day != nil {
+		for _, text := range r.Day.misses(r.Faults) {
+			misses = append(misses, miss{text, r.Strict})
+		}
+	}
 	return misses
 }
 

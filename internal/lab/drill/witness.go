@@ -47,19 +47,7 @@ func (r *run) countWitnessMessages(ctx context.Context, before float64) {
 
 // scrape returns the value of a metric that has no labels.
 func scrape(ctx context.Context, web *http.Client, url, metric string) (float64, error) {
-	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
-	if err != nil {
-		return 0, err
-	}
-	request.Close = true
-	response, err := web.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
+	text, err := get(ctx, web, url+"/metrics", scrapeTimeout)
 	if err != nil {
 		return 0, err
 	}
@@ -69,4 +57,24 @@ func scrape(ctx context.Context, web *http.Client, url, metric string) (float64,
 		}
 	}
 	return 0, fmt.Errorf("there is no %s", metric)
+}
+
+// get returns one of a node's pages.
+func get(ctx context.Context, web *http.Client, url string, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = true
+	response, err := web.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s says %s", url, response.Status)
+	}
+	return io.ReadAll(response.Body)
 }

@@ -71,8 +71,7 @@ func (c closeAll) rates() (writes, reads float64) { return 1, 0 }
 func (c closeAll) rows(part, parts int) iter.Seq[row] {
 	return func(yield func(row) bool) {
 		for rank := part; rank < c.Markets; rank += parts {
-			market := string(c.appendMarket(nil, rank))
-			if !yield(row{Key: history.Key{Market: market, RequestID: "close"}, op: history.Close, via: history.SiteOf(market)}) {
+			if !yield(closeOf(string(c.appendMarket(nil, rank)), 0)) {
 				return
 			}
 		}

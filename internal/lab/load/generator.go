@@ -15,6 +15,7 @@ import (
 type generator struct {
 	*Workload
 	random    *rand.Rand
+	idBits    func() uint64 // Unlike random, it differs from run to run.
 	zipf      zipf
 	reads     int
 	suspended string // The market that the next flip reopens.
@@ -22,12 +23,11 @@ type generator struct {
 }
 
 func newGenerator(w Workload, part int) *generator {
-	return &generator{Workload: &w, random: rand.New(rand.NewPCG(w.Seed, uint64(part))), zipf: newZipf(w.Markets - 1)}
+	return &generator{Workload: &w, random: rand.New(rand.NewPCG(w.Seed, uint64(part))), idBits: rand.Uint64, zipf: newZipf(w.Markets - 1)}
 }
 
-// appendBet appends a bet, and whatever races with it.
-func (g *generator) appendBet(rows []row, due time.Duration) []row {
-	r := row{Key: g.key(g.rank()), due: due, op: history.Place, bet: history.Bet{
+func (g *generator) bet(key history.Key, due time.Duration) row {
+	r := row{Key: key, due: due, op: history.Place, bet: history.Bet{
 		Selection: 1 + g.random.Uint32N(selections),
 		Side:      history.Back + history.Side(g.random.Uint32N(2)),
 		Price:     101 + g.random.Uint32N(2000),
@@ -39,6 +39,12 @@ func (g *generator) appendBet(rows []row, due time.Duration) []row {
 	} else if g.NotAfter > 0 {
 		r.notAfter = due + g.NotAfter
 	}
+	return r
+}
+
+// appendBet appends a bet, and whatever races with it.
+func (g *generator) appendBet(rows []row, due time.Duration) []row {
+	r := g.bet(g.key(g.appendMarket(g.text[:0], g.rank())), due)
 	rows = append(rows, r)
 	if g.random.Float64() < g.Conflicts {
 		r.bet.Stake++
@@ -57,9 +63,8 @@ func (g *generator) timeToDeadline() time.Duration {
 	return time.Duration(float64(time.Second) * math.Pow(10, -4*g.random.Float64()))
 }
 
-func (g *generator) read(due time.Duration) row {
+func (g *generator) read(market string, due time.Duration) row {
 	g.reads++
-	market := g.market(g.rank())
 	return row{Key: history.Key{Market: market}, due: due, op: readOp(g.reads), via: g.via(market)}
 }
 
@@ -72,7 +77,7 @@ func (g *generator) flip(due time.Duration) row {
 		market, op = g.market(g.zipf.rank(g.random.Float64())), history.Suspend
 		g.suspended = market
 	}
-	return row{Key: history.Key{Market: market, RequestID: string(appendRequestID(nil))}, due: due, op: op, via: g.via(market)}
+	return row{Key: history.Key{Market: market, RequestID: string(appendRequestID(nil, g.idBits))}, due: due, op: op, via: g.via(market)}
 }
 
 func (g *generator) rank() int {
@@ -95,23 +100,22 @@ func (g *generator) market(rank int) string {
 	return string(g.text)
 }
 
-// key draws an account and a request id. The three strings share one allocation.
-func (g *generator) key(rank int) history.Key {
-	b := g.appendMarket(g.text[:0], rank)
-	account := len(b)
-	b = strconv.AppendInt(append(b, 'a'), int64(g.random.IntN(g.Accounts)), 10)
+// key draws an account and a request id for a market, whose name it appends to. The three strings share one allocation.
+func (g *generator) key(market []byte) history.Key {
+	account := len(market)
+	b := strconv.AppendInt(append(market, 'a'), int64(g.random.IntN(g.Accounts)), 10)
 	id := len(b)
-	g.text = appendRequestID(b)
+	g.text = appendRequestID(b, g.idBits)
 	s := string(g.text)
 	return history.Key{Market: s[:account], Account: s[account:id], RequestID: s[id:]}
 }
 
 // appendRequestID appends 128 random bits as 22 characters. Unlike the SDK's ids
 // they have no order, which is the hardest case for an index.
-func appendRequestID(b []byte) []byte {
+func appendRequestID(b []byte, draw func() uint64) []byte {
 	var bits [16]byte
-	binary.LittleEndian.PutUint64(bits[:8], rand.Uint64())
-	binary.LittleEndian.PutUint64(bits[8:], rand.Uint64())
+	binary.LittleEndian.PutUint64(bits[:8], draw())
+	binary.LittleEndian.PutUint64(bits[8:], draw())
 	return base64.RawURLEncoding.AppendEncode(b, bits[:])
 }
 

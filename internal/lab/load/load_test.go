@@ -95,7 +95,7 @@ func run(t *testing.T, l *Load) (*history.History, Progress) {
 
 func small() Workload { return Peak(200 * time.Millisecond).Scaled(0.01) }
 
-func countRows(s Source) map[history.Op]int {
+func countRows(s oneLane) map[history.Op]int {
 	ops := map[history.Op]int{}
 	for r := range s.rows(0, 1) {
 		ops[r.op]++
@@ -104,7 +104,7 @@ func countRows(s Source) map[history.Op]int {
 }
 
 func TestEveryRowEndsInOneEntry(t *testing.T) {
-	for _, protocol := range []Protocol{Stream, JSON, JSONOverHTTP1} {
+	for _, protocol := range []Protocol{Stream, GRPC, JSON, StockJSON, JSONOverHTTP1} {
 		w := small()
 		w.Reads, w.Suspensions, w.Resolves, w.Conflicts = 200, 20, 0.1, 0.1
 		storm := Storm{Rate: 1000, At: 100 * time.Millisecond, For: 200 * time.Millisecond, Via: "south"}
@@ -234,7 +234,7 @@ func TestAnInterruptedLoadKeepsWhatItSent(t *testing.T) {
 
 // The audit judges a bet by the deadline in its entry, so that must be the one which the cluster got.
 func TestADeadlineReachesTheClusterAndTheHistoryAlike(t *testing.T) {
-	for _, protocol := range []Protocol{Stream, JSON} {
+	for _, protocol := range []Protocol{Stream, GRPC, JSON, StockJSON} {
 		var got sync.Map
 		w := small()
 		w.Deadlines = 0.5

@@ -34,6 +34,9 @@ func CreateMarkets(ctx context.Context, o Options) error {
 			markets := make([]*client.Market, len(ids))
 			for i, id := range ids {
 				markets[i] = &client.Market{Id: id, Selections: selections}
+				if day, ok := o.Source.(*BigDay); ok && slices.Contains(day.hot, id) {
+					markets[i].MaxLiability = hotCap
+				}
 			}
 			return c.CreateMarkets(ctx, markets...)
 		})

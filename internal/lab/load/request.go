@@ -50,7 +50,7 @@ func (r *request) enter(e *history.Entry) {
 
 func (r *request) entry(result client.Result) history.Entry {
 	e := history.Entry{
-		Op: r.op, Key: r.Key, Bet: r.bet, MarketVersion: r.change.version(), Row: r.number, Via: r.via, Retry: r.retry,
+		Op: r.op, Key: r.Key, Bet: r.bet, MarketVersion: r.marketVersion(), Row: r.number, Via: r.via, Retry: r.retry,
 		Due: r.due, Sent: time.Duration(r.sent.Load()), Answered: r.sender.history.Now(),
 		Result: resultOf(result.Err), From: history.SiteOf(result.Region),
 	}
@@ -71,6 +71,9 @@ func (r *request) entry(result client.Result) history.Entry {
 	}
 	return e
 }
+
+// marketVersion returns the version that a bet or a change of status names, or zero.
+func (r *request) marketVersion() uint64 { return max(r.version, r.change.version()) }
 
 // deadline returns a bet's notAfter, or the zero time if it has none.
 func (r *request) deadline() time.Time {
@@ -96,14 +99,14 @@ func resultOf(err error) history.Result {
 
 var statuses = [...]client.MarketStatus{history.Suspend: client.Suspended, history.Reopen: client.Open, history.Close: client.Closed}
 
-// request takes the version that a change of status names, and a bet's deadline.
+// request takes the version that the request names, and a bet's deadline.
 func (r *row) request(marketVersion uint64, notAfter time.Time) client.Request {
 	switch r.op {
 	case history.Place:
 		return client.Bet{
 			Market: r.Market, Account: r.Account, RequestID: r.RequestID,
 			Selection: r.bet.Selection, Side: client.Side(r.bet.Side), Price: r.bet.Price, Stake: r.bet.Stake,
-			NotAfter: notAfter,
+			MarketVersion: marketVersion, NotAfter: notAfter,
 		}
 	case history.Resolve:
 		return client.Resolve{Market: r.Market, Account: r.Account, RequestID: r.RequestID}

@@ -7,22 +7,20 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
-
-// minWait makes rows that are due close together leave together, in one batch.
-// It is the most that a row is held back on purpose, and counts as its latency.
-const minWait = 500 * time.Microsecond
 
 // sender sends one part of a load through a client of its own, so that senders
 // share nothing but the history.
 type sender struct {
 	client      caller
+	rows        schedule
 	part, parts int
+	pace        pacer
 	meter       meter
 	changes     changes
-	open        sync.WaitGroup // The requests that have no entry yet.
+	creations   map[string]*creation // By market. Only the goroutine that sends the rows uses it.
+	open        sync.WaitGroup       // The requests that have no entry yet.
 
 	history  *history.History
 	deadline time.Time
@@ -36,12 +34,12 @@ type caller interface {
 	Close()
 }
 
-func newSender(c caller, part, parts int) *sender {
-	return &sender{client: c, part: part, parts: parts, meter: meter{tally: newTally()}, changes: newChanges()}
+func newSender(c caller, rows schedule, part, parts int) *sender {
+	return &sender{client: c, rows: rows, part: part, parts: parts, meter: meter{tally: newTally()}, changes: newChanges(), creations: map[string]*creation{}}
 }
 
 // run returns when every request that it sent has its entry.
-func (s *sender) run(ctx context.Context, source Source, storm Storm) {
+func (s *sender) run(ctx context.Context, storm Storm) {
 	defer context.AfterFunc(ctx, s.client.Close)()
 	var bets *recentBets
 	var storming sync.WaitGroup
@@ -49,10 +47,14 @@ func (s *sender) run(ctx context.Context, source Source, storm Storm) {
 		bets = newRecentBets()
 		storming.Go(func() { s.storm(ctx, storm, bets) })
 	}
-	pace := pacer{history: s.history}
-	for row := range source.rows(s.part, s.parts) {
-		if !pace.await(ctx, row.due) {
+	s.pace.history = s.history
+	for row := range s.rows(s.part, s.parts) {
+		if !s.pace.await(ctx, row.due) {
 			break
+		}
+		if row.creates {
+			s.create(ctx, row.Market)
+			continue
 		}
 		r := s.send(row)
 		if bets != nil && row.op == history.Place && row.due < storm.end() {
@@ -69,7 +71,7 @@ func (s *sender) send(row row) *request {
 	s.open.Add(1)
 	s.meter.begin()
 	if row.op.Changes() {
-		s.changes.send(r, s.dispatch)
+		s.changes.send(r, s.creations[r.Market].before(s.dispatch))
 	} else {
 		s.dispatch(r)
 	}
@@ -77,9 +79,10 @@ func (s *sender) send(row row) *request {
 }
 
 func (s *sender) dispatch(r *request) {
-	call := client.Call{Request: r.request(r.change.version(), r.deadline()), Via: regionNames[r.via], Deadline: s.deadline, Done: r.done, Observer: r}
+	call := client.Call{Request: r.request(r.marketVersion(), r.deadline()), Via: regionNames[r.via], Deadline: s.deadline, Done: r.done, Observer: r}
 	err := s.client.Send(call)
 	for errors.Is(err, client.ErrBusy) {
+		s.pace.blocked.Store(true)
 		time.Sleep(time.Millisecond)
 		err = s.client.Send(call)
 	}
@@ -89,22 +92,3 @@ func (s *sender) dispatch(r *request) {
 }
 
 var regionNames = [...]string{history.North: "north", history.South: "south"}
-
-// pacer waits for rows to come due. It reads the clock only when it has caught up
-// with its last reading.
-type pacer struct {
-	history *history.History
-	now     time.Duration
-}
-
-// await returns false if ctx has ended.
-func (p *pacer) await(ctx context.Context, due time.Duration) bool {
-	if due <= p.now {
-		return true
-	}
-	if p.now = p.history.Now(); due > p.now {
-		_ = pause.For(ctx, max(due-p.now, minWait))
-		p.now = p.history.Now()
-	}
-	return ctx.Err() == nil
-}

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
-// Source is a schedule of requests: a *Trace or a Workload.
+// Source is a schedule of requests: a *Trace, a Workload or a *BigDay.
 type Source interface {
 	// MarketIDs lists the markets that must exist before the clock starts.
 	MarketIDs() []string
@@ -15,6 +15,10 @@ type Source interface {
 	Length() time.Duration
 
 	validate() error
+}
+
+// oneLane is a source whose rows all travel in the same way, as those of any but a BigDay do.
+type oneLane interface {
 	// rates returns the writes and reads a second that the senders must be ready for.
 	rates() (writes, reads float64)
 	// rows yields one of several equal parts of the schedule, in order of time.
@@ -29,10 +33,17 @@ type row struct {
 	number uint32 // In a trace, from 1.
 	// notAfter, if not zero, is a bet's deadline, on the same clock as due.
 	notAfter time.Duration
+	version  uint64 // If not zero, the market's version that a bet names.
+	creates  bool   // The row has no op, and creates its market.
 	op       history.Op
 	via      history.Sites
 	retry    bool
 	limit    uint16 // Of a read's page.
+}
+
+// closeOf returns the close of a market, sent to its home.
+func closeOf(market string, due time.Duration) row {
+	return row{Key: history.Key{Market: market, RequestID: "close"}, due: due, op: history.Close, via: history.SiteOf(market)}
 }
 
 // selections is how many each market has.

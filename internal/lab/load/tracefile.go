@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"regexp"
 	"slices"
@@ -138,7 +139,7 @@ func (b *traceBuilder) addNames(p *packedRow, account, id string) error {
 	case p.op != history.Place && p.op != history.Resolve:
 		account = ""
 		if id == "" {
-			id = string(appendRequestID(nil))
+			id = string(appendRequestID(nil, rand.Uint64))
 		}
 	case !isName(account):
 		return nameError("account", account)

@@ -176,7 +176,7 @@ func (w Workload) rows(part, parts int) iter.Seq[row] {
 			case x < g.Rate:
 				rows = g.appendBet(rows[:0], due)
 			case x < g.Rate+g.Reads:
-				rows = append(rows[:0], g.read(due))
+				rows = append(rows[:0], g.read(g.market(g.rank()), due))
 			default:
 				rows = append(rows[:0], g.flip(due))
 			}

@@ -1,14 +1,15 @@
 package rig
 
 import (
+	"os"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
 
-// Usage is what the nodes have consumed since the cluster started. It leaves
-// out the relay. Where there is no /proc, only ended processes count. A node
+// Usage is what the nodes have consumed since the cluster started.
+// Where there is no /proc, only ended processes count. A node
 // that `homeward node restart` restarted keeps its process, and its CPU time, but
 // /proc forgets how large it was before.
 type Usage struct {
@@ -17,6 +18,11 @@ type Usage struct {
 	RSSBytes    int64            // The largest process now.
 	ReadBytes   int64            // Fetched from the disk, by the processes that are running.
 	DiskBytes   map[string]int64 // The length of each node's files, by its name.
+
+	// These share the machine with the nodes, and are in none of the figures above.
+	RelayCPUSeconds   float64
+	CallerCPUSeconds  float64 // Of the process that asks.
+	CallerMaxRSSBytes int64
 }
 
 func (s *supervisor) usage() Usage {
@@ -32,7 +38,10 @@ func (s *supervisor) usage() Usage {
 		}
 		disks[id.String()] = size
 	}
-	return Usage{CPUSeconds: total.cpu.Seconds(), MaxRSSBytes: total.maxRSS, RSSBytes: total.rss, ReadBytes: total.read, DiskBytes: disks}
+	return Usage{
+		CPUSeconds: total.cpu.Seconds(), MaxRSSBytes: total.maxRSS, RSSBytes: total.rss, ReadBytes: total.read, DiskBytes: disks,
+		RelayCPUSeconds: liveConsumption(os.Getpid()).cpu.Seconds(),
+	}
 }
 
 type consumption struct {

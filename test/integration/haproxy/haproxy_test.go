@@ -70,7 +70,7 @@ func TestBehindHAProxy(t *testing.T) {
 	t.Run("every bet is answered once through the loss of a region", func(t *testing.T) {
 		w := load.Peak(6 * time.Second).Scaled(0.005)
 		harness.Must(t, load.CreateMarkets(t.Context(), load.Options{Cluster: p.Cluster.Cluster, Source: w}))
-		bettors, err := load.Prepare(t.Context(), load.Options{Cluster: p.asOneNode(), Source: w, Protocol: load.JSON, SkipCreate: true})
+		bettors, err := load.Prepare(t.Context(), load.Options{Cluster: p.asOneNode(), Source: w, Protocol: load.StockJSON, SkipCreate: true})
 		harness.Must(t, err)
 		defer bettors.Close()
 		h, done := history.New(), make(chan error, 1)

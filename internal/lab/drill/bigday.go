@@ -1,0 +1,233 @@
+package drill
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
+)
+
+const bigDayName = "big-day"
+
+// The big day's limits on p99.9, and on the time from when a close is due until it takes effect.
+const (
+	calmLimit        = 150 * time.Millisecond
+	strainedLimit    = 250 * time.Millisecond // In a burst or a rebuild.
+	lossLimit        = 400 * time.Millisecond
+	lossInBurstLimit = time.Second
+	closeLimit       = 400 * time.Millisecond
+)
+
+// bigDay kills one region between two bursts, and wipes the other in the middle of a burst.
+// Each is the home of the market that is hot when it dies.
+func bigDay(p Plan, w load.Workload) (Scenario, error) {
+	w.HotHome = otherRegion[p.Region]
+	day, err := load.NewBigDay(w, p.Scale)
+	if err != nil {
+		return Scenario{}, err
+	}
+	// The hot markets of odd rounds are at home in p.Region. In two minutes, the faults come at 32.5 s and 82.5 s.
+	round := day.Round()
+	rounds := int(day.Length() / round)
+	killAt := time.Duration(rounds/4|1)*round + round/12
+	burst := day.Burst(max(rounds/2&^1, (rounds/4|1)+1))
+	wipeAt, outage := burst.At+burst.For/2, round/3
+	calm := day.Calm()
+	return Scenario{
+		Title: fmt.Sprintf("%s, seed %d: %.0f bets/s and bursts of %.0f, on %d markets for %s",
+			bigDayName, p.Seed, calm.Rate, calm.Rate*burst.Times, len(day.MarketIDs()), day.Length()),
+		Source: day, Nodes: 4, Witnesses: 3,
+		Faults: func(Layout) []Step {
+			return []Step{
+				{At: killAt, Action: "kill", Target: p.Region},
+				{At: killAt + outage, Action: "start", Target: p.Region},
+				// Until the first region has caught up, to lose the other's disks is outside the fault model.
+				{At: wipeAt, Action: "wipe", Target: w.HotHome, WhenRedundant: true},
+				{At: wipeAt + outage, Action: "start", Target: w.HotHome},
+			}
+		},
+	}, nil
+}
+
+// fitsBigDay refuses a plan that the big day would have to ignore part of.
+func (p Plan) fitsBigDay() error {
+	setsTraffic := p.Rate != nil || p.HotRate != nil || p.Reads != nil || p.Markets != nil || p.History != 0
+	if setsFaults := p.FaultAt != 0 || p.Outage != 0; setsTraffic || setsFaults {
+		return errors.New("big-day has its own traffic and faults: change it with --scale and --duration, " +
+			"and not with --rate, --hot-rate, --reads, --markets, --history, --fault-at or --outage")
+	}
+	return nil
+}
+
+// DayReport holds the figures that only the big day has.
+type DayReport struct {
+	Periods []Period `json:"periods"`
+	// The worst of any 10 s of steady bets that met no fault: of those 10 s with
+	// no burst or rebuild in them, and of those with one.
+	WorstCalm     *Window `json:"worst_calm"`
+	WorstStrained *Window `json:"worst_burst_or_rebuild"`
+
+	Created      int      `json:"markets_created"`
+	Closes       *Latency `json:"closes"` // From when each was due until it took effect.
+	SlowestClose *Close   `json:"slowest_close"`
+	HotCloses    []Close  `json:"hot_closes"`
+
+	day *load.BigDay
+}
+
+// Period describes all the bets that were due in 10 s of the day, whatever they met.
+type Period struct {
+	At int `json:"at_s"`
+	Latency
+	Events []string `json:"events,omitempty"` // Any of burst, loss and rebuild.
+}
+
+// Close says how long after it was due a close took effect, by its record, and was answered.
+// One that was never accepted counts as lasting until the load gave up.
+type Close struct {
+	Market   string  `json:"market"`
+	At       float64 `json:"at_s"`
+	Effect   float64 `json:"effect_ms"`
+	Answered float64 `json:"answered_ms"`
+}
+
+// dayReport needs the report's figures of the faults, and of the redundancy that followed.
+func (m *meter) dayReport(r *Report) *DayReport {
+	d := &DayReport{day: m.day, Created: m.created}
+	rebuild := m.rebuild(r)
+	for w := range m.windows() {
+		strained := slices.ContainsFunc(w.seconds, func(at int) bool {
+			second := secondsFrom(at, 1)
+			return m.day.InBurst(second.from, second.to) || second.overlaps(rebuild)
+		})
+		worst := &d.WorstCalm
+		if strained {
+			worst = &d.WorstStrained
+		}
+		if *worst == nil || w.P999 > (*worst).P999 {
+			*worst = &w
+		}
+	}
+	for at := 0; at < len(m.seconds); at += windowSeconds {
+		var due histogram
+		for _, s := range m.seconds[at:min(at+windowSeconds, len(m.seconds))] {
+			due.merge(s.due)
+		}
+		if latency := due.summary(); latency != nil {
+			d.Periods = append(d.Periods, Period{At: at, Latency: *latency, Events: m.events(secondsFrom(at, windowSeconds), rebuild)})
+		}
+	}
+	m.timeCloses(d)
+	return d
+}
+
+// rebuild returns the time from the start of the wiped region until it held everything again.
+func (m *meter) rebuild(r *Report) span {
+	actions := m.history.Faults()
+	wipe := slices.IndexFunc(actions, func(f history.Fault) bool { return f.Action == "wipe" })
+	if wipe < 0 || wipe == len(actions)-1 {
+		return span{}
+	}
+	rebuild := span{actions[wipe+1].Began, never}
+	if r.Redundancy != nil {
+		rebuild.to = duration(*r.MendedAt + *r.Redundancy)
+	}
+	return rebuild
+}
+
+func (m *meter) events(s span, rebuild span) (events []string) {
+	if m.day.InBurst(s.from, min(s.to, m.day.Length())) {
+		events = append(events, "burst")
+	}
+	if slices.ContainsFunc(m.blows, func(b *blow) bool { return s.overlaps(span{b.Began, b.InForce}) }) {
+		events = append(events, "loss")
+	}
+	if s.overlaps(rebuild) {
+		events = append(events, "rebuild")
+	}
+	return events
+}
+
+func (m *meter) timeCloses(d *DayReport) {
+	slices.SortFunc(m.closes, func(a, b history.Entry) int { return cmp.Compare(a.Due, b.Due) })
+	var all histogram
+	for _, e := range m.closes {
+		effect, answered := m.end, m.end
+		if e.Result == history.OK && e.Record.Outcome == history.Accepted {
+			effect, answered = time.UnixMicro(e.Record.DecidedAt).Sub(m.history.Start()), e.Answered // In a drill the owner's clock is this machine's.
+		}
+		all.add(effect - e.Due)
+		c := Close{Market: e.Market, At: seconds(e.Due), Effect: milliseconds(effect - e.Due), Answered: milliseconds(answered - e.Due)}
+		if d.SlowestClose == nil || c.Effect > d.SlowestClose.Effect {
+			d.SlowestClose = &c
+		}
+		if slices.Contains(d.day.HotMarkets(), e.Market) {
+			d.HotCloses = append(d.HotCloses, c)
+		}
+	}
+	d.Closes = all.summary()
+}
+
+// misses names the big day's limits that the run did not keep.
+func (d *DayReport) misses(faults []FaultReport) (misses []string) {
+	check := func(ms float64, limit time.Duration, format string, args ...any) {
+		if ms > milliseconds(limit) {
+			misses = append(misses, fmt.Sprintf("%s: %s %.0f ms", spell(limit), fmt.Sprintf(format, args...), ms))
+		}
+	}
+	if w := d.WorstCalm; w != nil {
+		check(w.P999, calmLimit, "with no burst or rebuild, p99.9 of the steady bets from %d s to %d s was", w.From, w.To)
+	}
+	if w := d.WorstStrained; w != nil {
+		check(w.P999, strainedLimit, "with a burst or a rebuild, p99.9 of the steady bets from %d s to %d s was", w.From, w.To)
+	}
+	for _, f := range faults {
+		limit := lossLimit
+		if at := duration(f.At); d.day.InBurst(at, min(at+1, d.day.Length())) {
+			limit = lossInBurstLimit
+		} else if f.Action == "wipe" {
+			misses = append(misses, fmt.Sprintf("%s: %s was not lost in a burst, but at %.1f s, since the other region had yet to catch up", spell(lossInBurstLimit), f.Target, f.At))
+		}
+		if f.FaultP999 != nil {
+			check(*f.FaultP999, limit, "around the loss of %s at %.1f s, p99.9 was", f.Target, f.At)
+		}
+	}
+	if c := d.SlowestClose; c != nil {
+		check(c.Effect, closeLimit, "the close of %s that was due at %.1f s took effect after", c.Market, c.At)
+	}
+	return misses
+}
+
+func spell(limit time.Duration) string {
+	if limit < time.Second {
+		return fmt.Sprint(limit.Milliseconds(), " ms")
+	}
+	return fmt.Sprint(limit.Seconds(), " s")
+}
+
+func (d *DayReport) print(out io.Writer) {
+	printLatencyHeading(out, "All bets, by when they were due")
+	for _, p := range d.Periods {
+		name := fmt.Sprintf("%3d to %3d s ", p.At, p.At+windowSeconds)
+		for _, event := range p.Events {
+			name += " " + event
+		}
+		p.Latency.print(out, name)
+	}
+	if d.Closes == nil {
+		return
+	}
+	fmt.Fprintf(out, "\n%-38s %19s %17s\n", "Closes, in ms from when each was due", "took effect", "was answered")
+	line := func(c Close, note string) {
+		fmt.Fprintf(out, "  %6.1f s  %-26s %19.1f %17.1f%s\n", c.At, c.Market, c.Effect, c.Answered, note)
+	}
+	for _, c := range d.HotCloses {
+		line(c, "")
+	}
+	line(*d.SlowestClose, fmt.Sprintf("  The slowest of %d, beside %d creations.", d.Closes.Count, d.Created))
+}

@@ -1,0 +1,60 @@
+package drill
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/load"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+)
+
+// Overhead is what the drill itself took from the machine that it shares with the nodes, and
+// whether its load kept to the schedule.
+type Overhead struct {
+	LoadCPU  float64 `json:"load_cpu_s"`
+	RelayCPU float64 `json:"relay_cpu_s"`
+	MaxRSS   float64 `json:"max_rss_mb"` // Of the load and the audit, which hold the whole history.
+
+	// FellBehind says that so many requests were late for want of CPU that a p99.9 shows it.
+	FellBehind bool    `json:"fell_behind"`
+	LateShare  float64 `json:"late_share"`
+	// HeldShare were late because a client had all the calls in flight that it may. That is the cluster's doing.
+	HeldShare float64 `json:"held_share"`
+
+	during time.Duration
+}
+
+// tailShare is the share of requests that lie beyond a p99.9.
+const tailShare = 0.001
+
+func overheadOf(before, after rig.Usage, p load.Punctuality, during time.Duration) *Overhead {
+	rows := float64(max(p.Rows, 1))
+	late := float64(p.Late) / rows
+	return &Overhead{
+		LoadCPU:    hundredths(after.CallerCPUSeconds - before.CallerCPUSeconds),
+		RelayCPU:   hundredths(after.RelayCPUSeconds - before.RelayCPUSeconds),
+		FellBehind: late > tailShare, LateShare: late, HeldShare: float64(p.Held) / rows,
+		during: during,
+	}
+}
+
+func hundredths(x float64) float64 { return math.Round(x*100) / 100 }
+
+func (o *Overhead) cost(serverCPU float64) string {
+	cores := func(cpu float64) float64 { return cpu / o.during.Seconds() }
+	return fmt.Sprintf("%.1f cores for the load and %.1f for the relay, beside %.1f for the nodes; %.0f MB for the load and the audit",
+		cores(o.LoadCPU), cores(o.RelayCPU), cores(serverCPU), o.MaxRSS)
+}
+
+func (o *Overhead) punctuality() string {
+	verdict := "the load kept up"
+	if o.FellBehind {
+		verdict = "THE LOAD FELL BEHIND, so the figures time this machine too"
+	}
+	text := fmt.Sprintf("%s: it was over %s late with %.3f%% of its requests", verdict, spell(load.LateAfter), 100*o.LateShare)
+	if o.HeldShare > 0 {
+		text += fmt.Sprintf(", and %.3f%% more waited for earlier calls to be answered", 100*o.HeldShare)
+	}
+	return text
+}

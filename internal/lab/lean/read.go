@@ -1,0 +1,151 @@
+package lean
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// maxAnswerBytes is each stream's window, which is never topped up. It is far above the largest page.
+	maxAnswerBytes = 16 << 20
+	// receiveWindow is the connection's. It is topped up whenever half has been used.
+	receiveWindow = 64 << 20
+	readBuffer    = 32 << 10
+)
+
+// reader is the state of the goroutine that reads a connection. It never writes to the
+// socket itself: if that blocked while the node was blocked in writing too, neither would read.
+type reader struct {
+	*conn
+	decoder *hpack.Decoder
+	filling *answer // Gets the headers that are being decoded. Nil if their call has gone.
+	ending  bool    // Those headers end their stream.
+	used    uint32  // Of receiveWindow.
+}
+
+// read takes frames until the connection ends.
+func (c *conn) read() {
+	defer context.AfterFunc(c.stub.open, func() { c.fail(net.ErrClosed) })()
+	r := &reader{conn: c}
+	r.decoder = hpack.NewDecoder(firstTableBytes, r.takeField)
+	framer := http2.NewFramer(nil, bufio.NewReaderSize(c.socket, readBuffer))
+	framer.SetMaxReadFrameSize(maxFrameBytes)
+	framer.SetReuseFrames()
+	for {
+		frame, err := framer.ReadFrame()
+		if err == nil {
+			err = r.take(frame)
+		}
+		if err != nil {
+			c.fail(err)
+			return
+		}
+	}
+}
+
+func (r *reader) take(frame http2.Frame) error {
+	r.frames.Add(1)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch f := frame.(type) {
+	case *http2.HeadersFrame:
+		r.ending = f.StreamEnded()
+		return r.takeHeaders(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.ContinuationFrame:
+		return r.takeHeaders(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.DataFrame:
+		return r.takeData(f)
+	case *http2.RSTStreamFrame:
+		r.end(f.StreamID, http2.StreamError{StreamID: f.StreamID, Code: f.ErrCode})
+	case *http2.WindowUpdateFrame:
+		if f.StreamID == 0 { // A stream has sent all that it will.
+			r.window += int(f.Increment)
+			r.changed.Broadcast()
+		}
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			return r.takeSettings(f)
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			_ = r.framer.WritePing(true, f.Data)
+			r.flushAfter(0)
+		}
+	case *http2.GoAwayFrame:
+		r.retire(f.LastStreamID, fmt.Errorf("the node is closing the connection: %v", f.ErrCode))
+	}
+	return nil
+}
+
+func (r *reader) takeHeaders(id uint32, fragment []byte, last bool) error {
+	r.filling = nil
+	if s := r.streams[id]; s != nil {
+		r.filling = &s.answer
+	}
+	if _, err := r.decoder.Write(fragment); err != nil || !last {
+		return err
+	}
+	if err := r.decoder.Close(); err != nil {
+		return err
+	}
+	if r.ending {
+		r.end(id, nil)
+	}
+	return nil
+}
+
+func (r *reader) takeField(field hpack.HeaderField) {
+	if r.filling == nil {
+		return
+	}
+	switch field.Name {
+	case ":status":
+		r.filling.status = field.Value
+	case "grpc-status":
+		r.filling.grpcStatus = field.Value
+	case "grpc-message":
+		r.filling.grpcMessage = field.Value
+	}
+}
+
+func (r *reader) takeData(f *http2.DataFrame) error {
+	if r.used += f.Length; r.used >= receiveWindow/2 {
+		_ = r.framer.WriteWindowUpdate(0, r.used)
+		r.flushAfter(0)
+		r.used = 0
+	}
+	if s := r.streams[f.StreamID]; s != nil {
+		if s.body = append(s.body, f.Data()...); len(s.body) > maxAnswerBytes {
+			return errors.New("the node sent more than a stream's window")
+		}
+	}
+	if f.StreamEnded() {
+		r.end(f.StreamID, nil)
+	}
+	return nil
+}
+
+func (r *reader) takeSettings(f *http2.SettingsFrame) error {
+	r.settled = true
+	r.changed.Broadcast()
+	_ = r.framer.WriteSettingsAck()
+	r.flushAfter(0)
+	return f.ForeachSetting(func(s http2.Setting) error {
+		switch s.ID {
+		case http2.SettingMaxConcurrentStreams:
+			r.maxStreams = s.Val
+		case http2.SettingInitialWindowSize:
+			r.streamWindow = int(s.Val)
+		case http2.SettingHeaderTableSize:
+			r.encoder.SetMaxDynamicTableSizeLimit(s.Val)
+			r.blockOf = ""
+		}
+		return s.Valid()
+	})
+}

@@ -1,0 +1,133 @@
+package load
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// The big day, at scale 1.
+const (
+	dayAccounts = 100_000_000
+	dayMarkets  = 200_000
+
+	// Bets a second in all, and those of them that are on the hot market.
+	dayRate, dayHotRate     = 100_000, 50_000
+	burstRate, burstHotRate = 250_000, 150_000
+
+	readsPerBet    = 3
+	oldKeyRate     = 30_000 // Retries and resolves a second.
+	briefRate      = 200    // Markets a second that are created, and as many are closed.
+	dayConnections = 512    // For the bets that are calls of their own. Scale does not apply.
+	dayBatch       = 200    // The most bets in one message of a stream.
+
+	// hotCap is the hot markets' maxLiability. About one bet in 300 goes over it.
+	hotCap = 180_000
+	// dayNotAfter outlasts a takeover, so that a bet which is late has to be waited for, and is not just rejected.
+	dayNotAfter = 5 * time.Second
+)
+
+// A day is made of rounds. Each has a burst in its fifth sixth, at whose end the hot market closes.
+const (
+	fullRound   = 30 * time.Second
+	leastRounds = 4 // A day that is too short for so many has shorter ones.
+)
+
+// BigDay is the traffic of a day of racing, with everything that makes a bet costly: bursts on a
+// capped market, single calls, deadlines, reads, retries of old keys, and markets that come and go.
+//
+// Besides the hot market and those that are always open, it has brief ones. Each is created, takes
+// a few bets, and is closed a third of a round later.
+type BigDay struct {
+	calm, burst Workload
+	scale       float64
+	hot         []string // The hot market of each round, and the one after the last.
+	salt        uint64   // Makes the request ids new on every run.
+}
+
+// NewBigDay takes the Duration, Seed, NotAfter and first HotHome from a workload. The hot markets' homes alternate.
+func NewBigDay(from Workload, scale float64) (*BigDay, error) {
+	if from.Duration < time.Second || from.Duration > maxTraceLength {
+		return nil, fmt.Errorf("--duration is %v: a big day lasts from a second to 30 days", from.Duration)
+	}
+	calm := Workload{
+		Duration: from.Duration, Seed: from.Seed, HotHome: from.HotHome, NotAfter: from.NotAfter,
+		Accounts: dayAccounts, Markets: dayMarkets + 1, Rate: dayRate, HotRate: dayHotRate, Away: 0.5,
+	}
+	if calm.NotAfter == 0 {
+		calm.NotAfter = dayNotAfter
+	}
+	burst := calm
+	burst.Rate, burst.HotRate = burstRate, burstHotRate
+	d := &BigDay{calm: calm.Scaled(scale), burst: burst.Scaled(scale), scale: scale, salt: rand.Uint64()}
+	for n, home := 0, history.SiteOf(from.HotHome); n <= d.hotAt(from.Duration); n, home = n+1, otherRegion(home) {
+		d.hot = append(d.hot, fmt.Sprint(home, ".hot", n+1))
+	}
+	return d, d.validate()
+}
+
+// Calm returns the bets between two bursts.
+func (d *BigDay) Calm() Workload { return d.calm }
+
+// Length returns the duration.
+func (d *BigDay) Length() time.Duration { return d.calm.Duration }
+
+// Round returns the time from one burst to the next.
+func (d *BigDay) Round() time.Duration { return min(fullRound, d.Length()/leastRounds) }
+
+// Burst returns that of a round, counting from 0.
+func (d *BigDay) Burst(round int) Surge {
+	return Surge{At: time.Duration(round)*d.Round() + d.Round()*4/6, For: d.Round() / 6, Times: float64(burstRate) / dayRate}
+}
+
+// InBurst reports whether any of the time from one moment until another is in a burst.
+func (d *BigDay) InBurst(from, until time.Duration) bool { return d.Burst(d.hotAt(from)).At < until }
+
+// HotMarkets lists the hot markets, in order of time.
+func (d *BigDay) HotMarkets() []string { return d.hot }
+
+// hotAt returns the number of the hot market at a moment, which is how many bursts have ended.
+func (d *BigDay) hotAt(t time.Duration) int { return int((t + d.Round() - d.closesAt(0)) / d.Round()) }
+
+func (d *BigDay) closesAt(round int) time.Duration {
+	burst := d.Burst(round)
+	return burst.At + burst.For
+}
+
+// briefEvery is the time between the creations of two brief markets.
+func (d *BigDay) briefEvery() time.Duration {
+	return time.Duration(min(float64(time.Second)/(briefRate*d.scale), float64(d.Length())))
+}
+
+// briefOpen is how many brief markets are open at once. At step n, number n closes and number n+briefOpen is created.
+func (d *BigDay) briefOpen() int { return max(int(d.Round()/3/d.briefEvery()), 2) }
+
+func briefMarket(n int) string { return regionNames[history.North<<(n%2)] + ".brief" + strconv.Itoa(n) }
+
+// MarketIDs lists all but the brief markets that are created during the day.
+func (d *BigDay) MarketIDs() []string {
+	ids := append(d.calm.MarketIDs()[1:], d.hot...)
+	for n := range d.briefOpen() {
+		ids = append(ids, briefMarket(n))
+	}
+	return ids
+}
+
+func (d *BigDay) validate() error { return d.burst.validate() }
+
+// lanes keeps each kind of traffic apart, as different programs would send it. So a
+// close never waits in this process behind bets, nor a bet behind reads.
+func (d *BigDay) lanes(batched Protocol) []lane {
+	rate := d.burst.Rate
+	return []lane{
+		{rows: d.bets(0, 2), rate: rate / 2, protocol: batched, maxBatch: dayBatch},
+		{rows: d.bets(1, 4), rate: rate / 4, protocol: GRPC, connections: dayConnections / 2},
+		{rows: d.bets(3, 4), rate: rate / 4, protocol: JSON, connections: dayConnections / 2},
+		{rows: d.reads, rate: rate * readsPerBet},
+		{rows: d.oldKeys, rate: oldKeyRate * d.scale, maxBatch: dayBatch},
+		{rows: d.trading, rate: 2 * briefRate * d.scale},
+	}
+}

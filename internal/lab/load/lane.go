@@ -1,0 +1,128 @@
+package load
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/lean"
+	"github.com/kestrel-odds/homeward/internal/lab/stock"
+)
+
+const (
+	// One sender is given at most this many requests a second on streams, or in
+	// calls of their own. That leaves it room to catch up after a stall.
+	batchedPerSender = 200_000
+	singlePerSender  = 10_000
+	// A heavy load lets its batches fill, for a millisecond at each lingerPerRate
+	// requests a second. The wait counts as latency.
+	lingerPerRate = 100_000
+	maxLinger     = 6 * time.Millisecond
+	// gatherCalls is how long single calls wait to share a write, unless their lane stands for many clients.
+	gatherCalls = time.Millisecond
+)
+
+// Protocol says how a load's requests travel.
+type Protocol string
+
+const (
+	// Stream is the SDK's own way: batches on gRPC streams. It is the default.
+	Stream Protocol = "stream"
+	// GRPC makes one gRPC call for each request, through package lean.
+	GRPC Protocol = "grpc"
+	// JSON makes one JSON call for each request, through package lean.
+	JSON Protocol = "json"
+	// StockJSON is JSON through net/http, which costs the load several times the CPU.
+	StockJSON Protocol = "json-stock"
+	// JSONOverHTTP1 is StockJSON with a connection for each call that is open, as most languages' clients have.
+	JSONOverHTTP1 Protocol = "json-http1"
+)
+
+var singleCalls = []Protocol{GRPC, JSON, StockJSON, JSONOverHTTP1}
+
+// Validate accepts the empty protocol, which means Stream.
+func (p Protocol) Validate() error {
+	if p != "" && p != Stream && !slices.Contains(singleCalls, p) {
+		return fmt.Errorf("--protocol is %q: use %s, %s, %s, %s or %s", p, Stream, GRPC, JSON, StockJSON, JSONOverHTTP1)
+	}
+	return nil
+}
+
+// schedule yields one of several equal parts of some rows, in order of time.
+type schedule func(part, parts int) iter.Seq[row]
+
+// lane is the rows of a source that travel in one way. It has senders of its own.
+type lane struct {
+	rows     schedule
+	rate     float64 // The requests a second that its senders must be ready for.
+	protocol Protocol
+	maxBatch int // If set, it bounds a message of a stream.
+	// connections, if set, spreads the calls of GRPC or JSON over at least so many,
+	// each call in a write of its own, as if from that many clients.
+	connections int
+}
+
+func (o *Options) lanes() []lane {
+	if day, ok := o.Source.(*BigDay); ok {
+		return day.lanes(o.Protocol)
+	}
+	source := o.Source.(oneLane)
+	writes, reads := source.rates()
+	return []lane{{rows: source.rows, rate: writes + reads, protocol: o.Protocol}}
+}
+
+// senders returns how many this process needs for a lane.
+func (o *Options) senders(l lane) int {
+	perSender := float64(batchedPerSender)
+	if o.Dial != nil || slices.Contains(singleCalls, l.protocol) {
+		perSender = singlePerSender
+	}
+	return 1 + int(l.rate/perSender/float64(o.Parts))
+}
+
+// connect returns the client of one of a lane's senders.
+func (o *Options) connect(l lane) (caller, error) {
+	if dial := o.stubs(l); dial != nil {
+		return stock.New(o.Cluster, dial, o.NoResend)
+	}
+	options := client.Options{NoResend: o.NoResend, MaxBatch: l.maxBatch}
+	options.Linger = min(time.Duration(l.rate/lingerPerRate)*time.Millisecond, maxLinger)
+	if o.window > 0 {
+		// A full window waits in queues on purpose, so a hedge would only add work.
+		options.MaxInFlight = o.window
+		options.HedgeAfter = 5 * time.Second
+	}
+	return client.New(o.Cluster, options)
+}
+
+// stubs returns the way to make a lane's single calls, or nil if it uses the SDK.
+func (o *Options) stubs(l lane) stock.Dial {
+	switch {
+	case o.Dial != nil:
+		return o.Dial
+	case l.protocol == GRPC:
+		return o.lean(l, lean.GRPC).Dial
+	case l.protocol == JSON:
+		return o.lean(l, lean.JSON).Dial
+	case l.protocol == StockJSON:
+		return stock.JSON
+	case l.protocol == JSONOverHTTP1:
+		return stock.JSONOverHTTP1(o.senders(l))
+	}
+	return nil
+}
+
+func (o *Options) lean(l lane, format lean.Format) lean.Options {
+	if l.connections == 0 {
+		return lean.Options{Format: format, Gather: gatherCalls}
+	}
+	stubs := 0 // Each sender has one for each node that takes bets.
+	for _, n := range o.Cluster.Nodes {
+		if n.Site == "north" || n.Site == "south" {
+			stubs += o.senders(l)
+		}
+	}
+	return lean.Options{Format: format, Connections: (l.connections + stubs - 1) / max(stubs, 1)}
+}

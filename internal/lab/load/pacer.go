@@ -1,0 +1,57 @@
+package load
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+const (
+	// minWait makes rows that are due close together leave together, in one batch.
+	// It is the most that a row is held back on purpose, and counts as its latency.
+	minWait = 500 * time.Microsecond
+	// LateAfter is how long after it was due a row must reach its client, to count as late.
+	LateAfter = 20 * time.Millisecond
+	// rowsPerReading bounds the rows that are judged by one reading of the clock.
+	rowsPerReading = 256
+)
+
+// Punctuality counts a source's rows by when they were handed to a client.
+type Punctuality struct {
+	Rows int64
+	Late int64 // This process was too slow for them.
+	Held int64 // They were late behind a row that had to wait for room in its client.
+}
+
+// pacer waits for rows to come due.
+type pacer struct {
+	Punctuality
+	history *history.History
+	now     time.Duration
+	blocked atomic.Bool // A client has had no room, and the rows have not caught up since.
+}
+
+// await returns false if ctx has ended.
+func (p *pacer) await(ctx context.Context, due time.Duration) bool {
+	if p.Rows++; due > p.now || p.Rows%rowsPerReading == 0 {
+		if p.now = p.history.Now(); due > p.now {
+			p.blocked.Store(false)
+			_ = pause.For(ctx, max(due-p.now, minWait))
+			p.now = p.history.Now()
+		}
+		if ctx.Err() != nil {
+			return false
+		}
+	}
+	switch {
+	case p.now-due <= LateAfter:
+	case p.blocked.Load():
+		p.Held++
+	default:
+		p.Late++
+	}
+	return true
+}
