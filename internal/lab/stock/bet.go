@@ -28,6 +28,7 @@ type jsonRequest struct {
 	Bet           jsonBet   `json:"bet"`
 	MarketVersion uint64    `json:"marketVersion,omitzero"`
 	NotAfter      time.Time `json:"notAfter,omitzero"`
+	SentAt        time.Time `json:"sentAt,omitzero"`
 }
 
 type jsonAnswer struct {
@@ -42,6 +43,10 @@ type jsonAnswer struct {
 		Bet       *jsonBet  `json:"bet"`
 		Liability int64     `json:"liability,string"`
 		DecidedAt time.Time `json:"decidedAt"`
+
+		Kind          string    `json:"kind"`
+		MarketVersion uint64    `json:"marketVersion,string"`
+		NotAfter      time.Time `json:"notAfter"`
 	} `json:"record"`
 	DurableIn []string `json:"durableIn"`
 }
@@ -57,7 +62,7 @@ func EncodeJSON(request proto.Message) ([]byte, error) {
 		Bet: jsonBet{Selection: m.Bet.Selection, Side: v1.Side_name[int32(m.Bet.Side)], Price: m.Bet.Price, Stake: m.Bet.Stake},
 	}
 	if m.NotAfter != nil {
-		r.NotAfter = m.NotAfter.AsTime()
+		r.NotAfter, r.SentAt = m.NotAfter.AsTime(), m.SentAt.AsTime()
 	}
 	return json.Marshal(&r)
 }
@@ -77,6 +82,10 @@ func unmarshal(text []byte, response proto.Message) error {
 		Market: r.Market, Position: r.Position, Epoch: r.Epoch, Account: r.Account, RequestId: r.RequestID,
 		Outcome: v1.Outcome(v1.Outcome_value[r.Outcome]), Reason: v1.Reason(v1.Reason_value[r.Reason]),
 		Liability: r.Liability, DecidedAt: timestamppb.New(r.DecidedAt),
+		Kind: v1.RecordKind(v1.RecordKind_value[r.Kind]), MarketVersion: r.MarketVersion,
+	}
+	if !r.NotAfter.IsZero() {
+		m.Record.NotAfter = timestamppb.New(r.NotAfter)
 	}
 	if b := r.Bet; b != nil {
 		m.Record.Bet = &v1.Bet{Selection: b.Selection, Side: v1.Side(v1.Side_value[b.Side]), Price: b.Price, Stake: b.Stake}

@@ -10,10 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
-	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
 )
 
@@ -68,7 +65,7 @@ func (c *call) advance() {
 	c.attempts++
 	c.trying[r] = n
 	c.next = r.other()
-	c.client.running.Go(func() { c.attempt(r, n) })
+	c.attempt(r, n)
 	if first == nil {
 		c.advanceAfter(silence)
 	}
@@ -101,9 +98,24 @@ func (c *call) advanceAfter(wait time.Duration) {
 
 // attempt goes on after the other region has answered, so that the audit hears both.
 func (c *call) attempt(r region, n *node) {
-	ctx, cancel := context.WithTimeout(c.client.parents[rand.N(len(c.client.parents))], attemptTimeout)
-	defer cancel()
-	result := invoke(ctx, n, c.Request)
+	x := exchangeOf(c.Request)
+	if starter, ok := n.Stub.(Starter); ok {
+		c.client.running.Add(1)
+		starter.Start(x.procedure, x.request, x.response, attemptTimeout, func(err error) {
+			c.end(r, n, x.result(err))
+			c.client.running.Done()
+		})
+		return
+	}
+	c.client.running.Go(func() {
+		ctx, cancel := context.WithTimeout(c.client.parents[rand.N(len(c.client.parents))], attemptTimeout)
+		defer cancel()
+		c.end(r, n, x.result(n.Invoke(ctx, x.procedure, x.request, x.response)))
+	})
+}
+
+// end takes the result of an attempt.
+func (c *call) end(r region, n *node, result client.Result) {
 	result.Region = regionNames[r]
 	refusal, refused := errors.AsType[*connect.Error](result.Err)
 	if result.Err == nil || refused {
@@ -168,46 +180,4 @@ func (c *call) finish(result client.Result) {
 	c.Done(result)
 	c.client.open.Add(-1)
 	c.client.running.Done()
-}
-
-// invoke makes the call that carries a request.
-func invoke(ctx context.Context, stub Stub, request client.Request) client.Result {
-	switch r := request.(type) {
-	case client.Bet:
-		bet := &v1.PlaceBetRequest{
-			Market: r.Market, Account: r.Account, RequestId: r.RequestID, MarketVersion: r.MarketVersion,
-			Bet: &v1.Bet{Selection: r.Selection, Side: r.Side, Price: r.Price, Stake: r.Stake},
-		}
-		if !r.NotAfter.IsZero() {
-			bet.NotAfter = timestamppb.New(r.NotAfter)
-		}
-		var answer v1.PlaceBetResponse
-		return receipt(&answer, stub.Invoke(ctx, homewardv1connect.BetServicePlaceBetProcedure, bet, &answer))
-	case client.Resolve:
-		resolve := &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID}
-		var answer v1.ResolveBetResponse
-		return receipt(&answer, stub.Invoke(ctx, homewardv1connect.BetServiceResolveBetProcedure, resolve, &answer))
-	case client.StatusChange:
-		change := &v1.SetMarketStatusRequest{Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion}
-		var answer v1.SetMarketStatusResponse
-		return receipt(&answer, stub.Invoke(ctx, homewardv1connect.MarketServiceSetMarketStatusProcedure, change, &answer))
-	case client.Read:
-		read := &v1.ReadMarketRequest{Market: r.Market, After: r.After, Limit: r.Limit, AllKinds: r.AllKinds}
-		if r.Local {
-			read.Consistency = v1.Consistency_CONSISTENCY_LOCAL
-		}
-		var answer v1.ReadMarketResponse
-		err := stub.Invoke(ctx, homewardv1connect.MarketServiceReadMarketProcedure, read, &answer)
-		return client.Result{Reading: &answer, Err: err}
-	}
-	return client.Result{Err: connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a load does not send %T", request))}
-}
-
-type recordAnswer interface {
-	GetRecord() *v1.Record
-	GetDurableIn() []string
-}
-
-func receipt(answer recordAnswer, err error) client.Result {
-	return client.Result{Receipt: client.Receipt{Record: answer.GetRecord(), DurableIn: answer.GetDurableIn()}, Err: err}
 }

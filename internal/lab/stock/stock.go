@@ -29,6 +29,8 @@ const (
 	checkEvery = 50 * time.Millisecond
 	// maxCalls bounds the goroutines. Beyond it, Send returns client.ErrBusy.
 	maxCalls = 4000
+	// maxStarted takes its place with a Starter, and bounds only memory.
+	maxStarted = 100_000
 	// One call in hedgeShare may try the other region while its first node still answers
 	// others, after a burst of hedgeBurst. Any more would turn a stall into an overload.
 	hedgeShare = 10
@@ -44,6 +46,13 @@ type Stub interface {
 	Close()
 }
 
+// Starter is a Stub whose calls need no goroutine each.
+type Starter interface {
+	// Start begins a call and never blocks. done gets what Invoke would return, once, and from
+	// another goroutine. Closing the Stub ends every call.
+	Start(procedure string, request, response proto.Message, timeout time.Duration, done func(error))
+}
+
 // Dial returns a stub for a node, without waiting for it.
 type Dial func(cluster client.Cluster, url string) (Stub, error)
 
@@ -51,6 +60,7 @@ type Dial func(cluster client.Cluster, url string) (Stub, error)
 type Client struct {
 	nodes     [2][]*node // By region.
 	noResend  bool
+	maxOpen   int64
 	open      atomic.Int64
 	hedgeDebt atomic.Int64 // Each hedge adds hedgeShare, and each new call pays one.
 
@@ -66,7 +76,7 @@ type Client struct {
 // New connects to every node of the two regions. A load balancer may stand for its region.
 // With noResend, a request is given up once every node that got it has refused it.
 func New(cluster client.Cluster, dial Dial, noResend bool) (*Client, error) {
-	c := &Client{noResend: noResend}
+	c := &Client{noResend: noResend, maxOpen: maxCalls}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for i := range c.parents {
 		parent, cancel := context.WithCancel(context.Background())
@@ -82,6 +92,9 @@ func New(cluster client.Cluster, dial Dial, noResend bool) (*Client, error) {
 		if err != nil {
 			c.Close()
 			return nil, err
+		}
+		if _, ok := node.Stub.(Starter); ok {
+			c.maxOpen = maxStarted
 		}
 		c.nodes[region] = append(c.nodes[region], node)
 		c.running.Go(func() { node.watch(c.ctx) })
@@ -136,7 +149,7 @@ func (c *Client) Send(request client.Call) error {
 	if c.ctx.Err() != nil {
 		return client.ErrClosed
 	}
-	if c.open.Add(1) > maxCalls {
+	if c.open.Add(1) > c.maxOpen {
 		c.open.Add(-1)
 		return client.ErrBusy
 	}

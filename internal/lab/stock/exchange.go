@@ -1,0 +1,58 @@
+package stock
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// exchange is the messages of one attempt.
+type exchange struct {
+	procedure         string
+	request, response proto.Message
+}
+
+// exchangeOf returns the call that carries a request, if it is sent now.
+func exchangeOf(request client.Request) exchange {
+	switch r := request.(type) {
+	case client.Bet:
+		bet := &v1.PlaceBetRequest{
+			Market: r.Market, Account: r.Account, RequestId: r.RequestID, MarketVersion: r.MarketVersion,
+			Bet: &v1.Bet{Selection: r.Selection, Side: r.Side, Price: r.Price, Stake: r.Stake},
+		}
+		if !r.NotAfter.IsZero() {
+			bet.NotAfter, bet.SentAt = timestamppb.New(r.NotAfter), timestamppb.Now()
+		}
+		return exchange{homewardv1connect.BetServicePlaceBetProcedure, bet, new(v1.PlaceBetResponse)}
+	case client.Resolve:
+		resolve := &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID}
+		return exchange{homewardv1connect.BetServiceResolveBetProcedure, resolve, new(v1.ResolveBetResponse)}
+	case client.StatusChange:
+		change := &v1.SetMarketStatusRequest{Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion}
+		return exchange{homewardv1connect.MarketServiceSetMarketStatusProcedure, change, new(v1.SetMarketStatusResponse)}
+	case client.Read:
+		read := &v1.ReadMarketRequest{Market: r.Market, After: r.After, Limit: r.Limit, AllKinds: r.AllKinds}
+		if r.Local {
+			read.Consistency = v1.Consistency_CONSISTENCY_LOCAL
+		}
+		return exchange{homewardv1connect.MarketServiceReadMarketProcedure, read, new(v1.ReadMarketResponse)}
+	}
+	panic(fmt.Sprintf("a load does not send %T as a single call", request))
+}
+
+type recordAnswer interface {
+	GetRecord() *v1.Record
+	GetDurableIn() []string
+}
+
+func (x exchange) result(err error) client.Result {
+	if answer, ok := x.response.(recordAnswer); ok {
+		return client.Result{Receipt: client.Receipt{Record: answer.GetRecord(), DurableIn: answer.GetDurableIn()}, Err: err}
+	}
+	return client.Result{Reading: x.response.(*v1.ReadMarketResponse), Err: err}
+}
