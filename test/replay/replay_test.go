@@ -188,7 +188,7 @@ func (n *node) serve(r *replica) error {
 func (r *replica) find(key ledger.Key) (ledger.Record, bool, error) {
 	record, _, presence, err := r.ledger.Find(key)
 	for err == nil && presence == ledger.Unknown {
-		search := r.ledger.Search(key)
+		search := r.ledger.Search(&ledger.Request{Op: ledger.Get, Key: key})
 		search.Run()
 		record, _, presence, err = r.ledger.Conclude(search)
 	}

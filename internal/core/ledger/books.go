@@ -28,11 +28,12 @@ type book struct {
 	draft   uint64
 	drafted market
 
-	hash uint64
+	hash   uint64
+	totals totals
 	// queuedBytes is what it adds to the size of the eviction queue, or zero if it is not in it.
 	queuedBytes int
-	// refillIn is how many more searches are made before one tries to complete the filter.
-	refillIn uint64
+	// searches counts those that a complete filter might have saved. See dueRefill.
+	searches uint64
 }
 
 func (b *book) id() []byte { return b.name[:b.length] }
@@ -40,12 +41,18 @@ func (b *book) id() []byte { return b.name[:b.length] }
 // missing returns the entries that may hold keys which the market's filter lacks.
 func (b *book) missing() Span { return Span{b.applied.first, b.keys.missingUpTo} }
 
+// suspects returns the applied entries after a given one that may be linked under a tag.
+func (b *book) suspects(tag Tag, after uint64) Span {
+	return b.keys.where(tag).extend(b.missing()).Intersect(Span{after + 1, b.applied.entry})
+}
+
 // books holds the markets that are in memory: every live one, and a cache of the rest.
 //
 // A market that is not live is evicted only after the index has saved it. So if a
 // market has no book, the index has all that there is to know about it.
 type books struct {
 	table keyed.Table[book]
+	last  *book // The complete one that was looked up last, or nil. Each step of a decision asks for the same.
 
 	// The eviction queue is a FIFO with a second chance for books that were used.
 	queue       []*book
@@ -127,6 +134,7 @@ func (l *Ledger) evict() {
 			bs.enqueue(b)
 		default:
 			bs.table.Remove(b.hash, b)
+			bs.last = nil
 			l.filters.refund(b.keys.size())
 			bs.evictedUpTo = max(bs.evictedUpTo, b.applied.entry)
 		}
@@ -150,9 +158,18 @@ func (l *Ledger) book(hash uint64, id string) *book {
 		if !b.used { // A store would dirty the cache line for every bet.
 			b.used = true
 		}
+		l.books.last = b
 		return b
 	case b == nil && !l.index.MayHaveRow(hash):
 		return l.cache(hash, id, market{})
 	}
 	return nil
+}
+
+// bookOf is book for a caller that lacks the hash.
+func (l *Ledger) bookOf(id string) *book {
+	if b := l.books.last; b != nil && string(b.id()) == id {
+		return b
+	}
+	return l.book(l.hashMarket(id), id)
 }

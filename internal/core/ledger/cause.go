@@ -46,10 +46,7 @@ func readCause(r *wire.Reader) (c Cause) {
 	c.Blanket = flags&blanketFlag != 0
 	c.Leaps = flags&leapsFlag != 0
 	if flags&askedByFlag != 0 {
-		c.AskedBy = r.String()
-		if c.AskedBy == "" || len(c.AskedBy) > MaxIDLength {
-			r.Fail()
-		}
+		c.AskedBy = readID(r)
 	}
 	return c
 }

@@ -4,7 +4,7 @@ package ledger
 func (l *Ledger) MarketsInMemory() int { return l.books.table.Len() }
 
 // LastReason lets a test go through every reason, including any that is added later.
-const LastReason = EscrowFull
+const LastReason = lastReason
 
 // NewRoom returns a Room of so many bytes.
 func NewRoom(bytes int64) Room { return new(ownRoom(bytes)) }

@@ -101,7 +101,7 @@ func Opening(shard topology.ShardID, halt HaltID, leap uint64, at Micros) []byte
 		Key: HaltRequest(Halt, shard, halt).Key, Outcome: Accepted, DecidedAt: at, Leap: leap, Cause: Cause{AskedBy: OpenedBy},
 	}}
 	batch := wire.Bytes(appendBatchHeader(nil, at), appendStored(AppendKey(nil, &rec.Key), &rec, at))
-	raiseBatchVersion(batch, &rec.Record)
+	raiseBatchVersion(batch, &rec)
 	return batch
 }
 

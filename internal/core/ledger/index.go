@@ -22,7 +22,7 @@ type Batches interface {
 }
 
 // Index stores what a ledger does not keep in memory: where each record is in the
-// log, the markets that are not live, and the holdings. It also saves the ledger from
+// log, and the markets that are not live. It also saves the ledger from
 // replaying the whole log after a restart. It serves one Ledger.
 //
 // The ledger checks every link against the record itself, so an extra link only
@@ -71,7 +71,8 @@ type IndexReader interface {
 	// Saved returns the entry of the newest checkpoint that Tags and Rows can see.
 	Saved() uint64
 
-	// Links visits the published links under tag that point into a span.
+	// Links visits the published links under tag that point into a span, in any order. Unless
+	// the visitor stops it, it has visited them all or returns an error.
 	Links(tag Tag, within Span, visit func(Link) bool) error
 
 	// Tags visits the tags of the saved links that point into a span and belong to
@@ -135,11 +136,11 @@ type Checkpoint struct {
 	Applied uint64
 	Epoch   topology.Epoch // Of that entry.
 	State   []byte         // The live markets, which a restart loads.
-	Rows    []Row          // The other markets, and holdings, which are loaded on demand. They are in no order.
+	Rows    []Row          // The other markets, which are loaded on demand. They are in no order.
 }
 
-// Row is the saved form of a market that is closed or was never created, or of what a
-// holding gained. The index may replace two consecutive values of one id with their [FoldRow].
+// Row is the saved form of a market that is closed or was never created.
+// The index may replace two consecutive values of one id with their [FoldRow].
 type Row struct {
 	Hash  uint64
 	ID    string
@@ -163,9 +164,8 @@ type Tuning struct {
 	// CacheBytes bounds the markets that stay in memory although they are not live
 	// and the index has saved them.
 	CacheBytes int
-	// CachedTotals bounds the accounts' totals that stay in memory after they are saved.
-	// A node holds all its ledgers together to the same bound.
-	CachedTotals int
+	// TotalsRoom bounds the accounts' totals on capped markets. Nil means that none stays in memory.
+	TotalsRoom Room
 	// FilterRoom bounds the markets' filters, beyond a first layer for each. Nil means no bound.
 	FilterRoom Room
 	// KeysPerBlock is how many keys share 64 bytes of a market's filter. It must be positive.

@@ -44,6 +44,23 @@ func TestValidateNamesTheProblem(t *testing.T) {
 		{"negative", create, func(r *request) { r.Rules.MaxLiability = -1 }},
 		{"minimum", create, func(r *request) { r.Rules.MinStake, r.Rules.MaxStake = 2, 1 }},
 		{"limit", create, func(r *request) { r.Op, r.Limit = ledger.Read, 1001 }},
+		{"", place("order:7.1", 1), func(r *request) { r.Market, r.Ref = "north.cup.final", "slip:1.a" }},
+		{"account", place("a", 1), func(r *request) { r.Account = "north.ana" }},
+		{"ref", place("a", 1), func(r *request) { r.Ref = "a/b" }},
+		{"status", create, func(r *request) { r.Status = ledger.Closed }},
+		{"betRequestId", cancel("c", ""), func(*request) {}},
+		{"kind", cancel("c", "a"), func(r *request) { r.Tagged = 0 }},
+		{"kind", resolve("a"), func(r *request) { r.Tagged = ledger.KindBet }},
+		{"", resolve("a"), func(r *request) { r.Tagged = ledger.KindPayout }},
+		{"requestId", resolve(""), func(r *request) { r.Account, r.OfChange = "", true }},
+		{"cause", release("r", "a", 1), func(r *request) { r.ReleaseCause = 0 }},
+		{"void", void("r", "a"), func(r *request) { r.ReleaseCause = ledger.Lapsed }},
+		{"negative", release("r", "a", -1), func(*request) {}},
+		{"amount", payout("p", 0), func(*request) {}},
+		{"marketVersion", remove("x", 0, 1), func(*request) {}},
+		{"removedSelections", remove("x", 1, 0), func(*request) {}},
+		{"nothing", amend("x", 1, 0, ledger.Rules{}), func(*request) {}},
+		{"taken away", amend("x", 1, ledger.RuleMaxLiability, ledger.Rules{}), func(*request) {}},
 		{"kind", create, func(r *request) { r.Op = 0 }},
 	} {
 		c.spoil(&c.req)
@@ -68,6 +85,28 @@ func TestConflicts(t *testing.T) {
 	for want, requests := range map[bool][]ledger.Request{
 		false: {create, otherToken, place("a", 60), otherConditions, resolve("a"), place("c", 5), setStatus("d", ledger.Closed), reopen("e", 7)},
 		true:  {otherRules, place("a", 61), place("b", 1), reopen("d", 1), reopen("e", 2), otherVersion},
+	} {
+		for _, req := range requests {
+			if rec, _, found, _ := r.Find(req.Key); !found || req.Conflicts(&rec) != want {
+				t.Errorf("%+v against %+v: want conflict %t", req, rec, want)
+			}
+		}
+	}
+}
+
+func TestTheTermsOfTheLaterKinds(t *testing.T) {
+	r := newReplica()
+	if err := r.apply(laterKinds()); err != nil {
+		t.Fatal(err)
+	}
+	bet, lapsed := place("a", 60), release("a", "a", 10)
+	bet.Ref, bet.SentAt, lapsed.ReleaseCause = "slip:7", 9, ledger.Lapsed
+	for want, requests := range map[bool][]ledger.Request{
+		false: {bet, cancel("a", "a"), release("a", "a", 10), release("r", "a", 51), void("v", "a"), payout("a", 5), remove("x", 2, 2, 3), remove("y", 1, 1)},
+		true: {
+			create, place("a", 60), cancel("a", "b"), lapsed, release("a", "a", 0), release("v", "a", 0), payout("a", 6),
+			remove("x", 2, 2), remove("x", 3, 2, 3), reopen("x", 2), remove("o", 1, 1),
+		},
 	} {
 		for _, req := range requests {
 			if rec, _, found, _ := r.Find(req.Key); !found || req.Conflicts(&rec) != want {
@@ -126,17 +165,17 @@ func FuzzRequest(f *testing.F) {
 		blanket("s"),
 	}
 	for r := rand.New(rand.NewPCG(1, 1)); len(seeds) < 100; {
-		seeds = append(seeds, ledgertest.RandomRequest(r, 1000))
+		seeds = append(seeds, ledgertest.RandomRequest(r, 1000), ledgertest.Sequel(r, []ledger.Key{place("a", 1).Key}))
 	}
 	fuzzMessage(f, ledger.AppendRequest, ledger.ReadRequest, seeds)
 }
 
 func FuzzView(f *testing.F) {
 	r := newReplica()
-	if err := r.apply(everyKind()); err != nil {
+	if err := r.apply(laterKinds()); err != nil {
 		f.Fatal(err)
 	}
-	view, _ := r.Read(final, 0, 10)
+	view, _ := r.Read(final, 0, 20)
 	view.Records[0].AskedBy = "desk"
 	list := ledger.View{Markets: []ledger.Listed{{ID: final, Status: ledger.Suspended, Blanket: true, Version: 2, Rules: create.Rules}}}
 	fuzzMessage(f, ledger.AppendView, ledger.ReadView, []ledger.View{{}, view, list})

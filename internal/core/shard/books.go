@@ -5,7 +5,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// Books is a replica's ledger as its node sees it, which shares memory and disk among all of them.
+// Books is a replica's ledger as its node sees it.
 type Books struct {
 	ledger *ledger.Ledger // Nil at the witness.
 	saver  *saver
@@ -21,17 +21,6 @@ func (b Books) LiveMarkets() int {
 	}
 	return b.ledger.LiveMarkets()
 }
-
-// CachedTotals returns how many accounts' totals the ledger caches, and the node's budget for them.
-func (b Books) CachedTotals() (n, budget int) {
-	if b.ledger == nil {
-		return 0, 0
-	}
-	return b.ledger.CachedTotals()
-}
-
-// ShedTotals has the ledger forget the older of those.
-func (b Books) ShedTotals() { b.ledger.ShedTotals() }
 
 // CheckpointPast is for an entry that has rotted, and may have no copy anywhere. A restart must not have to replay it.
 func (b Books) CheckpointPast(entry uint64) {

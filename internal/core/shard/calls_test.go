@@ -310,7 +310,7 @@ func newCappedRig(t *testing.T) *callsRig {
 	r := newCallsRig(t)
 	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.capped"}, Rules: ledger.Rules{Selections: 1, MaxLiability: 9}})
 	r.ask(capped(bet("old")))
-	for r.release(); r.ledger.CanDecide(new(capped(bet("new")).Key)); {
+	for r.release(); r.ledger.CanDecide(new(capped(bet("new")))); {
 		r.release()
 	}
 	r.answers()

@@ -47,11 +47,12 @@ var policies = [ledger.Ops]policy{
 	ledger.Resolve:   {urgent: true, flow: resolving, allowed: notBetsTurn, whileClosed: paceResolve},
 	ledger.Create:    {flow: unmetered, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
 	ledger.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},
-	// The ledger cannot decide these yet.
-	ledger.Cancel:  {allowed: refuseAll},
-	ledger.Release: {allowed: refuseAll},
-	ledger.PayOut:  {allowed: refuseAll},
-	ledger.Amend:   {allowed: refuseAll},
+	ledger.Amend:     {urgent: true, flow: vital, whileClosed: rationOther},
+	// There can be as many of these as of bets, so they stop when bets do, and leave the disk's reserve alone.
+	// Nor are they urgent: a cancel that overtook its own bet would abort it.
+	ledger.Cancel:  {yields: true, whileClosed: refuseBet},
+	ledger.Release: {yields: true, allowed: notHalted, whileClosed: refuseBet},
+	ledger.PayOut:  {yields: true, allowed: notHalted, whileClosed: refuseBet},
 	// A halt needs no ration. There are at most MaxHalts, and one more for each resume.
 	ledger.Halt:      {urgent: true, flow: vital, allowed: hasRoomForHalt},
 	ledger.AbortHalt: {urgent: true, flow: vital, whileClosed: rationOther},
@@ -106,6 +107,7 @@ var (
 	}
 	tooManyCreations = &Refusal{Code: Overloaded, Detail: "markets are being created too quickly for the room that is left on the disk: send this again"}
 	tooManyHalts     = &Refusal{Code: Overloaded, Detail: "this shard is halted, by as many halts as it may have: end some (see `homeward market reopen --all`), and send this again"}
+	halted           = &Refusal{Code: Unavailable, Detail: "this market's shard is halted, so no money leaves it: end the halt (see `homeward market reopen --all`), and send this again"}
 	noSuchHalt       = &Refusal{Code: Unavailable, Detail: "this shard's owner has no such halt in force: send this again"}
 )
 
@@ -162,6 +164,8 @@ func hasRoomForHalt(sv *service, _ *ledger.Request) *Refusal {
 func haltIsInForce(sv *service, req *ledger.Request) *Refusal {
 	return unless(sv.draft.MayResume(ledger.HaltID(req.RequestID)), noSuchHalt)
 }
+
+func notHalted(sv *service, _ *ledger.Request) *Refusal { return unless(sv.draft.MayDraw(), halted) }
 
 func rationChange(sv *service, req *ledger.Request) *Refusal {
 	return whileFull(sv, req, func() bool { return sv.ration.take(req, sv.draft) })

@@ -216,7 +216,7 @@ var bugs = []bug{
 	{
 		"Decide a forwarded retry again", "core/shard/calls.go",
 		"case f.presence == ledger.Present && q.from != 0:",
-		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == ledger.Place && c.ledger.CanDecide(&req.Key) { c.decide(req, q.from) }",
+		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == ledger.Place && c.ledger.CanDecide(req) { c.decide(req, q.from) }",
 	},
 	{
 		"Judge deadlines by any clock", "core/shard/policy.go",
@@ -245,8 +245,48 @@ var bugs = []bug{
 	},
 	{
 		"Forget the liability of an inherited bet", "core/ledger/draft.go",
-		"d.held[holdingID(&rec.Key)] += rec.Liability",
-		"",
+		"d.add(m, &rec, br.raw, d.ledger.hashKey(key))",
+		"if rec.statesTotal { rec.Account += \"x\" }; d.add(m, &rec, br.raw, d.ledger.hashKey(key))",
+	},
+	{
+		"Overlook a release that is in flight", "core/ledger/grounds.go",
+		"if r := d.newest(&t, l.hashTally(&t)); r.stated {",
+		"if r := d.newest(&t, l.hashTally(&t)); false {",
+	},
+	{
+		"Overlook a release that is only on the disk", "core/ledger/tally.go",
+		"err == nil && (r.stated || sawEveryLink)",
+		"err == nil && (r.stated || sawEveryLink || !t.isTotal())",
+	},
+	{
+		"Believe a bet's oldest release", "core/ledger/tally.go",
+		"slices.Backward(slices.Compact(entries))",
+		"slices.Compact(entries)",
+	},
+	{
+		"Let a bet land after its cancel", "core/ledger/draft.go",
+		"ops[req.Op].namesBet && g.bet.outcome == 0",
+		"false",
+	},
+	{
+		"Void a market that has paid out", "core/ledger/settle.go",
+		"req.WholeMarket && m.paidOut > 0",
+		"false",
+	},
+	{
+		"Forget a payout from a market that had left memory", "core/ledger/market.go",
+		"if !m.drawn {",
+		"if true {",
+	},
+	{
+		"Pay out during a halt", "core/ledger/settle.go",
+		"return !d.halts.halted()",
+		"return true",
+	},
+	{
+		"Forget the removed selections at a restart", "core/ledger/checkpoint.go",
+		"m.rules.Removed = readSelections(r)",
+		"readSelections(r)",
 	},
 	{
 		"Show inherited records before they are released", "core/shard/service.go",
@@ -380,8 +420,8 @@ var bugs = []bug{
 	},
 	{
 		"Let decidedAt go back with the clock", "core/ledger/market.go",
-		"DecidedAt: max(now, m.time)",
-		"DecidedAt: now",
+		"rec.DecidedAt = max(now, m.time)",
+		"rec.DecidedAt = now",
 	},
 	{
 		"Count a voter that lost its data in an election by everyone", "core/lease/mandate.go",

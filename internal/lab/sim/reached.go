@@ -60,6 +60,8 @@ const (
 	NodeRemoved            State = "a node was removed"
 	RemovedNodeStarted     State = "a removed node was started"
 	FoundersLeftAlone      State = "replaced founders ran without their heirs"
+	ReleasedByTwoOwners    State = "a bet met releases in two epochs"
+	ReleasedAcrossASalvage State = "a bet met releases in two generations"
 )
 
 // States lists them all.
@@ -72,7 +74,7 @@ var States = []State{
 	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt,
 	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
 	GivenUpAndEmptied, Salvaged, SalvageFinished, CommandDisturbed, TailCutOff, BetMetASalvage, JoinedAGeneration, GenerationsMet, VotedByItsFloor,
-	DecidedWithTheGrant, BetMetAHalt, HaltCameLate,
+	DecidedWithTheGrant, BetMetAHalt, HaltCameLate, ReleasedByTwoOwners, ReleasedAcrossASalvage,
 }
 
 // Reached counts the runs that reached each state.

@@ -66,7 +66,8 @@ func kindOf(body shard.Body) string { return strings.TrimPrefix(fmt.Sprintf("%T"
 
 var (
 	opNames = [...]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read",
-		ledger.Halt: "halt", ledger.AbortHalt: "abort-halt", ledger.Resume: "resume"}
+		ledger.Halt: "halt", ledger.AbortHalt: "abort-halt", ledger.Resume: "resume",
+		ledger.Cancel: "cancel", ledger.Release: "release", ledger.PayOut: "pay-out", ledger.Amend: "amend"}
 	outcomeNames = [...]string{ledger.Accepted: "accepted", ledger.Rejected: "rejected", ledger.Aborted: "aborted"}
 	codeNames    = [...]string{shard.NotFound: "not found", shard.Conflict: "conflict", shard.Unavailable: "unavailable", shard.Overloaded: "overloaded"}
 )

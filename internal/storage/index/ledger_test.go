@@ -79,8 +79,8 @@ func (o *owner) Read(entry uint64) (topology.Epoch, []byte, error) {
 // submit decides a request unless its key has a record, and reports whether it had.
 func (o *owner) submit(req ledger.Request) (found bool) {
 	_, _, p, err := o.ledger.Find(req.Key)
-	if found = p == ledger.Present; p == ledger.Unknown && err == nil {
-		_, _, found, err = ledgertest.Find(o.ledger, req.Key)
+	if found = p == ledger.Present; err == nil && !found && (p == ledger.Unknown || !o.ledger.CanDecide(&req)) {
+		found, err = ledgertest.Prepare(o.ledger, &req)
 		o.searches++
 	}
 	if o.must(err); !found && o.draft.Decide(&req, 1e15) && o.draft.InFlight() == 64 {
@@ -162,9 +162,9 @@ func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
 }
 
 func TestCappedMarketsKeepTheirAccountsOnDisk(t *testing.T) {
-	tuning := index.Tuning{CheckpointWork: 1 << 12, PageCacheBytes: 64 << 10, CachedTotals: 1 << 10}
+	tuning := index.Tuning{CheckpointWork: 1 << 12, PageCacheBytes: 64 << 10, TotalsBytes: 64 << 10}
 	o := newOwner(t, index.Options{Runner: new(background.Manual), Tuning: tuning})
-	o.forgets, o.log = true, make([][]byte, 0, 1<<11)
+	o.log = make([][]byte, 0, 1<<11)
 	const markets, accounts = 50, 60_000
 	for market := range markets {
 		req := create(market)
@@ -181,7 +181,10 @@ func TestCappedMarketsKeepTheirAccountsOnDisk(t *testing.T) {
 		o.submit(betOf(account, 0))
 	}
 	o.commit()
-	// A map of them all would take 8 MB. The filters take about 16 bytes for each.
+	for _, batch := range o.log { // It stands for the disk.
+		before += cap(batch)
+	}
+	// A table of them all would take 4 MB. The filters take about 16 bytes for each.
 	if grown := liveHeap() - before; grown > 2<<20 {
 		t.Errorf("the heap grew by %d bytes", grown)
 	}
@@ -230,7 +233,7 @@ func TestJobsRunBesideTheLedgerAndTheMerges(t *testing.T) {
 		o.commit()
 
 		old := rand.N(market + 1)
-		s, q := o.ledger.Search(bet(old, rand.N(bets)).Key), o.ledger.Query(marketID(old), 0, 100)
+		s, q := o.ledger.Search(new(bet(old, rand.N(bets)))), o.ledger.Query(marketID(old), 0, 100)
 		start(s.Run, func() error {
 			if _, _, p, err := o.ledger.Conclude(s); p != ledger.Present {
 				return errors.Join(err, fmt.Errorf("a bet on market %d has presence %d", old, p))

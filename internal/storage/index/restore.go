@@ -53,7 +53,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	return ledger.Restored{
 		Salt: x.salt, Applied: x.saved, States: states,
 		Tuning: ledger.Tuning{
-			CacheBytes: t.MarketCacheBytes / x.store.Shards, CachedTotals: t.CachedTotals, FilterRoom: &x.store.filterRoom,
+			CacheBytes: t.MarketCacheBytes / x.store.Shards, TotalsRoom: &x.store.totalsRoom, FilterRoom: &x.store.filterRoom,
 			KeysPerBlock: t.KeysPerBlock, IgnoredHashBits: t.IgnoredHashBits,
 		},
 	}, nil

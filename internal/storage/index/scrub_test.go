@@ -113,8 +113,8 @@ func (r *replica) grow(entries int) {
 				req = ledgertest.OnShortLivedMarket(r.rng, req, 20*len(r.entries))
 			}
 			if _, known := r.records[req.Key]; !known {
-				if !r.ledger.CanDecide(&req.Key) {
-					if _, _, _, err := ledgertest.Find(r.ledger, req.Key); errors.Is(err, ledger.ErrMending) {
+				if !r.ledger.CanDecide(&req) {
+					if _, err := ledgertest.Prepare(r.ledger, &req); errors.Is(err, ledger.ErrMending) {
 						continue
 					}
 				}
@@ -556,15 +556,18 @@ func TestARunThatWasWrittenBesideItsHoleKnowsItsEpoch(t *testing.T) {
 func TestRunsKeepTheirOldFormatUntilTheProtocolAllowsAnEpoch(t *testing.T) {
 	r := newReplica(t)
 	r.oldRuns = true
-	r.grow(90)
+	for len(r.index.runs) == 0 || r.index.runs[0].tier == 0 { // Just after a merge, so that the next is far off.
+		r.grow(1)
+	}
+	upgraded := r.ledger.Applied()
 	r.oldRuns = false
-	r.grow(60)
+	r.grow(40)
 	saved, runs := r.index.saved, r.index.runs
-	if runs[0].last > 90 || saved <= 90 {
+	if runs[0].last > upgraded || saved <= upgraded {
 		t.Fatal("the runs are not of both formats")
 	}
 	for _, run := range runs {
-		if old := run.last <= 90; old != (run.version == formatWithoutEpoch) || old != (run.epoch == 0) {
+		if old := run.last <= upgraded; old != (run.version == formatWithoutEpoch) || old != (run.epoch == 0) {
 			t.Errorf("%s has format %d, and epoch %d", run.path, run.version, run.epoch)
 		}
 		r.hole = run.last
@@ -602,7 +605,7 @@ func TestARebuiltRunKeepsTheRowOfAMarketThatWasCreatedLate(t *testing.T) {
 	}
 	draft := owner.ledger.BeginDraft()
 	for i, req := range []ledger.Request{early, create("north.a"), create("north.b"), create("north.late")} {
-		owner.ledger.CanDecide(&req.Key)
+		owner.ledger.CanDecide(&req)
 		draft.Decide(&req, 1e15)
 		e := shard.Unchained(shard.Point{Index: uint64(i + 1), Epoch: 1}, draft.Seal(nil))
 		for _, r := range []*replica{owner, follower} {

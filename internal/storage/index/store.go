@@ -37,7 +37,8 @@ type Store struct {
 	markets  atomic.Int64                // See Earmark.
 	scrubber scrubber
 
-	filterRoom atomic.Int64 // What the ledgers have left of Tuning.FilterBytes.
+	filterRoom atomic.Int64 // What the ledgers have left of Tuning.FilterBytes,
+	totalsRoom atomic.Int64 // and of Tuning.TotalsBytes.
 
 	mu     sync.Mutex
 	shards []*shardIndex
@@ -52,6 +53,7 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s := &Store{Options: o, dir: dir, pages: pages, tasks: background.NewGroup(o.Runner)}
 	s.filterRoom.Store(int64(o.Tuning.FilterBytes))
+	s.totalsRoom.Store(int64(o.Tuning.TotalsBytes))
 	s.room.Store(new(space.Of(o.FS, dir)))
 	for tier := range s.queues {
 		q := &s.queues[tier]

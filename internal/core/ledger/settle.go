@@ -1,0 +1,85 @@
+package ledger
+
+import "math"
+
+// This file has the rules for what follows a bet: cancels, releases and payouts.
+//
+// The last two take money from the escrow, and go on after the market has closed and left memory. So each
+// states what it leaves there, and a replica applies it without reading the market back. They are never
+// decided during a halt: after a salvage, the history that was lost may have paid the same money already.
+
+// outflow is what a market remembers of the money that has left it.
+type outflow struct {
+	paidOut int64 // See View.
+	voided  bool
+	drawn   bool // Some release or payout was accepted. Even a partial market then knows its escrow.
+}
+
+func (o outflow) merge(other outflow) outflow {
+	return outflow{max(o.paidOut, other.paidOut), o.voided || other.voided, o.drawn || other.drawn}
+}
+
+// draws reports whether the record takes money from the escrow.
+func (r *Record) draws() bool {
+	return (r.Tagged == KindRelease || r.Tagged == KindPayout) && r.Outcome == Accepted
+}
+
+func (r *Record) statesRemainder() bool { return r.Tagged == KindRelease && r.Outcome == Accepted }
+
+func (m *market) rejectCancel(bet standing) Reason {
+	switch {
+	case bet.outcome != Accepted:
+		return UnknownBet
+	case m.status == Closed:
+		return MarketClosed
+	}
+	return 0
+}
+
+func (m *market) decideRelease(req *Request, g grounds, rec *stored) {
+	rec.BetRequestID, rec.ReleaseTerms = req.BetRequestID, req.ReleaseTerms
+	rec.Amount, rec.AllLeft, rec.Remaining = req.Amount, req.Amount == 0, g.bet.remaining
+	amount := req.Amount
+	if rec.AllLeft {
+		amount = g.bet.remaining
+	}
+	switch {
+	case g.bet.outcome != Accepted:
+		rec.Reason = UnknownBet
+	case req.WholeMarket && m.paidOut > 0:
+		rec.Reason = MarketPaidOut
+	case amount == 0 || amount > g.bet.remaining:
+		rec.Reason = OverRelease
+	case amount > m.escrow:
+		rec.Reason = InsufficientEscrow
+	default:
+		rec.Amount, rec.Remaining, rec.escrow = amount, g.bet.remaining-amount, m.escrow-amount
+		if m.needsTotal(Release) {
+			rec.total, rec.statesTotal = g.total-amount, true
+		}
+	}
+}
+
+func (m *market) decidePayout(req *Request, rec *stored) {
+	switch rec.Amount = req.Amount; {
+	case m.status == 0:
+		rec.Reason = UnknownMarket
+	case req.Amount > m.escrow:
+		rec.Reason = InsufficientEscrow
+	case m.voided:
+		// The bets that are still to be released would find their money gone.
+		rec.Reason = MarketVoided
+	default:
+		rec.escrow = m.escrow - req.Amount
+		rec.paidOut = m.paidOut + min(req.Amount, math.MaxInt64-m.paidOut)
+	}
+}
+
+// draw takes in an accepted release or payout.
+func (m *market) draw(rec *stored) {
+	m.escrow = rec.escrow
+	m.outflow = m.merge(outflow{paidOut: rec.paidOut, voided: rec.WholeMarket, drawn: true})
+}
+
+// MayDraw reports whether money may leave the shard's markets. An owner decides no release or payout otherwise.
+func (d *Draft) MayDraw() bool { return !d.halts.halted() }

@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// A tally is a sum of money of which there are too many to keep in memory. There are two sorts:
+//
+//   - An account's total on a capped market: its accepted liabilities, less its releases.
+//   - What is left of a bet that has been released from.
+//
+// The log is their only store. Each record that changes a tally states its new value, and its entry is linked
+// under the tally's tag. So the newest such record is the answer, a follower applies one without reading
+// anything, and a checkpoint has nothing to save. The tag is in the market's filter too, so the usual
+// answer, that no record has changed the tally, costs no read.
+//
+// A key's search may stop at the first record that it finds, but a tally's must see every link. If it passed over
+// a damaged part of the index, an older record would speak for a newer, and a bet could give back its liability twice.
+//
+// Its RequestID is the bet's, or is empty for an account's total.
+type tally Key
+
+func totalOf(k *Key) tally { return tally{Market: k.Market, Account: k.Account} }
+
+func remainderOf(k *Key, betRequestID string) tally {
+	return tally{Market: k.Market, Account: k.Account, RequestID: betRequestID}
+}
+
+func (t *tally) isTotal() bool { return t.RequestID == "" }
+
+// tallySeparator is in no market's id and no account.
+const tallySeparator = '/'
+
+// appendID appends what the tally's hash is made from. Indexes on disk depend on it.
+func (t *tally) appendID(b []byte) []byte {
+	b = append(append(append(b, t.Market...), tallySeparator), t.Account...)
+	if t.isTotal() {
+		return b
+	}
+	return append(append(b, tallySeparator), t.RequestID...)
+}
+
+func (h hasher) hashTally(t *tally) uint64 {
+	var scratch [maxKeySize]byte
+	return h.hashKey(t.appendID(scratch[:0])) &^ h.ignored
+}
+
+// reading is what some consecutive records say of a tally.
+type reading struct {
+	value int64
+	// stated is set if the value is the tally's. Otherwise it is what those records added to it. That is zero,
+	// except that bets from before batch format 5 do not state their account's total.
+	stated bool
+}
+
+// then returns the reading of r's records and the newer ones that follow them.
+func (r reading) then(newer reading) reading {
+	if newer.stated {
+		return newer
+	}
+	return reading{r.value + newer.value, r.stated}
+}
+
+// in returns what one record says of the tally.
+func (t *tally) in(rec *stored) reading {
+	switch {
+	case rec.Outcome != Accepted || rec.Market != t.Market || rec.Account != t.Account:
+	case t.isTotal() && rec.statesTotal:
+		return reading{rec.total, true}
+	case t.isTotal():
+		return reading{value: rec.Liability}
+	case rec.Kind() == KindRelease && rec.BetRequestID == t.RequestID:
+		return reading{rec.Remaining, true}
+	}
+	return reading{}
+}
+
+// inBatch returns what an entry says of the tally. It decodes only records that are the account's.
+func (t *tally) inBatch(epoch topology.Epoch, batch []byte, rec *stored) (r reading, err error) {
+	var scratch [2][maxKeySize]byte
+	releases := appendKeyPrefix(scratch[0][:0], &Key{Market: t.Market, Account: t.Account, Tagged: KindRelease})
+	bets := appendKeyPrefix(scratch[1][:0], &Key{Market: t.Market, Account: t.Account})
+	br, err := readBatch(epoch, batch)
+	for err == nil && br.next(nil) {
+		if bytes.HasPrefix(br.raw, releases) || t.isTotal() && bytes.HasPrefix(br.raw, bets) {
+			_, err = br.decode(rec)
+			r = r.then(t.in(rec))
+		}
+	}
+	if err != nil {
+		return r, err
+	}
+	return r, br.err()
+}
+
+// inEntries reads some entries, newest first, until one states the tally.
+func (t *tally) inEntries(entries []uint64, read func(uint64) (topology.Epoch, []byte, error), rec *stored) (r reading, err error) {
+	slices.Sort(entries)
+	for _, entry := range slices.Backward(slices.Compact(entries)) {
+		epoch, batch, err := read(entry)
+		if err != nil {
+			return r, err
+		}
+		older, err := t.inBatch(epoch, batch, rec)
+		if err != nil {
+			return r, errReadingBack(entry, err)
+		}
+		if r = older.then(r); r.stated {
+			break
+		}
+	}
+	return r, nil
+}
+
+// recall reads a tally from the applied entries after a given one, if memory has all that this needs.
+func (l *Ledger) recall(after uint64, b *book, t *tally) (r reading, ok bool) {
+	tag := l.tag(b.hash, l.hashTally(t))
+	suspects := b.suspects(tag, after)
+	if suspects.Empty() {
+		return reading{}, true
+	}
+	var since uint64
+	l.links, since = l.index.Recent(tag, l.links[:0])
+	l.entries = l.entries[:0]
+	for _, link := range l.links {
+		if link.Entry > since && suspects.Contains(link.Entry) {
+			l.entries = append(l.entries, link.Entry)
+		}
+	}
+	r, err := t.inEntries(l.entries, l.readCached, &l.found) // A search will meet any other error again, and report it.
+	sawEveryLink := since < suspects.First
+	return r, err == nil && (r.stated || sawEveryLink)
+}
+
+// link files an entry that changes a tally.
+func (l *Ledger) link(b *book, hash, entry uint64) {
+	tag := l.tag(b.hash, hash)
+	b.keys.add(tag, Span{entry, entry}, &l.filters)
+	if !l.linked.repeats(tag, entry) {
+		l.index.Add(tag, Link{Entry: entry})
+		l.unsaved.work++
+	}
+}
+
+// applyTallies takes in what an accepted bet or release says of its tallies.
+func (l *Ledger) applyTallies(b *book, rec *stored, entry uint64) {
+	if rec.statesRemainder() {
+		remainder := remainderOf(&rec.Key, rec.BetRequestID)
+		l.link(b, l.hashTally(&remainder), entry)
+	}
+	if !b.applied.totalIsChangedBy(rec) {
+		return
+	}
+	total := totalOf(&rec.Key)
+	hash := l.hashTally(&total)
+	l.link(b, hash, entry)
+	r := total.in(rec)
+	if !r.stated {
+		before, known := b.totals.find(hash, rec.Account)
+		r = reading{before, known}.then(r)
+	}
+	if r.stated {
+		b.totals.set(hash, rec.Account, r.value, l.totalsRoom)
+	}
+}
+
+// linked remembers some of the tags that an entry has been linked under, so that an account with a thousand bets
+// in it gets about one link. It depends on no earlier entry, so every replay makes the same links.
+type linked [64]struct {
+	tag   Tag
+	entry uint64
+}
+
+func (k *linked) repeats(tag Tag, entry uint64) bool {
+	last := &k[tag%Tag(len(k))]
+	same := last.tag == tag && last.entry == entry
+	last.tag, last.entry = tag, entry
+	return same
+}
