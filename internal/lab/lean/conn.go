@@ -7,11 +7,14 @@ import (
 	"math"
 	"net"
 	"sync"
-	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
 )
 
 // These are HTTP/2's own, until a node's settings say otherwise.
@@ -23,117 +26,101 @@ const (
 )
 
 var (
-	errRetired  = errors.New("the connection takes no more calls")
+	errUsedUp   = errors.New("the connection has used all of its streams")
 	errSilent   = errors.New("the connection was silent for as long as a call lasts")
 	errTooLarge = errors.New("the request does not fit in one frame")
 )
 
-// conn is one HTTP/2 connection. A call writes its own frames, whole and together, and one
-// goroutine reads all the answers. So nothing is handed from goroutine to goroutine on the way
-// out, and a call costs one write at most.
+// conn is one HTTP/2 connection. Whoever starts a call writes its frames, whole and together,
+// and one goroutine reads the answers and ends their calls. So a call costs one write at most,
+// and wakes no goroutine but that one.
+//
+// Its methods need the lock unless they take it.
 type conn struct {
-	stub    *stub
-	socket  net.Conn
-	retired atomic.Bool   // It takes no more calls, and closes when its last has ended.
-	frames  atomic.Uint64 // How many have been read.
+	stub  *stub
+	close context.CancelFunc
 
-	mu      sync.Mutex
-	changed sync.Cond // There may be room for another call, or the connection has retired.
-	streams map[uint32]*stream
-	nextID  uint32
-	failure error // Why it retired.
+	mu       sync.Mutex
+	waiting  fifo.Queue[*call] // For room. Their time-outs bound them.
+	streams  map[uint32]*call
+	finished []*call // To be told by unlock.
+	nextID   uint32
+	retired  bool   // It takes no more calls, and closes when its last has ended.
+	frames   uint64 // How many have been read.
 
-	// What the node allows. Nothing is sent until its settings have come.
-	settled      bool
+	// What the node allows, which is no stream until its settings have come.
 	maxStreams   uint32
 	window       int // Bytes of requests, for the whole connection,
 	streamWindow int // and for each stream.
 
-	framer  *http2.Framer // Writes to pending.
+	socket  net.Conn
+	raw     syscall.RawConn // Nil under TLS.
+	framer  *http2.Framer   // Writes to pending, and so cannot fail.
 	pending bytes.Buffer
-	spare   bytes.Buffer // What is being written, while writing is set.
-	writing bool         // Someone will write all that is pending.
+	writing bool // A goroutine will write all that is pending.
 
 	encoder *hpack.Encoder // Writes to block.
 	block   bytes.Buffer
-	// blockOf is the path whose headers block holds, if they may be sent again as they are.
-	blockOf string
+	blockOf string // The path whose headers block holds, if they may be sent again as they are.
 }
 
-// stream is a call that waits for its answer.
-type stream struct {
+// call is a request, and as much of its answer as has come.
+type call struct {
+	path     string
+	request  []byte        // Nil if it has no body,
+	response proto.Message // and then the answer's is not read.
+	deadline time.Time
+	done     func(error)
+
+	framesBefore uint64 // Those that its connection had read when it began.
 	answer
-	err  error
-	done chan struct{}
+	err error
 }
 
-// newConn returns once the node has sent its settings.
-func newConn(ctx context.Context, s *stub, socket net.Conn) (*conn, error) {
-	c := &conn{stub: s, socket: socket, streams: map[uint32]*stream{}, nextID: 1, maxStreams: math.MaxUint32, window: firstWindow, streamWindow: firstWindow}
-	c.changed.L = &c.mu
+// newConn returns at once. Calls wait until the connection is made.
+func newConn(s *stub) *conn {
+	ctx, cancel := context.WithCancel(s.open)
+	c := &conn{stub: s, close: cancel, streams: map[uint32]*call{}, nextID: 1, window: firstWindow, streamWindow: firstWindow}
 	c.framer, c.encoder = http2.NewFramer(&c.pending, nil), hpack.NewEncoder(&c.block)
-	defer context.AfterFunc(ctx, func() { c.fail(ctx.Err()) })()
+	go func() { c.fail(c.serve(ctx)) }()
+	go c.timeCalls(ctx)
+	return c
+}
 
+// start takes the lock. It returns false if the connection has retired.
+func (c *conn) start(call *call) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	go c.read()
-	// Here and below the framer writes to memory, and cannot fail.
-	c.pending.WriteString(http2.ClientPreface)
-	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxAnswerBytes})
-	_ = c.framer.WriteWindowUpdate(0, receiveWindow-firstWindow)
+	if c.retired {
+		return false
+	}
+	call.framesBefore = c.frames
+	c.waiting.Push(call)
+	c.admit()
+	return true
+}
+
+// admit sends the waiting calls that the node has room for. It ends none.
+func (c *conn) admit() {
+	for c.waiting.Len() > 0 && uint32(len(c.streams)) < c.maxStreams {
+		if next := *c.waiting.At(0); len(next.request) > min(c.window, c.streamWindow) {
+			break
+		}
+		if c.nextID > lastStreamID {
+			go c.fail(errUsedUp)
+			break
+		}
+		id, call := c.nextID, c.waiting.Pop()
+		c.nextID += 2
+		c.streams[id] = call
+		c.window -= len(call.request)
+		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.headerBlock(call.path), EndHeaders: true, EndStream: call.request == nil})
+		if call.request != nil {
+			_ = c.framer.WriteData(id, true, call.request)
+		}
+		call.body = call.request[:0] // The answer takes its place.
+	}
 	c.flush()
-	return c, c.await(ctx, func() bool { return c.settled })
-}
-
-func (c *conn) usable() bool { return c != nil && !c.retired.Load() }
-
-// exchange makes one call. A nil body makes it a request that has none.
-func (c *conn) exchange(ctx context.Context, path string, body []byte) (*answer, error) {
-	heard := c.frames.Load()
-	s := &stream{done: make(chan struct{})}
-	id, err := c.send(ctx, s, path, body)
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case <-s.done:
-		return &s.answer, s.err
-	case <-ctx.Done():
-	}
-	if c.frames.Load() == heard {
-		c.fail(errSilent) // A machine that has lost power may never reset it.
-	} else {
-		c.cancel(id)
-	}
-	return nil, ctx.Err()
-}
-
-func (c *conn) send(ctx context.Context, s *stream, path string, body []byte) (id uint32, _ error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(body) > min(c.streamWindow, maxFrameBytes) {
-		return 0, errTooLarge
-	}
-	hasRoom := func() bool { return uint32(len(c.streams)) < c.maxStreams && len(body) <= c.window }
-	if err := c.await(ctx, hasRoom); err != nil {
-		return 0, err
-	}
-	id = c.nextID
-	if c.nextID += 2; id == lastStreamID {
-		c.retired.Store(true)
-	}
-	c.streams[id] = s
-	c.window -= len(body)
-	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.headerBlock(path), EndHeaders: true, EndStream: body == nil})
-	if body != nil {
-		_ = c.framer.WriteData(id, true, body)
-	}
-	if c.stub.Gather > 0 {
-		c.flushAfter(c.stub.Gather)
-	} else {
-		c.flush()
-	}
-	return id, nil
 }
 
 // headerBlock encodes a request's headers. Once each has come down to a byte, it is an index
@@ -152,88 +139,72 @@ func (c *conn) headerBlock(path string) []byte {
 	return c.block.Bytes()
 }
 
-// await waits, with the lock held, until a condition holds on a connection that takes calls.
-func (c *conn) await(ctx context.Context, holds func() bool) error {
-	if c.usable() && holds() {
-		return nil
-	}
-	defer context.AfterFunc(ctx, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.changed.Broadcast()
-	})()
-	for c.usable() && ctx.Err() == nil {
-		if holds() {
-			return nil
-		}
-		c.changed.Wait()
-	}
-	return errors.Join(errRetired, c.failure, ctx.Err())
-}
-
-// flush writes what is pending, unless someone else will. The caller holds the lock, which is let go meanwhile.
+// flush sees to it that what is pending gets written. It never blocks: a node
+// that has stopped reading must hold up neither the schedule nor its own answers.
 func (c *conn) flush() {
-	if !c.writing {
-		c.writing = true
-		c.drain()
-	}
-}
-
-// flushAfter is flush in another goroutine, and never lets the lock go.
-func (c *conn) flushAfter(wait time.Duration) {
-	if c.writing {
+	if c.writing || c.pending.Len() == 0 {
 		return
 	}
-	c.writing = true
-	time.AfterFunc(wait, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.drain()
-	})
-}
-
-func (c *conn) drain() {
-	for c.pending.Len() > 0 {
-		c.pending, c.spare = c.spare, c.pending
-		c.mu.Unlock()
-		if _, err := c.socket.Write(c.spare.Bytes()); err != nil {
-			c.fail(err)
-		}
-		c.mu.Lock()
-		c.spare.Reset()
+	if c.stub.Gather == 0 && c.raw != nil {
+		_ = c.raw.Write(func(fd uintptr) bool { // If it fails, so will drain.
+			written, _ := syscall.Write(int(fd), c.pending.Bytes())
+			c.pending.Next(max(written, 0))
+			return true
+		})
 	}
-	c.writing = false
+	if c.writing = c.pending.Len() > 0; c.writing {
+		time.AfterFunc(c.stub.Gather, c.drain)
+	}
 }
 
-// cancel tells the node that nobody waits for a stream's answer any longer.
-func (c *conn) cancel(id uint32) {
+// drain takes the lock, but does not hold it while it writes.
+func (c *conn) drain() {
+	c.mu.Lock()
+	out := bytes.Clone(c.pending.Bytes())
+	c.pending.Reset()
+	c.mu.Unlock()
+	if _, err := c.socket.Write(out); err != nil {
+		c.fail(err)
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.streams[id] != nil {
-		_ = c.framer.WriteRSTStream(id, http2.ErrCodeCancel)
-		c.flushAfter(0)
-		c.end(id, context.Canceled)
-	}
+	c.writing = false
+	c.flush()
 }
 
-// end hands a stream back to its call, if that still waits. The caller holds the lock.
+// end finishes a stream's call, unless that has been given up.
 func (c *conn) end(id uint32, err error) {
-	if s := c.streams[id]; s != nil {
+	if call := c.streams[id]; call != nil {
 		delete(c.streams, id)
-		s.err = err
-		close(s.done)
-		c.changed.Signal()
-		c.closeIfDone()
+		c.finish(call, err)
 	}
 }
 
-// retire ends the calls after a stream with an error, and lets the others finish. The caller holds the lock.
-func (c *conn) retire(lastServed uint32, err error) {
-	if !c.retired.Swap(true) {
-		c.failure = err
+func (c *conn) finish(call *call, err error) {
+	call.err = err
+	c.finished = append(c.finished, call)
+}
+
+// unlock is for whoever may have finished a call. A caller is told without the lock, since it may start another.
+func (c *conn) unlock() {
+	finished, over := c.finished, c.retired && len(c.streams) == 0
+	c.finished = nil
+	c.mu.Unlock()
+	if over {
+		c.close()
 	}
-	c.changed.Broadcast()
-	c.closeIfDone()
+	for _, call := range finished {
+		call.done(c.stub.outcome(call))
+	}
+}
+
+// retire ends with an error all the calls but those that the node may yet answer.
+func (c *conn) retire(lastServed uint32, err error) {
+	c.retired = true
+	for c.waiting.Len() > 0 {
+		c.finish(c.waiting.Pop(), err)
+	}
 	for id := range c.streams {
 		if id > lastServed {
 			c.end(id, err)
@@ -241,15 +212,50 @@ func (c *conn) retire(lastServed uint32, err error) {
 	}
 }
 
-func (c *conn) closeIfDone() {
-	if c.retired.Load() && len(c.streams) == 0 {
-		go c.socket.Close() // TLS says goodbye first, and may have to wait for that.
+// fail takes the lock, and ends the connection and every call on it.
+func (c *conn) fail(err error) {
+	c.mu.Lock()
+	defer c.unlock()
+	c.retire(0, err)
+}
+
+// sweepEvery is the precision of a time-out. A timer for each call would cost more than its frames do.
+const sweepEvery = 500 * time.Millisecond
+
+// timeCalls gives up the calls whose time is up, until the connection is closed.
+func (c *conn) timeCalls(ctx context.Context) {
+	for sweeps := time.Tick(sweepEvery); ; {
+		select {
+		case now := <-sweeps:
+			c.mu.Lock()
+			c.expire(now)
+			c.unlock()
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
-// fail ends the connection, and every call on it.
-func (c *conn) fail(err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.retire(0, err)
+func (c *conn) expire(now time.Time) {
+	silent := false
+	overdue := func(call *call) bool {
+		if !now.After(call.deadline) {
+			return false
+		}
+		silent = silent || call.framesBefore == c.frames
+		return true
+	}
+	for c.waiting.Len() > 0 && overdue(*c.waiting.At(0)) {
+		c.finish(c.waiting.Pop(), context.DeadlineExceeded)
+	}
+	for id, call := range c.streams {
+		if overdue(call) {
+			_ = c.framer.WriteRSTStream(id, http2.ErrCodeCancel)
+			c.end(id, context.DeadlineExceeded)
+		}
+	}
+	if silent {
+		c.retire(0, errSilent) // A machine that has lost power may never reset it.
+	}
+	c.admit()
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-odds/homeward/api/codec"
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/stock"
 )
 
@@ -31,7 +32,7 @@ var (
 	}
 	JSON = Format{
 		headers: []hpack.HeaderField{{Name: "content-type", Value: "application/json"}},
-		encode:  stock.EncodeJSON,
+		encode:  encodeJSON,
 		decode:  decodeJSON,
 	}
 )
@@ -47,11 +48,12 @@ const (
 	statusOK = "200"
 	// A gRPC message follows a byte that says whether it is compressed, and its length.
 	grpcPrefix = 5
+	// A request's buffer has room for a bet, and then for its answer.
+	grpcRoom, jsonRoom = 160, 448
 )
 
 func encodeGRPC(request proto.Message) ([]byte, error) {
-	const roomForABet = 160
-	body, err := codec.Binary{}.MarshalAppend(make([]byte, grpcPrefix, roomForABet), request)
+	body, err := codec.Binary{}.MarshalAppend(make([]byte, grpcPrefix, grpcRoom), request)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +76,19 @@ func decodeGRPC(a *answer, response proto.Message) error {
 	return codec.Binary{}.Unmarshal(a.body[grpcPrefix:], response)
 }
 
+func encodeJSON(request proto.Message) ([]byte, error) {
+	if bet, ok := request.(*v1.PlaceBetRequest); ok {
+		if body, ok := appendBet(make([]byte, 0, jsonRoom), bet); ok {
+			return body, nil
+		}
+	}
+	return stock.EncodeJSON(request)
+}
+
 func decodeJSON(a *answer, response proto.Message) error {
+	if receipt, ok := response.(*v1.PlaceBetResponse); ok && a.status == statusOK && scanAnswer(a.body, receipt) {
+		return nil
+	}
 	status, err := strconv.Atoi(a.status)
 	if err != nil {
 		return fmt.Errorf("the answer's status is %q", a.status)

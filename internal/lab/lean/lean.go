@@ -11,9 +11,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +35,8 @@ type Options struct {
 	// Gather is how long a call waits for others to share its write, which saves both ends
 	// system calls. The wait counts as latency. With zero, each call is written at once.
 	Gather time.Duration
+	// Connect, if set, opens connections in place of a net.Dialer.
+	Connect func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Dial is a [stock.Dial].
@@ -47,8 +51,8 @@ func (o Options) Dial(cluster client.Cluster, nodeURL string) (stock.Stub, error
 		s.tls = cluster.TLS()
 		s.tls.ServerName, s.tls.NextProtos = target.Hostname(), []string{http2.NextProtoTLS}
 	}
-	for i := range s.lines {
-		s.lines[i].dialling = make(chan struct{}, 1)
+	if s.Connect == nil {
+		s.Connect = new(net.Dialer).DialContext
 	}
 	return s, nil
 }
@@ -66,29 +70,76 @@ type stub struct {
 	close context.CancelFunc
 }
 
-// line holds a connection, and then the one that replaces it.
-type line struct {
-	conn     atomic.Pointer[conn]
-	dialling chan struct{} // A lock that a call can give up waiting for.
+// Start implements stock.Starter.
+func (s *stub) Start(procedure string, request, response proto.Message, timeout time.Duration, done func(error)) {
+	body, err := s.Format.encode(request)
+	if len(body) > maxFrameBytes {
+		err = errTooLarge
+	}
+	if err != nil {
+		go done(err)
+		return
+	}
+	line := &s.lines[s.turn.Add(1)%uint64(len(s.lines))]
+	s.start(line, &call{path: procedure, request: body, response: response, deadline: time.Now().Add(timeout), done: done})
 }
 
-// Invoke implements stock.Stub.
+// line holds a connection, and then the one that replaces it.
+type line struct {
+	mu   sync.Mutex
+	conn *conn
+}
+
+func (s *stub) start(l *line, c *call) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.conn == nil || !l.conn.start(c) {
+		l.conn = newConn(s)
+	}
+}
+
+var errNotReady = errors.New("the node is not ready")
+
+// outcome reads the answer to a call that has finished.
+func (s *stub) outcome(c *call) error {
+	switch {
+	case c.err != nil:
+		return c.err
+	case c.response != nil:
+		return s.Format.decode(&c.answer, c.response)
+	case c.status != statusOK:
+		return errNotReady
+	}
+	return nil
+}
+
+// Invoke implements stock.Stub. Of ctx, it heeds only the deadline.
 func (s *stub) Invoke(ctx context.Context, procedure string, request, response proto.Message) error {
-	body, err := s.Format.encode(request)
-	if err != nil {
-		return err
-	}
-	answer, err := s.exchange(ctx, &s.lines[s.turn.Add(1)%uint64(len(s.lines))], procedure, body)
-	if err != nil {
-		return err
-	}
-	return s.Format.decode(answer, response)
+	ended := make(chan error, 1)
+	s.Start(procedure, request, response, time.Until(deadlineOf(ctx)), func(err error) { ended <- err })
+	return <-ended
 }
 
 // Ready implements stock.Stub.
 func (s *stub) Ready(ctx context.Context) (bool, error) {
-	answer, err := s.exchange(ctx, &s.lines[0], readyPath, nil)
-	return err == nil && answer.status == statusOK, err
+	ended := make(chan error, 1)
+	s.start(&s.lines[0], &call{path: readyPath, deadline: deadlineOf(ctx), done: func(err error) { ended <- err }})
+	select {
+	case err := <-ended:
+		if err == errNotReady {
+			return false, nil
+		}
+		return err == nil, err
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func deadlineOf(ctx context.Context) time.Time {
+	if deadline, ok := ctx.Deadline(); ok {
+		return deadline
+	}
+	return time.Now().Add(time.Minute)
 }
 
 // Close implements stock.Stub.
@@ -108,40 +159,11 @@ func (s *stub) headers(path string) []hpack.HeaderField {
 	return append(fields, s.Format.headers...)
 }
 
-func (s *stub) exchange(ctx context.Context, l *line, path string, body []byte) (*answer, error) {
-	c := l.conn.Load()
-	if !c.usable() {
-		var err error
-		if c, err = s.reopen(ctx, l); err != nil {
-			return nil, err
-		}
-	}
-	return c.exchange(ctx, path, body)
-}
-
-// reopen gives a line a new connection, unless another call has just done so.
-func (s *stub) reopen(ctx context.Context, l *line) (*conn, error) {
-	select {
-	case l.dialling <- struct{}{}:
-		defer func() { <-l.dialling }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if c := l.conn.Load(); c.usable() {
-		return c, nil
-	}
-	address := net.JoinHostPort(s.target.Hostname(), cmp.Or(s.target.Port(), s.target.Scheme))
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	if s.tls != nil {
+// connect opens a socket to the node.
+func (s *stub) connect(ctx context.Context) (net.Conn, error) {
+	socket, err := s.Connect(ctx, "tcp", net.JoinHostPort(s.target.Hostname(), cmp.Or(s.target.Port(), s.target.Scheme)))
+	if err == nil && s.tls != nil {
 		socket = tls.Client(socket, s.tls)
 	}
-	c, err := newConn(ctx, s, socket)
-	if err != nil {
-		return nil, err
-	}
-	l.conn.Store(c)
-	return c, nil
+	return socket, err
 }

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/net/http2"
 
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
@@ -85,7 +84,7 @@ func dial(t *testing.T, o Options, cluster client.Cluster, url string) stock.Stu
 	return s
 }
 
-func call(ctx context.Context, s stock.Stub, account string) error {
+func resolve(ctx context.Context, s stock.Stub, account string) error {
 	var answer v1.ResolveBetResponse
 	if err := s.Invoke(ctx, procedure, &v1.ResolveBetRequest{Account: account}, &answer); err != nil {
 		return err
@@ -106,7 +105,7 @@ func TestEachCallGetsItsOwnAnswerWithinTheServersLimits(t *testing.T) {
 			for caller := range 40 {
 				callers.Go(func() {
 					for n := range 6 {
-						if err := call(t.Context(), s, fmt.Sprint(caller, "-", n, strings.Repeat("x", n*3000))); err != nil {
+						if err := resolve(t.Context(), s, fmt.Sprint(caller, "-", n, strings.Repeat("x", n*3000))); err != nil {
 							t.Errorf("%s: %v", name, err)
 						}
 					}
@@ -127,10 +126,10 @@ func TestOnlyAnErrorThatTheServerSentHasACode(t *testing.T) {
 	for name, format := range formats {
 		l := newLibrary(t, false)
 		s := dial(t, Options{Format: format}, l.cluster, l.URL)
-		if err := call(t.Context(), s, "refuse"); connect.CodeOf(err) != connect.CodeAlreadyExists {
+		if err := resolve(t.Context(), s, "refuse"); connect.CodeOf(err) != connect.CodeAlreadyExists {
 			t.Errorf("%s: a refusal gave %v", name, err)
 		}
-		err := call(t.Context(), s, "reset")
+		err := resolve(t.Context(), s, "reset")
 		if _, coded := errors.AsType[*connect.Error](err); err == nil || coded {
 			t.Errorf("%s: a reset gave %v", name, err)
 		}
@@ -146,11 +145,11 @@ func TestOnlyAnErrorThatTheServerSentHasACode(t *testing.T) {
 func TestAConnectionThatIsToldToGoAwayIsReplaced(t *testing.T) {
 	l := newLibrary(t, false)
 	s := dial(t, Options{Format: GRPC}, l.cluster, l.URL)
-	if err := call(t.Context(), s, "go-away"); err != nil {
+	if err := resolve(t.Context(), s, "go-away"); err != nil {
 		t.Fatal(err)
 	}
-	_ = call(t.Context(), s, "ana") // It may cross with the GOAWAY.
-	if err := call(t.Context(), s, "ana"); err != nil || l.connections.Load() != 2 {
+	_ = resolve(t.Context(), s, "ana") // It may cross with the GOAWAY.
+	if err := resolve(t.Context(), s, "ana"); err != nil || l.connections.Load() != 2 {
 		t.Errorf("%d connections, and %v", l.connections.Load(), err)
 	}
 }
@@ -159,38 +158,22 @@ func TestAConnectionCarriesMoreThanItsFirstWindow(t *testing.T) {
 	l := newLibrary(t, false)
 	s := dial(t, Options{Format: GRPC}, l.cluster, l.URL)
 	for range receiveWindow>>20 + 1 {
-		if err := call(t.Context(), s, "large"); err != nil {
+		if err := resolve(t.Context(), s, "large"); err != nil {
 			t.Fatal(err)
 		}
 	}
 }
 
 func TestAConnectionThatIsSilentForAWholeCallIsClosed(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	ctx, giveUp := context.WithCancel(t.Context())
-	defer giveUp()
-	s := dial(t, Options{Format: JSON}, client.Cluster{}, "http://"+listener.Addr().String())
-	failure := make(chan error)
-	go func() { failure <- call(ctx, s, "ana") }()
-
-	socket, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer socket.Close()
-	framer := http2.NewFramer(socket, socket)
-	_, err = io.CopyN(io.Discard, socket, int64(len(http2.ClientPreface)))
-	for err = errors.Join(err, framer.WriteSettings()); err == nil; {
-		var frame http2.Frame
-		if frame, err = framer.ReadFrame(); err == nil && frame.Header().Type == http2.FrameData {
-			giveUp()
-		}
-	}
-	if err := <-failure; !errors.Is(err, context.Canceled) {
+	near, far := net.Pipe()
+	connect := func(context.Context, string, string) (net.Conn, error) { return near, nil }
+	s := dial(t, Options{Format: JSON, Connect: connect}, client.Cluster{}, "http://127.0.0.1")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	if err := resolve(ctx, s, "ana"); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("the call ended with %v", err)
+	}
+	if _, err := io.ReadAll(far); err != nil {
+		t.Error(err)
 	}
 }

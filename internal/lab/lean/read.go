@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
+	"syscall"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -19,8 +21,7 @@ const (
 	readBuffer    = 32 << 10
 )
 
-// reader is the state of the goroutine that reads a connection. It never writes to the
-// socket itself: if that blocked while the node was blocked in writing too, neither would read.
+// reader is the state of the goroutine that reads a connection.
 type reader struct {
 	*conn
 	decoder *hpack.Decoder
@@ -29,12 +30,17 @@ type reader struct {
 	used    uint32  // Of receiveWindow.
 }
 
-// read takes frames until the connection ends.
-func (c *conn) read() {
-	defer context.AfterFunc(c.stub.open, func() { c.fail(net.ErrClosed) })()
+// serve makes the connection, and reads it until it fails or ctx ends.
+func (c *conn) serve(ctx context.Context) error {
+	socket, err := c.stub.connect(ctx)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	c.greet(socket)
 	r := &reader{conn: c}
 	r.decoder = hpack.NewDecoder(firstTableBytes, r.takeField)
-	framer := http2.NewFramer(nil, bufio.NewReaderSize(c.socket, readBuffer))
+	framer := http2.NewFramer(nil, bufio.NewReaderSize(socket, readBuffer))
 	framer.SetMaxReadFrameSize(maxFrameBytes)
 	framer.SetReuseFrames()
 	for {
@@ -43,16 +49,29 @@ func (c *conn) read() {
 			err = r.take(frame)
 		}
 		if err != nil {
-			c.fail(err)
-			return
+			return err
 		}
 	}
 }
 
+func (c *conn) greet(socket net.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.socket = socket
+	if plain, ok := socket.(syscall.Conn); ok {
+		c.raw, _ = plain.SyscallConn() // Without it, writes only cost more.
+	}
+	c.pending.WriteString(http2.ClientPreface)
+	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxAnswerBytes})
+	_ = c.framer.WriteWindowUpdate(0, receiveWindow-firstWindow)
+	c.flush()
+}
+
 func (r *reader) take(frame http2.Frame) error {
-	r.frames.Add(1)
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
+	defer r.admit() // The frame may make room, or call for a reply.
+	r.frames++
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
 		r.ending = f.StreamEnded()
@@ -66,7 +85,6 @@ func (r *reader) take(frame http2.Frame) error {
 	case *http2.WindowUpdateFrame:
 		if f.StreamID == 0 { // A stream has sent all that it will.
 			r.window += int(f.Increment)
-			r.changed.Broadcast()
 		}
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
@@ -75,7 +93,6 @@ func (r *reader) take(frame http2.Frame) error {
 	case *http2.PingFrame:
 		if !f.IsAck() {
 			_ = r.framer.WritePing(true, f.Data)
-			r.flushAfter(0)
 		}
 	case *http2.GoAwayFrame:
 		r.retire(f.LastStreamID, fmt.Errorf("the node is closing the connection: %v", f.ErrCode))
@@ -117,7 +134,6 @@ func (r *reader) takeField(field hpack.HeaderField) {
 func (r *reader) takeData(f *http2.DataFrame) error {
 	if r.used += f.Length; r.used >= receiveWindow/2 {
 		_ = r.framer.WriteWindowUpdate(0, r.used)
-		r.flushAfter(0)
 		r.used = 0
 	}
 	if s := r.streams[f.StreamID]; s != nil {
@@ -132,10 +148,10 @@ func (r *reader) takeData(f *http2.DataFrame) error {
 }
 
 func (r *reader) takeSettings(f *http2.SettingsFrame) error {
-	r.settled = true
-	r.changed.Broadcast()
+	if first := r.frames == 1; first {
+		r.maxStreams = math.MaxUint32
+	}
 	_ = r.framer.WriteSettingsAck()
-	r.flushAfter(0)
 	return f.ForeachSetting(func(s http2.Setting) error {
 		switch s.ID {
 		case http2.SettingMaxConcurrentStreams:

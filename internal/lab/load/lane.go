@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// One sender is given at most this many requests a second on streams, or in
-	// calls of their own. That leaves it room to catch up after a stall.
+	// One sender is given at most this many requests a second on streams, in lean
+	// calls, or in those of a stock library. That leaves it room to catch up after a stall.
 	batchedPerSender = 200_000
-	singlePerSender  = 10_000
+	leanPerSender    = 25_000
+	stockPerSender   = 10_000
 	// A heavy load lets its batches fill, for a millisecond at each lingerPerRate
 	// requests a second. The wait counts as latency.
 	lingerPerRate = 100_000
@@ -40,11 +41,9 @@ const (
 	JSONOverHTTP1 Protocol = "json-http1"
 )
 
-var singleCalls = []Protocol{GRPC, JSON, StockJSON, JSONOverHTTP1}
-
 // Validate accepts the empty protocol, which means Stream.
 func (p Protocol) Validate() error {
-	if p != "" && p != Stream && !slices.Contains(singleCalls, p) {
+	if !slices.Contains([]Protocol{"", Stream, GRPC, JSON, StockJSON, JSONOverHTTP1}, p) {
 		return fmt.Errorf("--protocol is %q: use %s, %s, %s, %s or %s", p, Stream, GRPC, JSON, StockJSON, JSONOverHTTP1)
 	}
 	return nil
@@ -76,8 +75,11 @@ func (o *Options) lanes() []lane {
 // senders returns how many this process needs for a lane.
 func (o *Options) senders(l lane) int {
 	perSender := float64(batchedPerSender)
-	if o.Dial != nil || slices.Contains(singleCalls, l.protocol) {
-		perSender = singlePerSender
+	switch {
+	case o.Dial != nil, l.protocol == StockJSON, l.protocol == JSONOverHTTP1:
+		perSender = stockPerSender
+	case l.protocol == GRPC, l.protocol == JSON:
+		perSender = leanPerSender
 	}
 	return 1 + int(l.rate/perSender/float64(o.Parts))
 }
@@ -116,7 +118,7 @@ func (o *Options) stubs(l lane) stock.Dial {
 
 func (o *Options) lean(l lane, format lean.Format) lean.Options {
 	if l.connections == 0 {
-		return lean.Options{Format: format, Gather: gatherCalls}
+		return lean.Options{Format: format, Connect: o.Connect, Gather: gatherCalls}
 	}
 	stubs := 0 // Each sender has one for each node that takes bets.
 	for _, n := range o.Cluster.Nodes {
@@ -124,5 +126,5 @@ func (o *Options) lean(l lane, format lean.Format) lean.Options {
 			stubs += o.senders(l)
 		}
 	}
-	return lean.Options{Format: format, Connections: (l.connections + stubs - 1) / max(stubs, 1)}
+	return lean.Options{Format: format, Connect: o.Connect, Connections: (l.connections + stubs - 1) / max(stubs, 1)}
 }

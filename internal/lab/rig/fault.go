@@ -88,7 +88,7 @@ type roster []topology.NodeID
 func (r roster) nodes(target string) ([]topology.NodeID, error) {
 	var found []topology.NodeID
 	for _, id := range r {
-		if target == id.String() || target == id.Site().String() {
+		if names(target, id) {
 			found = append(found, id)
 		}
 	}
@@ -99,6 +99,11 @@ func (r roster) nodes(target string) ([]topology.NodeID, error) {
 		return nil, fmt.Errorf("there is no site or node %q: name north, south, witness, or one of %v", target, r)
 	}
 	return found, nil
+}
+
+// names reports whether a target is a node, or its site.
+func names(target string, id topology.NodeID) bool {
+	return target == id.String() || target == id.Site().String()
 }
 
 // directions reads a:b, a>b, or a alone, which means a and the rest. It returns

@@ -1,8 +1,8 @@
 // Package rig runs a whole cluster on one machine, and breaks it on request.
 //
 // Each node is a real process with its own disk. Every link between nodes, and
-// every client connection, passes through a relay in the supervisor, which is
-// the process that `homeward dev` runs. The nodes cannot tell that they are
+// every client connection but those of [Rig.DialDirect], passes through a relay in the
+// supervisor, which is the process that `homeward dev` runs. The nodes cannot tell that they are
 // being tested. On Linux they die with the supervisor, however it dies.
 //
 // Supervise is the supervisor. Attach reaches one that is running, and Start
@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/relay"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -44,6 +45,7 @@ type Rig struct {
 	dir        string
 	cluster    atomic.Pointer[client.Cluster]
 	machines   []config.Node
+	power      []relay.Gate // Of each machine, for DialDirect.
 	supervisor *child
 	log        string
 	close      func() error
@@ -95,6 +97,7 @@ func (r *Rig) attachIfReady(dir string) bool {
 		return false
 	}
 	r.Control, r.machines = control, c.Nodes
+	r.power = make([]relay.Gate, len(c.Nodes))
 	return r.Reload() == nil
 }
 

@@ -1,0 +1,42 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/lab/relay"
+)
+
+// DialDirect connects to the node that has a client address, and spares the relay the work. The
+// caller meets what it would through the relay, provided that every fault is applied with r.Fault.
+func (r *Rig) DialDirect(ctx context.Context, _, address string) (net.Conn, error) {
+	for i, n := range r.machines {
+		if strings.HasSuffix(n.URL, "://"+address) {
+			return relay.DialDirect(ctx, n.APIListen, &r.power[i])
+		}
+	}
+	return nil, fmt.Errorf("no node of this cluster is at %s", address)
+}
+
+// cutsPower lists the actions that kill a node.
+var cutsPower = []string{"kill", "wipe", "rollback", "damage"}
+
+// Fault is [Control.Fault], and also gives the callers of DialDirect silence from a node that is dead.
+func (r *Rig) Fault(action, target string) error {
+	switchPower := func(to func(*relay.Gate)) {
+		for i, n := range r.machines {
+			if names(target, n.ID) {
+				to(&r.power[i])
+			}
+		}
+	}
+	if slices.Contains(cutsPower, action) {
+		switchPower((*relay.Gate).Shut)
+	} else if action == "start" {
+		defer switchPower((*relay.Gate).Open)
+	}
+	return r.Control.Fault(action, target)
+}
