@@ -11,39 +11,49 @@ import (
 // EachRow gives add the rows of a CSV file, as a spreadsheet or an editor saves it. Fields lose the spaces around them, and empty rows
 // and spare columns are skipped. So is a first row that is header in any case. add must not keep the slice. Its error gains the line's number.
 func EachRow(from io.Reader, header string, add func(fields []string) error) error {
-	rows := csv.NewReader(bufio.NewReaderSize(NewReader(from), 1<<20))
-	rows.ReuseRecord, rows.FieldsPerRecord, rows.TrimLeadingSpace = true, -1, true
-	columns := strings.Count(header, ",") + 1
-	for first := true; ; {
+	columns, first := strings.Count(header, ",")+1, true
+	return eachLine(bufio.NewReaderSize(NewReader(from), 1<<20), ',', func(_ int, fields []string) error {
+		fields = dropSpare(fields, columns)
+		isHeader := first && strings.EqualFold(strings.Join(fields, ","), header)
+		if first = false; isHeader {
+			return nil
+		}
+		if len(fields) == 1 && strings.ContainsAny(fields[0], ";\t|") {
+			return fmt.Errorf("its fields are not separated by commas: save it as CSV with commas, as in %s", header)
+		}
+		return add(fields)
+	})
+}
+
+// eachLine gives add the trimmed fields of each row that has any. Its error gains the line's number.
+func eachLine(text io.Reader, separator rune, add func(line int, fields []string) error) error {
+	rows := csv.NewReader(text)
+	rows.Comma, rows.ReuseRecord, rows.FieldsPerRecord = separator, true, -1
+	rows.TrimLeadingSpace = separator != '\t' // That would swallow an empty field.
+	for {
 		fields, err := rows.Read()
 		if err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		length := 0
 		for i := range fields {
 			fields[i] = strings.TrimSpace(fields[i])
-			length += len(fields[i])
 		}
-		if length == 0 {
+		if len(dropSpare(fields, 0)) == 0 {
 			continue
 		}
-		for len(fields) > columns && fields[len(fields)-1] == "" {
-			fields = fields[:len(fields)-1]
-		}
-		isHeader := first && strings.EqualFold(strings.Join(fields, ","), header)
-		if first = false; isHeader {
-			continue
-		}
-		if len(fields) == 1 && strings.ContainsAny(fields[0], ";\t|") {
-			err = fmt.Errorf("its fields are not separated by commas: save it as CSV with commas, as in %s", header)
-		} else {
-			err = add(fields)
-		}
-		if err != nil {
-			line, _ := rows.FieldPos(0)
+		line, _ := rows.FieldPos(0)
+		if err := add(line, fields); err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}
+}
+
+// dropSpare drops the empty fields at the end, but keeps as many fields as there are columns.
+func dropSpare(fields []string, columns int) []string {
+	for len(fields) > columns && fields[len(fields)-1] == "" {
+		fields = fields[:len(fields)-1]
+	}
+	return fields
 }

@@ -13,10 +13,10 @@ import (
 )
 
 func newBet() *cobra.Command {
-	cmd := newNoun("bet", "Place, resolve and look up bets", `  homeward bet place north.final ana b7 --selection 1 --price 250 --stake 3000
+	cmd := newNoun("bet", "Place, cancel, release, resolve and look up bets", `  homeward bet place north.final ana b7 --selection 1 --price 250 --stake 3000
   homeward bet get north.final ana b7`)
 	f := addRequestFlags(cmd)
-	cmd.AddCommand(newBetPlace(f), newBetResolve(f), newBetGet(f))
+	cmd.AddCommand(newBetPlace(f), newBetCancel(f), newBetRelease(f), newBetResolve(f), newBetGet(f))
 	return cmd
 }
 
@@ -52,11 +52,8 @@ A rejection is a decision like any other: it is printed, and the exit code is 0.
 				bet.NotAfter = time.Now().Add(within)
 			}
 			receipt, err := c.PlaceBet(ctx, bet)
-			if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
-				return fmt.Errorf("%w\nto settle it: homeward bet resolve %s %s %s", err, doubt.Key.Market, doubt.Key.Account, doubt.Key.RequestID)
-			}
 			if err != nil {
-				return err
+				return explainDoubt(err)
 			}
 			return f.printReceipt(w, receipt)
 		}),
@@ -66,6 +63,7 @@ A rejection is a decision like any other: it is printed, and the exit code is 0.
 	flags.StringVar(&side, "side", "back", "back or lay")
 	flags.Uint32Var(&bet.Price, "price", 0, "decimal odds in hundredths: 250 is 2.50 (required)")
 	flags.Int64Var(&bet.Stake, "stake", 0, "the stake in minor units, such as pence (required)")
+	flags.StringVar(&bet.Ref, "ref", "", "your own `reference`, which the record keeps")
 	flags.Uint64Var(&bet.MarketVersion, "market-version", 0, "reject the bet unless the market is at this version")
 	flags.DurationVar(&within, "within", 0, "reject the bet unless it is decided this soon")
 	for _, name := range []string{"selection", "price", "stake"} {
@@ -75,33 +73,39 @@ A rejection is a decision like any other: it is printed, and the exit code is 0.
 }
 
 func newBetResolve(f *requestFlags) *cobra.Command {
-	return &cobra.Command{
+	var kind *client.Kind
+	cmd := &cobra.Command{
 		Use:   "resolve MARKET ACCOUNT REQUEST_ID",
 		Short: "End the doubt about a bet: find its record, or abort it for good",
 		Long: `End the doubt about a bet. If it was decided, print its record. If not, record
-its key as aborted, so that the bet cannot get in even if it is still on its way.`,
+its key as aborted, so that the bet cannot get in even if it is still on its way.
+With --kind, it does the same for a cancel, a release or a payout.`,
 		Example: "  homeward bet resolve north.final ana b7",
 		Args:    wantArgs(3, 3),
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
-			receipt, err := c.ResolveBet(ctx, client.Key{Market: args[0], Account: args[1], RequestID: args[2]})
+			receipt, err := c.ResolveBet(ctx, client.Key{Market: args[0], Account: args[1], RequestID: args[2], Kind: *kind})
 			if err != nil {
 				return err
 			}
 			return f.printReceipt(w, receipt)
 		}),
 	}
+	kind = addKindFlag(cmd)
+	return cmd
 }
 
 func newBetGet(f *requestFlags) *cobra.Command {
-	return &cobra.Command{
+	var kind *client.Kind
+	cmd := &cobra.Command{
 		Use:     "get MARKET ACCOUNT REQUEST_ID",
 		Short:   "Look a bet up, and change nothing",
 		Example: "  homeward bet get north.final ana b7 --json",
 		Args:    wantArgs(3, 3),
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
-			record, err := c.GetBet(ctx, client.Key{Market: args[0], Account: args[1], RequestID: args[2]})
+			key := client.Key{Market: args[0], Account: args[1], RequestID: args[2], Kind: *kind}
+			record, err := c.GetBet(ctx, key)
 			if errors.Is(err, client.ErrNotFound) {
-				return fmt.Errorf("no record yet, but the bet may still be on its way\nto settle it: homeward bet resolve %s %s %s", args[0], args[1], args[2])
+				return fmt.Errorf("no record yet, but the %s may still be on its way\nto settle it: %s", enumWords(*kind, "RECORD_KIND_"), resolveCommand(key))
 			}
 			if err != nil {
 				return err
@@ -109,4 +113,6 @@ func newBetGet(f *requestFlags) *cobra.Command {
 			return f.printReceipt(w, client.Receipt{Record: record})
 		}),
 	}
+	kind = addKindFlag(cmd)
+	return cmd
 }

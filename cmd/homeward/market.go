@@ -14,7 +14,7 @@ import (
 )
 
 func newMarket() *cobra.Command {
-	cmd := newNoun("market", "Create, list, read, suspend, reopen and close markets", `  homeward market create north.final --selections 3
+	cmd := newNoun("market", "Create, list, read, change and settle markets", `  homeward market create north.final --selections 3
   homeward market read north.final`)
 	f := addRequestFlags(cmd)
 	cmd.AddCommand(
@@ -24,27 +24,35 @@ func newMarket() *cobra.Command {
 		newMarketChange(f, client.Suspended, "Stop a market's bets until it is reopened"),
 		newMarketChange(f, client.Open, "Let a suspended market take bets again"),
 		newMarketChange(f, client.Closed, "Stop a market's bets for good"),
+		newMarketAmend(f),
+		newMarketPayout(f),
+		newMarketVoid(f),
 	)
 	return cmd
 }
 
 func newMarketCreate(f *requestFlags) *cobra.Command {
 	var rules pb.Rules
+	var suspended bool
 	cmd := &cobra.Command{
 		Use:   "create MARKET...",
 		Short: "Create markets; safe to repeat",
 		Long: `Create markets. An id is north.NAME or south.NAME, after the region that owns it
-whenever it can. Its rules never change, and a repeat with the same rules does nothing:
-it prints the market as it was created, and never reopens it.`,
+whenever it can. A repeat with the same rules does nothing: it prints the market as it
+was created, and neither reopens it nor undoes an amendment.`,
 		Example: `  homeward market create north.final --selections 3
   homeward market create south.race-1 south.race-2 --selections 12 --max-stake 50000`,
 		Args: wantArgs(1, math.MaxInt),
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, ids []string) error {
 			var markets []*client.Market
+			status := client.Open
+			if suspended {
+				status = client.Suspended
+			}
 			for _, id := range ids {
 				markets = append(markets, &client.Market{
 					Id: id, Selections: rules.Selections, MinStake: rules.MinStake, MaxStake: rules.MaxStake, MaxLiability: rules.MaxLiability,
-					Status: client.Open,
+					Status: status,
 				})
 			}
 			if err := c.CreateMarkets(ctx, markets...); err != nil {
@@ -64,11 +72,12 @@ it prints the market as it was created, and never reopens it.`,
 	flags.Int64Var(&rules.MinStake, "min-stake", 0, "the smallest stake, in minor units")
 	flags.Int64Var(&rules.MaxStake, "max-stake", 0, "the largest stake, in minor units")
 	flags.Int64Var(&rules.MaxLiability, "max-liability", 0, "the cap on the sum of one account's liabilities")
+	flags.BoolVar(&suspended, "suspended", false, "take no bets until the market is reopened")
 	return cmd
 }
 
 func newMarketRead(f *requestFlags) *cobra.Command {
-	var read client.Read
+	read := client.Read{AllKinds: true}
 	cmd := &cobra.Command{
 		Use:   "read MARKET",
 		Short: "Show a market and a page of its records",
@@ -110,6 +119,9 @@ func printReading(w io.Writer, market string, r *client.Reading) error {
 		source = "its owner"
 	}
 	fmt.Fprintf(w, "escrow %d at position %d, read in epoch %d from %s, %s\n", r.Escrow, r.Position, r.Epoch, r.ServedBy, source)
+	if r.PaidOut > 0 {
+		fmt.Fprintf(w, "%d has been paid out\n", r.PaidOut)
+	}
 	if len(r.Records) == 0 {
 		return nil
 	}
@@ -140,20 +152,14 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 			if err != nil {
 				return explainChange(verb, change.Market, err)
 			}
-			if err := f.printReceipt(w, receipt); err != nil {
-				return err
-			}
 			// A script that misspells the market must not believe that it stopped the bets.
-			if receipt.Outcome != client.Accepted {
-				return fmt.Errorf("%s did not change: homeward market read %[1]s shows its status", change.Market)
-			}
-			return nil
+			return f.printAccepted(w, receipt, fmt.Sprintf("%s did not change: homeward market read %[1]s shows its status", change.Market))
 		}),
 	}
 	cmd.Flags().StringVar(&change.RequestID, "request-id", "", "repeat an earlier change's `id`, to learn its fate (default a new one)")
 	versionHelp := "change the market only if it is still at this `version` (default any)"
 	if status == client.Open {
-		versionHelp = "the `version` of the suspension to end; required, unless --all is given"
+		versionHelp = "the `version` of the suspension to end; required, unless --all or --prefix is given"
 		cmd.Example += " --market-version 2"
 	}
 	cmd.Flags().Uint64Var(&change.MarketVersion, "market-version", 0, versionHelp)
@@ -163,6 +169,7 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 	case client.Open:
 		addReopenAll(cmd, f)
 	}
+	addPrefix(cmd, f, status)
 	return cmd
 }
 

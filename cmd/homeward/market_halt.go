@@ -129,13 +129,20 @@ func printHalts(w io.Writer, halts []*client.Halt) error {
 
 // insteadOfOneMarket adds a flag with which a command that changes one market takes none, and runs another function.
 func insteadOfOneMarket(cmd *cobra.Command, f *requestFlags, flag, help string, run func(context.Context, *client.Client, io.Writer) error) {
-	given := cmd.Flags().Bool(flag, false, help+" (tries for 2m, unless --timeout is given)")
+	given := cmd.Flags().Bool(flag, false, help+triesForAll)
+	runInstead(cmd, f, flag, func() bool { return *given }, run)
+}
+
+const triesForAll = " (tries for 2m, unless --timeout is given)"
+
+// runInstead is insteadOfOneMarket for a flag that the caller has added.
+func runInstead(cmd *cobra.Command, f *requestFlags, flag string, given func() bool, run func(context.Context, *client.Client, io.Writer) error) {
 	cmd.MarkFlagsMutuallyExclusive(flag, "request-id")
 	cmd.MarkFlagsMutuallyExclusive(flag, "market-version")
 
 	usualArgs, usualRun := cmd.Args, cmd.RunE
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if !*given {
+		if !given() {
 			return usualArgs(cmd, args)
 		}
 		if len(args) > 0 {
@@ -145,7 +152,7 @@ func insteadOfOneMarket(cmd *cobra.Command, f *requestFlags, flag, help string, 
 	}
 	instead := f.runAtOnce(func(ctx context.Context, c *client.Client, w io.Writer, _ []string) error { return run(ctx, c, w) })
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if !*given {
+		if !given() {
 			return usualRun(cmd, args)
 		}
 		f.allowTimeForAll(cmd)

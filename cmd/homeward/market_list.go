@@ -80,7 +80,7 @@ func printMarkets(w io.Writer, markets []*client.Market) error {
 			blanket++
 			status += " (blanket)"
 		}
-		rules := &pb.Rules{Selections: m.Selections, MinStake: m.MinStake, MaxStake: m.MaxStake, MaxLiability: m.MaxLiability}
+		rules := &pb.Rules{Selections: m.Selections, MinStake: m.MinStake, MaxStake: m.MaxStake, MaxLiability: m.MaxLiability, RemovedSelections: m.RemovedSelections}
 		fmt.Fprintf(t, "%s\t%s\t%d\t%s\n", m.Id, status, m.Version, describeRules(rules))
 	}
 	fmt.Fprintf(t, "\n%d open, %d suspended", open, len(markets)-open)

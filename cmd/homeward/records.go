@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -20,10 +21,13 @@ func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {
 	fmt.Fprintf(w, "%s: %s\n", describeOutcome(r.Record), describeRequest(r.Record))
 	t := newColumns(w)
 	fmt.Fprintf(t, "  market\t%s\n", r.Market)
-	if r.Kind == pb.RecordKind_RECORD_KIND_BET {
+	if r.Kind != client.KindChange {
 		fmt.Fprintf(t, "  account\t%s\n", r.Account)
 	}
 	fmt.Fprintf(t, "  request id\t%s\n", r.RequestId)
+	if r.Ref != "" {
+		fmt.Fprintf(t, "  ref\t%s\n", r.Ref)
+	}
 	if r.AskedBy != "" {
 		fmt.Fprintf(t, "  asked by\t%s\n", r.AskedBy)
 	}
@@ -36,12 +40,23 @@ func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {
 	if r.Liability != 0 {
 		fmt.Fprintf(t, "  liability\t%d\n", r.Liability)
 	}
+	if r.Kind == client.KindRelease && r.Outcome != client.Aborted {
+		fmt.Fprintf(t, "  remaining\t%d\n", r.Remaining)
+	}
 	fmt.Fprintf(t, "  record\tposition %d, epoch %d\n", r.Position, r.Epoch)
 	fmt.Fprintf(t, "  decided\t%s\n", r.DecidedAt.AsTime().Format(recordTime))
 	if len(r.DurableIn) > 0 {
 		fmt.Fprintf(t, "  durable in\t%s\n", strings.Join(r.DurableIn, ", "))
 	}
 	return t.Flush()
+}
+
+// printAccepted is printReceipt for a command that fails unless its request was accepted.
+func (f *requestFlags) printAccepted(w io.Writer, r client.Receipt, otherwise string) error {
+	if err := f.printReceipt(w, r); err != nil || r.Outcome == client.Accepted {
+		return err
+	}
+	return errors.New(otherwise)
 }
 
 func printRecords(w io.Writer, records []*client.Record) error {
@@ -73,7 +88,19 @@ func describeRequest(r *client.Record) string {
 	case b != nil:
 		return fmt.Sprintf("%s selection %d at %d.%02d, stake %d", enumWords(b.Side, "SIDE_"), b.Selection, b.Price/100, b.Price%100, b.Stake)
 	case r.Outcome == client.Aborted:
-		return "resolved before any bet"
+		return "resolved before any " + enumWords(r.Kind, "RECORD_KIND_")
+	case r.Kind == client.KindCancel:
+		return "cancel bet " + r.BetRequestId
+	case r.Kind == client.KindRelease:
+		amount := "all that is left"
+		if r.Amount != 0 {
+			amount = fmt.Sprint(r.Amount)
+		}
+		return fmt.Sprintf("release %s of bet %s, as %s", amount, r.BetRequestId, enumWords(r.Cause, "RELEASE_CAUSE_"))
+	case r.Kind == client.KindPayout:
+		return fmt.Sprintf("pay out %d", r.Amount)
+	case r.Amendment != nil:
+		return "amend the market: " + describeAmendment(r.Amendment)
 	case r.Rules != nil:
 		return "create the market"
 	case r.Blanket:
@@ -94,7 +121,39 @@ func describeRules(r *pb.Rules) string {
 	if r.MaxLiability != 0 {
 		s += fmt.Sprintf(", liability up to %d an account", r.MaxLiability)
 	}
+	if len(r.RemovedSelections) > 0 {
+		s += ", without " + describeSelections(r.RemovedSelections)
+	}
 	return s
+}
+
+func describeAmendment(a *pb.Amendment) string {
+	var parts []string
+	if a.Selections != 0 {
+		parts = append(parts, words.Count(int(a.Selections), "selection"))
+	}
+	if len(a.RemovedSelections) > 0 {
+		parts = append(parts, "remove "+describeSelections(a.RemovedSelections))
+	}
+	limit := func(name string, value *int64) {
+		if value != nil && *value == 0 {
+			parts = append(parts, "no "+name)
+		} else if value != nil {
+			parts = append(parts, fmt.Sprint(name, " ", *value))
+		}
+	}
+	limit("smallest stake", a.MinStake)
+	limit("largest stake", a.MaxStake)
+	limit("cap", a.MaxLiability)
+	return strings.Join(parts, ", ")
+}
+
+func describeSelections(selections []uint32) string {
+	var numbers []string
+	for _, selection := range selections {
+		numbers = append(numbers, fmt.Sprint(selection))
+	}
+	return words.Agree(len(numbers), "selection ", "selections ") + words.List(numbers)
 }
 
 // enumWords turns REASON_TOO_LATE into "too late".

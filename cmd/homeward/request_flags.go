@@ -54,3 +54,19 @@ func (f *requestFlags) runAtOnce(do func(ctx context.Context, c *client.Client, 
 		return do(ctx, c, cmd.OutOrStdout(), args)
 	}
 }
+
+// runLong connects and calls do, which makes many requests. The timeout applies to each, and not to the whole.
+func (f *requestFlags) runLong(cmd *cobra.Command, do func(*client.Client, *progress) error) error {
+	cluster, err := f.cluster()
+	if err != nil {
+		return err
+	}
+	c, err := client.New(cluster, client.Options{Region: f.region, Patience: f.timeout})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	p := startProgress(cmd.ErrOrStderr())
+	defer p.stop()
+	return do(c, p)
+}

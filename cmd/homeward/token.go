@@ -25,8 +25,9 @@ func newTokenCreate() *cobra.Command {
 		Long: `Make a token, and print it once: the cluster keeps only its hash. Any role may read
 bets, markets and the cluster's status. Beyond that:
 
-  bets     places and resolves bets
-  trading  creates and lists markets, and suspends, reopens and closes them
+  bets     places, cancels and resolves bets
+  trading  creates, lists and amends markets, and suspends, reopens and closes them
+  funds    releases bets, and pays out
   read     follows the feed, and opens the console
   admin    does all of that, takes backups, and changes the cluster`,
 		Example: `  homeward token create wallet --role bets
@@ -34,7 +35,7 @@ bets, markets and the cluster's status. Beyond that:
 		Args: wantArgs(1, 1),
 	}
 	f := addSurveyFlags(cmd)
-	role := cmd.Flags().String("role", "", "bets, trading, read or admin (required)")
+	role := cmd.Flags().String("role", "", "bets, trading, funds, read or admin (required)")
 	cobra.CheckErr(cmd.MarkFlagRequired("role"))
 	cmd.RunE = f.withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {
 		created, err := access.CreateToken(cmd.Context(), connect.NewRequest(&pb.CreateTokenRequest{Token: &pb.Token{Name: args[0], Role: *role}}))

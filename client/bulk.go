@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"iter"
+)
+
+// maxBulk bounds the requests of one SendAll that have no result yet. At the 50 ms that a write takes, it
+// allows 120,000 a second. More would only wait in the cluster's queues, in front of other people's bets.
+const maxBulk = 6000
+
+// SendAll sends any number of requests, thousands at a time and so in no particular order, and
+// gives each one's result to done. Each is retried as a single one is, for Options.Patience.
+//
+// It returns once every request that it took has had its result. It takes no more after ctx ends
+// or done returns an error, and then returns that error. Writes that are still open when ctx ends
+// are given to done as in doubt. So with request ids of your own, it is safe to run again.
+//
+// Both requests and done run on the caller's goroutine. done sees the request id that was drawn.
+func (c *Client) SendAll(ctx context.Context, requests iter.Seq[Request], done func(Request, Result) error) error {
+	b := bulk{client: c, done: done, open: make(map[uint64]*pendingCall), ended: make(chan endedCall, maxBulk)}
+	for request := range requests {
+		// Results that are ready go first, so that a slow source still shows its progress.
+		for len(b.ended) > 0 || len(b.open) >= min(maxBulk, c.options.MaxInFlight) {
+			b.collect(ctx)
+		}
+		if b.stopped(ctx) {
+			break
+		}
+		b.send(request)
+	}
+	for len(b.open) > 0 {
+		b.collect(ctx)
+	}
+	return b.err
+}
+
+// bulk is the state of one SendAll.
+type bulk struct {
+	client *Client
+	done   func(Request, Result) error
+	sent   uint64
+	open   map[uint64]*pendingCall // By the order of their sending.
+	ended  chan endedCall          // It has room for all that are open, so no callback blocks.
+	err    error                   // The first reason to stop.
+}
+
+type endedCall struct {
+	number uint64
+	result Result
+}
+
+func (b *bulk) send(request Request) {
+	number := b.sent
+	b.sent++
+	p, err := b.client.start(Call{Request: request, Done: func(r Result) { b.ended <- endedCall{number, r} }})
+	if err != nil {
+		b.stop(b.done(request, Result{Err: err}))
+		return
+	}
+	b.open[number] = p
+}
+
+// collect waits for one result. If ctx ends first, it gives up every open call and collects them all.
+func (b *bulk) collect(ctx context.Context) {
+	select {
+	case e := <-b.ended:
+		b.report(e)
+	case <-ctx.Done():
+		b.stop(ctx.Err())
+		for _, p := range b.open {
+			p.giveUp(ctx.Err())
+		}
+		for len(b.open) > 0 {
+			b.report(<-b.ended)
+		}
+	}
+}
+
+func (b *bulk) report(e endedCall) {
+	request := b.open[e.number].Request
+	delete(b.open, e.number)
+	b.stop(b.done(request, e.result))
+}
+
+func (b *bulk) stopped(ctx context.Context) bool {
+	b.stop(ctx.Err())
+	if b.client.ctx.Err() != nil {
+		b.stop(ErrClosed)
+	}
+	return b.err != nil
+}
+
+// stop keeps the first error, and ignores nil.
+func (b *bulk) stop(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}

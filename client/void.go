@@ -1,0 +1,125 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// ErrPaidOut means that a market cannot be voided, because it has an accepted payout.
+var ErrPaidOut = errors.New("the market has been paid out")
+
+// Voided counts what one call of [Client.VoidMarket] has given back.
+type Voided struct {
+	Bets   int
+	Amount int64
+	Escrow int64 // What there was to give back, once the market was closed.
+}
+
+// VoidMarket closes a market, and releases all that is left of every bet. If it returns nil, the
+// escrow is zero. After an error or a crash it is safe to call again, and even at the same time:
+// the ledger gives no bet back more than its liability.
+//
+// A market is either voided or paid out. If a payout was accepted first, the error is [ErrPaidOut],
+// and no bet has been released. Once a bet has been, payouts are rejected.
+//
+// It needs the role funds. Closing needs trading, so unless the market is closed already it needs admin.
+// progress, if it is not nil, is called after each release, on the caller's goroutine.
+func (c *Client) VoidMarket(ctx context.Context, market string, progress func(Voided)) (Voided, error) {
+	head, err := c.closeUnlessPaidOut(ctx, market)
+	if err != nil || head.Escrow == 0 {
+		return Voided{}, err
+	}
+	var readErr error
+	voided := Voided{Escrow: head.Escrow}
+	err = c.SendAll(ctx, c.releasesToVoid(ctx, market, head.Position, &readErr), func(_ Request, r Result) error {
+		switch {
+		case r.Err != nil:
+			return r.Err
+		case r.Receipt.Reason == v1.Reason_REASON_MARKET_PAID_OUT:
+			return ErrPaidOut
+		case r.Receipt.Reason == v1.Reason_REASON_OVER_RELEASE: // Somebody else has released it meanwhile.
+			return nil
+		case r.Receipt.Outcome != Accepted:
+			return fmt.Errorf("the release at position %d was not accepted: %v", r.Receipt.Position, r.Receipt.Reason)
+		}
+		voided.Bets++
+		voided.Amount += r.Receipt.Amount
+		if progress != nil {
+			progress(voided)
+		}
+		return nil
+	})
+	return voided, cmp.Or(err, readErr)
+}
+
+// releasesToVoid yields a release for each bet that has any liability left. Meanwhile it holds
+// the key of each bet that has none, from the release that says so until it reaches the bet.
+//
+// Each call has new request ids. That is safe, since a second release of all that is left finds nothing.
+// With fixed ids, anybody who had resolved one of them would have blocked the void for ever.
+func (c *Client) releasesToVoid(ctx context.Context, market string, position uint64, readErr *error) iter.Seq[Request] {
+	return func(yield func(Request) bool) {
+		type betKey struct{ account, requestID string }
+		run, spent := NewRequestID(), map[betKey]bool{}
+		for r, err := range c.RecordsBackward(ctx, market, position) {
+			switch {
+			case err != nil:
+				*readErr = err
+			case r.Outcome != Accepted:
+			case r.Kind == KindRelease && r.Remaining == 0:
+				spent[betKey{r.Account, r.BetRequestId}] = true
+			case r.Kind != KindBet:
+			case spent[betKey{r.Account, r.RequestId}]:
+				delete(spent, betKey{r.Account, r.RequestId})
+			default:
+				id := fmt.Sprintf("void:%s:%d", run, r.Position)
+				if !yield(Release{Market: market, Account: r.Account, RequestID: id, BetRequestID: r.RequestId, Cause: Void, All: true, WholeMarket: true}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// closeUnlessPaidOut returns a reading of the closed market. No bet is accepted after its position.
+func (c *Client) closeUnlessPaidOut(ctx context.Context, market string) (*Reading, error) {
+	for {
+		head, err := c.ReadMarket(ctx, Read{Market: market})
+		switch {
+		case err != nil:
+			return nil, err
+		case head.Rules == nil:
+			return nil, fmt.Errorf("%w: %s was never created", ErrNotFound, market)
+		case head.PaidOut > 0:
+			return nil, ErrPaidOut
+		case head.Status == Closed:
+			return head, nil
+		}
+		// A trader may close a market, and may not release: their void would stop half way.
+		if err := c.checkMayMoveFunds(ctx, market); err != nil {
+			return nil, fmt.Errorf("%s was not closed, since its bets could not be released: %w", market, err)
+		}
+		// This close names no version, so it is rejected only if somebody else's came first.
+		if _, err := c.SetMarketStatus(ctx, StatusChange{Market: market, Status: Closed}); err != nil {
+			return nil, fmt.Errorf("close %s: %w", market, err)
+		}
+	}
+}
+
+// checkMayMoveFunds sends a payout of nothing to nobody, which records nothing.
+// A node checks the token first, so it calls that invalid only if the token has the role.
+func (c *Client) checkMayMoveFunds(ctx context.Context, market string) error {
+	_, err := c.PayOut(ctx, Payout{Market: market})
+	if errors.Is(err, ErrInvalid) {
+		return nil
+	}
+	if doubt, ok := errors.AsType[*InDoubtError](err); ok {
+		return doubt.Cause // It cannot have committed.
+	}
+	return err
+}

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/ops/payouts"
+)
+
+func newMarketPayout(f *requestFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "payout MARKET (ACCOUNT AMOUNT | --file FILE)",
+		Short: "Pay from a market's escrow to an account, or to all those in a file",
+		Long: `Pay winnings or commission from a market's escrow, in minor units. The same market, account
+and request id are paid once, however often you run this. A payout is never undone, and a
+market that has one cannot be voided. It needs the role funds.
+
+A file is CSV, with a header that names the columns ` + payouts.Header + `. Nothing
+is sent unless every line is valid, and the escrow covers all that is still to be paid. It is
+safe to stop, and to run again. --timeout then applies to each payout.`,
+		Example: `  homeward market payout north.final ana 2500 --request-id win-2
+  homeward market payout north.final --file winners.csv`,
+	}
+	requestID := addRequestIDFlag(cmd, "payout")
+	file := cmd.Flags().String("file", "", "a CSV `file` of payouts, or - for standard input")
+	cmd.MarkFlagsMutuallyExclusive("file", "request-id")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *file != "" {
+			return wantArgs(1, 1)(cmd, args)
+		}
+		return wantArgs(3, 3)(cmd, args)
+	}
+	payOne := f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+		amount, err := payouts.ParseAmount(args[2])
+		if err != nil {
+			return err
+		}
+		receipt, err := c.PayOut(ctx, client.Payout{Market: args[0], Account: args[1], RequestID: requestID(), Amount: amount})
+		if err != nil {
+			return explainDoubt(err)
+		}
+		return f.printAccepted(w, receipt, "nothing was paid, and that is final for this request id")
+	})
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *file == "" {
+			return payOne(cmd, args)
+		}
+		return f.payFile(cmd, args[0], *file)
+	}
+	return cmd
+}
+
+func (f *requestFlags) payFile(cmd *cobra.Command, market, path string) error {
+	source := cmd.InOrStdin()
+	if path != "-" {
+		opened, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
+		source = opened
+	}
+	file, err := payouts.Read(source, market)
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %s: %w", path, err)
+	}
+	return f.runLong(cmd, func(c *client.Client, p *progress) error {
+		tally, err := file.Pay(cmd.Context(), c, func(now payouts.Progress) {
+			format := "made %d of %d payouts"
+			if now.Checking {
+				format = "checked %d of the market's %d records"
+			}
+			p.set(format, int64(now.Done), int64(now.Total))
+		})
+		p.stop()
+		switch w := cmd.OutOrStdout(); {
+		case errors.Is(err, client.ErrNotFound):
+			return noSuchMarket(market)
+		case err != nil:
+			return err
+		case f.json:
+			return printAsJSON(w, tally)
+		default:
+			_, err = fmt.Fprintf(w, "paid %d from %s in %s; %d had been made before\n", tally.Amount, market, words.Count(tally.Paid, "payout"), tally.PaidBefore)
+			return err
+		}
+	})
+}
+
+func newMarketVoid(f *requestFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "void MARKET",
+		Short: "Close a market, and give every bet back; safe to run again",
+		Long: `Close a market for good, and release all that is left of every bet. It is safe to stop, and
+to run again. It is refused if the market has a payout, and afterwards payouts are rejected.
+At a terminal it asks first. --timeout applies to each release.
+
+It needs the role admin, or funds if a trader has closed the market already.`,
+		Example: "  homeward market void north.final",
+		Args:    wantArgs(1, 1),
+	}
+	yes := cmd.Flags().Bool("yes", false, "go ahead without asking")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		market := args[0]
+		if stdin, ok := cmd.InOrStdin().(*os.File); ok && !*yes && term.IsTerminal(int(stdin.Fd())) {
+			cmd.PrintErrf("This closes %s for good, and gives every bet back. It cannot be undone.\n", market)
+			if err := askToGoAhead(cmd, cmd.ErrOrStderr()); err != nil {
+				return err
+			}
+		}
+		return f.runLong(cmd, func(c *client.Client, p *progress) error {
+			voided, err := c.VoidMarket(cmd.Context(), market, func(v client.Voided) { p.set("released %d of an escrow of %d", v.Amount, v.Escrow) })
+			p.stop()
+			if err != nil {
+				return explainVoid(market, err)
+			}
+			if f.json {
+				return printAsJSON(cmd.OutOrStdout(), map[string]any{"released": voided.Bets, "amount": fmt.Sprint(voided.Amount)})
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "released %d to %s\n%s is void: it is closed, and its escrow is 0\n", voided.Amount, words.Count(voided.Bets, "bet"), market)
+			return err
+		})
+	}
+	return cmd
+}
+
+func explainVoid(market string, err error) error {
+	switch {
+	case errors.Is(err, client.ErrNotFound):
+		return noSuchMarket(market)
+	case errors.Is(err, client.ErrInvalid):
+		return err
+	case errors.Is(err, client.ErrPaidOut):
+		return fmt.Errorf("%s has been paid out, so its bets cannot all be given back, and none was: settle what is left with homeward market payout or homeward bet release", market)
+	case errors.Is(err, client.ErrDenied):
+		return fmt.Errorf("%w\nuse a token of the role admin, or have a trader run homeward market close %s and then use one of the role funds", err, market)
+	}
+	return fmt.Errorf("%s is not yet void, and it is safe to run this again: %w", market, err)
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/api/input"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+)
+
+// addRequestIDFlag returns a function that gives the flag's value, or else a new id.
+func addRequestIDFlag(cmd *cobra.Command, noun string) func() string {
+	var id string
+	cmd.Flags().Func("request-id", "the "+noun+"'s own `id`, which makes it safe to repeat (default a new one)", func(text string) error {
+		if id = text; id == "" { // A script's unset variable must not turn each retry into a new request.
+			return errors.New("it is empty: give an id, or leave the flag out")
+		}
+		return nil
+	})
+	return func() string { return cmp.Or(id, client.NewRequestID()) }
+}
+
+// addAmountFlag leaves *amount nil unless the flag is given. The usual flag for a number would read 0100 as 64.
+func addAmountFlag(cmd *cobra.Command, amount **int64, name, help string) {
+	cmd.Flags().Func(name, help, func(text string) error {
+		n, err := strconv.ParseUint(text, 10, 63)
+		if err != nil {
+			return errors.New("give whole minor units, in digits only")
+		}
+		*amount = new(int64(n))
+		return nil
+	})
+}
+
+// addChoiceFlag adds a flag that takes one of an enum's values, by its name after the prefix.
+func addChoiceFlag[E fmt.Stringer](cmd *cobra.Command, name, help string, chosen E, prefix string, choices ...E) *E {
+	var names []string
+	for _, choice := range choices {
+		names = append(names, enumWords(choice, prefix))
+	}
+	cmd.Flags().Func(name, fmt.Sprintf("the `%s`, one of %s: %s", name, words.List(names), help), func(text string) error {
+		i := slices.Index(names, input.Word(text))
+		if i < 0 {
+			return errors.New("use " + words.Either(names))
+		}
+		chosen = choices[i]
+		return nil
+	})
+	return &chosen
+}
