@@ -1,3 +1,4 @@
+import com.google.protobuf.Timestamp;
 import com.kestrelodds.homeward.Cluster;
 import com.kestrelodds.homeward.FeedReader;
 import com.kestrelodds.homeward.Homeward;
@@ -6,15 +7,21 @@ import com.kestrelodds.homeward.InDoubtException;
 import com.kestrelodds.homeward.Key;
 import com.kestrelodds.homeward.Options;
 import com.kestrelodds.homeward.Region;
+import com.kestrelodds.homeward.v1.AmendMarketRequest;
 import com.kestrelodds.homeward.v1.Bet;
+import com.kestrelodds.homeward.v1.CancelBetRequest;
 import com.kestrelodds.homeward.v1.CreateMarketsRequest;
 import com.kestrelodds.homeward.v1.Market;
 import com.kestrelodds.homeward.v1.MarketServiceGrpc;
+import com.kestrelodds.homeward.v1.PayOutRequest;
 import com.kestrelodds.homeward.v1.PlaceBetRequest;
 import com.kestrelodds.homeward.v1.ReadFeedRequest;
 import com.kestrelodds.homeward.v1.ReadFeedResponse;
 import com.kestrelodds.homeward.v1.ReadMarketRequest;
+import com.kestrelodds.homeward.v1.Receipt;
 import com.kestrelodds.homeward.v1.Record;
+import com.kestrelodds.homeward.v1.ReleaseBetRequest;
+import com.kestrelodds.homeward.v1.ReleaseCause;
 import com.kestrelodds.homeward.v1.Side;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -23,13 +30,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Lets the scenarios in test/integration/sdks, which describe its commands, drive this SDK. */
 public final class Driver {
+  private static final Map<String, Key> DOUBTS = new ConcurrentHashMap<>();
+
   private final Homeward homeward;
 
   private Driver(Homeward homeward) {
@@ -52,9 +63,13 @@ public final class Driver {
     CompletableFuture<String> answer;
     switch (words[1]) {
       case "place":
+      case "timed":
         Key key = key(words);
         PlaceBetRequest bet = PlaceBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId())
             .setBet(Bet.newBuilder().setSelection(1).setSide(Side.SIDE_BACK).setPrice(250).setStake(Long.parseLong(words[6]))).build();
+        if (words[1].equals("timed")) {
+          bet = bet.toBuilder().setNotAfter(Timestamp.newBuilder().setSeconds(4_000_000_000L)).build();
+        }
         answer = patient(words).placeBetAsync(bet).thenApply(placed -> describe(placed.getRecord()));
         break;
       case "resolve":
@@ -80,6 +95,13 @@ public final class Driver {
     switch (words[1]) {
       case "get":
         return describe(patient(words).getBet(key(words)).getRecord());
+      case "cancel":
+      case "release":
+      case "payout":
+      case "amend":
+        return describe(writeLater(words[1], patient(words), key(words), Long.parseLong(words[6])).getRecord());
+      case "settle":
+        return describe(patient(words).resolveBet(DOUBTS.get(key(words).requestId())).getRecord());
       case "create":
         patient(words).write(MarketServiceGrpc.getCreateMarketsMethod(),
             CreateMarketsRequest.newBuilder().addMarkets(Market.newBuilder().setId(key(words).market()).setSelections(2)).build());
@@ -92,6 +114,25 @@ public final class Driver {
         return "closed";
       default:
         throw new IllegalArgumentException("unknown command " + words[1]);
+    }
+  }
+
+  private static Receipt writeLater(String verb, Homeward client, Key key, long amount) throws InDoubtException, HomewardException {
+    String id = key.requestId();
+    switch (verb) {
+      case "cancel":
+        return client.cancelBet(
+            CancelBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(id).setBetRequestId(id).build());
+      case "release":
+        ReleaseBetRequest.Builder release = ReleaseBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account())
+            .setRequestId(id).setBetRequestId(id.split(":")[0]).setCause(ReleaseCause.RELEASE_CAUSE_VOID);
+        return client.releaseBet((amount == 0 ? release : release.setAmount(amount)).build());
+      case "payout":
+        return client.payOut(
+            PayOutRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(id).setAmount(amount).build());
+      default:
+        return client.amendMarket(
+            AmendMarketRequest.newBuilder().setMarket(key.market()).setRequestId(id).setMarketVersion(1).setMaxStake(amount).build());
     }
   }
 
@@ -121,7 +162,9 @@ public final class Driver {
 
   private static String describeError(Throwable error) {
     if (error instanceof InDoubtException) {
-      return "doubt " + ((InDoubtException) error).key();
+      Key key = ((InDoubtException) error).key();
+      DOUBTS.put(key.requestId(), key);
+      return "doubt " + key;
     }
     if (error instanceof HomewardException) {
       return "error " + ((HomewardException) error).failure().name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -1,9 +1,12 @@
 import { PassThrough } from "node:stream";
 import { create } from "@bufbuild/protobuf";
-import { durationMs } from "@bufbuild/protobuf/wkt";
+import { durationMs, timestampNow } from "@bufbuild/protobuf/wkt";
 import { ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { finalError, pushbackHeader } from "./errors.js";
-import { type Answer, BetService, type Item, ItemSchema, type PlaceBetRequest, type ResolveBetRequest } from "./gen/homeward/v1/bet_pb.js";
+import { type Answer, BetService, type Item, ItemSchema } from "./gen/homeward/v1/bet_pb.js";
+import { MarketService } from "./gen/homeward/v1/market_pb.js";
+import { RecordKind } from "./gen/homeward/v1/record_pb.js";
+import type { Write } from "./kinds.js";
 
 /** Far beyond any that is valid. With the pacer's bound on a batch, it keeps every message small. */
 const maxTextLength = 256;
@@ -15,7 +18,7 @@ interface Waiter {
 }
 
 /**
- * One PlaceBets stream, which carries a node's bets and resolves until it ends. A batch is whatever came in one turn of the
+ * One PlaceBets or MoveFunds stream, which carries a node's writes until it ends. A batch is whatever came in one turn of the
  * event loop, so a busier client pays less for each bet. A call for each bet costs it several times the CPU.
  */
 export class BetStream {
@@ -27,21 +30,25 @@ export class BetStream {
   private lastTag = 0n;
 
   /** A request that is too large could break a whole message, and other people's bets with it. */
-  static carries(request: object): request is PlaceBetRequest | ResolveBetRequest {
-    const type = (request as { $typeName?: string }).$typeName;
-    const isBet = type === BetService.method.placeBet.input.typeName || type === BetService.method.resolveBet.input.typeName;
-    return isBet && Object.values(request).every((value) => typeof value !== "string" || value.length <= maxTextLength);
+  static carries({ kind }: Write, request: object): boolean {
+    const isSmall = Object.values(request).every((value) => typeof value !== "string" || value.length <= maxTextLength);
+    return kind !== RecordKind.CHANGE && isSmall;
   }
 
-  constructor(transport: Transport) {
+  constructor(
+    transport: Transport,
+    private readonly movesFunds: boolean,
+  ) {
     void this.receive(transport);
   }
 
   /** Fails as a call of its own would. If no answer comes in time, the whole stream is taken to be lost. */
-  send({ $typeName, ...fields }: PlaceBetRequest | ResolveBetRequest, timeoutMs: number): Promise<Answer> {
+  send(write: Write, { $typeName: _, ...fields }: { $typeName?: string }, timeoutMs: number): Promise<Answer> {
     const tag = ++this.lastTag;
     if (this.batch.length === 0) setImmediate(() => this.flush());
-    this.batch.push(create(ItemSchema, { ...fields, tag, resolve: $typeName === "homeward.v1.ResolveBetRequest" }));
+    const item = create(ItemSchema, { ...fields, ...write, tag });
+    if (item.notAfter !== undefined) item.sentAt = timestampNow();
+    this.batch.push(item);
     return new Promise((resolve, reject) => {
       const timer = setTimeout(() => this.end(new Error(`a bet had no answer for ${timeoutMs} ms`)), timeoutMs);
       this.waiters.set(tag, { resolve, reject, timer });
@@ -63,7 +70,8 @@ export class BetStream {
   private async receive(transport: Transport): Promise<void> {
     let answered = false;
     try {
-      for await (const { answers } of createClient(BetService, transport).placeBets(this.batches, { signal: this.hangUp.signal })) {
+      const open = this.movesFunds ? createClient(MarketService, transport).moveFunds : createClient(BetService, transport).placeBets;
+      for await (const { answers } of open(this.batches, { signal: this.hangUp.signal })) {
         answered = true;
         for (const answer of answers) this.deliver(answer);
       }

@@ -3,6 +3,8 @@ import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
 import { BetStream } from "./bets.js";
 import type { Cluster } from "./cluster.js";
+import { RecordKind } from "./gen/homeward/v1/record_pb.js";
+import { writeOf } from "./kinds.js";
 
 /** Far above the largest page that a node sends. */
 const maxResponseBytes = 64 << 20;
@@ -11,7 +13,8 @@ const maxResponseBytes = 64 << 20;
 export class Connection {
   readonly transport: Transport;
   private readonly session: Http2SessionManager;
-  private bets?: BetStream;
+  /** By whether they move funds, which needs a role of its own. */
+  private readonly streams = new Map<boolean, BetStream>();
 
   constructor(cluster: Cluster, url: string) {
     const authorize: Interceptor = (next) => (request) => {
@@ -33,15 +36,27 @@ export class Connection {
     request: MessageInitShape<I>,
     timeoutMs: number,
   ): Promise<MessageShape<O>> {
-    if (!BetStream.carries(request)) return (await this.transport.unary(method, undefined, timeoutMs, undefined, request)).message;
-    if (this.bets === undefined || this.bets.ended) this.bets = new BetStream(this.transport);
-    const { record, durableIn } = await this.bets.send(request, timeoutMs);
+    const write = writeOf(method);
+    if (write === undefined || !BetStream.carries(write, request)) {
+      return (await this.transport.unary(method, undefined, timeoutMs, undefined, request)).message;
+    }
+    const { record, durableIn } = await this.streamFor(write.kind).send(write, request, timeoutMs);
     return create(method.output as DescMessage, { record, durableIn }) as MessageShape<O>;
   }
 
   /** Fails the calls that are open. */
   drop(): void {
-    this.bets?.end(new Error("the connection was dropped"));
+    for (const stream of this.streams.values()) stream.end(new Error("the connection was dropped"));
     this.session.abort();
+  }
+
+  private streamFor(kind: RecordKind): BetStream {
+    const movesFunds = kind === RecordKind.RELEASE || kind === RecordKind.PAYOUT;
+    let stream = this.streams.get(movesFunds);
+    if (stream === undefined || stream.ended) {
+      stream = new BetStream(this.transport, movesFunds);
+      this.streams.set(movesFunds, stream);
+    }
+    return stream;
   }
 }

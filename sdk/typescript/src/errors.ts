@@ -1,10 +1,13 @@
 import { Code, ConnectError } from "@connectrpc/connect";
+import type { RecordKind } from "./gen/homeward/v1/record_pb.js";
 
 /** Names one decision for ever. A change to a market has no account. */
 export interface Key {
   market: string;
   account: string;
   requestId: string;
+  /** Each kind has its own keys. A bet's key may leave it out. */
+  kind?: RecordKind;
 }
 
 export type Failure =
@@ -59,6 +62,7 @@ export class InDoubtError extends Error {
 const finalCodes = new Map<Code, Failure>([
   [Code.AlreadyExists, "conflict"],
   [Code.InvalidArgument, "invalid"],
+  [Code.FailedPrecondition, "invalid"], // A read of a market lacked allKinds.
   [Code.Unauthenticated, "denied"],
   [Code.PermissionDenied, "denied"],
   [Code.NotFound, "not-found"],

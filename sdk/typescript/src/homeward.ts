@@ -14,9 +14,16 @@ import { Call, HedgeBudget } from "./call.js";
 import { type Cluster, type Region, validated } from "./cluster.js";
 import { HomewardError, InDoubtError, type Key } from "./errors.js";
 import { readFeed } from "./feed.js";
-import { BetService, type PlaceBetRequestSchema } from "./gen/homeward/v1/bet_pb.js";
+import {
+  BetService,
+  type CancelBetRequestSchema,
+  type PlaceBetRequestSchema,
+  type ReleaseBetRequestSchema,
+} from "./gen/homeward/v1/bet_pb.js";
 import { ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
-import type { Record } from "./gen/homeward/v1/record_pb.js";
+import { type AmendMarketRequestSchema, MarketService, type PayOutRequestSchema } from "./gen/homeward/v1/market_pb.js";
+import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
+import { resolvers, writeOf } from "./kinds.js";
 import { Pacer } from "./pacer.js";
 import { Router } from "./router.js";
 
@@ -74,19 +81,51 @@ export class Homeward {
    * @throws {InDoubtError} if it has no final answer in time.
    */
   async placeBet(bet: MessageInitShape<typeof PlaceBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    if (typeof bet.bet?.stake === "number") throw new HomewardError("invalid", "a number cannot hold 64 bits: give the stake as a bigint");
+    if (typeof bet.bet?.stake === "number") requireBigint("stake", bet.bet.stake);
     const request = { ...bet, requestId: bet.requestId || randomUUID() };
     return receipt(await this.write(BetService.method.placeBet, request, options), keyOf(request));
   }
 
-  /** Ends doubt. Returns the key's record, or else aborts the key, so that a bet that is still on its way cannot get in. */
+  /**
+   * Puts a customer's wish to withdraw a bet in the market's order. It moves no money. If the bet has yet to arrive, its key is aborted.
+   * A cancel with no request id is given one.
+   */
+  async cancelBet(cancel: MessageInitShape<typeof CancelBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
+    const request = { ...cancel, requestId: cancel.requestId || randomUUID() };
+    return receipt(await this.write(BetService.method.cancelBet, request, options), keyOf(request, RecordKind.CANCEL));
+  }
+
+  /**
+   * Gives back an amount of a bet's liability, or without one all that is left. It needs the role funds.
+   * The request id is required: a program that repeats its work after a crash must repeat the id too.
+   */
+  async releaseBet(release: MessageInitShape<typeof ReleaseBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
+    requireBigint("amount", release.amount);
+    return receipt(await this.write(BetService.method.releaseBet, release, options), keyOf(release, RecordKind.RELEASE));
+  }
+
+  /** Pays winnings or commission from a market's escrow. Like a release, it needs the role funds and a request id. */
+  async payOut(payout: MessageInitShape<typeof PayOutRequestSchema>, options?: CallOptions): Promise<Receipt> {
+    requireBigint("amount", payout.amount);
+    return receipt(await this.write(MarketService.method.payOut, payout, options), keyOf(payout, RecordKind.PAYOUT));
+  }
+
+  /** Changes a market's rules, if it is at `marketVersion`. An amendment with no request id is given one. */
+  async amendMarket(amendment: MessageInitShape<typeof AmendMarketRequestSchema>, options?: CallOptions): Promise<Receipt> {
+    const request = { ...amendment, requestId: amendment.requestId || randomUUID() };
+    return receipt(await this.write(MarketService.method.amendMarket, request, options), keyOf(request, RecordKind.CHANGE));
+  }
+
+  /** Ends doubt about a key of any kind. Returns its record, or else aborts it, so that a request still on its way cannot get in. */
   async resolveBet(key: Key, options?: CallOptions): Promise<Receipt> {
+    const resolver = resolvers.get(key.kind ?? RecordKind.BET);
+    if (resolver !== undefined) return receipt(await this.write(resolver, keyOf(key), options), key);
     return receipt(await this.write(BetService.method.resolveBet, keyOf(key), options), key);
   }
 
   /** Returns a key's record, or fails as `not-found`, which is never final. */
   async getBet(key: Key, options?: CallOptions): Promise<Record> {
-    const { record } = await this.read(BetService.method.getBet, keyOf(key), options);
+    const { record } = await this.read(BetService.method.getBet, keyOf(key, key.kind), options);
     if (record === undefined) throw new HomewardError("unanswered", "the answer has no record");
     return record;
   }
@@ -97,7 +136,7 @@ export class Homeward {
    * @throws {InDoubtError} if it has no final answer in time.
    */
   write<I extends DescMessage, O extends DescMessage>(method: DescMethodUnary<I, O>, request: MessageInitShape<I>, options?: CallOptions) {
-    return this.call(method, request, keyOf(request), options);
+    return this.call(method, request, keyOf(request, writeOf(method)?.kind), options);
   }
 
   /** Calls any method that changes nothing, such as `MarketService.method.readMarket`. It is never in doubt. */
@@ -197,9 +236,15 @@ function snapshot<I extends DescMessage>(schema: I, init: MessageInitShape<I>): 
   }
 }
 
-function keyOf(request: object): Key {
+/** It refuses null too, which would otherwise release all that is left. */
+function requireBigint(name: string, money: unknown): void {
+  if (money === undefined || typeof money === "bigint") return;
+  throw new HomewardError("invalid", `a number cannot hold 64 bits: give the ${name} as a bigint`);
+}
+
+function keyOf(request: object, kind = RecordKind.BET): Key {
   const { market = "", account = "", requestId = "" } = request as Partial<Key>;
-  return { market, account, requestId };
+  return kind === RecordKind.BET ? { market, account, requestId } : { market, account, requestId, kind };
 }
 
 function receipt({ record, durableIn }: Partial<Receipt>, key: Key): Receipt {

@@ -10,5 +10,5 @@
  */
 export { type Cluster, type ClusterNode, loadCluster, type Region } from "./cluster.js";
 export { type Failure, HomewardError, InDoubtError, type Key } from "./errors.js";
-export { type Bet, MarketStatus, Outcome, Reason, type Record, Side } from "./gen/homeward/v1/record_pb.js";
+export { type Bet, MarketStatus, Outcome, Reason, type Record, RecordKind, ReleaseCause, Side } from "./gen/homeward/v1/record_pb.js";
 export { type CallOptions, Homeward, type Options, type Receipt } from "./homeward.js";

@@ -1,10 +1,23 @@
 // Lets the scenarios in test/integration/sdks, which describe its commands, drive this SDK.
 import { createInterface } from "node:readline";
-import { Homeward, HomewardError, InDoubtError, loadCluster, Outcome, type Record, type Region, Side } from "@kestrel-odds/homeward";
+import {
+  Homeward,
+  HomewardError,
+  InDoubtError,
+  type Key,
+  loadCluster,
+  Outcome,
+  type Record,
+  type Region,
+  ReleaseCause,
+  Side,
+} from "@kestrel-odds/homeward";
 import { MarketService } from "@kestrel-odds/homeward/v1/market";
 
 const [clusterFile = "", region] = process.argv.slice(2);
 const homeward = new Homeward(loadCluster(clusterFile), { region: region as Region | undefined });
+
+const doubts = new Map<string, Key>();
 
 createInterface({ input: process.stdin })
   .on("line", (line) => {
@@ -19,12 +32,27 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
   const key = { market, account, requestId };
   const options = { patienceMs: Number(patience) };
   switch (verb) {
-    case "place": {
+    case "place":
+    case "timed": {
       const bet = { selection: 1, side: Side.BACK, price: 250, stake: BigInt(stake) };
-      return describe((await homeward.placeBet({ ...key, bet }, options)).record);
+      return describe(
+        (await homeward.placeBet({ ...key, bet, notAfter: verb === "timed" ? { seconds: 4_000_000_000n } : undefined }, options)).record,
+      );
     }
     case "resolve":
       return describe((await homeward.resolveBet(key, options)).record);
+    case "cancel":
+      return describe((await homeward.cancelBet({ ...key, betRequestId: requestId }, options)).record);
+    case "release": {
+      const release = { ...key, betRequestId: requestId.split(":")[0], cause: ReleaseCause.VOID, amount: BigInt(stake) || undefined };
+      return describe((await homeward.releaseBet(release, options)).record);
+    }
+    case "payout":
+      return describe((await homeward.payOut({ ...key, amount: BigInt(stake) }, options)).record);
+    case "amend":
+      return describe((await homeward.amendMarket({ market, requestId, marketVersion: 1n, maxStake: BigInt(stake) }, options)).record);
+    case "settle":
+      return describe((await homeward.resolveBet(doubts.get(requestId) ?? key, options)).record);
     case "get":
       return describe(await homeward.getBet(key, options));
     case "create":
@@ -51,7 +79,10 @@ function describe(r: Record): string {
 }
 
 function describeError(error: unknown): string {
-  if (error instanceof InDoubtError) return `doubt ${error.key.market}/${error.key.account}/${error.key.requestId}`;
+  if (error instanceof InDoubtError) {
+    doubts.set(error.key.requestId, error.key);
+    return `doubt ${error.key.market}/${error.key.account}/${error.key.requestId}`;
+  }
   if (error instanceof HomewardError) return `error ${error.failure}`;
   throw error;
 }

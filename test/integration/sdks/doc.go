@@ -4,9 +4,13 @@
 // commands on its standard input, any number at once. A command is a line that begins with an id,
 // and so is each line of its answer.
 //
-//	ID place|resolve|get|create|escrow PATIENCE_MS MARKET ACCOUNT REQUEST_ID STAKE
+//	ID place|timed|resolve|get|create|escrow PATIENCE_MS MARKET ACCOUNT REQUEST_ID STAKE
+//	ID cancel|release|payout|amend|settle PATIENCE_MS MARKET ACCOUNT REQUEST_ID AMOUNT
 //	ID read|follow CURSOR
 //	ID close
+//
+// A timed bet has a notAfter. A cancel or a release names the bet whose id is its own, up to any colon. A release of 0 is of all
+// that is left. amend sets the largest stake, at version 1. settle resolves the key that the SDK gave with the doubt about that request id.
 //
 // The answers are "record KEY OUTCOME POSITION LIABILITY", "doubt KEY", "error FAILURE", "created",
 // "escrow AMOUNT" and "closed". The feed gives records, "cursor CURSOR" after each page, and then "end" or an error.

@@ -129,6 +129,7 @@ type puppet struct {
 	name     string
 	nodes    []*v1.Node
 	decide   func(context.Context) *v1.ItemError
+	items    chan *v1.Item // If set, gets each item while it has room.
 	statuses atomic.Int32
 }
 
@@ -206,6 +207,10 @@ func (p *puppet) PlaceBets(ctx context.Context, stream *connect.BidiStream[v1.Pl
 			return err
 		}
 		for _, item := range batch.Items {
+			select {
+			case p.items <- item:
+			default:
+			}
 			answer := &v1.Answer{Tag: item.Tag, Error: p.decide(ctx)}
 			if answer.Error == nil {
 				answer.Record = &v1.Record{Market: item.Market, Account: item.Account, RequestId: item.RequestId}

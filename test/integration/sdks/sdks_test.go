@@ -19,6 +19,8 @@ var scenarios = []struct {
 }{
 	{"FinalAnswers", finalAnswers},
 	{"Doubt", doubt},
+	{"LaterLife", laterLife},
+	{"SentAt", sentAt},
 	{"OneNodeIsEnough", oneNodeIsEnough},
 	{"RegionLoss", regionLoss},
 	{"Backlog", backlog},

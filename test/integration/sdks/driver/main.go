@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -47,15 +48,6 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 	defer cancel()
 	key := client.Key{Market: words[1], Account: words[2], RequestID: words[3]}
 	switch verb {
-	case "place":
-		receipt, err := sdk.PlaceBet(ctx, client.Bet{
-			Market: key.Market, Account: key.Account, RequestID: key.RequestID,
-			Selection: 1, Side: client.Back, Price: 250, Stake: must(strconv.ParseInt(words[4], 10, 64)),
-		})
-		return describe(receipt.Record), err
-	case "resolve":
-		receipt, err := sdk.ResolveBet(ctx, key)
-		return describe(receipt.Record), err
 	case "get":
 		record, err := sdk.GetBet(ctx, key)
 		return describe(record), err
@@ -64,6 +56,39 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 	case "escrow":
 		reading, err := sdk.ReadMarket(ctx, client.Read{Market: key.Market})
 		return fmt.Sprint("escrow ", reading.GetEscrow()), err
+	}
+	receipt, err := write(ctx, sdk, verb, key, must(strconv.ParseInt(words[4], 10, 64)))
+	return describe(receipt.Record), err
+}
+
+// doubts holds the key of each write that ended in doubt, by its request id.
+var doubts sync.Map
+
+func write(ctx context.Context, sdk *client.Client, verb string, key client.Key, amount int64) (client.Receipt, error) {
+	market, account, id := key.Market, key.Account, key.RequestID
+	betID, _, _ := strings.Cut(id, ":")
+	switch verb {
+	case "place", "timed":
+		bet := client.Bet{Market: market, Account: account, RequestID: id, Selection: 1, Side: client.Back, Price: 250, Stake: amount}
+		if verb == "timed" {
+			bet.NotAfter = time.Unix(4_000_000_000, 0)
+		}
+		return sdk.PlaceBet(ctx, bet)
+	case "cancel":
+		return sdk.CancelBet(ctx, client.Cancel{Market: market, Account: account, RequestID: id, BetRequestID: betID})
+	case "release":
+		return sdk.ReleaseBet(ctx, client.Release{
+			Market: market, Account: account, RequestID: id, BetRequestID: betID, Cause: client.Void, Amount: amount, All: amount == 0,
+		})
+	case "payout":
+		return sdk.PayOut(ctx, client.Payout{Market: market, Account: account, RequestID: id, Amount: amount})
+	case "amend":
+		return sdk.AmendMarket(ctx, client.Amendment{Market: market, RequestID: id, MarketVersion: 1, MaxStake: &amount})
+	case "settle":
+		doubted, _ := doubts.Load(id)
+		return sdk.ResolveBet(ctx, doubted.(client.Key))
+	case "resolve":
+		return sdk.ResolveBet(ctx, key)
 	}
 	panic("unknown command " + verb)
 }
@@ -93,7 +118,8 @@ var failures = map[string]error{
 
 func describeError(err error) string {
 	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
-		return "doubt " + doubt.Key.String()
+		doubts.Store(doubt.Key.RequestID, doubt.Key)
+		return fmt.Sprintf("doubt %s/%s/%s", doubt.Key.Market, doubt.Key.Account, doubt.Key.RequestID)
 	}
 	for name, failure := range failures {
 		if errors.Is(err, failure) {

@@ -1,36 +1,46 @@
 package com.kestrelodds.homeward;
 
 import com.google.protobuf.Message;
+import com.google.protobuf.Timestamp;
 import com.kestrelodds.homeward.HomewardException.Failure;
 import com.kestrelodds.homeward.v1.Answer;
 import com.kestrelodds.homeward.v1.BetServiceGrpc;
 import com.kestrelodds.homeward.v1.Item;
+import com.kestrelodds.homeward.v1.MarketServiceGrpc;
 import com.kestrelodds.homeward.v1.PlaceBetRequest;
 import com.kestrelodds.homeward.v1.PlaceBetResponse;
 import com.kestrelodds.homeward.v1.PlaceBetsRequest;
 import com.kestrelodds.homeward.v1.PlaceBetsResponse;
+import com.kestrelodds.homeward.v1.Receipt;
+import com.kestrelodds.homeward.v1.RecordKind;
 import com.kestrelodds.homeward.v1.ResolveBetRequest;
 import com.kestrelodds.homeward.v1.ResolveBetResponse;
+import com.kestrelodds.homeward.v1.ResolveRequest;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /**
- * One PlaceBets stream, which carries a node's bets and resolves until it ends. A batch is whatever came while the {@link Loop}
+ * One PlaceBets or MoveFunds stream, which carries a node's writes until it ends. A batch is whatever came while the {@link Loop}
  * was busy, so a busier client pays less for each bet. A call for each bet costs both ends several times the CPU.
  */
 final class BetStream extends ClientCall.Listener<PlaceBetsResponse> {
   // These keep a message far below the 4 MiB that a node accepts. No valid request comes near the second.
   private static final int MAX_BATCH = 1024;
   private static final int MAX_REQUEST_BYTES = 1024;
+  private static final Set<String> METHODS =
+      Set.of("PlaceBet", "ResolveBet", "CancelBet", "ResolveCancel", "ReleaseBet", "ResolveRelease", "PayOut", "ResolvePayout");
 
   private final Loop loop;
   private final ClientCall<PlaceBetsRequest, PlaceBetsResponse> call;
@@ -40,15 +50,14 @@ final class BetStream extends ClientCall.Listener<PlaceBetsResponse> {
   private boolean answered;
   private boolean ended;
 
-  BetStream(Loop loop, Channel channel) {
+  BetStream(Loop loop, Channel channel, boolean movesFunds) {
     this.loop = loop;
-    call = channel.newCall(BetServiceGrpc.getPlaceBetsMethod(), CallOptions.DEFAULT);
+    call = channel.newCall(movesFunds ? MarketServiceGrpc.getMoveFundsMethod() : BetServiceGrpc.getPlaceBetsMethod(), CallOptions.DEFAULT);
   }
 
   /** A request that is too large could break a whole message, and other people's bets with it. */
-  static boolean carries(Message request) {
-    boolean isBet = request instanceof PlaceBetRequest || request instanceof ResolveBetRequest;
-    return isBet && request.getSerializedSize() <= MAX_REQUEST_BYTES;
+  static boolean carries(MethodDescriptor<?, ?> method, Message request) {
+    return METHODS.contains(method.getBareMethodName()) && request.getSerializedSize() <= MAX_REQUEST_BYTES;
   }
 
   BetStream open() {
@@ -62,15 +71,19 @@ final class BetStream extends ClientCall.Listener<PlaceBetsResponse> {
   }
 
   /** Replies as a call of its own would. If no answer comes in time, the whole stream is taken to be lost. */
-  void send(Message request, Duration timeout, Consumer<Reply<Message>> done) {
-    boolean resolves = request instanceof ResolveBetRequest;
-    Item.Builder item = Item.newBuilder().setTag(++lastTag).setResolve(resolves);
+  void send(RecordKind kind, Message request, Duration timeout, Consumer<Reply<Message>> done) {
+    boolean resolves = request instanceof ResolveBetRequest || request instanceof ResolveRequest;
+    Item.Builder item = Item.newBuilder().setTag(++lastTag).setKind(kind).setResolve(resolves);
     request.getAllFields().forEach((field, value) -> item.setField(Item.getDescriptor().findFieldByName(field.getName()), value));
+    if (item.hasNotAfter()) {
+      Instant now = Instant.now();
+      item.setSentAt(Timestamp.newBuilder().setSeconds(now.getEpochSecond()).setNanos(now.getNano()));
+    }
     Future<?> timer = loop.after(timeout.toNanos(),
         () -> end(Status.UNAVAILABLE.withDescription("a bet had no answer for " + timeout.toMillis() + " ms"), new Metadata()));
     waiters.put(lastTag, reply -> {
       timer.cancel(false);
-      done.accept(new Reply<>(reply.status.isOk() ? response(resolves, reply.message) : null, reply.status, reply.pushback));
+      done.accept(new Reply<>(reply.status.isOk() ? response(request, reply.message) : null, reply.status, reply.pushback));
     });
     int size = batch.addItems(item).getItemsCount();
     if (size == 1) {
@@ -99,11 +112,14 @@ final class BetStream extends ClientCall.Listener<PlaceBetsResponse> {
     });
   }
 
-  private static Message response(boolean resolves, Answer answer) {
-    if (resolves) {
+  private static Message response(Message request, Answer answer) {
+    if (request instanceof ResolveBetRequest) {
       return ResolveBetResponse.newBuilder().setRecord(answer.getRecord()).addAllDurableIn(answer.getDurableInList()).build();
     }
-    return PlaceBetResponse.newBuilder().setRecord(answer.getRecord()).addAllDurableIn(answer.getDurableInList()).build();
+    if (request instanceof PlaceBetRequest) {
+      return PlaceBetResponse.newBuilder().setRecord(answer.getRecord()).addAllDurableIn(answer.getDurableInList()).build();
+    }
+    return Receipt.newBuilder().setRecord(answer.getRecord()).addAllDurableIn(answer.getDurableInList()).build();
   }
 
   private void flush() {

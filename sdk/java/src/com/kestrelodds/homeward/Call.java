@@ -79,7 +79,7 @@ final class Call<Q extends Message, R> {
   void giveUp(Failure failure, String reason) {
     String why = lastFailure == null ? reason : reason + "; last error: " + lastFailure;
     boolean writes = effect == Effect.WRITES;
-    result.completeExceptionally(writes ? new InDoubtException(Key.of(request), why) : new HomewardException(failure, why));
+    result.completeExceptionally(writes ? new InDoubtException(Key.of(method, request), why) : new HomewardException(failure, why));
   }
 
   private void advance() {
@@ -133,7 +133,7 @@ final class Call<Q extends Message, R> {
   private void fail(HomewardException error) {
     // Another attempt may have got in before the token was revoked, or at a node that still takes it.
     boolean mayHaveGotIn = error.failure() == Failure.DENIED && effect == Effect.WRITES && attempts > 1;
-    result.completeExceptionally(mayHaveGotIn ? new InDoubtException(Key.of(request), error.getMessage()) : error);
+    result.completeExceptionally(mayHaveGotIn ? new InDoubtException(Key.of(method, request), error.getMessage()) : error);
   }
 
   private void retry(Region failedIn, Reply<R> reply) {

@@ -1,6 +1,7 @@
 package com.kestrelodds.homeward;
 
 import com.google.protobuf.Message;
+import com.kestrelodds.homeward.v1.RecordKind;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -8,14 +9,17 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One channel to a node, which carries bets on a stream and everything else as calls. It belongs to the {@link Loop}. */
+/** One channel to a node, which carries accounts' writes on streams and everything else as calls. It belongs to the {@link Loop}. */
 final class Connection {
   private final Loop loop;
   private final ManagedChannel channel;
-  private BetStream bets;
+  /** By whether they move funds, which needs a role of its own. */
+  private final Map<Boolean, BetStream> streams = new HashMap<>();
 
   Connection(Loop loop, ManagedChannel channel) {
     this.loop = loop;
@@ -24,14 +28,18 @@ final class Connection {
 
   @SuppressWarnings("unchecked") // The stream replies with the response of the request's own method.
   <Q extends Message, R> void call(MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {
-    if (!BetStream.carries(request)) {
+    if (!BetStream.carries(method, request)) {
       callAlone(method, request, timeout, done);
       return;
     }
-    if (bets == null || bets.hasEnded()) {
-      bets = new BetStream(loop, channel).open();
+    RecordKind kind = Key.of(method, request).kind();
+    boolean movesFunds = kind == RecordKind.RECORD_KIND_RELEASE || kind == RecordKind.RECORD_KIND_PAYOUT;
+    BetStream stream = streams.get(movesFunds);
+    if (stream == null || stream.hasEnded()) {
+      stream = new BetStream(loop, channel, movesFunds).open();
+      streams.put(movesFunds, stream);
     }
-    bets.send(request, timeout, reply -> done.accept((Reply<R>) reply));
+    stream.send(kind, request, timeout, reply -> done.accept((Reply<R>) reply));
   }
 
   /** Fails the calls that are open, and any that come later. */

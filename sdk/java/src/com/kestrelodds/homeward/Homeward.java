@@ -5,14 +5,21 @@ import com.google.protobuf.DescriptorProtos.MethodOptions.IdempotencyLevel;
 import com.google.protobuf.Message;
 import com.kestrelodds.homeward.Call.Effect;
 import com.kestrelodds.homeward.HomewardException.Failure;
+import com.kestrelodds.homeward.v1.AmendMarketRequest;
 import com.kestrelodds.homeward.v1.BetServiceGrpc;
+import com.kestrelodds.homeward.v1.CancelBetRequest;
 import com.kestrelodds.homeward.v1.GetBetRequest;
 import com.kestrelodds.homeward.v1.GetBetResponse;
+import com.kestrelodds.homeward.v1.MarketServiceGrpc;
+import com.kestrelodds.homeward.v1.PayOutRequest;
 import com.kestrelodds.homeward.v1.PlaceBetRequest;
 import com.kestrelodds.homeward.v1.PlaceBetResponse;
 import com.kestrelodds.homeward.v1.ReadFeedRequest;
+import com.kestrelodds.homeward.v1.Receipt;
+import com.kestrelodds.homeward.v1.ReleaseBetRequest;
 import com.kestrelodds.homeward.v1.ResolveBetRequest;
 import com.kestrelodds.homeward.v1.ResolveBetResponse;
+import com.kestrelodds.homeward.v1.ResolveRequest;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import java.time.Duration;
@@ -61,16 +68,67 @@ public final class Homeward implements AutoCloseable {
   }
 
   public CompletableFuture<PlaceBetResponse> placeBetAsync(PlaceBetRequest bet) {
-    PlaceBetRequest named = bet.getRequestId().isEmpty() ? bet.toBuilder().setRequestId(UUID.randomUUID().toString()).build() : bet;
+    PlaceBetRequest named = bet.getRequestId().isEmpty() ? bet.toBuilder().setRequestId(newRequestId()).build() : bet;
     return writeAsync(BetServiceGrpc.getPlaceBetMethod(), named);
   }
 
-  /** Ends doubt. Returns the key's record, or else aborts the key, so that a bet that is still on its way cannot get in. */
+  /**
+   * Puts a customer's wish to withdraw a bet in the market's order. It moves no money. If the bet has yet to arrive, its key is aborted.
+   * A cancel with no request id is given one.
+   */
+  public Receipt cancelBet(CancelBetRequest request) throws InDoubtException, HomewardException {
+    return awaitWrite(cancelBetAsync(request));
+  }
+
+  public CompletableFuture<Receipt> cancelBetAsync(CancelBetRequest request) {
+    CancelBetRequest named = request.getRequestId().isEmpty() ? request.toBuilder().setRequestId(newRequestId()).build() : request;
+    return writeAsync(BetServiceGrpc.getCancelBetMethod(), named);
+  }
+
+  /**
+   * Gives back an amount of a bet's liability, or without one all that is left. It needs the role funds.
+   * The request id is required: a program that repeats its work after a crash must repeat the id too.
+   */
+  public Receipt releaseBet(ReleaseBetRequest request) throws InDoubtException, HomewardException {
+    return awaitWrite(releaseBetAsync(request));
+  }
+
+  public CompletableFuture<Receipt> releaseBetAsync(ReleaseBetRequest request) {
+    return writeAsync(BetServiceGrpc.getReleaseBetMethod(), request);
+  }
+
+  /** Pays winnings or commission from a market's escrow. Like a release, it needs the role funds and a request id. */
+  public Receipt payOut(PayOutRequest request) throws InDoubtException, HomewardException {
+    return awaitWrite(payOutAsync(request));
+  }
+
+  public CompletableFuture<Receipt> payOutAsync(PayOutRequest request) {
+    return writeAsync(MarketServiceGrpc.getPayOutMethod(), request);
+  }
+
+  /** Changes a market's rules, if it is at the version named. An amendment with no request id is given one. */
+  public Receipt amendMarket(AmendMarketRequest request) throws InDoubtException, HomewardException {
+    return awaitWrite(amendMarketAsync(request));
+  }
+
+  public CompletableFuture<Receipt> amendMarketAsync(AmendMarketRequest request) {
+    AmendMarketRequest named =
+        request.getRequestId().isEmpty() ? request.toBuilder().setRequestId(newRequestId()).build() : request;
+    return writeAsync(MarketServiceGrpc.getAmendMarketMethod(), named);
+  }
+
+  /** Ends doubt about a key of any kind. Returns its record, or else aborts it, so that a request still on its way cannot get in. */
   public ResolveBetResponse resolveBet(Key key) throws InDoubtException, HomewardException {
     return awaitWrite(resolveBetAsync(key));
   }
 
   public CompletableFuture<ResolveBetResponse> resolveBetAsync(Key key) {
+    if (Kinds.RESOLVERS.containsKey(key.kind())) {
+      ResolveRequest ask =
+          ResolveRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId()).build();
+      return writeAsync(Kinds.RESOLVERS.get(key.kind()), ask)
+          .thenApply(got -> ResolveBetResponse.newBuilder().setRecord(got.getRecord()).addAllDurableIn(got.getDurableInList()).build());
+    }
     return writeAsync(BetServiceGrpc.getResolveBetMethod(),
         ResolveBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId()).build());
   }
@@ -78,7 +136,8 @@ public final class Homeward implements AutoCloseable {
   /** Returns a key's record, or fails as {@code NOT_FOUND}, which is never final. */
   public GetBetResponse getBet(Key key) throws HomewardException {
     return read(BetServiceGrpc.getGetBetMethod(),
-        GetBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId()).build());
+        GetBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId())
+            .setKind(key.kind()).build());
   }
 
   /** Calls any method that records something and is safe to repeat, such as {@code MarketServiceGrpc.getSetMarketStatusMethod()}. */
@@ -121,6 +180,10 @@ public final class Homeward implements AutoCloseable {
       return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, why));
     }
     return session.start(new Call<>(session, options, method, request, effect));
+  }
+
+  private static String newRequestId() {
+    return UUID.randomUUID().toString();
   }
 
   private static boolean isSafeToRepeat(MethodDescriptor<?, ?> method) {

@@ -43,6 +43,7 @@ public final class HomewardException extends Exception {
       case ALREADY_EXISTS:
         return Optional.of(new HomewardException(Failure.CONFLICT, status.getDescription()));
       case INVALID_ARGUMENT:
+      case FAILED_PRECONDITION: // A read of a market lacked allKinds.
         return Optional.of(new HomewardException(Failure.INVALID, status.getDescription()));
       case UNAUTHENTICATED:
       case PERMISSION_DENIED:

@@ -1,19 +1,30 @@
 package com.kestrelodds.homeward;
 
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.kestrelodds.homeward.v1.RecordKind;
+import io.grpc.MethodDescriptor;
 import java.io.Serializable;
 import java.util.Objects;
 
-/** Names one decision for ever. A change to a market has no account. */
+/** Names one decision for ever. Each kind has its own keys. A change to a market has no account. */
 public final class Key implements Serializable {
   private static final long serialVersionUID = 1;
 
   private final String market;
   private final String account;
   private final String requestId;
+  /** Null for a bet, as it is in a key that was serialized before there were kinds. */
+  private final RecordKind kind;
 
+  /** Makes a bet's key. */
   public Key(String market, String account, String requestId) {
+    this(market, account, requestId, RecordKind.RECORD_KIND_BET);
+  }
+
+  public Key(String market, String account, String requestId, RecordKind kind) {
+    this.kind = kind.getNumber() > RecordKind.RECORD_KIND_BET_VALUE ? kind : null;
     this.market = Objects.requireNonNull(market, "market");
     this.account = Objects.requireNonNull(account, "account");
     this.requestId = Objects.requireNonNull(requestId, "requestId");
@@ -21,7 +32,26 @@ public final class Key implements Serializable {
 
   /** Returns the key of a request or a record. Its parts are empty where the message has none. */
   public static Key of(Message message) {
-    return new Key(text(message, "market"), text(message, "account"), text(message, "request_id"));
+    return new Key(text(message, "market"), text(message, "account"), text(message, "request_id"), kindOf(message));
+  }
+
+  /** The resolves of several kinds share one message, so only the method tells them apart. */
+  static Key of(MethodDescriptor<?, ?> method, Message request) {
+    Key key = of(request);
+    for (RecordKind kind : Kinds.RESOLVERS.keySet()) {
+      if (Kinds.RESOLVERS.get(kind).getFullMethodName().equals(method.getFullMethodName())) {
+        return new Key(key.market, key.account, key.requestId, kind);
+      }
+    }
+    return key;
+  }
+
+  private static RecordKind kindOf(Message message) {
+    FieldDescriptor field = message.getDescriptorForType().findFieldByName("kind");
+    if (field != null && message.getField(field) instanceof EnumValueDescriptor) {
+      return RecordKind.valueOf((EnumValueDescriptor) message.getField(field));
+    }
+    return Kinds.OF_REQUESTS.getOrDefault(message.getDescriptorForType().getName(), RecordKind.RECORD_KIND_BET);
   }
 
   private static String text(Message message, String name) {
@@ -41,18 +71,22 @@ public final class Key implements Serializable {
     return requestId;
   }
 
+  public RecordKind kind() {
+    return kind == null ? RecordKind.RECORD_KIND_BET : kind;
+  }
+
   @Override
   public boolean equals(Object object) {
     if (!(object instanceof Key)) {
       return false;
     }
     Key other = (Key) object;
-    return market.equals(other.market) && account.equals(other.account) && requestId.equals(other.requestId);
+    return market.equals(other.market) && account.equals(other.account) && requestId.equals(other.requestId) && kind == other.kind;
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(market, account, requestId);
+    return Objects.hash(market, account, requestId, kind().getNumber());
   }
 
   @Override

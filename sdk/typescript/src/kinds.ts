@@ -1,0 +1,37 @@
+import type { DescMethod } from "@bufbuild/protobuf";
+import { BetService } from "./gen/homeward/v1/bet_pb.js";
+import { MarketService } from "./gen/homeward/v1/market_pb.js";
+import { RecordKind } from "./gen/homeward/v1/record_pb.js";
+
+/** What a method records. */
+export interface Write {
+  kind: RecordKind;
+  resolve: boolean;
+}
+
+const writes = new Map<string, Write>([
+  [BetService.method.placeBet.name, { kind: RecordKind.BET, resolve: false }],
+  [BetService.method.resolveBet.name, { kind: RecordKind.BET, resolve: true }],
+  [BetService.method.cancelBet.name, { kind: RecordKind.CANCEL, resolve: false }],
+  [BetService.method.resolveCancel.name, { kind: RecordKind.CANCEL, resolve: true }],
+  [BetService.method.releaseBet.name, { kind: RecordKind.RELEASE, resolve: false }],
+  [BetService.method.resolveRelease.name, { kind: RecordKind.RELEASE, resolve: true }],
+  [MarketService.method.payOut.name, { kind: RecordKind.PAYOUT, resolve: false }],
+  [MarketService.method.resolvePayout.name, { kind: RecordKind.PAYOUT, resolve: true }],
+  [MarketService.method.setMarketStatus.name, { kind: RecordKind.CHANGE, resolve: false }],
+  [MarketService.method.amendMarket.name, { kind: RecordKind.CHANGE, resolve: false }],
+  [MarketService.method.resolveAmendment.name, { kind: RecordKind.CHANGE, resolve: true }],
+]);
+
+/** Returns nothing for a method that does not end in one record. */
+export function writeOf(method: Pick<DescMethod, "name">): Write | undefined {
+  return writes.get(method.name);
+}
+
+/** The method that resolves the keys of each kind but a bet's. */
+export const resolvers = new Map([
+  [RecordKind.CANCEL, BetService.method.resolveCancel],
+  [RecordKind.RELEASE, BetService.method.resolveRelease],
+  [RecordKind.PAYOUT, MarketService.method.resolvePayout],
+  [RecordKind.CHANGE, MarketService.method.resolveAmendment],
+]);

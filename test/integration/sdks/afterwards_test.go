@@ -1,0 +1,67 @@
+package sdks
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+func laterLife(t *testing.T, s sdk) {
+	const bet = "north.final/ana/b1"
+	c := harness.Start(t, rig.Options{})
+	d := s.start(t, c.Cluster)
+	do := func(verb, key string, amount int64) string { return command(verb, key, amount, harness.Patience) }
+	d.want(create("north.final"), "created")
+	d.want(place(bet, 100), "record "+bet+" ACCEPTED 2 100")
+
+	// Each kind has its own keys, and a repeat gets the first record.
+	for range 2 {
+		d.want(do("cancel", bet, 0), "record "+bet+" ACCEPTED 3 0")
+		d.want(do("release", bet, 30), "record "+bet+" ACCEPTED 4 0")
+		d.want(do("amend", "north.final//a1", 50), "record north.final//a1 ACCEPTED 5 0")
+	}
+	d.want(do("release", bet, 31), "error conflict")
+	d.want(do("release", bet+":more", 71), "record "+bet+":more REJECTED")
+	d.want(escrow("north.final"), "escrow 70")
+	d.want(do("release", bet+":rest", 0), "record "+bet+":rest ACCEPTED")
+	d.want(place("north.final/ana/b2", 51), "record north.final/ana/b2 REJECTED")
+	d.want(place("north.final/ana/b3", 50), "record north.final/ana/b3 ACCEPTED")
+	d.want(do("payout", bet, 20), "record "+bet+" ACCEPTED 10 0")
+	d.want(do("payout", "north.final/ana/w", 0), "error invalid")
+
+	// The key that comes with a doubt resolves the payout, and not the accepted bet that has the same request id.
+	sdk := c.Client()
+	_, err := sdk.Halt(t.Context(), "storm", func(client.Progress) {})
+	harness.Must(t, err)
+	d.want(command("payout", "north.final/ana/b3", 5, bettorsPatience), "doubt north.final/ana/b3")
+	d.want(do("cancel", "north.final/ana/b3", 0), "record north.final/ana/b3 ACCEPTED")
+	d.want(do("settle", "north.final/ana/b3", 0), "record north.final/ana/b3 ABORTED")
+	d.want(escrow("north.final"), "escrow 30")
+}
+
+// A retry says when it was sent, and not when the first attempt was.
+func sentAt(t *testing.T, s sdk) {
+	var attempts atomic.Int32
+	all := puppets(t, func(context.Context) *v1.ItemError {
+		if attempts.Add(1) > 1 {
+			return nil
+		}
+		return &v1.ItemError{Code: v1.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfter: durationpb.New(20 * time.Millisecond)}
+	})
+	items := make(chan *v1.Item, 100)
+	for _, p := range all {
+		p.items = items
+	}
+	startBeside(t, s, all).want(command("timed", puppetKey, 10, harness.Patience), "record "+puppetKey)
+	if first, second := <-items, <-items; first.SentAt == nil || second.SentAt == nil || first.SentAt.AsTime().Equal(second.SentAt.AsTime()) {
+		t.Errorf("two attempts were sent at %v and %v", first.SentAt, second.SentAt)
+	}
+}
