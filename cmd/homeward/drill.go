@@ -78,6 +78,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.Float64Var(&f.hotRate, "hot-rate", 25_000, "bets a second on the hot market; unless set, at most 5/12 of --rate")
 	flags.IntVar(&f.markets, "markets", 200_000, "how many markets there are, half in each home")
 	flags.Float64Var(&f.reads, "reads", 0, "reads a second, every tenth from the owner (default none, or in chaos --rate/20)")
+	flags.Float64Var(&f.plan.Cancels, "cancels", 0, cancelsUsage)
 	flags.DurationVar(&f.plan.NotAfter, "not-after", 0, notAfterUsage)
 	flags.Uint64Var(&f.plan.Seed, "seed", 0, "fix the faults and the traffic, all but its request ids (default random)")
 	flags.StringVar(&f.plan.Region, "region", "north", "the hot market's home, and the `region` that fails")
@@ -86,7 +87,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&f.plan.History, "history", 0, "place this many `bets` first, at full speed, and retry the oldest during the load")
 	flags.StringVar(&f.plan.From, "from", "", "the older `program` that rolling-upgrade starts from")
 	flags.IntVar(&f.cores, "cores", 0, "make the nodes share this many cores until the load is over (default all)")
-	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "reads", "not-after", "seed", "region", "fault-at", "outage", "from"} {
+	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "reads", "not-after", "cancels", "seed", "region", "fault-at", "outage", "from"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 

@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	cancelsUsage  = "the `share` of bets that are cancelled half a second later, and then released"
 	notAfterUsage = "give every bet a notAfter that is this long after it is due, such as 5s"
 	protocolUsage = "stream, or one call per bet: grpc or json from a lean client, json-stock or json-http1 from net/http"
 )
@@ -76,6 +77,8 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.Float64Var(&w.Resolves, "resolves", 0, "the share of bets that race a resolve")
 	flags.Float64Var(&w.Conflicts, "conflicts", 0, "the share of bets whose key is also sent with other terms")
 	flags.Float64Var(&w.Deadlines, "deadlines", 0, "the share of bets that have a notAfter, which many of them miss")
+	flags.Float64Var(&w.Cancels, "cancels", 0, cancelsUsage)
+	flags.Float64Var(&w.Payouts, "payouts", 0, "the `share` of bets whose stake is paid out half a second later")
 	flags.DurationVar(&w.NotAfter, "not-after", 0, notAfterUsage)
 	flags.Uint64Var(&w.Seed, "seed", 0, "fix the traffic, all but its request ids (default random)")
 	cmd.Flags().AddFlagSet(flags)

@@ -14,7 +14,7 @@ func TestLoadNamesABadFlagBeforeItSendsAnything(t *testing.T) {
 		"--start noon":                 "--start is",
 		"--scale 0":                    "--scale must",
 		"--rate 10 --hot-rate 11":      "hot market's rate",
-		"--protocol smoke":             "use stream, json",
+		"--protocol smoke":             "use stream, grpc",
 		"--storm-via witness":          "storm's region",
 	} {
 		root := newRoot()

@@ -135,7 +135,7 @@ func TestNoBetGetsBackMoreThanItsLiability(t *testing.T) {
 	must(t, expect(len(back) == bets && head.Escrow == 0, "%d of %d bets were released, and the escrow is %d", len(back), bets, head.Escrow))
 
 	paid, err := sdk.PayOut(t.Context(), client.Payout{Market: market, Account: "a1", RequestID: "w", Amount: 1})
-	must(t, expect(err == nil && paid.Reason == pb.Reason_REASON_MARKET_VOIDED, "a payout got %v, %v", paid, err))
+	must(t, expect(err == nil && paid.Reason == pb.Reason_REASON_INSUFFICIENT_ESCROW, "a payout got %v, %v", paid, err))
 	_, err = sdk.ReadMarket(t.Context(), client.Read{Market: market, After: head.Position, Limit: 1})
 	must(t, expect(errors.Is(err, client.ErrInvalid), "a read of the payout without AllKinds got %v", err))
 }

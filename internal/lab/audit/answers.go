@@ -83,6 +83,11 @@ func (m *market) checkRequest(r *request, known progress, causes *origins) {
 		m.checkRead(r, known)
 		return
 	}
+	if r.Op == history.Cancel || r.Op == history.Release { // It aborts a bet that has yet to arrive.
+		if bet, found := m.index.find(betOf(r.Key, r.Details)); found && m.records[bet].Outcome == history.Aborted {
+			causes.add(bet, origin{asked: true, known: known, sent: r.Sent})
+		}
+	}
 	i, found := m.index.find(r.Key)
 	if !found {
 		m.checkAnswer(r, nil)
@@ -125,7 +130,7 @@ func (m *market) checkAnswer(r *request, rec *history.Record) {
 		m.check(Terms, !conflicts(r, answer), func() string {
 			return fmt.Sprintf("%s, with terms %+v, was answered with %s", r, r.Bet, describe(answer))
 		})
-		if r.Op == history.Place || r.DurableIn != 0 { // Only a bet's answer has to say.
+		if r.Op == history.Place || r.Op.Afterwards() || r.DurableIn != 0 { // The others need not say.
 			m.check(TwoSites, bits.OnesCount8(uint8(r.DurableIn)) >= 2, func() string {
 				return fmt.Sprintf("%s was answered as durable in %q", r, r.DurableIn)
 			})
@@ -188,7 +193,7 @@ func (m *market) checkOrigin(i int, o origin) {
 	})
 	m.checkHalts(i, o.sent)
 	then := m.states[min(o.known.position, uint64(len(m.records)))]
-	if !rec.IsChange() && (then.status == history.Suspended || then.status == history.Closed) {
+	if rec.IsBet() && (then.status == history.Suspended || then.status == history.Closed) {
 		reopened := m.states[i].status == history.Open && m.states[i].version > then.version
 		m.check(Suspension, rec.Outcome != history.Accepted || reopened, func() string {
 			return fmt.Sprintf("%s was first sent after the market was known to be %s at position %d", describe(rec), then.status, o.known.position)

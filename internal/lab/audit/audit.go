@@ -145,7 +145,6 @@ type market struct {
 
 	// From the cluster.
 	records []history.Record
-	rules   rules
 	final   []history.View           // The owner's read and each region's, which must fit the records too.
 	halts   []*homewardv1.HaltRecord // Its shard's,
 	precede []uint64                 // and where they fall: see marketHalts.
@@ -153,6 +152,7 @@ type market struct {
 	// Worked out from the records.
 	states []state            // states[p] is the market after p records, and the halts and resumes before the next.
 	passed map[uint64][]state // By position, the states that those halts and resumes ended.
+	rules  rules              // As of the record that is being replayed.
 	index  *index
 	bets   int64
 }

@@ -34,11 +34,10 @@ func (c *cluster) fetch(ctx context.Context, m *market) error {
 	if err != nil {
 		return fmt.Errorf("read %s from its owner: %w", m.id, err)
 	}
-	end, limits := head.GetPosition(), head.GetRules()
+	end := head.GetPosition()
 	if end > maxPositions {
 		return fmt.Errorf("%s claims that %s has %d records, which is more than can be audited", head.GetServedBy(), m.id, end)
 	}
-	m.rules = rules{limits.GetSelections(), limits.GetMinStake(), limits.GetMaxStake(), limits.GetMaxLiability()}
 	m.final = append(m.final, history.ViewOf(head))
 
 	var mu sync.Mutex
@@ -115,7 +114,7 @@ func (c *cluster) page(ctx context.Context, r *region, market string, after, end
 	p := page{region: r, records: make([]history.Record, 0, end-after)}
 	for after < end {
 		ask := &homewardv1.ReadMarketRequest{
-			Market: market, After: after, Limit: uint32(end - after), Consistency: homewardv1.Consistency_CONSISTENCY_LOCAL,
+			Market: market, After: after, Limit: uint32(end - after), Consistency: homewardv1.Consistency_CONSISTENCY_LOCAL, AllKinds: true,
 		}
 		answer, err := c.read(ctx, r, ask, end)
 		if err != nil {

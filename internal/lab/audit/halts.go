@@ -41,7 +41,7 @@ func (c *cluster) readHaltsOnce(ctx context.Context) func() (*haltLog, error) {
 		}
 		defer reader.Close()
 		log := &haltLog{byShard: map[string][]*homewardv1.HaltRecord{}, byMarket: map[string]*marketHalts{}}
-		for page, err := range reader.ReadFeed(ctx, client.Feed{}) {
+		for page, err := range reader.ReadFeed(ctx, client.Feed{AllKinds: true}) {
 			if err != nil {
 				return nil, fmt.Errorf("read the feed, for its halts: %w", err)
 			}

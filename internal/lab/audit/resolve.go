@@ -19,7 +19,7 @@ import (
 
 const (
 	// resolveWindow bounds the resolves that one client has in flight on streams. Fewer
-	// keys than this are settled with a call each, which relies on nothing in the SDK.
+	// bets than this are settled with a call each, which relies on nothing in the SDK.
 	resolveWindow = 1 << 14
 	// One client is held back by its own goroutines long before a cluster is.
 	maxResolvers  = 8
@@ -28,7 +28,7 @@ const (
 
 // resolve settles keys, and returns the history of doing so.
 func (c *cluster) resolve(ctx context.Context, keys []history.Key) (*history.History, error) {
-	if len(keys) > resolveWindow {
+	if len(keys) > resolveWindow || slices.ContainsFunc(keys, func(k history.Key) bool { return !k.IsBet() }) {
 		return c.resolveOnStreams(ctx, keys)
 	}
 	h := history.New()
@@ -90,7 +90,7 @@ func (c *cluster) resolveShare(ctx context.Context, keys []history.Key, h *histo
 			<-window
 			open.Done()
 		}
-		if err := sdk.Send(client.Call{Request: client.Resolve{Market: keys[i].Market, Account: keys[i].Account, RequestID: keys[i].RequestID}, Done: done}); err != nil {
+		if err := sdk.Send(client.Call{Request: client.Resolve{Market: keys[i].Market, Account: keys[i].Account, RequestID: keys[i].RequestID, Kind: client.Kind(keys[i].Kind)}, Done: done}); err != nil {
 			done(client.Result{Err: err})
 		}
 	}

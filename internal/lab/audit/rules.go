@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"regexp"
+	"slices"
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -12,22 +13,32 @@ import (
 // This file restates the rules of betting from the API's documentation.
 
 var (
-	marketID = regexp.MustCompile(`^(north|south)\.[a-z0-9_-]{1,48}$`)
-	nameID   = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+	marketID  = regexp.MustCompile(`^(north|south)\.[a-z0-9_.-]{1,48}$`)
+	nameID    = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+	requestID = regexp.MustCompile(`^[A-Za-z0-9_.:-]{1,64}$`)
 )
 
 func wellFormed(r *request) bool {
 	switch r.Op {
 	case history.Place:
 		_, fits := liability(r.Bet)
-		return fits && nameID.MatchString(r.Account) && nameID.MatchString(r.RequestID)
+		return fits && namesAccount(r)
 	case history.Resolve:
-		return nameID.MatchString(r.Account) && nameID.MatchString(r.RequestID)
+		return namesAccount(r)
+	case history.Cancel, history.Release:
+		d := r.Details.Unpack()
+		return namesAccount(r) && requestID.MatchString(d.BetRequestID) && d.Amount >= 0
+	case history.PayOut:
+		return namesAccount(r) && r.Details.Unpack().Amount > 0
 	case history.Reopen:
-		return r.MarketVersion != 0 && nameID.MatchString(r.RequestID)
+		return r.MarketVersion != 0 && requestID.MatchString(r.RequestID)
 	default:
-		return r.Op.Reads() || nameID.MatchString(r.RequestID)
+		return r.Op.Reads() || requestID.MatchString(r.RequestID)
 	}
+}
+
+func namesAccount(r *request) bool {
+	return nameID.MatchString(r.Account) && requestID.MatchString(r.RequestID)
 }
 
 // liability returns what a bet puts at risk, or false if its terms are out of range.
@@ -51,6 +62,7 @@ func liability(b history.Bet) (int64, bool) {
 type rules struct {
 	selections                       uint32
 	minStake, maxStake, maxLiability int64
+	removed                          []uint32
 }
 
 // state is a market after some of its records.
@@ -59,6 +71,8 @@ type state struct {
 	version uint64
 	escrow  int64
 	blanket bool // Its newest change was a blanket suspension.
+	paidOut bool
+	voided  bool
 
 	met   int    // How many halts and resumes its shard has had.
 	halts int    // Those in force.
@@ -99,6 +113,7 @@ func (s state) againstBet(limits rules, bet history.Bet, atRisk int64) reasons {
 	return s.againstChange() |
 		when(s.shown() == history.Suspended, homewardv1.Reason_REASON_MARKET_SUSPENDED) |
 		when(bet.Selection > limits.selections, homewardv1.Reason_REASON_UNKNOWN_SELECTION) |
+		when(slices.Contains(limits.removed, bet.Selection), homewardv1.Reason_REASON_SELECTION_REMOVED) |
 		when(bet.Stake < limits.minStake, homewardv1.Reason_REASON_BELOW_MIN_STAKE) |
 		when(limits.maxStake > 0 && bet.Stake > limits.maxStake, homewardv1.Reason_REASON_ABOVE_MAX_STAKE) |
 		when(limits.maxLiability > 0 && owed > limits.maxLiability-atRisk, homewardv1.Reason_REASON_OVER_LIABILITY_CAP) |
@@ -124,7 +139,9 @@ var statusAsked = [...]history.Status{
 func conflicts(r *request, rec *history.Record) bool {
 	switch r.Op {
 	case history.Place:
-		return rec.Outcome != history.Aborted && rec.Bet != r.Bet
+		return rec.Outcome != history.Aborted && (rec.Bet != r.Bet || rec.Details != r.Details)
+	case history.Cancel, history.Release, history.PayOut:
+		return rec.Outcome != history.Aborted && otherTerms(r, rec, r.Result == history.AlreadyExists)
 	case history.Resolve:
 		return false
 	default:

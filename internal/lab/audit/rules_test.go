@@ -15,14 +15,22 @@ func TestTheAuditHasARuleForEveryReason(t *testing.T) {
 	type situation struct {
 		state
 		request
-		atRisk int64
+		atRisk    int64
+		amendment *history.Rules
+		kind      history.Kind // If set, the request is no bet, and has the next three.
+		details   history.Details
+		noBet     bool
+		left      int64
 	}
-	limits := rules{selections: 3, minStake: 10, maxStake: 100, maxLiability: 500}
+	limits := rules{selections: 3, minStake: 10, maxStake: 100, maxLiability: 500, removed: []uint32{2}}
 	against := func(change func(*situation)) reasons {
 		s := situation{state: state{status: history.Open, version: 1}}
 		s.Bet = history.Bet{Selection: 1, Side: history.Back, Price: 250, Stake: 50}
 		change(&s)
-		return s.againstBet(limits, s.Bet, s.atRisk) | s.againstVersion(&s.request) | againstDeadline(&s.request, decidedAt)
+		if s.kind != 0 {
+			return s.againstAfterwards(s.kind, s.details, !s.noBet, s.left)
+		}
+		return limits.againstAmendment(s.amendment) | s.againstBet(limits, s.Bet, s.atRisk) | s.againstVersion(&s.request) | againstDeadline(&s.request, decidedAt)
 	}
 	earns := map[homewardv1.Reason]func(*situation){
 		homewardv1.Reason_REASON_UNSPECIFIED:        func(*situation) {},
@@ -36,6 +44,16 @@ func TestTheAuditHasARuleForEveryReason(t *testing.T) {
 		homewardv1.Reason_REASON_ABOVE_MAX_STAKE:    func(s *situation) { s.Bet.Stake = 101 },
 		homewardv1.Reason_REASON_OVER_LIABILITY_CAP: func(s *situation) { s.atRisk = 451 },
 		homewardv1.Reason_REASON_ESCROW_FULL:        func(s *situation) { s.escrow = math.MaxInt64 - 49 },
+
+		homewardv1.Reason_REASON_SELECTION_REMOVED:   func(s *situation) { s.Bet.Selection = 2 },
+		homewardv1.Reason_REASON_INVALID_AMENDMENT:   func(s *situation) { s.amendment = &history.Rules{Selections: 2} },
+		homewardv1.Reason_REASON_UNKNOWN_BET:         func(s *situation) { s.kind, s.noBet = history.KindCancel, true },
+		homewardv1.Reason_REASON_OVER_RELEASE:        func(s *situation) { s.kind = history.KindRelease },
+		homewardv1.Reason_REASON_INSUFFICIENT_ESCROW: func(s *situation) { s.kind, s.left = history.KindRelease, 1 },
+		homewardv1.Reason_REASON_MARKET_VOIDED:       func(s *situation) { s.kind, s.voided = history.KindPayout, true },
+		homewardv1.Reason_REASON_MARKET_PAID_OUT: func(s *situation) {
+			s.kind, s.left, s.escrow, s.paidOut, s.details.WholeMarket = history.KindRelease, 1, 1, true, true
+		},
 	}
 	for number := range homewardv1.Reason_name {
 		reason := homewardv1.Reason(number)

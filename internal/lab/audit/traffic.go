@@ -91,7 +91,7 @@ func (t *traffic) sort(c history.Chunk, number uint32) {
 		t.requests++
 		if e.Result == history.Unanswered {
 			t.unanswered++
-			if e.Op == history.Place || e.Op == history.Resolve {
+			if e.Op == history.Place || e.Op == history.Resolve || e.Op.Afterwards() {
 				t.inDoubt = append(t.inDoubt, e.Key)
 			}
 		}

@@ -226,11 +226,15 @@ func view(records []history.Record) *homewardv1.ReadMarketResponse {
 }
 
 func toAPI(r history.Record) *homewardv1.Record {
+	var rules *homewardv1.Rules
+	if r.IsChange() && r.RequestID == "" {
+		rules = &homewardv1.Rules{Selections: 8}
+	}
 	return &homewardv1.Record{
 		Market: r.Market, Account: r.Account, RequestId: r.RequestID, Position: r.Position, Epoch: r.Epoch,
 		Outcome: homewardv1.Outcome(r.Outcome), Reason: homewardv1.Reason(r.Reason), Liability: r.Liability,
 		Bet:       &homewardv1.Bet{Selection: r.Bet.Selection, Side: homewardv1.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake},
 		DecidedAt: timestamppb.New(time.UnixMicro(r.DecidedAt)), Status: homewardv1.MarketStatus(r.Status), Version: r.Version,
-		MarketVersion: r.MarketVersion, Blanket: r.Blanket, AskedBy: r.AskedBy,
+		MarketVersion: r.MarketVersion, Blanket: r.Blanket, AskedBy: r.AskedBy, Rules: rules,
 	}
 }

@@ -87,6 +87,8 @@ func (r *Report) printLatency(out io.Writer) {
 		{"  on the rest", r.SteadyRest},
 		{"  entering away from their owner", r.SteadyAway},
 		{"deliberate retries", r.Retries},
+		{"cancels", r.Cancels},
+		{"releases", r.Releases},
 		{"reads", r.Reads},
 		{"the load's own lateness, included", r.Lateness},
 	} {

@@ -14,6 +14,7 @@ type Entry struct {
 	MarketVersion uint64 // Place: a condition, if not zero. A change of status: one of its terms.
 	NotAfter      int64  // Place: a condition, if not zero. Microseconds since 1970.
 	Blanket       bool   // Suspend: it was asked for as one of many. That is one of its terms.
+	Details       Packed // Its other terms.
 
 	Row uint32 // Its number in a trace, from 1. Zero if it was not read from one.
 	Via Sites  // The region tried first.
@@ -53,16 +54,22 @@ const (
 	Close
 	ReadOwner
 	ReadLocal
+	Cancel
+	Release
+	PayOut
 )
 
+// Afterwards reports whether the request is a cancel, a release or a payout.
+func (op Op) Afterwards() bool { return op >= Cancel }
+
 // Reads reports whether the request is answered with a View, not a Record.
-func (op Op) Reads() bool { return op >= ReadOwner }
+func (op Op) Reads() bool { return op == ReadOwner || op == ReadLocal }
 
 // Changes reports whether the request sets a market's status.
 func (op Op) Changes() bool { return op >= Suspend && op <= Close }
 
 func (op Op) String() string {
-	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read")
+	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read", "cancel", "release", "payout")
 }
 
 // Result is how a request ended.

@@ -13,15 +13,18 @@ import (
 )
 
 func samples() []Entry {
-	key := Key{"north.final", "ana", "b7"}
+	key := Key{Market: "north.final", Account: "ana", RequestID: "b7"}
 	bet := Bet{Selection: 2, Side: Lay, Price: 350, Stake: 1 << 62}
 	record := Record{Key: key, Position: 9, Epoch: 3, Outcome: Accepted, Bet: bet, Liability: 5, DecidedAt: 1.8e15}
-	stranger := Record{Key: Key{"south.x", "bo", "b8"}, Outcome: Rejected, Reason: 2, Status: Closed, Version: 4}
+	stranger := Record{Key: Key{"south.x", "bo", "b8", KindCancel}, Outcome: Rejected, Reason: 2, Status: Closed, Version: 4}
+	released := Record{Key: Key{"north.final", "ana", "r", KindRelease}, Details: Details{BetRequestID: "b7", Cause: 1, Amount: 5}.Pack()}
 	return []Entry{
 		{Op: Place, Key: key, Bet: bet, Via: North, From: South, Due: 1, Sent: 2, Answered: 3, Result: OK, Record: record, DurableIn: South | Witness},
 		{Op: Place, Key: key, Bet: bet, MarketVersion: 7, NotAfter: 8, Retry: true, Echo: true, Result: OK, Record: stranger},
 		{Op: Place, Key: key, Bet: bet, Due: time.Hour, Sent: time.Hour - 1},
 		{Op: Place, Key: key, Result: AlreadyExists, Answered: 4},
+		{Op: Place, Key: key, NotAfter: 8, Result: OK, Record: Record{Key: key, NotAfter: 9}},
+		{Op: Release, Key: released.Key, Details: Details{BetRequestID: "b7", Cause: 1}.Pack(), Result: OK, Record: released},
 		{Op: Resolve, Key: key, Result: OK, Record: record},
 		{Op: ReadOwner, Key: Key{Market: "north.final"}, Result: OK, View: View{Open, 1, 2, 3, 4, true, "north-2"}},
 	}

@@ -19,7 +19,10 @@ type Record struct {
 	Status    Status // On a change to the market: what was asked for.
 	Version   uint64 // On a change to the market: its version afterwards.
 
-	MarketVersion uint64 // On a change of status: the version that it named, if any.
+	NotAfter int64 // On a bet: the deadline that it named, if any.
+	Details  Packed
+
+	MarketVersion uint64 // On a bet or a change: the version that it named, if any.
 	Blanket       bool   // On a suspension: it was one of many.
 	AskedBy       string // On a change to the market: the name of the token that asked for it.
 }
@@ -27,12 +30,28 @@ type Record struct {
 // Key identifies a request. A change of status has no account.
 type Key struct {
 	Market, Account, RequestID string
+	Kind                       Kind
 }
 
-// IsChange reports whether the key names a change to its market, and not a bet.
+// Kind is zero for a bet and for a change.
+type Kind uint8
+
+// The other kinds. The numbers are the API's.
+const (
+	KindCancel Kind = iota + 5
+	KindRelease
+	KindPayout
+)
+
+// IsBet reports whether the key names a bet.
+func (k Key) IsBet() bool { return k.Kind == 0 && !k.IsChange() }
+
+// IsChange reports whether the key names a change to its market.
 func (k Key) IsChange() bool { return k.Account == "" }
 
-func (k Key) String() string { return k.Market + "/" + k.Account + "/" + k.RequestID }
+func (k Key) String() string {
+	return name(k.Kind, "", "", "", "", "", "cancel ", "release ", "payout ") + k.Market + "/" + k.Account + "/" + k.RequestID
+}
 
 // Bet holds a bet's terms.
 type Bet struct {

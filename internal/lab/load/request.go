@@ -50,7 +50,7 @@ func (r *request) enter(e *history.Entry) {
 
 func (r *request) entry(result client.Result) history.Entry {
 	e := history.Entry{
-		Op: r.op, Key: r.Key, Bet: r.bet, MarketVersion: r.marketVersion(), Row: r.number, Via: r.via, Retry: r.retry,
+		Op: r.op, Key: r.Key, Bet: r.bet, Details: r.details, MarketVersion: r.marketVersion(), Row: r.number, Via: r.via, Retry: r.retry,
 		Due: r.due, Sent: time.Duration(r.sent.Load()), Answered: r.sender.history.Now(),
 		Result: resultOf(result.Err), From: history.SiteOf(result.Region),
 	}
@@ -108,6 +108,8 @@ func (r *row) request(marketVersion uint64, notAfter time.Time) client.Request {
 			Selection: r.bet.Selection, Side: client.Side(r.bet.Side), Price: r.bet.Price, Stake: r.bet.Stake,
 			MarketVersion: marketVersion, NotAfter: notAfter,
 		}
+	case history.Cancel, history.Release, history.PayOut:
+		return r.requestAfterwards()
 	case history.Resolve:
 		return client.Resolve{Market: r.Market, Account: r.Account, RequestID: r.RequestID}
 	case history.ReadOwner, history.ReadLocal:

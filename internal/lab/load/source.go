@@ -28,9 +28,10 @@ type oneLane interface {
 // row is one request, and when it is due.
 type row struct {
 	history.Key
-	bet    history.Bet
-	due    time.Duration
-	number uint32 // In a trace, from 1.
+	bet     history.Bet
+	details history.Packed
+	due     time.Duration
+	number  uint32 // In a trace, from 1.
 	// notAfter, if not zero, is a bet's deadline, on the same clock as due.
 	notAfter time.Duration
 	version  uint64 // If not zero, the market's version that a bet names.

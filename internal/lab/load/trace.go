@@ -64,7 +64,13 @@ func (t *Trace) rows(part, parts int) iter.Seq[row] {
 					continue
 				}
 				key := history.Key{Market: t.markets[p.market], Account: account, RequestID: id}
-				if !yield(row{Key: key, bet: p.bet, due: p.due, number: uint32(dealt), op: p.op, via: p.via}) {
+				r := row{Key: key, bet: p.bet, due: p.due, number: uint32(dealt), op: p.op, via: p.via}
+				if p.op.Afterwards() {
+					var betRequestID string
+					betRequestID, r.RequestID = splitIDs(p.op, id)
+					r.setAfterwards(betRequestID, p.bet.Stake)
+				}
+				if !yield(r) {
 					return
 				}
 			}

@@ -37,10 +37,11 @@ const (
 const maxTraceLength = 30 * 24 * time.Hour
 
 var (
-	marketID = regexp.MustCompile(`^(north|south)\.[a-z0-9_-]{1,48}$`)
+	marketID = regexp.MustCompile(`^(north|south)\.[a-z0-9_.-]{1,48}$`)
 	traceOps = map[string]history.Op{
 		"place": history.Place, "resolve": history.Resolve, "read": history.ReadLocal,
 		"suspend": history.Suspend, "reopen": history.Reopen, "close": history.Close,
+		"cancel": history.Cancel, "release": history.Release, "payout": history.PayOut,
 	}
 )
 
@@ -123,7 +124,7 @@ func (b *traceBuilder) index(market string) (uint32, error) {
 		return i, nil
 	}
 	if !marketID.MatchString(market) {
-		return 0, fmt.Errorf("market is %q: use north.NAME or south.NAME, where NAME is 1 to 48 of a-z, 0-9, _ and -", market)
+		return 0, fmt.Errorf("market is %q: use north.NAME or south.NAME, where NAME is 1 to 48 of a-z, 0-9, _, . and -", market)
 	}
 	market = strings.Clone(market) // Or it would keep its whole line in memory.
 	b.indexes[market] = uint32(len(b.trace.markets))
@@ -136,30 +137,34 @@ func (b *traceBuilder) addNames(p *packedRow, account, id string) error {
 	switch {
 	case p.op.Reads():
 		return nil
-	case p.op != history.Place && p.op != history.Resolve:
+	case p.op.Changes():
 		account = ""
 		if id == "" {
 			id = string(appendRequestID(nil, rand.Uint64))
 		}
-	case !isName(account):
-		return nameError("account", account)
+	case !isName(account, "_-"):
+		return fmt.Errorf("account is %q: use 1 to 64 of A-Z, a-z, 0-9, _ and -", account)
 	}
-	if !isName(id) {
-		return nameError("request_id", id)
+	if bet, own := splitIDs(p.op, id); !isName(bet, "_.:-") || !isName(own, "_.:-") {
+		return fmt.Errorf("request_id is %q: use 1 to 64 of A-Z, a-z, 0-9, _, ., : and -", id)
 	}
 	p.accountLen, p.idLen = uint8(len(account)), uint8(len(id))
 	b.text = append(append(b.text, account...), id...)
 	return nil
 }
 
-func isName(s string) bool {
-	return len(s) >= 1 && len(s) <= 64 && !strings.ContainsFunc(s, func(c rune) bool {
-		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '_' || c == '-')
-	})
+// splitIDs reads the request_id of a cancel or a release: its bet's, and then after a slash its own, unless that is the same.
+func splitIDs(op history.Op, id string) (bet, own string) {
+	if bet, own, both := strings.Cut(id, "/"); both && (op == history.Cancel || op == history.Release) {
+		return bet, own
+	}
+	return id, id
 }
 
-func nameError(column, value string) error {
-	return fmt.Errorf("%s is %q: use 1 to 64 of A-Z, a-z, 0-9, _ and -", column, value)
+func isName(s, punctuation string) bool {
+	return len(s) >= 1 && len(s) <= 64 && !strings.ContainsFunc(s, func(c rune) bool {
+		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.ContainsRune(punctuation, c))
+	})
 }
 
 // parseRow reads all but the row's names.
@@ -170,14 +175,21 @@ func parseRow(fields []string) (p packedRow, err error) {
 	}
 	p.due = time.Duration(at) * time.Microsecond
 	if p.op = traceOps[fields[colOp]]; p.op == 0 {
-		return p, fmt.Errorf("op is %q: use place, resolve, read, suspend, reopen or close", fields[colOp])
+		return p, fmt.Errorf("op is %q: use place, resolve, cancel, release, payout, read, suspend, reopen or close", fields[colOp])
 	}
 	if via := fields[colVia]; via != "north" && via != "south" {
 		return p, fmt.Errorf("via is %q: use north or south", via)
 	}
 	p.via = history.SiteOf(fields[colVia])
-	if p.op == history.Place {
+	switch {
+	case p.op == history.Place:
 		p.bet, err = parseBet(fields)
+	case p.op == history.PayOut:
+		p.bet.Stake, err = parseStake(fields)
+	case p.op == history.Release && fields[colStake] != "":
+		if p.bet.Stake, err = parseStake(fields); err == nil && p.bet.Stake == 0 {
+			err = errors.New("stake is 0: give the amount to release, or leave it empty for all that is left")
+		}
 	}
 	return p, err
 }
@@ -197,9 +209,14 @@ func parseBet(fields []string) (history.Bet, error) {
 	if err != nil {
 		return history.Bet{}, fmt.Errorf("price is %q: use decimal odds in hundredths, such as 250 for 2.50", fields[colPrice])
 	}
+	stake, err := parseStake(fields)
+	return history.Bet{Selection: uint32(selection), Side: side, Price: uint32(price), Stake: stake}, err
+}
+
+func parseStake(fields []string) (int64, error) {
 	stake, err := strconv.ParseInt(fields[colStake], 10, 64)
 	if err != nil {
-		return history.Bet{}, fmt.Errorf("stake is %q: use a whole number of minor units", fields[colStake])
+		return 0, fmt.Errorf("stake is %q: use a whole number of minor units", fields[colStake])
 	}
-	return history.Bet{Selection: uint32(selection), Side: side, Price: uint32(price), Stake: stake}, nil
+	return stake, nil
 }

@@ -29,6 +29,8 @@ type Workload struct {
 	Resolves    float64 // The share of bets that race a resolve of their key.
 	Conflicts   float64 // The share of bets that race a bet with the same key and other terms.
 	Deadlines   float64 // The share of bets that have a notAfter, which many of them miss.
+	Cancels     float64 // The share of bets that are cancelled, and then released.
+	Payouts     float64 // The share of bets whose stake is paid out instead.
 	// NotAfter, if set, gives each of the other bets a notAfter that is this long after it is due.
 	NotAfter time.Duration
 
@@ -103,6 +105,8 @@ func (w Workload) validate() error {
 		return fmt.Errorf("the hot market's rate of %g is part of the whole rate, so it must be from 0 to %g", w.HotRate, w.Rate)
 	case !within(w.Away, 1) || !within(w.Resolves, 1) || !within(w.Conflicts, 1) || !within(w.Deadlines, 1):
 		return errors.New("a share must be from 0 to 1")
+	case !within(w.Cancels, 1) || !within(w.Payouts, 1) || w.Cancels+w.Payouts > 1:
+		return errors.New("the shares of cancels and payouts must add up to from 0 to 1")
 	case w.HotHome != "north" && w.HotHome != "south":
 		return fmt.Errorf("the hot market's home is %q: use north or south", w.HotHome)
 	case !marketID.MatchString("north." + w.Prefix + "m" + strconv.Itoa(maxMarkets)):
@@ -154,10 +158,15 @@ func (w Workload) Entries() iter.Seq[history.Entry] {
 
 func (w Workload) rates() (writes, reads float64) {
 	most := w.surging()
-	return most.Rate, most.Reads
+	return most.Rate * (1 + 2*w.Cancels + w.Payouts), most.Reads
 }
 
 func (w Workload) rows(part, parts int) iter.Seq[row] {
+	return w.withAfterwards(w.arrive(part, parts), part)
+}
+
+// arrive yields the rows that follow from no other.
+func (w Workload) arrive(part, parts int) iter.Seq[row] {
 	return func(yield func(row) bool) {
 		g := newGenerator(w, part)
 		surging := w.surging()

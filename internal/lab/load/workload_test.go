@@ -28,7 +28,7 @@ func TestAWorkloadHasTheShapeThatItWasGiven(t *testing.T) {
 			}
 			bets++
 			markets[r.Market]++
-			ids[r.RequestID] = isName(r.RequestID)
+			ids[r.RequestID] = isName(r.RequestID, "_-")
 			if r.via != history.SiteOf(r.Market) {
 				away++
 			}

@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
-
 )
 
 func TestSeeds(t *testing.T) {

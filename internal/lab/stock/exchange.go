@@ -29,6 +29,18 @@ func exchangeOf(request client.Request) exchange {
 			bet.NotAfter, bet.SentAt = timestamppb.New(r.NotAfter), timestamppb.Now()
 		}
 		return exchange{homewardv1connect.BetServicePlaceBetProcedure, bet, new(v1.PlaceBetResponse)}
+	case client.Cancel:
+		cancel := &v1.CancelBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID, BetRequestId: r.BetRequestID}
+		return exchange{homewardv1connect.BetServiceCancelBetProcedure, cancel, new(v1.Receipt)}
+	case client.Release:
+		release := &v1.ReleaseBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID, BetRequestId: r.BetRequestID, Cause: r.Cause}
+		if !r.All {
+			release.Amount = new(r.Amount)
+		}
+		return exchange{homewardv1connect.BetServiceReleaseBetProcedure, release, new(v1.Receipt)}
+	case client.Payout:
+		payout := &v1.PayOutRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID, Amount: r.Amount}
+		return exchange{homewardv1connect.MarketServicePayOutProcedure, payout, new(v1.Receipt)}
 	case client.Resolve:
 		resolve := &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID}
 		return exchange{homewardv1connect.BetServiceResolveBetProcedure, resolve, new(v1.ResolveBetResponse)}

@@ -1,0 +1,136 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// This file restates the rules of cancels, releases, payouts and amendments from the API's documentation.
+
+// books follows the money of a market's accounts and bets, as its records are replayed.
+type books struct {
+	atRisk   map[string]int64 // By account. Kept only if the market caps it.
+	released map[int]int64    // By the number of the bet's record.
+}
+
+// betOf returns the key of the bet that a cancel or a release names.
+func betOf(key history.Key, details history.Packed) history.Key {
+	return history.Key{Market: key.Market, Account: key.Account, RequestID: details.Unpack().BetRequestID}
+}
+
+// checkAfterwards checks the i-th record, a cancel, a release or a payout that met the market in state s, and books it.
+func (m *market) checkAfterwards(i int, s state, b books) {
+	rec := &m.records[i]
+	if rec.Outcome == history.Aborted {
+		m.check(Outcomes, rec.Details == "", func() string { return describe(rec) + " has terms" })
+		return
+	}
+	d := rec.Details.Unpack()
+	bet, found := m.index.find(betOf(rec.Key, rec.Details))
+	stands := found && m.records[bet].Outcome == history.Accepted
+	m.check(Aborts, !stands || bet < i, func() string {
+		return fmt.Sprintf("%s, although %s had named it", describe(&m.records[bet]), describe(rec))
+	})
+	var left int64
+	if stands = stands && bet < i; stands {
+		left = m.records[bet].Liability - b.released[bet]
+	}
+
+	against := s.againstAfterwards(rec.Kind, d, stands, left)
+	accepted := rec.Outcome == history.Accepted
+	explained := accepted && against == 0 && rec.Reason == 0 || !accepted && against.has(rec.Reason)
+	movesMoney := accepted && rec.Kind != history.KindCancel
+	m.check(Outcomes, explained && movesMoney == (accepted && d.Amount > 0), func() string {
+		return fmt.Sprintf("%s, when the market was %s and its bet had %d left", describe(rec), s, left)
+	})
+	if !movesMoney {
+		return
+	}
+	m.check(Suspension, s.halts == 0, func() string { return describe(rec) + " moved money during a halt" })
+	if rec.Kind == history.KindRelease {
+		m.check(Money, d.Amount <= left && d.Remaining == left-d.Amount, func() string {
+			return fmt.Sprintf("%s, when its bet had %d left", describe(rec), left)
+		})
+		b.released[bet] += d.Amount
+		if m.rules.maxLiability > 0 {
+			b.atRisk[rec.Account] -= d.Amount
+		}
+	}
+}
+
+// againstAfterwards takes whether the bet that is named was accepted, and what is left of its liability.
+func (s state) againstAfterwards(kind history.Kind, d history.Details, betStands bool, left int64) reasons {
+	unknown := when(s.status == 0, homewardv1.Reason_REASON_UNKNOWN_MARKET)
+	noBet := when(!betStands, homewardv1.Reason_REASON_UNKNOWN_BET)
+	short := func(amount int64) reasons {
+		return when(amount > s.escrow, homewardv1.Reason_REASON_INSUFFICIENT_ESCROW)
+	}
+	switch kind {
+	case history.KindCancel:
+		return s.againstChange() | noBet
+	case history.KindRelease:
+		return unknown | noBet | short(cmp.Or(d.Amount, left)) |
+			when(betStands && (left == 0 || d.Amount > left), homewardv1.Reason_REASON_OVER_RELEASE) |
+			when(d.WholeMarket && s.paidOut, homewardv1.Reason_REASON_MARKET_PAID_OUT)
+	}
+	return unknown | short(d.Amount) | when(s.voided, homewardv1.Reason_REASON_MARKET_VOIDED)
+}
+
+// afterMoney returns the state after an accepted cancel, release or payout.
+func (s state) afterMoney(rec *history.Record) state {
+	d := rec.Details.Unpack()
+	s.escrow -= d.Amount
+	s.paidOut = s.paidOut || rec.Kind == history.KindPayout
+	s.voided = s.voided || d.WholeMarket
+	return s
+}
+
+// with returns the rules after a creation or an amendment, if set is not nil.
+func (r rules) with(set *history.Rules) rules {
+	if set == nil {
+		return r
+	}
+	limit := func(old, new int64) int64 {
+		if new == history.Unchanged {
+			return old
+		}
+		return new
+	}
+	return rules{
+		selections:   cmp.Or(set.Selections, r.selections),
+		removed:      slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.removed, set.Removed)))),
+		minStake:     limit(r.minStake, set.MinStake),
+		maxStake:     limit(r.maxStake, set.MaxStake),
+		maxLiability: limit(r.maxLiability, set.MaxLiability),
+	}
+}
+
+// againstAmendment returns no ground if set is nil.
+func (r rules) againstAmendment(set *history.Rules) reasons {
+	const maxRemoved = 256
+	to := r.with(set)
+	var (
+		shrinks     = to.selections < r.selections || len(to.removed) > maxRemoved
+		stakesCross = to.maxStake > 0 && to.minStake > to.maxStake
+		addsCap     = r.maxLiability == 0 && to.maxLiability != 0
+	)
+	return when(shrinks || stakesCross || addsCap, homewardv1.Reason_REASON_INVALID_AMENDMENT) |
+		when(len(to.removed) > 0 && slices.Max(to.removed) > to.selections, homewardv1.Reason_REASON_UNKNOWN_SELECTION)
+}
+
+// otherTerms reports whether a record of a cancel, a release or a payout is of other terms than a request.
+// A record does not say whether its release named the amount, or asked for all that was left and got it.
+// So it may or may not conflict with the other form: ifUnsure is the answer then.
+func otherTerms(r *request, rec *history.Record, ifUnsure bool) bool {
+	asked, has := r.Details.Unpack(), rec.Details.Unpack()
+	tookAll := r.Op == history.Release && rec.Outcome == history.Accepted && has.Remaining == 0
+	if tookAll && asked.Amount == 0 {
+		asked.Amount = has.Amount
+	}
+	has.Remaining = 0
+	return asked != has || tookAll && ifUnsure
+}

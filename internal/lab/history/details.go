@@ -1,0 +1,60 @@
+package history
+
+// Details holds the fields that few requests and records have.
+type Details struct {
+	Ref          string
+	BetRequestID string // Of a cancel or a release.
+	Amount       int64  // Of a release or a payout. In a release's request, zero asks for all that is left.
+	Remaining    int64  // In a release's record.
+	Cause        uint8  // Of a release. The numbers are the API's.
+	WholeMarket  bool
+	Rules        *Rules // Of a creation or an amendment.
+}
+
+// Rules are what a creation or an amendment sets.
+type Rules struct {
+	Selections                       uint32 // Zero if it is unchanged.
+	Removed                          []uint32
+	MinStake, MaxStake, MaxLiability int64 // Each may be Unchanged.
+}
+
+// Unchanged stands for a limit that an amendment leaves alone.
+const Unchanged = -1
+
+// Packed is Details in a form that can be compared, and that costs a plain bet nothing.
+type Packed string
+
+// Pack returns the empty string for the zero Details.
+func (d Details) Pack() Packed {
+	if d == (Details{}) {
+		return ""
+	}
+	b := appendString(appendString(make([]byte, 0, 64), d.Ref), d.BetRequestID)
+	b = append(appendNumbers(b, uint64(d.Amount), uint64(d.Remaining)), d.Cause, 0)
+	if d.WholeMarket {
+		b[len(b)-1] = 1
+	}
+	if r := d.Rules; r != nil {
+		b = appendNumbers(b, uint64(r.Selections), uint64(r.MinStake), uint64(r.MaxStake), uint64(r.MaxLiability))
+		for _, selection := range r.Removed {
+			b = appendNumbers(b, uint64(selection))
+		}
+	}
+	return Packed(b)
+}
+
+// Unpack returns what was packed.
+func (p Packed) Unpack() Details {
+	if p == "" {
+		return Details{}
+	}
+	r := reader{b: []byte(p)}
+	d := Details{Ref: r.string(), BetRequestID: r.string(), Amount: int64(r.number()), Remaining: int64(r.number()), Cause: r.byte(), WholeMarket: r.byte() != 0}
+	if len(r.b) > 0 {
+		d.Rules = &Rules{Selections: uint32(r.number()), MinStake: int64(r.number()), MaxStake: int64(r.number()), MaxLiability: int64(r.number())}
+	}
+	for len(r.b) > 0 {
+		d.Rules.Removed = append(d.Rules.Removed, uint32(r.number()))
+	}
+	return d
+}
