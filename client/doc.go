@@ -26,6 +26,7 @@
 // The blocking methods are safe for any number of goroutines, and share batches.
 // [Client.Send] does the same work with a callback, and no goroutine for each bet.
 //
-// While a shard answers late, the Client sends it only as many bets as it can decide in time,
-// and holds back those of its busiest market first. They wait in the Client until there is room.
+// Each node tells the Client how many writes it may have open there. The Client holds back the rest, those of
+// its busiest market first. They wait until there is room, or end with [ErrBusy] when their context does.
+// With [Options.NoResend] they end so at once.
 package client

@@ -25,8 +25,8 @@ var (
 	// ErrCursorRefused means that the feed cannot go on from a cursor: it is another
 	// cluster's, or it names records that a recovery gave up.
 	ErrCursorRefused = errors.New("the cursor is refused")
-	// ErrBusy means that Options.MaxInFlight was reached or, under Options.NoResend, that
-	// the bet's shard is overloaded.
+	// ErrBusy means that Options.MaxInFlight was reached, or that the cluster had no credit
+	// for a write before its context ended. Under Options.NoResend a write does not wait for one.
 	ErrBusy = errors.New("too many requests in flight: wait for some to finish")
 	// ErrClosed means that the Client was closed.
 	ErrClosed = errors.New("the client is closed")

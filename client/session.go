@@ -58,6 +58,7 @@ func openSession(c *Client, url string) *session {
 	for _, o := range s.outboxes() {
 		o.wake = make(chan struct{}, 1)
 	}
+	s.writes.needsCredits, s.funds.needsCredits = true, true
 	place := homewardv1connect.NewBetServiceClient(s.streams, url, common, connect.WithGRPC()).PlaceBets
 	move := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).MoveFunds
 	read := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).ReadMarkets
@@ -70,15 +71,15 @@ func openSession(c *Client, url string) *session {
 
 func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.funds, &s.reads, &s.unary} }
 
-// enqueue never blocks. It returns false if the session is full or closed.
-func (s *session) enqueue(a attempt) bool {
-	switch r := a.call.Request.(type) {
+// outboxFor says which way a request goes to the node.
+func (s *session) outboxFor(request Request) *outbox {
+	switch request.(type) {
 	case Bet, Cancel, Release, Payout, Resolve:
-		return s.outboxOf(r.key().Kind).put(a)
+		return s.outboxOf(request.key().Kind)
 	case Read:
-		return s.reads.put(a)
+		return &s.reads
 	}
-	return s.unary.put(a)
+	return &s.unary
 }
 
 // outboxOf returns the way that the writes of a kind take, and their resolves.

@@ -2099,6 +2099,20 @@ definitions:
         items:
           type: object
           $ref: '#/definitions/Answer'
+      credits:
+        type: integer
+        format: int64
+        description: |-
+          How many items the stream may have unanswered from now on. A client may ignore
+          it, and then gets resource_exhausted for the items that the node has no credit for.
+      silentShards:
+        type: array
+        items:
+          type: integer
+          format: int64
+        description: |-
+          The shards for which the node hears no owner, in order. They count from 0, North's
+          first. Items that wait for those use no credit, up to twice as many as there are credits.
   Protocol:
     type: object
     properties:

@@ -76,7 +76,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [When a cut heals](when-a-cut-heals.md): stale bets arrive all at once, and each costs a read of the log.
 - [Batching](batching.md): the cost is in events, not in bets. [Fewer wake-ups](wake-ups.md) replaced its pace.
 - [More than one core](more-than-one-core.md): a heavy turn's replicas are served side by side.
-- [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md).
+- [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md), whose rule [credits](credits.md) replaced.
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under
   stress](client-under-stress.md) and [links between nodes](links-between-nodes.md).
 - [Stock clients](stock-clients.md): one call for each bet from net/http and grpc-go, and two costs that grew with the calls that were open.

@@ -1,6 +1,6 @@
 # Overload: one rule, by the wait that a bet can expect
 
-2027-01-05. This stands, but for the budget, which [now follows the path](bugs/slow-answers-shut-the-window.md) and is [no longer cut in a surge](bugs/surge-never-ends.md). The figures below are from before that. It replaces the congestion window of `26e6541`, whose history is in this page at that commit.
+2027-01-05. [Credits](credits.md) have replaced this, but for the quota. Before that, the budget came to [follow the path](bugs/slow-answers-shut-the-window.md) and was [no longer cut in a surge](bugs/surge-never-ends.md). The figures below are from before that. It replaces the congestion window of `26e6541`, whose history is in this page at that commit.
 
 - **Decision:** while a shard answers late, a new write is admitted only if the writes ahead of it can be answered within a budget. The replica and the SDK apply the same code, `api/admission`.
 - **The number:** offered 900,000 bets a second, four cores decided 277,000 and 283,000 in time, and 127,000 in a bad run, where they had decided under 5,000.

@@ -68,6 +68,15 @@ groups:
           summary: "{{ $value | humanizePercentage }} of attempts to bet end undecided."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardbetsrefused
 
+      # The Go SDK holds back what a node has no credit for, so an overload may show no refusals.
+      - alert: HomewardOverloaded
+        expr: avg_over_time(homeward_credits_spare_ratio[1m]) < 0.5
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} is offered more than it can have decided, so clients are holding bets back."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardoverloaded
+
       # The window is shorter than the wait, so that one failover pages nobody.
       - alert: HomewardBetsSlow
         expr: |

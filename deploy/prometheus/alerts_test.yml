@@ -283,6 +283,8 @@ tests:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x9}
       - {series: 'homeward_api_requests_total{op="place", code="ok"}', values: 0+1000x9}
       - {series: 'homeward_api_requests_total{op="place", code="resource_exhausted"}', values: 0+20x9}
+      - {series: 'homeward_credits_spare_ratio{node="north-1", site="north"}', values: 0.1x9}
+      - {series: 'homeward_credits_spare_ratio{node="north-2", site="north"}', values: 1x9}
       - {series: 'homeward_api_request_seconds_count{op="place"}', values: 0+1000x9}
       - {series: 'homeward_api_request_seconds_bucket{op="place", le="0.4"}', values: 0+998x9}
       - {series: 'homeward_turn_seconds_sum{node="north-1", site="north"}', values: 0+55x9}
@@ -293,6 +295,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="HomewardBetsRefused"}', value: 1}
           - {labels: '{alertname="HomewardBetsSlow"}', value: 1}
+          - {labels: '{alertname="HomewardOverloaded", node="north-1"}', value: 1}
           - {labels: '{alertname="HomewardNodeAtItsLimit", node="north-1"}', value: 1}
 
   - name: Every shard moves and comes back. Later they keep moving.

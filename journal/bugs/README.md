@@ -14,7 +14,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
-- [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
 - [A restore that is killed as it puts the disks in place cannot be run again](a-killed-restore-cannot-go-on.md)
 
@@ -186,6 +185,7 @@ These, and all below, are mended.
 - [After a power cut, a shard waited for room if an exhausted disk alone had its newest entry](an-exhausted-voter-has-the-newest-entry.md)
 - [Disks that took over 1.2 s a sync stopped a shard for good](slow-disks-elect-for-ever.md)
 - [With slow disks at the witness, one restart kept keys in doubt for 16 s](slow-disks-prolong-the-doubt.md)
+- [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
 - [A slow disk took over 10 s to catch up on a few seconds of bets](a-slow-start-on-a-slow-disk.md)
 - [A full owner would hand over to no region with a wrong clock](a-full-owner-wants-a-true-clock.md)
 - [Settings that a node accepted broke the 10 s](settings-outlast-the-ten-seconds.md)

@@ -1,6 +1,6 @@
 # With slow disks at the witness, one restart kept keys in doubt for 16 s
 
-**Mended.** Handovers and resolves now allow for a majority that needs a slow disk. The same faults [can still take 13 s](resolves-take-turns-beside-slow-disks.md).
+**Mended.** Handovers and resolves now allow for a majority that needs a slow disk. The same faults [could still take 13 s](resolves-take-turns-beside-slow-disks.md).
 
 ## How it showed
 A tester of the core found it, on real processes. In 2+2+3 the witnesses took 600 ms a sync, North died, and south-1 was restarted, under 4,000 bets a second.

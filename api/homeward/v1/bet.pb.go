@@ -461,8 +461,14 @@ func (x *Item) GetWholeMarket() bool {
 }
 
 type PlaceBetsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	// How many items the stream may have unanswered from now on. A client may ignore
+	// it, and then gets resource_exhausted for the items that the node has no credit for.
+	Credits uint32 `protobuf:"varint,2,opt,name=credits,proto3" json:"credits,omitempty"`
+	// The shards for which the node hears no owner, in order. They count from 0, North's
+	// first. Items that wait for those use no credit, up to twice as many as there are credits.
+	SilentShards  []uint32 `protobuf:"varint,3,rep,packed,name=silent_shards,json=silentShards,proto3" json:"silent_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +506,20 @@ func (*PlaceBetsResponse) Descriptor() ([]byte, []int) {
 func (x *PlaceBetsResponse) GetAnswers() []*Answer {
 	if x != nil {
 		return x.Answers
+	}
+	return nil
+}
+
+func (x *PlaceBetsResponse) GetCredits() uint32 {
+	if x != nil {
+		return x.Credits
+	}
+	return 0
+}
+
+func (x *PlaceBetsResponse) GetSilentShards() []uint32 {
+	if x != nil {
+		return x.SilentShards
 	}
 	return nil
 }
@@ -1220,9 +1240,11 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\x05cause\x18\r \x01(\x0e2\x19.homeward.v1.ReleaseCauseR\x05cause\x12\x1b\n" +
 	"\x06amount\x18\x0e \x01(\x03H\x00R\x06amount\x88\x01\x01\x12!\n" +
 	"\fwhole_market\x18\x0f \x01(\bR\vwholeMarketB\t\n" +
-	"\a_amount\"B\n" +
+	"\a_amount\"\x81\x01\n" +
 	"\x11PlaceBetsResponse\x12-\n" +
-	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\"\x94\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\x12\x18\n" +
+	"\acredits\x18\x02 \x01(\rR\acredits\x12#\n" +
+	"\rsilent_shards\x18\x03 \x03(\rR\fsilentShards\"\x94\x01\n" +
 	"\x06Answer\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +

@@ -66,4 +66,6 @@ const (
 	// averageOver is about the time that its figures cover. No sample counts as longer than that
 	// either, so one pause is forgotten before slowAfter is up.
 	averageOver = 250 * time.Millisecond
+	// floorPeriod is how long a quick sample of a round trip or a sync is remembered, at least. At most it is twice that.
+	floorPeriod = 750 * time.Millisecond
 )

@@ -15,6 +15,7 @@ type View struct {
 	self      topology.NodeID
 	own       Facts
 	speed     speed
+	copies    copyTimer
 	settle    time.Duration
 	badUplink symptom
 	emptied   topology.Site // A region that an operator wants to own nothing.
@@ -53,6 +54,7 @@ type Peer struct {
 	path       path
 	congestion congestion
 	ration     ration
+	copies     copyTimer
 	// overloaded rests it as a relay, after its link has been late under relayed frames.
 	overloaded         backOff
 	badUplink, severed symptom
@@ -78,6 +80,8 @@ type Facts struct {
 	OnTrial   bool            // They take the direct link as well, which is working.
 	RoundTrip time.Duration   // By that path.
 	Late      bool            // Frames to it are late, and no path does better.
+	// CopyTime is how long it takes to have the node sync an entry and say so, leaving out the queues.
+	CopyTime time.Duration
 	// Far means that the direct link to it is long, has nothing else wrong with it, and would bear a lease. See judgeDistance.
 	Far bool
 	// Chosen means that it is far away, and that an operator has emptied the other region all the same. See judgeChosen.
@@ -212,6 +216,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 		}
 		v.judgeWidth(p, local)
 		v.judgeDistance(p)
+		p.copies.judge(&p.Facts, v.now.Awake)
 	}
 	v.judgeShaky()
 	v.judgeClocks(local)
@@ -221,6 +226,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 	v.own.Spare = local.Spare
 	v.own.CatchingUp = local.CatchingUp
 	v.own.LastSync = local.LastSync
+	v.copies.judge(&v.own, v.now.Awake)
 	v.judgeSpeed(local)
 	return rerouted
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/api/admission"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -49,7 +48,6 @@ func (r *callsRig) inFlight() int                                 { return r.dra
 func (r *callsRig) forwardTo() topology.NodeID                    { return r.owner }
 func (r *callsRig) ownerAlive() bool                              { return !r.ownerless }
 func (r *callsRig) cutOff() bool                                  { return false }
-func (r *callsRig) waitsForSlowDisk() bool                        { return false }
 func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lease, uint64(len(r.batches)) }
 func (r *callsRig) durableIn(uint64) topology.Sites               { return topology.BothRegions }
 func (r *callsRig) reading() *Reading                             { return new(Reading) }
@@ -256,8 +254,8 @@ func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
 
 func TestKeysThatShareAHashDoNotShareAnAnswer(t *testing.T) {
 	var w waiting
-	w.add(&queued{Call: Call{Request: bet("a")}}, 7, admission.Seat{})
-	w.add(&queued{Call: Call{Request: bet("b")}}, 7, admission.Seat{})
+	w.add(&queued{Call: Call{Request: bet("a")}}, 7)
+	w.add(&queued{Call: Call{Request: bet("b")}}, 7)
 	var answered []string
 	w.take(new(bet("a").Key), 7, func(c *waiter) { answered = append(answered, c.Request.RequestID) })
 	if fmt.Sprint(answered, w.open) != "[a] 1" {

@@ -26,53 +26,6 @@ func (r *callsRig) flood(op ledger.Op) (n int) {
 	return n
 }
 
-// newSlowRig's replica has been answering, but late.
-func newSlowRig(t *testing.T) *callsRig {
-	r := newCallsRig(t)
-	for round := range 2 { // The first silence is taken for a failover.
-		for i := range 100 {
-			r.ask(bet(fmt.Sprint(round, "-", i)))
-		}
-		r.pass(waitBudget)
-		r.release()
-	}
-	r.answers()
-	return r
-}
-
-func TestAFloodOfBetsKeepsOutNothingElse(t *testing.T) {
-	r := newSlowRig(t)
-	if n := r.flood(ledger.Place); n > 1000 {
-		t.Fatalf("a slow replica took %d bets", n)
-	}
-	r.want([]bool{
-		r.admits(ledger.Place, "north.other", 1), r.admits(ledger.Place, "north.m", 2),
-		r.admits(ledger.Resolve, "north.m", 1), r.admits(ledger.SetStatus, "north.m", 1),
-	}, "[true true true true]")
-
-	r.ask(as(ledger.Resolve, "1-0"), bet("1-1"))
-	finishReads(&r.effects)
-	r.want(r.answers(), "[1-0@102 1-1@103]")
-}
-
-func TestAFloodOfResolvesKeepsOutNothingElse(t *testing.T) {
-	r := newSlowRig(t)
-	if n := r.flood(ledger.Resolve); n > 1000 {
-		t.Fatalf("a slow replica took %d resolves", n)
-	}
-	r.want([]bool{r.admits(ledger.Place, "north.m", 1), r.admits(ledger.Resolve, "north.m", 2), r.admits(ledger.SetStatus, "north.m", 1)}, "[true true true]")
-}
-
-// Neither the largest market nor the largest token is then the resolves', so no seat is reserved for them.
-func TestManyMarketsAndTokensDoNotKeepAResolveOut(t *testing.T) {
-	r := newSlowRig(t)
-	r.flood(ledger.Place)
-	for i := range uint16(1000) {
-		r.admits(ledger.Place, fmt.Sprint("north.m", i), 2+i)
-	}
-	r.want([]bool{r.admits(ledger.Place, "north.late", 5000), r.admits(ledger.Resolve, "north.m", 1)}, "[false true]")
-}
-
 func TestQueuedResolvesLeaveBetsAShareOfEachTake(t *testing.T) {
 	r := newCallsRig(t)
 	for i := range 2 * callsPerTake {
@@ -83,33 +36,24 @@ func TestQueuedResolvesLeaveBetsAShareOfEachTake(t *testing.T) {
 	r.want(r.ordinary.Len(), "0")
 }
 
-func TestAnOwnerTakesWhatAnotherReplicaHasAdmitted(t *testing.T) {
-	r := newSlowRig(t)
-	r.flood(ledger.Place)
-	r.submit(&Call{Request: bet("forwarded")}, south)
-	r.ask()
-	r.want(r.decided[len(r.decided)-1], "forwarded")
-}
-
-func TestOnlyCallsThatALivingOwnerLetsExpireShutTheWindow(t *testing.T) {
-	for _, dead := range []bool{false, true} {
-		r := newCallsRig(t)
-		r.owner = south
-		r.ownerless = dead
-		r.ask(bet("a"))
-		r.pass(MaxWait + 1)
-		r.want(r.flood(ledger.Place) == maxHeld, fmt.Sprint(dead))
-		r.want(r.admits(ledger.SetStatus, "north.m", 1), "true")
-	}
+func TestAReplicaThatHoldsAllItMayStillTakesASuspension(t *testing.T) {
+	r := newCallsRig(t)
+	r.owner = south
+	r.want(r.flood(ledger.Place), fmt.Sprint(maxHeld))
+	r.want(r.admits(ledger.SetStatus, "north.m", 1), "true")
 }
 
 func TestCallsAreNotForwardedAgainToAnOwnerThatIsWorkingThroughThem(t *testing.T) {
-	r := newSlowRig(t)
+	r := newCallsRig(t)
 	r.owner = south
-	r.flood(ledger.Place)
+	r.ask(bet("a"), bet("b"))
 	r.flush()
-	r.pass(forwardAgainAfter + 1)
+	r.pass(forwardAgainAfter - 1)
+	r.noteWait(r.waiting.oldest())
+	r.pass(2)
 	r.want(len(r.sent), "1")
+	r.pass(forwardAgainAfter)
+	r.want(len(r.sent), "2")
 }
 
 func TestAStandingQueueTakesOnlySuspensions(t *testing.T) {
@@ -133,29 +77,6 @@ func TestALateQueueWithNoOwnerIsNotCalledAnOverload(t *testing.T) {
 	r.now = r.now.Add(maxQueueDelay + 1)
 	r.ask(bet("second"))
 	r.want(r.answers(), "[unavailable]")
-}
-
-// A seat that was never given up would narrow the window for good.
-func TestEveryWayOfLeavingGivesUpTheSeat(t *testing.T) {
-	want := newSlowRig(t).flood(ledger.Place)
-	for name, leave := range map[string]func(*callsRig){
-		"refused by the owner": func(r *callsRig) {
-			for r.waiting.rewind(r.now); r.waiting.open > 0; {
-				r.onRefusal(&Refusal{Code: Overloaded, Keys: []ledger.Key{r.waiting.next().Request.Key}})
-			}
-		},
-		"expired with no owner": func(r *callsRig) {
-			r.ownerless = true
-			r.waiting.sweep(r.now+1, r.leaveExpired)
-		},
-	} {
-		r := newSlowRig(t)
-		r.flood(ledger.Place)
-		leave(r)
-		if got := r.flood(ledger.Place); got < want/3 {
-			t.Errorf("%s: there is room for %d calls, where there was for %d", name, got, want)
-		}
-	}
 }
 
 // After a restart every key of an open market needs the disk, and a flood gets there before the rule can act.

@@ -31,11 +31,11 @@ type rule func(sv *service, req *ledger.Request) *Refusal
 type flow uint8
 
 const (
-	// ordinary calls share the window by market and by token.
+	// ordinary calls share the credits by market and by token.
 	ordinary flow = iota
-	// resolving calls have a part of the window to themselves, since a key in doubt must get its turn.
+	// resolving calls have a part of the credits to themselves, since a key in doubt must get its turn.
 	resolving
-	// unmetered calls need no place in the window, and are otherwise ordinary.
+	// unmetered calls need no credit, and are otherwise ordinary.
 	unmetered
 	// vital calls are the operator's means to stop a flood, so no flood keeps them out. A resolve
 	// is not one, since any bettor can send millions.
@@ -71,6 +71,12 @@ func policyOf(req *ledger.Request) *policy {
 
 // Urgent reports whether requests of a kind go ahead of bets.
 func Urgent(op ledger.Op) bool { return policies[op].urgent }
+
+// NeedsCredit reports whether a request is subject to the rule for load, and whether it counts as a resolve there.
+func NeedsCredit(req *ledger.Request) (needed, resolves bool) {
+	flow := policyOf(req).flow
+	return req.Op.Writes() && flow <= resolving, flow == resolving
+}
 
 // essential reports whether a request is written even while bets are refused.
 func essential(req *ledger.Request) bool { return policyOf(req).flow == vital }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/api/admission"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -110,7 +109,7 @@ func TestANewOwnerSealsASmallBacklogAtOnceAndTakesALargeOneInSteps(t *testing.T)
 
 func TestAnOwnerWithoutItsLeaseDecidesNothingThatWasWaiting(t *testing.T) {
 	r := newOwnerRig(t)
-	r.service.calls.waiting.add(&queued{Call: Call{Request: bet("a")}, since: r.now.Mono}, 0, admission.Seat{})
+	r.service.calls.waiting.add(&queued{Call: Call{Request: bet("a")}, since: r.now.Mono}, 0)
 	r.pass(r.tenure.lease.Left(r.now.Mono) - 1)
 	r.pass(1)
 	r.want("it sealed", r.Seal(r.now), false)

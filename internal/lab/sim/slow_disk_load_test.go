@@ -98,9 +98,6 @@ func TestARestartedOwnerTakesResolvesBesideSlowDisks(t *testing.T) {
 		t.Skip("takes seconds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "resolves-take-turns-beside-slow-disks", "resolves were twice refused") {
-		return
-	}
 	s := &story{T: t, lease: 200 * ms}
 	s.play("cluster 2+2+3")
 	for _, n := range s.nodes("witness") {

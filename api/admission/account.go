@@ -1,0 +1,156 @@
+// Package admission shares out credits, which are Homeward's one rule for load. A write holds one
+// credit from when it enters a node until it is answered, and one that finds none is not taken in.
+//
+// A node works out how many credits it has, and divides them among its tokens. This package divides
+// one such allowance among markets and shards. The node keeps an Account for each token. The SDK
+// keeps one for each stream, so that it holds back the very bets that the node would refuse.
+//
+// The package is pure: it has no lock and no clock.
+package admission
+
+import "slices"
+
+// Flow says where a write is going.
+type Flow struct {
+	Market  uint16 // A hash of its id.
+	Shard   uint16 // Counted from 0, North's first.
+	Resolve bool
+}
+
+// Credit is what one write holds. The zero Credit is none, and returning it does nothing.
+type Credit struct {
+	market, shard uint16
+	class         class
+}
+
+// class sorts writes by how they compete. While credits are short, each class can count on a part of
+// the allowance, whatever the others hold. That overdraws the account for a moment, and the class
+// which is over its part then gets nothing until the debt is paid. No credit ever lies idle in a reserve.
+type class uint8
+
+const (
+	none class = iota
+	// modest writes are for a market that holds little.
+	modest
+	// heavy writes are for a market that holds over a heavyPart of the allowance, as one in a surge soon does.
+	heavy
+	// resolving writes end the doubt about a key, which must get its turn however many bets are offered.
+	resolving
+	classes
+)
+
+// guaranteed is the part of the allowance that each class can count on.
+var guaranteed = [classes]int{modest: 2, heavy: 2, resolving: 4}
+
+const (
+	// heavyPart means that it takes sixteen surging markets, on one node, to crowd out the quiet ones.
+	heavyPart = 16
+	// parkedPerCredit bounds the writes that wait for silent shards. It follows the allowance, because they
+	// all have to be decided when the silence ends, and because an overloaded owner may pass for a silent one.
+	parkedPerCredit = 2
+)
+
+// Account counts the credits that one sender holds.
+type Account struct {
+	held    [classes]int
+	parked  int
+	shards  []shardAccount
+	markets sketch
+}
+
+// shardAccount counts one shard's writes. A parked write waits for a shard that is or was silent, and holds no credit.
+type shardAccount struct{ held, parked [classes]int32 }
+
+// NewAccount is for a cluster of so many shards.
+func NewAccount(shards int) *Account { return &Account{shards: make([]shardAccount, shards)} }
+
+// Held returns how many credits are out.
+func (a *Account) Held() int { return a.held[modest] + a.held[heavy] + a.held[resolving] }
+
+// Parked returns how many writes wait for silent shards.
+func (a *Account) Parked() int { return a.parked }
+
+// Take returns a credit, or false if the write must not go ahead. silent says that its shard has no owner.
+func (a *Account) Take(f Flow, allowance int, silent bool) (Credit, bool) {
+	c := Credit{market: f.Market, shard: f.Shard, class: a.classOf(f, allowance)}
+	switch shard := &a.shards[f.Shard]; {
+	case silent && a.parked < parkedPerCredit*allowance:
+		shard.parked[c.class]++
+		a.parked++
+	case !silent && a.hasRoom(c, allowance), a.withinShardsOwn(c, allowance):
+		shard.held[c.class]++
+		a.held[c.class]++
+	default:
+		return Credit{}, false
+	}
+	a.count(c, 1)
+	return c, true
+}
+
+func (a *Account) classOf(f Flow, allowance int) class {
+	switch {
+	case f.Resolve:
+		return resolving
+	case a.markets.estimate(f.Market) > allowance/heavyPart:
+		return heavy
+	}
+	return modest
+}
+
+// hasRoom goes by what the largest class holds, if the allowance has fallen below that. The others wait in its queue meanwhile.
+func (a *Account) hasRoom(c Credit, allowance int) bool {
+	if a.Held() < allowance {
+		return true
+	}
+	return a.held[c.class] < max(allowance, slices.Max(a.held[:]))/guaranteed[c.class]
+}
+
+// withinShardsOwn gives each shard a few credits that no other can take. Shards that are slow, and not
+// silent, would otherwise end up with them all. It is at least one, so a sender always gets to hear from each shard.
+func (a *Account) withinShardsOwn(c Credit, allowance int) bool {
+	shard := &a.shards[c.shard]
+	return int(shard.held[c.class]+shard.parked[c.class]) <= allowance/guaranteed[c.class]/len(a.shards)
+}
+
+// Return ends a write, however it ended. A shard answers its oldest writes first, and those are the parked ones.
+func (a *Account) Return(c Credit) {
+	if c.class == none {
+		return
+	}
+	if shard := &a.shards[c.shard]; shard.parked[c.class] > 0 {
+		shard.parked[c.class]--
+		a.parked--
+	} else {
+		shard.held[c.class]--
+		a.held[c.class]--
+	}
+	a.count(c, -1)
+}
+
+// Park frees the credits of a shard that has gone silent. Its writes must still be returned.
+func (a *Account) Park(shard int) {
+	s := &a.shards[shard]
+	for class, n := range s.held {
+		s.parked[class] += n
+		a.parked += int(n)
+		a.held[class] -= int(n)
+	}
+	clear(s.held[:])
+}
+
+func (a *Account) count(c Credit, change int32) {
+	if c.class != resolving {
+		a.markets.add(c.market, change)
+	}
+}
+
+// sketch counts each market's writes in fixed space: a count-min sketch, with a row for
+// each byte of the hash. A market is taken for another only if both bytes are the same.
+type sketch [2][256]int32
+
+func (s *sketch) add(hash uint16, change int32) {
+	s[0][byte(hash)] += change
+	s[1][byte(hash>>8)] += change
+}
+
+func (s *sketch) estimate(hash uint16) int { return int(min(s[0][byte(hash)], s[1][byte(hash>>8)])) }

@@ -1,0 +1,105 @@
+package credit
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/api/admission"
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
+)
+
+const (
+	ms          = time.Millisecond
+	modelShards = 8
+	inTime      = 400 * ms
+)
+
+// model is a node as its pool sees it: one queue, a server of some capacity, and then a path. Its senders ignore refusals.
+type model struct {
+	*Pool
+	now      time.Duration
+	capacity int           // Writes a second.
+	path     time.Duration // The true one. The pool knows only what SetPath says.
+	bunch    time.Duration // If set, answers come only this often, as from a slow disk.
+
+	queue, onPath fifo.Queue[write]
+	stuck         []write // They wait for a silent shard.
+	serial        uint16
+}
+
+type write struct {
+	loan       Loan
+	from       *sender
+	sent, ends time.Duration
+}
+
+type sender struct {
+	rate    int
+	token   uint16
+	hot     bool // All its writes are for one market.
+	resolve bool
+
+	offered, refused, timely int
+	longest                  time.Duration
+}
+
+func newModel(capacity int, path time.Duration) *model {
+	m := &model{Pool: NewPool(modelShards), capacity: capacity, path: path}
+	m.SetPath(path)
+	return m
+}
+
+// run lets the senders offer their writes for a while, and returns the first.
+func (m *model) run(length time.Duration, senders ...*sender) *sender {
+	for range length / ms {
+		m.now += ms
+		m.Tick(m.now)
+		for _, s := range senders { // So the first always gets the first pick.
+			for range m.inThisMillisecond(s.rate) {
+				m.offer(s)
+			}
+		}
+		m.serve()
+	}
+	return senders[0]
+}
+
+func (m *model) inThisMillisecond(rate int) int {
+	tick := int(m.now / ms)
+	return rate*tick/1000 - rate*(tick-1)/1000
+}
+
+func (m *model) offer(s *sender) {
+	flow := admission.Flow{Resolve: s.resolve}
+	if !s.hot {
+		m.serial += 40503
+		flow.Market, flow.Shard = m.serial, m.serial%modelShards
+	}
+	s.offered++
+	switch loan, ok := m.Lend(s.token, flow); {
+	case !ok:
+		s.refused++
+	case m.Silent(flow):
+		m.stuck = append(m.stuck, write{loan: loan, from: s, sent: m.now})
+	default:
+		m.queue.Push(write{loan: loan, from: s, sent: m.now})
+	}
+}
+
+func (m *model) serve() {
+	for range min(m.inThisMillisecond(m.capacity), m.queue.Len()) {
+		w := m.queue.Pop()
+		w.ends = m.now + m.path - m.bunch
+		m.onPath.Push(w)
+	}
+	if m.bunch != 0 && m.now%m.bunch != 0 {
+		return
+	}
+	for m.onPath.Len() > 0 && m.onPath.At(0).ends <= m.now {
+		w := m.onPath.Pop()
+		m.Repay(w.loan, true)
+		w.from.longest = max(w.from.longest, m.now-w.sent)
+		if m.now-w.sent <= inTime {
+			w.from.timely++
+		}
+	}
+}

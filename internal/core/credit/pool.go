@@ -1,0 +1,162 @@
+// Package credit is a node's side of the rule for load. Each write from a client needs a credit before
+// it joins any queue, and holds that until it is answered. So the credits bound every queue at once.
+//
+//	supply.go     how many credits the node has
+//	pool.go       each token's allowance of those
+//	statement.go  each stream's grant, out of its token's allowance
+//
+// Package admission then shares an allowance or a grant among markets and shards.
+//
+// It promises that a load is not refused for the length of its path, that no token or market can take
+// the credits of a smaller one, and that writes which wait for a silent shard hold none.
+// It assumes that every write is answered, one way or another. It stores nothing.
+package credit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/api/admission"
+)
+
+// reviewEvery is how often the supply is aged, and divided among the tokens.
+const reviewEvery = 4 * time.Millisecond
+
+// Pool holds one node's credits.
+type Pool struct {
+	supply supply
+	// accounts are by the hash of the token. One that holds nothing is dropped at the next review.
+	accounts   map[uint16]*admission.Account
+	held       int // By all of them.
+	fairShare  int // What a token may hold, whatever the others do.
+	reviewedAt time.Duration
+
+	silent       []bool   // By shard.
+	silentShards []uint32 // The same as a list, which statements share.
+}
+
+// Loan is what a write holds. The zero Loan is none, and repaying it does nothing.
+type Loan struct {
+	credit admission.Credit
+	token  uint16
+}
+
+// NewPool is for a cluster of so many shards.
+func NewPool(shards int) *Pool {
+	p := &Pool{supply: newSupply(), accounts: map[uint16]*admission.Account{}, silent: make([]bool, shards)}
+	p.fairShare = p.supply.credits()
+	return p
+}
+
+// Lend returns a loan for one write, or false if the write must be refused.
+//
+// It allows a token half as much again as the token's streams are told. Their grants are always a
+// little out of date, and a client that keeps to its grant should not be refused.
+func (p *Pool) Lend(token uint16, f admission.Flow) (Loan, bool) {
+	a := p.accounts[token]
+	if a == nil {
+		a = admission.NewAccount(len(p.silent))
+		p.accounts[token] = a
+	}
+	before := a.Held()
+	c, ok := a.Take(f, p.allowance(before)*3/2, p.silent[f.Shard])
+	if !ok {
+		return Loan{}, false
+	}
+	p.held += a.Held() - before
+	return Loan{c, token}, true
+}
+
+// allowance is for a token that holds so much: what the others leave, or else its fair share.
+func (p *Pool) allowance(own int) int { return max(p.supply.credits()-(p.held-own), p.fairShare) }
+
+// Repay ends a loan. Only a write that got a final answer shows what the node can do.
+func (p *Pool) Repay(l Loan, final bool) {
+	if l == (Loan{}) {
+		return
+	}
+	a := p.accounts[l.token]
+	p.held -= a.Held()
+	a.Return(l.credit)
+	p.held += a.Held()
+	if final {
+		p.supply.earn()
+	}
+}
+
+// SetPath says how long a write would take if it met no queue. Zero means that nobody can tell, and changes nothing.
+func (p *Pool) SetPath(path time.Duration) { p.supply.setPath(cmp.Or(path, p.supply.path)) }
+
+// SetSilent lists the shards that have no owner. It keeps the slice.
+func (p *Pool) SetSilent(shards []uint32) {
+	p.silentShards = shards
+	clear(p.silent)
+	for _, shard := range shards {
+		p.silent[shard] = true
+	}
+	p.held = 0
+	for _, a := range p.accounts {
+		for _, shard := range shards {
+			a.Park(int(shard))
+		}
+		p.held += a.Held()
+	}
+}
+
+// Silent reports whether a flow's shard has no owner.
+func (p *Pool) Silent(f admission.Flow) bool { return p.silent[f.Shard] }
+
+// Pushback is how long a refused write should stay away: until half of those that got in have been answered.
+func (p *Pool) Pushback() time.Duration { return min(p.supply.horizon()/2, time.Second) }
+
+// Tick lets time pass. It counts from any fixed moment.
+func (p *Pool) Tick(now time.Duration) {
+	elapsed := now - p.reviewedAt
+	if elapsed < reviewEvery {
+		return
+	}
+	p.reviewedAt = now
+	p.supply.age(elapsed, p.held)
+	holdings := make([]int, 0, 8)
+	for token, a := range p.accounts {
+		if a.Held()+a.Parked() == 0 {
+			delete(p.accounts, token)
+		} else {
+			holdings = append(holdings, a.Held())
+		}
+	}
+	p.fairShare = fairShare(p.supply.credits(), holdings)
+}
+
+// fairShare divides credits by max-min fairness. The small holders keep what they have, and the rest get equal parts of what is left.
+//
+// It is never under half of the largest holding. At the start of a surge the supply falls far below what the
+// flood has taken. The others then wait in its queue, and hold more than usual through no fault of theirs.
+func fairShare(credits int, holdings []int) int {
+	if len(holdings) == 0 {
+		return credits
+	}
+	slices.Sort(holdings)
+	for len(holdings) > 1 && holdings[0] < credits/len(holdings) {
+		credits -= holdings[0]
+		holdings = holdings[1:]
+	}
+	return max(credits/len(holdings), holdings[len(holdings)-1]/2)
+}
+
+// Usage describes a pool.
+type Usage struct {
+	Credits, Held, Parked int
+	Path                  time.Duration
+	SparePercent          int // How much is left of the credits for a burst.
+}
+
+// Usage returns how the pool stands.
+func (p *Pool) Usage() Usage {
+	u := Usage{Credits: p.supply.credits(), Held: p.held, Path: p.supply.path, SparePercent: 100 * p.supply.spare.whole() / mostSpare}
+	for _, a := range p.accounts {
+		u.Parked += a.Parked()
+	}
+	return u
+}

@@ -1,0 +1,31 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// floor is the least of a delay's recent samples, as TCP's BBR keeps of the round trip. Queues come and go, so
+// some sample misses them even on a busy machine. Distance and a slow disk are in every sample.
+type floor struct {
+	least, before time.Duration // In the present period, and in the one before.
+	until         lease.Instant
+}
+
+// note takes a sample, and returns the floor.
+func (f *floor) note(sample time.Duration, now lease.Instant) time.Duration {
+	if now >= f.until {
+		f.before, f.least, f.until = f.least, sample, now.Add(floorPeriod)
+	}
+	f.least = min(f.least, sample)
+	return min(f.least, f.before)
+}
+
+// copyTimer works out Facts.CopyTime.
+type copyTimer struct{ trip, sync floor }
+
+// judge counts two syncs, since a write waits for the one that is under way.
+func (t *copyTimer) judge(node *Facts, now lease.Instant) {
+	node.CopyTime = t.trip.note(node.RoundTrip, now) + 2*t.sync.note(node.LastSync, now)
+}

@@ -1,0 +1,104 @@
+package host
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-odds/homeward/api/admission"
+	"github.com/kestrel-odds/homeward/internal/core/credit"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// credits stands in front of the inbox. A write that finds no credit is refused on the goroutine
+// that brought it, so it waits in no queue, and costs the node's turns nothing.
+type credits struct {
+	config *node.Config
+
+	mu   sync.Mutex
+	pool *credit.Pool
+}
+
+// refusal is a call that found no credit.
+type refusal struct {
+	shard.Ticket
+	why *shard.Answer
+}
+
+// admit answers the calls that it refuses. It returns the rest in the same slice, each with its loan.
+func (c *credits) admit(calls []shard.Call) []shard.Call {
+	admitted, refused := c.lend(calls)
+	for _, r := range refused {
+		r.Caller.Answer(r.Tag, r.why)
+	}
+	return admitted
+}
+
+func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []refusal) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var why *shard.Answer
+	for i := range calls {
+		call, ok := &calls[i], true
+		flow, needed := c.config.FlowOf(&call.Request)
+		if needed {
+			call.Loan, ok = c.pool.Lend(call.Token, flow)
+		}
+		if !ok {
+			why = c.whyNot(flow, why)
+			refused = append(slices.Grow(refused, len(calls)-i), refusal{call.Ticket, why})
+		} else if len(refused) > 0 {
+			calls[i-len(refused)] = *call
+		}
+	}
+	return calls[:len(calls)-len(refused)], refused
+}
+
+// whyNot returns the last refusal's answer again, if that will do. Without an owner the load
+// is not the cause, and to report an overload would send an operator looking for capacity.
+func (c *credits) whyNot(flow admission.Flow, last *shard.Answer) *shard.Answer {
+	code, detail := shard.Overloaded, "this node has no credit left for this market or token: send it again"
+	if c.pool.Silent(flow) {
+		code, detail = shard.Unavailable, shard.WhyNoMoreCanWait
+	}
+	if last != nil && last.Code == code {
+		return last
+	}
+	return &shard.Answer{Code: code, Detail: detail, RetryAfter: c.pool.Pushback()}
+}
+
+// settle takes in a turn's effects. It comes before the replies go out, so that a client which has its answer finds the credit free.
+func (c *credits) settle(e *node.Effects, now shard.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pool.Tick(time.Duration(now.Mono))
+	for i := range e.Replies {
+		c.pool.Repay(e.Replies[i].Loan, !e.Replies[i].Answer.Code.Undecided())
+	}
+	if e.Status == nil {
+		return
+	}
+	var silent []uint32
+	for slot := range e.Status.Routes {
+		if e.Status.Routes[slot].Owner == 0 {
+			silent = append(silent, uint32(slot))
+		}
+	}
+	c.pool.SetSilent(silent)
+	c.pool.SetPath(e.Status.Path)
+}
+
+// Statement says how a token stands for credits.
+func (h *Host) Statement(token uint16) credit.Statement {
+	h.credits.mu.Lock()
+	defer h.credits.mu.Unlock()
+	return h.credits.pool.Statement(token)
+}
+
+// Credits says how the node stands for them.
+func (h *Host) Credits() credit.Usage {
+	h.credits.mu.Lock()
+	defer h.credits.mu.Unlock()
+	return h.credits.pool.Usage()
+}
