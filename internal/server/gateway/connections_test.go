@@ -20,6 +20,12 @@ const (
 	pingFrame     = 6
 	goAwayFrame   = 7
 	endStreamFlag = 1
+
+	http2Preface      = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	frameHeaderBytes  = 9
+	headersFrame      = 1
+	continuationFrame = 9
+	endHeadersFlag    = 4
 )
 
 var (
@@ -41,8 +47,8 @@ func headerBlocks() func(pairs ...string) string {
 	}
 }
 
-// awaitFrame skips frames until one of a kind.
-func (c *rawConn) awaitFrame(kind byte) {
+// awaitFrame skips frames until one of a kind, and returns its stream.
+func (c *rawConn) awaitFrame(kind byte) uint32 {
 	c.t.Helper()
 	must(c.t, c.SetReadDeadline(time.Now().Add(time.Minute)))
 	for {
@@ -52,7 +58,7 @@ func (c *rawConn) awaitFrame(kind byte) {
 		_, err = c.in.Discard(int(binary.BigEndian.Uint32(header[:]) >> 8))
 		must(c.t, err)
 		if header[3] == kind {
-			return
+			return binary.BigEndian.Uint32(header[5:])
 		}
 	}
 }
@@ -93,16 +99,13 @@ func TestAConnectionThatHangsUpInMidRequestIsFreed(t *testing.T) {
 }
 
 func TestAnIdleConnectionIsClosedGracefullyAndABusyOneIsNot(t *testing.T) {
-	h := start(t, accept, func(l *limits) { l.idleTimeout = pingAfter + 200*time.Millisecond })
+	h := start(t, accept, func(l *limits) { l.idleTimeout = 200 * time.Millisecond })
 	busy := h.openStream(t.Context())
 	must(t, busy.Send(items(0, 1)))
 	receive(t, busy, 1)
 
 	idle := h.dial()
 	idle.send(http2Start)
-	idle.ping()
-	time.Sleep(300 * time.Millisecond)
-	idle.send(frame(pingFrame, 0, 0, "the ping")) // It stands for the answer to the node's own.
 	idle.awaitFrame(goAwayFrame)
 	idle.wantClosed()
 
@@ -110,15 +113,12 @@ func TestAnIdleConnectionIsClosedGracefullyAndABusyOneIsNot(t *testing.T) {
 	receive(t, busy, 1)
 }
 
-// Malformed headers are an error of their stream alone, and net/http goes on to accept lower streams.
-func TestForbiddenRequestsAreCountedAfterAMalformedOne(t *testing.T) {
+// Malformed headers are an error of their stream alone, and lower streams are still accepted.
+func TestForbiddenRequestsHoldNothingAfterAMalformedOne(t *testing.T) {
 	const capitalInAName = "\x00\x01A\x00"
 	for _, begin := range []starter{start, startTLS} {
 		for _, stream := range []int{1, 99, 1<<31 - 1} {
-			c := begin(t, accept, func(l *limits) { l.startTimeout = time.Millisecond }).dial()
-			forbidden := strings.TrimPrefix(forbiddenRequests(maxUnstarted+1), deafStart)
-			c.send(deafStart + frame(headersFrame, endHeadersFlag, stream, capitalInAName) + forbidden)
-			c.wantClosed()
+			begin(t, accept).wantRefusedAndForgotten(frame(headersFrame, endHeadersFlag, stream, capitalInAName))
 		}
 	}
 }
@@ -138,13 +138,16 @@ func requestsWithTrailers(block func(...string) string, firstStream, count int) 
 	return text.String()
 }
 
-func TestTrailersAreChargedWhileTheirRequestLasts(t *testing.T) {
-	const requests = 2 * maxUnstarted
+func TestARequestWithTrailersHoldsNoMoreThanItIsCharged(t *testing.T) {
+	const requests = 200
 	h := start(t, accept, func(l *limits) { l.sendTimeout = time.Hour })
-	c := h.dial()
+	c, before := h.dial(), liveHeap()
 	c.send(deafStart + requestsWithTrailers(headerBlocks(), 1, requests))
 	c.ping()
-	eventually(t, "they are charged", func() bool { return h.server.usage.anonymous.inUse() > requests*trailersCost })
+	eventually(t, "they are charged", func() bool {
+		charged := h.server.usage.anonymous.inUse()
+		return charged > requests*handlerCost && charged > liveHeap()-before
+	})
 }
 
 func TestUnfinishedHeadersInHTTP2AreCutOffInTime(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
-// exchange is one HTTP request and its response. It stands between net/http and every
+// exchange is one HTTP request and its response. It stands between HTTP and every
 // handler, as a buffering proxy would: a handler reads only messages that have arrived
 // whole (body.go), and writes only into a buffer. So the exchange alone waits for the
 // client, always with a deadline, and it knows how many bytes it holds meanwhile.
@@ -21,7 +21,7 @@ type exchange struct {
 	http.ResponseWriter
 	server  *Server
 	conn    *conn
-	request *http.Request   // As net/http gave it, with the real body.
+	request *http.Request   // As it arrived, with the real body.
 	token   *registry.Token // Set once the token is known to allow this request.
 	account *account        // Nil unless the request has a valid token.
 	body    requestBody
@@ -45,9 +45,6 @@ type exchange struct {
 	held     int64
 	refs     int  // The handler, and each group of calls that the node has yet to answer.
 	returned bool // The handler has returned, so the ResponseWriter must not be used.
-	// surety pays for a request that has been cut off, until its stream has closed. See cutOff.
-	surety  *account
-	pledged int64
 }
 
 // exchangeKey finds a request's *exchange in its context.
@@ -65,14 +62,16 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	headerBytes, cost := measure(r)
 	x.cost = cost
-	if pool := x.conn.beginRequest(r, x.account); x.account == nil {
+	if pool := x.conn.beginRequest(x.account); x.account == nil {
 		x.payer = pool
 		defer context.AfterFunc(pool.dismissed, x.evict)()
 	} else {
 		x.payer = &x.account.memory
 	}
 	defer x.finish()
-	if r.ProtoMajor == 1 { // HTTP/2 has waited already, in expectRequest.
+	if r.ProtoMajor == 2 { // It has had its turn already.
+		x.conn.handlerStarted()
+	} else {
 		s.awaitTurn(x.account)
 	}
 	if r.Method != http.MethodPost {
@@ -115,9 +114,6 @@ func measure(r *http.Request) (headerBytes int, cost int64) {
 	headerBytes, cost = len(r.RequestURI)+len(r.Host), requestCost
 	if r.ProtoMajor == 2 {
 		cost += handlerCost
-		if r.Trailer != nil {
-			cost += trailersCost
-		}
 	}
 	for name, values := range r.Header {
 		for _, value := range values {
@@ -190,10 +186,6 @@ func (x *exchange) finish() {
 	x.mu.Lock()
 	x.returned = true
 	x.mu.Unlock()
-	if x.surety != nil {
-		<-x.request.Context().Done()
-		x.surety.memory.release(x.pledged)
-	}
 	x.unref()
 	x.conn.endRequest()
 }
@@ -208,27 +200,16 @@ func (x *exchange) evict() {
 	}
 }
 
-// cutOff ends a request for which its payer has no room. Any goroutine may call it.
-//
-// If other tokens share its connection, only its stream is reset. That frees nothing until the client
-// reads the reset, so one of them pays meanwhile. A proxy reads at once, and whoever else has both
-// tokens fills his own share.
+// cutOff ends a request for which its payer has no room, with its connection unless other tokens share that. Any goroutine may call it.
 func (x *exchange) cutOff() {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.returned || x.surety != nil {
-		return
-	}
-	x.pledged = max(x.held, x.cost)
-	for _, a := range x.conn.bystanders(x.account) {
-		if a.memory.take(x.pledged, forAnswers) {
-			x.surety = a
-			x.server.metrics.cutOff.Inc()
-			_ = http.NewResponseController(x.ResponseWriter).SetWriteDeadline(longAgo) // In HTTP/2 this cannot fail.
-			return
+	x.control(func(c *http.ResponseController) error {
+		if !x.conn.hasBystanders(x.account) {
+			x.conn.cutOff()
+			return nil
 		}
-	}
-	x.conn.cutOff()
+		x.server.metrics.cutOff.Inc()
+		return c.SetWriteDeadline(longAgo)
+	})
 }
 
 // control calls f unless the handler has returned. Any goroutine may call it.
@@ -242,8 +223,7 @@ func (x *exchange) control(f func(*http.ResponseController) error) {
 
 var longAgo = time.Unix(1, 0)
 
-// interruptRead and interruptWrite are called from timers. Setting a deadline before each
-// message instead would cost HTTP/2 two trips to the connection's goroutine.
+// interruptRead and interruptWrite are called from timers.
 func (x *exchange) interruptRead() {
 	x.control(func(c *http.ResponseController) error { return c.SetReadDeadline(longAgo) })
 }
@@ -267,7 +247,7 @@ func (x *exchange) WriteHeader(status int) {
 var errAnswersUnread = errors.New("the client has left too many answers unread")
 
 // Write only buffers. This also joins a message to its prefix, which Connect writes
-// apart and net/http would send as two frames.
+// apart and HTTP/2 would send as two frames.
 func (x *exchange) Write(b []byte) (int, error) {
 	if x.sendErr == nil && !x.chargeAnswer(len(b)) {
 		x.sendErr = errAnswersUnread
@@ -315,11 +295,14 @@ func (x *exchange) send() {
 	if x.sendErr != nil || x.started && len(x.answer) == 0 {
 		return
 	}
+	if !x.started {
+		x.claimNoCompression()
+		if len(x.answer) == 0 && x.frameAsTrailersOnly() {
+			return // The headers end the stream if they leave when the handler returns.
+		}
+	}
 	watchdog := time.AfterFunc(x.sendTimeout, x.interruptWrite)
 	defer watchdog.Stop()
-	if !x.started {
-		x.finishGRPCHeaders()
-	}
 	if !x.started && x.status != 0 {
 		x.ResponseWriter.WriteHeader(x.status)
 	}
@@ -330,7 +313,7 @@ func (x *exchange) send() {
 	if x.sendErr == nil {
 		x.sendErr = http.NewResponseController(x.ResponseWriter).Flush()
 	}
-	if x.sendErr == nil { // After a failed write, net/http may still be reading the buffer.
+	if x.sendErr == nil {
 		x.release(x.answerCost)
 		bytePool.put(x.answer)
 		x.answer, x.answerCost = nil, 0

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
@@ -18,8 +17,7 @@ func frame(kind, flags byte, stream int, payload string) string {
 	return string(header) + payload
 }
 
-// forbiddenRequests has a "connection" header in each, so net/http refuses them itself. It
-// leaves no room for the refusals, so it holds every request for as long as it can.
+// forbiddenRequests has a "connection" header in each, so no handler sees them. It leaves no room for the body of a refusal.
 func forbiddenRequests(count int) string {
 	const (
 		settings, noWindow = 4, "\x00\x04\x00\x00\x00\x00"
@@ -34,21 +32,28 @@ func forbiddenRequests(count int) string {
 	return b.String()
 }
 
-func TestRequestsThatNeverReachAHandlerAreChargedAndThenCutOff(t *testing.T) {
+// wantRefusedAndForgotten sends more forbidden requests than a connection may have open, after the given frames.
+func (h *harness) wantRefusedAndForgotten(before string) {
+	const requests, allowed = 10_000, 2 << 20
+	c, heap := h.dial(), liveHeap()
+	go io.WriteString(c, deafStart+before+strings.TrimPrefix(forbiddenRequests(requests), deafStart))
+	for range requests {
+		c.awaitFrame(headersFrame)
+	}
+	if grown := liveHeap() - heap; grown > allowed || h.served.Load() > 0 {
+		h.t.Errorf("the heap grew by %d KiB, and %d were served", grown>>10, h.served.Load())
+	}
+}
+
+func TestRequestsThatNeverReachAHandlerHoldNothing(t *testing.T) {
 	for _, begin := range []starter{start, startTLS} {
-		h := begin(t, accept, func(l *limits) { l.startTimeout = time.Millisecond })
-		c := h.dial()
-		c.send(forbiddenRequests(maxUnstarted))
-		eventually(t, "they are charged", func() bool { return h.server.usage.anonymous.inUse() > maxUnstarted*unstartedCost })
-		c.send(frame(headersFrame, 0, 1+2*maxUnstarted, ""))
-		io.Copy(io.Discard, c)
-		eventually(t, "they are released", func() bool { return h.server.usage.anonymous.inUse() == 0 })
+		begin(t, accept).wantRefusedAndForgotten("")
 	}
 }
 
 func TestABurstOfCallsOnOneConnectionIsServed(t *testing.T) {
-	const calls = 20 * maxUnstarted
-	h := startTLS(t, hold, func(l *limits) { l.startTimeout = time.Hour })
+	const calls = 640
+	h := startTLS(t, hold)
 	var wg sync.WaitGroup
 	for range calls {
 		wg.Go(func() {

@@ -32,24 +32,18 @@ func (x *exchange) translateNotFound() {
 	}
 }
 
-// finishGRPCHeaders is called just before the headers are sent.
-func (x *exchange) finishGRPCHeaders() {
-	// Connect names any compression that the client accepts, though no answer is ever compressed.
-	// gRPC's C core 1.51, and so Debian's Python, crashes if its watch of health is answered so.
-	delete(x.Header(), "Grpc-Encoding")
-	if len(x.answer) == 0 {
-		x.frameAsTrailersOnly()
-	}
-}
+// claimNoCompression is needed because Connect names any compression that the client accepts, though no answer is
+// ever compressed. gRPC's C core 1.51, and so Debian's Python, crashes if its watch of health is answered so.
+func (x *exchange) claimNoCompression() { delete(x.Header(), "Grpc-Encoding") }
 
 // frameAsTrailersOnly has a call that ends without a message answered in one frame, which holds
 // its headers and its trailers. A library commits to an attempt as soon as it sees headers
-// by themselves, and then never retries, whatever the status that follows.
-func (x *exchange) frameAsTrailersOnly() {
+// by themselves, and then never retries, whatever the status that follows. It reports whether this is such a call.
+func (x *exchange) frameAsTrailersOnly() bool {
 	h := x.Header()
 	ended := h[statusTrailer] != nil || h[http.TrailerPrefix+statusTrailer] != nil
 	if !ended || !x.speaksGRPC() {
-		return
+		return false
 	}
 	delete(h, "Trailer")
 	for key, values := range h {
@@ -58,7 +52,5 @@ func (x *exchange) frameAsTrailersOnly() {
 			h[name] = values
 		}
 	}
-	// net/http ends a stream with its headers in two cases. One is a handler that returns without
-	// flushing, but then the frame waits for the client where nothing is charged. This is the other.
-	x.request.Method = http.MethodHead
+	return true
 }

@@ -152,7 +152,7 @@ func TestTheGuardChargesATokenForTheStrangersOnItsConnections(t *testing.T) {
 	hostile.awaitFrame(headersFrame)
 	hostile.send(requestsWithTrailers(block, 3, 10))
 	eventually(t, "it is the first suspect", func() bool {
-		return h.server.guard.suspects()[0].name() == "hostile" && h.server.usage.anonymous.inUse() > 10*trailersCost
+		return h.server.guard.suspects()[0].name() == "hostile" && h.server.usage.anonymous.inUse() > 10*handlerCost
 	})
 }
 

@@ -205,7 +205,7 @@ func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*ledg
 	h.grpc, err = grpc.NewClient(l.Addr().String(), grpc.WithTransportCredentials(security),
 		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(4<<20))
 	must(t, err)
-	t.Cleanup(func() { must(t, errors.Join(h.grpc.Close(), h.server.http.Close(), <-served)) })
+	t.Cleanup(func() { must(t, errors.Join(h.grpc.Close(), h.server.close(), <-served)) })
 	t.Cleanup(h.server.endStop)
 	return h
 }
@@ -222,7 +222,7 @@ func serveDirectly(s *Server, w http.ResponseWriter, r *http.Request) {
 	socket, _ := net.Pipe()
 	c := s.newConn(socket)
 	defer c.Close()
-	s.http.Handler.ServeHTTP(w, r.WithContext(withConn(r.Context(), newPlaintext(c, nil))))
+	s.http.Handler.ServeHTTP(w, r.WithContext(withConn(r.Context(), &http1Conn{conn: c})))
 }
 
 func newServer(backend Backend) *Server { return newServerWith(backend, prometheus.NewRegistry()) }

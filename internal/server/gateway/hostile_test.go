@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -195,12 +196,17 @@ func TestHalfSentMessagesAndUnreadAnswersAreCutOff(t *testing.T) {
 		"an unread page":              func(a *attacker) { a.send("GET", "/healthz", nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := start(t, accept, func(l *limits) {
+			var placed atomic.Bool
+			h := start(t, func(r *ledger.Request) *shard.Answer {
+				placed.Store(true)
+				return accept(r)
+			}, func(l *limits) {
 				l.receiveTimeout, l.sendTimeout, l.callTimeout = 200*time.Millisecond, 200*time.Millisecond, time.Hour
 			})
 			attack(h.newAttacker(t.Context()))
-			// The first request made the attacker's token.
-			eventually(t, "the handler returns", func() bool { return h.served.Load() == 2 })
+			// The first request made the attacker's token. A direct call has no handler.
+			eventually(t, "the handler returns", func() bool { return h.served.Load() == 2 || name == "an unread call" && placed.Load() })
+			eventually(t, "it holds nothing", func() bool { return h.server.usage.memory.inUse() == 0 })
 		})
 	}
 }

@@ -20,22 +20,20 @@ const (
 const (
 	receiveWindowBytes = 1 << 20
 	maxFrameBytes      = 32 << 10
-	maxUnstarted       = 32 // Requests whose handlers have not started.
 )
 
 // What each thing that a client can hold is charged against its budget, in bytes.
 // These are estimates of resident memory: see journal/hostile-clients.md.
 const (
-	waitingCost    = 6 << 10   // A connection in the lobby: a small stack, and no buffers.
-	connectionCost = 24 << 10  // A goroutine and its buffers.
-	tlsCost        = 16 << 10  // More for TLS: its keys, and the buffers for its records.
-	unstartedCost  = 128 << 10 // An HTTP/2 request with the largest headers, until its handler measures them.
-	http2Cost      = 64 << 10  // More for HTTP/2: two goroutines, a frame, and the header tables.
-	requestCost    = 8 << 10   // The request, its context, and a deeper stack.
-	handlerCost    = 16 << 10  // More for HTTP/2, where each request has a goroutine and a buffer.
-	headerCost     = 128       // A header field's entry in the map, on top of its text.
-	trailersCost   = 128 << 10 // The largest trailers in HTTP/2, which keeps them only for a request that announces some.
-	streamCost     = 48 << 10  // More for a stream: its receiver, and the watch on its token.
+	waitingCost    = 6 << 10  // A connection in the lobby: a small stack, and no buffers.
+	connectionCost = 24 << 10 // A goroutine and its buffers.
+	tlsCost        = 16 << 10 // More for TLS: its keys, and the buffers for its records.
+	http2Cost      = 64 << 10 // More for HTTP/2: two goroutines, a frame, and the header tables.
+	requestCost    = 8 << 10  // The request, its context, and a deeper stack.
+	handlerCost    = 16 << 10 // More for HTTP/2, where each request has a goroutine and a buffer.
+	directCost     = 4 << 10  // In place of both for a direct call, with its body.
+	headerCost     = 128      // A header field's entry in the map, on top of its text.
+	streamCost     = 48 << 10 // More for a stream: its receiver, and the watch on its token.
 	// A paused stream holds a decoded batch, and lets its connection's receive window fill.
 	pausedCost = receiveWindowBytes + 2<<20
 	// A feed holds what one round fetched from each node, and a page.
@@ -73,8 +71,6 @@ type limits struct {
 
 	// How long a client may take over a handshake, and over a request's headers.
 	headerTimeout time.Duration
-	// How long a connection may have maxUnstarted requests, and none of them start.
-	startTimeout time.Duration
 	// How long it may take to send one message, once it has begun.
 	receiveTimeout time.Duration
 	// How long it may take to read one message.
@@ -96,7 +92,6 @@ var defaultLimits = limits{
 	socketMemory:      2 << 30,
 	lobbyMemory:       128 << 20,
 	unexplainedMemory: 64 << 20,
-	startTimeout:      2 * time.Second,
 	recordCost:        1 << 10,
 	connections:       int64(min(descriptors.Limit()/4*3, 1<<16)),
 	feeds:             64,

@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 // From RFC 8446.
@@ -18,7 +20,8 @@ const (
 	maxRecordBytes    = 1 << 14
 )
 
-// lobby is a listener whose connections have finished their TLS handshakes.
+// lobby is a listener whose connections have finished their TLS handshakes, if the port has TLS, and
+// speak HTTP/1.1. It hands those that speak HTTP/2 to their own server.
 //
 // When a region dies, thousands of its clients connect to the other at once. If all of their handshakes
 // began together, they would take the cores from the bets of those who stayed, and fill the anonymous
@@ -42,7 +45,9 @@ func newLobby(l connListener) *lobby {
 	b := &lobby{connListener: l, turnstile: newTurnstile(l.limits), arrivals: make(chan arrival)}
 	b.open, b.close = context.WithCancel(context.Background())
 	settings := l.tls.Clone()
-	settings.NextProtos = []string{"h2", "http/1.1"}
+	if settings != nil {
+		settings.NextProtos = []string{"h2", "http/1.1"}
+	}
 	go func() {
 		for b.open.Err() == nil {
 			if c, err := l.accept(); err != nil {
@@ -79,21 +84,37 @@ func (b *lobby) announce(a arrival) bool {
 	}
 }
 
-// greet takes one connection from its first byte to net/http, or closes it.
+// greet takes one connection from its first byte to the server of its protocol, or closes it.
 func (b *lobby) greet(c *conn, settings *tls.Config) {
 	defer context.AfterFunc(b.open, func() { _ = c.Close() })()
 	tooSlow := time.AfterFunc(b.limits.headerTimeout, func() { _ = c.Close() })
-	secure, err := b.handshake(c, settings)
+	var first string
+	plaintext, err := b.decrypt(c, settings)
+	if err == nil {
+		tooSlow.Reset(b.limits.headerTimeout)
+		first, err = b.readPreface(plaintext)
+	}
 	tooSlow.Stop()
+	if first == http2.ClientPreface {
+		go c.serveHTTP2(plaintext)
+	} else if err != nil || !b.announce(arrival{conn: &http1Conn{Conn: plaintext, conn: c, unread: first}}) {
+		_ = c.Close()
+	}
+}
+
+// decrypt takes nil settings on a plain port.
+func (b *lobby) decrypt(c *conn, settings *tls.Config) (net.Conn, error) {
+	if settings == nil {
+		return c, nil
+	}
+	secure, err := b.handshake(c, settings)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		_, _ = io.WriteString(c, "HTTP/1.0 400 Bad Request\r\n\r\nThis is an HTTPS server: begin the URL with https://\n") // It may have gone.
 	}
 	if err != nil {
 		b.http.ErrorLog.Printf("TLS handshake with %s: %v", c.RemoteAddr(), err)
 	}
-	if err != nil || !b.announce(arrival{conn: newPlaintext(c, secure)}) {
-		_ = c.Close()
-	}
+	return secure, err
 }
 
 func (b *lobby) handshake(c *conn, settings *tls.Config) (*tls.Conn, error) {
@@ -128,7 +149,7 @@ func readFirstRecord(c *conn) ([]byte, error) {
 	if record[0] != handshakeRecord || size > maxRecordBytes {
 		return record, nil
 	}
-	if !c.chargeWaiting(int64(size)) {
+	if !c.chargeAnonymous(int64(size)) {
 		return nil, net.ErrClosed
 	}
 	record = append(record, make([]byte, size)...)

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/transport/h2"
 )
 
 func TestEveryWayInGivesWayAfterItsQuota(t *testing.T) {
@@ -59,7 +61,7 @@ func TestWhatComesWithoutATokenGivesWayToo(t *testing.T) {
 	for name, flood := range map[string]string{
 		"requests":     strings.Repeat(rawHealth, quota*turns),
 		"empty lines":  strings.Repeat("\n", quota*turns*len(http2Preface)),
-		"empty frames": http2Preface + frame(settings, 0, 0, "") + strings.Repeat(frame(unknown, 0, 0, ""), quota*turns*framesPerTurn),
+		"empty frames": http2Preface + frame(settings, 0, 0, "") + strings.Repeat(frame(unknown, 0, 0, ""), quota*turns*h2.FramesPerTurn),
 	} {
 		h := start(t, accept, func(l *limits) { l.quota = quota })
 		h.dial().send(flood)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -105,7 +104,7 @@ func TestARevokedTokenIsLeftWithNothing(t *testing.T) {
 }
 
 func TestMalformedRequestsDoNotBreakATokensCallsOnTheirConnection(t *testing.T) {
-	h := start(t, hold, func(l *limits) { l.startTimeout = time.Millisecond })
+	h := start(t, hold)
 	const dataFrame = 0
 	block, c := headerBlocks(), h.dial()
 	bet := block(":method", "POST", ":scheme", "http", ":path", homewardv1connect.BetServicePlaceBetProcedure,
@@ -113,18 +112,14 @@ func TestMalformedRequestsDoNotBreakATokensCallsOnTheirConnection(t *testing.T) 
 	c.send(http2Start + frame(headersFrame, endHeadersFlag, 1, bet) + frame(dataFrame, endStreamFlag, 1, placeJSON))
 	held := h.takeHeld(1)
 	stream := 3
-	for ; stream < 4*maxUnstarted; stream += 2 {
+	for ; stream < 128; stream += 2 {
 		c.send(frame(headersFrame, endStreamFlag|endHeadersFlag, stream, block(":method", "GET", ":scheme", "http", ":path", "/%zz")))
 	}
-	c.awaitFrame(goAwayFrame)
-	served := h.served.Load()
 	c.send(frame(headersFrame, endStreamFlag|endHeadersFlag, stream, block(":method", "GET", ":scheme", "http", ":path", "/healthz")))
-	c.ping()
+	eventually(t, "a later request is served", func() bool { return h.served.Load() == 1 })
 
 	acceptHeld(held...)
-	c.awaitFrame(dataFrame)
-	c.wantClosed()
-	if n := h.served.Load() - served; n != 1 {
-		t.Errorf("%d requests were served after the GOAWAY, and only the bet should have been", n)
+	for stream := uint32(0); stream != 1; {
+		stream = c.awaitFrame(dataFrame)
 	}
 }

@@ -84,6 +84,8 @@ func serveSingle[Res, Req any](ctx context.Context, s *Server, req *connect.Requ
 	if err := method.decode(&r, req.Msg); err != nil {
 		return nil, invalid(err)
 	}
+	s.usage.singles.Add(1)
+	defer s.usage.singles.Add(-1)
 	a, err := s.ask(ctx, r)
 	if needsOwner(&r, connect.CodeOf(err)) {
 		r.Local = false

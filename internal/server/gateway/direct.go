@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/transport/h2"
+)
+
+// directCall serves one of singles over HTTP/2, with no goroutine and without Connect.
+// The connection's reader decodes and submits it, and its writer encodes the answer.
+//
+// It only ever says yes. Whatever is wrong or unusual about a request, its token or its message, the
+// call declines, and serveHTTP judges the request from its start. And it says yes by the functions that
+// serveHTTP uses: authorize, the codecs, the table of singles and prepare. FuzzDirectCalls compares the two.
+type directCall struct {
+	exchange exchange // It has no request and no ResponseWriter, and only pays.
+	method   *single
+	plain    plainCall
+	reply    h2.Reply
+
+	request   ledger.Request
+	submitted time.Time
+	waiter    waiter
+	answer    [1]shard.Answer
+	deadline  *time.Timer // Nil unless the client gave a time-out.
+
+	settled   atomic.Bool // The node has answered, or time has run out.
+	failure   failure     // Set by whichever came first.
+	uncounted atomic.Bool // It has been submitted, and is not yet in the metrics.
+}
+
+// maxDirectRecords keeps a long page from holding up the bets on its connection while it is encoded.
+const maxDirectRecords = 32
+
+// Offer implements h2.Session.
+func (s session) Offer(head *h2.Head, reply h2.Reply) h2.Call {
+	method := singles[head.Path]
+	if method == nil {
+		return nil
+	}
+	plain, ok := readPlainCall(head)
+	if !ok {
+		return nil
+	}
+	token, refusal := s.server.authorize(plain.authorization, head.Path)
+	if refusal.failed() {
+		return nil
+	}
+	a := s.server.usage.accountOf(token)
+	d := &directCall{method: method, plain: plain, reply: reply}
+	d.exchange = exchange{server: s.server, conn: s.conn, token: token, account: a, payer: &a.memory, refs: 1, arrived: time.Now(), traceparent: plain.traceparent}
+	if a.barred() || !d.exchange.take(directCost+int64(plain.headerBytes), forRequests) {
+		return nil
+	}
+	s.beginRequest(a)
+	return d
+}
+
+// Start implements h2.Call.
+func (d *directCall) Start(body []byte) bool {
+	message := d.method.newMessage()
+	if !d.plain.format.read(body, message) || d.method.decode(&d.request, message) != nil || d.request.Limit > maxDirectRecords {
+		return false
+	}
+	d.waiter = waiter{exchange: &d.exchange, answers: d.answer[:], done: d.answered}
+	calls, refusal := d.waiter.prepare(nil, d.request)
+	if refusal == wrongToken {
+		return false
+	}
+	d.submitted = time.Now()
+	d.uncounted.Store(true)
+	if d.plain.timeout > 0 {
+		d.deadline = time.AfterFunc(d.plain.timeout, d.expire)
+	}
+	d.exchange.ref() // For a second request, if the client has gone by then.
+	d.exchange.server.usage.singles.Add(1)
+	d.submit(calls, refusal)
+	return true
+}
+
+func (d *directCall) submit(calls []shard.Call, refusal failure) {
+	if refusal.failed() {
+		d.finish(refusal)
+	} else {
+		d.exchange.server.backend.Submit(calls)
+	}
+}
+
+// answered runs on the node's own goroutine.
+func (d *directCall) answered() {
+	if f := failureOf(&d.answer[0]); needsOwner(&d.request, f.code) {
+		go d.askOwner() // Submit may block.
+	} else {
+		d.finish(f)
+	}
+}
+
+func (d *directCall) askOwner() {
+	d.request.Local = false
+	d.submit(d.waiter.prepare(nil, d.request))
+}
+
+func (d *directCall) finish(f failure) {
+	if d.deadline != nil {
+		d.deadline.Stop()
+	}
+	d.exchange.server.usage.singles.Add(-1)
+	d.exchange.unref()
+	d.settle(f)
+}
+
+var timedOut = failure{code: connect.CodeDeadlineExceeded, detail: context.DeadlineExceeded.Error()}
+
+func (d *directCall) expire() { d.settle(timedOut) }
+
+func (d *directCall) settle(f failure) {
+	if d.settled.CompareAndSwap(false, true) {
+		d.failure = f
+		d.reply.Ready()
+	}
+}
+
+// Respond implements h2.Call.
+func (d *directCall) Respond(r *h2.Response) {
+	err := d.failure.err()
+	if d.failure == timedOut {
+		d.count(context.DeadlineExceeded)
+	} else {
+		d.count(err)
+	}
+	if err == nil {
+		err = d.plain.format.write(r, d.method.encode(&d.answer[0]))
+	}
+	if err != nil {
+		d.plain.format.writeError(r, d.exchange.server.errors, err)
+	}
+}
+
+// End implements h2.Call.
+func (d *directCall) End(why error) {
+	if why == os.ErrDeadlineExceeded {
+		d.exchange.server.metrics.cutOff.Inc()
+	}
+	d.count(context.Canceled)
+	d.exchange.finish()
+}
+
+func (d *directCall) count(err error) {
+	if d.uncounted.CompareAndSwap(true, false) {
+		d.exchange.server.metrics.observeCall(d.method.op, d.submitted, &err)
+		d.exchange.traceCall(&d.request, d.submitted, &d.answer[0], err)
+	}
+}

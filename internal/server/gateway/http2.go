@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/transport/h2"
+)
+
+func (l *limits) forHTTP2() h2.Limits {
+	return h2.Limits{
+		Streams:     8192, // A call per bet at the peak keeps thousands open on one connection.
+		Window:      receiveWindowBytes,
+		FrameBytes:  maxFrameBytes,
+		HeaderBytes: maxHeaderBytes,
+
+		HeaderTimeout: l.headerTimeout,
+		ReadTimeout:   l.receiveTimeout,
+		WriteTimeout:  l.callTimeout,
+		SendTimeout:   l.sendTimeout,
+		IdleTimeout:   l.idleTimeout,
+		PingAfter:     30 * time.Second,
+	}
+}
+
+// serveHTTP2 takes a connection whose preface has been read, as it is above TLS.
+func (c *conn) serveHTTP2(plaintext net.Conn) {
+	c.chargeHTTP2()
+	c.server.http2.ServeConn(context.WithValue(context.Background(), connKey{}, c), plaintext, session{c})
+}
+
+// session implements h2.Session. Offer is in direct.go.
+type session struct{ *conn }
+
+func (s session) AwaitTurn() { s.server.awaitTurn(s.account()) }
+
+// AwaitHandler returns once one more handler has begun to be charged.
+func (s session) AwaitHandler() {
+	s.unstarted.Add(1)
+	for s.unstarted.Load() > 0 {
+		select {
+		case <-s.started:
+		case <-s.closing:
+			return
+		}
+	}
+}
+
+func (c *conn) handlerStarted() {
+	c.unstarted.Add(-1)
+	signal(c.started)
+}

@@ -1,0 +1,194 @@
+package h2
+
+//lint:file-ignore SA1019 x/net's server is deprecated in favour of its copy in net/http, which cannot be handed one connection.
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+func dialLibrary(t *testing.T) *client {
+	l := testLimits
+	base := &http.Server{Handler: http.HandlerFunc(describe), MaxHeaderBytes: l.HeaderBytes, ErrorLog: log.New(io.Discard, "", 0)}
+	server := &http2.Server{
+		MaxConcurrentStreams: uint32(l.Streams), MaxReadFrameSize: uint32(l.FrameBytes),
+		MaxUploadBufferPerConnection: int32(l.Window), MaxUploadBufferPerStream: int32(l.Window),
+	}
+	if err := http2.ConfigureServer(base, server); err != nil {
+		t.Fatal(err)
+	}
+	c := connect(t, func(socket net.Conn) {
+		server.ServeConn(socket, &http2.ServeConnOpts{BaseConfig: base, SawClientPreface: true})
+	})
+	go c.listen()
+	return c
+}
+
+// script turns any bytes into frames, most of them valid or nearly so.
+type script struct {
+	rest []byte
+	last uint32 // The newest stream.
+}
+
+func (s *script) byte() (b byte) {
+	if len(s.rest) > 0 {
+		b, s.rest = s.rest[0], s.rest[1:]
+	}
+	return b
+}
+
+func (s *script) oneIn(n byte) bool { return s.byte()%n == n-1 }
+
+func (s *script) bytes() (b []byte) {
+	for range s.byte() % 12 {
+		b = append(b, s.byte())
+	}
+	return b
+}
+
+func pick[T any](s *script, options ...T) T { return options[int(s.byte())%len(options)] }
+
+func mostly[T any](s *script, usual T, others ...T) T {
+	if s.oneIn(12) {
+		return pick(s, others...)
+	}
+	return usual
+}
+
+func (s *script) stream() uint32 {
+	return mostly(s, s.last-min(s.last-1, pick[uint32](s, 0, 0, 0, 2, 4)), 0, 2, s.last+2) & maxWindow
+}
+
+func (s *script) fields() (pairs []string) {
+	for range s.byte() % 3 {
+		pairs = append(pairs, mostly(s,
+			pick(s, [][]string{{"x", "y"}, {"te", "trailers"}, {"cookie", "a=b"}, {"content-length", "4"}, {"trailer", "x"}, {"expect", "100-continue"}, {"host", "n"}}...),
+			[][]string{
+				{"content-length", "0"}, {"content-length", "+4"}, {"te", "gzip"}, {"connection", "x"}, {"upgrade", ""}, {"host", "other"}, {"host", ""},
+				{"X", "y"}, {"x", "\n"}, {":path", "/"}, {":protocol", "x"}, {":status", "200"}, {"x", strings.Repeat("y", 1200)}, {"expect", "x"},
+				{string(s.bytes()), string(s.bytes())},
+			}...)...)
+	}
+	return pairs
+}
+
+func (s *script) head() []string {
+	path := pick(s, "/call", "/call", "/call", "/", "/a?b=c", "/early", "/deaf", "/large", "/trailers")
+	pairs := []string{
+		":method", mostly(s, "POST", "GET", "HEAD", "CONNECT", ""),
+		":authority", mostly(s, "n", "", "a@b", "a b"),
+		":scheme", mostly(s, "http", "https", "ftp", ""),
+		":path", mostly(s, path, "", "*", "x", "/%zz", "/%41", "//a:b", "/a b", "/\t", "/panic", "/close", "/"+string(s.bytes())),
+	}
+	return append(pairs[:mostly(s, 8, 4, 0)], s.fields()...)
+}
+
+func (s *script) headers(c *client, id uint32, end bool, pairs []string) {
+	block := c.encode(pairs...)
+	cut := mostly(s, len(block), 0, len(block)/2)
+	c.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: id, BlockFragment: block[:cut], EndStream: end, EndHeaders: cut == len(block),
+		PadLength: mostly[uint8](s, 0, 7), Priority: http2.PriorityParam{StreamDep: mostly(s, 0, 1, id)},
+	})
+	if cut < len(block) && !s.oneIn(12) {
+		c.WriteContinuation(id, true, block[cut:])
+	}
+}
+
+// step sends one frame, or one block of headers.
+func (s *script) step(c *client) {
+	switch kind := s.byte() % 32; {
+	case kind < 9 || s.last == 0:
+		s.last = (s.last + 1) | 1
+		s.headers(c, mostly(s, s.last, s.last, s.last+2, s.stream()), s.oneIn(4), s.head())
+	case kind < 20:
+		data := pick(s, "", "body", "body", "bo", "nope", strings.Repeat("x", MaxCallBytes-2))
+		c.WriteDataPadded(s.stream(), !s.oneIn(3), []byte(data), mostly(s, nil, make([]byte, 9)))
+	case kind < 22:
+		s.headers(c, s.stream(), !s.oneIn(6), s.fields())
+	case kind < 26:
+		c.WriteWindowUpdate(pick(s, 0, s.stream()), mostly[uint32](s, 50_000, 0, 1, maxWindow))
+	case kind == 26:
+		c.WriteRSTStream(s.stream(), http2.ErrCodeCancel)
+	case kind == 27:
+		c.WritePing(s.oneIn(4), [8]byte{})
+	case kind == 28:
+		c.WritePriority(s.stream(), http2.PriorityParam{StreamDep: s.stream()})
+	case kind == 29:
+		setting := http2.Setting{ID: http2.SettingID(s.byte() % 10), Val: pick[uint32](s, 0, 1, 100, 20_000, 200_000, maxWindow, maxWindow+1)}
+		if setting.ID == http2.SettingInitialWindowSize {
+			setting.Val = max(setting.Val, 100) // See comparable.
+		}
+		c.WriteSettings(slices.Repeat([]http2.Setting{setting}, mostly(s, 1, 0, 2))...)
+	case kind == 30 && s.oneIn(3):
+		c.WriteGoAway(0, http2.ErrCodeNo, nil)
+	case kind == 30:
+		c.WriteSettingsAck()
+	default:
+		c.WriteRawFrame(http2.FrameType(s.byte()%18), http2.Flags(s.byte()), pick(s, 0, s.stream()), s.bytes())
+	}
+}
+
+// comparable leaves out the differences that are meant. The library explains a 400 or a 431 in a page,
+// which has to wait for window. And our answer to a ping may wait for another frame.
+func (c *client) comparable(id uint32) (story string, data []byte) {
+	story = c.story(id)
+	if strings.HasPrefix(story, ":status=400") || strings.HasPrefix(story, ":status=431") {
+		return story[:len(":status=400")], nil
+	}
+	words := strings.Fields(strings.ReplaceAll(story, ",", " "))
+	pongs := strings.Count(story, "pong")
+	words = slices.DeleteFunc(words, func(word string) bool { return word == "pong" })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return fmt.Sprint(words, pongs), c.data[id]
+}
+
+func compareWithLibrary(t *testing.T, input []byte) {
+	const maxSteps = 40 // So that no client overruns a window. Where that happens depends on when a server grants more.
+	synctest.Test(t, func(t *testing.T) {
+		ours, theirs := dial(t), dialLibrary(t)
+		for _, c := range []*client{ours, theirs} {
+			s := script{rest: input}
+			if !s.oneIn(100) {
+				c.WriteSettings()
+				c.WriteWindowUpdate(0, 1<<30) // Which stream gets the last of this is each server's own choice.
+			}
+			for i := 0; i < maxSteps && len(s.rest) > 0; i++ {
+				s.step(c)
+			}
+		}
+		time.Sleep(3 * lingerFor)
+		for _, id := range slices.Concat(ours.streams(), theirs.streams(), []uint32{0}) {
+			got, gotData := ours.comparable(id)
+			want, wantData := theirs.comparable(id)
+			if got != want || !bytes.Equal(gotData, wantData) {
+				t.Fatalf("stream %d of %q:\n   ours: %s %.200q\nlibrary: %s %.200q", id, input, got, gotData, want, wantData)
+			}
+		}
+	})
+}
+
+// FuzzAgainstTheLibrary sends the same frames to this server and to x/net's. Each handler must
+// see the same request, and each stream and the connection must get the same answers and errors.
+func FuzzAgainstTheLibrary(f *testing.F) {
+	random := rand.NewChaCha8([32]byte{})
+	for i := range 300 {
+		input := make([]byte, 20+3*i)
+		random.Read(input)
+		f.Add(input)
+	}
+	f.Fuzz(compareWithLibrary)
+}

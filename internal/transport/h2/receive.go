@@ -1,0 +1,230 @@
+package h2
+
+import (
+	"net/http"
+	"strconv"
+
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
+)
+
+// Everything here runs on the reader, under mu. Where RFC 9113 leaves a choice, it does as x/net's server does.
+
+const (
+	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
+	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)
+
+	maxSettings = 100 // In one frame.
+)
+
+func streamError(id uint32, code http2.ErrCode) error {
+	return http2.StreamError{StreamID: id, Code: code}
+}
+
+func malformed(id uint32) error { return streamError(id, http2.ErrCodeProtocol) }
+
+func (c *conn) receive(frame http2.Frame) error {
+	header := frame.Header()
+	if !c.sawSettings && header.Type != http2.FrameSettings {
+		return errProtocol
+	}
+	c.sawSettings = true
+	if c.goingAway && header.StreamID > c.lastStream {
+		if header.Type == http2.FrameData {
+			return c.dropData(header, nil)
+		}
+		return nil
+	}
+
+	switch f := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		return c.receiveHeaders(f)
+	case *http2.DataFrame:
+		return c.receiveData(f)
+	case *http2.WindowUpdateFrame:
+		return c.receiveWindow(f)
+	case *http2.SettingsFrame:
+		return c.receiveSettings(f)
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			c.answerPing(f.Data)
+		}
+	case *http2.RSTStreamFrame:
+		if c.neverBegun(f.StreamID) {
+			return errProtocol
+		}
+		if st := c.streams[f.StreamID]; st != nil {
+			st.close(errReset)
+		}
+	case *http2.PriorityFrame:
+		if f.StreamDep == f.StreamID {
+			return malformed(f.StreamID)
+		}
+	case *http2.GoAwayFrame:
+		c.goAway(http2.ErrCodeNo)
+	case *http2.PushPromiseFrame:
+		return errProtocol
+	}
+	return nil
+}
+
+// neverBegun is true of every even stream, since only a server may begin those.
+func (c *conn) neverBegun(id uint32) bool { return id > c.lastStream || id%2 == 0 }
+
+func (c *conn) receiveHeaders(f *http2.MetaHeadersFrame) error {
+	id := f.StreamID
+	if st := c.streams[id]; st != nil {
+		return st.receiveTrailers(f)
+	}
+	if id%2 == 0 || id <= c.lastStream {
+		return errProtocol
+	}
+	c.lastStream = id
+
+	full := len(c.streams) >= c.limits.Streams
+	// A client that resets each request at once has no stream open, but its handlers may still be at work.
+	outrun := c.handlers >= 2*c.limits.Streams
+	switch {
+	case full && c.acked:
+		return malformed(id)
+	case full, outrun:
+		return streamError(id, http2.ErrCodeRefusedStream)
+	case f.HasPriority() && f.Priority.StreamDep == id:
+		return malformed(id)
+	}
+
+	st := &stream{conn: c, id: id, since: c.heardAt, inflow: inflow{room: c.limits.Window}}
+	if !st.head.parse(f) {
+		return malformed(id)
+	}
+	c.streams[id] = st
+	if f.StreamEnded() {
+		st.deliver(nil, true)
+	}
+	switch {
+	case f.Truncated:
+		st.refuse(http.StatusRequestHeaderFieldsTooLarge)
+	case st.head.forbidden:
+		st.refuse(http.StatusBadRequest)
+	case !st.offer():
+		st.startHandler()
+	}
+	return nil
+}
+
+// refuse answers with a status alone, which needs no room in any window.
+func (st *stream) refuse(status int) {
+	st.send(&Response{Header: []Field{{Name: ":status", Value: strconv.Itoa(status)}}}, true)
+}
+
+func (st *stream) receiveTrailers(f *http2.MetaHeadersFrame) error {
+	if st.bodyEnded {
+		return streamError(st.id, http2.ErrCodeStreamClosed)
+	}
+	if !f.StreamEnded() || len(f.PseudoFields()) > 0 {
+		return malformed(st.id)
+	}
+	for _, field := range f.Fields {
+		if st.head.announcesTrailers && !httpguts.ValidTrailerHeader(field.Name) {
+			return malformed(st.id)
+		}
+	}
+	st.deliver(nil, true)
+	return nil
+}
+
+func (c *conn) receiveData(f *http2.DataFrame) error {
+	id, size, data := f.StreamID, int(f.Length), f.Data()
+	st := c.streams[id]
+	switch {
+	case c.neverBegun(id):
+		return errProtocol
+	case st == nil || st.bodyEnded:
+		return c.dropData(f.FrameHeader, streamError(id, http2.ErrCodeStreamClosed))
+	case st.head.length >= 0 && st.received+int64(len(data)) > st.head.length:
+		return c.dropData(f.FrameHeader, malformed(id))
+	case size > min(c.inflow.room, st.inflow.room):
+		return c.dropData(f.FrameHeader, streamError(id, http2.ErrCodeFlowControl))
+	}
+	c.inflow.room -= size
+	st.inflow.room -= size
+	st.consumed(size - len(data)) // Padding.
+	st.deliver(data, f.StreamEnded())
+	return nil
+}
+
+// dropData returns why, if the frame fitted the connection's window. The client has counted it there, so we must too.
+func (c *conn) dropData(f http2.FrameHeader, why error) error {
+	size := int(f.Length)
+	if size > c.inflow.room {
+		return streamError(f.StreamID, http2.ErrCodeFlowControl)
+	}
+	c.inflow.room -= size
+	c.consumed(size)
+	return why
+}
+
+func (c *conn) receiveWindow(f *http2.WindowUpdateFrame) error {
+	id, more := f.StreamID, int64(f.Increment)
+	switch st := c.streams[id]; {
+	case id == 0:
+		if c.window += more; c.window > maxWindow {
+			return errFlowControl
+		}
+		c.resumeStalled()
+	case c.neverBegun(id):
+		return errProtocol
+	case st != nil:
+		if st.credit += more; st.window() > maxWindow {
+			return streamError(id, http2.ErrCodeFlowControl)
+		}
+		st.resume()
+	}
+	return nil
+}
+
+func (c *conn) receiveSettings(f *http2.SettingsFrame) error {
+	if f.IsAck() {
+		if c.acked { // We send settings only once.
+			return errProtocol
+		}
+		c.acked = true
+		return nil
+	}
+	if f.NumSettings() > maxSettings || f.HasDuplicates() {
+		return errProtocol
+	}
+	before := c.initialWindow
+	if err := f.ForeachSetting(c.set); err != nil {
+		return err
+	}
+	if c.initialWindow <= before {
+		c.sent(c.framer.WriteSettingsAck())
+		return nil
+	}
+	for _, st := range c.streams {
+		if st.window() > maxWindow {
+			return errFlowControl
+		}
+	}
+	c.sent(c.framer.WriteSettingsAck())
+	for _, st := range c.streams {
+		st.resume()
+	}
+	return nil
+}
+
+// set ignores the size of frames, since none of ours is larger than every client must accept.
+func (c *conn) set(s http2.Setting) error {
+	switch s.ID {
+	case http2.SettingHeaderTableSize:
+		c.encoder.SetMaxDynamicTableSize(s.Val)
+	case http2.SettingInitialWindowSize:
+		c.initialWindow = int64(s.Val)
+	case http2.SettingNoRFC7540Priorities:
+		if s.Val > 1 {
+			return errProtocol
+		}
+	}
+	return s.Valid()
+}

@@ -1,0 +1,99 @@
+package h2
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// timers is guarded by the connection's mu. One timer serves the connection and all of its calls, so a call sets none.
+type timers struct {
+	reviewer *time.Timer
+	reviewAt time.Time
+
+	heardAt    time.Time // When the last frame arrived.
+	usedAt     time.Time // When the last stream closed.
+	pingedAt   time.Time // When we last pinged the client,
+	pingedUsAt time.Time // and it us.
+	doneAt     time.Time // When lingering began.
+}
+
+// reviewCallsEvery is how long a call's body may take before the Handler gets it, and with it the rest of ReadTimeout.
+func (l *Limits) reviewCallsEvery() time.Duration { return min(l.ReadTimeout, l.SendTimeout) / 4 }
+
+func (c *conn) startTimers() {
+	now, wait := time.Now(), min(c.limits.PingAfter, c.limits.IdleTimeout)
+	c.heardAt, c.usedAt, c.reviewAt = now, now, now.Add(wait)
+	c.reviewer = time.AfterFunc(wait, func() {
+		if !c.review() {
+			c.close()
+		}
+	})
+}
+
+func (c *conn) reviewBy(at time.Time) {
+	if at.Before(c.reviewAt) {
+		c.reviewAt = at
+		c.reviewer.Reset(time.Until(at))
+	}
+}
+
+// review acts on each time limit that has passed, and reports whether the connection lives on.
+func (c *conn) review() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, now := c.limits, time.Now()
+	pingAt, deadAt := c.heardAt.Add(l.PingAfter), c.heardAt.Add(l.PingAfter*3/2)
+	if c.closed || c.hasLingered(now) || !now.Before(deadAt) {
+		return false
+	}
+	c.reviewAt = deadAt
+	c.reviewer.Reset(deadAt.Sub(now))
+
+	// Pings find the clients that vanished without closing their streams.
+	if now.Before(pingAt) {
+		c.reviewBy(pingAt)
+	} else if c.pingedAt.Before(pingAt) {
+		c.pingedAt = now
+		c.sent(c.framer.WritePing(false, [8]byte{}))
+	}
+
+	switch idleAt := c.usedAt.Add(l.IdleTimeout); {
+	case c.lingering:
+		c.reviewBy(now.Add(lingerFor))
+	case len(c.streams) > 0:
+		c.reviewBy(now.Add(l.IdleTimeout))
+	case now.Before(idleAt):
+		c.reviewBy(idleAt)
+	default:
+		c.goAway(http2.ErrCodeNo)
+	}
+
+	if c.calls > 0 {
+		c.reviewCalls(now)
+		c.reviewBy(now.Add(l.reviewCallsEvery()))
+	}
+	return true
+}
+
+// hasLingered gives the last frames as long to leave as any others have.
+func (c *conn) hasLingered(now time.Time) bool {
+	limit := lingerFor
+	if c.backlog() > 0 || c.writing.Load() {
+		limit += c.limits.SendTimeout
+	}
+	return c.lingering && now.Sub(c.doneAt) >= limit
+}
+
+func (c *conn) reviewCalls(now time.Time) {
+	for _, st := range c.streams {
+		switch waited := now.Sub(st.since); {
+		case st.call == nil:
+		case st.phase == arriving && waited >= c.limits.reviewCallsEvery():
+			st.startHandler()
+		case st.phase == answering && waited >= c.limits.SendTimeout:
+			c.reset(st.id, http2.ErrCodeInternal, os.ErrDeadlineExceeded)
+		}
+	}
+}

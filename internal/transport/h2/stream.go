@@ -1,0 +1,143 @@
+package h2
+
+import (
+	"bytes"
+	"container/list"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+var (
+	errReset        = errors.New("the HTTP/2 stream was reset")
+	errDisconnected = errors.New("the HTTP/2 connection has ended")
+	errAnswered     = errors.New("the HTTP/2 stream has been answered")
+)
+
+// stream is one request and its answer, guarded by its connection's mu. Once its
+// head has been judged, it has either a call or a handler, and it may pass from the first to the second.
+type stream struct {
+	conn   *conn
+	id     uint32
+	head   Head
+	since  time.Time // When it began, or when a call's answer began to wait for the client.
+	closed error     // Why, once it is.
+
+	call    Call
+	phase   phase
+	handler *handler
+
+	inflow    inflow
+	received  int64
+	unread    net.Buffers
+	bodyEnded bool
+	bodyErr   error // What a reader gets after unread. Once it is set, whatever else arrives is dropped.
+
+	credit  int64 // The client's window, less its initial size.
+	unsent  []byte
+	trailer []Field
+	last    bool          // The stream ends after unsent and trailer.
+	stalled *list.Element // Its place among those that wait for the connection, or nil.
+}
+
+// deliver takes the next part of the body. It does not keep data.
+func (st *stream) deliver(data []byte, end bool) {
+	st.received += int64(len(data))
+	st.bodyEnded = end
+	whole := end && (st.head.length < 0 || st.received == st.head.length)
+	if st.call != nil && whole && st.startCall(data) {
+		return
+	}
+	if st.bodyErr != nil {
+		st.conn.consumed(len(data))
+		return
+	}
+	st.buffer(data)
+	if whole {
+		st.bodyErr = io.EOF
+	} else if end {
+		st.bodyErr = io.ErrUnexpectedEOF
+	}
+	if st.call != nil && (end || st.received > MaxCallBytes) {
+		st.startHandler()
+	}
+	st.wakeHandler()
+}
+
+// buffer joins small pieces, so that a body takes little more memory than its size, however it is cut.
+func (st *stream) buffer(data []byte) {
+	if last := len(st.unread) - 1; last >= 0 && len(st.unread[last])+len(data) <= MaxCallBytes {
+		st.unread[last] = append(st.unread[last], data...)
+	} else if len(data) > 0 {
+		st.unread = append(st.unread, bytes.Clone(data))
+	}
+}
+
+// dropBody gives the connection back the room that the body took.
+func (st *stream) dropBody(why error) {
+	for _, piece := range st.unread {
+		st.conn.consumed(len(piece))
+	}
+	if len(st.unread) > 0 || st.bodyErr == nil {
+		st.unread, st.bodyErr = nil, why
+	}
+	st.wakeHandler()
+}
+
+// reset ends a stream, which need not be open.
+func (c *conn) reset(id uint32, code http2.ErrCode, why error) {
+	c.sent(c.framer.WriteRSTStream(id, code))
+	if st := c.streams[id]; st != nil {
+		st.close(why)
+	}
+}
+
+func (st *stream) close(why error) {
+	c := st.conn
+	delete(c.streams, st.id)
+	st.closed = why
+	st.unstall()
+	st.dropBody(why)
+	st.endCall()
+	if st.handler != nil {
+		st.handler.stop()
+	}
+	if len(c.streams) == 0 {
+		c.usedAt = time.Now()
+		c.lingerIfDone()
+	}
+}
+
+// inflow is our side of a window.
+type inflow struct {
+	room int // What the client may still send.
+	owed int // What has been consumed, and not yet granted again.
+}
+
+// consume returns how much to grant now. Grants are saved up, but never while the client is short of room.
+func (f *inflow) consume(n int) (grant int) {
+	if f.owed += n; f.owed < f.room/8 {
+		return 0
+	}
+	grant, f.owed = f.owed, 0
+	f.room += grant
+	return grant
+}
+
+func (c *conn) consumed(n int) { c.grant(0, c.inflow.consume(n)) }
+
+func (st *stream) consumed(n int) {
+	st.conn.consumed(n)
+	if !st.bodyEnded && st.closed == nil {
+		st.conn.grant(st.id, st.inflow.consume(n))
+	}
+}
+
+func (c *conn) grant(id uint32, n int) {
+	if n > 0 {
+		c.sent(c.framer.WriteWindowUpdate(id, uint32(n)))
+	}
+}
