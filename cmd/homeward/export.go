@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/ops/export"
 )
+
+// syncedLinger is for a file or a database, where each write costs a sync.
+const syncedLinger = 250 * time.Millisecond
 
 // exportFlags say where an export goes.
 type exportFlags struct {
@@ -27,7 +31,10 @@ or with --follow, go on as more are made, through the loss of any node or region
 
 With --out or --postgres it carries on where it last stopped, even if it was
 killed, so each record arrives exactly once. Otherwise it writes to standard
-output, and ends by printing the cursor to give to --after next time.`,
+output, and prints the cursor to give to --after next time on standard error,
+twice a second and at the end.
+
+Look at each record's kind: cancels, releases and payouts have an account too.`,
 		Example: `  homeward export | jq .liability
   homeward export --format csv --out records.csv
   homeward export --follow --postgres postgres://ledger@db.example/reports`,
@@ -37,12 +44,19 @@ output, and ends by printing the cursor to give to --after next time.`,
 	var f exportFlags
 	flags.StringVar(&f.format, "format", string(export.JSON), "json or csv")
 	flags.StringVar(&f.out, "out", "", "add to this `file`, and keep the cursor beside it")
-	flags.StringVar(&f.after, "after", "", "for standard output: the `cursor` to start after")
+	flags.StringVar(&f.after, "after", "", "for standard output or a new file: the `cursor` to start after")
 	flags.StringVar(&f.postgres, "postgres", "", "the `URL` of a database; the password may be in $PGPASSWORD or ~/.pgpass")
 	flags.StringVar(&f.schema, "schema", "homeward", "the `name` of the schema to use there")
-	follow := flags.Bool("follow", false, "go on until interrupted")
+	feed := client.Feed{AllKinds: true, Interrupted: printInterruption(cmd)}
+	flags.BoolVar(&feed.Follow, "follow", false, "go on until interrupted")
+	flags.BoolVar(&feed.FromNow, "from-now", false, "with no cursor, leave out what has been acknowledged so far")
+	flags.StringVar(&feed.Prefix, "prefix", "", "only the markets whose ids begin with this `text`, such as north.final")
+	flags.Uint32Var(&feed.Part, "part", 0, "only this one of --parts, counting from 0")
+	flags.Uint32Var(&feed.Parts, "parts", 0, "how many parts to split the markets into")
 	region := flags.String("via", "", "the `region` to read from first (default north)")
-	cmd.MarkFlagsMutuallyExclusive("out", "after", "postgres")
+	cmd.MarkFlagsMutuallyExclusive("out", "postgres")
+	cmd.MarkFlagsMutuallyExclusive("after", "postgres")
+	cmd.MarkFlagsMutuallyExclusive("from-now", "postgres") // Its trial balance needs each market whole.
 	cmd.MarkFlagsMutuallyExclusive("format", "postgres")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -55,9 +69,11 @@ output, and ends by printing the cursor to give to --after next time.`,
 		if err != nil {
 			return err
 		}
-		feed := client.Feed{After: sink.Cursor(), Follow: *follow, Interrupted: printInterruption(cmd)}
+		if feed.After = sink.Cursor(); !f.toPipe() {
+			feed.Linger = syncedLinger
+		}
 		written, err := export.Run(cmd.Context(), func(ctx context.Context) iter.Seq2[*client.FeedPage, error] { return sdk.ReadFeed(ctx, feed) }, sink)
-		if *follow && errors.Is(err, context.Canceled) {
+		if feed.Follow && errors.Is(err, context.Canceled) {
 			err = nil // That is how following ends.
 		}
 		if err == nil || written > 0 {
@@ -72,6 +88,8 @@ func printInterruption(cmd *cobra.Command) func(error) {
 	return func(err error) { cmd.PrintErrln("Trying another node, after", err) }
 }
 
+func (f *exportFlags) toPipe() bool { return f.out == "" && f.postgres == "" }
+
 func (f *exportFlags) open(cmd *cobra.Command) (export.Sink, error) {
 	switch format, err := export.ParseFormat(f.format); {
 	case err != nil:
@@ -79,14 +97,15 @@ func (f *exportFlags) open(cmd *cobra.Command) (export.Sink, error) {
 	case f.postgres != "":
 		return export.ToPostgres(cmd.Context(), f.postgres, f.schema)
 	case f.out != "":
-		return export.ToFile(f.out, format)
+		return export.ToFile(f.out, format, f.after)
 	default:
-		return export.ToPipe(cmd.Context(), cmd.OutOrStdout(), format, f.after), nil
+		tell := func(cursor string) { cmd.PrintErrf("Carry on with --after %s\n", cursor) }
+		return export.ToPipe(cmd.Context(), cmd.OutOrStdout(), format, f.after, tell), nil
 	}
 }
 
 func (f *exportFlags) printEnd(cmd *cobra.Command, written int64, cursor string) {
-	if records := words.Count(int(written), "record"); f.out == "" && f.postgres == "" {
+	if records := words.Count(int(written), "record"); f.toPipe() {
 		cmd.PrintErrf("Exported %s. Carry on with --after %s\n", records, cursor)
 	} else {
 		cmd.PrintErrf("Exported %s.\n", records)

@@ -49,7 +49,7 @@ func (f *fed) reaches(market string, position uint64) error {
 func (c *cluster) readFeed(node string, f *fed) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
 	defer cancel()
-	request := connect.NewRequest(&pb.ReadFeedRequest{After: f.cursor})
+	request := connect.NewRequest(&pb.ReadFeedRequest{After: f.cursor, AllKinds: true})
 	request.Header().Set("Authorization", "Bearer "+c.rig.Cluster().Token)
 	stream, err := homewardv1connect.NewFeedServiceClient(c.http, c.node(node).URL, connect.WithProtoJSON()).ReadFeed(ctx, request)
 	if err != nil {

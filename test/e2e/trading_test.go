@@ -64,7 +64,7 @@ func TestTradersSuspendEverythingInTheirOwnNames(t *testing.T) {
 	shows("market list --status suspended", "south.oaks", "0 open, 1 suspended")
 	c.operate("market read south.plate", "create the market, by desk", "is open, at version 3")
 
-	exported := c.operate("export --format csv", ",desk,\n")
+	exported := c.operate("export --format csv", ",desk,,change,")
 	must(t, expect(!strings.Contains(exported, desk) && !strings.Contains(exported, risk), "the export holds a secret"))
 	must(t, expect(!strings.Contains(exported, "storm"), "the export has a halt among its records"))
 	out := filepath.Join(t.TempDir(), "records.json")

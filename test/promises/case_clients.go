@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -126,7 +127,7 @@ func (c *Case) hugeVersion(market string) {
 	c.expect("csv-matches-ledger", err == nil && len(rows) > len(c.markets), "it has %d rows: %v", len(rows), err)
 	for _, row := range rows {
 		if out.Record != nil && row[0] == market && row[4] == out.Record.RequestId {
-			c.expect("csv-matches-ledger", row[len(row)-3] == fmt.Sprint(out.Record.MarketVersion), "{%v} was exported as %v", out.Record, row)
+			c.expect("csv-matches-ledger", row[slices.Index(rows[0], "market_version")] == fmt.Sprint(out.Record.MarketVersion), "{%v} was exported as %v", out.Record, row)
 		}
 	}
 }

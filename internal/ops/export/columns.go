@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 )
 
@@ -17,10 +18,11 @@ var columns = []string{
 	"status", "version",
 	"selections", "min_stake", "max_stake", "max_liability",
 	"market_version", "asked_by", "blanket",
+	"kind", "ref", "not_after", "bet_request_id", "cause", "amount", "remaining", "whole_market", "removed_selections", "amendment",
 }
 
-// firstColumns is how many columns the CSV of the earliest builds had.
-const firstColumns = 19
+// firstColumns is how many columns the CSV of the earliest builds had, and columnsBeforeKind how many the last without kind had.
+const firstColumns, columnsBeforeKind = 19, 22
 
 // appendRow appends a record's value for each column: a string, an int64, a bool, a
 // time.Time, a namedVersion, or nil where the column does not apply.
@@ -42,7 +44,38 @@ func appendRow(row []any, r *client.Record) []any {
 	} else {
 		row = append(row, nil, nil, nil, nil)
 	}
-	return append(row, unlessZero(namedVersion(r.MarketVersion)), unlessZero(r.AskedBy), unlessZero(r.Blanket))
+	return append(row, unlessZero(namedVersion(r.MarketVersion)), unlessZero(r.AskedBy), unlessZero(r.Blanket),
+		word(r.Kind, "RECORD_KIND_"), unlessZero(r.Ref), onlyIf(r.NotAfter != nil, r.NotAfter.AsTime()),
+		unlessZero(r.BetRequestId), word(r.Cause, "RELEASE_CAUSE_"), unlessZero(r.Amount), onlyIf(r.Cause != 0, r.Remaining), unlessZero(r.WholeMarket),
+		unlessZero(list(r.Rules.GetRemovedSelections())), onlyIf(r.Amendment != nil, terms(r.Amendment)))
+}
+
+// list has no comma, so that CSV need quote nothing.
+func list(selections []uint32) string {
+	var text []byte
+	for _, s := range selections {
+		text = fmt.Appendf(text, "%d;", s)
+	}
+	return strings.TrimSuffix(string(text), ";")
+}
+
+// terms gives what an amendment asked for, as in removed_selections=2;5&max_stake=0.
+func terms(a *pb.Amendment) string {
+	if a == nil {
+		return ""
+	}
+	var asked []string
+	add := func(given bool, name string, value any) {
+		if given {
+			asked = append(asked, fmt.Sprintf("%s=%v", name, value))
+		}
+	}
+	add(a.Selections != 0, "selections", a.Selections)
+	add(len(a.RemovedSelections) > 0, "removed_selections", list(a.RemovedSelections))
+	add(a.MinStake != nil, "min_stake", a.GetMinStake())
+	add(a.MaxStake != nil, "max_stake", a.GetMaxStake())
+	add(a.MaxLiability != nil, "max_liability", a.GetMaxLiability())
+	return strings.Join(asked, "&")
 }
 
 // namedVersion is a version that a client named. Earlier releases recorded any 64-bit number.
@@ -61,7 +94,11 @@ func (v namedVersion) Int64Value() (pgtype.Int8, error) {
 
 func unlessZero[T comparable](value T) any {
 	var zero T
-	if value == zero {
+	return onlyIf(value != zero, value)
+}
+
+func onlyIf[T any](applies bool, value T) any {
+	if !applies {
 		return nil
 	}
 	return value

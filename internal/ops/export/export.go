@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// maxQueuedPages bounds what is read while the sink is busy, and so what it gets
-	// at once. A full page holds a few thousand records.
-	maxQueuedPages = 32
+	// maxQueuedRecords bounds what is read while the sink is busy, and so what it gets at once.
+	maxQueuedRecords = 100_000
 	// sinkTimeout ends an export whose database has gone silent.
 	sinkTimeout = time.Minute
 )
@@ -35,28 +34,37 @@ type Sink interface {
 func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.FeedPage, error], sink Sink) (written int64, err error) {
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
-	queue, ended := make(chan *client.FeedPage, maxQueuedPages), make(chan error, 1)
+	queue, ended := make(chan *client.FeedPage, 1), make(chan error, 1)
 	go func() {
 		defer close(queue)
 		ended <- read(reading, pages(reading), queue)
 	}()
-	for first := range queue {
-		records, halts, cursor := gather(first, queue)
-		if cursor == sink.Cursor() {
+	for page := range queue {
+		if page.Cursor == sink.Cursor() {
 			continue
 		}
-		if err := write(ctx, sink, records, halts, cursor); err != nil {
+		if err := write(ctx, sink, page.Records, page.Halts, page.Cursor); err != nil {
 			return written, err
 		}
-		written += int64(len(records))
+		written += int64(len(page.Records))
 	}
 	return written, <-ended
 }
 
-func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue chan<- *client.FeedPage) error {
+// read joins the pages that wait, so that a sink which falls behind makes fewer, larger writes.
+func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue chan *client.FeedPage) error {
 	for page, err := range pages {
 		if err != nil {
 			return err
+		}
+		select {
+		case waiting := <-queue:
+			if len(waiting.Records) < maxQueuedRecords {
+				page = &client.FeedPage{Records: append(waiting.Records, page.Records...), Halts: append(waiting.Halts, page.Halts...), Cursor: page.Cursor}
+			} else {
+				queue <- waiting // Nothing else sends, so there is room.
+			}
+		default:
 		}
 		select {
 		case queue <- page:
@@ -72,14 +80,4 @@ func write(ctx context.Context, sink Sink, records []*client.Record, halts []*cl
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sinkTimeout)
 	defer cancel()
 	return sink.Write(ctx, records, cursor, halts...)
-}
-
-// gather joins the pages that wait, so that a sink which falls behind makes fewer, larger writes.
-func gather(first *client.FeedPage, queue <-chan *client.FeedPage) (records []*client.Record, halts []*client.HaltRecord, cursor string) {
-	records, halts, cursor = first.Records, first.Halts, first.Cursor
-	for range len(queue) {
-		page := <-queue
-		records, halts, cursor = append(records, page.Records...), append(halts, page.Halts...), page.Cursor
-	}
-	return records, halts, cursor
 }

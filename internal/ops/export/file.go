@@ -46,14 +46,14 @@ type bookmark struct {
 // A hash of the whole would have every run read all that was ever exported.
 const endingBytes = 4096
 
-// ToFile returns a sink that carries on where the last export to path stopped.
-func ToFile(path string, format Format) (Sink, error) {
+// ToFile returns a sink that carries on where the last export to path stopped. Only a new file may begin after a cursor.
+func ToFile(path string, format Format, after string) (Sink, error) {
 	lock, err := files.OS.Lock(path + ".lock")
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s (%w): check its folder, and that no other export writes to it", path, err)
 	}
 	f := &file{path: path, lock: lock, bookmark: bookmark{Format: format, Columns: firstColumns}}
-	if err := f.resume(format); err != nil {
+	if err := f.resume(format, after); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -61,13 +61,15 @@ func ToFile(path string, format Format) (Sink, error) {
 
 func (f *file) bookmarkPath() string { return f.path + ".cursor" }
 
-func (f *file) resume(format Format) error {
+func (f *file) resume(format Format, after string) error {
 	text, err := os.ReadFile(f.bookmarkPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return f.begin()
+		return f.begin(after)
 	case err != nil:
 		return err
+	case after != "":
+		return fmt.Errorf("%s has begun, and keeps its own cursor: leave out --after", f.path)
 	case json.Unmarshal(text, &f.bookmark) != nil || f.bookmark.Bytes < 0:
 		return fmt.Errorf("%s is damaged: export again, to another file", f.bookmarkPath())
 	case f.bookmark.Format != format:
@@ -87,7 +89,7 @@ func (f *file) resume(format Format) error {
 }
 
 // begin starts an export in a file that is new or empty.
-func (f *file) begin() error {
+func (f *file) begin(after string) error {
 	out, err := os.OpenFile(f.path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -104,7 +106,7 @@ func (f *file) begin() error {
 	if _, err := os.Lstat(f.haltsPath()); err == nil {
 		return fmt.Errorf("%s is left from an earlier export: move it away too", f.haltsPath())
 	}
-	return f.settle(out, bookmark{Format: f.bookmark.Format, Columns: len(columns)})
+	return f.settle(out, bookmark{Format: f.bookmark.Format, Cursor: after, Columns: len(columns)})
 }
 
 // open returns the output if it is as b describes it. It is open for appending, so that a write leaves
@@ -158,7 +160,10 @@ func (f *file) Cursor() string { return f.bookmark.Cursor }
 
 func (f *file) Write(_ context.Context, records []*client.Record, cursor string, halts ...*client.HaltRecord) error {
 	at := f.bookmark
-	text, err := at.Format.lines(records, at.Cursor == "", at.Columns)
+	if err := f.canTellApart(records); err != nil {
+		return err
+	}
+	text, err := at.Format.lines(records, at.Bytes == 0, at.Columns)
 	if err != nil {
 		return err
 	}
@@ -180,6 +185,20 @@ func (f *file) Write(_ context.Context, records []*client.Record, cursor string,
 		return err
 	}
 	return f.settle(out, at)
+}
+
+// canTellApart refuses a record that would look like a bet, in a CSV file that was begun with no column for its kind.
+func (f *file) canTellApart(records []*client.Record) error {
+	if f.bookmark.Format != CSV || f.bookmark.Columns > columnsBeforeKind {
+		return nil
+	}
+	for _, r := range records {
+		if r.Kind > client.KindChange {
+			return fmt.Errorf("%s has no column for a record's kind, and a %s comes next: keep the file, and carry on in a new one, with --format csv --out NEW.csv --after %s",
+				f.path, word(r.Kind, "RECORD_KIND_"), f.bookmark.Cursor)
+		}
+	}
+	return nil
 }
 
 // settle saves b with no write under way, if the file of that name is still out and ends at b.Bytes.

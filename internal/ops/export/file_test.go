@@ -12,10 +12,10 @@ import (
 // fileWith returns an open export that has the first n records.
 func fileWith(t *testing.T, path string, n int) *file {
 	t.Helper()
-	sink, err := ToFile(path, CSV)
+	sink, err := ToFile(path, CSV, "")
 	must(t, err)
 	exportUpTo(t, n, sink)
-	sink, err = ToFile(path, CSV)
+	sink, err = ToFile(path, CSV, "")
 	must(t, err)
 	return sink.(*file)
 }
@@ -91,7 +91,7 @@ func TestAFileThatAnotherProgramHasTouchedIsLeftAsItIsUntilItIsPutBack(t *testin
 
 			running := f.Write(t.Context(), records[2:3], "3")
 			must(t, f.Close())
-			_, next := ToFile(path, CSV)
+			_, next := ToFile(path, CSV, "")
 			for _, err := range []error{running, next} {
 				if !strings.Contains(fmt.Sprint(err), d.want) {
 					t.Errorf("got %v, want %q", err, d.want)
@@ -137,11 +137,11 @@ func TestAFileThatIsNotAsItWasLeftIsRefused(t *testing.T) {
 		},
 	} {
 		path := filepath.Join(t.TempDir(), "records")
-		sink, err := ToFile(path, CSV)
+		sink, err := ToFile(path, CSV, "")
 		must(t, err)
 		exportUpTo(t, len(records), sink)
 		must(t, spoil(path))
-		_, err = ToFile(path, JSON)
+		_, err = ToFile(path, JSON, "")
 		if text, _ := os.ReadFile(path); !strings.Contains(fmt.Sprint(err), want) || string(text) != asCSV {
 			t.Errorf("got %v, want %q, and the file as it was", err, want)
 		}
@@ -153,12 +153,33 @@ func TestAFileThatAnOlderBuildBeganGainsNoColumns(t *testing.T) {
 	must(t, os.WriteFile(path+".cursor", []byte(`{"format":"csv","bytes":0,"cursor":"3"}`), 0o600))
 	must(t, os.WriteFile(path, []byte("half a row,"), 0o600))
 	for n := 4; n <= 5; n++ {
-		sink, err := ToFile(path, CSV)
+		sink, err := ToFile(path, CSV, "")
 		must(t, err)
 		exportUpTo(t, n, sink)
 	}
 	text, err := os.ReadFile(path)
-	if must(t, err); strings.Count(string(text), ",") != 2*18 {
-		t.Errorf("want two rows of 19 columns, and got %s", text)
+	if must(t, err); strings.Count(string(text), ",") != 3*18 {
+		t.Errorf("want a header and two rows of 19 columns, and got %s", text)
+	}
+}
+
+func TestACSVFileWithNoColumnForKindsStopsAtACancelAndANewOneCarriesOn(t *testing.T) {
+	old, next := filepath.Join(t.TempDir(), "old.csv"), filepath.Join(t.TempDir(), "new.csv")
+	f := fileWith(t, old, 0)
+	defer f.Close()
+	f.bookmark.Columns = columnsBeforeKind
+	must(t, f.Write(t.Context(), records[:6], "6"))
+	if err := f.Write(t.Context(), records[6:7], "7"); !strings.HasSuffix(fmt.Sprint(err), "--after 6") || f.Cursor() != "6" {
+		t.Fatalf("it got %v, and is at %s", err, f.Cursor())
+	}
+	sink, err := ToFile(next, CSV, "6")
+	must(t, err)
+	exportUpTo(t, len(records), sink)
+	lines := strings.SplitAfter(asCSV, "\n")
+	if text, err := os.ReadFile(next); string(text) != lines[0]+strings.Join(lines[7:], "") {
+		t.Errorf("got %v and:\n%s", err, text)
+	}
+	if _, err := ToFile(next, CSV, "6"); err == nil {
+		t.Error("a file that has begun took another cursor")
 	}
 }

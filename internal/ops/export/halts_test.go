@@ -12,14 +12,14 @@ import (
 func TestEachHaltIsExportedOnceAndBesideTheRecords(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "records.csv")
 	halt, resume := &client.HaltRecord{Shard: "north/0", Halt: "h", AfterRecords: 3}, &client.HaltRecord{Shard: "north/0", Halt: "h", Resume: true}
-	sink, err := ToFile(path, CSV)
+	sink, err := ToFile(path, CSV, "")
 	must(t, err)
 	must(t, sink.Write(t.Context(), records, "1", halt))
 	_, err = sink.(*file).addHalts([]*client.HaltRecord{resume}) // It crashes before the bookmark moves.
 	must(t, err)
 	must(t, sink.Close())
 
-	sink, err = ToFile(path, CSV)
+	sink, err = ToFile(path, CSV, "")
 	must(t, err)
 	defer sink.Close()
 	must(t, sink.Write(t.Context(), nil, "2", resume))

@@ -1,4 +1,4 @@
--- What homeward export --postgres creates, the first time that it runs. halts.sql follows it.
+-- What homeward export --postgres creates, the first time that it runs. halts.sql and books.sql follow it.
 
 -- One row: where the tables below have got to. It changes in the same transaction as they do.
 CREATE TABLE feed_cursor (
@@ -28,12 +28,12 @@ CREATE TABLE records (
     -- A change to the market.
     status        text,
     version       bigint,
-    -- Its creation.
+    -- Its rules, after its creation or an amendment.
     selections    bigint,
     min_stake     bigint,
     max_stake     bigint,
     max_liability bigint,
-    -- The version that a change named, as a reopen must.
+    -- The version that a bet or a change named, as a reopen must.
     market_version numeric(20),
     asked_by      text,    -- The name of the token that asked for a change.
     blanket       boolean, -- True for a suspension that was one of many, and otherwise null.
@@ -41,7 +41,7 @@ CREATE TABLE records (
 );
 
 -- The escrow's side of the books: for each market in each transaction, what
--- the feed moved into its escrow, and the position that it reached.
+-- the feed moved into its escrow or out of it, and the position that it reached.
 CREATE TABLE escrow_credits (
     market   text COLLATE "C" NOT NULL,
     position bigint NOT NULL,
@@ -57,31 +57,3 @@ LANGUAGE sql IMMUTABLE PARALLEL SAFE AS $$
         ELSE div(stake::numeric * (price - 100) + 99, 100)
     END
 $$;
-
--- What each account has put into escrow, bet by bet. Ask for one account at a time.
--- An index makes that quick, but halves the speed of the export, so it is left to you:
---   CREATE INDEX CONCURRENTLY ON records (account) WHERE liability > 0;
-CREATE VIEW statement AS
-SELECT account, decided_at, market, position, request_id, selection, side, price, stake,
-       -liability AS amount,
-       -sum(liability) OVER (PARTITION BY account ORDER BY decided_at, market, position) AS balance
-FROM records
-WHERE liability > 0;
-
--- One row for each market. The two sides come from different tables, so the last three
--- columns are zero only if no row has been lost or added, and no amount changed.
-CREATE VIEW trial_balance AS
-SELECT market,
-       coalesce(a.amount, 0) AS accounts,
-       coalesce(e.amount, 0) AS escrow,
-       coalesce(a.amount, 0) + coalesce(e.amount, 0) AS balance,
-       coalesce(e.position, 0) - coalesce(a.records, 0) AS missing_records,
-       coalesce(a.misstated, 0) AS misstated_records
-FROM (
-    SELECT market, -sum(liability) AS amount, count(*) AS records,
-           count(*) FILTER (WHERE liability <> liability_of(outcome, side, price, stake)) AS misstated
-    FROM records GROUP BY market
-) a FULL JOIN (
-    SELECT market, sum(amount) AS amount, max(position) AS position
-    FROM escrow_credits GROUP BY market
-) e USING (market);

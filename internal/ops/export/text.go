@@ -8,6 +8,8 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -80,16 +82,45 @@ type pipe struct {
 	w      io.Writer
 	format Format
 	cursor string
+
+	untold  atomic.Pointer[string] // The newest cursor, until it has been told.
+	closing chan struct{}
+	telling sync.WaitGroup
 }
 
+// tellEvery bounds what is repeated after an export to a pipe is killed.
+const tellEvery = 500 * time.Millisecond
+
 // ToPipe returns a sink that writes to w the records after a cursor. Once ctx has
-// ended, it does not wait long for a reader.
-func ToPipe(ctx context.Context, w io.Writer, format Format, after string) Sink {
-	return &pipe{ctx.Done(), w, format, after}
+// ended, it does not wait long for a reader. Until it is closed, tell is given the cursor of all
+// that has been written, twice a second if that has moved.
+func ToPipe(ctx context.Context, w io.Writer, format Format, after string, tell func(cursor string)) Sink {
+	p := &pipe{stop: ctx.Done(), w: w, format: format, cursor: after, closing: make(chan struct{})}
+	p.telling.Go(func() { p.keepTelling(tell) })
+	return p
+}
+
+// keepTelling has a goroutine of its own, since the next write may be long in coming, or block.
+func (p *pipe) keepTelling(tell func(string)) {
+	for ticks := time.Tick(tellEvery); ; {
+		select {
+		case <-p.closing:
+			return
+		case <-ticks:
+		}
+		if cursor := p.untold.Swap(nil); cursor != nil {
+			tell(*cursor)
+		}
+	}
 }
 
 func (p *pipe) Cursor() string { return p.cursor }
-func (p *pipe) Close() error   { return nil }
+
+func (p *pipe) Close() error {
+	close(p.closing)
+	p.telling.Wait()
+	return nil
+}
 
 // Write leaves the halts out, since a reader takes every line for a record.
 func (p *pipe) Write(_ context.Context, records []*client.Record, cursor string, _ ...*client.HaltRecord) error {
@@ -101,6 +132,7 @@ func (p *pipe) Write(_ context.Context, records []*client.Record, cursor string,
 		return err
 	}
 	p.cursor = cursor
+	p.untold.Store(&cursor)
 	return nil
 }
 

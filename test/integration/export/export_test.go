@@ -95,7 +95,7 @@ func TestTheFirstSchemaGainsTheLaterColumns(t *testing.T) {
 		harness.Run(t, exec.Command(harness.Binary(t), "export", "--dir", c.Dir, "--postgres", db.url))
 	}
 	export()
-	_, err := db.conn.Exec(t.Context(), `ALTER TABLE homeward.records DROP market_version, DROP asked_by, DROP blanket;
+	_, err := db.conn.Exec(t.Context(), dropKinds+`ALTER TABLE homeward.records DROP market_version, DROP asked_by, DROP blanket;
 		DROP TABLE homeward.halts; UPDATE homeward.feed_cursor SET version = 1`)
 	harness.Must(t, err)
 	c.Load(w)()
@@ -145,7 +145,7 @@ func readLedger(t *testing.T, c *harness.Cluster, markets []string) (ledger map[
 	sdk, ledger := c.Client(), map[place]*pb.Record{}
 	for _, market := range markets {
 		for after := uint64(0); ; {
-			page, err := sdk.ReadMarket(t.Context(), client.Read{Market: market, After: after, Limit: 1000})
+			page, err := sdk.ReadMarket(t.Context(), client.Read{Market: market, After: after, Limit: 1000, AllKinds: true})
 			harness.Must(t, err)
 			for _, r := range page.Records {
 				ledger[place{market, r.Position}], after = r, r.Position
@@ -173,6 +173,11 @@ type row struct {
 	Version, MarketVersion           *uint64
 	Stake                            *int64
 	MinStake, MaxStake, MaxLiability *int64
+	Kind, Ref, BetRequestID, Cause   *string
+	NotAfter                         *time.Time
+	Amount, Remaining                *int64
+	WholeMarket                      *bool
+	RemovedSelections, Amendment     *string
 }
 
 func orZero[T any](p *T) (value T) {
@@ -192,9 +197,12 @@ func (r row) record() *pb.Record {
 		Liability: r.Liability, DecidedAt: timestamppb.New(r.DecidedAt),
 		Status: pb.MarketStatus(enum(pb.MarketStatus_value, "MARKET_STATUS_", r.Status)), Version: orZero(r.Version),
 		MarketVersion: orZero(r.MarketVersion), AskedBy: orZero(r.AskedBy), Blanket: orZero(r.Blanket),
+		Kind: pb.RecordKind(enum(pb.RecordKind_value, "RECORD_KIND_", r.Kind)), Ref: orZero(r.Ref), BetRequestId: orZero(r.BetRequestID),
+		Cause:  pb.ReleaseCause(enum(pb.ReleaseCause_value, "RELEASE_CAUSE_", r.Cause)),
+		Amount: orZero(r.Amount), Remaining: orZero(r.Remaining), WholeMarket: orZero(r.WholeMarket),
 	}
-	if m.Kind = pb.RecordKind_RECORD_KIND_BET; r.Account == nil {
-		m.Kind = pb.RecordKind_RECORD_KIND_CHANGE
+	if r.NotAfter != nil {
+		m.NotAfter = timestamppb.New(*r.NotAfter)
 	}
 	if r.Side != nil {
 		m.Bet = &pb.Bet{Selection: *r.Selection, Side: pb.Side(enum(pb.Side_value, "SIDE_", r.Side)), Price: *r.Price, Stake: *r.Stake}
@@ -220,16 +228,17 @@ func (db *database) mustEqual(ledger map[place]*pb.Record) {
 
 const unbalanced = "SELECT count(*) FROM homeward.trial_balance WHERE balance <> 0 OR missing_records <> 0 OR misstated_records <> 0"
 
+const one = " WHERE ctid = (SELECT min(ctid) FROM homeward.records WHERE "
+
 // mustNoticeTampering shows that the trial balance is not zero by construction.
-func (db *database) mustNoticeTampering() {
-	const one = " WHERE ctid = (SELECT min(ctid) FROM homeward.records WHERE "
-	for _, change := range []string{
-		"DELETE FROM homeward.records" + one + "liability > 0)",
-		"DELETE FROM homeward.records" + one + "outcome = 'aborted')",
-		"UPDATE homeward.records SET stake = stake + 1" + one + "liability > 0 AND side = 'back')",
-		"UPDATE homeward.records SET liability = liability + 1" + one + "liability > 0)",
+func (db *database) mustNoticeTampering(more ...string) {
+	for _, change := range append(more,
+		"DELETE FROM homeward.records"+one+"liability > 0)",
+		"DELETE FROM homeward.records"+one+"outcome = 'aborted')",
+		"UPDATE homeward.records SET stake = stake + 1"+one+"liability > 0 AND side = 'back')",
+		"UPDATE homeward.records SET liability = liability + 1"+one+"liability > 0)",
 		"INSERT INTO homeward.escrow_credits SELECT * FROM homeward.escrow_credits WHERE amount > 0 LIMIT 1",
-	} {
+	) {
 		_, err := db.conn.Exec(db.t.Context(), "BEGIN;"+change)
 		harness.Must(db.t, err)
 		if n := db.number(unbalanced); n != 1 {
@@ -266,7 +275,7 @@ func TestAHugeMarketVersionIsStoredAsItWasNamed(t *testing.T) {
 		sink, err := export.ToPostgres(t.Context(), db.url, "homeward")
 		harness.Must(t, err)
 		defer sink.Close()
-		rejected := &client.Record{Market: "north.a", Position: position, Outcome: client.Rejected, DecidedAt: timestamppb.Now(), MarketVersion: math.MaxUint64}
+		rejected := &client.Record{Market: "north.a", Position: position, Kind: client.KindBet, Outcome: client.Rejected, DecidedAt: timestamppb.Now(), MarketVersion: math.MaxUint64}
 		harness.Must(t, sink.Write(t.Context(), []*client.Record{rejected}, fmt.Sprint(position)))
 	}
 	write(1)

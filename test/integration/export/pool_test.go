@@ -57,7 +57,7 @@ func TestThroughAPoolAnExportNeitherLeavesNorNeedsAnythingInItsSession(t *testin
 		t.Helper()
 		position++
 		for schema, sink := range sinks {
-			record := &client.Record{Market: "north." + schema, Position: position, Outcome: client.Aborted, DecidedAt: timestamppb.Now()}
+			record := &client.Record{Market: "north." + schema, Position: position, Kind: client.KindBet, Outcome: client.Aborted, DecidedAt: timestamppb.Now()}
 			harness.Must(t, sink.Write(t.Context(), []*client.Record{record}, fmt.Sprint(position)))
 			if n := db.number("SELECT count(*) FROM "+schema+".records WHERE market = $1", record.Market); n != int64(position) {
 				t.Fatalf("the schema %s has %d of its %d rows", schema, n, position)
