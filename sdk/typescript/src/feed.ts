@@ -1,87 +1,194 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { toBinary } from "@bufbuild/protobuf";
-import { Code, ConnectError, createClient } from "@connectrpc/connect";
+import { durationFromMs, durationMs } from "@bufbuild/protobuf/wkt";
+import { Code, ConnectError } from "@connectrpc/connect";
 import { type Cluster, otherRegion, type Region } from "./cluster.js";
-import { Connection } from "./connection.js";
-import type { Endpoint } from "./endpoint.js";
+import { type Endpoint, Health } from "./endpoint.js";
 import { finalError, HomewardError, pushbackMs } from "./errors.js";
-import { FeedService, type ReadFeedRequest, ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
+import { type ReadFeedRequest, ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
 import type { Router } from "./router.js";
+import { Visit } from "./visit.js";
 
-/** How long a node may send nothing, although it sends twice a second. */
+/** How often a sound node sends to a following reader. */
+const beatMs = 50;
+/** How long any node may send nothing. */
 const silenceMs = 3000;
 /** Between one node's failure and the next node's turn. */
 const pauseMs = 100;
+/** How long a second node has to answer, before a third is tried in its place. */
+const hedgeLastsMs = 1000;
+/** A following reader goes back to its own region after this long. An error is likelier than a silence to come again. */
+const awayMs = { afterSilence: 5000, afterError: 60_000 };
+/** How often a following reader is given a page that has only a cursor. */
+const emptyPageEveryMs = 400;
 /** Just under what a node accepts. A cursor and an end pass it only with over a thousand shards. */
 const maxRequestBytes = 63 << 10;
 
 export interface FeedPlan {
   cluster: Cluster;
   router: Router;
-  first: Region;
+  region?: Region;
   patienceMs: number;
+  hedgeAfterMs: number;
   /** Its reason is what the reader throws. */
   stop: AbortSignal;
 }
 
 /** Goes from node to node, each time after the last cursor that it yielded, and towards the end that it was first given. */
 export async function* readFeed(plan: FeedPlan, start: ReadFeedRequest): AsyncGenerator<ReadFeedResponse> {
-  const request = { ...start };
-  let movedAt = performance.now();
-  for (let turn = 0; ; turn++) {
-    if (toBinary(ReadFeedRequestSchema, request).length > maxRequestBytes) request.end = "";
-    const url = nodeFor(plan, turn);
-    try {
-      for await (const page of readAt(plan, url, { ...request })) {
-        const moved = page.cursor !== request.after;
-        request.after = page.cursor;
-        request.end = page.end || request.end;
-        yield page;
-        if (moved) movedAt = performance.now();
-      }
-      return;
-    } catch (error) {
-      plan.stop.throwIfAborted();
-      const { code, rawMessage } = ConnectError.from(error);
-      const final = code === Code.FailedPrecondition ? new HomewardError("cursor-refused", rawMessage) : finalError(error);
-      if (final !== undefined) throw final;
-      if (!request.follow && performance.now() - movedAt > plan.patienceMs) {
-        throw new HomewardError("unanswered", `no node has got any further for ${plan.patienceMs} ms; ${url}: ${rawMessage}`);
-      }
-      await sleep(pauseMs + pushbackMs(error), undefined, { signal: plan.stop }).catch(() => plan.stop.throwIfAborted());
-    }
-  }
-}
-
-/** Reads on a connection of its own, so that bets never queue behind a page. */
-async function* readAt({ cluster, stop }: FeedPlan, url: string, request: ReadFeedRequest): AsyncGenerator<ReadFeedResponse> {
-  stop.throwIfAborted();
-  const connection = new Connection(cluster, url);
-  const hangUp = new AbortController();
-  const onStop = () => hangUp.abort();
-  const awaitPage = () => setTimeout(() => hangUp.abort(new ConnectError(`silent for ${silenceMs} ms`, Code.Unavailable)), silenceMs);
-  stop.addEventListener("abort", onStop);
-  let silence = awaitPage();
+  const request = { ...start, linger: start.linger ?? durationFromMs(0) };
+  const tour = new Tour(plan, request, plan.hedgeAfterMs + beatMs + 2 * durationMs(request.linger));
+  let yieldedAt = Number.NEGATIVE_INFINITY;
   try {
-    for await (const page of createClient(FeedService, connection.transport).readFeed(request, { signal: hangUp.signal })) {
-      clearTimeout(silence); // The time that the caller takes is not the node's.
+    for (let page = await tour.next(); page !== undefined; page = await tour.next()) {
+      const heartbeat = request.follow && page.records.length + page.halts.length === 0;
+      if (heartbeat && performance.now() - yieldedAt < emptyPageEveryMs) continue;
+      const moved = page.cursor !== request.after;
+      request.after = page.cursor;
+      request.end = page.end || request.end;
+      yieldedAt = performance.now();
       yield page;
-      silence = awaitPage();
+      if (moved) tour.movedAt = performance.now();
     }
-    hangUp.signal.throwIfAborted(); // A stream that we cut short must not pass for one that has ended.
   } finally {
-    clearTimeout(silence);
-    stop.removeEventListener("abort", onStop);
-    connection.drop();
+    tour.close();
   }
 }
 
-/**
- * Alternates between the regions, so that a dead one costs one time-out. After both it tries a
- * witness, which stores no feed but can reach every owner while the regions are cut apart.
- */
-function nodeFor({ router, first }: FeedPlan, turn: number): string {
-  const sites = [router.at(first), router.at(otherRegion(first)), router.at("witness")].filter((nodes) => nodes.length > 0);
-  const nodes = sites[turn % sites.length] as Endpoint[]; // The nodes that the caller gave are never forgotten.
-  return (nodes[Math.floor(turn / sites.length) % nodes.length] as Endpoint).url;
+/** One reader's way from node to node. */
+class Tour {
+  /** When the cursor last moved. */
+  movedAt = performance.now();
+  private readonly home: Region;
+  private current: Visit;
+  private turns = 0;
+  private hedges = 0;
+  /** Twice the longest recent wait for a page. On a thin link, to hedge sooner would only thin it more. */
+  private slackMs = 0;
+  private returnAt = Number.POSITIVE_INFINITY;
+  private wake = () => {};
+
+  constructor(
+    private readonly plan: FeedPlan,
+    private readonly request: ReadFeedRequest,
+    private readonly hedgeAfterMs: number,
+  ) {
+    this.home = plan.region ?? "north";
+    this.current = this.visit(this.nextNode());
+    plan.stop.addEventListener("abort", () => this.close());
+  }
+
+  /** Returns the page that follows the request's cursor, or nothing at the end. */
+  async next(): Promise<ReadFeedResponse | undefined> {
+    const { stop } = this.plan;
+    stop.throwIfAborted();
+    this.goHomeIfDue();
+    for (;;) {
+      try {
+        return await this.awaitPage();
+      } catch (error) {
+        this.current.leave();
+        this.requireWorthAnotherTry(error);
+        this.returnAt = performance.now() + awayMs.afterError;
+        await sleep(pauseMs + pushbackMs(error), undefined, { signal: stop }).catch(() => stop.throwIfAborted());
+        this.current = this.visit(this.nextNode());
+      }
+    }
+  }
+
+  close(): void {
+    this.current.leave();
+    this.wake();
+  }
+
+  /** A following reader that hears nothing for a moment asks the other region too, and stays with whichever sends first. */
+  private async awaitPage(): Promise<ReadFeedResponse | undefined> {
+    const began = performance.now();
+    let hedgeAt = this.request.follow ? Math.max(this.hedgeAfterMs, this.slackMs) : silenceMs;
+    let rival: Visit | undefined;
+    try {
+      for (;;) {
+        this.plan.stop.throwIfAborted();
+        const page = this.current.take();
+        if (page !== undefined) return page;
+        if (this.current.end?.error !== undefined) throw this.current.end.error;
+        if (this.current.end !== undefined) return undefined;
+        const rivals = rival?.take();
+        if (rival !== undefined && rivals !== undefined) {
+          [this.current, rival] = [rival, this.current];
+          this.returnAt = performance.now() + awayMs.afterSilence;
+          return rivals;
+        }
+        const waited = performance.now() - began;
+        if (waited >= silenceMs) throw new ConnectError(`silent for ${silenceMs} ms`, Code.Unavailable);
+        if (waited >= hedgeAt) {
+          rival?.leave();
+          rival = this.visit(this.nodeIn(this.isHome() ? otherRegion(this.home) : this.home, this.hedges++));
+          hedgeAt = waited + hedgeLastsMs;
+        }
+        await this.awaitChange(Math.min(hedgeAt, silenceMs) - waited);
+      }
+    } finally {
+      rival?.leave();
+      this.slackMs = Math.max(2 * (performance.now() - began), (this.slackMs * 7) / 8);
+    }
+  }
+
+  private awaitChange(limitMs: number): Promise<void> {
+    return new Promise((resolve) => {
+      const timer = setTimeout(resolve, limitMs);
+      this.wake = () => {
+        clearTimeout(timer);
+        resolve();
+      };
+    });
+  }
+
+  private requireWorthAnotherTry(error: unknown): void {
+    const { stop, patienceMs } = this.plan;
+    stop.throwIfAborted();
+    const { code, rawMessage, metadata } = ConnectError.from(error);
+    if (code === Code.FailedPrecondition) {
+      throw new HomewardError(metadata.has("homeward-needs") ? "invalid" : "cursor-refused", rawMessage);
+    }
+    const final = finalError(error);
+    if (final !== undefined) throw final;
+    if (!this.request.follow && performance.now() - this.movedAt > patienceMs) {
+      throw new HomewardError("unanswered", `no node has got any further for ${patienceMs} ms; ${this.current.url}: ${rawMessage}`);
+    }
+  }
+
+  private goHomeIfDue(): void {
+    if (!this.request.follow || this.plan.region === undefined) return;
+    if (performance.now() < this.returnAt || this.isHome()) return;
+    const node = this.plan.router.pick(this.home);
+    if (node?.health() !== Health.Ready) return;
+    this.current.leave();
+    this.current = this.visit(node.url);
+  }
+
+  private isHome(): boolean {
+    return this.plan.router.at(this.home).some((node) => node.url === this.current.url);
+  }
+
+  private visit(url: string): Visit {
+    if (toBinary(ReadFeedRequestSchema, this.request).length > maxRequestBytes) this.request.end = "";
+    return new Visit(this.plan.cluster, url, this.request, () => this.wake());
+  }
+
+  /**
+   * Alternates between the regions, so that a dead one costs one time-out. After both it tries a
+   * witness, which stores no feed but can reach every owner while the regions are cut apart.
+   */
+  private nextNode(): string {
+    const sites = ([this.home, otherRegion(this.home), "witness"] as const).filter((site) => this.plan.router.at(site).length > 0);
+    const turn = this.turns++;
+    // The nodes that the caller gave are never forgotten, so there is a site.
+    return this.nodeIn(sites[turn % sites.length] as Region | "witness", Math.floor(turn / sites.length));
+  }
+
+  private nodeIn(site: Region | "witness", round: number): string {
+    const there = this.plan.router.at(site);
+    return there.length > 0 ? (there[round % there.length] as Endpoint).url : this.nextNode();
+  }
 }

@@ -161,7 +161,8 @@ export class Homeward {
       onAbort(this.closing.signal, () => stop.abort(stopped("closed"))),
     ];
     try {
-      const plan = { cluster: this.cluster, router: this.router, first: this.options.region ?? "north", patienceMs, stop: stop.signal };
+      const { region, hedgeAfterMs } = this.options;
+      const plan = { cluster: this.cluster, router: this.router, region, patienceMs, hedgeAfterMs, stop: stop.signal };
       yield* readFeed(plan, snapshot(ReadFeedRequestSchema, request));
     } finally {
       for (const end of unlisten) end();

@@ -125,18 +125,19 @@ type feed struct {
 
 	mu      sync.Mutex
 	records []string
+	gotAt   map[string]time.Time // By record.
 	cursor  string
 	end     string
 }
 
 func (d *driver) openFeed(verb, cursor string) *feed {
-	f := &feed{t: d.t}
+	f := &feed{t: d.t, gotAt: map[string]time.Time{}}
 	d.send(verb+" "+cursor, func(line string) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		switch what, rest, _ := strings.Cut(line, " "); what {
 		case "record":
-			f.records = append(f.records, line)
+			f.records, f.gotAt[line] = append(f.records, line), time.Now()
 		case "cursor":
 			f.cursor = rest
 		default:

@@ -22,6 +22,7 @@ var (
 const (
 	marketsPerHome = 20
 	bystanderP99   = 250 * time.Millisecond
+	longestLag     = 500 * time.Millisecond
 )
 
 // loss is the shape of a run.
@@ -83,6 +84,19 @@ func regionLoss(t *testing.T, s sdk) {
 	again, _ := d.readFeed("", "end")
 	wantEachOnceInOrder(t, "the feed that was read afterwards", again, answers)
 	report(t, bets, lostAt)
+	reportLag(t, bets, follower)
+}
+
+// reportLag says how long after its answer each record came in the feed.
+func reportLag(t *testing.T, bets []*bet, follower *feed) {
+	var lags []time.Duration
+	for _, b := range bets {
+		lags = append(lags, follower.gotAt[b.record].Sub(b.due.Add(b.took)))
+	}
+	t.Logf("the feed came after the answers by: p50 %v, longest %v", percentile(lags, 50), percentile(lags, 100))
+	if *measure && percentile(lags, 100) > longestLag {
+		t.Errorf("want no record in the feed more than %v after its answer", longestLag)
+	}
 }
 
 // betAtRate sends each bet when it is due, whatever became of the others, and returns once all have an answer.

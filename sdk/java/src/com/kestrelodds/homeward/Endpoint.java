@@ -31,6 +31,8 @@ final class Endpoint {
   final URI url;
   /** Empty for an address that the cluster does not list, such as a proxy's or a tunnel's. Readers of the feed look at it too. */
   volatile String site = "";
+  /** Whether it was settled when last asked for its status. Unlike {@link #health}, any thread may look at it. */
+  volatile boolean settled;
   /** Why it is down, or null. */
   String failure;
 
@@ -90,6 +92,7 @@ final class Endpoint {
       } else {
         noteFailure(reply, askedAt);
       }
+      settled = goodStatusesNeeded == 0;
     });
   }
 

@@ -1,22 +1,15 @@
 package com.kestrelodds.homeward;
 
 import com.kestrelodds.homeward.HomewardException.Failure;
-import com.kestrelodds.homeward.v1.FeedServiceGrpc;
 import com.kestrelodds.homeward.v1.ReadFeedRequest;
 import com.kestrelodds.homeward.v1.ReadFeedResponse;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.Context;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.Status;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,10 +21,19 @@ import java.util.stream.Stream;
  * <p>For exactly once across a crash of your own, save each page's cursor in the same transaction as whatever its records cause.
  */
 public final class FeedReader implements AutoCloseable {
-  /** How long a node may send nothing, although it sends twice a second. */
+  /** How often a sound node sends to a following reader. */
+  private static final Duration BEAT = Duration.ofMillis(50);
+  /** How long any node may send nothing. */
   private static final Duration SILENCE = Duration.ofSeconds(3);
   /** Between one node's failure and the next node's turn. */
   private static final Duration PAUSE = Duration.ofMillis(100);
+  /** How long a second node has to answer, before a third is tried in its place. */
+  private static final Duration HEDGE_LASTS = Duration.ofSeconds(1);
+  /** A following reader goes back to its own region after this long. An error is likelier than a silence to come again. */
+  private static final Duration AWAY_AFTER_SILENCE = Duration.ofSeconds(5);
+  private static final Duration AWAY_AFTER_ERROR = Duration.ofMinutes(1);
+  /** How often a following reader is given a page that has only a cursor. */
+  private static final Duration EMPTY_PAGE_EVERY = Duration.ofMillis(400);
   /** Just under what a node accepts. A cursor and an end pass it only with over a thousand shards. */
   private static final int MAX_REQUEST_BYTES = 63 << 10;
 
@@ -40,8 +42,15 @@ public final class FeedReader implements AutoCloseable {
   /** Has the last cursor that was returned, and the end that was first given. */
   private final ReadFeedRequest.Builder request;
   private final CountDownLatch closed = new CountDownLatch(1);
+  private final Semaphore changes = new Semaphore(0);
+  private final long hedgeAfter;
   private volatile Visit visit;
   private int turn;
+  private int hedges;
+  /** Twice the longest recent wait for a page. On a thin link, to hedge sooner would only thin it more. */
+  private long slack;
+  private long returnAt = Long.MAX_VALUE;
+  private long emptyPageAt;
   private boolean ended;
   /** How long the caller has waited since the cursor last moved. */
   private long stuckFor;
@@ -49,23 +58,29 @@ public final class FeedReader implements AutoCloseable {
   FeedReader(Session session, Options options, ReadFeedRequest request) {
     this.session = session;
     this.options = options;
-    this.request = request.toBuilder();
+    this.request = request.toBuilder().setLinger(request.getLinger()); // None is then zero, and not the node's default.
+    hedgeAfter = options.hedgeAfter.plus(BEAT).toNanos() + 2L * request.getLinger().getNanos();
   }
 
   /**
-   * Waits for the next page, which may have no records. With {@code follow} it waits out any outage. Otherwise it
-   * returns nothing once it has given the records that were acknowledged before it began.
+   * Waits for the next page, which may have no records. With {@code follow} it waits out any outage, and a page holds all
+   * that has come since the last. Otherwise it returns nothing once it has given the records that were acknowledged before it began.
    */
   public Optional<ReadFeedResponse> next() throws HomewardException, InterruptedException {
     long stuckSince = session.loop.now() - stuckFor;
     while (!ended) {
       requireOpen();
       if (visit == null) {
-        visit = new Visit(nodeFor(turn++));
+        visit = open(nodeFor(turn++));
       }
+      goHomeIfDue();
+      Reply<ReadFeedResponse> reply = await();
+      requireOpen();
       Visit current = visit;
-      Reply<ReadFeedResponse> reply = current.await();
       if (reply.message != null) {
+        if (isHeartbeat(reply.message) && session.loop.now() < emptyPageAt) {
+          continue;
+        }
         stuckFor = reply.message.getCursor().equals(request.getAfter()) ? session.loop.now() - stuckSince : 0;
         return Optional.of(take(reply.message));
       }
@@ -74,6 +89,7 @@ public final class FeedReader implements AutoCloseable {
       ended = reply.status.isOk();
       if (!ended) {
         requireWorthAnotherTry(current.url, reply, session.loop.now() - stuckSince);
+        returnAt = session.loop.now() + AWAY_AFTER_ERROR.toNanos();
         closed.await(PAUSE.plus(reply.pushback).toNanos(), TimeUnit.NANOSECONDS);
       }
     }
@@ -87,7 +103,63 @@ public final class FeedReader implements AutoCloseable {
     session.forget(this);
   }
 
+  /** A following reader that hears nothing for a moment asks the other region too, and stays with whichever sends first. */
+  private Reply<ReadFeedResponse> await() throws InterruptedException {
+    long began = session.loop.now();
+    long hedgeAt = request.getFollow() ? Math.max(hedgeAfter, slack) : Long.MAX_VALUE;
+    Optional<Visit> rival = Optional.empty();
+    try {
+      while (true) {
+        changes.drainPermits();
+        Reply<ReadFeedResponse> reply = visit.take();
+        if (reply != null) {
+          return reply;
+        }
+        reply = rival.map(Visit::take).orElse(null);
+        if (reply != null && reply.message != null) {
+          Visit silent = visit;
+          visit = rival.get();
+          rival = Optional.of(silent);
+          returnAt = session.loop.now() + AWAY_AFTER_SILENCE.toNanos();
+          return reply;
+        }
+        long waited = session.loop.now() - began;
+        if (waited >= SILENCE.toNanos()) {
+          return new Reply<>(null, Status.UNAVAILABLE.withDescription("silent for " + SILENCE.toMillis() + " ms"), Duration.ZERO);
+        }
+        if (waited >= hedgeAt) {
+          rival.ifPresent(Visit::leave);
+          rival = Optional.of(open(hedgeNode()));
+          hedgeAt = waited + HEDGE_LASTS.toNanos();
+        }
+        changes.tryAcquire(Math.min(hedgeAt, SILENCE.toNanos()) - waited, TimeUnit.NANOSECONDS);
+      }
+    } finally {
+      rival.ifPresent(Visit::leave);
+      slack = Math.max(2 * (session.loop.now() - began), slack * 7 / 8);
+    }
+  }
+
+  private void goHomeIfDue() {
+    boolean hasHome = request.getFollow() && options.region != null;
+    if (hasHome && session.loop.now() >= returnAt && !isHome()) {
+      session.router.at(options.region.site()).stream().filter(node -> node.settled).findFirst().ifPresent(node -> {
+        visit.leave();
+        visit = open(node.url);
+      });
+    }
+  }
+
+  private boolean isHome() {
+    return session.router.at(options.firstFor("").site()).stream().anyMatch(node -> node.url.equals(visit.url));
+  }
+
+  private boolean isHeartbeat(ReadFeedResponse page) {
+    return request.getFollow() && page.getRecordsCount() + page.getHaltsCount() == 0;
+  }
+
   private ReadFeedResponse take(ReadFeedResponse page) {
+    emptyPageAt = session.loop.now() + EMPTY_PAGE_EVERY.toNanos();
     request.setAfter(page.getCursor());
     if (!page.getEnd().isEmpty()) {
       request.setEnd(page.getEnd());
@@ -129,54 +201,16 @@ public final class FeedReader implements AutoCloseable {
     return nodes.get(number / sites.size() % nodes.size()).url;
   }
 
-  /** One stream at one node. It has a connection of its own, so that bets never queue behind a page. */
-  private final class Visit extends ClientCall.Listener<ReadFeedResponse> {
-    final URI url;
-    private final ManagedChannel channel;
-    private final ClientCall<ReadFeedRequest, ReadFeedResponse> call;
-    /** Holds at most one page, which is all that was asked for, and the end of the stream. */
-    private final BlockingQueue<Reply<ReadFeedResponse>> replies = new LinkedBlockingQueue<>();
+  private URI hedgeNode() {
+    Region home = options.firstFor("");
+    List<Endpoint> nodes = session.router.at((isHome() ? home.other() : home).site());
+    return nodes.isEmpty() ? nodeFor(turn++) : nodes.get(hedges++ % nodes.size()).url;
+  }
 
-    Visit(URI url) {
-      this.url = url;
-      if (request.build().getSerializedSize() > MAX_REQUEST_BYTES) {
-        request.clearEnd();
-      }
-      channel = session.dialer.dial(url);
-      // In the caller's context, the end of whatever gRPC call it is serving would fail every visit.
-      Context callers = Context.ROOT.attach();
-      try {
-        call = channel.newCall(FeedServiceGrpc.getReadFeedMethod(), CallOptions.DEFAULT);
-        call.start(this, new Metadata());
-        call.request(1);
-        call.sendMessage(request.build());
-        call.halfClose();
-      } finally {
-        Context.ROOT.detach(callers);
-      }
+  private Visit open(URI url) {
+    if (request.build().getSerializedSize() > MAX_REQUEST_BYTES) {
+      request.clearEnd();
     }
-
-    Reply<ReadFeedResponse> await() throws InterruptedException {
-      Reply<ReadFeedResponse> reply = replies.poll(SILENCE.toNanos(), TimeUnit.NANOSECONDS);
-      if (reply == null) {
-        return new Reply<>(null, Status.UNAVAILABLE.withDescription("silent for " + SILENCE.toMillis() + " ms"), new Metadata());
-      }
-      call.request(1);
-      return reply;
-    }
-
-    void leave() {
-      channel.shutdownNow();
-    }
-
-    @Override
-    public void onMessage(ReadFeedResponse page) {
-      replies.add(new Reply<>(page, Status.OK, new Metadata()));
-    }
-
-    @Override
-    public void onClose(Status status, Metadata trailers) {
-      replies.add(new Reply<>(null, status, trailers));
-    }
+    return new Visit(session.dialer, url, request.build(), changes::release);
   }
 }
