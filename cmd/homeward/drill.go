@@ -21,6 +21,7 @@ type drillFlags struct {
 	trace, faults, protocol string
 	report, outcomes        string
 	profiles                string
+	readers                 uint32
 	strict                  bool
 }
 
@@ -66,6 +67,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.report, "report", "", "also write the figures to this `file`, as JSON")
 	flags.StringVar(&f.outcomes, "outcomes", "", "write how each row of the load ended to this `file`, a line for each")
 	flags.StringVar(&f.profiles, "profiles", "", "write CPU profiles of each node and of the load, up to the first fault, to this `folder`")
+	flags.Uint32Var(&f.readers, "readers", 0, "follow the feed in each region, split among this many readers, and time it")
 	// --strict gains a verdict on the tail, and not only on answers and the 10 s. It changes nothing in the run, so no gain was
 	// measured. It is off because on a small or busy machine it would time the machine. Turn it on on a quiet one, as before a
 	// release (journal/checks-that-can-fail.md).
@@ -103,6 +105,9 @@ func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
 	if err := protocol.Validate(); err != nil {
 		return err
 	}
+	if f.readers > drill.MaxReaders {
+		return fmt.Errorf("--readers is %d: use at most %d", f.readers, drill.MaxReaders)
+	}
 	scenario, err := f.scenario(cmd, args)
 	if err != nil {
 		return err
@@ -113,6 +118,7 @@ func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
 		Scenario: scenario,
 		Protocol: protocol,
 		Cores:    f.cores,
+		Readers:  f.readers,
 		Strict:   f.strict,
 		Outcomes: f.outcomes,
 		Profiles: f.profiles,

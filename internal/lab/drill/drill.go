@@ -29,6 +29,7 @@ type Options struct {
 	Scenario Scenario
 	Protocol load.Protocol
 	Cores    int       // If set, the nodes share this many until the load is over.
+	Readers  uint32    // In each region, so many follow a part of the feed each.
 	Strict   bool      // Missing a limit of under 10 s fails the drill too.
 	Outcomes string    // If set, this file gets a line for each row of the load.
 	Profiles string    // If set, this folder gets a CPU profile of each node and of the load.

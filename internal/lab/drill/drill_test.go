@@ -41,7 +41,7 @@ func TestADrillOnRealProcesses(t *testing.T) {
 	cluster.Binary, cluster.Dir, cluster.Port = harness.Binary(t), filepath.Join(dir, "cluster"), 0
 	cluster.Nodes, cluster.Copies, cluster.Shards = 1, 1, 2
 	outcomes := filepath.Join(dir, "outcomes.txt")
-	report, err := Run(t.Context(), Options{Rig: cluster, Scenario: scenario, Protocol: load.Stream, Outcomes: outcomes, Out: t.Output()})
+	report, err := Run(t.Context(), Options{Rig: cluster, Scenario: scenario, Protocol: load.Stream, Outcomes: outcomes, Readers: 2, Out: t.Output()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,6 +54,9 @@ func TestADrillOnRealProcesses(t *testing.T) {
 	}
 	if report.LongestWait < 0.1 {
 		t.Errorf("the longest wait with a safe majority was %g s, though bets had to wait for a lease to run out", report.LongestWait)
+	}
+	if timed := report.Feed.ThroughFaults; timed == nil || timed.Count < 2*keys {
+		t.Errorf("the readers of two regions were timed on %+v", timed)
 	}
 	text, _ := os.ReadFile(outcomes)
 	lines := strings.Fields(string(text))

@@ -14,6 +14,9 @@ func (r *Report) Print(out io.Writer) {
 	if r.Day != nil {
 		r.Day.print(out)
 	}
+	if r.Feed != nil {
+		r.Feed.print(out)
+	}
 	r.printFaults(out)
 	fmt.Fprintln(out)
 	row := func(name, format string, args ...any) {
@@ -75,12 +78,22 @@ func (l *Latency) print(out io.Writer, name string) {
 	fmt.Fprintf(out, "  %-36s %10d %8.1f %8.1f %8.1f %8.1f\n", name, l.Count, l.P50, l.P99, l.P999, l.Max)
 }
 
+type latencyRow struct {
+	name string
+	*Latency
+}
+
+func printLatencies(out io.Writer, title string, rows []latencyRow) {
+	printLatencyHeading(out, title)
+	for _, row := range rows {
+		if row.Latency != nil {
+			row.print(out, row.name)
+		}
+	}
+}
+
 func (r *Report) printLatency(out io.Writer) {
-	printLatencyHeading(out, "Latency in ms")
-	for _, class := range []struct {
-		name string
-		*Latency
-	}{
+	printLatencies(out, "Latency in ms", []latencyRow{
 		{"all bets", r.All},
 		{"steady bets", r.Steady},
 		{"  on the hot market", r.SteadyHot},
@@ -91,11 +104,7 @@ func (r *Report) printLatency(out io.Writer) {
 		{"releases", r.Releases},
 		{"reads", r.Reads},
 		{"the load's own lateness, included", r.Lateness},
-	} {
-		if l := class.Latency; l != nil {
-			l.print(out, class.name)
-		}
-	}
+	})
 	if r.Worst10sP999 != nil {
 		fmt.Fprintf(out, "In the worst 10 s of steady bets that met no fault, p99.9 was %.1f ms.\n", *r.Worst10sP999)
 	}

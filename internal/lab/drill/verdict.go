@@ -49,6 +49,11 @@ func (r *Report) misses() (misses []miss) {
 			misses = append(misses, miss{text, r.Strict})
 		}
 	}
+	if r.Feed != nil {
+		for _, text := range r.Feed.misses() {
+			misses = append(misses, miss{text, r.Strict})
+		}
+	}
 	return misses
 }
 
