@@ -11,8 +11,7 @@ ALTER TABLE records
     ADD COLUMN amount bigint,    -- It moved only if the outcome is accepted.
     ADD COLUMN remaining bigint, -- Of the bet's liability, after a release.
     ADD COLUMN whole_market boolean,
-    -- An amendment: the selections that are removed after it, as in 2;5, and what it asked for.
-    ADD COLUMN removed_selections text,
+    -- What an amendment asked for, as in removed_selections=2;5&max_stake=0.
     ADD COLUMN amendment text;
 ALTER TABLE records ALTER kind DROP DEFAULT;
 UPDATE records SET kind = 'change' WHERE account IS NULL;

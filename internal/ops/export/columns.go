@@ -18,7 +18,7 @@ var columns = []string{
 	"status", "version",
 	"selections", "min_stake", "max_stake", "max_liability",
 	"market_version", "asked_by", "blanket",
-	"kind", "ref", "not_after", "bet_request_id", "cause", "amount", "remaining", "whole_market", "removed_selections", "amendment",
+	"kind", "ref", "not_after", "bet_request_id", "cause", "amount", "remaining", "whole_market", "amendment",
 }
 
 // firstColumns is how many columns the CSV of the earliest builds had, and columnsBeforeKind how many the last without kind had.
@@ -47,7 +47,7 @@ func appendRow(row []any, r *client.Record) []any {
 	return append(row, unlessZero(namedVersion(r.MarketVersion)), unlessZero(r.AskedBy), unlessZero(r.Blanket),
 		word(r.Kind, "RECORD_KIND_"), unlessZero(r.Ref), onlyIf(r.NotAfter != nil, r.NotAfter.AsTime()),
 		unlessZero(r.BetRequestId), word(r.Cause, "RELEASE_CAUSE_"), unlessZero(r.Amount), onlyIf(r.Cause != 0, r.Remaining), unlessZero(r.WholeMarket),
-		unlessZero(list(r.Rules.GetRemovedSelections())), onlyIf(r.Amendment != nil, terms(r.Amendment)))
+		onlyIf(r.Amendment != nil, terms(r.Amendment)))
 }
 
 // list has no comma, so that CSV need quote nothing.

@@ -28,7 +28,7 @@ CREATE TABLE records (
     -- A change to the market.
     status        text,
     version       bigint,
-    -- Its rules, after its creation or an amendment.
+    -- Its creation.
     selections    bigint,
     min_stake     bigint,
     max_stake     bigint,

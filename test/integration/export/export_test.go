@@ -177,7 +177,7 @@ type row struct {
 	NotAfter                         *time.Time
 	Amount, Remaining                *int64
 	WholeMarket                      *bool
-	RemovedSelections, Amendment     *string
+	Amendment                        *string
 }
 
 func orZero[T any](p *T) (value T) {

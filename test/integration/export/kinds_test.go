@@ -13,7 +13,7 @@ import (
 // dropKinds takes the tables back to version 4.
 const dropKinds = `DROP VIEW homeward.statement, homeward.trial_balance;
 	ALTER TABLE homeward.records DROP kind, DROP ref, DROP not_after, DROP bet_request_id, DROP cause,
-		DROP amount, DROP remaining, DROP whole_market, DROP removed_selections, DROP amendment;
+		DROP amount, DROP remaining, DROP whole_market, DROP amendment;
 	UPDATE homeward.feed_cursor SET version = 4;`
 
 func TestAnExportFromBeforeKindsGoesOnWithThemAllAndBalances(t *testing.T) {
@@ -49,9 +49,9 @@ func TestAnExportFromBeforeKindsGoesOnWithThemAllAndBalances(t *testing.T) {
 	export()
 	for query, want := range map[string]int64{
 		unbalanced: 0,
-		"SELECT escrow FROM homeward.trial_balance":                                                                   escrow,
-		"SELECT balance FROM homeward.statement WHERE account = 'ana' ORDER BY position DESC LIMIT 1":                 -100 + 30 + 10 + 115,
-		"SELECT count(*) FROM homeward.records WHERE removed_selections = '2' AND amendment = 'removed_selections=2'": 1,
+		"SELECT escrow FROM homeward.trial_balance":                                                   escrow,
+		"SELECT balance FROM homeward.statement WHERE account = 'ana' ORDER BY position DESC LIMIT 1": -100 + 30 + 10 + 115,
+		"SELECT count(*) FROM homeward.records WHERE amendment = 'removed_selections=2'":              1,
 	} {
 		if got := db.number(query); got != want {
 			t.Errorf("%s gives %d, want %d", query, got, want)
