@@ -39,7 +39,7 @@ north.a,2,1,ana,r1,accepted,,15,2030-06-01T12:00:00.000250Z,2,lay,250,10,,,,,,,,
 north.a,3,2,bo,r2,rejected,too_late,0,2030-06-01T12:00:00.000250Z,1,back,101,7,,,,,,,,,,bet,acca:1,2030-06-01T12:00:00.000250Z,,,,,,
 north.a,4,2,bo,r3,aborted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,bet,,,,,,,,
 north.a,5,2,,s,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,2,,,,,1,desk,true,change,,,,,,,,
-north.a,6,2,,n,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,3,3,0,0,0,2,,,change,,,,,,,,removed_selections=1;3&max_stake=0
+north.a,6,2,,n,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,3,,,,,2,,,change,,,,,,,,removed_selections=1;3&max_stake=0
 north.a,7,2,ana,c,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,cancel,,,r1,,,,,
 north.a,8,2,ana,c,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,release,,,r1,void,15,0,true,
 north.a,9,2,bo,p,rejected,insufficient_escrow,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,payout,,,,,4,,,

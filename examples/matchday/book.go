@@ -1,0 +1,179 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+const commissionPercent = 2
+
+// book matches one market. It sees nothing but that market's records, not even a clock. So
+// any two books make the same matches, and ask for the same releases and payouts under the same keys.
+type book struct {
+	market string
+	delay  time.Duration        // For which a bet in play waits.
+	move   func(client.Request) // Asks for a release or a payout.
+
+	orders  map[bettor]*order
+	delayed []*order // Oldest first.
+	resting map[offer][]*order
+	matches []match
+	settled bool
+}
+
+type bettor struct{ account, requestID string }
+
+type offer struct {
+	selection, price uint32
+	backs            bool
+}
+
+type order struct {
+	bettor
+	offer
+	position  uint64
+	due       time.Time // When its delay ends.
+	unmatched int64     // Of its stake.
+	// Of its liability: what no match has taken, and what they have.
+	free, atRisk int64
+}
+
+type match struct {
+	back, lay *order
+	stake     int64
+}
+
+// winnings are the backer's, and so what the layer risks.
+func (m match) winnings() int64 { return m.stake * int64(m.back.price-100) / 100 }
+
+func newBook(market string, delay time.Duration, move func(client.Request)) *book {
+	return &book{market: market, delay: delay, move: move, orders: map[bettor]*order{}, resting: map[offer][]*order{}}
+}
+
+// apply takes the market's next record.
+func (b *book) apply(r *client.Record) {
+	now := r.DecidedAt.AsTime()
+	b.endDelays(now)
+	if r.Outcome != client.Accepted {
+		return
+	}
+	switch r.Kind {
+	case client.KindBet:
+		if r.Ref != "" {
+			return // A leg of an accumulator is the house's to take.
+		}
+		o := &order{
+			bettor: bettor{r.Account, r.RequestId}, offer: offer{r.Bet.Selection, r.Bet.Price, r.Bet.Side == client.Back},
+			position: r.Position, due: now.Add(b.delay), unmatched: r.Bet.Stake, free: r.Liability,
+		}
+		b.orders[o.bettor], b.delayed = o, append(b.delayed, o)
+		b.endDelays(now)
+	case client.KindCancel:
+		if o := b.orders[bettor{r.Account, r.BetRequestId}]; o != nil {
+			b.finish(o, client.Cancelled)
+		}
+	case client.KindChange:
+		b.change(r)
+	}
+}
+
+func (b *book) change(r *client.Record) {
+	switch {
+	case r.Amendment != nil:
+		for _, nonRunner := range r.Amendment.RemovedSelections {
+			b.void(nonRunner)
+		}
+	case r.Status == client.Suspended: // A goal. Whoever is still waiting may have seen it.
+		for _, o := range b.delayed {
+			b.finish(o, client.Void)
+		}
+	case r.Status == client.Closed:
+		var winner uint32
+		if _, err := fmt.Sscanf(r.RequestId, closeID, &winner); err == nil {
+			b.settle(winner)
+		}
+	}
+}
+
+// endDelays matches each order that is due against the oldest on the other side, at the same price.
+func (b *book) endDelays(now time.Time) {
+	for ; len(b.delayed) > 0 && !b.delayed[0].due.After(now); b.delayed = b.delayed[1:] {
+		o := b.delayed[0]
+		other := offer{o.selection, o.price, !o.backs}
+		for o.unmatched > 0 && len(b.resting[other]) > 0 {
+			if oldest := b.resting[other][0]; oldest.unmatched == 0 {
+				b.resting[other] = b.resting[other][1:]
+			} else if o.backs {
+				b.match(o, oldest)
+			} else {
+				b.match(oldest, o)
+			}
+		}
+		if o.unmatched > 0 {
+			b.resting[o.offer] = append(b.resting[o.offer], o)
+		}
+	}
+}
+
+func (b *book) match(back, lay *order) {
+	m := match{back, lay, min(back.unmatched, lay.unmatched)}
+	back.take(m.stake, m.stake)
+	lay.take(m.stake, m.winnings())
+	b.matches = append(b.matches, m)
+}
+
+func (o *order) take(stake, risk int64) {
+	o.unmatched -= stake
+	o.free -= risk
+	o.atRisk += risk
+}
+
+// finish gives back whatever of an order has not been matched.
+func (b *book) finish(o *order, cause client.ReleaseCause) {
+	b.release(o, "unmatched", o.free, cause)
+	o.unmatched, o.free = 0, 0
+}
+
+// void undoes every bet on a selection, matched or not.
+func (b *book) void(selection uint32) {
+	for _, o := range b.orders {
+		if o.selection == selection {
+			b.finish(o, client.Void)
+			b.release(o, "matched", o.atRisk, client.Void)
+		}
+	}
+	b.matches = slices.DeleteFunc(b.matches, func(m match) bool { return m.back.selection == selection })
+}
+
+func (b *book) release(o *order, part string, amount int64, cause client.ReleaseCause) {
+	if amount > 0 {
+		id := fmt.Sprint(part, ".", o.position)
+		b.move(client.Release{Market: b.market, Account: o.account, RequestID: id, BetRequestID: o.requestID, Cause: cause, Amount: amount})
+	}
+}
+
+// settle gives each match's two stakes to its winner, less commission.
+func (b *book) settle(winner uint32) {
+	for _, o := range b.orders {
+		b.finish(o, client.Lapsed)
+	}
+	owed := map[string]int64{}
+	for _, m := range b.matches {
+		account, risked, won := m.lay.account, m.winnings(), m.stake
+		if m.back.selection == winner {
+			account, risked, won = m.back.account, m.stake, m.winnings()
+		}
+		commission := won * commissionPercent / 100
+		owed[account] += risked + won - commission
+		owed["house"] += commission
+	}
+	for account, amount := range owed {
+		if amount > 0 {
+			b.move(client.Payout{Market: b.market, Account: account, RequestID: "settlement", Amount: amount})
+		}
+	}
+	b.settled = true
+}

@@ -1,0 +1,35 @@
+package examples
+
+import (
+	"bufio"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+func TestTheMatchersAgreeAndTheEscrowEndsAtZeroThoughTheirMarketsRegionDies(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "matchday")
+	harness.Run(t, exec.Command("go", "build", "-C", harness.Path(), "-o", program, "./examples/matchday"))
+	c := harness.Start(t, rig.Options{})
+	c.AwaitEveryCopy()
+	day := exec.CommandContext(t.Context(), program, "-rate", "300", "-for", "6s", c.File())
+	day.Stderr = t.Output()
+	output, err := day.StdoutPipe()
+	harness.Must(t, err)
+	harness.Must(t, day.Start())
+	var last string
+	for lines := bufio.NewScanner(output); lines.Scan(); t.Log(last) {
+		if last = lines.Text(); strings.Contains(last, "A goal") {
+			c.Fault("kill", "north")
+		}
+	}
+	harness.Must(t, day.Wait())
+	if want := `^Of 1800 orders and 600 cancels, both matchers made the same [1-9]\d* matches. Every escrow is 0.$`; !regexp.MustCompile(want).MatchString(last) {
+		t.Errorf("it ended with %q", last)
+	}
+}
