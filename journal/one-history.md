@@ -93,7 +93,9 @@ Every median is higher, by 6 to 21 ms, and three are outside the old range. We h
 - **`status` took a generation for a ledger.** An empty node that had begun a salvage, while the only full one had not, made `status` advise giving that one up, and every bet with it. A node now counts only if it holds entries.
 - **A second salvage brought back a tail that the first had cut off.** Seed 2027011437341 lost the kept log before Raft had replaced a deposed owner's tail, which was then the best log left. The operator had been handed
   those records as lost. A plan now names the first entry of each such tail, and no replica offers it again. Truncating it at boot would be simpler, but the log can only replace entries, and has none to put there.
-- Not mended: with both regions empty, `status` advises a restore, and does not say that `salvage` would first export the witness's tail.
+- **An empty node took itself for an upgraded one.** Told that its disk was old, it saved its replicas' states, and crashed before it had a plan. Any state without a plan passed for an earlier release's, so its peers
+  refused it for good (seed 1799420458169, before later changes dealt it anew). Only a state in the old format now counts.
+- **`status --json` gave scripts the step for when silent nodes are lost,** where the printed advice was first to bring them back. A script that obeyed it lost 61 of 122 bets. That step is now `if_lost`.
 - We first let a run of the index stand whenever the log before its rotten end was chained. An existing test showed that this keeps a run of another ledger whose election lies inside the hole. Such a run is dropped, and so replayed. That stops a shard whose first record after an election has rotted in every copy, which landmarks had prevented.
   We tried keeping 48 bits of the epoch's grant in each run instead (`0d2300c8`), and took it out: two forks had the same grant, and a tester had one key accepted twice. It took every site rolled back, an index of the other fork, and rot in its last entry.
   The cause was that two forks could share the first entries of an epoch. An epoch's first entry now names its owner's boot, which is random, so forks part there. Each run keeps 48 bits of that entry.

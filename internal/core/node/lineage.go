@@ -51,7 +51,7 @@ func loadLineage(cfg *Config, disk Disk, out *Effects) (l lineage, err error) {
 	l.foreign, l.offers, l.offeredAt = map[topology.NodeID]heardGeneration{}, map[topology.Generation]offer{}, map[topology.NodeID]lease.Instant{}
 	used := func(id topology.ShardID) bool {
 		stored := disk.Stored(id)
-		return stored.State != nil || stored.Last > 0
+		return stored.Unchained() || stored.Last > 0 // A node may save states while it waits to hear of its generation.
 	}
 	if state := disk.Stored(generation.Slot).State; state != nil {
 		l.Saved, err = generation.DecodeSaved(state)

@@ -175,3 +175,11 @@ func TestADiskWithAnyLogAndNoPlanIsFromBeforeThereWereGenerations(t *testing.T) 
 		}
 	}
 }
+
+// An empty node saves its replicas' states if a peer says that its disk is old, and may crash before it has a plan.
+func TestStatesOfThisReleaseMakeNoDiskAnUpgradedOne(t *testing.T) {
+	stored := shard.Stored{State: shard.Restored(0, shard.Root).State}
+	if l, err := loadLineage(&Config{Cluster: "c", ShardsPerRegion: 1}, usedDisk{stored: stored}, new(Effects)); err != nil || !l.empty() {
+		t.Errorf("it has the plan %+v, %v", l.Current, err)
+	}
+}

@@ -79,6 +79,9 @@ func (s Stored) Committed() uint64 {
 	return st.committed.Index
 }
 
+// Unchained reports whether the state was saved by a release before protocol 12.
+func (s Stored) Unchained() bool { return len(s.State) > 0 && s.State[0] == unchainedState }
+
 // state gathers what must be saved.
 func (p *parts) state() state {
 	return state{
