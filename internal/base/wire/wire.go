@@ -43,6 +43,11 @@ func NewReader(b []byte) Reader { return Reader{rest: b} }
 
 // Uint reads a varint.
 func (r *Reader) Uint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 { // Most are lengths and small numbers.
+		v := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {
 		r.Fail()

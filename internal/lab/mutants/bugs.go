@@ -18,6 +18,7 @@ func loss(name string) tests {
 // caughtBy lists the bugs that seeds would not find soon, or whose harm the referee cannot
 // tell from a fault's.
 var caughtBy = map[string]tests{
+	"Overlook a release that came during a long search":    {"core/ledger", "TestASearchDoesNotMiss"},
 	"Relay a call again for ever":                          {"core/node", "TestARelayedCallIsAnsweredInTime"},
 	"Release an earlier epoch's entry from the near side":  {"core/shard", "TestTheNearSide"},
 	"Release from the near side while the members change":  {"core/shard", "TestTheNearSide"},
@@ -254,7 +255,12 @@ var bugs = []bug{
 		"if r := d.newest(&t, l.hashTally(&t)); false {",
 	},
 	{
-		"Overlook a release that is only on the disk", "core/ledger/tally.go",
+		"Overlook a release that is only on the disk", "core/ledger/search.go",
+		"s.findTally(s.remainder, missing)",
+		"nil",
+	},
+	{
+		"Overlook a release that came during a long search", "core/ledger/tally.go",
 		"err == nil && (r.stated || sawEveryLink)",
 		"err == nil && (r.stated || sawEveryLink || !t.isTotal())",
 	},

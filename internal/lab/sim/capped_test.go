@@ -23,7 +23,7 @@ func TestAnOwnerThatIsSlowToSearchItsIndexIsNoWorseThanADeadOne(t *testing.T) {
 			}
 			shape := Layout{2, 1}.shape()
 			shape.indexTuning.CheckpointWork = 64
-			shape.indexTuning.TotalsBytes = 1200 // Far fewer than there are accounts.
+			shape.indexTuning.TotalsBytes = 200 // Far fewer than there are accounts.
 			c := newCluster(shape, newDice(1), nil)
 			trial := &trial{cluster: c, load: newSteadyLoad(c)}
 			market := c.referees[0].marketNamed("hot")

@@ -198,7 +198,7 @@ func TestNoShardMovesIfEveryDisksSearchesCrawl(t *testing.T) {
 func newTrialWithCappedMarket() (_ *trial, market string) {
 	shape := Layout{2, 1}.shape()
 	shape.indexTuning.CheckpointWork = 64
-	shape.indexTuning.TotalsBytes = 1200
+	shape.indexTuning.TotalsBytes = 200
 	c := newCluster(shape, newDice(1), nil)
 	trial := &trial{cluster: c, load: newSteadyLoad(c)}
 	market = c.referees[0].marketNamed("hot")

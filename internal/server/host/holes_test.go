@@ -188,7 +188,7 @@ func TestARepairWaitsForANodeThatIsCatchingUp(t *testing.T) {
 
 // North's disk is not full, but has no room for a second copy of the run. The restart that would mend it waits for the dead node.
 func TestAnOwnerThatCannotMendItsIndexHandsOver(t *testing.T) {
-	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 16, TotalsBytes: 1200})
+	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 16, TotalsBytes: 200})
 	north := c.nodes[0]
 	creation := creationOf("north.derby")
 	creation.Rules.MaxLiability = 1e15
