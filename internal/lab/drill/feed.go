@@ -38,75 +38,57 @@ type follower struct {
 	err     error
 }
 
+// followersEpoch is what arrivals are timed from, since followers begin before the history does.
+var followersEpoch = time.Now()
+
 // arrivals has the time at which each of a market's records came, from some position on.
 type arrivals struct {
 	first uint64
 	at    []time.Duration
 }
 
-// follow starts Options.Readers followers in each region. Once the cluster is whole again, finish reports on them.
+// follow starts Options.Readers followers in each region, and waits until each has had its
+// first page. Once the cluster is whole again, finish reports on them.
 func (r *run) follow(ctx context.Context) (finish func(), err error) {
 	following, stop := context.WithCancel(ctx)
 	var followers []*follower
-	var running sync.WaitGroup
-	finish = func() {
+	var begun, running sync.WaitGroup
+	for _, region := range []string{"north", "south"} {
+		sdk, err := client.New(r.rig.WithSpares(), client.Options{Region: region})
+		if err != nil {
+			stop()
+			return nil, err
+		}
+		for part := range r.Readers {
+			f := &follower{region: history.SiteOf(region), client: sdk, markets: map[string]*arrivals{}}
+			f.feed = client.Feed{FromNow: true, AllKinds: true, Part: part, Parts: r.Readers, Follow: true, Interrupted: func(error) { f.moves++ }}
+			followers = append(followers, f)
+			begun.Add(1)
+			running.Go(func() { f.read(following, sync.OnceFunc(begun.Done)) })
+		}
+	}
+	begun.Wait()
+	return func() {
 		stop()
 		running.Wait()
 		for _, f := range followers {
-			f.read(ctx, r.history.Now) // Whatever they had yet to get.
-			f.client.Close()
+			defer f.client.Close()
+			f.feed.Follow = false
+			f.read(ctx, func() {}) // Whatever it had yet to get.
 		}
 		r.judgeFollowers(followers)
-	}
-	for _, region := range []string{"north", "south"} {
-		for part := range r.Readers {
-			f := &follower{region: history.SiteOf(region), markets: map[string]*arrivals{}}
-			f.feed = client.Feed{After: r.feedStarts[part], AllKinds: true, Part: part, Parts: r.Readers, Follow: true, Interrupted: func(error) { f.moves++ }}
-			if f.client, err = client.New(r.rig.WithSpares(), client.Options{Region: region}); err != nil {
-				finish()
-				return nil, err
-			}
-			followers = append(followers, f)
-			running.Go(func() {
-				f.read(following, r.history.Now)
-				f.feed.Follow = false
-			})
-		}
-	}
-	return finish, nil
+	}, nil
 }
 
-// findFeedStarts gets each part's cursor before the clock starts, so that no reader begins with the markets' creation.
-func (r *run) findFeedStarts(ctx context.Context) error {
-	if r.Readers == 0 {
-		return nil
-	}
-	sdk, err := client.New(r.rig.Cluster(), client.Options{})
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
-	r.feedStarts = make([]string, r.Readers)
-	for part := range r.Readers {
-		for page, err := range sdk.ReadFeed(ctx, client.Feed{FromNow: true, Part: part, Parts: r.Readers}) {
-			if err != nil {
-				return fmt.Errorf("find the end of the feed: %w", err)
-			}
-			r.feedStarts[part] = page.Cursor
-		}
-	}
-	return nil
-}
-
-func (f *follower) read(ctx context.Context, now func() time.Duration) {
+func (f *follower) read(ctx context.Context, hasBegun func()) {
 	for page, err := range f.client.ReadFeed(ctx, f.feed) {
-		if err != nil {
+		if hasBegun(); err != nil {
 			if ctx.Err() == nil {
 				f.err = err
 			}
 			return
 		}
-		at := now()
+		at := time.Since(followersEpoch)
 		for _, record := range page.Records {
 			a := f.markets[record.Market]
 			if a == nil {
@@ -145,7 +127,7 @@ func (r *run) judgeFollowers(followers []*follower) {
 // measure takes each market's home for its owner's region, which it is until the first fault.
 func (f *FeedReport) measure(h *history.History, got map[history.Sites]map[string]*arrivals) (missing int) {
 	var owners, away, home, other, faults histogram
-	calmUntil := h.Now()
+	calmUntil, start := h.Now(), h.Start().Sub(followersEpoch)
 	if all := h.Faults(); len(all) > 0 {
 		calmUntil = all[0].Began - time.Second
 	}
@@ -159,7 +141,7 @@ func (f *FeedReport) measure(h *history.History, got map[history.Sites]map[strin
 				missing++
 				continue
 			}
-			switch lag := max(a.at[e.Record.Position-a.first]-e.Answered, 0); {
+			switch lag := max(a.at[e.Record.Position-a.first]-start-e.Answered, 0); {
 			case e.Answered > calmUntil:
 				faults.add(lag)
 			case region != history.SiteOf(e.Market):
