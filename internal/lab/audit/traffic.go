@@ -84,6 +84,9 @@ func (t *traffic) add(h *history.History) {
 
 func (t *traffic) sort(c history.Chunk, number uint32) {
 	for offset, e := range c.All() {
+		if e.Withheld() {
+			continue // It is not in doubt. A record under its key would be one that nobody asked for.
+		}
 		t.byMarket[e.Market] = append(t.byMarket[e.Market], ref{number, uint32(offset)})
 		if e.Echo {
 			continue

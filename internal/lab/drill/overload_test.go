@@ -20,12 +20,12 @@ func TestASurgeCountsRefusedAndLateBetsAgainstItself(t *testing.T) {
 	bet("north.next", 1200*ms, 500*ms, history.OK)
 	bet("south.far", 1300*ms, 400*ms, history.OK)
 	bet("north.hot", 2500*ms, 0, history.Unanswered)
-	if r := m.surge.report(); r.BackToNormal != nil {
+	if r := m.surge.report(0); r.BackToNormal != nil {
 		t.Error("a run that ended while refusing bets was back to normal")
 	}
 	bet("north.hot", 4000*ms, 40*ms, history.OK)
-	r := m.surge.report()
-	if r.OfferedPerS != 3 || r.DecidedPerS != 2 || r.TimelyPerS != 1 || r.ToldP999 < 500 || *r.BackToNormal != 0.5 {
+	r := m.surge.report(0)
+	if r.OfferedPerS != 3 || r.DecidedPerS != 2 || r.TimelyPerS != 1 || r.ToldP999 < 500 || *r.RefusedP999 > 1 || *r.BackToNormal != 0.5 {
 		t.Errorf("got %+v, want 3 offered, 2 decided, 1 in time, and normal after 0.5 s", r)
 	}
 	if *r.OthersTimelyShare != 0.5 || *r.NeighboursTimelyShare != 0 {

@@ -24,7 +24,7 @@ func (r *Report) Print(out io.Writer) {
 	}
 	row("Bets", "%d decided, %.0f a second: %d accepted, %d rejected and %d aborted", r.Bets, r.BetsPerS, r.Accepted, r.Rejected, r.Aborted)
 	if r.Refused > 0 {
-		row("Refused", "%d as undecided, which the audit then resolved", r.Refused)
+		row("Refused", "%d as undecided, of which the audit resolved all that had been sent", r.Refused)
 	}
 	row("Handovers", "%d, and the witness stood in for %s of the answers", r.Handovers, figure("%.3f%%", r.StandInShare, 100))
 	if r.Recoveries > 0 {
@@ -39,8 +39,9 @@ func (r *Report) Print(out io.Writer) {
 	if s := r.Surge; s != nil {
 		row("Surge", "%.0f bets a second offered and %.0f decided in time; p99.9 of %.0f ms to be told; back to normal after %s s",
 			s.OfferedPerS, s.TimelyPerS, s.ToldP999, figure("%.1f", s.BackToNormal, 1))
+		row("", "that is %.0f%% of the capacity of %.0f a second; p99.9 of %s ms to be refused", 100*s.TimelyPerS/s.CapacityPerS, s.CapacityPerS, figure("%.0f", s.RefusedP999, 1))
 		if s.OthersTimelyShare != nil {
-			row("", "%s of the other markets' bets were decided in time, and %s of those on the hot market's shard",
+			row("", "%s of the others' bets were decided in time, and %s of those on the hot market's shard",
 				figure("%.2f%%", s.OthersTimelyShare, 100), figure("%.2f%%", s.NeighboursTimelyShare, 100))
 		}
 	}

@@ -42,6 +42,9 @@ type Entry struct {
 // Lost reports whether the client gave up on the request with no answer, and no refusal.
 func (e *Entry) Lost() bool { return e.Result == Unanswered && !e.Shed }
 
+// Withheld reports whether the client refused the request by itself, and never sent it.
+func (e *Entry) Withheld() bool { return e.Shed && e.Sent == e.Answered }
+
 // Op is the kind of a request.
 type Op uint8
 

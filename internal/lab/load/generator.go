@@ -103,7 +103,7 @@ func (g *generator) market(rank int) string {
 // key draws an account and a request id for a market, whose name it appends to. The three strings share one allocation.
 func (g *generator) key(market []byte) history.Key {
 	account := len(market)
-	b := strconv.AppendInt(append(market, 'a'), int64(g.random.IntN(g.Accounts)), 10)
+	b := strconv.AppendInt(append(append(market, g.accountPrefix...), 'a'), int64(g.random.IntN(g.Accounts)), 10)
 	id := len(b)
 	g.text = appendRequestID(b, g.idBits)
 	s := string(g.text)

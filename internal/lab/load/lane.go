@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -57,7 +58,8 @@ type lane struct {
 	rows     schedule
 	rate     float64 // The requests a second that its senders must be ready for.
 	protocol Protocol
-	maxBatch int // If set, it bounds a message of a stream.
+	token    string // If set, it takes the place of the cluster's.
+	maxBatch int    // If set, it bounds a message of a stream.
 	// connections, if set, spreads the calls of GRPC or JSON over at least so many,
 	// each call in a write of its own, as if from that many clients.
 	connections int
@@ -66,6 +68,9 @@ type lane struct {
 func (o *Options) lanes() []lane {
 	if day, ok := o.Source.(*BigDay); ok {
 		return day.lanes(o.Protocol)
+	}
+	if w, ok := o.Source.(Workload); ok && w.Surge.ByToken {
+		return w.floodLanes(o)
 	}
 	source := o.Source.(oneLane)
 	writes, reads := source.rates()
@@ -86,8 +91,14 @@ func (o *Options) senders(l lane) int {
 
 // connect returns the client of one of a lane's senders.
 func (o *Options) connect(l lane) (caller, error) {
+	cluster := o.Cluster
+	cluster.Token = cmp.Or(l.token, cluster.Token)
 	if dial := o.stubs(l); dial != nil {
-		return stock.New(o.Cluster, dial, o.NoResend)
+		c, err := stock.New(cluster, dial, o.NoResend)
+		if o.window > 0 {
+			return windowed{c, make(chan struct{}, o.window)}, err
+		}
+		return c, err
 	}
 	options := client.Options{NoResend: o.NoResend, MaxBatch: l.maxBatch}
 	options.Linger = min(time.Duration(l.rate/lingerPerRate)*time.Millisecond, maxLinger)
@@ -96,7 +107,7 @@ func (o *Options) connect(l lane) (caller, error) {
 		options.MaxInFlight = o.window
 		options.HedgeAfter = 5 * time.Second
 	}
-	return client.New(o.Cluster, options)
+	return client.New(cluster, options)
 }
 
 // stubs returns the way to make a lane's single calls, or nil if it uses the SDK.

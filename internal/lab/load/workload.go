@@ -38,6 +38,8 @@ type Workload struct {
 
 	// Seed fixes everything but the request ids.
 	Seed uint64
+
+	accountPrefix string
 }
 
 // Surge multiplies a workload's rates for a while. The zero Surge does not.
@@ -45,6 +47,7 @@ type Surge struct {
 	At, For time.Duration
 	Times   float64
 	HotOnly bool // Only the bets on the hot market surge.
+	ByToken bool // What the surge adds comes from a token of its own.
 }
 
 // Covers reports whether a moment of the load falls within the surge.

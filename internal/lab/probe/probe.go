@@ -43,6 +43,7 @@ type Node struct {
 	Bets    homewardv1connect.BetServiceClient
 	Markets homewardv1connect.MarketServiceClient
 	Cluster homewardv1connect.ClusterServiceClient
+	Access  homewardv1connect.AccessServiceClient
 }
 
 // Dial prepares to call a cluster's nodes. If they are not all named, it asks
@@ -101,6 +102,7 @@ func (ns *Nodes) add(name, url string) {
 		Bets:    homewardv1connect.NewBetServiceClient(web, url, options),
 		Markets: homewardv1connect.NewMarketServiceClient(web, url, options),
 		Cluster: homewardv1connect.NewClusterServiceClient(web, url, options),
+		Access:  homewardv1connect.NewAccessServiceClient(web, url, options),
 	})
 }
 

@@ -1,0 +1,39 @@
+package load
+
+import (
+	"iter"
+	"strings"
+)
+
+// floodAccounts starts the accounts of the bets that a second token adds in a surge.
+const floodAccounts = "flood-"
+
+// InFlood reports whether an account's bets were sent with Options.FloodToken.
+func InFlood(account string) bool { return strings.HasPrefix(account, floodAccounts) }
+
+// floodLanes splits a workload whose surge is ByToken: the usual load goes on, and a second token adds the rest.
+func (w Workload) floodLanes(o *Options) []lane {
+	surge := w.Surge
+	w.Surge = Surge{}
+	flood := w
+	flood.Rate, flood.HotRate = w.Rate*(surge.Times-1), w.HotRate*(surge.Times-1)
+	flood.Duration, flood.Seed, flood.accountPrefix = min(surge.For, w.Duration-surge.At), w.Seed+1, floodAccounts
+	flood.Reads, flood.Suspensions = 0, 0
+	rows := func(part, parts int) iter.Seq[row] {
+		return func(yield func(row) bool) {
+			for r := range flood.rows(part, parts) {
+				r.due += surge.At
+				if r.notAfter != 0 {
+					r.notAfter += surge.At
+				}
+				if !yield(r) {
+					return
+				}
+			}
+		}
+	}
+	return []lane{
+		{rows: w.rows, rate: w.Rate + w.Reads, protocol: o.Protocol},
+		{rows: rows, rate: flood.Rate, protocol: o.Protocol, token: o.FloodToken},
+	}
+}
