@@ -30,6 +30,8 @@ require (
 
 require github.com/google/btree v1.1.3
 
+require github.com/klauspost/compress v1.20.1
+
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect

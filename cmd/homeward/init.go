@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // initDir is where init creates a cluster unless it is told otherwise.
@@ -61,6 +63,7 @@ so that one more failure, restart or slow disk holds up the bets.`,
 	flags.IntVar(&plan.Seats, "seats", 0, "voters of a shard at the witness: 1 or 3 (default 3, given three hosts and two copies)")
 	flags.DurationVar(&plan.Lease, "lease", config.DefaultLease, "how long a silent owner keeps its shards")
 	flags.StringVar(&plan.StandInAfter, "stand-in-after", config.FormatStandIn(config.DefaultStandInAfter), `lag at which the witness stands in for a region, or "never"`)
+	addVolumeBytesFlag(flags, &plan.VolumeBytes)
 	return cmd
 }
 
@@ -104,4 +107,8 @@ Note: each shard has one seat at the witness, so it depends on just one of those
 To bear a region and one more node, use three witness nodes and two copies.
 `, n)
 	}
+}
+
+func addVolumeBytesFlag(flags *pflag.FlagSet, size *string) {
+	flags.StringVar(size, "volume-bytes", "", fmt.Sprintf("the `size` of a shard's entries at which a volume ends (default %dMiB)", volume.DefaultBytes>>20))
 }

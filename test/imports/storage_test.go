@@ -10,7 +10,7 @@ import (
 // simulated lists the packages that do I/O and that the simulator runs all the same.
 var simulated = []string{
 	"internal/storage/store", "internal/storage/segment", "internal/storage/index",
-	"internal/storage/durable", "internal/storage/space",
+	"internal/storage/durable", "internal/storage/space", "internal/storage/shelf", "internal/storage/volume",
 }
 
 // They may name the real machine only in options.go, as the default.

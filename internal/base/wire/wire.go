@@ -99,6 +99,15 @@ func (r *Reader) String() string {
 	return unsafe.String(unsafe.SliceData(b), len(b))
 }
 
+// Take reads n bytes that have no length before them. It returns nil if there are fewer.
+func (r *Reader) Take(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return nil
+	}
+	return r.take(int(n))
+}
+
 func (r *Reader) take(n int) []byte {
 	b := r.rest[:n:n]
 	r.rest = r.rest[n:]

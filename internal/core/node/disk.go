@@ -58,6 +58,8 @@ type DiskState struct {
 	Small bool
 	// LastingHoles means that the disk would be Verified, but for holes that no peer has filled for a long time.
 	LastingHoles bool
+	// StaleCommits are entries that cannot move to a volume, because the state on disk does not know them to be committed.
+	StaleCommits []Hole
 }
 
 // Hole is a range of one shard's entries that cannot be read.
@@ -120,6 +122,7 @@ func (n *Node) watchDisk() {
 		return
 	}
 	n.getByWithoutCopies()
+	n.saveStaleCommits()
 	// A restart costs the node its vote until it is vouched for, so never during an outage.
 	if d.state.Postponed != nil && n.everyNodeIsSound() {
 		invariant.Must(d.state.Postponed)
@@ -143,6 +146,16 @@ func (n *Node) getByWithoutCopies() {
 			n.disk.fill(copies{shard: h.Shard, entries: entries})
 		}
 		r.Books().CheckpointPast(h.Last)
+	}
+}
+
+// saveStaleCommits is for shards that have gone quiet. A commit index is saved only with later entries,
+// so the last few would otherwise keep a whole segment on the disk for good.
+func (n *Node) saveStaleCommits() {
+	for _, h := range n.disk.state.StaleCommits {
+		if slot, ok := n.cfg.slot(h.Shard); ok && n.replicas[slot].Upkeep().SaveCommit(h.First) {
+			n.wake(n.replicas[slot])
+		}
 	}
 }
 

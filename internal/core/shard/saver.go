@@ -18,6 +18,7 @@ type saver struct {
 	exhausted    bool // The disk has no room for entries. See SetExhausted.
 	stateChanged bool // The next write must include the state, before the held messages leave.
 	stateAt      lease.Instant
+	savedCommit  uint64    // The commit index in the last state that this boot has written.
 	held         []Message // Messages that wait for the next write.
 	pending      fifo.Queue[pendingWrite]
 
@@ -52,7 +53,7 @@ func (sv *saver) save(current func() state) []Message {
 	if sv.stateChanged || w.Reset || w.Base.Index > 0 || changed && now.Since(sv.stateAt) >= checkpointEvery {
 		st := current()
 		w.State, changed = st.encode(), true
-		sv.stateChanged, sv.stateAt = false, now
+		sv.stateChanged, sv.stateAt, sv.savedCommit = false, now, st.committed.Index
 	}
 	if changed {
 		w.Shard = sv.cfg.Shard

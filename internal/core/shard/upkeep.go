@@ -36,6 +36,15 @@ func (u Upkeep) Remembered(first, last uint64) (entries []Entry) {
 	return entries
 }
 
+// SaveCommit saves the commit index if that has reached an entry since it was last saved. It reports whether there is anything to flush.
+func (u Upkeep) SaveCommit(entry uint64) bool {
+	due := u.saver.savedCommit < entry && entry <= u.raft.committed && !u.saver.exhausted
+	if due {
+		u.saver.changeState()
+	}
+	return due
+}
+
 // Reincarnate says that the disk has been found to be rolled back, and has taken a new
 // incarnation. A replica that has been vouched for since boot has caught up already, and stays
 // intact. One that booted as having lost its data counts as only old.

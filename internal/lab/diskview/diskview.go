@@ -19,11 +19,14 @@ type View struct {
 	contents *segment.Contents
 	seen     []memfs.Snapshot // The files that contents came from.
 	spare    []memfs.Snapshot
+
+	volumesDir string
+	volumes    map[topology.ShardID]*volumes
 }
 
 // New returns a view of the directory that store.Open would open with the same arguments.
 func New(dir, cluster string, node topology.NodeID) *View {
-	return &View{log: store.LogOptions(dir, cluster, node, store.Options{})}
+	return &View{log: store.LogOptions(dir, cluster, node, store.Options{}), volumesDir: store.VolumesDir(dir), volumes: map[topology.ShardID]*volumes{}}
 }
 
 // Look returns what disk durably holds now. The result is good until the next call,
@@ -34,12 +37,16 @@ func New(dir, cluster string, node topology.NodeID) *View {
 // may be a different one each time, such as what a crash left or an earlier copy.
 func (v *View) Look(disk *memfs.FS) *segment.Contents {
 	now := disk.DurableFiles(v.spare[:0], v.log.Dir)
-	if v.contents == nil || !v.contents.Refresh(changes(v.seen, now)) {
+	afresh := v.contents == nil || !v.contents.Refresh(changes(v.seen, now))
+	if afresh {
 		v.log.FS = disk.Durable()
 		v.contents = segment.Inspect(v.log)
 		v.contents.Saw = v.Saw
 	}
 	v.seen, v.spare = now, v.seen
+	for _, id := range v.contents.Shards() {
+		v.lookAtVolumes(disk, id, afresh)
+	}
 	return v.contents
 }
 

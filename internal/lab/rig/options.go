@@ -28,6 +28,7 @@ type Options struct {
 	Spares                           int // Machines in each region that run, but are not members until they are added.
 	Lease                            time.Duration
 	StandInAfter                     string // A duration, or "never".
+	VolumeBytes                      string // A size.
 
 	// Port is the first client port. Zero means the ports of the cluster in
 	// Dir, or else free ones.
@@ -93,6 +94,7 @@ func (o Options) devArgs() []string {
 	args = appendFlag(args, "--witnesses", o.Witnesses)
 	args = appendFlag(args, "--shards", o.Shards)
 	args = appendFlag(args, "--lease", o.Lease)
+	args = appendFlag(args, "--volume-bytes", o.VolumeBytes)
 	return appendFlag(args, "--stand-in-after", o.StandInAfter)
 }
 

@@ -37,6 +37,7 @@ func (s *supervisor) create() (*config.Config, error) {
 		// The reports that prepare an election take two round trips, in the second half of a lease.
 		Lease:        cmp.Or(o.Lease, max(defaults.Lease, 4*max(o.RTT, o.WitnessRTT))),
 		StandInAfter: o.StandInAfter,
+		VolumeBytes:  o.VolumeBytes,
 	}
 	c, err := plan.Config()
 	if err == nil {
@@ -81,8 +82,13 @@ func (s *supervisor) reuse() (*config.Config, error) {
 	if err := o.agreeWith(c); err != nil {
 		return nil, err
 	}
-	// These two may change between runs, because every node is down.
+	// These may change between runs, because every node is down.
 	c.Lease = cmp.Or(o.Lease, c.Lease)
+	if o.VolumeBytes != "" {
+		if c.VolumeBytes, err = config.ParseVolumeBytes(o.VolumeBytes); err != nil {
+			return nil, err
+		}
+	}
 	if o.StandInAfter != "" {
 		if c.StandInAfter, err = config.ParseStandIn(o.StandInAfter); err != nil {
 			return nil, err

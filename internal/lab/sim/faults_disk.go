@@ -47,7 +47,9 @@ func (s *storm) arm(n *machine, counter *int) {
 		s.until(s.upTo(100*ms), n.start)
 	}
 	*counter = 1 + s.IntN(pick(s.dice, 8, 40))
-	s.until(forever, func() { *counter = 0 })
+	// It strikes again at a step of writing a volume, or soon after, as the log records that and frees a segment.
+	n.disk.volumesIn, n.disk.inVolumes = *counter, func() { *counter = pick(s.dice, 1, 1, 1+s.IntN(12)) }
+	s.until(forever, func() { *counter, n.disk.volumesIn = 0, 0 })
 }
 
 // rotDisks spoils a few bytes or sectors, mostly while the node runs. The index is derived,
@@ -65,6 +67,9 @@ func (s *storm) rotDisks(n *machine) {
 		}
 		if paths := n.disk.fs.Files(dir); len(paths) > 0 && s.oneIn(3) {
 			n.rotToTheEnd(pick(s.dice, paths...))
+		}
+		if paths := n.disk.fs.Files(volumesDir); len(paths) > 0 && dir != indexDir {
+			n.rot(pick(s.dice, paths...), s.Int64N, s.oneIn(2))
 		}
 		if s.oneIn(4) {
 			s.soon(s.upTo(time.Second), func() { s.crashNodes(n) })

@@ -52,6 +52,9 @@ const (
 	StoppedByItsDisk       State = "a failed write or sync stopped a node"
 	OutOfSpace             State = "a node ran out of space"
 	EntriesFetched         State = "rotten entries were fetched from peers"
+	VolumeMade             State = "a volume was made"
+	VolumeMended           State = "a rotten volume was mended"
+	DiedWhilePacking       State = "a node died while it wrote a volume"
 	IndexRebuilt           State = "a rotten index was rebuilt in use"
 	RestartedToRepair      State = "a node restarted to repair its storage"
 	DiskRepaired           State = "a boot gave up part of a damaged log"
@@ -71,7 +74,7 @@ var States = []State{
 	DiskRolledBack, DiskWiped, SecondSiteDamaged, IndexAheadOfLog, LogTruncated, ReadFromDisk, FarBehind,
 	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, GreyFailure,
 	HandedOverToStop, LeftEmptiedRegion, OperatorNeeded, PassedOn, ClockOutvoted,
-	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt,
+	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt, VolumeMade, VolumeMended, DiedWhilePacking,
 	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
 	GivenUpAndEmptied, Salvaged, SalvageFinished, CommandDisturbed, TailCutOff, BetMetASalvage, JoinedAGeneration, GenerationsMet, VotedByItsFloor,
 	DecidedWithTheGrant, BetMetAHalt, HaltCameLate, ReleasedByTwoOwners, ReleasedAcrossASalvage,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
 // replica is what the referee knows of one shard on one machine.
@@ -15,9 +16,10 @@ type replica struct {
 	referee *referee
 
 	// synced is what the disk durably holds, read from its bytes.
-	synced    image
-	everHeld  map[shard.Point]bool // The entries themselves, unlike those that a witness skipped.
-	destroyed []image              // What the disk held each time that a fault took it.
+	synced       image
+	everHeld     map[shard.Point]bool // The entries themselves, unlike those that a witness skipped.
+	rottenPacked uint64               // An entry that its volume has lost, if any.
+	destroyed    []image              // What the disk held each time that a fault took it.
 	// written is the log as the node would have it. It dates entries and shows bad
 	// writes, and is no evidence that anything is durable.
 	written image
@@ -71,6 +73,20 @@ func (r *replica) sawImage(now image, unreadable []uint64) {
 		}
 	}
 	r.synced = now
+}
+
+func (r *replica) sawVolumes(found segment.Image) {
+	if found.Packed > 0 && found.Packed > found.Committed() {
+		r.fail("only committed entries are packed", "%v is packed through %d, and committed through %d", r, found.Packed, found.Committed())
+	}
+	switch {
+	case len(found.Unreadable) > 0 && found.Unreadable[0] <= found.Packed:
+		r.rottenPacked = found.Unreadable[0]
+		return
+	case r.rottenPacked != 0 && r.rottenPacked <= found.Packed:
+		r.reach(VolumeMended)
+	}
+	r.rottenPacked = 0
 }
 
 func (r *replica) sawOnDisk(e shard.Entry) {

@@ -38,20 +38,8 @@ func (f Folder) createPart(index int) (*partWriter, error) {
 		return nil, err
 	}
 	p := &partWriter{file: file, sum: sha256.New()}
-	p.out = bufio.NewWriterSize(io.MultiWriter(p.sum, writeThrough{file}), bufferBytes)
+	p.out = bufio.NewWriterSize(io.MultiWriter(p.sum, files.WriteThrough{File: file}), bufferBytes)
 	return p, nil
-}
-
-// writeThrough sends each write to the disk at once, so that a node which shares the
-// disk is not held up by one long sync at the end.
-type writeThrough struct{ file files.File }
-
-func (w writeThrough) Write(b []byte) (int, error) {
-	n, err := w.file.Write(b)
-	if err != nil {
-		return n, err
-	}
-	return n, w.file.WriteBack()
 }
 
 func (p *partWriter) add(b *pb.LogEntry) error {

@@ -27,6 +27,7 @@ type Plan struct {
 	Shards, Copies, Seats int
 	Lease                 time.Duration
 	StandInAfter          string // A duration, or "never".
+	VolumeBytes           string // A size.
 }
 
 // The ports of a host's first node.
@@ -50,6 +51,9 @@ func (p Plan) Config() (*config.Config, error) {
 		WitnessBudget: config.DefaultWitnessBudget,
 	}
 	c.Seats = cmp.Or(p.Seats, config.DefaultSeats(c.Copies, len(p.Witness)))
+	if c.VolumeBytes, err = config.ParseVolumeBytes(p.VolumeBytes); err != nil {
+		return nil, err
+	}
 
 	for i, hosts := range [][]string{p.North, p.South, p.Witness} {
 		site := topology.North + topology.Site(i)

@@ -40,6 +40,7 @@ type Config struct {
 	Lease         time.Duration // How long a voter's promise to an owner lasts.
 	StandInAfter  time.Duration // Zero means never.
 	WitnessBudget int64         // Bytes of log that a witness node may keep.
+	VolumeBytes   int64         // The size of the entries at which a volume ends. Zero means volume.DefaultBytes.
 
 	TokenHashes []string // SHA-256, in hex, of the admin tokens that are not in the registry.
 	// Nodes says where the nodes are. Which of them are members is up to the registry.

@@ -47,6 +47,11 @@ stand_in_after = {{value (standIn .StandInAfter)}}
 # The most log that a witness node may keep for a region that is away. Once it
 # is spent, bets are refused.
 witness_budget = {{value (size .WitnessBudget)}}
+{{- if .VolumeBytes}}
+
+# The size of a shard's entries at which a volume ends, unless the day ends first.
+volume_bytes = {{value (size .VolumeBytes)}}
+{{- end}}
 
 # The SHA-256 of the first admin token. Make others with "homeward token create",
 # and add one here only if every admin token is lost:

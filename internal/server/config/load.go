@@ -30,6 +30,7 @@ type file struct {
 	Lease         string            `toml:"lease"`
 	StandInAfter  string            `toml:"stand_in_after"`
 	WitnessBudget string            `toml:"witness_budget"`
+	VolumeBytes   string            `toml:"volume_bytes"`
 	TokenHashes   []string          `toml:"token_hashes"`
 	Nodes         []fileNode        `toml:"node"`
 }
@@ -108,6 +109,9 @@ func (f *file) config(dir string) (c *Config, err error) {
 	}
 	if c.WitnessBudget, err = parseSize(f.WitnessBudget); err != nil {
 		return nil, fmt.Errorf("witness_budget: %w", err)
+	}
+	if c.VolumeBytes, err = ParseVolumeBytes(f.VolumeBytes); err != nil {
+		return nil, err
 	}
 	for _, entry := range f.Nodes {
 		n, err := entry.node(dir)

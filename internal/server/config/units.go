@@ -6,6 +6,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kestrel-odds/homeward/api/input"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 const never = "never"
@@ -29,6 +32,19 @@ func FormatStandIn(d time.Duration) string {
 		return never
 	}
 	return d.String()
+}
+
+// ParseVolumeBytes reads a value of volume_bytes, with or without a unit. It returns zero for none.
+func ParseVolumeBytes(text string) (int64, error) {
+	size := strings.ReplaceAll(input.Trim(text), " ", "")
+	if size == "" {
+		return 0, nil
+	}
+	n, err := parseSize(strings.TrimSuffix(size, "B") + "B")
+	if err != nil || n < volume.MinBytes || n > volume.MaxBytes {
+		return 0, fmt.Errorf("volume_bytes is %q: use a size from %s to %s, such as %q", text, formatSize(volume.MinBytes), formatSize(volume.MaxBytes), formatSize(volume.DefaultBytes))
+	}
+	return n, nil
 }
 
 // sizeUnits ends with the unit whose name ends all the others.

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
@@ -25,6 +26,8 @@ type StorageOptions struct {
 	Charter string // What binds the directory to its cluster.
 	// WitnessBudget is the most log that a witness may keep.
 	WitnessBudget int64
+	// Volumes says at what size a volume ends. Only tests and the simulator set the rest of it.
+	Volumes shelf.Tuning
 
 	FS     files.FS
 	Runner background.Runner // Also runs the node's jobs.
@@ -56,7 +59,7 @@ type Storage struct {
 
 func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	so := o.Storage
-	s := &Storage{dir: so.Dir, options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning}}
+	s := &Storage{dir: so.Dir, options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning, Volumes: so.Volumes}}
 	if s.disk, err = store.Open(so.Dir, so.Charter, o.Node.Self, s.options); err != nil {
 		return nil, err
 	}
@@ -164,6 +167,9 @@ func (s *Storage) Inspect() node.DiskState {
 	for _, h := range s.disk.Holes() {
 		state.Holes = append(state.Holes, node.Hole(h))
 		state.DamagedEntries += int(h.Last - h.First + 1)
+	}
+	for _, h := range s.disk.StaleCommits() {
+		state.StaleCommits = append(state.StaleCommits, node.Hole(h))
 	}
 	if s.indexes != nil {
 		state.Failure = cmp.Or(state.Failure, s.indexes.Err())

@@ -89,6 +89,18 @@ type File interface {
 	WriteBack() error
 }
 
+// WriteThrough sends each write to the disk at once, so that a log which shares the
+// disk is not held up by one long sync at the end.
+type WriteThrough struct{ File File }
+
+func (w WriteThrough) Write(b []byte) (int, error) {
+	n, err := w.File.Write(b)
+	if err != nil {
+		return n, err
+	}
+	return n, w.File.WriteBack()
+}
+
 // Copy copies a file and syncs the copy, but not its directory.
 func Copy(fsys FS, from, to string) error {
 	in, err := fsys.Open(from)

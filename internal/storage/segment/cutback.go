@@ -33,7 +33,7 @@ func PlanCutBack(o Options) (*CutBackPlan, error) {
 	m := &CutBackPlan{dir: directory{o}}
 	numbers, _, err := m.dir.list()
 	if err != nil {
-		return nil, classify(err)
+		return nil, Classify(err)
 	}
 	if m.log, err = m.dir.load(numbers); err != nil {
 		return nil, err
@@ -67,8 +67,8 @@ func (m *CutBackPlan) cutBackIn(f files.File, s *segment) error {
 	if err != nil || before.salt != s.salt {
 		before = &replayed{segment: new(segment)} // Even its manifest is bad.
 	}
-	// The healer works on the image, in which a bad sector may have taken the footer with it.
-	healable := m.dir.HasPeers && verifyFooter(im, s) == nil
+	// The healer works on the image, in which a bad sector may have taken both footers with it.
+	healable := m.dir.HasPeers && (verifyFooter(im, s) == nil || useSpareFooter(im, s))
 	for _, h := range m.log.replicas.heldIn(s) {
 		var source readable = f
 		if healable {
@@ -78,7 +78,7 @@ func (m *CutBackPlan) cutBackIn(f files.File, s *segment) error {
 		err := h.verify(source)
 		if err == nil {
 			continue
-		} else if !errors.Is(classify(err), ErrDamaged) {
+		} else if !errors.Is(Classify(err), ErrDamaged) {
 			return err
 		}
 		r := m.log.replicas[h.id]
@@ -113,10 +113,13 @@ func (h heldEntries) uncommitted() heldEntries {
 // entry of that time has since been replaced or trimmed, that moment cannot be restored,
 // and the replica goes back to empty.
 func earlierMetadata(f io.ReaderAt, now, then *replica, s *segment, offset int64) (metadata, error) {
-	if then == nil || then.Base != now.Base || then.Last > now.Last {
+	if then == nil || then.Base != now.Base || then.Last > now.Last || then.Packed > now.Packed {
 		return metadata{}, nil
 	}
-	if then.Last == then.Base.Index {
+	if now.Packed > then.Committed() {
+		return then.committedOnly(), nil
+	}
+	if then.packThrough(now.Packed); then.Last == then.start() {
 		return then.metadata, nil
 	}
 	// Replacing an entry also drops all later ones, so it is enough to check the last.

@@ -16,9 +16,9 @@ func Damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: "+format, append([]any{ErrDamaged}, args...)...)
 }
 
-// classify treats a failed read as damage, unless the error is about the system rather
+// Classify treats a failed read as damage, unless the error is about the system rather
 // than the data, such as a lack of permission or of file descriptors.
-func classify(err error) error {
+func Classify(err error) error {
 	var errno syscall.Errno
 	if errors.As(err, &errno) && errno != syscall.ENOENT && !files.Unreadable(err) {
 		return err

@@ -14,6 +14,8 @@
 // The mark counts the appends since the log was created. The footer is only an index
 // into the frames, so a missing one is rebuilt from them, or else from a spare (spare.go).
 //
+// Old entries move to volumes, and a segment is removed once none of its entries is needed (packed.go).
+//
 // To follow a write, read log.go, tail.go and roll.go. For a read, see read.go. For
 // recovery after a crash, see open.go and replay.go.
 //

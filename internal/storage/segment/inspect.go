@@ -33,6 +33,8 @@ type Contents struct {
 // are refreshed, and must not be changed.
 type Image struct {
 	shard.Stored
+	// Packed is the entry through which volumes hold the log. See SetPacked.
+	Packed uint64
 	// Entries runs from just after Base to Last.
 	Entries []shard.Entry
 	// Unreadable lists, in order, the indexes of the entries that are damaged. They have no Data.
@@ -48,7 +50,7 @@ func Inspect(o Options) *Contents {
 		c.log, err = c.dir.replayNewest(numbers)
 	}
 	if err != nil {
-		c.log, c.Damage = new(replayed), classify(err)
+		c.log, c.Damage = new(replayed), Classify(err)
 		return c
 	}
 	c.Damage = c.dir.checkEnd(c.log)
@@ -127,7 +129,9 @@ func (c *Contents) readEntries(id topology.ShardID) {
 		if index := r.Base.Index + 1 + uint64(i); !sound[i] {
 			entries[i].Point = shard.Point{Index: index, Epoch: r.epochAt(index)}
 			c.holes[id] = append(c.holes[id], index)
-			c.Damage = cmp.Or(c.Damage, Damaged("entry %d of shard %v cannot be read", index, id))
+			if index > r.Packed {
+				c.Damage = cmp.Or(c.Damage, Damaged("entry %d of shard %v cannot be read", index, id))
+			}
 		}
 	}
 	c.entries[id] = entries
@@ -150,9 +154,24 @@ func (c *Contents) Shards() []topology.ShardID { return c.log.replicas.ids() }
 // Replica returns what the log holds for a shard.
 func (c *Contents) Replica(id topology.ShardID) Image {
 	if r := c.log.replicas[id]; r != nil {
-		return Image{r.Stored, slices.Clip(c.entries[id]), c.holes[id]}
+		return Image{r.Stored, r.Packed, slices.Clip(c.entries[id]), c.holes[id]}
 	}
 	return Image{}
+}
+
+// SetPacked replaces a replica's packed entries with those that find has read from volumes. The rest count as unreadable.
+func (c *Contents) SetPacked(id topology.ShardID, find func(index uint64) (shard.Entry, bool)) {
+	r, entries := c.log.replicas[id], slices.Clone(c.entries[id])
+	var holes []uint64
+	for i, e := range entries[:r.start()-r.Base.Index] {
+		if found, ok := find(e.Index); ok && found.Point == e.Point {
+			entries[i] = found
+		} else {
+			entries[i].Data, holes = nil, append(holes, e.Index)
+		}
+	}
+	inSegments, _ := slices.BinarySearch(c.holes[id], r.Packed+1)
+	c.entries[id], c.holes[id] = entries, append(holes, c.holes[id][inSegments:]...)
 }
 
 // Change says that a file in the log's directory was created, changed or removed.

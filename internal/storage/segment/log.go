@@ -38,6 +38,7 @@ type Log struct {
 	older    []*segment // The segments that the tail's manifest lists.
 	unneeded []uint64   // Files that wait to be removed.
 
+	packs        []record          // For the next append. Guarded by mu too.
 	verification Verification      // Guarded by mu too.
 	damaged      []*damagedSegment // The segments that wait to be healed. Guarded by mu too.
 
@@ -59,7 +60,8 @@ func (l *Log) Append(ws []shard.Write) error {
 }
 
 func (l *Log) append(ws []shard.Write) error {
-	if err := l.encode(ws); err != nil {
+	packs, err := l.encode(ws)
+	if err != nil {
 		return err
 	}
 	end, err := l.tail.append(l.frame, l.tuning.PreallocateBytes)
@@ -70,7 +72,8 @@ func (l *Log) append(ws []shard.Write) error {
 	l.tail.end = end
 	l.mu.Unlock()
 	l.mark.Add(1)
-	if end >= l.tuning.SegmentBytes || slices.ContainsFunc(ws, trimsLog) && l.rollDue() {
+	frees := packs || slices.ContainsFunc(ws, trimsLog)
+	if end >= l.tuning.SegmentBytes || frees && l.rollDue() {
 		l.roller.Schedule(0)
 	}
 	if cap(l.frame) > maxKeptBuffer {
@@ -82,19 +85,20 @@ func (l *Log) append(ws []shard.Write) error {
 func trimsLog(w shard.Write) bool { return w.Reset || w.Base != shard.Point{} }
 
 // encode turns writes into the next frame, and applies them to the replicas.
-func (l *Log) encode(ws []shard.Write) error {
+func (l *Log) encode(ws []shard.Write) (packs bool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.frame = beginFrame(l.frame)
 	for i := range ws {
 		if err := l.encodeWrite(&ws[i]); err != nil {
-			return err
+			return false, err
 		}
 	}
+	packs = l.encodePacks()
 	if l.tail.end+int64(len(l.frame)) > maxSegmentBytes {
-		return fmt.Errorf("segment %d has no room for %d bytes, and the next has not begun", l.tail.number, len(l.frame))
+		return false, fmt.Errorf("segment %d has no room for %d bytes, and the next has not begun", l.tail.number, len(l.frame))
 	}
-	return nil
+	return packs, nil
 }
 
 func (l *Log) encodeWrite(w *shard.Write) (err error) {
@@ -128,6 +132,13 @@ func (l *Log) encodeWrite(w *shard.Write) (err error) {
 
 // Mark returns the number of appends that have been synced.
 func (l *Log) Mark() topology.Mark { return topology.Mark(l.mark.Load()) }
+
+// Shards lists, in order, the shards that have been written.
+func (l *Log) Shards() []topology.ShardID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.replicas.ids()
+}
 
 // Stored describes one replica as of the last append.
 func (l *Log) Stored(id topology.ShardID) shard.Stored {

@@ -16,10 +16,15 @@ import (
 // modifies memory that a copy shares.
 type metadata struct {
 	shard.Stored
-	// Bytes estimates the size of the entries between Base and Last. Removed entries are
+	// Packed is the entry through which volumes hold the log, in place of segments. It is committed. See packed.go.
+	Packed uint64
+	// Bytes estimates the size of the entries in segments. Removed entries are
 	// assumed to be of average size, which saves reading them.
 	Bytes int64
 }
+
+// start returns the entry after which segments hold the log.
+func (o *metadata) start() uint64 { return max(o.Base.Index, o.Packed) }
 
 // applyWrite makes the change that w describes, or refuses a write that would leave
 // a gap in the log. It keeps none of w's memory.
@@ -50,14 +55,15 @@ func (o *metadata) applyWrite(w *shard.Write) error {
 }
 
 func (o *metadata) cutAfter(last uint64) {
-	o.scaleBytes(last - o.Base.Index)
+	o.scaleBytes(last - min(last, o.start()))
+	o.Packed = min(o.Packed, last)
 	o.Epochs = o.Epochs[:o.epochsThrough(last)]
 	o.Last = last
 }
 
 func (o *metadata) forgetThrough(base shard.Point) {
 	if base.Index >= o.Last || o.Last == o.Base.Index {
-		o.Base, o.Last, o.Epochs, o.Bytes = base, base.Index, nil, 0
+		o.Base, o.Last, o.Epochs, o.Packed, o.Bytes = base, base.Index, nil, 0, 0
 		return
 	}
 	first := shard.Point{Index: base.Index + 1, Epoch: o.epochAt(base.Index + 1)}
@@ -67,7 +73,7 @@ func (o *metadata) forgetThrough(base shard.Point) {
 }
 
 func (o *metadata) scaleBytes(kept uint64) {
-	if held := o.Last - o.Base.Index; kept < held {
+	if held := o.Last - o.start(); kept < held {
 		o.Bytes = int64(float64(o.Bytes) * float64(kept) / float64(held))
 	}
 }
@@ -82,10 +88,10 @@ func (o *metadata) epochAt(index uint64) topology.Epoch {
 	return o.Epochs[o.epochsThrough(index)-1].Epoch
 }
 
-// covers returns an error unless the log holds the entries from lo up to hi.
+// covers returns an error unless segments hold the entries from lo up to hi.
 func (o *metadata) covers(id topology.ShardID, lo, hi uint64) error {
-	if lo <= o.Base.Index || lo >= hi || hi-1 > o.Last {
-		return fmt.Errorf("shard %v: asked for entries [%d, %d) of a log that starts after %d and ends at %d", id, lo, hi, o.Base.Index, o.Last)
+	if lo <= o.start() || lo >= hi || hi-1 > o.Last {
+		return fmt.Errorf("shard %v: asked for entries [%d, %d) of a log that starts after %d and ends at %d", id, lo, hi, o.start(), o.Last)
 	}
 	return nil
 }
@@ -99,6 +105,7 @@ func (o *metadata) stored() shard.Stored {
 const (
 	hasState = 1 << iota
 	wasCutBack
+	hasPacked
 )
 
 // appendMetadata encodes o.
@@ -110,7 +117,12 @@ func appendMetadata(b []byte, o *metadata) []byte {
 	if o.CutBack {
 		flags |= wasCutBack
 	}
-	b = wire.Bytes(wire.Uint(b, flags), o.State)
+	if o.Packed > 0 {
+		flags |= hasPacked
+	}
+	if b = wire.Bytes(wire.Uint(b, flags), o.State); o.Packed > 0 {
+		b = wire.Uint(b, o.Packed)
+	}
 	b = appendPoint(b, o.Base)
 	b = wire.Uint(wire.Uint(b, o.Last), o.Bytes)
 	b = wire.Uint(b, len(o.Epochs))
@@ -122,9 +134,12 @@ func appendMetadata(b []byte, o *metadata) []byte {
 
 // readMetadata is the inverse of appendMetadata. It keeps none of r's memory.
 func readMetadata(r *wire.Reader) (o metadata) {
-	flags, state := r.UintUpTo(hasState|wasCutBack), r.Bytes()
+	flags, state := r.UintUpTo(hasState|wasCutBack|hasPacked), r.Bytes()
 	if flags&hasState != 0 {
 		o.State = append([]byte{}, state...)
+	}
+	if flags&hasPacked != 0 {
+		o.Packed = r.Uint()
 	}
 	o.CutBack = flags&wasCutBack != 0
 	o.Base = readPoint(r)
@@ -132,7 +147,7 @@ func readMetadata(r *wire.Reader) (o metadata) {
 	for range r.Count() {
 		o.Epochs = append(o.Epochs, readPoint(r))
 	}
-	if !o.consistent() {
+	if !o.consistent() || o.Packed > o.Last {
 		r.Fail()
 	}
 	return o

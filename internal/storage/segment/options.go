@@ -30,6 +30,9 @@ type Options struct {
 	// HasPeers means that the caller will fetch the entries that Holes lists.
 	// Otherwise no damage is healed.
 	HasPeers bool
+	// InVolumes returns the entry through which the disk has a shard's volumes. Only Repair asks, since the
+	// log's own record of that may be among what it gives up. Nil means that there are none.
+	InVolumes func(topology.ShardID) uint64
 	// OnDamage is told of damage that will not be healed.
 	OnDamage func(error)
 }

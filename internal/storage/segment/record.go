@@ -30,12 +30,13 @@ const (
 	newState
 	newBase
 	resetBase
+	packedThrough
 
 	kindBits = 3
 )
 
 func (k kind) isEntry() bool  { return k == nextEntry || k == placedEntry }
-func (k kind) hasPoint() bool { return k == placedEntry || k == newBase || k == resetBase }
+func (k kind) hasPoint() bool { return k != nextEntry && k != newState }
 
 func appendRecord(b []byte, r *record) []byte {
 	b = binary.LittleEndian.AppendUint16(b, uint16(r.shard))
@@ -63,7 +64,7 @@ func parseRecord(b []byte) (r record, size int) {
 	if r.kind.hasPoint() {
 		r.point = readPoint(&in)
 	}
-	if in.Err() != nil || r.kind > resetBase || r.kind.isEntry() && in.Len() < 4 {
+	if in.Err() != nil || r.kind > packedThrough || r.kind.isEntry() && in.Len() < 4 {
 		return r, 0
 	}
 	start := len(b) - in.Len()

@@ -102,12 +102,16 @@ func (d directory) salvage(numbers []uint64, aside string) (manifest, error) {
 		return manifest{}, err
 	}
 	var s salvaged
-	for _, want := range wanted {
+	for i, want := range wanted {
 		if want.badFrames && s.skipBadFrames(d, want) {
 			continue
 		}
 		p, err := d.replay(want.number, want.end)
 		if errors.Is(err, ErrDamaged) || err == nil && p.salt != want.salt {
+			if d.volumesBridge(s.last, wanted[i+1:]) {
+				s.bridged = append(s.bridged, want)
+				continue
+			}
 			break
 		} else if err != nil {
 			return manifest{}, err
@@ -145,6 +149,7 @@ type salvaged struct {
 	segments []*segment
 	extents  []extent
 	last     *replayed
+	bridged  []*segment // Those that are gone, and that nothing lacks. See volumesBridge.
 
 	// The segments after last that have bad frames. They cannot be replayed, so they are
 	// kept only if a later segment is: its manifest gives the state at their end.
@@ -186,19 +191,23 @@ func (s *salvaged) keep(d directory, p *replayed) error {
 // manifest describes the log as it was at the end of the last segment kept. The log of
 // that time may have included segments that have since been removed. Those may have
 // replaced entries in still older segments, so the older ones cannot be trusted either. A
-// replica that is left with missing entries goes back to empty.
+// replica that is left with missing entries, which no volume has, goes back to empty.
 func (s *salvaged) manifest(d directory) manifest {
 	if s.last == nil {
 		return d.newManifest(0, nil, nil)
 	}
 	var gone uint64
 	for _, needed := range s.last.older {
-		if !containsSegment(s.segments, needed.number) {
+		if !containsSegment(s.segments, needed.number) && !containsSegment(s.bridged, needed.number) {
 			gone = needed.number
 		}
 	}
 	s.last.assemble(slices.DeleteFunc(s.extents, func(r extent) bool { return r.segment.number < gone }))
 	for id, r := range s.last.replicas {
+		// A bridged segment may have replaced entries that an older one seems to have.
+		if !r.hasAllEntries() || len(s.bridged) > 0 {
+			r.fallBackOnVolumes(d.inVolumes(id))
+		}
 		if !r.hasAllEntries() {
 			r.dropAfter(0)
 			delete(s.last.replicas, id)

@@ -33,21 +33,27 @@ func (d directory) replay(number uint64, limit int64) (p *replayed, err error) {
 }
 
 func (d directory) replayFrom(f readable, number uint64, limit int64) (*replayed, error) {
-	size, err := f.Size()
-	if err != nil {
-		return nil, err
-	}
-	frames := newFrameReader(f, 0, min(size, limit), scanBytes)
-	body, err := frames.next(manifestSalt(d.NodeHash, number), manifestFrame)
-	if err != nil {
-		return nil, err
-	}
-	h, err := parseManifest(body)
+	h, frames, err := d.readManifest(f, number, limit)
 	if err != nil {
 		return nil, err
 	}
 	p := &replayed{manifest: h, segment: &segment{number: number, salt: h.salt, end: frames.offset}, frames: 1}
 	return p, p.applyFrames(frames)
+}
+
+// readManifest also returns a reader of the frames after it, up to limit.
+func (d directory) readManifest(f readable, number uint64, limit int64) (manifest, *frameReader, error) {
+	size, err := f.Size()
+	if err != nil {
+		return manifest{}, nil, err
+	}
+	frames := newFrameReader(f, 0, min(size, limit), scanBytes)
+	body, err := frames.next(manifestSalt(d.NodeHash, number), manifestFrame)
+	if err != nil {
+		return manifest{}, nil, err
+	}
+	h, err := parseManifest(body)
+	return h, frames, err
 }
 
 func (p *replayed) applyFrames(frames *frameReader) error {

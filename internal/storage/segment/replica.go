@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -14,7 +15,7 @@ import (
 const slotBytes = 4
 
 // replica knows where one shard's entries are. Its spans are in order, and
-// cover exactly the entries of its metadata.
+// cover exactly the entries of its metadata that are not packed.
 type replica struct {
 	metadata
 	spans []span
@@ -63,6 +64,11 @@ func (r *replica) apply(rec *record, in *segment, offset int64) error {
 		w.State = rec.data
 	case newBase, resetBase:
 		w.Base, w.Reset = rec.point, rec.kind == resetBase
+	case packedThrough:
+		if !r.mayPack(rec.point) {
+			return fmt.Errorf("shard %v: entry %v cannot be in a volume", rec.shard, rec.point)
+		}
+		r.packThrough(rec.point.Index)
 	}
 	if err := r.applyWrite(&w); err != nil {
 		return err
@@ -99,12 +105,12 @@ func (r *replica) addSpan(s span) {
 	s.segment.spans++
 }
 
-// trimSpans drops the parts of spans that lie before Base or after Last.
+// trimSpans drops the parts of spans that lie before start or after Last.
 func (r *replica) trimSpans() {
 	r.dropAfter(r.Last)
-	for len(r.spans) > 0 && r.spans[0].first <= r.Base.Index {
-		if s := &r.spans[0]; s.last > r.Base.Index {
-			*s = s.from(r.Base.Index + 1)
+	for len(r.spans) > 0 && r.spans[0].first <= r.start() {
+		if s := &r.spans[0]; s.last > r.start() {
+			*s = s.from(r.start() + 1)
 			return
 		}
 		r.spans[0].segment.spans--
@@ -125,7 +131,7 @@ func (r *replica) dropAfter(last uint64) {
 
 // hasAllEntries reports whether every entry of the metadata has been located.
 func (r *replica) hasAllEntries() bool {
-	last := r.Base.Index
+	last := r.start()
 	for _, s := range r.spans {
 		if s.first != last+1 {
 			return false

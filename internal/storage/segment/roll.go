@@ -55,8 +55,8 @@ func (l *Log) RollFailure() error {
 	return nil
 }
 
-// rollDue reports whether the tail is full, or much of the log has been trimmed, as
-// happens at a witness. Only a new manifest lets files be removed.
+// rollDue reports whether the tail is full, or much of the log has been trimmed or
+// packed. Only a new manifest lets files be removed.
 func (l *Log) rollDue() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

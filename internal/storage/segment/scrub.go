@@ -28,6 +28,13 @@ type Verification struct {
 	stuck bool // A segment cannot be checked, for some reason other than damage. Nor can those after it.
 }
 
+// And returns the state of two checks together.
+func (v Verification) And(w Verification) Verification {
+	both := Verification{Done: v.Done && w.Done, Bytes: v.Bytes + w.Bytes, Target: v.Target + w.Target}
+	both.LastingHoles = !both.Done && (v.Done || v.LastingHoles) && (w.Done || w.LastingHoles)
+	return both
+}
+
 // Verification waits for no I/O.
 func (l *Log) Verification() Verification {
 	l.mu.Lock()

@@ -91,7 +91,7 @@ func (d directory) readError(number uint64, err error) error {
 	if err == nil {
 		return nil
 	}
-	return classify(fmt.Errorf("segment %d: %w", number, err))
+	return Classify(fmt.Errorf("segment %d: %w", number, err))
 }
 
 // change opens a segment's file for writing, and calls use.

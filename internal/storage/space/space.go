@@ -92,6 +92,10 @@ func (s Space) Affords(bytes int64) bool {
 	return s.Free-bytes >= s.Reserve() || bytes <= s.base()/8 && s.Fits(bytes) || s.Size == 0
 }
 
+// Lends reports whether work that will free more than it takes, such as packing a volume, may take this much first.
+// That is how a Full disk gets room again, so it may use an eighth of the base. Resolves and suspensions keep theirs.
+func (s Space) Lends(bytes int64) bool { return s.Free-bytes >= s.Reserve()-s.base()/8 || s.Size == 0 }
+
 // Fits reports whether a repair may take this much room for a while. It leaves
 // enough for the node's own state.
 func (s Space) Fits(bytes int64) bool { return s.Free-bytes >= s.base()/4 || s.Size == 0 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
 
 // maxAsides bounds the repairs whose remains are kept. The oldest go first.
@@ -67,7 +68,9 @@ func (dir directory) mayHoldPartedLog(number int) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// Reclaim deletes one segment that a repair set aside, if the disk is nearly full,
+func holdsEntries(name string) bool { return segment.IsFileName(name) || shelf.IsSetAside(name) }
+
+// Reclaim deletes one segment or volume that a repair set aside, if the disk is nearly full,
 // and reports whether it did. So the entries that come back from peers take the room of
 // those that were given up, and the disk never has to hold both. The oldest goes
 // first, because entries come back in that order.
@@ -88,9 +91,9 @@ func (d *Disk) Reclaim() (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if i := slices.IndexFunc(names, segment.IsFileName); i >= 0 {
+		if i := slices.IndexFunc(names, holdsEntries); i >= 0 {
 			path := filepath.Join(d.dir.aside(number), names[i])
-			d.logger.Warn("deleting a segment that a repair set aside, because the disk is nearly full and peers hold its entries", "file", path)
+			d.logger.Warn("deleting a file that a repair set aside, because the disk is nearly full and peers hold its entries", "file", path)
 			return true, d.dir.fs.Remove(path)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
@@ -33,6 +35,7 @@ type Disk struct {
 	registry  []byte // As Open found it.
 	peerMarks []byte
 	log       *segment.Log
+	shelf     *shelf.Shelf
 	queue     *queue
 	markFile  *markFile
 	tasks     *background.Group
@@ -88,6 +91,9 @@ func (d *Disk) QueuedBytes() int {
 // append stores one group of writes. Only the queue calls it.
 func (d *Disk) append(ws []shard.Write) error {
 	defer d.markFile.schedule()
+	if slices.ContainsFunc(ws, func(w shard.Write) bool { return w.State != nil }) {
+		defer d.shelf.Wake() // More entries may be committed.
+	}
 	d.keepReplaced(ws)
 	return d.log.Append(ws)
 }
@@ -110,7 +116,7 @@ type Verification = segment.Verification
 
 // Verification is not Done from when damage is found, by a check or a read, until it is healed.
 func (d *Disk) Verification() Verification {
-	v := d.log.Verification()
+	v := d.log.Verification().And(d.shelf.Verification())
 	v.Done = v.Done && d.Damage() == nil
 	return v
 }
@@ -137,7 +143,7 @@ func (d *Disk) Failure() error {
 }
 
 // LogBytes estimates the size of the entries that are still kept.
-func (d *Disk) LogBytes() int64 { return d.log.Bytes() }
+func (d *Disk) LogBytes() int64 { return d.log.Bytes() + d.shelf.Bytes() }
 
 // Space returns the room on the directory's file system.
 func (d *Disk) Space() space.Space { return space.Of(d.dir.fs, d.dir.path).With(d.markets.Load()) }
@@ -187,6 +193,7 @@ func (d *Disk) GiveUp(cause error) {
 // Rest is for a disk that may lie closed for long, where nothing scrubs it. It finishes the writes that are
 // queued, takes no more, and leaves the log so that rot in an entry costs only that entry. Only Close may follow.
 func (d *Disk) Rest() {
+	d.shelf.Close()
 	d.queue.close()
 	if d.Failure() != nil || !d.Space().Fits(0) {
 		return
@@ -199,6 +206,7 @@ func (d *Disk) Rest() {
 // Close finishes the writes that are queued, and releases the directory. It
 // must not be called from a write's done.
 func (d *Disk) Close() error {
+	d.shelf.Close()
 	d.queue.close()
 	d.tasks.Close()
 	d.closeMu.Lock()
@@ -222,5 +230,5 @@ func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) 
 	if d.closed {
 		return nil, ErrClosed
 	}
-	return d.log.Entries(r.id, lo, hi, maxBytes)
+	return d.shelf.Entries(r.id, lo, hi, maxBytes)
 }

@@ -1,11 +1,12 @@
 // Package store is a node's data directory, and the log in it.
 //
-//	homeward.id    whose directory this is, and its incarnation
-//	homeward.mark  a mark that the log is known to have reached
-//	homeward.lock  held by the one process that uses the directory
-//	shard-log/     the entries and states of all of the node's replicas
-//	shard-index/   what the ledger derives from the log; it can be rebuilt
-//	set-aside/     what the last two repairs gave up, and records that an owner replaced, for an operator to inspect
+//	homeward.id     whose directory this is, and its incarnation
+//	homeward.mark   a mark that the log is known to have reached
+//	homeward.lock   held by the one process that uses the directory
+//	shard-log/      the recent entries, and the states, of all of the node's replicas
+//	shard-volumes/  each replica's older entries, compressed
+//	shard-index/    what the ledger derives from the log; it can be rebuilt
+//	set-aside/      what the last two repairs gave up, and records that an owner replaced, for an operator to inspect
 //
 // Two numbers identify a disk's history. Its incarnation is random, and changes whenever
 // the directory is found empty or is repaired as a whole. Its mark counts the log's syncs.

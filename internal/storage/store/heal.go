@@ -10,7 +10,10 @@ import (
 type Hole = segment.Hole
 
 // Holes lists the damaged entries for which the disk needs a peer's copy.
-func (d *Disk) Holes() []Hole { return d.log.Holes() }
+func (d *Disk) Holes() []Hole { return append(d.log.Holes(), d.shelf.Holes()...) }
 
 // Fill takes a peer's copies of some entries, which it now owns.
-func (d *Disk) Fill(id topology.ShardID, copies []shard.Entry) { d.log.Fill(id, copies) }
+func (d *Disk) Fill(id topology.ShardID, copies []shard.Entry) {
+	d.log.Fill(id, copies)
+	d.shelf.Fill(id, copies)
+}

@@ -11,8 +11,14 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
-// formatVersion covers everything in a data directory.
-const formatVersion = 1
+// A format covers everything in a data directory. The first becomes the second just before the log
+// first relies on a volume, since a release that knows of none would take that log for damaged.
+const (
+	formatVersion     = 1
+	formatWithVolumes = 2
+)
+
+func knownFormat(format int) bool { return format == formatVersion || format == formatWithVolumes }
 
 // identity says whose directory this is. It is stored as a line of JSON, for an
 // operator to read, and a line with its checksum. Later formats must keep that
@@ -33,8 +39,8 @@ func (id identity) nodeHash() uint64 { return xxh3.HashStringSeed(id.Cluster, ui
 // checkMatches refuses the directory of any other node.
 func (id identity) checkMatches(want identity, path string) error {
 	switch {
-	case id.Format != want.Format:
-		return fmt.Errorf("%s is in format %d, and this homeward reads only format %d: run the version that wrote it", path, id.Format, want.Format)
+	case !knownFormat(id.Format):
+		return fmt.Errorf("%s is in format %d, and this homeward reads only up to format %d: run the version that wrote it", path, id.Format, formatWithVolumes)
 	case id.Cluster != want.Cluster:
 		return fmt.Errorf("%s belongs to cluster %q, not %q: restore the configuration that it was made with, or set data_dir to this node's own directory", path, id.Cluster, want.Cluster)
 	case id.Node != want.Node:
@@ -68,7 +74,7 @@ func (dir directory) readIdentity() (identity, error) {
 func decodeIdentity(data []byte) (id identity, err error) {
 	var version struct{ Format int }
 	line, ok := checkedLine(data)
-	if ok && json.Unmarshal(line, &version) == nil && version.Format != formatVersion {
+	if ok && json.Unmarshal(line, &version) == nil && !knownFormat(version.Format) {
 		return identity{Format: version.Format}, nil
 	}
 	if !ok || json.Unmarshal(line, &id) != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
 
 // Format makes the data directory of a node of a new cluster, with incarnation
@@ -102,12 +103,16 @@ func (dir directory) open(want identity) (*Disk, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	d.bootMark = d.log.Mark()
+	if err := d.openShelf(); err != nil {
+		return nil, errors.Join(err, d.log.Close(), lock.Close())
+	}
 	if d.markFile, err = dir.openMarkFile(d.log.Mark); err != nil {
 		return nil, errors.Join(err, d.log.Close(), lock.Close())
 	}
 	d.tasks = background.NewGroup(dir.runner)
 	d.scrubber = d.tasks.NewJob(d.scrubSmallFiles)
 	d.scrubber.Schedule(smallFileScrubInterval)
+	d.shelf.Start()
 	return d, nil
 }
 
@@ -144,10 +149,10 @@ func (d *Disk) load(id identity) error {
 
 // syncExisting syncs what Open finds. An operator's copy may be only in the page cache,
 // and so may a new identity that a killed process wrote. It skips the index, which can be
-// rebuilt.
+// rebuilt, and the volumes, which are many: their first scrub syncs them.
 func (dir directory) syncExisting(c contents) (err error) {
 	for _, name := range c.own {
-		if name != indexName {
+		if name != indexName && name != volumesName {
 			err = errors.Join(err, durable.SyncAll(dir.fs, dir.join(name)))
 		}
 	}
@@ -219,7 +224,11 @@ func (d *Disk) repair() error {
 	if err != nil {
 		return err
 	}
-	if err := segment.Repair(d.logOptions(0), aside); err != nil {
+	o := d.logOptions(0)
+	if o.InVolumes, err = shelf.Survey(d.dir.fs, d.dir.join(volumesName)); err != nil {
+		return err
+	}
+	if err := segment.Repair(o, aside); err != nil {
 		return err
 	}
 	if err := d.dir.resetMarkFile(); err != nil {

@@ -22,9 +22,9 @@ func TestTheWrongDirectoryIsRefusedAndLeftAlone(t *testing.T) {
 	for want, prepare := range map[string]func(*testing.T, string){
 		`belongs to cluster "other"`: formatted("other", self.Node),
 		"belongs to north-2":         formatted(self.Cluster, self.Node+1),
-		"is in format 2": func(t *testing.T, path string) {
+		"is in format 3": func(t *testing.T, path string) {
 			must(t, Format(path, self.Cluster, self.Node, Options{}))
-			putFile(t, files.OS, filepath.Join(path, identityName), withChecksum([]byte(`{"format":2,"node":[]}`)))
+			putFile(t, files.OS, filepath.Join(path, identityName), withChecksum([]byte(`{"format":3,"node":[]}`)))
 		},
 		"is not a Homeward data directory": func(t *testing.T, path string) {
 			putFile(t, files.OS, filepath.Join(path, "thesis.tex"), []byte("mine"))
@@ -79,7 +79,7 @@ func FuzzIdentity(f *testing.F) {
 	line, err := json.Marshal(self)
 	must(f, err)
 	f.Add(line)
-	f.Add([]byte(`{"format":2}`))
+	f.Add([]byte(`{"format":3}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		_, _ = decodeIdentity(line)
 		if id, err := decodeIdentity(withChecksum(line)); err == nil {

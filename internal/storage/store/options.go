@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
 
 // Options is everything that storage takes from the outside world. The zero value
@@ -18,9 +19,10 @@ type Options struct {
 	Runner background.Runner
 	// Random draws incarnations and the salts of checksums. It must be safe for
 	// concurrent use if the Runner is concurrent.
-	Random func() uint64
-	Log    *slog.Logger // Nil discards.
-	Tuning Tuning
+	Random  func() uint64
+	Log     *slog.Logger // Nil discards.
+	Tuning  Tuning
+	Volumes shelf.Tuning
 }
 
 // Tuning lets tests and the simulator use small files.
@@ -38,7 +40,7 @@ func (o Options) at(path string) directory {
 		o.Random = rand.Uint64
 	}
 	return directory{
-		fs: o.FS, path: path, runner: o.Runner, random: o.Random, tuning: o.Tuning,
+		fs: o.FS, path: path, runner: o.Runner, random: o.Random, tuning: o.Tuning, volumes: o.Volumes,
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 	}
 }

@@ -1,0 +1,75 @@
+package diskview
+
+import (
+	"math"
+	"path/filepath"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+	"github.com/kestrel-odds/homeward/internal/storage/segment"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
+)
+
+// volumes is what was last seen of one shard's volumes and pieces.
+type volumes struct {
+	dir         string
+	packed      uint64 // How far the log relied on them.
+	seen, spare []memfs.Snapshot
+	entries     map[string][]shard.Entry // Those that can be read, by the name of their file.
+}
+
+// lookAtVolumes takes a replica's packed entries from its files, and from nowhere else.
+// So an entry that the log has given up, and that no durable file holds, shows as unreadable.
+func (v *View) lookAtVolumes(disk *memfs.FS, id topology.ShardID, afresh bool) {
+	packed, vs := v.contents.Replica(id).Packed, v.volumes[id]
+	if packed == 0 && vs == nil {
+		return
+	} else if vs == nil {
+		vs = &volumes{dir: filepath.Join(v.volumesDir, volume.Folder(id)), entries: map[string][]shard.Entry{}}
+		v.volumes[id] = vs
+	}
+	now := disk.DurableFiles(vs.spare[:0], vs.dir)
+	changed := changes(vs.seen, now)
+	if vs.seen, vs.spare = now, vs.seen; !afresh && len(changed) == 0 && packed == vs.packed {
+		return
+	}
+	for _, change := range changed {
+		if delete(vs.entries, change.Name); change.File != nil {
+			vs.entries[change.Name] = readable(change)
+		}
+	}
+	found := make([]shard.Entry, packed+1)
+	for _, file := range now {
+		for _, e := range vs.entries[file.Name] {
+			if e.Index <= packed {
+				found[e.Index] = e
+			}
+		}
+	}
+	v.contents.SetPacked(id, func(index uint64) (shard.Entry, bool) {
+		e := found[index]
+		if e.Index == index && index > vs.packed && v.Saw != nil {
+			v.Saw(id, e)
+		}
+		return e, e.Index == index
+	})
+	vs.packed = packed
+}
+
+// readable returns the entries of a file, but for those that are damaged.
+func readable(file segment.Change) (entries []shard.Entry) {
+	name, ok := volume.ParseName(file.Name)
+	if !ok {
+		return nil
+	}
+	r, err := volume.Open(file.File, file.Size)
+	if err != nil || r.Name() != name {
+		return nil
+	}
+	for next := name.After + 1; next <= name.Last; {
+		some, _ := r.Entries(next, name.Last+1, math.MaxInt)
+		entries, next = append(entries, some...), next+uint64(max(len(some), 1))
+	}
+	return entries
+}

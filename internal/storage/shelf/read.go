@@ -1,0 +1,141 @@
+package shelf
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/segment"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
+)
+
+// Entries is shard.Log's method, for any replica, wherever its entries are. It stops short of a
+// damaged entry. If that is the first, the error wraps segment.ErrDamaged and ledger.ErrMending.
+func (s *Shelf) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+	all, goesOn, err := s.readOnePlace(id, lo, hi, maxBytes)
+	for counted := 0; goesOn && lo+uint64(len(all)) < hi; {
+		for _, e := range all[counted:] {
+			maxBytes -= len(e.Data)
+		}
+		counted = len(all)
+		var more []shard.Entry
+		if more, goesOn, _ = s.readOnePlace(id, lo+uint64(counted), hi, maxBytes); len(more) == 0 || len(more[0].Data) > maxBytes {
+			break // A failure is for the call that starts there.
+		}
+		all = append(all, more...)
+	}
+	return all, err
+}
+
+// readOnePlace reads from the segments, or from one file. goesOn means that it stopped at that file's end.
+// Entries may move at any moment, so after a failure it looks whether they have.
+func (s *Shelf) readOnePlace(id topology.ShardID, lo, hi uint64, maxBytes int) (_ []shard.Entry, goesOn bool, _ error) {
+	for {
+		packed := s.log.Packed(id)
+		if lo > packed {
+			entries, err := s.log.Entries(id, lo, hi, maxBytes)
+			if err == nil || lo > s.log.Packed(id) {
+				return entries, false, err
+			}
+			continue
+		}
+		f := s.find(id, lo)
+		if f == nil || lo >= hi {
+			return nil, false, fmt.Errorf("shard %v has no entries [%d, %d)", id, lo, hi)
+		}
+		end := min(f.Last, packed) + 1
+		entries, err := s.readFile(f, lo, min(hi, end), maxBytes)
+		if err == nil {
+			return entries, lo+uint64(len(entries)) == end, nil
+		} else if s.lists(f) {
+			return nil, false, s.explain(f, err)
+		}
+	}
+}
+
+var errAwaitsCopy = errors.New("the entry waits for a copy from a peer")
+
+func (s *Shelf) readFile(f *file, lo, hi uint64, maxBytes int) (entries []shard.Entry, err error) {
+	if d := f.damage.Load(); d != nil {
+		s.mu.Lock()
+		entries, hi = d.copiesFrom(lo, hi, maxBytes), d.soundUpTo(lo, hi)
+		s.mu.Unlock()
+		if len(entries) > 0 {
+			return entries, nil
+		} else if hi == lo {
+			return nil, errAwaitsCopy // A disk can take seconds to fail each read of a bad sector.
+		}
+	}
+	err = s.use(f, func(r *volume.Reader) error {
+		entries, err = r.Entries(lo, hi, maxBytes)
+		return err
+	})
+	return entries, err
+}
+
+// use opens a file for one read. That costs little beside decompressing a block, and needs no cache of descriptors.
+func (s *Shelf) use(f *file, read func(*volume.Reader) error) error {
+	handle, err := s.FS.Open(s.path(f))
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	r, cached := s.footers.Get(f)
+	if !cached {
+		if r, err = s.readFooter(f, handle); err != nil {
+			return err
+		}
+		s.footers.Add(f, r.On(nil))
+	}
+	return read(r.On(handle))
+}
+
+// readFooter refuses a sound file that is not the one which its name promises.
+func (s *Shelf) readFooter(f *file, handle files.File) (*volume.Reader, error) {
+	size, err := handle.Size()
+	if err != nil {
+		return nil, err
+	}
+	r, err := volume.Open(handle, size)
+	if err != nil {
+		return nil, err
+	}
+	ofAnotherLog := f.Last <= s.log.Packed(f.shard) && !s.log.Holds(f.shard, r.End.Point)
+	if r.Shard != f.shard || r.Name() != f.Name || ofAnotherLog {
+		return nil, fmt.Errorf("it is %v of shard %v, and ends in epoch %d", r.Name(), r.Shard, r.End.Epoch)
+	}
+	return r, nil
+}
+
+// explain starts to heal a file whose read has failed, if that is damage, and returns the error for a replica.
+func (s *Shelf) explain(f *file, cause error) error {
+	err := segment.Classify(fmt.Errorf("%s: %w", s.path(f), cause))
+	switch {
+	case files.OutOfDescriptors(err):
+		return fmt.Errorf("%w: %w", shard.ErrReadLater, err)
+	case !errors.Is(err, segment.ErrDamaged):
+		return err
+	case !errors.Is(cause, errAwaitsCopy):
+		lost := f.Range()
+		if some, ok := errors.AsType[*volume.ReadError](cause); ok {
+			lost = some.Range
+		}
+		s.noteDamage(f, err, lost)
+	}
+	return fmt.Errorf("%w: %w", ledger.ErrMending, err)
+}
+
+// place reads the place of an entry.
+func (s *Shelf) place(id topology.ShardID, index uint64) (shard.Place, error) {
+	if index == 0 {
+		return shard.Root, nil
+	}
+	entries, err := s.Entries(id, index, index+1, 0)
+	if err != nil {
+		return shard.Place{}, err
+	}
+	return entries[0].Place(), nil
+}

@@ -1,0 +1,135 @@
+package shelf
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/segment"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
+)
+
+// Shelf is the volumes of one node. Its methods may be called from any goroutine.
+type Shelf struct {
+	Options
+	log     *segment.Log
+	footers *lru.Cache[*file, *volume.Reader]
+
+	tasks    *background.Group
+	worker   worker
+	scrubber scrubber
+	closing  sync.Once
+
+	mu sync.Mutex // Never held across I/O. It is taken before the log's.
+	// chains has each shard's files, in order from the log's beginning, with no gap or overlap.
+	// Only the worker changes it. It replaces a slice and never changes one, so readers may keep it.
+	chains  map[topology.ShardID]chain
+	bytes   int64   // Of all the files.
+	damaged []*file // In the order in which that was found.
+}
+
+// file is a volume or a piece, or the gap that one or more lost files have left.
+type file struct {
+	volume.Name
+	shard   topology.ShardID
+	size    int64
+	missing bool
+	mended  bool                   // In this boot.
+	summary *volume.Summary        // Of a piece, once the worker has read it.
+	damage  atomic.Pointer[damage] // Nil for one that is not known to be damaged.
+}
+
+type chain []*file
+
+// end returns the last entry in the files.
+func (c chain) end() uint64 {
+	if len(c) == 0 {
+		return 0
+	}
+	return c[len(c)-1].Last
+}
+
+// through returns the files that end at or before an entry.
+func (c chain) through(index uint64) chain {
+	return c[:sort.Search(len(c), func(i int) bool { return c[i].Last > index })]
+}
+
+// pieces returns the files after the last volume.
+func (c chain) pieces() chain {
+	first := len(c)
+	for first > 0 && !c[first-1].Whole {
+		first--
+	}
+	return c[first:]
+}
+
+func (s *Shelf) chain(id topology.ShardID) chain {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.chains[id]
+}
+
+func (s *Shelf) shards() []topology.ShardID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.chains))
+}
+
+// find returns the file that holds an entry, or nil.
+func (s *Shelf) find(id topology.ShardID, index uint64) *file {
+	c := s.chain(id)
+	if index == 0 || index > c.end() {
+		return nil
+	}
+	return c[len(c.through(index-1))]
+}
+
+// lists reports whether a file is still in use. If not it may be gone, and a failure to read it is no sign of damage.
+func (s *Shelf) lists(f *file) bool { return s.find(f.shard, f.Last) == f }
+
+// replace puts some files in the place of all that overlap a range, and returns those.
+func (s *Shelf) replace(id topology.ShardID, entries volume.Range, with ...*file) (old chain) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.chains[id]
+	from, to := len(c.through(entries.First-1)), sort.Search(len(c), func(i int) bool { return c[i].After >= entries.Last })
+	old, s.chains[id] = c[from:to], slices.Concat(c[:from], with, c[to:])
+	s.damaged = slices.DeleteFunc(s.damaged, func(f *file) bool { return slices.Contains(old, f) })
+	for _, f := range old {
+		s.bytes -= f.size
+		s.footers.Remove(f)
+	}
+	for _, f := range with {
+		if s.bytes += f.size; f.missing {
+			s.damaged = append(s.damaged, f)
+		}
+	}
+	return old
+}
+
+func (s *Shelf) folder(id topology.ShardID) string { return filepath.Join(s.Dir, volume.Folder(id)) }
+
+func (s *Shelf) path(f *file) string { return filepath.Join(s.folder(f.shard), f.String()) }
+
+// Bytes returns the size of all the files.
+func (s *Shelf) Bytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes
+}
+
+// Close abandons the file that is being written, and ends all background work. Reads may go on. It may be called again.
+func (s *Shelf) Close() {
+	s.tasks.Close()
+	s.closing.Do(func() {
+		s.worker.abandon()
+		s.scrubber.closeFile()
+	})
+}

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
+)
+
+// VolumesDir names the folder of volumes in a node's data directory.
+func VolumesDir(dir string) string { return directory{path: dir}.join(volumesName) }
+
+func (d *Disk) openShelf() (err error) {
+	dir := d.dir
+	d.shelf, err = shelf.Open(d.log, shelf.Options{
+		FS: dir.fs, Runner: dir.runner, Log: dir.logger, Tuning: dir.volumes, Dir: dir.join(volumesName),
+		Space: d.Space, Packs: d.identity.Load().Node.Site().IsRegion(), Record: d.recordPacked, NewAside: dir.newAside,
+	})
+	if err != nil {
+		return fmt.Errorf("cannot open the volumes in %s: %w; check the disk", dir.path, err)
+	}
+	return nil
+}
+
+// recordPacked shares the sync of whatever else is being written.
+func (d *Disk) recordPacked(id topology.ShardID, through shard.Point, done func(error)) {
+	if d.identity.Load().Format != formatWithVolumes {
+		if err := d.changeIdentity(func(id *identity) { id.Format = formatWithVolumes }); err != nil {
+			done(err)
+			return
+		}
+	}
+	d.log.Pack(id, through)
+	d.queue.add(nil, done)
+}
+
+// StaleCommits lists the replicas that keep an old segment only because
+// their saved states do not know its entries to be committed, with the last such entry.
+func (d *Disk) StaleCommits() (stale []Hole) { return d.shelf.StaleCommits() }

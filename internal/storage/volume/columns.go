@@ -1,0 +1,251 @@
+package volume
+
+import (
+	"bytes"
+	"math/bits"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+// Nearly every body is a batch of the ledger's, which has this outline:
+//
+//	batch  = version time (length record)*
+//	record = market tag? account request-id verdict position tail
+//
+// That is all that a volume knows of records, and only as a guess at what compresses well. A body or
+// a record that does not fit is stored as it is. So any bytes come back unchanged, whatever the ledger adds.
+//
+// The columns, whose order is part of the format:
+const (
+	heads     = iota // What each entry has once.
+	shapes           // The lengths of each record's parts.
+	markets          // What a record's market does not share with that of the record before.
+	accounts         // The same for its account.
+	requests         // The same for its request id.
+	verdicts         // One for each record.
+	positions        // Of a record whose market is not that of the record before.
+	steps            // For any other, its position less that record's.
+	verbatim         // Bodies and records that do not fit the outline.
+	tails            // The first of the columns of tails. Each takes one varint, but the last, which takes all that is left.
+
+	columnCount = tails + 9
+)
+
+const (
+	nameCount = 3 // A record's market, account and request id.
+	// maxAccountBytes is the largest number in the place of an account's length that is not a tag.
+	maxAccountBytes = 64
+)
+
+// context is what a record is compared with: the one before it in its block.
+type context struct {
+	time, position uint64
+	names          [nameCount][]byte
+	shared         [nameCount]int // How much of the name before it each one kept, when it last changed.
+}
+
+func (c *context) reset() {
+	c.time, c.position, c.shared = 0, 0, [nameCount]int{}
+	for i := range c.names {
+		c.names[i] = c.names[i][:0]
+	}
+}
+
+// splitter deals bodies out into columns.
+type splitter struct {
+	context
+	columns [columnCount][]byte
+}
+
+func (s *splitter) reset() {
+	s.context.reset()
+	for i := range s.columns {
+		s.columns[i] = s.columns[i][:0]
+	}
+}
+
+func (s *splitter) put(column int, n uint64) { s.columns[column] = wire.Uint(s.columns[column], n) }
+
+func (s *splitter) putVerbatim(flagIn int, b []byte) {
+	s.put(flagIn, 0)
+	s.columns[verbatim] = wire.Bytes(s.columns[verbatim], b)
+}
+
+func (s *splitter) split(body []byte) {
+	r := wire.NewReader(body)
+	version, time := shortest(&r), shortest(&r)
+	ahead, count := r, uint64(0)
+	for ; ahead.Len() > 0; count++ {
+		ahead.Take(shortest(&ahead))
+	}
+	if ahead.Err() != nil || count == 0 {
+		s.putVerbatim(heads, body)
+		return
+	}
+	s.put(heads, count)
+	s.put(heads, version)
+	s.put(heads, time-s.time) // A clock that goes back wraps around, which is rare enough.
+	for s.time = time; r.Len() > 0; {
+		s.splitRecord(r.Bytes())
+	}
+}
+
+func (s *splitter) splitRecord(record []byte) {
+	r := wire.NewReader(record)
+	market := r.Take(shortest(&r))
+	tag, length := uint64(0), shortest(&r)
+	if length > maxAccountBytes {
+		tag, length = length, shortest(&r)
+	}
+	names := [nameCount][]byte{market, r.Take(length), r.Take(shortest(&r))}
+	verdict, position := shortest(&r), shortest(&r)
+	if r.Err() != nil {
+		s.putVerbatim(shapes, record)
+		return
+	}
+	tail := record[len(record)-r.Len():]
+	s.putShape(len(tail), tag != 0, tag)
+	s.put(verdicts, verdict)
+	if bytes.Equal(market, s.names[0]) {
+		s.put(steps, position-s.position)
+	} else {
+		s.put(positions, position)
+	}
+	s.position = position
+	for i, name := range names {
+		s.splitName(i, name)
+	}
+	column := tails
+	for _, b := range tail {
+		s.columns[column] = append(s.columns[column], b)
+		column = columnAfter(column, b)
+	}
+}
+
+// putShape stores a length, and maybe one more number. It never stores zero, which is left for other uses.
+func (s *splitter) putShape(length int, more bool, n uint64) {
+	if !more {
+		s.put(shapes, uint64(length+1)<<1)
+		return
+	}
+	s.put(shapes, uint64(length+1)<<1|1)
+	s.put(shapes, n)
+}
+
+func (s *splitter) splitName(i int, name []byte) {
+	if bytes.Equal(name, s.names[i]) {
+		s.put(shapes, 0)
+		return
+	}
+	shared := sharedStem(name, s.names[i])
+	s.putShape(len(name)-shared, shared != s.shared[i], uint64(shared))
+	s.columns[markets+i] = append(s.columns[markets+i], name[shared:]...)
+	s.names[i], s.shared[i] = append(s.names[i][:0], name...), shared
+}
+
+// sharedStem returns how much of a name is worth taking from the one before. Names that share
+// a digit or two do so by chance, and to say that the stem has changed would cost more than they do.
+func sharedStem(name, before []byte) (shared int) {
+	const byChance = 3
+	for shared < min(len(name), len(before)) && name[shared] == before[shared] {
+		shared++
+	}
+	stem := shared
+	for stem > 0 && '0' <= name[stem-1] && name[stem-1] <= '9' {
+		stem--
+	}
+	if shared-stem <= byChance {
+		return stem
+	}
+	return shared
+}
+
+// columnAfter returns the column of a tail's next byte.
+func columnAfter(column int, b byte) int { return min(column+int(^b>>7), columnCount-1) }
+
+// joiner is the inverse of splitter.
+type joiner struct {
+	context
+	columns      [columnCount]wire.Reader
+	body, record []byte
+}
+
+func (j *joiner) failed() bool {
+	for i := range j.columns {
+		if j.columns[i].Err() != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// join returns the next body, which is good until the next call.
+func (j *joiner) join() []byte {
+	head := &j.columns[heads]
+	count := head.UintUpTo(uint64(j.columns[shapes].Len()))
+	if count == 0 {
+		return j.columns[verbatim].Bytes()
+	}
+	j.body = wire.Uint(j.body[:0], head.Uint())
+	j.time += head.Uint()
+	for j.body = wire.Uint(j.body, j.time); count > 0 && head.Err() == nil; count-- {
+		if j.body = wire.Bytes(j.body, j.joinRecord()); len(j.body) > maxBlockBytes {
+			head.Fail()
+		}
+	}
+	return j.body
+}
+
+func (j *joiner) joinRecord() []byte {
+	shape, tag := j.columns[shapes].UintUpTo(maxBlockBytes), uint64(0)
+	if shape == 0 {
+		return j.columns[verbatim].Bytes()
+	} else if shape&1 != 0 {
+		tag = j.columns[shapes].Uint()
+	}
+	if sameMarket := j.joinName(0); sameMarket {
+		j.position += j.columns[steps].Uint()
+	} else {
+		j.position = j.columns[positions].Uint()
+	}
+	b := wire.Bytes(j.record[:0], j.names[0])
+	if tag != 0 {
+		b = wire.Uint(b, tag)
+	}
+	for i := 1; i < nameCount; i++ {
+		j.joinName(i)
+		b = wire.Bytes(b, j.names[i])
+	}
+	b = wire.Uint(wire.Uint(b, j.columns[verdicts].Uint()), j.position)
+	for left, column := shape>>1, tails; left > 1; left-- {
+		next := j.columns[column].Take(1)
+		if next == nil {
+			break
+		}
+		b, column = append(b, next[0]), columnAfter(column, next[0])
+	}
+	j.record = b
+	return b
+}
+
+func (j *joiner) joinName(i int) (same bool) {
+	in := &j.columns[shapes]
+	shape := in.Uint()
+	if shape == 0 {
+		return true
+	} else if shape&1 != 0 {
+		j.shared[i] = int(in.UintUpTo(uint64(len(j.names[i]))))
+	}
+	j.names[i] = append(j.names[i][:j.shared[i]], j.columns[markets+i].Take(shape>>1-1)...)
+	return false
+}
+
+// shortest reads a varint, and fails if it has needless bytes, since it would not be written back with them.
+func shortest(r *wire.Reader) uint64 {
+	before := r.Len()
+	n := r.Uint()
+	if before-r.Len() != (bits.Len64(n|1)+6)/7 {
+		r.Fail()
+	}
+	return n
+}
