@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
@@ -12,7 +13,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 )
 
-const bigDayName = "big-day"
+const (
+	bigDayName             = "big-day"
+	dayNodes, dayWitnesses = 4, 3
+)
 
 // The big day's limits on p99.9, and on the time from when a close is due until it takes effect.
 const (
@@ -41,7 +45,9 @@ func bigDay(p Plan, w load.Workload) (Scenario, error) {
 	return Scenario{
 		Title: fmt.Sprintf("%s, seed %d: %.0f bets/s and bursts of %.0f, on %d markets for %s",
 			bigDayName, p.Seed, calm.Rate, calm.Rate*burst.Times, len(day.MarketIDs()), day.Length()),
-		Source: day, Nodes: 4, Witnesses: 3,
+		Source: day, Nodes: dayNodes, Witnesses: dayWitnesses,
+		// The witnesses need little, and with a region dead, four nodes must be able to use what eight did.
+		Threads: max(2, runtime.GOMAXPROCS(0)/(2*dayNodes)),
 		Faults: func(Layout) []Step {
 			return []Step{
 				{At: killAt, Action: "kill", Target: p.Region},

@@ -38,6 +38,9 @@ type Options struct {
 	// The round trips between the regions, and from each to the witness. Zero
 	// adds no delay.
 	RTT, WitnessRTT time.Duration
+	// Threads, if set, is how many cores each node, and the relay, may keep busy at once, in
+	// place of an equal share of the machine for each node. Only Start heeds it.
+	Threads int
 
 	mockNodes bool // Binary only plays at being a node, for this package's tests, so there is no ledger to found.
 }

@@ -58,8 +58,12 @@ func Start(ctx context.Context, o Options) (*Rig, error) {
 		return nil, err
 	}
 	r := &Rig{dir: o.Dir, log: filepath.Join(o.Dir, logsDir, "dev.log")}
+	dev := exec.Command(o.Binary, o.devArgs()...)
+	if o.Threads > 0 {
+		dev.Env = append(dev.Environ(), fmt.Sprint("GOMAXPROCS=", o.Threads)) // The nodes inherit it.
+	}
 	var err error
-	if r.supervisor, err = startChild(exec.Command(o.Binary, o.devArgs()...), r.log); err != nil {
+	if r.supervisor, err = startChild(dev, r.log); err != nil {
 		return nil, err
 	}
 	r.close = sync.OnceValue(r.stop)
