@@ -99,6 +99,13 @@ func (c *polledConn) Write(p []byte) (written int, err error) {
 	}
 }
 
+// TryWrite writes as much as the socket has room for, and never waits. It leaves an error
+// for the next Write to find. It must not be called during one, nor with nothing to write.
+func (c *polledConn) TryWrite(p []byte) int {
+	n, _, _ := c.transfer(unix.SYS_WRITE, p)
+	return n
+}
+
 // transfer reads or writes once, and reports whether all that it asked for was done. The call cannot block, so the
 // scheduler is not told of it: that would wake its monitor thread. But nothing can pre-empt the call, so it is kept short.
 func (c *polledConn) transfer(call uintptr, p []byte) (n int, full bool, err error) {

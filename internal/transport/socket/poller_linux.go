@@ -119,14 +119,14 @@ func (l polledListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c, err = l.poller.adopt(c); err == nil {
+		if c, err = l.poller.Adopt(c); err == nil {
 			return c, nil
 		}
 	}
 }
 
-// adopt takes a TCP connection from the runtime, and returns one to use in its place. It always closes the old one.
-func (p *Poller) adopt(old net.Conn) (net.Conn, error) {
+// Adopt takes a TCP connection from the runtime, and returns one to use in its place. It always closes the old one.
+func (p *Poller) Adopt(old net.Conn) (net.Conn, error) {
 	defer old.Close() // The runtime lets go of a socket only as it closes its descriptor, so we keep a duplicate.
 	fd, err := -1, errors.ErrUnsupported
 	control(old, func(original int) { fd, err = unix.FcntlInt(uintptr(original), unix.F_DUPFD_CLOEXEC, 0) })

@@ -31,7 +31,7 @@ func (p *Poller) pipe() (near, far net.Conn, stop func(), err error) {
 		if err != nil {
 			return nil, err
 		}
-		return p.adopt(c)
+		return p.Adopt(c)
 	}
 	if near, err = adopt(net.Dial("tcp", l.Addr().String())); err == nil {
 		far, err = adopt(l.Accept())

@@ -18,3 +18,6 @@ func (*Poller) Close() {}
 
 // Listener returns l.
 func (*Poller) Listener(l *net.TCPListener) net.Listener { return l }
+
+// Adopt returns c.
+func (*Poller) Adopt(c net.Conn) (net.Conn, error) { return c, nil }
