@@ -7,7 +7,6 @@ import (
 	"math"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -54,8 +53,7 @@ type conn struct {
 	streamWindow int // and for each stream.
 
 	socket  net.Conn
-	raw     syscall.RawConn // Nil under TLS.
-	framer  *http2.Framer   // Writes to pending, and so cannot fail.
+	framer  *http2.Framer // Writes to pending, and so cannot fail.
 	pending bytes.Buffer
 	writing bool // A goroutine will write all that is pending.
 
@@ -139,18 +137,17 @@ func (c *conn) headerBlock(path string) []byte {
 	return c.block.Bytes()
 }
 
+// tryWriter is a socket that can write what it has room for without waiting. Any other is written by a goroutine.
+type tryWriter interface{ TryWrite([]byte) int }
+
 // flush sees to it that what is pending gets written. It never blocks: a node
 // that has stopped reading must hold up neither the schedule nor its own answers.
 func (c *conn) flush() {
 	if c.writing || c.pending.Len() == 0 {
 		return
 	}
-	if c.stub.Gather == 0 && c.raw != nil {
-		_ = c.raw.Write(func(fd uintptr) bool { // If it fails, so will drain.
-			written, _ := syscall.Write(int(fd), c.pending.Bytes())
-			c.pending.Next(max(written, 0))
-			return true
-		})
+	if socket, ok := c.socket.(tryWriter); ok && c.stub.Gather == 0 {
+		c.pending.Next(socket.TryWrite(c.pending.Bytes()))
 	}
 	if c.writing = c.pending.Len() > 0; c.writing {
 		time.AfterFunc(c.stub.Gather, c.drain)

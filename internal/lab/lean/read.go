@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"syscall"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -58,9 +57,6 @@ func (c *conn) greet(socket net.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.socket = socket
-	if plain, ok := socket.(syscall.Conn); ok {
-		c.raw, _ = plain.SyscallConn() // Without it, writes only cost more.
-	}
 	c.pending.WriteString(http2.ClientPreface)
 	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxAnswerBytes})
 	_ = c.framer.WriteWindowUpdate(0, receiveWindow-firstWindow)

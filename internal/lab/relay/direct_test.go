@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 func TestADirectCallerHearsNothingUntilThePowerIsBack(t *testing.T) {
@@ -12,8 +14,13 @@ func TestADirectCallerHearsNothingUntilThePowerIsBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
+	poller, err := socket.NewPoller(func() time.Duration { return time.Millisecond })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer poller.Close()
 	power := new(Gate)
-	conn, err := DialDirect(t.Context(), listener.Addr().String(), power)
+	conn, err := DialDirect(t.Context(), poller, listener.Addr().String(), power)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +45,7 @@ func TestADirectCallerHearsNothingUntilThePowerIsBack(t *testing.T) {
 		failures <- err
 	}()
 	go func() {
-		_, err := DialDirect(t.Context(), listener.Addr().String(), power)
+		_, err := DialDirect(t.Context(), poller, listener.Addr().String(), power)
 		failures <- err
 	}()
 	select {

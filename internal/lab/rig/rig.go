@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 // What the rig keeps in its folder, beside the files that package devdir names.
@@ -49,6 +50,9 @@ type Rig struct {
 	supervisor *child
 	log        string
 	close      func() error
+
+	mu     sync.Mutex
+	poller *socket.Poller // Nil until DialDirect needs it.
 }
 
 // Start runs a cluster, and returns once every shard has an owner and
@@ -133,6 +137,7 @@ func (r *Rig) WithSpares() client.Cluster {
 func (r *Rig) Close() error { return r.close() }
 
 func (r *Rig) stop() error {
+	r.closeDirect()
 	r.supervisor.signal(syscall.SIGTERM)
 	r.supervisor.awaitOrKill(time.Now().Add(3 * stopTimeout))
 	if state := r.supervisor.cmd.ProcessState; !state.Success() {
