@@ -23,6 +23,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/protobuf/proto"
 
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/stock"
 )
@@ -30,7 +32,7 @@ import (
 // Options say how calls travel to each node.
 type Options struct {
 	Format Format
-	// Connections is how many take the calls in turn. Each is opened by its first call. Zero means one.
+	// Connections is how many take the calls in turn. Zero means one.
 	Connections int
 	// Gather is how long a call waits for others to share its write, which saves both ends
 	// system calls. The wait counts as latency. With zero, each call is written at once.
@@ -82,6 +84,17 @@ func (s *stub) Start(procedure string, request, response proto.Message, timeout 
 	}
 	line := &s.lines[s.turn.Add(1)%uint64(len(s.lines))]
 	s.start(line, &call{path: procedure, request: body, response: response, deadline: time.Now().Add(timeout), done: done})
+}
+
+// Warm implements stock.Starter. A connection that fails is left for its next call to open again.
+func (s *stub) Warm(ctx context.Context) {
+	var calls sync.WaitGroup
+	for range s.lines {
+		calls.Go(func() {
+			_ = s.Invoke(ctx, homewardv1connect.ClusterServiceGetStatusProcedure, &v1.GetStatusRequest{RoutesOnly: true}, new(v1.GetStatusResponse))
+		})
+	}
+	calls.Wait()
 }
 
 // line holds a connection, and then the one that replaces it.

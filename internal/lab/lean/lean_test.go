@@ -122,6 +122,14 @@ func TestEachCallGetsItsOwnAnswerWithinTheServersLimits(t *testing.T) {
 	}
 }
 
+func TestWarmOpensEveryConnection(t *testing.T) {
+	l := newLibrary(t, false)
+	dial(t, Options{Format: GRPC, Connections: 5}, l.cluster, l.URL).(stock.Starter).Warm(t.Context())
+	if got := l.connections.Load(); got != 5 {
+		t.Errorf("%d connections, want 5", got)
+	}
+}
+
 func TestOnlyAnErrorThatTheServerSentHasACode(t *testing.T) {
 	for name, format := range formats {
 		l := newLibrary(t, false)

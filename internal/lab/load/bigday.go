@@ -24,6 +24,8 @@ const (
 	dayConnections = 512    // For the bets that are calls of their own. Scale does not apply.
 	dayBatch       = 200    // The most bets in one message of a stream.
 
+	// dayLinger makes the bets' batches a dozen long in the calm, where they would be three. It counts as latency.
+	dayLinger = 2 * time.Millisecond
 	// hotCap is the hot markets' maxLiability. About one bet in 300 goes over it.
 	hotCap = 180_000
 	// dayNotAfter outlasts a takeover, so that a bet which is late has to be waited for, and is not just rejected.
@@ -123,11 +125,11 @@ func (d *BigDay) validate() error { return d.burst.validate() }
 func (d *BigDay) lanes(batched Protocol) []lane {
 	rate := d.burst.Rate
 	return []lane{
-		{rows: d.bets(0, 2), rate: rate / 2, protocol: batched, maxBatch: dayBatch},
+		{rows: d.bets(0, 2), rate: rate / 2, protocol: batched, maxBatch: dayBatch, linger: dayLinger},
 		{rows: d.bets(1, 4), rate: rate / 4, protocol: GRPC, connections: dayConnections / 2},
 		{rows: d.bets(3, 4), rate: rate / 4, protocol: JSON, connections: dayConnections / 2},
-		{rows: d.reads, rate: rate * readsPerBet},
-		{rows: d.oldKeys, rate: oldKeyRate * d.scale, maxBatch: dayBatch},
+		{rows: d.reads, rate: rate * readsPerBet, linger: maxLinger},
+		{rows: d.oldKeys, rate: oldKeyRate * d.scale, maxBatch: dayBatch, linger: maxLinger},
 		{rows: d.trading, rate: 2 * briefRate * d.scale},
 	}
 }

@@ -58,8 +58,9 @@ type lane struct {
 	rows     schedule
 	rate     float64 // The requests a second that its senders must be ready for.
 	protocol Protocol
-	token    string // If set, it takes the place of the cluster's.
-	maxBatch int    // If set, it bounds a message of a stream.
+	token    string        // If set, it takes the place of the cluster's.
+	maxBatch int           // If set, it bounds a message of a stream.
+	linger   time.Duration // The least time between two such messages, however low the rate.
 	// connections, if set, spreads the calls of GRPC or JSON over at least so many,
 	// each call in a write of its own, as if from that many clients.
 	connections int
@@ -101,7 +102,7 @@ func (o *Options) connect(l lane) (caller, error) {
 		return c, err
 	}
 	options := client.Options{NoResend: o.NoResend, MaxBatch: l.maxBatch}
-	options.Linger = min(time.Duration(l.rate/lingerPerRate)*time.Millisecond, maxLinger)
+	options.Linger = max(l.linger, min(time.Duration(l.rate/lingerPerRate)*time.Millisecond, maxLinger))
 	if o.window > 0 {
 		// A full window waits in queues on purpose, so a hedge would only add work.
 		options.MaxInFlight = o.window

@@ -51,6 +51,8 @@ type Starter interface {
 	// Start begins a call and never blocks. done gets what Invoke would return, once, and from
 	// another goroutine. Closing the Stub ends every call.
 	Start(procedure string, request, response proto.Message, timeout time.Duration, done func(error))
+	// Warm opens its connections, so that the first calls need not.
+	Warm(ctx context.Context)
 }
 
 // Dial returns a stub for a node, without waiting for it.
@@ -129,6 +131,9 @@ func (c *Client) Warm(ctx context.Context) error {
 	for _, nodes := range c.nodes {
 		for _, n := range nodes {
 			for n.health.Load() == silent && pause.For(ctx, time.Millisecond) == nil {
+			}
+			if starter, ok := n.Stub.(Starter); ok && n.health.Load() != silent {
+				starter.Warm(ctx)
 			}
 			answered = answered || n.health.Load() != silent
 			if err := n.failure.Load(); err != nil {
