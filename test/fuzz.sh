@@ -13,7 +13,8 @@ targets=$(grep -r --include='*_test.go' '^func Fuzz' . | sed 's/:func \([A-Za-z0
 # These start a server, make many calls or write a file for each input.
 share() {
 	case $1 in
-	FuzzCalls | FuzzRequests | FuzzStream | FuzzRun | FuzzScenario) echo $((inputs / 25 + 1)) ;;
+	FuzzDirectCalls) echo $((inputs / 100 + 1)) ;;
+	FuzzAgainstTheLibrary | FuzzCalls | FuzzRequests | FuzzStream | FuzzRun | FuzzScenario) echo $((inputs / 25 + 1)) ;;
 	*) echo "$inputs" ;;
 	esac
 }

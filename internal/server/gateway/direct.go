@@ -70,7 +70,7 @@ func (d *directCall) Start(body []byte) bool {
 		return false
 	}
 	d.waiter = waiter{exchange: &d.exchange, answers: d.answer[:], done: d.answered}
-	calls, refusal := d.waiter.prepare(nil, d.request)
+	calls, refusal := d.waiter.prepare(d.exchange.conn.scratch[:0], d.request)
 	if refusal == wrongToken {
 		return false
 	}

@@ -41,23 +41,23 @@ type conn struct {
 	ended   chan struct{}
 
 	// Only the reader uses these.
-	in          *bufio.Reader
-	framer      *http2.Framer // Its writing half is guarded by mu.
-	unpaid      int           // Frames since the last turn.
-	block       headerBlock
-	sawSettings bool
-	acked       bool // The client has acknowledged our settings.
+	in     *bufio.Reader
+	framer *http2.Framer // Its writing half is guarded by mu.
+	unpaid int           // Frames since the last turn.
+	block  headerBlock
+	acked  bool // The client has acknowledged our settings.
 
-	mu         sync.Mutex
-	streams    map[uint32]*stream // Those that are open or half closed.
-	lastStream uint32             // The highest that the client has begun.
-	calls      int                // Streams that have a Call.
-	handlers   int                // Goroutines. One may outlive its stream.
-	unawaited  int                // Handlers for which AwaitHandler has not been called.
-	inflow     inflow
-	goingAway  bool // A GOAWAY has been sent, so later streams are ignored.
-	lingering  bool // Nothing is left to do but close.
-	closed     bool
+	mu          sync.Mutex
+	streams     map[uint32]*stream // Those that are open or half closed.
+	lastStream  uint32             // The highest that the client has begun.
+	calls       int                // Streams that have a Call.
+	handlers    int                // Goroutines. One may outlive its stream.
+	unawaited   int                // Handlers for which AwaitHandler has not been called.
+	inflow      inflow
+	sawSettings bool
+	goingAway   bool // A GOAWAY has been sent, so later streams are ignored.
+	lingering   bool // Nothing is left to do but close.
+	closed      bool
 	output
 	timers
 }
@@ -177,6 +177,9 @@ func (c *conn) endBlock() {
 func (c *conn) apply(frame http2.Frame, err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for _, request := frame.(*http2.MetaHeadersFrame); request && c.unawaited > 0; c.unawaited-- {
+		c.unlocked(c.session.AwaitHandler)
+	}
 	c.heardAt = time.Now()
 	if err == nil {
 		err = c.receive(frame)
@@ -185,9 +188,6 @@ func (c *conn) apply(frame http2.Frame, err error) error {
 		c.reset(refusal.StreamID, refusal.Code, errReset)
 	} else if err != nil {
 		return err
-	}
-	for ; c.unawaited > 0; c.unawaited-- {
-		c.unlocked(c.session.AwaitHandler)
 	}
 	// Pings, settings and bad requests all need answers. A client that reads none of those may send no more.
 	for c.backlog() > maxBacklog && !c.closed {

@@ -111,7 +111,7 @@ func (b body) Read(p []byte) (int, error) {
 	b.conn.mu.Lock()
 	defer b.conn.mu.Unlock()
 	if b.head.expectsContinue {
-		b.send(&Response{Header: []Field{{Name: ":status", Value: "100"}}}, false)
+		b.sendStatus(http.StatusContinue, false)
 	}
 	for len(b.unread) == 0 {
 		if b.bodyErr != nil {

@@ -38,8 +38,9 @@ func dialLibrary(t *testing.T) *client {
 
 // script turns any bytes into frames, most of them valid or nearly so.
 type script struct {
-	rest []byte
-	last uint32 // The newest stream.
+	rest       []byte
+	last       uint32 // The newest stream.
+	grantedAll bool   // A window may be nearly as large as one can be.
 }
 
 func (s *script) byte() (b byte) {
@@ -119,7 +120,9 @@ func (s *script) step(c *client) {
 	case kind < 22:
 		s.headers(c, s.stream(), !s.oneIn(6), s.fields())
 	case kind < 26:
-		c.WriteWindowUpdate(pick(s, 0, s.stream()), mostly[uint32](s, 50_000, 0, 1, maxWindow))
+		more := mostly[uint32](s, 50_000, 0, 1, maxWindow)
+		s.grantedAll = s.grantedAll || more == maxWindow
+		c.WriteWindowUpdate(pick(s, 0, s.stream()), more)
 	case kind == 26:
 		c.WriteRSTStream(s.stream(), http2.ErrCodeCancel)
 	case kind == 27:
@@ -127,8 +130,11 @@ func (s *script) step(c *client) {
 	case kind == 28:
 		c.WritePriority(s.stream(), http2.PriorityParam{StreamDep: s.stream()})
 	case kind == 29:
-		setting := http2.Setting{ID: http2.SettingID(s.byte() % 10), Val: pick[uint32](s, 0, 1, 100, 20_000, 200_000, maxWindow, maxWindow+1)}
+		setting := http2.Setting{ID: http2.SettingID(s.byte() % 10), Val: pick[uint32](s, 0, 1, 100, 20_000, 200_000, maxWindow+1)}
 		if setting.ID == http2.SettingInitialWindowSize {
+			if s.grantedAll {
+				return // The library notices only later that this overflows a window. RFC 9113 (6.9.2) says at once.
+			}
 			setting.Val = max(setting.Val, 100) // See comparable.
 		}
 		c.WriteSettings(slices.Repeat([]http2.Setting{setting}, mostly(s, 1, 0, 2))...)
@@ -137,7 +143,12 @@ func (s *script) step(c *client) {
 	case kind == 30:
 		c.WriteSettingsAck()
 	default:
-		c.WriteRawFrame(http2.FrameType(s.byte()%18), http2.Flags(s.byte()), pick(s, 0, s.stream()), s.bytes())
+		kind, payload := http2.FrameType(s.byte()%18), s.bytes()
+		if kind == http2.FrameSettings && len(payload) == 6 {
+			return // One whole setting is the case above.
+		}
+		s.grantedAll = s.grantedAll || kind == http2.FrameWindowUpdate
+		c.WriteRawFrame(kind, http2.Flags(s.byte()), pick(s, 0, s.stream()), payload)
 	}
 }
 

@@ -103,18 +103,19 @@ func (c *conn) receiveHeaders(f *http2.MetaHeadersFrame) error {
 	}
 	switch {
 	case f.Truncated:
-		st.refuse(http.StatusRequestHeaderFieldsTooLarge)
+		st.sendStatus(http.StatusRequestHeaderFieldsTooLarge, true)
 	case st.head.forbidden:
-		st.refuse(http.StatusBadRequest)
+		st.sendStatus(http.StatusBadRequest, false)
+		return malformed(id)
 	case !st.offer():
 		st.startHandler()
 	}
 	return nil
 }
 
-// refuse answers with a status alone, which needs no room in any window.
-func (st *stream) refuse(status int) {
-	st.send(&Response{Header: []Field{{Name: ":status", Value: strconv.Itoa(status)}}}, true)
+// sendStatus sends a status alone, which needs no room in any window.
+func (st *stream) sendStatus(status int, last bool) {
+	st.send(&Response{Header: []Field{{Name: ":status", Value: strconv.Itoa(status)}}}, last)
 }
 
 func (st *stream) receiveTrailers(f *http2.MetaHeadersFrame) error {

@@ -13,17 +13,20 @@ type timers struct {
 	reviewAt time.Time
 
 	heardAt    time.Time // When the last frame arrived.
-	usedAt     time.Time // When the last stream closed.
+	usedAt     time.Time // When the last stream closed, or else when the connection began.
 	pingedAt   time.Time // When we last pinged the client,
 	pingedUsAt time.Time // and it us.
 	doneAt     time.Time // When lingering began.
 }
 
+// settingsWithin is how long after its preface a client must send its settings. It has nothing to wait for.
+const settingsWithin = 2 * time.Second
+
 // reviewCallsEvery is how long a call's body may take before the Handler gets it, and with it the rest of ReadTimeout.
 func (l *Limits) reviewCallsEvery() time.Duration { return min(l.ReadTimeout, l.SendTimeout) / 4 }
 
 func (c *conn) startTimers() {
-	now, wait := time.Now(), min(c.limits.PingAfter, c.limits.IdleTimeout)
+	now, wait := time.Now(), min(settingsWithin, c.limits.PingAfter, c.limits.IdleTimeout)
 	c.heardAt, c.usedAt, c.reviewAt = now, now, now.Add(wait)
 	c.reviewer = time.AfterFunc(wait, func() {
 		if !c.review() {
@@ -45,7 +48,8 @@ func (c *conn) review() bool {
 	defer c.mu.Unlock()
 	l, now := c.limits, time.Now()
 	pingAt, deadAt := c.heardAt.Add(l.PingAfter), c.heardAt.Add(l.PingAfter*3/2)
-	if c.closed || c.hasLingered(now) || !now.Before(deadAt) {
+	neverBegan := !c.sawSettings && now.Sub(c.usedAt) >= settingsWithin
+	if c.closed || neverBegan || c.hasLingered(now) || !now.Before(deadAt) {
 		return false
 	}
 	c.reviewAt = deadAt

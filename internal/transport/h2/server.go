@@ -43,8 +43,8 @@ type Session interface {
 	AwaitTurn()
 	// Offer may take a request as a Call. If it returns nil, the request goes to the Handler.
 	Offer(*Head, Reply) Call
-	// AwaitHandler is called once for each request that goes to the Handler. By blocking until
-	// that has counted the request, it keeps uncounted ones from piling up.
+	// AwaitHandler is called once for each request that has gone to the Handler, before the next is taken. By
+	// blocking until the Handler has counted the request, it keeps uncounted ones from piling up.
 	AwaitHandler()
 }
 

@@ -74,6 +74,15 @@ func TestAnAnswerWaitsForWindowAndIsResetIfNoneComes(t *testing.T) {
 	}, window(10))
 }
 
+func TestASettingThatOverflowsAWindowEndsTheConnection(t *testing.T) {
+	play(t, func(c *client) {
+		c.begin(1, "/")
+		c.WriteWindowUpdate(1, 1)
+		c.WriteSettings(window(maxWindow))
+		c.want(0, "ack GOAWAY FLOW_CONTROL_ERROR")
+	})
+}
+
 func TestStreamsTakeTurnsAtTheConnectionsWindow(t *testing.T) {
 	play(t, func(c *client) {
 		c.post(1, "/large", "")
