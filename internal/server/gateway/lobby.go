@@ -42,10 +42,11 @@ type arrival struct {
 }
 
 func newLobby(l connListener) *lobby {
-	b := &lobby{connListener: l, turnstile: newTurnstile(l.limits), arrivals: make(chan arrival)}
+	b := &lobby{connListener: l, arrivals: make(chan arrival)}
 	b.open, b.close = context.WithCancel(context.Background())
 	settings := l.tls.Clone()
 	if settings != nil {
+		b.turnstile = newTurnstile(l.limits)
 		settings.NextProtos = []string{"h2", "http/1.1"}
 	}
 	go func() {

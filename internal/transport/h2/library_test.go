@@ -173,10 +173,11 @@ func compareWithLibrary(t *testing.T, input []byte) {
 		ours, theirs := dial(t), dialLibrary(t)
 		for _, c := range []*client{ours, theirs} {
 			s := script{rest: input}
-			if !s.oneIn(100) {
-				c.WriteSettings()
-				c.WriteWindowUpdate(0, 1<<30) // Which stream gets the last of this is each server's own choice.
+			if s.oneIn(100) {
+				s.step(c)
 			}
+			c.WriteSettings()
+			c.WriteWindowUpdate(0, 1<<30) // Which stream gets the last of this is each server's own choice.
 			for i := 0; i < maxSteps && len(s.rest) > 0; i++ {
 				s.step(c)
 			}

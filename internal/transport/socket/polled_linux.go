@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -106,21 +105,17 @@ func (c *polledConn) TryWrite(p []byte) int {
 	return n
 }
 
-// transfer reads or writes once, and reports whether all that it asked for was done. The call cannot block, so the
-// scheduler is not told of it: that would wake its monitor thread. But nothing can pre-empt the call, so it is kept short.
+// transfer reads or writes once, and reports whether all that it asked for was done.
 func (c *polledConn) transfer(call uintptr, p []byte) (n int, full bool, err error) {
-	size := uintptr(min(len(p), 128<<10))
+	p = p[:min(len(p), 128<<10)] // Nothing can pre-empt the call, so it is kept short.
 	c.inUse.RLock()
 	defer c.inUse.RUnlock()
 	if c.closed.Load() {
 		return 0, false, net.ErrClosed
 	}
 	for {
-		done, _, errno := unix.RawSyscall(call, uintptr(c.fd), uintptr(unsafe.Pointer(&p[0])), size)
-		if errno == 0 {
-			return int(done), done == size, nil
-		} else if errno != unix.EINTR {
-			return 0, false, errno
+		if n, err = transferOnce(call, c.fd, p); err != unix.EINTR {
+			return max(n, 0), n == len(p), err
 		}
 	}
 }
