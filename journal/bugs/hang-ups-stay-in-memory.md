@@ -1,6 +1,7 @@
 # Connections that hung up stayed in memory
 
 **Mended.** A caller with no token, four connections at a time, took a node past 3 GiB in 25 s.
+The fix below has since gone, with the library that needed it: [the cost of a call](../cost-of-a-call.md).
 
 ## How it showed
 Each connection began one request in HTTP/2, and hung up. It then held 42 KiB, or 60 with TLS, for five minutes. Nobody was charged for that, and no dropping freed it.

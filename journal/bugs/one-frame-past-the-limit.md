@@ -13,7 +13,7 @@ A HEADERS frame is counted unless its very stream has been counted already, whic
 Counting every HEADERS frame would be simpler, but 32 requests with trailers would then end a connection, which a proxy may share.
 
 ## Test
-`TestForbiddenRequestsAreCountedAfterAMalformedOne`, with TLS and without, and `TestTrailersAreChargedWhileTheirRequestLasts`, in `internal/server/gateway`.
+`TestForbiddenRequestsHoldNothingAfterAMalformedOne`, with TLS and without, and `TestTrailersAreChargedWhileTheirRequestLasts`, in `internal/server/gateway`.
 
 ## Cost
 None for a client that sends no trailers.

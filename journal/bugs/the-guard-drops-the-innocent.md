@@ -1,6 +1,7 @@
 # The last defence dropped the innocent, and raised its allowance without limit
 
 **Mended.** A `bets` token could have the wallet's connections dropped every 3 s and take no blame, and memory that no dropping freed was allowed to grow for ever.
+The door and the charge for trailers have since gone, with the library that needed them: [the cost of a call](../cost-of-a-call.md).
 
 ## How it showed
 The token showed itself once on a connection, and then sent requests with no token, each with 900 trailers. The guard dropped every `read` token and the wallet before it reached the culprit, and did so again each time.
@@ -20,7 +21,7 @@ The runtime still cannot say whose memory it is. So a token that finds a new way
 And the door only slows a leak that no dropping frees: beyond the bound, every client is dropped again for each 32 MiB more.
 
 ## Test
-`TestTheGuardChargesATokenForTheStrangersOnItsConnections`, `TestTheGuardTriesAnEarlierCulpritFirst`, `TestTheGuardDropsNoTokenForWhatStrangersLeftBehind` and `TestTheGuardWritesOffOnlySoMuch`, in `internal/server/gateway`.
+`TestTheGuardChargesATokenForTheStrangersOnItsConnections`, `TestTheGuardTriesAnEarlierCulpritFirst`, `TestStrangersLeaveNothingBehindForWhichTheGuardWouldDropAToken` and `TestTheGuardWritesOffOnlySoMuch`, in `internal/server/gateway`.
 
 ## Cost
 While the door is narrow, a flood of strangers delays honest new connections and health checks too. Connections that are open go on.

@@ -28,15 +28,12 @@ const (
 // clients really hold more than they are allowed, it drops their connections, one client
 // after another, until they do not.
 //
-// What no dropping frees is written off, up to a bound. Connections that have closed may have left
-// it behind, so the door then lets in only a few more of those that come and go without a token.
+// What no dropping frees is written off, up to a bound.
 type guard struct {
 	server *Server
 	conns  sync.Map                      // Each open *conn is a key.
 	input  chan struct{}                 // Wakes the guard.
 	paused atomic.Pointer[chan struct{}] // Set while input must wait for the channel to close.
-
-	door door
 
 	started    time.Time
 	lookedAt   atomic.Int64 // When anybody last read the size of the stacks, in nanoseconds since started.
@@ -116,11 +113,8 @@ func (g *guard) check(ctx context.Context) {
 		g.overdrawn = 0
 		return
 	}
-	if g.overdrawn > 0 {
-		g.door.narrow()
-		if stats.stacks+stats.liveHeap-g.nodeHeap <= allowed+g.overdrawn {
-			return // Everybody has been dropped in vain for this much.
-		}
+	if stats.stacks+stats.liveHeap-g.nodeHeap <= allowed+g.overdrawn {
+		return // Everybody has been dropped in vain for this much.
 	}
 	held := stats.stacks
 	if held <= allowed {
@@ -154,15 +148,8 @@ func (g *guard) measure() int64 {
 // shed drops suspects until the memory is back within what is allowed. The runtime cannot
 // say whose memory it is, so the culprit is whoever's dropping frees it.
 func (g *guard) shed(ctx context.Context, held, allowed int64) {
-	defer g.door.reopen() // Those that it drops must not keep the others from coming back.
-	margin := g.server.limits.unexplainedMemory
-	strangersMayHaveLeft := g.door.passersBy() * leftByPasserBy
 	suspects := g.suspects()
 	for i, s := range suspects {
-		// No token is dropped for what strangers may well have left behind, while that can be written off.
-		if s.account != nil && !s.convicted && strangersMayHaveLeft > held-allowed+margin && g.mayWriteOff(held-allowed) {
-			break
-		}
 		g.server.log.Warn("clients hold more memory than they may, so connections are being dropped",
 			"held_mib", held>>20, "allowed_mib", allowed>>20, "token", s.name(), "connections", len(s.conns))
 		g.server.metrics.droppedForMemory.Add(float64(len(s.conns)))
@@ -186,20 +173,14 @@ func (g *guard) shed(ctx context.Context, held, allowed int64) {
 	g.writeOff(held - allowed)
 }
 
-func (g *guard) mayWriteOff(excess int64) bool {
-	return g.unclaimed+excess < maxWriteOffs*g.server.limits.unexplainedMemory
-}
-
-// writeOff gives up on memory that dropping did not free. Beyond the bound, the
-// door stays narrow for as long as the memory stays.
+// writeOff gives up on memory that dropping did not free. Beyond the bound, it is tolerated only for as long as it stays.
 func (g *guard) writeOff(excess int64) {
 	margin := g.server.limits.unexplainedMemory
 	excess += margin / 2
 	written := min(excess, maxWriteOffs*margin-g.unclaimed)
 	g.unclaimed += written
 	g.overdrawn += excess - written
-	g.door.narrow()
-	g.server.log.Warn("dropping connections has not freed the memory, so few new ones are taken unless they show a token",
+	g.server.log.Warn("dropping connections has not freed the memory",
 		"written_off_mib", g.unclaimed>>20, "beyond_that_mib", g.overdrawn>>20)
 }
 

@@ -175,23 +175,24 @@ func TestTheGuardTriesAnEarlierCulpritFirst(t *testing.T) {
 	wallet.wantBetPlaced()
 }
 
-func TestTheGuardDropsNoTokenForWhatStrangersLeftBehind(t *testing.T) {
+func TestStrangersLeaveNothingBehindForWhichTheGuardWouldDropAToken(t *testing.T) {
+	const strangers = 600 // If each left its buffers, that would be twice the margin.
+	check := headerBlocks()(":method", "POST", ":scheme", "http", ":path", "/grpc.health.v1.Health/Check", "content-type", "application/grpc")
+	begun := frame(headersFrame, endHeadersFlag, 1, check) + frame(99, 0, 0, string(make([]byte, maxFrameBytes)))
 	h, _ := startGuarded(t)
-	wallet, g := h.ownedBy(token), &h.server.guard
-	for range 2 * (h.server.limits.unexplainedMemory + leakBytes) / leftByPasserBy {
-		g.door.passed()
-	}
-	left := make([]byte, leakBytes)
-	runtime.GC()
-	g.check(t.Context())
-	runtime.KeepAlive(left)
-	wallet.wantBetPlaced()
-
-	for range 100 {
-		g.door.passed()
-	}
-	if !g.door.shut() {
-		t.Error("strangers may go on as before")
+	wallet := h.ownedBy(token)
+	for _, lastWords := range []string{"", frame(headersFrame, 0, 3, check), frame(goAwayFrame, 0, 0, "12345678"), frame(pingFrame, 0, 1, "an error")} {
+		for range strangers {
+			c := h.dial()
+			c.send(deafStart + begun)
+			c.ping()
+			c.send(lastWords)
+			c.Close()
+		}
+		eventually(t, "they have gone", func() bool { return h.server.usage.anonymous.inUse() == 0 })
+		liveHeap()
+		h.server.guard.check(t.Context())
+		wallet.wantBetPlaced()
 	}
 }
 
@@ -202,10 +203,9 @@ func TestTheGuardWritesOffOnlySoMuch(t *testing.T) {
 	left := make([]byte, leakBytes)
 	runtime.GC()
 	for range 2 {
-		g.door = door{}
 		g.check(t.Context())
-		if allowed := g.allowance(g.look()); allowed > (1+maxWriteOffs)*margin || g.door.narrowUntil.IsZero() {
-			t.Errorf("clients are allowed %d MiB, and the door is narrow until %v", allowed>>20, g.door.narrowUntil)
+		if allowed := g.allowance(g.look()); allowed > (1+maxWriteOffs)*margin || g.overdrawn == 0 {
+			t.Errorf("clients are allowed %d MiB, and %d more is known to be held", allowed>>20, g.overdrawn>>20)
 		}
 	}
 	runtime.KeepAlive(left)

@@ -161,6 +161,9 @@ func (c *client) comparable(id uint32) (story string, data []byte) {
 	}
 	words := strings.Fields(strings.ReplaceAll(story, ",", " "))
 	pongs := strings.Count(story, "pong")
+	if strings.HasSuffix(story, "closed") && !strings.Contains(story, "GOAWAY") {
+		pongs = 0
+	}
 	words = slices.DeleteFunc(words, func(word string) bool { return word == "pong" })
 	c.mu.Lock()
 	defer c.mu.Unlock()
