@@ -86,7 +86,7 @@ func allocatedByNode(stack []uintptr) bool {
 		var frame runtime.Frame
 		frame, more = frames.Next()
 		switch name := frame.Function; {
-		case strings.HasPrefix(name, gatewayPackage+"."):
+		case strings.HasPrefix(name, gatewayPackage+"."), strings.HasPrefix(name, internalFolder+"transport/h2."):
 			return false
 		case strings.HasPrefix(name, internalFolder+"codec."): // Its caller decides.
 		case strings.HasPrefix(name, internalFolder):

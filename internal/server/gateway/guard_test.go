@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -78,6 +79,24 @@ func TestTheGuardDropsNobodyBecauseTheNodeHasGrown(t *testing.T) {
 	}
 	client.wantBetPlaced()
 	runtime.KeepAlive(ledger)
+}
+
+func TestWhatHTTP2BuffersIsTheClients(t *testing.T) {
+	const connections = 32
+	h := start(t, accept)
+	h.server.mux.HandleFunc("/unread", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	request := frame(headersFrame, endHeadersFlag, 1, headerBlocks()(":method", "POST", ":scheme", "http", ":path", "/unread")) +
+		strings.Repeat(frame(0, 0, 1, string(make([]byte, maxFrameBytes))), receiveWindowBytes/maxFrameBytes)
+	liveHeap()
+	before := takeCensus().clients
+	for range connections {
+		c := h.dial()
+		c.send(http2Start + request)
+		c.ping()
+	}
+	if grown := takeCensus().clients - before; grown < connections*receiveWindowBytes/4 { // The profile is only a sample.
+		t.Errorf("clients are said to hold only %d MiB more", grown>>20)
+	}
 }
 
 func TestGoroutinesThatHaveEndedAreNobodys(t *testing.T) {

@@ -27,6 +27,7 @@ const maxPlainHeaderBytes = 4 << 10
 // the two protocols that is not known here, or if it repeats one that counts.
 func readPlainCall(head *h2.Head) (c plainCall, ok bool) {
 	var contentType, grpcTimeout, connectTimeout string
+	c.headerBytes = len(head.Authority)
 	for _, field := range head.Fields {
 		c.headerBytes += int(field.Size())
 		switch name, value := field.Name, field.Value; name {

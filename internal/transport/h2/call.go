@@ -37,9 +37,11 @@ type Reply struct{ stream *stream }
 
 // Ready may be called from any goroutine. It never waits for the connection, and encodes nothing.
 func (r Reply) Ready() {
-	c := r.stream.conn
+	st, c := r.stream, r.stream.conn
 	c.readyMu.Lock()
-	c.ready.Push(r.stream)
+	if !st.abandoned {
+		st.ready = c.ready.PushBack(st)
+	}
 	c.readyMu.Unlock()
 	c.wakeWriter()
 }
@@ -91,10 +93,20 @@ func (st *stream) startCall(body []byte) (ok bool) {
 }
 
 func (st *stream) endCall() {
-	if st.call != nil {
-		st.call.End(st.closed)
-		st.call = nil
-		st.conn.calls--
+	c := st.conn
+	if st.call == nil {
+		return
+	}
+	st.call.End(st.closed)
+	st.call = nil
+	c.calls--
+
+	// Otherwise a client could pile up calls that it has reset, behind a write that it does not read.
+	c.readyMu.Lock()
+	defer c.readyMu.Unlock()
+	st.abandoned = true
+	if st.ready != nil {
+		c.ready.Remove(st.ready) // This does nothing if the writer has taken it.
 	}
 }
 
@@ -107,9 +119,7 @@ func (c *conn) answerCalls() {
 		if st == nil {
 			return
 		}
-		if st.closed == nil {
-			st.answerCall()
-		}
+		st.answerCall()
 	}
 	c.wakeWriter()
 }
@@ -120,7 +130,7 @@ func (c *conn) nextReady() *stream {
 	if c.ready.Len() == 0 {
 		return nil
 	}
-	return c.ready.Pop()
+	return c.ready.Remove(c.ready.Front()).(*stream)
 }
 
 func (st *stream) answerCall() {

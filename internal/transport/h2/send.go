@@ -11,7 +11,6 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 )
 
@@ -37,7 +36,7 @@ type output struct {
 	stalled               list.List // Streams that wait for window, or for room in the backlog.
 
 	readyMu sync.Mutex
-	ready   fifo.Queue[*stream] // Calls that have an answer.
+	ready   list.List // Calls that have an answer.
 
 	encoder    *hpack.Encoder
 	encoded    bytes.Buffer

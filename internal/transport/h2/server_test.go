@@ -178,6 +178,21 @@ func TestRapidResetsStartOnlySoManyHandlers(t *testing.T) {
 	})
 }
 
+func TestCallsThatAreResetDoNotWaitBehindAWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := dialDeaf(t, testLimits, describe)
+		c.WriteSettings()
+		for id := uint32(1); id < 100; id += 2 {
+			c.post(id, "/call", []string{"hold", "x"}[id/2%2])
+			c.WriteRSTStream(id, http2.ErrCodeCancel)
+		}
+		c.answerHeld()
+		if n := c.server.stop()[0].ready.Len(); n > 0 || c.session.open > 0 {
+			t.Errorf("%d wait, and %d have not ended", n, c.session.open)
+		}
+	})
+}
+
 func TestABlockOfHeadersIsBoundedInBytesAndInTime(t *testing.T) {
 	play(t, func(c *client) {
 		c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})

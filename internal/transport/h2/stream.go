@@ -30,6 +30,10 @@ type stream struct {
 	phase   phase
 	handler *handler
 
+	// The connection's readyMu guards these two.
+	ready     *list.Element // Its place among the calls that have an answer.
+	abandoned bool
+
 	inflow    inflow
 	received  int64
 	unread    net.Buffers
