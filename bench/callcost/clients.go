@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,7 +34,11 @@ var dialers = map[string]dialer{"grpc": dialGRPC, "json": dialJSON(true), "json-
 
 // connectGRPC also returns ctx with the token.
 func connectGRPC(ctx context.Context, n *node) (context.Context, *grpc.ClientConn, error) {
-	conn, err := grpc.NewClient("passthrough:///"+n.address, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(n.TLS())))
+	address := n.address
+	if os.Getenv("HOMEWARD_GRPC_GO") != "" {
+		address = strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)
+	}
+	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithAuthority(n.address), grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(n.TLS())))
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 	}
