@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -34,11 +32,7 @@ var dialers = map[string]dialer{"grpc": dialGRPC, "json": dialJSON(true), "json-
 
 // connectGRPC also returns ctx with the token.
 func connectGRPC(ctx context.Context, n *node) (context.Context, *grpc.ClientConn, error) {
-	address := n.address
-	if os.Getenv("HOMEWARD_GRPC_GO") != "" {
-		address = strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)
-	}
-	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithAuthority(n.address), grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(n.TLS())))
+	conn, err := grpc.NewClient("passthrough:///"+n.address, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(n.TLS())))
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 	}
