@@ -17,11 +17,12 @@ var errHeldBack = fmt.Errorf("%w: the cluster is overloaded, so this was not sen
 // credits keeps one stream to what its node has granted. A write that finds none
 // waits in the Client, where that costs the cluster nothing, and not in a socket's buffer.
 type credits struct {
-	mu      sync.Mutex
-	grant   int
-	silent  []uint32           // The shards for which the node hears no owner, in order.
-	account *admission.Account // Nil until the first write.
-	shards  int                // That the account was made for.
+	mu        sync.Mutex
+	grant     int
+	silent    []uint32           // The shards for which the node hears no owner, in order.
+	account   *admission.Account // Nil until the first write.
+	shards    int                // That the account was made for.
+	roundEnds instant
 }
 
 // claim is what an attempt asks of a stream's credits.
@@ -68,13 +69,19 @@ type granting interface {
 	GetSilentShards() []uint32
 }
 
-func (c *credits) update(m granting) {
+// update takes a message that has just come. A round of the account lasts for HedgeAfter.
+func (c *credits) update(m granting, now, round instant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.grant, c.silent = int(m.GetCredits()), m.GetSilentShards()
+	if c.account == nil {
+		return
+	}
+	if now >= c.roundEnds {
+		c.roundEnds = now + round
+		c.account.EndRound(c.grant)
+	}
 	for _, shard := range c.silent {
-		if int(shard) < c.shards {
-			c.account.Park(int(shard))
-		}
+		c.account.Park(int(shard) % c.shards)
 	}
 }

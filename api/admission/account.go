@@ -19,6 +19,7 @@ type Flow struct {
 
 // Credit is what one write holds. The zero Credit is none, and returning it does nothing.
 type Credit struct {
+	round         uint32 // Of its shard, when it was taken.
 	market, shard uint16
 	class         class
 }
@@ -45,40 +46,54 @@ var guaranteed = [classes]int{modest: 2, heavy: 2, resolving: 4}
 const (
 	// heavyPart means that it takes sixteen surging markets, on one node, to crowd out the quiet ones.
 	heavyPart = 16
-	// parkedPerCredit bounds the writes that wait for silent shards. It follows the allowance, because they
-	// all have to be decided when the silence ends, and because an overloaded owner may pass for a silent one.
+	// parkedPerCredit bounds the parked writes. It follows the allowance, because they may all have
+	// to be decided at once in the end, and because an overloaded owner may pass for a silent one.
 	parkedPerCredit = 2
 )
 
 // Account counts the credits that one sender holds.
+//
+// A write that waits for something other than its turn is parked: it holds no credit, since holding
+// the others back would not speed it up. Either its shard is silent, or newer writes keep overtaking it,
+// as they do a retry that waits for a cold disk.
 type Account struct {
-	held    [classes]int
+	held    counts
 	parked  int
 	shards  []shardAccount
 	markets sketch
+	lead    int // How many more young writes than old ones have ended in this round.
 }
 
-// shardAccount counts one shard's writes. A parked write waits for a shard that is or was silent, and holds no credit.
-type shardAccount struct{ held, parked [classes]int32 }
+type counts [classes]int
+
+func (c *counts) sum() int { return c[modest] + c[heavy] + c[resolving] }
+
+// shardAccount counts one shard's writes. The young are those of the present round.
+type shardAccount struct {
+	young, old, parked counts
+	round, oldestHeld  uint32
+}
 
 // NewAccount is for a cluster of so many shards.
 func NewAccount(shards int) *Account { return &Account{shards: make([]shardAccount, shards)} }
 
 // Held returns how many credits are out.
-func (a *Account) Held() int { return a.held[modest] + a.held[heavy] + a.held[resolving] }
+func (a *Account) Held() int { return a.held.sum() }
 
-// Parked returns how many writes wait for silent shards.
+// Parked returns how many writes are parked.
 func (a *Account) Parked() int { return a.parked }
 
 // Take returns a credit, or false if the write must not go ahead. silent says that its shard has no owner.
 func (a *Account) Take(f Flow, allowance int, silent bool) (Credit, bool) {
-	c := Credit{market: f.Market, shard: f.Shard, class: a.classOf(f, allowance)}
-	switch shard := &a.shards[f.Shard]; {
+	shard := &a.shards[f.Shard]
+	c := Credit{round: shard.round, market: f.Market, shard: f.Shard, class: a.classOf(f, allowance)}
+	switch {
 	case silent && a.parked < parkedPerCredit*allowance:
+		c.round = shard.oldestHeld - 1
 		shard.parked[c.class]++
 		a.parked++
-	case !silent && a.hasRoom(c, allowance), a.withinShardsOwn(c, allowance):
-		shard.held[c.class]++
+	case !silent && a.hasRoom(c, allowance), a.withinShardsOwn(c, allowance, silent):
+		shard.young[c.class]++
 		a.held[c.class]++
 	default:
 		return Credit{}, false
@@ -107,35 +122,75 @@ func (a *Account) hasRoom(c Credit, allowance int) bool {
 
 // withinShardsOwn gives each shard a few credits that no other can take. Shards that are slow, and not
 // silent, would otherwise end up with them all. It is at least one, so a sender always gets to hear from each shard.
-func (a *Account) withinShardsOwn(c Credit, allowance int) bool {
+func (a *Account) withinShardsOwn(c Credit, allowance int, silent bool) bool {
 	shard := &a.shards[c.shard]
-	return int(shard.held[c.class]+shard.parked[c.class]) <= allowance/guaranteed[c.class]/len(a.shards)
+	own := shard.young[c.class] + shard.old[c.class]
+	if silent { // Whatever it takes is about to be parked, and must not come free for more.
+		own += shard.parked[c.class]
+	}
+	return own <= allowance/guaranteed[c.class]/len(a.shards)
 }
 
-// Return ends a write, however it ended. A shard answers its oldest writes first, and those are the parked ones.
+// Return ends a write, however it ended.
 func (a *Account) Return(c Credit) {
 	if c.class == none {
 		return
 	}
-	if shard := &a.shards[c.shard]; shard.parked[c.class] > 0 {
+	a.count(c, -1)
+	switch shard := &a.shards[c.shard]; {
+	case c.round == shard.round:
+		shard.young[c.class]--
+		a.held[c.class]--
+		a.lead++
+	case int32(c.round-shard.oldestHeld) >= 0: // Rounds wrap around.
+		shard.old[c.class]--
+		a.held[c.class]--
+		a.lead--
+	default:
 		shard.parked[c.class]--
 		a.parked--
-	} else {
-		shard.held[c.class]--
-		a.held[c.class]--
 	}
-	a.count(c, -1)
+}
+
+// EndRound parks the writes that have outlasted a whole round, if most of those that ended in it were young.
+// In a queue they are not, since that is served in order. A round should be about as long as a write may wait.
+// It returns how many more of them were young than old.
+func (a *Account) EndRound(allowance int) (lead int) {
+	lead, a.lead = a.lead, 0
+	overtaken := lead > 0
+	for i := range a.shards {
+		shard := &a.shards[i]
+		if overtaken && a.parked < parkedPerCredit*allowance {
+			a.parkOld(shard)
+		}
+		shard.endRound()
+	}
+	return lead
 }
 
 // Park frees the credits of a shard that has gone silent. Its writes must still be returned.
 func (a *Account) Park(shard int) {
-	s := &a.shards[shard]
-	for class, n := range s.held {
-		s.parked[class] += n
-		a.parked += int(n)
-		a.held[class] -= int(n)
+	if s := &a.shards[shard]; s.young.sum()+s.old.sum() > 0 {
+		s.endRound()
+		a.parkOld(s)
 	}
-	clear(s.held[:])
+}
+
+func (s *shardAccount) endRound() {
+	for class, n := range s.young {
+		s.old[class] += n
+	}
+	s.young = counts{}
+	s.round++
+}
+
+func (a *Account) parkOld(s *shardAccount) {
+	for class, n := range s.old {
+		s.parked[class] += n
+		a.parked += n
+		a.held[class] -= n
+	}
+	s.old, s.oldestHeld = counts{}, s.round
 }
 
 func (a *Account) count(c Credit, change int32) {

@@ -67,6 +67,8 @@ func TestAnAccountIsAsNewOnceEveryWriteHasEnded(t *testing.T) {
 		switch n := random.IntN(1000); {
 		case n == 0:
 			a.Park(random.IntN(4))
+		case n == 1:
+			a.EndRound(allowance)
 		case n < 550 || len(out) == 0:
 			flow := Flow{Market: uint16(random.IntN(30)), Shard: uint16(random.IntN(4)), Resolve: n%7 == 0}
 			c, _ := a.Take(flow, random.IntN(allowance), n%11 == 0)
@@ -82,6 +84,10 @@ func TestAnAccountIsAsNewOnceEveryWriteHasEnded(t *testing.T) {
 	}
 	for _, c := range out {
 		a.Return(c)
+	}
+	a.lead = 0
+	for i := range a.shards {
+		a.shards[i].round, a.shards[i].oldestHeld = 0, 0
 	}
 	if !reflect.DeepEqual(a, NewAccount(4)) {
 		t.Errorf("it is left with %d held and %d parked", a.Held(), a.Parked())

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -68,6 +69,7 @@ type fakeNode struct {
 
 	// Guarded by the cluster's mutex.
 	arrivals []time.Time
+	credits  credit.Statement // With no allowance, it has plenty.
 	// meddle, if set, may replace the answer to a request, and its delay.
 	meddle func(*ledger.Request) (*shard.Answer, time.Duration)
 }
@@ -92,7 +94,11 @@ func serve(tb testing.TB, c *config.Config, id topology.NodeID, backend gateway.
 	if !ok {
 		logs = oneShardStopped{}
 	}
-	server := gateway.New(gateway.Options{Config: c, Self: id, Backend: backend, Feed: logs, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
+	var statement func(uint16) credit.Statement
+	if n, ok := backend.(*fakeNode); ok {
+		statement = n.statement
+	}
+	server := gateway.New(gateway.Options{Statement: statement, Config: c, Self: id, Backend: backend, Feed: logs, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
 	go server.Serve(l)
 	tb.Cleanup(func() { server.Shutdown(tb.Context()) }) // That context has ended, so it does not wait.
 }

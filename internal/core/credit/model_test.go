@@ -21,9 +21,9 @@ type model struct {
 	path     time.Duration // The true one. The pool knows only what SetPath says.
 	bunch    time.Duration // If set, answers come only this often, as from a slow disk.
 
-	queue, onPath fifo.Queue[write]
-	stuck         []write // They wait for a silent shard.
-	serial        uint16
+	queue, onPath, onDisk fifo.Queue[write]
+	stuck                 []write // They wait for a silent shard.
+	serial                uint16
 }
 
 type write struct {
@@ -37,6 +37,7 @@ type sender struct {
 	token   uint16
 	hot     bool // All its writes are for one market.
 	resolve bool
+	cold    bool // Its writes are retries of old keys, each of which takes the disk a second.
 
 	offered, refused, timely int
 	longest                  time.Duration
@@ -80,12 +81,17 @@ func (m *model) offer(s *sender) {
 		s.refused++
 	case m.Silent(flow):
 		m.stuck = append(m.stuck, write{loan: loan, from: s, sent: m.now})
+	case s.cold:
+		m.onDisk.Push(write{loan: loan, ends: m.now + time.Second})
 	default:
 		m.queue.Push(write{loan: loan, from: s, sent: m.now})
 	}
 }
 
 func (m *model) serve() {
+	for m.onDisk.Len() > 0 && m.onDisk.At(0).ends <= m.now {
+		m.Repay(m.onDisk.Pop().loan, false)
+	}
 	for range min(m.inThisMillisecond(m.capacity), m.queue.Len()) {
 		w := m.queue.Pop()
 		w.ends = m.now + m.path - m.bunch

@@ -8,7 +8,7 @@
 // Package admission then shares an allowance or a grant among markets and shards.
 //
 // It promises that a load is not refused for the length of its path, that no token or market can take
-// the credits of a smaller one, and that writes which wait for a silent shard hold none.
+// the credits of a smaller one, and that writes which wait for a silent shard or a cold disk hold none.
 // It assumes that every write is answered, one way or another. It stores nothing.
 package credit
 
@@ -31,6 +31,7 @@ type Pool struct {
 	held       int // By all of them.
 	fairShare  int // What a token may hold, whatever the others do.
 	reviewedAt time.Duration
+	roundEnds  time.Duration // See admission.Account.EndRound.
 
 	silent       []bool   // By shard.
 	silentShards []uint32 // The same as a list, which statements share.
@@ -95,11 +96,18 @@ func (p *Pool) SetSilent(shards []uint32) {
 	for _, shard := range shards {
 		p.silent[shard] = true
 	}
-	p.held = 0
-	for _, a := range p.accounts {
+	p.eachAccount(func(a *admission.Account) {
 		for _, shard := range shards {
 			a.Park(int(shard))
 		}
+	})
+}
+
+// eachAccount makes a change to every account, in no fixed order.
+func (p *Pool) eachAccount(change func(*admission.Account)) {
+	p.held = 0
+	for _, a := range p.accounts {
+		change(a)
 		p.held += a.Held()
 	}
 }
@@ -117,6 +125,14 @@ func (p *Pool) Tick(now time.Duration) {
 		return
 	}
 	p.reviewedAt = now
+	if now >= p.roundEnds {
+		p.roundEnds = now + p.supply.horizon()
+		lead := 0
+		p.eachAccount(func(a *admission.Account) { lead += a.EndRound(p.supply.credits()) })
+		if lead > 0 { // Most writes are quick. If the mean wait is long all the same, no queue is the cause.
+			p.supply.regrow(p.supply.horizon())
+		}
+	}
 	p.supply.age(elapsed, p.held)
 	holdings := make([]int, 0, 8)
 	for token, a := range p.accounts {

@@ -112,6 +112,15 @@ func TestAFloodLeavesTheOthersTheirCredits(t *testing.T) {
 	}
 }
 
+func TestRetriesThatWaitForAColdDiskKeepOutNoNewBet(t *testing.T) {
+	for token, rate := range []int{10_000, 100_000} { // The bets' own token, and then another.
+		m := newModel(50_000, 45*ms)
+		if s := m.run(5*time.Second, &sender{rate: 15_000}, &sender{rate: rate, token: uint16(token), cold: true}); s.refused > 0 {
+			t.Errorf("beside %d a second, %d were refused", rate, s.refused)
+		}
+	}
+}
+
 func TestAFailoverOfHalfTheShardsRefusesNothing(t *testing.T) {
 	m := newModel(200_000, 45*ms)
 	s := m.run(time.Second, &sender{rate: 60_000})

@@ -57,10 +57,16 @@ func (s *supply) age(elapsed time.Duration, held int) {
 	s.late = held > leastCredits+s.earned.whole()
 	prompt := held < leastCredits/2+s.earned.times((s.path+horizon)/2, horizon).whole()
 	if prompt {
-		more := (fractions(s.credits()) * one).times(min(elapsed, horizon), spareHorizons*horizon)
-		s.spare = min(s.spare+more, mostSpare*one)
+		s.regrow(elapsed)
 	}
 	s.earned = s.earned.times(horizon, horizon+elapsed)
+}
+
+// regrow brings spare credits back, for a time in which writes hardly waited.
+func (s *supply) regrow(elapsed time.Duration) {
+	horizon := s.horizon()
+	more := (fractions(s.credits()) * one).times(min(elapsed, horizon), spareHorizons*horizon)
+	s.spare = min(s.spare+more, mostSpare*one)
 }
 
 // earn notes an answer.

@@ -27,5 +27,7 @@ type copyTimer struct{ trip, sync floor }
 
 // judge counts two syncs, since a write waits for the one that is under way.
 func (t *copyTimer) judge(node *Facts, now lease.Instant) {
-	node.CopyTime = t.trip.note(node.RoundTrip, now) + 2*t.sync.note(node.LastSync, now)
+	// A disk that is quick only now and then shows in the average. But so does the wait for the turn that hears of a sync.
+	sync := max(node.LastSync, node.SyncTime-2*node.TurnLateness-slowBy)
+	node.CopyTime = t.trip.note(node.RoundTrip, now) + 2*t.sync.note(sync, now)
 }

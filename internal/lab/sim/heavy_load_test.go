@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// The seeds and the matrix bet too lightly to fill a window's spare seats. These loads do fill them.
+// The seeds and the matrix bet too lightly to meet the rule for load. These loads are heavier.
 
 // offer sends a thousand bets a second to a node, each once, and counts those that the rule for load refuses.
 func (s *story) offer(length time.Duration, node string) (refused *int) {
@@ -72,4 +72,22 @@ func TestAKeyIsResolvedOnFullDisks(t *testing.T) {
 	if !strings.Contains(said, "aborted") {
 		t.Error(said)
 	}
+}
+
+// Credits that were sized for the usual path would carry only some of a load.
+func TestCreditsFollowThePathThatAMajorityNeeds(t *testing.T) {
+	t.Parallel()
+	s := &story{T: t, lease: 200 * ms}
+	s.play("cluster 2+2+1")
+	s.nodes("witness-1")[0].disk.slowBy = 300 * ms
+	wantPath := func(least, most time.Duration) {
+		t.Helper()
+		refused := s.offer(3*time.Second, "south-1")
+		if path := s.nodes("south-1")[0].process.host.Credits().Path; path < least || path > most || *refused > 0 {
+			t.Errorf("the path is %v, want from %v to %v; %d bets were refused", path, least, most, *refused)
+		}
+	}
+	wantPath(20*ms, 100*ms)
+	s.play("crash north")
+	wantPath(200*ms, time.Second) // A simulated sync also covers the newest write, so on average a write waits for half of one.
 }

@@ -1,0 +1,39 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+)
+
+func TestAFloodIsRefusedBeforeAnyTurnAndKeepsOutNothingElse(t *testing.T) {
+	const flood, largestMessage = 20_000, 10_000
+	north := newDiskCluster(t, 1, index.Tuning{}).nodes[0]
+	north.accept(creationOf("north.derby"))
+	north.accept(creationOf("north.oaks"))
+
+	answers, calls := answerBook{}, make([]shard.Call, flood)
+	for i := range calls {
+		calls[i] = shard.Call{Request: betOn("north.derby", i), Ticket: shard.Ticket{Caller: answers, Tag: uint64(i)}}
+	}
+	north.Submit(calls)
+	if held := north.Credits().Held; held < largestMessage || held == flood || held+len(answers) != flood {
+		t.Fatalf("%d hold a credit, and %d were refused", held, len(answers))
+	}
+	if last := answers[flood-1]; last.Code != shard.Overloaded || last.RetryAfter == 0 {
+		t.Errorf("the last got %+v", last)
+	}
+
+	resolve := ledger.Request{Op: ledger.Resolve, Key: betOn("north.derby", "in-doubt").Key}
+	for i, a := range north.ask(betOn("north.oaks", 1), resolve, suspensionOf("north.derby", "goal")) {
+		if a.Code != shard.OK {
+			t.Errorf("request %d got %+v", i, a)
+		}
+	}
+	north.accept(betOn("north.oaks", 2))
+	if u := north.Credits(); len(answers) != flood || u.Held+u.Parked != 0 {
+		t.Errorf("%d were answered, and the node is left with %+v", len(answers), u)
+	}
+}
