@@ -54,13 +54,13 @@ func (c *credits) take(want claim) (admission.Credit, bool) {
 }
 
 // giveBack is called once the node has answered an attempt, or never will.
-func (c *credits) giveBack(credit admission.Credit) {
+func (c *credits) giveBack(credit admission.Credit, final bool) {
 	if credit == (admission.Credit{}) {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.account.Return(credit)
+	c.account.Return(credit, final)
 }
 
 // granting is a message of answers that also says how the stream stands.

@@ -131,24 +131,28 @@ func (a *Account) withinShardsOwn(c Credit, allowance int, silent bool) bool {
 	return own <= allowance/guaranteed[c.class]/len(a.shards)
 }
 
-// Return ends a write, however it ended.
-func (a *Account) Return(c Credit) {
+// Return ends a write. final is false if it was left undecided: a refusal is quick, however long the queue is.
+func (a *Account) Return(c Credit, final bool) {
 	if c.class == none {
 		return
 	}
 	a.count(c, -1)
+	lead := 0
 	switch shard := &a.shards[c.shard]; {
 	case c.round == shard.round:
 		shard.young[c.class]--
 		a.held[c.class]--
-		a.lead++
+		lead = 1
 	case int32(c.round-shard.oldestHeld) >= 0: // Rounds wrap around.
 		shard.old[c.class]--
 		a.held[c.class]--
-		a.lead--
+		lead = -1
 	default:
 		shard.parked[c.class]--
 		a.parked--
+	}
+	if final {
+		a.lead += lead
 	}
 }
 

@@ -75,7 +75,7 @@ func TestAnAccountIsAsNewOnceEveryWriteHasEnded(t *testing.T) {
 			out = append(out, c)
 		default:
 			i := random.IntN(len(out))
-			a.Return(out[i])
+			a.Return(out[i], n%5 != 0)
 			out[i], out = out[len(out)-1], out[:len(out)-1]
 		}
 		if a.Held() < 0 || a.Parked() < 0 {
@@ -83,7 +83,7 @@ func TestAnAccountIsAsNewOnceEveryWriteHasEnded(t *testing.T) {
 		}
 	}
 	for _, c := range out {
-		a.Return(c)
+		a.Return(c, false)
 	}
 	a.lead = 0
 	for i := range a.shards {

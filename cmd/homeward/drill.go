@@ -88,7 +88,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.DurationVar(&f.plan.Outage, "outage", 0, "how long it lasts (default a third of the load, up to 15s)")
 	flags.IntVar(&f.plan.History, "history", 0, "place this many `bets` first, at full speed, and retry the oldest during the load")
 	flags.StringVar(&f.plan.From, "from", "", "the older `program` that rolling-upgrade starts from")
-	flags.Float64Var(&f.plan.Times, "times", 0, "make a surge this many times the capacity that is measured first, from half of that (default by --rate)")
+	flags.Float64Var(&f.plan.Times, "times", 0, "make a surge this many times the capacity that is measured first (default by --rate)")
 	flags.IntVar(&f.cores, "cores", 0, "make the nodes share this many cores until the load is over (default all)")
 	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "reads", "not-after", "cancels", "seed", "region", "fault-at", "outage", "times", "from"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)

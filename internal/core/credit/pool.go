@@ -79,7 +79,7 @@ func (p *Pool) Repay(l Loan, final bool) {
 	}
 	a := p.accounts[l.token]
 	p.held -= a.Held()
-	a.Return(l.credit)
+	a.Return(l.credit, final)
 	p.held += a.Held()
 	if final {
 		p.supply.earn()

@@ -33,16 +33,20 @@ func hotSurge(p Plan, w load.Workload) Scenario {
 	return Scenario{Source: w, Surge: w.Surge}
 }
 
-// surge rises from half of the cluster's capacity. Without Times, it takes the plan's rate for that capacity.
+// surge rises from half of the cluster's capacity, or beside a second token from half of an equal share.
+// Without Times, it takes the plan's rate for that capacity.
 func surge(p Plan, mix load.Workload, s load.Surge) Scenario {
-	hotShare := mix.HotRate / mix.Rate
-	s.At, s.For, s.Times = p.FaultAt, p.Outage, 2*cmp.Or(p.Times, usualTimes)
+	hotShare, usual := mix.HotRate/mix.Rate, 0.5
+	if s.ByToken {
+		usual /= 2
+	}
+	s.At, s.For, s.Times = p.FaultAt, p.Outage, cmp.Or(p.Times, usualTimes)/usual
 	if s.HotOnly {
 		s.Times = 1 + (s.Times-1)/hotShare
 	}
 	forCapacity := func(capacity float64) load.Workload {
 		w := mix
-		w.Rate, w.HotRate, w.Surge = capacity/2, capacity/2*hotShare, s
+		w.Rate, w.HotRate, w.Surge = capacity*usual, capacity*usual*hotShare, s
 		return w
 	}
 	scenario := Scenario{Source: forCapacity(mix.Rate), Surge: s}

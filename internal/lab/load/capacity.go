@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// A closed loop runs for capacityWarmUp, and is then timed for capacityTime.
-	capacityWarmUp = time.Second
-	capacityTime   = 3 * time.Second
+	// A closed loop runs for capacityTime, and its best two seconds in a row count. The first ones go on growing the heaps.
+	capacityTime = 6 * time.Second
 	// One of single calls has the senders for singlesRate, each with singlesWindow calls open.
 	singlesRate   = 150_000
 	singlesWindow = 1500
@@ -25,20 +24,16 @@ func Capacity(ctx context.Context, options Options, w Workload, h *history.Histo
 	if options.Protocol != "" && options.Protocol != Stream {
 		source.rate, window = singlesRate, singlesWindow
 	}
-	decided := 0
+	var best, last int
 	options.Source, options.NoResend = source, false
-	options.Progress = func(p Progress) {
-		if p.Elapsed > capacityWarmUp && p.Elapsed <= source.Length() {
-			decided += p.Bets
-		}
-	}
+	options.Progress = func(p Progress) { best, last = max(best, last+p.Bets), p.Bets }
 	if err := sendAll(ctx, options, window, h); err != nil {
 		return 0, err
 	}
-	if decided == 0 {
+	if best == 0 {
 		return 0, errors.New("the cluster decided no bet while its capacity was measured")
 	}
-	return float64(decided) / capacityTime.Seconds(), nil
+	return float64(best) / 2, nil
 }
 
 // timedLoop is a preload that ends after a time, and not after a number of bets.
@@ -47,7 +42,7 @@ type timedLoop struct {
 	rate float64
 }
 
-func (*timedLoop) Length() time.Duration { return capacityWarmUp + capacityTime }
+func (*timedLoop) Length() time.Duration { return capacityTime }
 
 func (l *timedLoop) rates() (writes, reads float64) { return l.rate, 0 }
 

@@ -89,5 +89,5 @@ func TestCreditsFollowThePathThatAMajorityNeeds(t *testing.T) {
 	}
 	wantPath(20*ms, 100*ms)
 	s.play("crash north")
-	wantPath(200*ms, time.Second) // A simulated sync also covers the newest write, so on average a write waits for half of one.
+	wantPath(150*ms, time.Second) // A simulated sync also covers the newest write, so on average a write waits for half of one.
 }
