@@ -62,10 +62,10 @@ func bigDay(p Plan, w load.Workload) (Scenario, error) {
 
 // fitsBigDay refuses a plan that the big day would have to ignore part of.
 func (p Plan) fitsBigDay() error {
-	setsTraffic := p.Rate != nil || p.HotRate != nil || p.Reads != nil || p.Markets != nil || p.History != 0
+	setsTraffic := p.Rate != nil || p.HotRate != nil || p.Reads != nil || p.Markets != nil || p.Cancels != 0 || p.History != 0
 	if setsFaults := p.FaultAt != 0 || p.Outage != 0; setsTraffic || setsFaults {
 		return errors.New("big-day has its own traffic and faults: change it with --scale and --duration, " +
-			"and not with --rate, --hot-rate, --reads, --markets, --history, --fault-at or --outage")
+			"and not with --rate, --hot-rate, --reads, --markets, --cancels, --history, --fault-at or --outage")
 	}
 	return nil
 }

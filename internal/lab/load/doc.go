@@ -7,6 +7,6 @@
 // last row was due. Every row that came due ends in one entry of the history, and
 // each further final answer to it in an echo.
 //
-// Rows come from a [Trace] or a [Workload]. They travel through the public SDK,
-// so a load tests that too.
+// Rows come from a [Trace], a [Workload] or a [BigDay]. They travel through the
+// public SDK, so a load tests that too, or as a call each: see [Protocol].
 package load

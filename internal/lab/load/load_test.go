@@ -133,6 +133,12 @@ func TestEveryRowEndsInOneEntry(t *testing.T) {
 // The backend answers nothing until it holds every bet twice, once from each
 // region. A load that waited for an answer before it went on would never end.
 func TestTheLoopIsOpenAndEveryAnswerIsKept(t *testing.T) {
+	for _, protocol := range []Protocol{Stream, GRPC} {
+		t.Run(string(protocol), func(t *testing.T) { testOpenLoop(t, protocol) })
+	}
+}
+
+func testOpenLoop(t *testing.T, protocol Protocol) {
 	w := small()
 	bets := countRows(w)[history.Place]
 	var mu sync.Mutex
@@ -148,7 +154,7 @@ func TestTheLoopIsOpenAndEveryAnswerIsKept(t *testing.T) {
 			accept(c)
 		}
 	}
-	h, total := run(t, prepare(t, hold, Options{Source: w}))
+	h, total := run(t, prepare(t, hold, Options{Source: w, Protocol: protocol}))
 	echoes := 0
 	for e := range h.All() {
 		if e.Echo {
