@@ -7,10 +7,13 @@ import (
 	"strconv"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/transport/h2"
 )
 
 // All but the last benchmark time the gateway alone: no socket, and a backend that costs nothing.
@@ -84,5 +87,23 @@ func BenchmarkCallsBesideOpenOnes(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+func BenchmarkWritingARefusal(b *testing.B) {
+	errors := connect.NewErrorWriter()
+	for _, media := range []string{"application/json", "application/grpc"} {
+		for name, write := range map[string]func(*h2.Response){
+			"connect": func(r *h2.Response) { formats[media].writeError(r, errors, memoryFull.err()) },
+			"copied":  func(r *h2.Response) { _ = formats[media].writeRefusal(r, errors, memoryFull) },
+		} {
+			b.Run(media+"/"+name, func(b *testing.B) {
+				var r h2.Response
+				for b.Loop() {
+					r.Header, r.Body = r.Header[:0], r.Body[:0]
+					write(&r)
+				}
+			})
+		}
 	}
 }

@@ -129,6 +129,10 @@ func (d *directCall) settle(f failure) {
 
 // Respond implements h2.Call.
 func (d *directCall) Respond(r *h2.Response) {
+	if d.failure.retryAfter != 0 {
+		d.count(d.plain.format.writeRefusal(r, d.exchange.server.errors, d.failure))
+		return
+	}
 	err := d.failure.err()
 	if d.failure == timedOut {
 		d.count(context.DeadlineExceeded)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -95,6 +96,8 @@ type format struct {
 	header []h2.Field
 	// example tells Connect's ErrorWriter the protocol.
 	example *http.Request
+
+	lastRefusal atomic.Pointer[writtenRefusal]
 }
 
 type messageCodec interface {
@@ -168,6 +171,26 @@ func (f *format) writeError(r *h2.Response, errors *connect.ErrorWriter, err err
 	if !f.grpc {
 		setLength(r)
 	}
+}
+
+// writtenRefusal is an undecided failure, as writeError wrote it.
+type writtenRefusal struct {
+	why      failure
+	err      error
+	response h2.Response
+}
+
+// writeRefusal is writeError for an undecided call, and returns its error. Connect takes longer over an error than the node
+// over a bet, so refusing would deepen an overload. But nearly every refusal is then the same as the last, which is copied.
+func (f *format) writeRefusal(r *h2.Response, errors *connect.ErrorWriter, why failure) error {
+	last := f.lastRefusal.Load()
+	if last == nil || last.why != why {
+		last = &writtenRefusal{why: why, err: why.err()}
+		f.writeError(&last.response, errors, last.err)
+		f.lastRefusal.Store(last)
+	}
+	r.Header, r.Body = append(r.Header, last.response.Header...), append(r.Body, last.response.Body...)
+	return last.err
 }
 
 type errorRecorder struct {
