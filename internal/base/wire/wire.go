@@ -91,7 +91,14 @@ func (r *Reader) Word() uint64 {
 func (r *Reader) Bool() bool { return r.UintUpTo(1) == 1 }
 
 // Bytes reads what Bytes wrote.
-func (r *Reader) Bytes() []byte { return r.take(r.Count()) }
+func (r *Reader) Bytes() []byte {
+	if b := r.rest; len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
+		end := 1 + int(b[0])
+		r.rest = b[end:]
+		return b[1:end:end]
+	}
+	return r.take(r.Count())
+}
 
 // String is Bytes as a string. It pins the whole buffer: clone it to keep it.
 func (r *Reader) String() string {

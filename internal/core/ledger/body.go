@@ -88,11 +88,10 @@ func (s *stored) readBet(r *wire.Reader) {
 	odds := readUint32(r)
 	s.Bet.Price, s.Bet.Side = odds>>1, Back+Side(odds&1)
 	s.Bet.Stake = readAmount(r)
-	if s.Bet.validate() != nil {
+	if liability, err := s.Bet.checkedLiability(); err != nil {
 		r.Fail()
 	} else if s.Outcome == Accepted {
-		s.Liability, _ = s.Bet.Liability()
-		s.balance = readUint8(r)
+		s.Liability, s.balance = liability, readUint8(r)
 	}
 }
 

@@ -24,7 +24,10 @@ func (b Bet) Liability() (int64, bool) {
 	if hi += carry; hi >= evens {
 		return 0, false
 	}
-	liability, _ := bits.Div64(hi, lo, evens)
+	liability := lo / evens // The compiler makes this a multiplication, which it cannot do for Div64.
+	if hi != 0 {
+		liability, _ = bits.Div64(hi, lo, evens)
+	}
 	if liability > math.MaxInt64 {
 		return 0, false
 	}

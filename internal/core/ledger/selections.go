@@ -36,6 +36,9 @@ func (s Selections) at(i int) uint32 {
 
 // Has reports whether a selection is in the set.
 func (s Selections) Has(selection uint32) bool {
+	if s == "" {
+		return false
+	}
 	i := sort.Search(s.Len(), func(i int) bool { return s.at(i) >= selection })
 	return i < s.Len() && s.at(i) == selection
 }

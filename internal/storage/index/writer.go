@@ -41,7 +41,8 @@ func newWriter(store *Store, dir string, f footer) (*writer, error) {
 	if err != nil {
 		return nil, writeError(err)
 	}
-	return &writer{run: newRun(store, path, file, f)}, nil
+	chunk := make([]byte, 0, store.Tuning.ChunkBytes+2*store.Tuning.PageBytes)
+	return &writer{run: newRun(store, path, file, f), chunk: chunk}, nil
 }
 
 func tempPath(path string) string { return path + ".tmp" }
