@@ -166,6 +166,8 @@ type Tuning struct {
 	CacheBytes int
 	// TotalsRoom bounds the accounts' totals on capped markets. Nil means that none stays in memory.
 	TotalsRoom Room
+	// RecountAbove is how many records a capped market may have, and not be worth a Recount.
+	RecountAbove int
 	// FilterRoom bounds the markets' filters, beyond a first layer for each. Nil means no bound.
 	FilterRoom Room
 	// KeysPerBlock is how many keys share 64 bytes of a market's filter. It must be positive.

@@ -164,6 +164,8 @@ func (l *Ledger) applyTallies(b *book, rec *stored, entry uint64) {
 	}
 	if r.stated {
 		b.totals.set(hash, rec.Account, r.value, l.totalsRoom)
+	} else {
+		b.totals.recounting = false
 	}
 }
 

@@ -5,12 +5,14 @@ import "github.com/kestrel-odds/homeward/internal/core/keyed"
 // totals is the accounts' totals on one live, capped market, as applied. Every replica keeps it up to date
 // from the records, which state them. So neither an owner nor its successor reads the disk for a bet.
 //
-// It is only a cache of those tallies. It starts empty after a restart, and when it has outgrown its room.
-// An account that has bet before then costs one search.
+// It is only a cache of those tallies. It starts again when it has outgrown its room, and
+// an account that has bet before then costs one search. After a restart, a Recount fills it.
 type totals struct {
 	byAccount keyed.Amounts
 	// whole is set while it has every account that the market has had, so that any other has nothing.
 	whole bool
+	// recounting is set while it has every account that has changed since where the Recount has got to.
+	recounting bool
 }
 
 func (ts *totals) find(hash uint64, account string) (total int64, known bool) {

@@ -270,6 +270,11 @@ var bugs = []bug{
 		"slices.Compact(entries)",
 	},
 	{
+		"Let a recount bring back an older total", "core/ledger/recount.go",
+		"case known || !ts.recounting:",
+		"case known && false || !ts.recounting:",
+	},
+	{
 		"Let a bet land after its cancel", "core/ledger/draft.go",
 		"ops[req.Op].namesBet && g.bet.outcome == 0",
 		"false",

@@ -54,7 +54,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 		Salt: x.salt, Applied: x.saved, States: states,
 		Tuning: ledger.Tuning{
 			CacheBytes: t.MarketCacheBytes / x.store.Shards, TotalsRoom: &x.store.totalsRoom, FilterRoom: &x.store.filterRoom,
-			KeysPerBlock: t.KeysPerBlock, IgnoredHashBits: t.IgnoredHashBits,
+			RecountAbove: t.CheckpointWork, KeysPerBlock: t.KeysPerBlock, IgnoredHashBits: t.IgnoredHashBits,
 		},
 	}, nil
 }
