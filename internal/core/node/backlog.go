@@ -4,6 +4,7 @@ package node
 // registry on every beat, so the counts need not all be zero at the same moment.
 func (n *Node) Backlog(count func(what string, n int)) {
 	count("turns whose writes are not synced", n.writes.Len())
+	count("writes that wait to share a sync", len(n.held.writes))
 	count("relayed calls", n.relay.calls.Len())
 	count("relayed reads", n.relay.reads.Len())
 	count("replicas to serve", len(n.scheduler.dirty))

@@ -109,7 +109,9 @@ func (f *fence) onceSynced(then func(error)) {
 	n := f.node
 	unwritten := func(r *replica) bool { return r.Upkeep().Unwritten() } // A turn that is short of time passes some replicas over.
 	n.asker.after(tickEvery, func() {
-		n.asker.await(obeyTimeout, func() bool { return n.writes.Len() == 0 && !slices.ContainsFunc(n.replicas, unwritten) }, func(synced bool) {
+		n.asker.await(obeyTimeout, func() bool {
+			return n.writes.Len()+len(n.held.writes) == 0 && !slices.ContainsFunc(n.replicas, unwritten)
+		}, func(synced bool) {
 			if synced {
 				then(nil)
 			} else {

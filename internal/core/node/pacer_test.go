@@ -9,47 +9,92 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// pace plays a node that has something to seal in every turn, and whose wall clock is ahead of
-// its own by offset. It returns the count of turns in the second second, and when it sealed.
-func pace(rate int, offset time.Duration) (turns int, seals []ledger.Micros) {
-	var p pacer
+const beatsPerSecond = int(time.Second / busyPeriod)
+
+// pacing is a node that has something to seal in every turn.
+type pacing struct {
+	rate        int
+	offset      time.Duration // How far its wall clock is ahead of its own.
+	promptAt    time.Duration // When forwarded bets first arrive,
+	promptEvery time.Duration // and how often. Zero means never.
+	reads       bool          // Its calls are reads.
+}
+
+// play returns the count of turns in the second second, and how far into a beat each of its seals was.
+func (s pacing) play() (turns int, seals []time.Duration) {
+	p := pacer{busyRate: busyRate}
+	promptAt := lease.Instant(s.promptAt)
 	for now := lease.Instant(0); now < lease.Instant(2*time.Second); {
-		at := shard.Time{Mono: now, Wall: ledger.Micros((time.Duration(now) + offset).Microseconds())}
+		wall := time.Duration(now) + s.offset
+		if s.promptEvery > 0 && now == promptAt {
+			p.prompt(now)
+			promptAt = now.Add(s.promptEvery)
+		}
 		sealed := p.maySeal(now)
 		if now >= lease.Instant(time.Second) {
 			turns++
 			if sealed {
-				seals = append(seals, at.Wall)
+				seals = append(seals, wall%busyPeriod)
 			}
 		}
-		next := p.plan(at, now, served{sealed: sealed, unsealed: true}, now.Add(tickEvery))
-		p.count(rate * int(next.Due.Since(now)) / int(time.Second))
-		now = next.Due
+		at := shard.Time{Mono: now, Wall: ledger.Micros(wall.Microseconds())}
+		next := p.plan(at, served{sealed: sealed, unsealed: true}, now.Add(tickEvery)).Due
+		if s.promptEvery > 0 {
+			next = min(next, promptAt)
+		}
+		for range s.rate * int(next.Since(now)) / int(time.Second) {
+			if p.count(1); s.reads {
+				p.countHasty()
+			}
+		}
+		now = next
 	}
 	return turns, seals
 }
 
-func TestBusyNodesSealTogetherAndTakeFewTurns(t *testing.T) {
-	const periods = int(time.Second / busyPeriod)
-	for _, offset := range []time.Duration{0, time.Hour + 1234*time.Microsecond} {
-		turns, seals := pace(10*busyRate, offset)
-		if len(seals) < periods || len(seals) > periods+1 || turns > (periods+1)*turnsPerPeriod {
-			t.Errorf("%d seals and %d turns in a second", len(seals), turns)
+func TestABusyNodeSealsOnceInABeat(t *testing.T) {
+	const rate = 10 * busyRate
+	for name, c := range map[string]struct {
+		pacing
+		sealsAt      time.Duration
+		turnsPerBeat int
+	}{
+		"on the beat":                             {pacing{rate: rate}, 0, 1},
+		"by the wall clock, which others share":   {pacing{rate: rate, offset: time.Hour + 1234*time.Microsecond}, 0, 1},
+		"as forwarded bets arrive":                {pacing{rate: rate, promptAt: time.Millisecond, promptEvery: busyPeriod}, time.Millisecond, 2},
+		"on the beat, if they arrive just before": {pacing{rate: rate, promptAt: busyPeriod - gatherFor/2, promptEvery: busyPeriod}, 0, 2},
+	} {
+		turns, seals := c.play()
+		if len(seals) < beatsPerSecond || len(seals) > beatsPerSecond+1 || turns > (beatsPerSecond+1)*c.turnsPerBeat {
+			t.Errorf("%s: %d seals and %d turns in a second", name, len(seals), turns)
 		}
 		for _, at := range seals {
-			if past := time.Duration(at) * time.Microsecond % busyPeriod; past > time.Microsecond {
-				t.Fatalf("it sealed %v into a period", past)
+			if (at - c.sealsAt).Abs() > time.Microsecond {
+				t.Fatalf("%s: it sealed %v into a beat", name, at)
 			}
 		}
 	}
 }
 
-func TestACalmNodeNeverRestsAndSealsALoneBetAtOnce(t *testing.T) {
-	if _, seals := pace(busyRate/2, 0); len(seals) != int(time.Second/calmPeriod) {
+func TestATrickleOfForwardedBetsPromptsFewSeals(t *testing.T) {
+	_, seals := pacing{rate: 10 * busyRate, promptEvery: 100 * time.Microsecond}.play()
+	if len(seals) > (beatsPerSecond+1)*(maxPrompts+1) {
 		t.Errorf("%d seals in a second", len(seals))
 	}
-	var p pacer
-	if next := p.plan(shard.Time{}, 1, served{}, 9); next != (NextTurn{NotBefore: 1, Due: 9}) || !p.maySeal(0) {
+}
+
+func TestReadsDoNotWaitForTheBeat(t *testing.T) {
+	if turns, _ := (pacing{rate: 10 * busyRate, reads: true}).play(); turns < beatsPerSecond*looksPerBeat {
+		t.Errorf("%d turns in a second", turns)
+	}
+}
+
+func TestACalmNodeGathersNothingAndSealsALoneBetAtOnce(t *testing.T) {
+	if _, seals := (pacing{rate: busyRate / 2}).play(); len(seals) != int(time.Second/calmPeriod) {
+		t.Errorf("%d seals in a second", len(seals))
+	}
+	p := pacer{busyRate: busyRate}
+	if next := p.plan(shard.Time{}, served{}, 9); next != (NextTurn{Due: 9}) || !p.maySeal(0) || !p.onBeat(0) {
 		t.Errorf("after a turn that sealed nothing: %+v", next)
 	}
 }

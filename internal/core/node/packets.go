@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -156,6 +157,7 @@ const fullPayload = 256 << 10
 type Outbox struct {
 	view            *peers.View
 	generation      topology.Generation
+	now             lease.Instant
 	frames, packets payloads
 }
 
@@ -167,7 +169,8 @@ type payload struct {
 	channel Channel
 	bytes   []byte
 
-	registry *registry.Registry // The last that a frame has been given.
+	heldUntil lease.Instant      // Zero unless a frame has only spare messages.
+	registry  *registry.Registry // The last that a frame has been given.
 }
 
 // begin starts an item, and returns the bytes to append it to.
@@ -177,21 +180,35 @@ func (ps *payloads) begin(to topology.NodeID, channel Channel, kind byte) *[]byt
 	return &p.bytes
 }
 
+// withRoom returns a payload for an item that must leave in this turn.
 func (ps *payloads) withRoom(to topology.NodeID, channel Channel) *payload {
-	all, i := *ps, 0
-	for i < len(all) && (all[i].to != to || all[i].channel != channel || len(all[i].bytes) >= fullPayload) {
-		i++
-	}
-	if i == len(all) {
-		all = append(all, payload{to: to, channel: channel})
-		*ps = all
-	}
-	return &all[i]
+	p := ps.find(to, channel)
+	p.heldUntil = 0
+	return p
 }
 
-func (ps payloads) drain(channel Channel, take func(to topology.NodeID, payload []byte)) {
+// find returns the last payload of a peer and channel that has items, or if that is full, the one after it.
+func (ps *payloads) find(to topology.NodeID, channel Channel) *payload {
+	var found *payload
+	for i := range *ps {
+		switch p := &(*ps)[i]; {
+		case p.to != to || p.channel != channel:
+		case len(p.bytes) >= fullPayload:
+			found = nil
+		case len(p.bytes) > 0 || found == nil:
+			found = p
+		}
+	}
+	if found == nil {
+		*ps = append(*ps, payload{to: to, channel: channel})
+		found = &(*ps)[len(*ps)-1]
+	}
+	return found
+}
+
+func (ps payloads) drain(channel Channel, now lease.Instant, take func(to topology.NodeID, payload []byte)) {
 	for i := range ps {
-		if p := &ps[i]; p.channel == channel && len(p.bytes) > 0 {
+		if p := &ps[i]; p.channel == channel && len(p.bytes) > 0 && now >= p.heldUntil {
 			take(p.to, p.bytes)
 			p.bytes = p.bytes[:0]
 			p.registry = nil
@@ -203,10 +220,10 @@ func (ps payloads) drain(channel Channel, take func(to topology.NodeID, payload 
 // frames of Live. send must not keep the payload. It may drop any packet: every sender repeats
 // what matters.
 func (o *Outbox) Drain(channel Channel, send func(to topology.NodeID, payload []byte)) {
-	o.frames.drain(channel, func(to topology.NodeID, frame []byte) {
+	o.frames.drain(channel, o.now, func(to topology.NodeID, frame []byte) {
 		o.view.Send(o.view.Peer(to), channel, frame, o.addFrame)
 	})
-	o.packets.drain(channel, send)
+	o.packets.drain(channel, o.now, send)
 }
 
 // beginPart starts a part, and returns the bytes to append it to.

@@ -28,13 +28,13 @@ func TestARelayPassesOnOnlyWhatIsBetweenItsPeers(t *testing.T) {
 		from := Sender{Node: n1, Boot: 7, Incarnation: 8, Mark: 9}
 		sent := peers.Envelope{Via: w1, Channel: c.channel, Stamp: 5}
 		o.addFrame(c.to, sent, wire.Bytes([]byte{itemRegistry}, "text"))
-		o.packets.drain(c.channel.Relayed(), func(_ topology.NodeID, payload []byte) {
+		o.packets.drain(c.channel.Relayed(), 0, func(_ topology.NodeID, payload []byte) {
 			p, _ := DecodePacket(from, w1, payload)
 			r.receivePacket(p)
 		})
 		var passed []string
 		for channel := range Bulk + 1 {
-			r.effects.Outbox.packets.drain(channel, func(to topology.NodeID, payload []byte) {
+			r.effects.Outbox.packets.drain(channel, 0, func(to topology.NodeID, payload []byte) {
 				p, _ := DecodePacket(Sender{Node: w1}, to, payload)
 				f := p.Frames[0]
 				r.want(name+": it arrives as", []any{f.From, f.Envelope, string(f.registry)}, []any{from, sent, "text"})
@@ -68,7 +68,7 @@ func TestACongestedPathIsLeftToTheLogAndToOperators(t *testing.T) {
 	bet := ledger.Request{Op: ledger.Place, Key: ledger.Key{Market: "north.final", Account: "ana", RequestID: "r1"}}
 	suspension := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.final", RequestID: "s1"}, Status: ledger.Suspended}
 	message := func(body shard.Body) func(*Outbox) {
-		return func(o *Outbox) { o.addMessage(&shard.Message{To: s1, Body: body}) }
+		return func(o *Outbox) { o.addMessage(&shard.Message{To: s1, Body: body}, false) }
 	}
 	for name, c := range map[string]struct {
 		add  func(*Outbox)

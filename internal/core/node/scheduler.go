@@ -27,8 +27,9 @@ type turnState struct {
 
 // served says what a turn did, for the pacer.
 type served struct {
-	sealed   bool
-	unsealed bool // Decisions are waiting for a later turn to seal them.
+	sealed      bool
+	unsealed    bool // Decisions are waiting for a later turn to seal them.
+	unforwarded bool // Likewise, requests for a later turn to forward them.
 }
 
 func (s *scheduler) add(r *replica) {
@@ -38,10 +39,10 @@ func (s *scheduler) add(r *replica) {
 }
 
 // serve has the dirty replicas do their work. If seal is set, every replica closes its
-// batch in this same turn, so that they share their frames and a sync.
-func (s *scheduler) serve(now shard.Time, all []*replica, seal bool, workers Workers) (total served) {
+// batch in this same turn, so that they share their frames and a sync. Likewise for forward.
+func (s *scheduler) serve(now shard.Time, all []*replica, seal, forward bool, workers Workers) (total served) {
 	for _, r := range all {
-		if seal && r.Unsealed() {
+		if seal && r.Pacing().Unsealed() || forward && r.Pacing().Unforwarded() {
 			s.add(r)
 		}
 	}
@@ -61,7 +62,10 @@ func (s *scheduler) serve(now shard.Time, all []*replica, seal bool, workers Wor
 	for _, r := range s.dirty {
 		total.sealed = total.sealed || r.turn.sealed
 	}
-	total.unsealed = slices.ContainsFunc(all, (*replica).Unsealed)
+	for _, r := range all {
+		total.unsealed = total.unsealed || r.Pacing().Unsealed()
+		total.unforwarded = total.unforwarded || !forward && r.Pacing().Unforwarded()
+	}
 	return total
 }
 

@@ -36,7 +36,7 @@ func TestATurnEndsOnTimeAndThoseLeftOutGoFirstInTheNext(t *testing.T) {
 	for _, first := range []*replica{hot, quiet, hot} {
 		s.add(quiet)
 		s.add(hot)
-		s.serve(shard.Time{}, nil, false, &slowWorkers{each: serveTime + 1})
+		s.serve(shard.Time{}, nil, false, true, &slowWorkers{each: serveTime + 1})
 		if more := s.tidy(); !more || len(s.dirty) != 1 || s.dirty[0] == first {
 			t.Fatalf("%d replicas are left, or the wrong one", len(s.dirty))
 		}
@@ -49,7 +49,7 @@ func TestAQuietShardsEffectsLeaveBeforeAHotShards(t *testing.T) {
 	hot.effects.Replies = make([]shard.Reply, 1000)
 	s.add(hot)
 	s.add(quiet)
-	if s.serve(shard.Time{}, nil, false, &slowWorkers{}); s.dirty[0] != quiet {
+	if s.serve(shard.Time{}, nil, false, true, &slowWorkers{}); s.dirty[0] != quiet {
 		t.Error("the hot shard's go first")
 	}
 }
@@ -59,7 +59,7 @@ func TestALoneWorkerServesAQuietShardBeforeAHotOne(t *testing.T) {
 	hot, quiet := costing(t, workPerWorker/2), costing(t, 0)
 	s.add(hot)
 	s.add(quiet)
-	if s.serve(shard.Time{}, nil, false, &slowWorkers{each: serveTime + 1}); quiet.turn.passedOver > 0 {
+	if s.serve(shard.Time{}, nil, false, true, &slowWorkers{each: serveTime + 1}); quiet.turn.passedOver > 0 {
 		t.Error("the quiet shard was passed over")
 	}
 }

@@ -22,6 +22,7 @@ type callsRig struct {
 	owner     topology.NodeID
 	ownerless bool
 	lapsed    bool
+	gathers   bool
 	lease     *lease.Lease
 	sent      []Body
 	decided   []string
@@ -46,6 +47,7 @@ func (r *callsRig) Read(i uint64) (topology.Epoch, []byte, error) { return 1, r.
 func (r *callsRig) deciding() bool                                { return r.owner == 0 && !r.lapsed }
 func (r *callsRig) inFlight() int                                 { return r.draft.InFlight() }
 func (r *callsRig) forwardTo() topology.NodeID                    { return r.owner }
+func (r *callsRig) gathering() bool                               { return r.gathers }
 func (r *callsRig) ownerAlive() bool                              { return !r.ownerless }
 func (r *callsRig) cutOff() bool                                  { return false }
 func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lease, uint64(len(r.batches)) }
@@ -116,6 +118,22 @@ func (r *callsRig) want(got any, want string) {
 	if fmt.Sprint(got) != want {
 		r.Fatalf("got %v, want %s", got, want)
 	}
+}
+
+func TestRequestsWaitForTheBeatButNotForASecondOne(t *testing.T) {
+	r := newCallsRig(t)
+	r.owner, r.gathers = south, true
+	r.pass(time.Millisecond)
+	r.ask(bet("a"))
+	r.ask(bet("b"))
+	r.want(len(r.sent), "0")
+	r.gathers = false
+	r.pass(time.Millisecond)
+	r.want(len(r.sent[0].(*Forward).Requests), "2")
+	r.gathers = true
+	r.onNewOwner()
+	r.flush()
+	r.want(len(r.sent), "2")
 }
 
 func TestCallsExpireInAQueueThatStandsStill(t *testing.T) {

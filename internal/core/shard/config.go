@@ -31,6 +31,8 @@ type Config struct {
 	Revoked func(bearer uint64) bool
 	// TokensLapsed reports whether the node's lease on its tokens has run out, so that it may have missed a revocation. Nil means no.
 	TokensLapsed func() bool
+	// Gathering, if set, reports whether new requests should wait to be forwarded with others in a later turn.
+	Gathering func() bool
 }
 
 // A seat at the witness differs from a full replica in three ways, and each rule asks for the one that it depends on.

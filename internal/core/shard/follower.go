@@ -22,6 +22,7 @@ type following struct {
 	promise lease.Promise
 	// renewedUntil keeps the replica awake for one lease after any renewal. See Needed.
 	renewedUntil lease.Instant
+	watchedUntil lease.Instant // See Pacing.Watch.
 
 	// The rest is of the present epoch.
 	owner         topology.NodeID // Zero unless this replica is under a promise to it.
@@ -43,6 +44,8 @@ func newFollowing(p *parts) *following {
 func (f *following) hearsOwner() bool {
 	return f.owner != 0 && f.now.Awake.Since(f.renewedAt) < f.cfg.seekAfter()+2*f.group.pause(f.owner)
 }
+
+func (f *following) watch() { f.watchedUntil = f.now.Mono.Add(watchedFor) }
 
 func (f *following) loseOwner() { f.owner, f.open, f.serving = 0, false, false }
 

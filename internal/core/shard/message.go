@@ -68,9 +68,12 @@ type Cursors struct {
 	PartnerWaits bool // Partner has calls waiting, so the receiver should acknowledge to it as well.
 }
 
-// Notice sends the cursors at once to a replica that has calls waiting, instead of with the
-// next renewal.
-type Notice struct{ Cursors Cursors }
+// Notice sends the cursors sooner than the next append or renewal would.
+type Notice struct {
+	Cursors Cursors
+	// Spare means that no call needs it, unless the receiver's partner is late. The flag is not encoded.
+	Spare bool
+}
 
 // Report describes a replica's log and promise. What concerns its whole node is in the heartbeat.
 // It is the reply to a renewal. While
@@ -94,6 +97,8 @@ type Report struct {
 	Claims bool            // It owns the message's epoch, or stands for it.
 	Heir   topology.NodeID // It has just given the shard up, to this replica.
 	Asking bool            // It wants a report in return.
+
+	Watched bool // A feed waits for its records. See announceReleases.
 }
 
 // VoteRequest asks for a vote in the message's epoch. End is the end of the candidate's log.

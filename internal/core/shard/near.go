@@ -80,6 +80,21 @@ func (f *followers) partnerOf(p *progress) topology.NodeID {
 	return 0
 }
 
+// announceReleases is called on each of an owner's ticks, after any renewal. A replica that holds no calls
+// is sent no notice of the above. But a feed there shows a record only once it has heard of the release.
+func announceReleases(f *followers) {
+	for _, p := range f.all() {
+		if !p.watched || p.noticed >= f.release.released {
+			continue
+		}
+		p.noticed = f.release.released
+		justRenewed := p.renewedAt == f.now.Awake
+		if !justRenewed && f.prompt(p.node) && !f.group.node(p.node).Narrow() {
+			f.out.send(p.node, &Notice{Cursors: f.cursors(p), Spare: true})
+		}
+	}
+}
+
 // releaseNear releases the entries for which this replica's synced copy was the last one
 // missing.
 func (f *following) releaseNear() {

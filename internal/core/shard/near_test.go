@@ -58,6 +58,32 @@ func TestTheNearSideIsOfferedNothingWhileTheMembersChange(t *testing.T) {
 	}
 }
 
+func TestAWatchedReplicaHearsOnceOfAReleaseOnTheNextTick(t *testing.T) {
+	r := newOwnerRig(t)
+	r.Submit(r.now, &Call{Request: bet("a")})
+	r.TakeCalls(r.now)
+	r.Seal(r.now)
+	r.sync()
+	r.acks(north2)
+	r.acks(south)
+	r.progress(south2).watched = true
+	for _, want := range []string{"[south-2]", "[]"} {
+		r.now.Awake++ // Or it would count as just renewed.
+		r.Tick(r.now)
+		r.want("notices go to", receivers[*Notice](r), want)
+	}
+}
+
+func TestAReplicaReportsThatItIsWatchedUntilItsFeedHasGone(t *testing.T) {
+	s := nearShard(t, topology.South)
+	if s.Pacing().Watch(); !s.outlook.report().Watched {
+		t.Error("it does not say so")
+	}
+	if s.observe(Time{Mono: s.now.Mono.Add(watchedFor)}); s.outlook.report().Watched {
+		t.Error("it says so for ever")
+	}
+}
+
 func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T) {
 	r := newOwnerRig(t)
 	r.hear(south, &Forward{Requests: []ledger.Request{bet("a")}})
@@ -67,6 +93,7 @@ func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T)
 	to, notice := sentTo[*Notice](r)
 	r.want("once the owner has synced", slices.Compact(to), "[south-1]")
 	r.want("it is told", notice.Cursors, Cursors{Committed: 2, Released: 2, InBoth: 2, Near: 2, Paired: 3, Partner: south2})
+	r.want("that can wait", notice.Spare, false)
 	r.want("its partner is told that it waits", r.tenure.followers.cursors(r.progress(south2)).PartnerWaits, true)
 	r.want("North is offered", r.tenure.followers.cursors(r.progress(north2)).Near, 0)
 	r.want("a learner is offered", r.tenure.followers.cursors(r.progress(south3)).Near, 0)
@@ -75,6 +102,7 @@ func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T)
 	r.acks(north2)
 	to, notice = sentTo[*Notice](r)
 	r.want("once north-2 has synced", []any{to, notice.Cursors.Near}, "[[south-1] 3]")
+	r.want("that can wait", notice.Spare, true)
 	r.acks(south)
 	r.want("after that", receivers[*Notice](r), "[]")
 	r.silent(south2)
@@ -82,14 +110,14 @@ func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T)
 }
 
 func TestHowFarAReplicaReleasesByItself(t *testing.T) {
-	paired := func(r *replicaRig) { r.hear(north, &Notice{Cursors{Paired: 4, Partner: south2}}) }
+	paired := func(r *replicaRig) { r.hear(north, &Notice{Cursors: Cursors{Paired: 4, Partner: south2}}) }
 	outcomes(t, newSouthRig, func(r *replicaRig) any { r.sync(); return r.release.applied() }, map[string]func(*replicaRig){
-		"only its copy is missing: 4": func(r *replicaRig) { r.hear(north, &Notice{Cursors{Near: 4}}) },
+		"only its copy is missing: 4": func(r *replicaRig) { r.hear(north, &Notice{Cursors: Cursors{Near: 4}}) },
 		"a late notice says less: 4": func(r *replicaRig) {
-			r.hear(north, &Notice{Cursors{Near: 4}})
-			r.hear(north, &Notice{Cursors{Near: 3}})
+			r.hear(north, &Notice{Cursors: Cursors{Near: 4}})
+			r.hear(north, &Notice{Cursors: Cursors{Near: 3}})
 		},
-		"not from its owner: 2":       func(r *replicaRig) { r.hear(north2, &Notice{Cursors{Near: 4}}) },
+		"not from its owner: 2":       func(r *replicaRig) { r.hear(north2, &Notice{Cursors: Cursors{Near: 4}}) },
 		"its partner's is missing: 2": paired,
 		"its partner has it: 4":       func(r *replicaRig) { paired(r); r.hear(south2, &Ack{Index: 5}); paired(r) },
 		"its partner has some: 3":     func(r *replicaRig) { paired(r); r.hear(south2, &Ack{Index: 3}); r.hear(south2, &Ack{Index: 1}) },
@@ -98,14 +126,14 @@ func TestHowFarAReplicaReleasesByItself(t *testing.T) {
 		"its last partner had it: 2": func(r *replicaRig) {
 			paired(r)
 			r.hear(south2, &Ack{Index: 5})
-			r.hear(north, &Notice{Cursors{Paired: 4, Partner: south3}})
+			r.hear(north, &Notice{Cursors: Cursors{Paired: 4, Partner: south3}})
 		},
 		"the offer was for the last: 2": func(r *replicaRig) {
 			paired(r)
-			r.hear(north, &Notice{Cursors{Partner: south3}})
+			r.hear(north, &Notice{Cursors: Cursors{Partner: south3}})
 			r.hear(south3, &Ack{Index: 5})
 		},
-		"its log may differ there: 3": func(r *replicaRig) { r.raft.matched = 3; r.hear(north, &Notice{Cursors{Near: 5}}) },
+		"its log may differ there: 3": func(r *replicaRig) { r.raft.matched = 3; r.hear(north, &Notice{Cursors: Cursors{Near: 5}}) },
 	})
 }
 

@@ -29,7 +29,7 @@ func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 		r.TakeCalls(r.now)
 		if r.Flush(r.now); len(receivers[*Refusal](r)) > 0 {
 			return "refused"
-		} else if r.Unsealed() {
+		} else if r.Pacing().Unsealed() {
 			return "decided"
 		} else if r.service.calls.queued() > 0 {
 			return "queued"
@@ -91,8 +91,8 @@ func TestANewOwnerSealsASmallBacklogAtOnceAndTakesALargeOneInSteps(t *testing.T)
 		return r
 	}
 	r := aboutToServe(10)
-	if r.Flush(r.now); r.service.inFlight() != 10 || r.Unsealed() {
-		t.Errorf("%d of 10 calls are decided, and unsealed is %v", r.service.inFlight(), r.Unsealed())
+	if r.Flush(r.now); r.service.inFlight() != 10 || r.Pacing().Unsealed() {
+		t.Errorf("%d of 10 calls are decided, and unsealed is %v", r.service.inFlight(), r.Pacing().Unsealed())
 	}
 
 	const large = 5 * backlogPerDispatch
@@ -135,7 +135,7 @@ func TestOneFlushAppliesABoundedAmount(t *testing.T) {
 	}
 	r.hear(north, &Append{Prev: Point{5, 1}, Entries: entries})
 	r.sync()
-	r.hear(north, &Notice{Cursors{Committed: 9, Released: 9}})
+	r.hear(north, &Notice{Cursors: Cursors{Committed: 9, Released: 9}})
 	r.want("more is left, and applied", []any{r.Flush(r.now), r.release.applied()}, "[true 7]")
 }
 

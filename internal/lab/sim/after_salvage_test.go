@@ -17,6 +17,7 @@ func TestARepairKeepsItsNodeInItsGeneration(t *testing.T) {
 	n := s.nodes("south-1")[0]
 	for _, path := range slices.Sorted(slices.Values(n.disk.fs.Files(logDir)))[1:] {
 		n.rotToTheEnd(path)
+		n.rot(path, func(int64) int64 { return 0 }, true) // That may spare the manifest, which has a copy of the plan.
 	}
 	s.play("start south-1 \n run 10s")
 	if got := n.process.generation; got != s.c.plan.Generation {

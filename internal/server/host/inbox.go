@@ -25,6 +25,7 @@ type inbox struct {
 	mu         sync.Mutex
 	events     node.Events
 	frameBytes int
+	gathering  bool          // See node.NextTurn.
 	taken      chan struct{} // Closed by the next swap. Nil unless somebody waits for that.
 }
 
@@ -36,16 +37,29 @@ func (in *inbox) add(fill func(*node.Events)) {
 }
 
 func (in *inbox) addCalls(calls []shard.Call) (taken <-chan struct{}) {
-	in.add(func(e *node.Events) {
-		if e.Calls = append(e.Calls, calls...); len(e.Calls) < crowdedCalls {
-			return
-		}
-		if in.taken == nil {
-			in.taken = make(chan struct{})
-		}
-		taken = in.taken
-	})
-	return taken
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.events.Calls = append(in.events.Calls, calls...)
+	if len(in.events.Calls) >= crowdedCalls && in.taken == nil {
+		in.taken = make(chan struct{})
+	}
+	in.wakeForCalls()
+	return in.taken
+}
+
+// setGathering is called after each turn.
+func (in *inbox) setGathering(gathering bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.gathering = gathering
+	in.wakeForCalls()
+}
+
+// wakeForCalls is called with mu held.
+func (in *inbox) wakeForCalls() {
+	if crowded := in.taken != nil; crowded || len(in.events.Calls) > 0 && !in.gathering {
+		in.wake()
+	}
 }
 
 func (in *inbox) addPacket(p *node.Packet, size int) {

@@ -86,9 +86,27 @@ func TestHeartbeatsLeaveBeforeTheHeavyHalfOfATurn(t *testing.T) {
 	}
 }
 
+func aRead() []shard.Call { return []shard.Call{{Request: ledger.Request{Op: ledger.Read}}} }
+
+func TestCallsWakeANodeThatGathersOnlyIfTheyCrowdIt(t *testing.T) {
+	wakes := 0
+	in := inbox{wake: func() { wakes++ }}
+	in.setGathering(true)
+	if in.addCalls(aRead()); wakes != 0 {
+		t.Error("one call woke it")
+	}
+	if in.setGathering(false); wakes != 1 {
+		t.Error("the call was forgotten when the node stopped gathering")
+	}
+	in.setGathering(true)
+	if in.addCalls(make([]shard.Call, crowdedCalls)); wakes != 2 {
+		t.Error("a crowd did not wake it")
+	}
+}
+
 func TestEveryEventWakesTheLoop(t *testing.T) {
 	for name, event := range map[string]func(*world, *Host){
-		"a call":    func(_ *world, h *Host) { h.Submit(nil) },
+		"a call":    func(_ *world, h *Host) { h.Submit(aRead()) },
 		"a frame":   func(_ *world, h *Host) { h.Receive(node.Sender{}, nil) },
 		"a command": func(_ *world, h *Host) { h.Do(nil) },
 		"a sync":    func(w *world, h *Host) { w.write(h, 1, nil) },

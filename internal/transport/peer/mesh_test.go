@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -158,7 +159,7 @@ func TestOtherSettingsAreRefusedAtBothEnds(t *testing.T) {
 	p := newPair(t, 0)
 	n, s := p.start(north, 1), p.start(south, 2, func(o *Options) { o.Config.Shards = 12 })
 	p.eventually("North says why", n.logged("south-1 has shards 12, copies 1, seats 1"))
-	p.eventually("South says why", s.logged("north-1 has shards 24, copies 1, seats 1"))
+	p.eventually("South says why", s.logged("north-1 has shards 6, copies 1, seats 1"))
 	if n.Send(south, Control, nil) || s.Send(north, Control, nil) {
 		t.Error("they connected")
 	}
@@ -210,5 +211,30 @@ func TestARemovedPeerIsCutOffAndTurnedAway(t *testing.T) {
 	p.eventually("South is heard again", func() bool { return s.Send(north, Live, []byte("after")) && n.has("after") })
 	if n.has("during") {
 		t.Error("a frame from a removed peer was delivered")
+	}
+}
+
+// A sender writes small frames itself, so sooner or later it meets a socket that has room for only part of one.
+func TestASenderIsNotHeldUpByAFullSocketAndLosesNothingToIt(t *testing.T) {
+	p := newPair(t, 0)
+	n, s := p.start(north, 1), p.start(south, 2)
+	p.reach(n, s, Live, "")
+	p.toward[south].Shut()
+	var sent []string
+	for {
+		payload := fmt.Sprintf("%20000d", len(sent))
+		if !n.Send(south, Live, []byte(payload)) {
+			break
+		}
+		sent = append(sent, payload)
+	}
+	p.toward[south].Open()
+	redialled := n.logged("went silent") // On a busy machine the cut can last that long, and the queue is then dropped.
+	p.eventually("the last frame arrives", func() bool { return s.has(sent[len(sent)-1]) || redialled() })
+	got := slices.DeleteFunc(slices.Clone(s.deliveries()), func(d delivery) bool { return d.payload == "" })
+	for i, d := range got {
+		if d.payload != sent[i] {
+			t.Fatalf("frame %d of %d is %s", i, len(sent), strings.TrimSpace(d.payload))
+		}
 	}
 }

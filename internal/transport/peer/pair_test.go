@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
+	"github.com/kestrel-odds/homeward/internal/transport/poll"
 	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
@@ -111,6 +112,7 @@ func (p *pair) start(id topology.NodeID, boot topology.Boot, changes ...func(*Op
 		Disk:    func() (topology.Incarnation, topology.Mark) { return 7, 9 },
 		Peers:   map[topology.NodeID]string{north: p.config.Nodes[0].PeerAddress, south: p.config.Nodes[1].PeerAddress},
 		InForce: func() protocol.Version { return protocol.Oldest },
+		Poller:  p.poller(),
 		Receive: m.receive,
 		Log:     slog.New(slog.NewTextHandler(m, nil)),
 	}
@@ -122,6 +124,24 @@ func (p *pair) start(id topology.NodeID, boot topology.Boot, changes ...func(*Op
 	p.must(err)
 	p.Cleanup(m.Close)
 	return m
+}
+
+// poller returns one that is waited on until the test ends.
+func (p *pair) poller() *poll.Poller {
+	poller, err := poll.New()
+	p.must(err)
+	ctx := p.Context()
+	var waiter sync.WaitGroup
+	waiter.Go(func() {
+		defer poller.Close()
+		for ctx.Err() == nil && poller.Wait(time.Now().Add(patience)) == nil {
+		}
+	})
+	p.Cleanup(func() {
+		poller.Wake()
+		waiter.Wait()
+	})
+	return poller
 }
 
 func (p *pair) credentials(id topology.NodeID) *credentials.Folder {

@@ -24,26 +24,45 @@ func appendChunkHeader(b []byte, offset uint64, length int) []byte {
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b, offset), uint32(length))
 }
 
-// readChunks passes on a subflow's bytes as they arrive, until either side fails.
-// add must not keep data.
-func readChunks(from io.Reader, add func(offset uint64, data []byte) error) error {
-	buffer := make([]byte, maxRecord)
-	for {
-		if _, err := io.ReadFull(from, buffer[:chunkHeaderSize]); err != nil {
-			return err
-		}
-		offset := binary.LittleEndian.Uint64(buffer[chunkOffsetAt:])
-		for end := offset + uint64(binary.LittleEndian.Uint32(buffer[chunkLengthAt:])); offset < end; {
-			n, err := io.ReadAtLeast(from, buffer[:min(end-offset, maxRecord)], 1)
-			if err != nil {
-				return err
-			}
-			if err := add(offset, buffer[:n]); err != nil {
-				return err
-			}
-			offset += uint64(n)
+// chunkReader finds the chunks in a subflow's bytes. It can stop and go on at any byte.
+type chunkReader struct {
+	add func(piece) error // It must not keep the data.
+
+	buffer      [maxRecord]byte
+	headerSeen  int    // How much of the next header is in the buffer.
+	offset, end uint64 // What is still to come of the present chunk.
+}
+
+// readFrom passes on the bytes as they arrive, until either side fails.
+func (r *chunkReader) readFrom(from io.Reader) (err error) {
+	for err == nil {
+		if r.offset < r.end {
+			err = r.readData(from)
+		} else {
+			err = r.readHeader(from)
 		}
 	}
+	return err
+}
+
+func (r *chunkReader) readHeader(from io.Reader) error {
+	n, err := from.Read(r.buffer[r.headerSeen:chunkHeaderSize])
+	if r.headerSeen += n; r.headerSeen == chunkHeaderSize {
+		r.headerSeen = 0
+		r.offset = binary.LittleEndian.Uint64(r.buffer[chunkOffsetAt:])
+		r.end = r.offset + uint64(binary.LittleEndian.Uint32(r.buffer[chunkLengthAt:]))
+	}
+	return err
+}
+
+func (r *chunkReader) readData(from io.Reader) error {
+	n, err := from.Read(r.buffer[:min(r.end-r.offset, maxRecord)])
+	if n == 0 {
+		return err
+	}
+	p := piece{r.offset, r.buffer[:n]}
+	r.offset += uint64(n)
+	return cmp.Or(r.add(p), err)
 }
 
 // reassembly puts a stream back together from pieces that may come in any order,

@@ -111,6 +111,9 @@ func (s *striper) striping(now time.Time) bool {
 	return now.Before(s.stripeUntil) && s.limit.subflows > 1
 }
 
+// idle reports whether it has a subflow, and flush has nothing to do.
+func (s *striper) idle() bool { return len(s.subflows) > 0 && len(s.chunks) == 0 }
+
 // backlogged reports whether some bytes have found no subflow with room.
 func (s *striper) backlogged() bool {
 	return len(s.chunks) > 0 && s.chunks[len(s.chunks)-1].subflow == nil

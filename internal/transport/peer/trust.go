@@ -3,7 +3,6 @@ package peer
 import (
 	"crypto/x509"
 	"slices"
-	"time"
 )
 
 // TLS verifies a certificate once, and a connection can last for years. So both ends
@@ -19,12 +18,8 @@ func (m *Mesh) trusts(c *conn) bool {
 // either end comes from an authority that is being rotated out. issuer signed our
 // certificate when the stream was dialled. A renewal under the same authority changes nothing.
 func (m *Mesh) redialOnRotation(s *stream, issuer *x509.Certificate) {
-	ticker := time.NewTicker(heartbeatEvery)
-	defer ticker.Stop()
 	for distrusted := 0; distrusted < maxMissedHeartbeats; {
-		select {
-		case <-ticker.C:
-		case <-s.ctx.Done():
+		if !m.awaitHeartbeat(s.ctx) {
 			return
 		}
 		if slices.ContainsFunc(s.currentSubflows(), func(c *conn) bool { return !m.trusts(c) }) {

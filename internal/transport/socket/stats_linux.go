@@ -3,6 +3,7 @@ package socket
 import (
 	"net"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,9 +16,6 @@ const (
 // Measure returns the statistics of c, at the cost of one system call.
 func Measure(c net.Conn) Stats {
 	info := tcpInfo(c)
-	if info == nil {
-		return Stats{}
-	}
 	s := Stats{
 		Acked: info.Bytes_acked, Sent: info.Data_segs_out, Retransmitted: info.Total_retrans, PacketSize: int(info.Snd_mss),
 		RTT: micros(info.Rtt), RTTDeviation: micros(info.Rttvar), MinRTT: micros(info.Min_rtt),
@@ -32,8 +30,12 @@ func Measure(c net.Conn) Stats {
 	return s
 }
 
-func tcpInfo(c net.Conn) (info *unix.TCPInfo) {
-	control(c, func(fd int) { info, _ = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO) })
+// tcpInfo returns zeros if it fails. Its system call is raw, like that of transfer.
+func tcpInfo(c net.Conn) (info unix.TCPInfo) {
+	control(c, func(fd int) {
+		size := uint32(unix.SizeofTCPInfo)
+		unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	})
 	return info
 }
 
