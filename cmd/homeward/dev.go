@@ -82,7 +82,7 @@ func addRigFlags(cmd *cobra.Command, o *rig.Options) {
 	flags.IntVar(&o.Spares, "spares", 0, "further nodes in each region, which run but wait for homeward node add")
 	flags.IntVar(&o.Copies, "copies", defaults.Copies, "full replicas of a shard in each region: 1 or 2")
 	flags.IntVar(&o.Witnesses, "witnesses", defaults.Witnesses, "nodes at the witness; with 3, a region and one more node may fail")
-	flags.IntVar(&o.Shards, "shards", defaults.Shards, "shards for each home region")
+	flags.IntVar(&o.Shards, "shards", defaults.Shards, "shards for each home region; beyond three nodes, two a node")
 	flags.DurationVar(&o.RTT, "rtt", defaults.RTT, "round trip between the regions")
 	flags.DurationVar(&o.WitnessRTT, "witness-rtt", defaults.WitnessRTT, "round trip from a region to the witness")
 	flags.IntVar(&o.Port, "port", defaults.Port, "first client port; 0 picks free ones")

@@ -58,7 +58,7 @@ so that one more failure, restart or slow disk holds up the bets.`,
 	flags.StringSliceVar(&plan.Witness, "witness", nil, "`hosts` of the witness")
 	flags.IntVar(&plan.APIPort, "port", bootstrap.DefaultAPIPort, "port for clients")
 	flags.IntVar(&plan.PeerPort, "peer-port", bootstrap.DefaultPeerPort, "port for other nodes")
-	flags.IntVar(&plan.Shards, "shards", config.DefaultShards, "shards for each home region")
+	flags.IntVar(&plan.Shards, "shards", 0, "shards for each home, and so the most nodes of a region that can own any (default two a host, and at least 6)")
 	flags.IntVar(&plan.Copies, "copies", 0, "full replicas of a shard in each region: 1 or 2 (default 2, given two hosts a region)")
 	flags.IntVar(&plan.Seats, "seats", 0, "voters of a shard at the witness: 1 or 3 (default 3, given three hosts and two copies)")
 	flags.DurationVar(&plan.Lease, "lease", config.DefaultLease, "how long a silent owner keeps its shards")

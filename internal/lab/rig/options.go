@@ -47,12 +47,13 @@ type Options struct {
 
 // Defaults returns the options of a bare `homeward dev`.
 func Defaults() Options {
+	const nodes = 3
 	return Options{
 		Dir:          devdir.Default,
-		Nodes:        3,
+		Nodes:        nodes,
 		Copies:       2,
 		Witnesses:    1,
-		Shards:       config.DefaultShards,
+		Shards:       config.DefaultShards(nodes),
 		Lease:        config.DefaultLease,
 		StandInAfter: config.FormatStandIn(config.DefaultStandInAfter),
 		Port:         bootstrap.DefaultAPIPort,

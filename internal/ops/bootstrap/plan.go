@@ -43,7 +43,7 @@ func (p Plan) Config() (*config.Config, error) {
 		return nil, err
 	}
 	c := &config.Config{
-		Shards:        cmp.Or(p.Shards, config.DefaultShards),
+		Shards:        cmp.Or(p.Shards, config.DefaultShards(max(len(p.North), len(p.South)))),
 		Copies:        cmp.Or(p.Copies, min(2, len(p.North), len(p.South))),
 		FirstProtocol: protocol.Newest,
 		Lease:         cmp.Or(p.Lease, config.DefaultLease),

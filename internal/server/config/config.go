@@ -17,11 +17,14 @@ import (
 
 // What a new cluster gets unless its operator chooses otherwise.
 const (
-	DefaultShards        = 24
 	DefaultLease         = 200 * time.Millisecond
 	DefaultStandInAfter  = 120 * time.Millisecond
 	DefaultWitnessBudget = 64 << 30
 )
+
+// DefaultShards gives each node of a region two of its home's shards, and a small cluster room to double.
+// Every shard costs an entry and its messages on each beat. See journal/how-many-shards.md.
+func DefaultShards(nodesInRegion int) int { return min(max(6, 2*nodesInRegion), topology.MaxNumber) }
 
 // Config describes a whole cluster. Every node reads the same one.
 type Config struct {

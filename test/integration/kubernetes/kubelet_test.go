@@ -47,7 +47,7 @@ func TestThePagesCommandsStartAClusterOnEmptyVolumes(t *testing.T) {
 		}
 		harness.Await(t, "every shard to have every copy", func() error {
 			out, _ := k.command(status).CombinedOutput()
-			return harness.Mentions(string(out), fmt.Sprint(2*config.DefaultShards, " have every copy"))
+			return harness.Mentions(string(out), fmt.Sprint(2*config.DefaultShards(3), " have every copy"))
 		})
 	}
 	awaitEveryCopy()
