@@ -2720,6 +2720,11 @@ definitions:
         $ref: '#/definitions/LogEnd'
         description: It was emptied, and is fetching the log. Until it reaches this
           entry, it votes only for a log that does.
+      copied:
+        type: string
+        format: uint64
+        description: 'While it is rebuilding: how many of the entries up to base it
+          has copied.'
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object
@@ -2832,6 +2837,7 @@ definitions:
       - ROLE_OWNERLESS
       - ROLE_FOLLOWING
       - ROLE_OWNING
+      - ROLE_REBUILDING
     default: ROLE_UNSPECIFIED
     description: |-
       Role is what a replica can do for clients just now.
@@ -2842,6 +2848,7 @@ definitions:
        - ROLE_OWNERLESS: It knows of no owner, and holds calls until there is one.
        - ROLE_FOLLOWING: It answers retries and local reads, and passes the rest on.
        - ROLE_OWNING: It decides.
+       - ROLE_REBUILDING: A voter in a region that began on an empty disk. It has no ledger until it has copied the entries up to its base.
   Route:
     type: object
     properties:

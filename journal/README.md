@@ -20,6 +20,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [A region that lags](a-region-that-lags.md) may fall only 3 s behind, unless it is slow or dead.
 - [Two broken promises](two-broken-promises.md): a lease across a swap, and a witness that was given up.
 - [Wall clocks](wall-clocks.md): a deadline is judged only by a clock that a majority agrees with.
+- [Rebuilds](rebuilds.md): an empty replica votes as a witness would, while it copies its history as files.
 - [Deadlines at one round trip](deadlines-at-one-trip.md): the sender's clock can waive the check of the owner's, and never judges.
 - [A market's time](decided-at.md) never runs backwards, and one wild clock harms little.
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.

@@ -110,9 +110,9 @@ func (n *Node) setApart(present Generation, all []Node) {
 // isEmpty reports whether the node runs on a disk that belongs to no generation yet.
 func (n *Node) isEmpty() bool { return n.Answered() && n.Generation == "" }
 
-// holdsEntries is false too for a node that began a salvage's generation on an empty disk, and has been sent nothing since.
+// holdsEntries is false too for a node that began a salvage's generation on an empty disk, and has yet to get the start of any log.
 func (n *Node) holdsEntries() bool {
-	return slices.ContainsFunc(n.status.GetReplicas(), func(r *pb.Replica) bool { return r.Last > 0 || r.Role == pb.Role_ROLE_OWNING })
+	return slices.ContainsFunc(n.status.GetReplicas(), func(r *pb.Replica) bool { return r.Last > 0 && r.Base == 0 || r.Role == pb.Role_ROLE_OWNING })
 }
 
 // Behind names the nodes that have saved the present generation's plan, and were not told to begin it.

@@ -63,7 +63,7 @@ func shortfall(replicas []replica, supplies func(replica) bool) (kept, missing u
 	for _, r := range replicas {
 		committed = max(committed, r.Committed, r.Base, r.Floor.GetLast())
 		committedEpoch = max(committedEpoch, r.Grant.GetEpoch(), r.Floor.GetEpoch())
-		if supplies(r) && inRegion(r.node) {
+		if supplies(r) && r.hasLedger() {
 			inRegions = max(inRegions, r.Last)
 		}
 	}
@@ -131,14 +131,14 @@ func (s *Survey) unhealable(shard string) (damaged []string) {
 	}
 	for _, r := range s.replicas(shard) {
 		switch rotten := r.node.status.GetDisk().GetDamagedEntries() > 0; {
-		case rotten && inRegion(r.node):
+		case rotten && r.hasLedger():
 			damaged = append(damaged, r.node.Name)
 			needed = max(needed, r.Committed)
 		case rotten && r.Last > r.Base: // A witness that has stood in may not know that its entries are committed.
 			damaged = append(damaged, r.node.Name)
 			needed = max(needed, r.Last)
 		case rotten || r.LostData:
-		case inRegion(r.node):
+		case r.hasLedger():
 			held = max(held, r.holdsUpTo(newestGrant))
 		default:
 			seats = append(seats, r)

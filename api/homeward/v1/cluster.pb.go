@@ -153,6 +153,8 @@ const (
 	Role_ROLE_FOLLOWING Role = 5
 	// It decides.
 	Role_ROLE_OWNING Role = 6
+	// A voter in a region that began on an empty disk. It has no ledger until it has copied the entries up to its base.
+	Role_ROLE_REBUILDING Role = 7
 )
 
 // Enum value maps for Role.
@@ -165,6 +167,7 @@ var (
 		4: "ROLE_OWNERLESS",
 		5: "ROLE_FOLLOWING",
 		6: "ROLE_OWNING",
+		7: "ROLE_REBUILDING",
 	}
 	Role_value = map[string]int32{
 		"ROLE_UNSPECIFIED": 0,
@@ -174,6 +177,7 @@ var (
 		"ROLE_OWNERLESS":   4,
 		"ROLE_FOLLOWING":   5,
 		"ROLE_OWNING":      6,
+		"ROLE_REBUILDING":  7,
 	}
 )
 
@@ -981,7 +985,9 @@ type Replica struct {
 	// What would end the wait, if the silent nodes stay away.
 	Cure Cure `protobuf:"varint,31,opt,name=cure,proto3,enum=homeward.v1.Cure" json:"cure,omitempty"`
 	// It was emptied, and is fetching the log. Until it reaches this entry, it votes only for a log that does.
-	Floor         *LogEnd `protobuf:"bytes,32,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor *LogEnd `protobuf:"bytes,32,opt,name=floor,proto3" json:"floor,omitempty"`
+	// While it is rebuilding: how many of the entries up to base it has copied.
+	Copied        uint64 `protobuf:"varint,33,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1223,13 @@ func (x *Replica) GetFloor() *LogEnd {
 		return x.Floor
 	}
 	return nil
+}
+
+func (x *Replica) GetCopied() uint64 {
+	if x != nil {
+		return x.Copied
+	}
+	return 0
 }
 
 // The last entry of a log. Both fields are zero if it is empty.
@@ -1995,7 +2008,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
 	"\x06placed\x18\x06 \x01(\bR\x06placed\x12\x1b\n" +
-	"\tplaced_in\x18\a \x03(\tR\bplacedIn\"\xbd\a\n" +
+	"\tplaced_in\x18\a \x03(\tR\bplacedIn\"\xd5\a\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -2029,7 +2042,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\tdisk_hung\x18\x1d \x01(\bR\bdiskHung\x12\x1c\n" +
 	"\texhausted\x18\x1e \x01(\bR\texhausted\x12%\n" +
 	"\x04cure\x18\x1f \x01(\x0e2\x11.homeward.v1.CureR\x04cure\x12)\n" +
-	"\x05floor\x18  \x01(\v2\x13.homeward.v1.LogEndR\x05floorJ\x04\b\x19\x10\x1d\"2\n" +
+	"\x05floor\x18  \x01(\v2\x13.homeward.v1.LogEndR\x05floor\x12\x16\n" +
+	"\x06copied\x18! \x01(\x04R\x06copiedJ\x04\b\x19\x10\x1d\"2\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"K\n" +
@@ -2091,7 +2105,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04Cure\x12\x14\n" +
 	"\x10CURE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCURE_RECOVER\x10\x01\x12\x10\n" +
-	"\fCURE_SALVAGE\x10\x02*\x89\x01\n" +
+	"\fCURE_SALVAGE\x10\x02*\x9e\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eROLE_UNVOUCHED\x10\x01\x12\r\n" +
@@ -2099,7 +2113,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\vROLE_BEHIND\x10\x03\x12\x12\n" +
 	"\x0eROLE_OWNERLESS\x10\x04\x12\x12\n" +
 	"\x0eROLE_FOLLOWING\x10\x05\x12\x0f\n" +
-	"\vROLE_OWNING\x10\x06*]\n" +
+	"\vROLE_OWNING\x10\x06\x12\x13\n" +
+	"\x0fROLE_REBUILDING\x10\a*]\n" +
 	"\bSlowness\x12\x18\n" +
 	"\x14SLOWNESS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSLOWNESS_DISK\x10\x01\x12\x10\n" +

@@ -686,6 +686,13 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.Copied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Copied))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Floor != nil {
 		size, err := m.Floor.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1908,6 +1915,9 @@ func (m *Replica) SizeVT() (n int) {
 	if m.Floor != nil {
 		l = m.Floor.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Copied != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Copied))
 	}
 	if len(m.Halts) > 0 {
 		for _, s := range m.Halts {
@@ -4594,6 +4604,25 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
+			}
+			m.Copied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Copied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Halts", wireType)

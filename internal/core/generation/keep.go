@@ -38,7 +38,8 @@ func indexesIn(holes []Hole, id topology.ShardID) (indexes []uint64) {
 	return indexes
 }
 
-func (h held) atWitness() bool { return !h.node.Site().IsRegion() }
+// isTail reports whether the log is a witness's, or that of a replica which has skipped and so is no more than a witness.
+func (h held) isTail() bool { return !h.node.Site().IsRegion() || h.Base.Index > 0 }
 
 // keptLog is a full replica's log, and after it any tails that only witnesses have. Each part replaces all from its first entry on.
 type keptLog []part
@@ -91,7 +92,7 @@ func inRaftOrder(a, b shard.Point) int {
 func suppliable(logs []held) (all []keptLog) {
 	var witnesses []held
 	for _, h := range logs {
-		if h.atWitness() {
+		if h.isTail() {
 			witnesses = append(witnesses, h)
 		} else {
 			all = append(all, keptLog{{h, 1, h.End}})
@@ -167,7 +168,7 @@ func judge(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, e
 	v.log = chooseLog(candidates, logs)
 	v.End = v.log.end()
 	for _, h := range logs {
-		if err := v.account(h, h.atWitness() && !anyHolds(candidates, h.Committed.Point)); err != nil {
+		if err := v.account(h, h.isTail() && !anyHolds(candidates, h.Committed.Point)); err != nil {
 			return v, err
 		}
 	}
@@ -181,7 +182,7 @@ func judge(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, e
 	}
 	// An empty witness would otherwise be sent the whole log before the shard could commit, if a region is empty too.
 	for _, h := range logs {
-		if h.atWitness() && h.End.Index == 0 && slices.Contains(v.Voters, h.node) {
+		if h.isTail() && h.End.Index == 0 && slices.Contains(v.Voters, h.node) {
 			v.Restarts = append(v.Restarts, h.node)
 		}
 	}

@@ -16,6 +16,8 @@ import (
 // Disk is the node's storage, apart from the writing of its log. Its methods may wait, so
 // after New the node calls them only inside a Job.
 type Disk interface {
+	History
+
 	// Replica opens one shard's storage, once. At the witness the index is nil.
 	Replica(topology.ShardID) (shard.Stored, shard.Log, ledger.Index, error)
 	// Stored describes what has been written under an id, and opens nothing. Only New calls it.

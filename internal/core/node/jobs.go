@@ -32,6 +32,8 @@ const (
 	identityLane                                // Saving the registry or a new incarnation.
 	reclaimLane                                 // Deleting what repairs set aside.
 	copyLane                                    // Copies of damaged entries, for this node and for its peers.
+	donorLane                                   // Reading files for peers that are rebuilding.
+	rebuildLane                                 // Writing those of this node's own rebuilds.
 	Lanes
 )
 
@@ -40,7 +42,7 @@ func (l Lane) Width() int {
 	switch shard.ReadKind(l) {
 	case shard.ReadKey, shard.ReadColdKey:
 		return 16
-	case shard.ReadPage, shard.ReadReplay, shard.ReadCatchUp:
+	case shard.ReadPage, shard.ReadReplay, shard.ReadCatchUp, shard.ReadKind(donorLane), shard.ReadKind(rebuildLane):
 		return 4
 	}
 	return 1

@@ -2,17 +2,16 @@ package shard
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
 // Books is a replica's ledger as its node sees it.
 type Books struct {
-	ledger *ledger.Ledger // Nil at the witness.
-	saver  *saver
+	*release // Its ledger is nil at the witness, and during a rebuild.
+	saver    *saver
 }
 
 // Books returns the replica's.
-func (s *Shard) Books() Books { return Books{s.service.ledger, s.saver} }
+func (s *Shard) Books() Books { return Books{s.release, s.saver} }
 
 // LiveMarkets counts the markets that are open or suspended. A witness knows of none.
 func (b Books) LiveMarkets() int {

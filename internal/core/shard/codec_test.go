@@ -19,11 +19,11 @@ var (
 	someKey     = ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
 	someCursors = Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
 	someBodies  = []Body{
-		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, Vouch{3, 4, at(2, 1)}, &TrimPoint{at(5, 6), someMembers, someGrant}},
+		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, Vouch{3, 4, at(2, 1)}, &TrimPoint{at(5, 6), someMembers, someGrant, 3}},
 		&Renewal{},
 		&Append{Prev: Point{1, 2}, PrevHash: Hash{7}, Entries: []Entry{}},
 		&Notice{Cursors: someCursors},
-		&Report{lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, Point{6, 2}, Point{4, 1}, true, true, false, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true, true},
+		&Report{lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, Point{6, 2}, Point{4, 1}, true, true, false, true, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true, true},
 		&VoteRequest{Point{1, 2}, 3, true, true},
 		&Vote{7, lease.Vouched, lease.Lost, Point{1, 2}, Point{3, 4}},
 		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},

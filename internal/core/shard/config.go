@@ -24,6 +24,8 @@ type Config struct {
 	// Settle is how long a better-placed replica must stay healthy before it is handed the
 	// shard. Otherwise a flapping node would cause a failover each time that it went down.
 	Settle time.Duration
+	// SkipFrom is the least number of entries that an empty replica skips, instead of replaying them. Zero means never.
+	SkipFrom uint64
 	// MaxLiveMarkets bounds the markets that are open or suspended, since each is in every
 	// replica's memory. Zero means no bound.
 	MaxLiveMarkets int
@@ -35,16 +37,8 @@ type Config struct {
 	Gathering func() bool
 }
 
-// A seat at the witness differs from a full replica in three ways, and each rule asks for the one that it depends on.
-
-// atWitness reports whether this replica is in the third site, which counts differently for release and for owning.
+// atWitness reports whether this replica is in the third site, which counts differently for release, and trims its log.
 func (c *Config) atWitness() bool { return !c.Self.Site().IsRegion() }
-
-// hasLedger reports whether it applies the log, and so can decide and answer.
-func (c *Config) hasLedger() bool { return !c.atWitness() }
-
-// trims reports whether its log may start after entry 1, so that it cannot send a laggard everything.
-func (c *Config) trims() bool { return c.atWitness() }
 
 // Peers is the node's view of the others. The replica judges no node for itself.
 type Peers interface {

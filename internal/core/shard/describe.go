@@ -11,7 +11,9 @@ func (o *outlook) role() (Role, topology.Epoch) {
 	switch {
 	case !o.trust.vouched():
 		return Unvouched, o.raft.epoch
-	case !o.cfg.hasLedger():
+	case o.release.rebuilding():
+		return Rebuilding, o.raft.epoch
+	case !o.release.hasLedger():
 		return Seat, o.raft.epoch
 	case o.leading() != nil && o.tenure.serving:
 		return Owning, o.raft.epoch
@@ -37,7 +39,7 @@ func (o *outlook) status() Status {
 		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.witnessStandsIn()
 		st.ClockDisputed = t.serving && !o.group.clockAgreedLately()
 		upToDate := !st.StandIn || o.lateOnlyByDistance(t.followers)
-		st.Redundant = t.serving && upToDate && o.group.members.Everyone(t.followers.healthy) && o.group.members.Everyone(o.group.knowsMembers)
+		st.Redundant = t.serving && upToDate && o.group.members.Everyone(t.complete) && o.group.members.Everyone(o.group.knowsMembers)
 		st.Lag = t.followers.takeoverLag()
 		st.CatchUp = t.followers.catchUpTime(st.Lag)
 		st.Takeover = t.lease.Newest().Length + o.cfg.electionTime() + st.CatchUp

@@ -109,7 +109,7 @@ func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
 	invariant.Must(f.raft.checkAppend(Place{m.Prev, m.PrevHash}, m.Entries))
 	f.near.learn(m.Cursors) // The cursors name the partner that also needs the acknowledgement.
 	var applied Point
-	if f.cfg.hasLedger() {
+	if f.release.hasLedger() {
 		applied = f.log.point(f.release.applied())
 	}
 	ack := f.raft.onAppend(owner.node, m.Prev, m.Entries, m.Cursors.Committed)

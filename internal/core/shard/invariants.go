@@ -34,9 +34,9 @@ func (o *outlook) brokenCursor() string {
 		return "it has an entry or a grant from a later epoch"
 	case release.inBoth > release.released:
 		return "it counts unreleased entries as in both regions"
-	case log.base.Index > 0 && !o.cfg.trims():
-		return "a full replica has trimmed its log"
-	case o.cfg.hasLedger() && release.applied() > log.synced:
+	case log.base.Index > 0 && o.release.hasLedger():
+		return "it has a ledger, and its log starts late"
+	case o.release.hasLedger() && release.applied() > log.synced:
 		return "it has applied entries that it has not synced"
 	}
 	return ""

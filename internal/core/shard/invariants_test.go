@@ -18,7 +18,7 @@ func TestAReplicaStopsIfItsPartsDisagree(t *testing.T) {
 		{follower, func(r *replicaRig) { r.raft.matched = 6 }, "acknowledged more than it has"},
 		{follower, func(r *replicaRig) { r.group.membersAt = 3 }, "members are not committed"},
 		{follower, func(r *replicaRig) { r.raft.grant.Epoch = 2 }, "from a later epoch"},
-		{follower, func(r *replicaRig) { r.log.forget(r.log.place(1)) }, "trimmed its log"},
+		{follower, func(r *replicaRig) { r.log.forget(r.log.place(1)) }, "its log starts late"},
 		{follower, func(r *replicaRig) { r.log.synced = 1 }, "applied entries that it has not synced"},
 		{follower, func(r *replicaRig) { r.release.inBoth = 3 }, "as in both regions"},
 		{follower, func(r *replicaRig) { r.election.campaign = new(campaign) }, "two roles"},

@@ -36,7 +36,7 @@ type Renewal struct {
 	Open    bool       // The owner takes requests.
 	Serving bool       // Its grant is released too, so its decisions can be answered.
 	Vouch   Vouch      // Zero unless the receiver is waiting to be vouched for.
-	Trim    *TrimPoint // For the witness only.
+	Trim    *TrimPoint // For the witness, and with Vouch for an empty replica. See rebuild.go.
 }
 
 // Vouch tells a restarted replica which entry vouches for its boot. It may then follow the
@@ -52,8 +52,9 @@ type Vouch struct {
 // witness may forget what comes before it, or start from it if it never had that much.
 type TrimPoint struct {
 	Place
-	Members quorum.Members // As of that point.
-	Grant   Grant
+	Members   quorum.Members // As of that point.
+	Grant     Grant
+	MembersAt uint64 // The entry that set Members.
 }
 
 // Cursors say how far the owner's log has come.
@@ -89,6 +90,7 @@ type Report struct {
 	Stalled   bool
 	Behind    bool
 	Resting   bool
+	Skipped   bool
 
 	Holder   topology.NodeID // The node to which the sender has made a promise.
 	BoundFor time.Duration   // How much longer that promise lasts.

@@ -50,7 +50,7 @@ func (n *near) othersHave() uint64 { return max(n.alone, min(n.paired, n.partner
 // nearFor fills in how far p's copy would complete the release, alone and with its partner's.
 // It offers nothing during a change of members, when the majority that is needed may change.
 func (f *followers) nearFor(p *progress, c *Cursors) {
-	if f.cfg.atWitness() || p.node.Site() != f.cfg.Self.Site().Other() ||
+	if !f.release.hasLedger() || p.node.Site() != f.cfg.Self.Site().Other() ||
 		f.group.members.Joint() || f.raft.committed < f.changeAt || !f.group.members.IsVoter(p.node) {
 		return
 	}

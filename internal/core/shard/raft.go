@@ -286,7 +286,7 @@ func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint) *Ack {
 	r.log.restart(trim.Place)
 	r.saver.unsync(0)
 	r.committed = trim.Index
-	r.group.setMembers(trim.Members, trim.Index)
+	r.group.setMembers(trim.Members, trim.MembersAt)
 	return r.settle()
 }
 

@@ -179,5 +179,7 @@ func TestARecoveryWaitsOutAnyPromiseThatABootForgot(t *testing.T) {
 func TestAFullReplicaIsNeverStranded(t *testing.T) {
 	r := newStrandedRig(t)
 	r.cfg.Self = south
+	r.want("stranded while it has no ledger", r.outlook.stranded(), true)
+	r.Upkeep().setLedger(newSouthRig(t).release.ledger)
 	r.want("stranded", r.outlook.stranded(), false)
 }

@@ -66,7 +66,9 @@ func decodeState(b []byte) (state, error) {
 func (st *state) complete(stored Stored) {
 	st.committed.Point = stored.Point(st.committed.Index)
 	st.committed.Hash = cmp.Or(st.committed.Hash, UnchainedHash(st.committed.Point))
-	st.baseHash = cmp.Or(st.baseHash, UnchainedHash(stored.Base))
+	if !st.baseHash.Known() || stored.Base.Index == 0 { // A log may have regained its first entries since the state was saved.
+		st.baseHash = UnchainedHash(stored.Base)
+	}
 }
 
 // Committed returns an entry up to which a stored log is known to be committed, or zero. A replica can

@@ -9,7 +9,7 @@ import "github.com/kestrel-odds/homeward/internal/base/topology"
 type Write struct {
 	Shard topology.ShardID
 	// Base, unless zero, forgets the entries up to and including it. Only the
-	// witness ever does that.
+	// witness does that, and an empty replica that skips.
 	Base Point
 	// Reset forgets the entries after Base too. Base may then lie anywhere: beyond
 	// them, or before the old one, even at zero.

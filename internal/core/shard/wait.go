@@ -29,6 +29,7 @@ const (
 	NotWaiting      Reason = iota
 	AwaitsRegion           // The other region is away, and stand_in_after is never.
 	LeaseLapsed            // No majority has renewed its lease.
+	NoLedger               // It is rebuilding, and no replica that has a ledger can take over.
 	LedgerStuck            // Its disk keeps its ledger from applying.
 	AwaitsGrant            // Its grant has yet to be released.
 	OwnerCatchingUp        // It has restarted, and has yet to sync the entry that vouches for it.
@@ -69,6 +70,8 @@ func (o *outlook) waitingFor() (Wait, string) {
 		return because(AwaitsRegion, awaitsRegion, o.cfg.Self.Site().Other())
 	case t != nil && t.lapsed():
 		return because(LeaseLapsed, "waiting for a majority to renew its lease")
+	case t != nil && o.release.rebuilding():
+		return because(NoLedger, "%v is still copying its history, and waits for a replica that has it", o.cfg.Self)
 	case t != nil && o.release.stuck():
 		return because(LedgerStuck, "the ledger of %v is stuck at entry %d, waiting for its disk", o.cfg.Self, o.release.applied())
 	case t != nil && !t.serving:
@@ -231,7 +234,7 @@ func (o *outlook) peerFollowsAStranger() bool {
 
 // allEmpty reports whether every voter has lost its data, and has nothing left of the log.
 func (o *outlook) allEmpty() bool {
-	if o.log.last > 0 && !o.cfg.trims() {
+	if o.log.last > 0 && o.release.hasLedger() {
 		return false
 	}
 	return o.group.members.Everyone(func(n topology.NodeID) bool {

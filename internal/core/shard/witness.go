@@ -17,7 +17,11 @@ func (f *followers) trimPoint() *TrimPoint {
 	if place.Index == 0 {
 		return nil
 	}
-	return &TrimPoint{Place: place, Members: f.group.members, Grant: f.raft.grant}
+	return f.raft.trimPointAt(place)
+}
+
+func (r *replicator) trimPointAt(place Place) *TrimPoint {
+	return &TrimPoint{Place: place, Members: r.group.members, Grant: r.grant, MembersAt: r.group.membersAt}
 }
 
 func (f *followers) trimIndex() uint64 { return f.trimPlace().Index }
@@ -27,12 +31,7 @@ func (f *followers) trimIndex() uint64 { return f.trimPlace().Index }
 //
 // A witness that skips there needs the entry's hash, to go on with the chain. While that is being read, an earlier place will do.
 func (f *followers) trimPlace() Place {
-	held := quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 {
-		if n.Site().IsRegion() {
-			return f.match(n)
-		}
-		return 0
-	})
+	held := quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 { return f.of(n).held() })
 	if f.trimWaits() {
 		held = 0
 	}
@@ -56,7 +55,7 @@ func (f *followers) trimPlace() Place {
 
 // onTrimPoint trims the witness's log, or restarts it at the trim point if it falls short.
 func (f *following) onTrimPoint(owner *peer, trim *TrimPoint) {
-	if trim == nil || !f.cfg.trims() {
+	if trim == nil || !f.cfg.atWitness() {
 		return
 	}
 	f.raft.mustAgree(trim.Place)
@@ -78,7 +77,7 @@ func (f *following) trimUnvouched(shared, trim Place) {
 // trimTo forgets the entries up to a trim point, as far as they are known here to be committed.
 func (f *following) trimTo(trim Place) {
 	index := min(trim.Index, f.raft.committed, f.log.synced)
-	if !f.cfg.trims() || index <= f.log.base.Index {
+	if !f.cfg.atWitness() || index <= f.log.base.Index {
 		return
 	}
 	if index < trim.Index {
@@ -96,7 +95,7 @@ func (f *followers) tellFormerSeat(p *peer) {
 	}
 }
 
-// skipTo empties the log of a witness that falls short of the trim point, and carries on from there.
+// skipTo empties the log of a replica that falls short of the trim point, and carries on from there.
 func (f *following) skipTo(owner *peer, trim *TrimPoint) {
 	if !f.trust.vouched() { // A healthy witness skips all the time, which is not worth an event.
 		f.out.event(EventSkipped, "from entry %d to %d", f.log.last, trim.Index)

@@ -27,7 +27,7 @@ func TestHowFarTheWitnessMayTrim(t *testing.T) {
 func TestAWitnessTrimsWhatItHasAndSkipsWhatItLacks(t *testing.T) {
 	trim := func(r *replicaRig, index uint64, voters []topology.NodeID) {
 		m := r.renewal(Cursors{Committed: index})
-		m.Trim = &TrimPoint{Place: at(index, 1), Members: quorum.Members{Voters: voters}, Grant: Grant{Epoch: 1, Owner: north}}
+		m.Trim = &TrimPoint{Place: at(index, 1), Members: quorum.Members{Voters: voters}, Grant: Grant{Epoch: 1, Owner: north}, MembersAt: index}
 		r.hear(north, m)
 	}
 	outcomes(t, func(t *testing.T) *replicaRig { return newFollowerRig(t, witness) }, func(r *replicaRig) any {

@@ -116,7 +116,7 @@ func (w *watcher) observe(node string, asked time.Duration, status *homewardv1.G
 }
 
 func (w *watcher) noteCatchUp(node string, r *homewardv1.Replica) {
-	if r.GetRole() == homewardv1.Role_ROLE_UNVOUCHED || r.GetRole() == homewardv1.Role_ROLE_BEHIND || r.GetLostData() {
+	if r.GetRole() == homewardv1.Role_ROLE_UNVOUCHED || r.GetRole() == homewardv1.Role_ROLE_REBUILDING || r.GetRole() == homewardv1.Role_ROLE_BEHIND || r.GetLostData() {
 		return
 	}
 	reports := w.caughtUp[r.GetShard()]

@@ -19,6 +19,7 @@ func loss(name string) tests {
 // tell from a fault's.
 var caughtBy = map[string]tests{
 	"Overlook a release that came during a long search":    {"core/ledger", "TestASearchDoesNotMiss"},
+	"Take a vote for a copy":                               script("a-vote-is-no-copy"),
 	"Relay a call again for ever":                          {"core/node", "TestARelayedCallIsAnsweredInTime"},
 	"Release an earlier epoch's entry from the near side":  {"core/shard", "TestTheNearSide"},
 	"Release from the near side while the members change":  {"core/shard", "TestTheNearSide"},
@@ -218,6 +219,21 @@ var bugs = []bug{
 		"Decide a forwarded retry again", "core/shard/calls.go",
 		"case f.presence == ledger.Present && q.from != 0:",
 		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == ledger.Place && c.ledger.CanDecide(req) { c.decide(req, q.from) }",
+	},
+	{
+		"Take a vote for a copy", "core/shard/rebuild.go",
+		"!skipped && last > 0",
+		"last > 0",
+	},
+	{
+		"Skip what the region never had", "core/shard/rebuild.go",
+		"min(f.skipped, f.raft.committed)",
+		"f.raft.committed",
+	},
+	{
+		"Graft a log without its earlier epochs", "core/shard/rebuild.go",
+		"Root, JoinEpochs(earlier, l.epochs)",
+		"Root, JoinEpochs(earlier[:1], l.epochs)",
 	},
 	{
 		"Judge deadlines by any clock", "core/shard/policy.go",

@@ -57,6 +57,8 @@ const (
 	DiedWhilePacking       State = "a node died while it wrote a volume"
 	IndexRebuilt           State = "a rotten index was rebuilt in use"
 	RestartedToRepair      State = "a node restarted to repair its storage"
+	HistoryCopied          State = "an empty replica skipped, and copied its history"
+	RebuildingLed          State = "a replica led before it had its history"
 	DiskRepaired           State = "a boot gave up part of a damaged log"
 	FoundOld               State = "peers told a node that its disk was old"
 	QueueOverflowed        State = "a link's queue overflowed"

@@ -63,8 +63,13 @@ func (r *replica) sawImage(now image, unreadable []uint64) {
 	if len(unreadable) > 0 && !r.disk.harmed {
 		r.fail("a crash damages nothing", "%v cannot read entries %v", r, unreadable)
 	}
+	grafted := r.skipped() && now.base.Index == 0 && now.last() > 0
+	if base := r.written.base; grafted && base.Index > 0 && now.point(base.Index) == base {
+		r.reach(HistoryCopied)
+		r.written.base, r.written.entries = shard.Point{}, slices.Concat(now.entries[:base.Index], r.written.entries)
+	}
 	for _, e := range slices.Backward(now.entries) {
-		if r.synced.point(e.Index) == e.Point {
+		if r.synced.point(e.Index) == e.Point && !grafted {
 			break
 		} else if slices.Contains(unreadable, e.Index) {
 			r.everHeld[e.Point] = true
@@ -99,4 +104,24 @@ func (r *replica) sawOnDisk(e shard.Entry) {
 // hasSynced reports whether the disk holds an entry, or did when a fault destroyed it.
 func (r *replica) hasSynced(p shard.Point) bool {
 	return r.synced.holds(p) || slices.ContainsFunc(r.destroyed, func(im image) bool { return im.holds(p) })
+}
+
+// skipped reports whether a replica in a region lacks the start of its log.
+func (r *replica) skipped() bool { return r.id.Site().IsRegion() && r.synced.base.Index > 0 }
+
+// hasBeenWholeTo is hasSynced for a replica in a region, and for every entry up to one.
+func (r *replica) hasBeenWholeTo(p shard.Point) bool {
+	whole := func(im image) bool { return im.base.Index == 0 && im.holds(p) }
+	return r.id.Site().IsRegion() && (whole(r.synced) || slices.ContainsFunc(r.destroyed, whole))
+}
+
+// sawRebuilt requires the whole log to be on the disk by the time that the replica says so, unless rot hides that. See lookAtDisk.
+func (r *replica) sawRebuilt() {
+	if r.disk.rottenTail == "" && r.skipped() {
+		r.fail("a vote is no copy", "%v has a ledger again, and its disk starts after %v", r, r.synced.base)
+	}
+	for im := &r.written; im.base.Index > 0; im.base = r.referee.entries[im.base].prev {
+		im.entries = slices.Insert(slices.Clip(im.entries), 0, shard.Entry{Point: im.base, Data: r.referee.entries[im.base].data})
+	}
+	r.lookAtDisk()
 }

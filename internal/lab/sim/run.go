@@ -202,7 +202,7 @@ func (ref *referee) unfinished() string {
 			return fmt.Sprintf("%v is %v under %v in epoch %d, has applied %d and synced %d of %v's %d: %s",
 				r, st.Role, st.Owner, st.Epoch, st.Applied, r.synced.last(), home.id, last, st.Waiting)
 		}
-		if id.Site().IsRegion() && !r.synced.holds(home.written.point(last)) {
+		if id.Site().IsRegion() && (r.skipped() || !r.synced.holds(home.written.point(last))) {
 			return fmt.Sprintf("%v has another log than %v", r, home.id)
 		}
 	}

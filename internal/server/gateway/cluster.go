@@ -128,12 +128,13 @@ func encodeRoute(r node.Route) *pb.Route {
 }
 
 var roles = [...]pb.Role{
-	shard.Unvouched: pb.Role_ROLE_UNVOUCHED,
-	shard.Seat:      pb.Role_ROLE_SEAT,
-	shard.Behind:    pb.Role_ROLE_BEHIND,
-	shard.Ownerless: pb.Role_ROLE_OWNERLESS,
-	shard.Following: pb.Role_ROLE_FOLLOWING,
-	shard.Owning:    pb.Role_ROLE_OWNING,
+	shard.Unvouched:  pb.Role_ROLE_UNVOUCHED,
+	shard.Seat:       pb.Role_ROLE_SEAT,
+	shard.Rebuilding: pb.Role_ROLE_REBUILDING,
+	shard.Behind:     pb.Role_ROLE_BEHIND,
+	shard.Ownerless:  pb.Role_ROLE_OWNERLESS,
+	shard.Following:  pb.Role_ROLE_FOLLOWING,
+	shard.Owning:     pb.Role_ROLE_OWNING,
 }
 
 var cures = map[shard.Cure]pb.Cure{shard.CureRecover: pb.Cure_CURE_RECOVER, shard.CureSalvage: pb.Cure_CURE_SALVAGE, shard.CureAllEmpty: pb.Cure_CURE_SALVAGE}
@@ -158,6 +159,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Followers:      each(r.Followers, encodeFollower),
 		LostData:       r.Amnesiac,
 		Unassigned:     r.Unassigned,
+		Copied:         r.Copied,
 		Voters:         each(r.Members.Voters, nodeName),
 		OutgoingVoters: each(r.Members.Outgoing, nodeName),
 		Base:           r.Base,

@@ -73,13 +73,17 @@ func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (
 	if slices.ContainsFunc(s.shards, func(x *shardIndex) bool { return x.id == id }) {
 		return nil, fmt.Errorf("the index of shard %s is already in use", id)
 	}
-	dir := filepath.Join(s.dir, strings.ReplaceAll(id.String(), "/", "-"))
+	dir := s.folder(id)
 	if err := s.FS.MkdirAll(dir); err != nil {
 		return nil, fmt.Errorf("opening the index of shard %s: %w", id, err)
 	}
 	x := newShardIndex(s, id, dir, source{log, stored})
 	s.shards = append(s.shards, x)
 	return x, nil
+}
+
+func (s *Store) folder(id topology.ShardID) string {
+	return filepath.Join(s.dir, strings.ReplaceAll(id.String(), "/", "-"))
 }
 
 // Earmark keeps merges out of the part of the reserve that so many markets add, since they would stop the bets.

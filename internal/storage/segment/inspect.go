@@ -242,6 +242,13 @@ func (c *Contents) followAppends(change Change) bool {
 // apply brings a replica's entries into line with its metadata, which a record has just changed.
 func (c *Contents) apply(rec record, r *replica) {
 	entries, held := c.entries[rec.shard], int(r.Last-r.Base.Index)
+	if rec.kind == grafted { // SetPacked fills them in.
+		earlier := make([]shard.Entry, rec.point.Index)
+		for i := range earlier {
+			earlier[i].Point = r.Point(uint64(i + 1))
+		}
+		entries = append(earlier, entries...)
+	}
 	if !rec.kind.isEntry() {
 		c.entries[rec.shard] = entries[len(entries)-held:]
 		return

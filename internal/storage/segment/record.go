@@ -31,6 +31,7 @@ const (
 	newBase
 	resetBase
 	packedThrough
+	grafted
 
 	kindBits = 3
 )
@@ -64,7 +65,7 @@ func parseRecord(b []byte) (r record, size int) {
 	if r.kind.hasPoint() {
 		r.point = readPoint(&in)
 	}
-	if in.Err() != nil || r.kind > packedThrough || r.kind.isEntry() && in.Len() < 4 {
+	if in.Err() != nil || r.kind > grafted || r.kind.isEntry() && in.Len() < 4 {
 		return r, 0
 	}
 	start := len(b) - in.Len()

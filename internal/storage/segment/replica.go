@@ -69,6 +69,10 @@ func (r *replica) apply(rec *record, in *segment, offset int64) error {
 			return fmt.Errorf("shard %v: entry %v cannot be in a volume", rec.shard, rec.point)
 		}
 		r.packThrough(rec.point.Index)
+	case grafted:
+		if err := r.graft(rec); err != nil {
+			return err
+		}
 	}
 	if err := r.applyWrite(&w); err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -30,7 +31,7 @@ func Open(log *segment.Log, o Options) (*Shelf, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Shelf{Options: o, log: log, footers: footers, tasks: background.NewGroup(o.Runner), chains: map[topology.ShardID]chain{}}
+	s := &Shelf{Options: o, log: log, footers: footers, tasks: background.NewGroup(o.Runner), chains: map[topology.ShardID]chain{}, wanted: map[topology.ShardID]uint64{}}
 	s.worker.init(s)
 	s.scrubber.init(s)
 	aside := sync.OnceValues(o.NewAside)
@@ -96,7 +97,7 @@ func (s *Shelf) load(id topology.ShardID, aside func() (string, error)) error {
 	var superseded, unplaced []volume.Name
 	for _, name := range names {
 		switch {
-		case name.After >= c.end() && name.After < packed:
+		case name.After >= c.end() && name.After < packed, name.After == c.end() && name.After < s.reach(id):
 			if c, err = s.extend(c.withGapTo(id, name.After), &file{Name: name, shard: id}); err != nil {
 				return err
 			}
@@ -139,8 +140,10 @@ func newGap(id topology.ShardID, name volume.Name, d *damage) *file {
 
 func (s *Shelf) removeLeftovers(id topology.ShardID, names []volume.Name) (err error) {
 	folder := s.folder(id)
-	if _, missing := s.FS.Stat(filepath.Join(folder, scratchName)); missing == nil {
-		err = s.FS.Remove(filepath.Join(folder, scratchName))
+	for _, scratch := range []string{scratchName, durable.IncomingName} {
+		if _, missing := s.FS.Stat(filepath.Join(folder, scratch)); missing == nil {
+			err = errors.Join(err, s.FS.Remove(filepath.Join(folder, scratch)))
+		}
 	}
 	if err == nil && len(names) > 0 {
 		err = s.FS.SyncDir(folder) // A process may have been killed just after it had named the file that replaces them.

@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -17,6 +18,11 @@ func (w *worker) plan() *task {
 	}
 	w.dropEmptied()
 	backlogs := w.log.Backlogs()
+	for i, b := range backlogs {
+		if wanted := w.wantedThrough(b.Shard); wanted > b.Packed {
+			backlogs[i].Old = cmp.Or(b.Old, wanted)
+		}
+	}
 	w.review(backlogs)
 	if t := w.planMending(); t != nil {
 		return t
@@ -57,7 +63,7 @@ func (w *worker) review(backlogs []segment.Backlog) {
 // dropEmptied removes the files of replicas whose logs have been reset.
 func (w *worker) dropEmptied() {
 	for _, id := range w.shards() {
-		c, packed := w.chain(id), w.log.Packed(id)
+		c, packed := w.chain(id), w.reach(id)
 		if len(c) == 0 || c[len(c)-1].After < packed {
 			continue
 		}

@@ -29,10 +29,11 @@ type Shelf struct {
 
 	mu sync.Mutex // Never held across I/O. It is taken before the log's.
 	// chains has each shard's files, in order from the log's beginning, with no gap or overlap.
-	// Only the worker changes it. It replaces a slice and never changes one, so readers may keep it.
+	// Only the worker and a rebuild change it. They replace a slice and never change one, so readers may keep it.
 	chains  map[topology.ShardID]chain
-	bytes   int64   // Of all the files.
-	damaged []*file // In the order in which that was found.
+	wanted  map[topology.ShardID]uint64 // A peer waits to copy the entries up to here.
+	bytes   int64                       // Of all the files.
+	damaged []*file                     // In the order in which that was found.
 }
 
 // file is a volume or a piece, or the gap that one or more lost files have left.

@@ -87,10 +87,10 @@ func (t *task) step() (done bool, err error) {
 	return true, t.install()
 }
 
-// needRoom lets mending go further into the reserve than packing, since it makes up for a lost copy.
+// needRoom lets mending, and packing for a rebuild, go further into the reserve, since they make up for a lost copy.
 func (t *task) needRoom(bytes int64) error {
 	room := t.shelf.Space()
-	if room.Lends(bytes) || t.damaged != nil && room.Fits(bytes) {
+	if room.Lends(bytes) || (t.damaged != nil || t.shelf.wantedThrough(t.shard) > t.shelf.log.Packed(t.shard)) && room.Fits(bytes) {
 		return nil
 	}
 	return errNoRoom

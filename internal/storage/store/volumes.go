@@ -25,11 +25,9 @@ func (d *Disk) openShelf() (err error) {
 
 // recordPacked shares the sync of whatever else is being written.
 func (d *Disk) recordPacked(id topology.ShardID, through shard.Point, done func(error)) {
-	if d.identity.Load().Format != formatWithVolumes {
-		if err := d.changeIdentity(func(id *identity) { id.Format = formatWithVolumes }); err != nil {
-			done(err)
-			return
-		}
+	if err := d.allowVolumes(); err != nil {
+		done(err)
+		return
 	}
 	d.log.Pack(id, through)
 	d.queue.add(nil, done)
@@ -38,3 +36,22 @@ func (d *Disk) recordPacked(id topology.ShardID, through shard.Point, done func(
 // StaleCommits lists the replicas that keep an old segment only because
 // their saved states do not know its entries to be committed, with the last such entry.
 func (d *Disk) StaleCommits() (stale []Hole) { return d.shelf.StaleCommits() }
+
+func (d *Disk) allowVolumes() error {
+	if d.identity.Load().Format == formatWithVolumes {
+		return nil
+	}
+	return d.changeIdentity(func(id *identity) { id.Format = formatWithVolumes })
+}
+
+// Shelf returns the volumes, for a rebuild to copy from or to.
+func (d *Disk) Shelf() *shelf.Shelf { return d.shelf }
+
+// Graft is segment.Log's. It waits for a sync.
+func (d *Disk) Graft(id topology.ShardID, base shard.Point, epochs []shard.Point) error {
+	if err := d.allowVolumes(); err != nil {
+		return err
+	}
+	defer d.shelf.Wake()
+	return d.log.Graft(id, base, epochs)
+}

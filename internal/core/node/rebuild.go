@@ -1,0 +1,254 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// A replica that has skipped its history votes at once, and its node copies that history from a donor, outside Raft:
+//
+//	ask for a list ─▶ copy each file that is lacking ─▶ volumes reach the gap's end? ─ no ─▶ ask again
+//	                                                       │ yes
+//	                    the same for the index's runs ◀────┘ ─▶ join them to the log ─▶ load the ledger
+//
+// The donor keeps no state, and is not trusted: the volumes must lead by their hashes to the entry that the owner named,
+// and the index is checked against the log as at any boot. A file counts once it is whole and synced, so a restart or
+// another donor costs one file. transfer.go moves the bytes.
+
+// File is a volume, a piece of one, or a run of an index.
+type File struct {
+	Name string
+	Size int64
+	Last uint64 // The last entry that it covers.
+}
+
+// History is the side of a Disk that gives and takes a replica's files.
+type History interface {
+	// Offer lists, in order, some of the files that hold the entries from after+1 to through. If
+	// there are no such entries, it lists the index's runs. ok is false while it has yet to make the first.
+	Offer(id topology.ShardID, after, through uint64) (_ []File, ok bool)
+	// ReadFile fills p from a file that was offered, or fails.
+	ReadFile(id topology.ShardID, name string, p []byte, offset int64) error
+
+	// Copied returns the entry through which the disk has files, with no gap.
+	Copied(topology.ShardID) uint64
+	// Select returns those of an offer that should be copied now, and drops the files that they replace.
+	Select(id topology.ShardID, offered []File) ([]File, error)
+	// Receive begins a file that Select has returned.
+	Receive(topology.ShardID, File) (IncomingFile, error)
+	// Graft durably makes the files a part of the log, and returns the first entry of each of their epochs. If they do
+	// not lead to the gap's end, it drops those at fault and returns ErrCopyAgain. Any other error stops the node.
+	Graft(topology.ShardID, shard.Gap) ([]shard.Point, ledger.Index, error)
+}
+
+// IncomingFile is one that is being copied. Either of its last two methods ends it.
+type IncomingFile interface {
+	WriteAt(p []byte, offset int64) (int, error)
+	// Install syncs it, reads it back, and gives it its name.
+	Install() error
+	Discard()
+}
+
+// ErrCopyAgain is wrapped by the error of a Graft that will succeed after more copying.
+var ErrCopyAgain = errors.New("the copied files do not join the log")
+
+// rebuild is the copying of one replica's history. It has at most one job running.
+type rebuild struct {
+	node    *Node
+	slot    int
+	replica *replica
+	beganAt lease.Instant
+	copied  uint64 // The last entry in the volumes so far.
+
+	donor    topology.NodeID // Zero until one is chosen.
+	failures int             // Says whose turn it is to be the donor. See failuresPerDonor.
+	busy     bool            // A job is running.
+	restsTil lease.Instant
+
+	listing  *listing  // The question that the donor has yet to answer.
+	queue    []File    // What is left of its last answer.
+	transfer *transfer // Of the first of those.
+	// indexed means that the queue is, or was, the index. It covers the log up to indexedTo.
+	indexed   bool
+	indexedTo uint64
+}
+
+// listing is a question to a donor, and with files its answer.
+type listing struct {
+	shard          topology.ShardID
+	after, through uint64
+	files          []File
+
+	firstAskedAt lease.Instant
+}
+
+// rebuilder is what a node's rebuilds share, and its side of its peers'.
+type rebuilder struct {
+	node      *Node
+	windows   map[topology.NodeID]*window // By donor.
+	donorJobs int
+}
+
+// tick starts, drives and ends the rebuilds.
+func (rb *rebuilder) tick() {
+	n := rb.node
+	for slot, r := range n.replicas {
+		if _, skipped := r.Upkeep().Gap(); skipped && r.rebuild == nil {
+			r.rebuild = &rebuild{node: n, slot: slot, replica: r, beganAt: n.now.Mono}
+		}
+		if r.rebuild != nil {
+			r.rebuild.advance()
+		}
+	}
+}
+
+// advance takes the next step, if it is due.
+func (b *rebuild) advance() {
+	n, now := b.node, b.node.now.Mono
+	gap, skipped := b.replica.Upkeep().Gap()
+	switch wanted := skipped && b.replica.awake && !n.fence.stopped(); {
+	case b.busy:
+	case !wanted && b.transfer != nil:
+		b.startOver()
+	case !wanted:
+		b.replica.rebuild = nil
+	case b.transfer != nil:
+		b.copyFile()
+	case len(b.queue) > 0:
+		b.beginFile()
+	case now < b.restsTil:
+	case b.listing != nil && now.Since(b.listing.firstAskedAt) > donorPatience:
+		b.fail(errors.New("it has listed no files"))
+	case b.listing != nil:
+		n.out.Outbox.addListing(b.donor, itemListWanted, b.listing)
+		b.restsTil = now.Add(listEvery)
+	case !b.indexed:
+		b.beginListing(gap)
+	case gap.Settled >= b.indexedTo:
+		b.graft(gap)
+	}
+}
+
+// run does some work on the disk, and goes on once that has succeeded.
+func (b *rebuild) run(work func(History, topology.ShardID) error, then func()) {
+	var err error
+	history, id := b.node.disk.disk, b.replica.ID()
+	b.busy = true
+	b.node.jobs.start(rebuildLane, func() { err = work(history, id) }, func() {
+		if b.busy = false; err != nil {
+			b.fail(err)
+		} else {
+			then()
+		}
+		b.advance()
+	})
+}
+
+func (b *rebuild) beginListing(gap shard.Gap) {
+	if b.donor = b.chooseDonor(); b.donor == 0 {
+		return
+	}
+	l := &listing{shard: b.replica.ID(), through: gap.Through.Index}
+	b.run(func(h History, id topology.ShardID) error {
+		l.after = h.Copied(id)
+		return nil
+	}, func() { b.listing, b.copied, l.firstAskedAt = l, l.after, b.node.now.Mono })
+}
+
+func (b *rebuild) onList(from topology.NodeID, answer listing) {
+	if asked := b.listing; asked == nil || from != b.donor || answer.after != asked.after || answer.through != asked.through {
+		return
+	}
+	b.listing, b.restsTil = nil, 0
+	var lacking []File
+	b.run(func(h History, id topology.ShardID) (err error) {
+		lacking, err = h.Select(id, answer.files)
+		return err
+	}, func() {
+		b.queue, b.indexed, b.indexedTo = lacking, answer.after >= answer.through, 0
+		for _, f := range answer.files {
+			b.indexedTo = f.Last
+		}
+	})
+}
+
+func (b *rebuild) graft(gap shard.Gap) {
+	var epochs []shard.Point
+	var books *ledger.Ledger
+	upkeep := b.replica.Upkeep()
+	var fatal error // The log may be whole on the disk by then, and only a boot would find out.
+	b.run(func(h History, id topology.ShardID) error {
+		var index ledger.Index
+		if epochs, index, fatal = h.Graft(id, gap); errors.Is(fatal, ErrCopyAgain) {
+			return fatal
+		} else if fatal == nil {
+			books, fatal = upkeep.LoadLedger(index)
+		}
+		return nil
+	}, func() {
+		invariant.Must(fatal)
+		if now, skipped := b.replica.Upkeep().Gap(); skipped && now.Through == gap.Through {
+			b.node.wake(b.replica).Upkeep().Regain(epochs, books)
+		}
+	})
+}
+
+// fail is common enough: a donor replaces its pieces and its newer runs all the time.
+func (b *rebuild) fail(cause error) {
+	n := b.node
+	if b.failures++; b.failures > failuresPerDonor && n.disk.warn.due(n.now.Mono, warnEvery) {
+		n.out.log(Warn, "cannot copy a shard's history, and will keep trying", "shard", b.replica.ID(), "from", b.donor, "error", cause)
+	}
+	b.restsTil = n.now.Mono.Add(min(listEvery*time.Duration(b.failures-1), donorPatience))
+	b.startOver()
+}
+
+// startOver keeps only the files that are installed.
+func (b *rebuild) startOver() {
+	t := b.transfer
+	b.listing, b.queue, b.transfer, b.indexed = nil, nil, nil, false
+	if t != nil {
+		b.run(func(History, topology.ShardID) error {
+			t.into.Discard()
+			return nil
+		}, func() {})
+	}
+}
+
+// failuresPerDonor is how often in a row a donor may fail before the next has its turn.
+const failuresPerDonor = 4
+
+// chooseDonor prefers a neighbour. If that is rebuilding too, the first of them copies across
+// the regions and the other waits for it, so that the history crosses once. Zero means to wait.
+func (b *rebuild) chooseDonor() topology.NodeID {
+	n := b.node
+	var near, far []topology.NodeID
+	comesFirst := true
+	for _, id := range b.replica.Members().All() {
+		h := n.neighbors.last(id)
+		if comesFirst = comesFirst && id != n.cfg.Self; id == n.cfg.Self || h == nil || !n.view.Of(id).InTouch {
+			continue
+		}
+		role, neighbour := h.state(b.slot).role, id.Site() == n.cfg.Self.Site()
+		aboutToSkip := role == shard.Unvouched && n.now.Mono.Since(b.beganAt) < donorPatience
+		switch {
+		case role >= shard.Behind && neighbour:
+			near = append(near, id)
+		case role >= shard.Behind:
+			far = append(far, id)
+		case neighbour && comesFirst == (b.slot%2 == 0) && !n.view.Of(id).Full && (role == shard.Rebuilding || aboutToSkip):
+			return 0
+		}
+	}
+	if donors := slices.Concat(near, far); len(donors) > 0 {
+		return donors[b.failures/failuresPerDonor%len(donors)]
+	}
+	return 0
+}

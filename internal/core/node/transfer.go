@@ -1,0 +1,246 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// This file moves a rebuild's files between nodes. The receiver asks for each chunk, and the donor answers from its disk.
+//
+// A rebuild may take days, on links and disks that bets need. So it goes by delay, and not by a fixed rate: the bytes that a
+// node has asked one donor for are halved in each round trip that comes late, and otherwise doubled. A slow disk at the donor
+// makes answers late too. One at the receiver fills the window with what it has yet to write.
+
+const (
+	// The largest window is half of what a connection may queue, and 230 MB/s between regions that are 35 ms apart.
+	leastWindow, largestWindow = 4 << 10, 8 << 20
+	largestChunk               = 256 << 10
+	// maxTransfers bounds the files that a node has open for rebuilds.
+	maxTransfers = 8
+	// maxDonorJobs bounds the questions that a donor is working on. More are dropped.
+	maxDonorJobs = 256
+)
+
+// chunk is a part of a file: a question, and with data its answer. An answer with none says that the file is gone.
+type chunk struct {
+	shard  topology.ShardID
+	name   string
+	offset int64
+	size   int
+	data   []byte
+
+	askedAt lease.Instant
+}
+
+// transfer is the copying of one file.
+type transfer struct {
+	File
+	into    IncomingFile
+	next    int64   // The first byte that has not been asked for.
+	asked   []chunk // In the order of asking.
+	arrived []chunk // They have yet to be written.
+	written int64
+	heardAt lease.Instant
+}
+
+// window is how much may be on its way from one donor, for all of a node's rebuilds.
+type window struct {
+	bytes    int
+	quickest time.Duration
+}
+
+func (w *window) answered(size int, took time.Duration) {
+	if w.quickest = min(w.quickest, took); took > w.quickest+rebuildDelay {
+		size /= -2
+	}
+	w.bytes = min(max(w.bytes+size, leastWindow), largestWindow)
+}
+
+// windowOf returns a donor's window, and how much of it is in use.
+func (rb *rebuilder) windowOf(donor topology.NodeID) (w *window, used int) {
+	n := rb.node
+	if rb.windows[donor] == nil {
+		rb.windows[donor] = &window{leastWindow, math.MaxInt64}
+	}
+	for _, r := range n.replicas {
+		if b := r.rebuild; b != nil && b.transfer != nil && b.donor == donor {
+			used += int(b.transfer.next - b.transfer.written)
+		}
+	}
+	return rb.windows[donor], used
+}
+
+func (b *rebuild) beginFile() {
+	open := 0
+	for _, r := range b.node.replicas {
+		if r.rebuild != nil && (r.rebuild.busy || r.rebuild.transfer != nil) {
+			open++
+		}
+	}
+	if open >= maxTransfers {
+		return
+	}
+	t := &transfer{File: b.queue[0]}
+	b.run(func(h History, id topology.ShardID) (err error) {
+		t.into, err = h.Receive(id, t.File)
+		return err
+	}, func() { b.transfer, t.heardAt = t, b.node.now.Awake })
+}
+
+// copyFile writes what has arrived, and asks for more.
+func (b *rebuild) copyFile() {
+	t, now := b.transfer, b.node.now.Awake
+	switch arrived := t.arrived; {
+	case slices.ContainsFunc(arrived, func(c chunk) bool { return len(c.data) != c.size }):
+		b.fail(errors.New("it no longer has " + t.Name))
+	case len(arrived) > 0:
+		t.arrived = nil
+		var size int64
+		b.run(func(History, topology.ShardID) error {
+			for _, c := range arrived {
+				if _, err := t.into.WriteAt(c.data, c.offset); err != nil {
+					return err
+				}
+				size += int64(c.size)
+			}
+			return nil
+		}, func() {
+			t.written += size
+			b.askForChunks()
+		})
+	case t.written == t.Size:
+		b.transfer = nil
+		b.run(func(History, topology.ShardID) error { return t.into.Install() }, func() {
+			b.queue, b.copied = b.queue[1:], max(b.copied, t.Last)
+			b.failures -= b.failures % failuresPerDonor
+		})
+	case len(t.asked) > 0 && now.Since(max(t.heardAt, t.asked[0].askedAt)) > donorPatience:
+		delete(b.node.rebuilder.windows, b.donor)
+		b.fail(errors.New("it has stopped answering"))
+	default:
+		b.askForChunks()
+	}
+}
+
+func (b *rebuild) askForChunks() {
+	t := b.transfer
+	w, used := b.node.rebuilder.windowOf(b.donor)
+	for t.next < t.Size && used < w.bytes {
+		size := int(min(int64(max(w.bytes/8, leastWindow)), largestChunk, t.Size-t.next))
+		b.ask(chunk{shard: b.replica.ID(), name: t.Name, offset: t.next, size: size})
+		t.next, used = t.next+int64(size), used+size
+	}
+}
+
+func (b *rebuild) ask(c chunk) {
+	c.askedAt = b.node.now.Awake
+	b.transfer.asked = append(b.transfer.asked, c)
+	b.node.out.Outbox.addChunk(b.donor, itemChunkWanted, &c)
+}
+
+func (b *rebuild) onChunk(from topology.NodeID, c chunk) {
+	t, now := b.transfer, b.node.now.Awake
+	if t == nil || from != b.donor || c.name != t.Name {
+		return
+	}
+	i := slices.IndexFunc(t.asked, func(asked chunk) bool { return asked.offset == c.offset && asked.size == c.size })
+	if i < 0 {
+		return
+	}
+	askedAt := t.asked[i].askedAt
+	w, _ := b.node.rebuilder.windowOf(from)
+	w.answered(c.size, now.Since(askedAt))
+	t.asked, t.arrived, t.heardAt = slices.Delete(t.asked, i, i+1), append(t.arrived, c), now
+	for len(t.asked) > 0 && askedAt.Since(t.asked[0].askedAt) > listEvery { // It has been overtaken, so it was lost.
+		lost := t.asked[0]
+		t.asked = t.asked[1:]
+		b.ask(lost)
+	}
+	b.advance()
+}
+
+// receiveFiles takes a frame's questions about this node's files, and the answers to its own.
+func (rb *rebuilder) receiveFiles(f *Frame) {
+	n := rb.node
+	from, disk := f.From.Node, n.disk.disk
+	for _, l := range f.listsWanted {
+		ok := false
+		rb.donate(func() { l.files, ok = disk.Offer(l.shard, l.after, l.through) }, func() {
+			if ok {
+				n.out.Outbox.addListing(from, itemList, &l)
+			}
+		})
+	}
+	for _, c := range f.chunksWanted {
+		rb.donate(func() {
+			if c.data = make([]byte, c.size); disk.ReadFile(c.shard, c.name, c.data, c.offset) != nil {
+				c.data = nil
+			}
+		}, func() { n.out.Outbox.addChunk(from, itemChunk, &c) })
+	}
+	for _, l := range f.lists {
+		if b := rb.rebuildOf(l.shard); b != nil {
+			b.onList(from, l)
+		}
+	}
+	for _, c := range f.chunks {
+		if b := rb.rebuildOf(c.shard); b != nil {
+			b.onChunk(from, c)
+		}
+	}
+}
+
+func (rb *rebuilder) rebuildOf(id topology.ShardID) *rebuild {
+	n := rb.node
+	if slot, ok := n.cfg.slot(id); ok {
+		return n.replicas[slot].rebuild
+	}
+	return nil
+}
+
+func (rb *rebuilder) donate(read, answer func()) {
+	n := rb.node
+	if rb.donorJobs == maxDonorJobs {
+		return
+	}
+	rb.donorJobs++
+	n.jobs.start(donorLane, read, func() {
+		rb.donorJobs--
+		answer()
+	})
+}
+
+func (o *Outbox) addListing(to topology.NodeID, item byte, l *listing) {
+	b := o.frames.begin(to, Bulk, item)
+	*b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(*b, l.shard), l.after), l.through), len(l.files))
+	for _, f := range l.files {
+		*b = wire.Uint(wire.Uint(wire.Bytes(*b, f.Name), f.Size), f.Last)
+	}
+}
+
+func readListing(r *wire.Reader) listing {
+	l := listing{shard: readShard(r), after: r.Uint(), through: r.Uint()}
+	for range r.Count() {
+		l.files = append(l.files, File{r.String(), int64(r.UintUpTo(math.MaxInt64)), r.Uint()})
+	}
+	return l
+}
+
+func (o *Outbox) addChunk(to topology.NodeID, item byte, c *chunk) {
+	b := o.frames.begin(to, Bulk, item)
+	*b = wire.Bytes(wire.Uint(wire.Uint(wire.Bytes(wire.Uint(*b, c.shard), c.name), c.offset), c.size), c.data)
+}
+
+func readChunk(r *wire.Reader) chunk {
+	return chunk{shard: readShard(r), name: r.String(), offset: int64(r.UintUpTo(math.MaxInt64)), size: int(r.UintUpTo(largestChunk)), data: bytes.Clone(r.Bytes())}
+}
+
+// CarriesFiles reports whether the frame has a part of some file, for a rebuild.
+func (f *Frame) CarriesFiles() bool { return len(f.chunks) > 0 }

@@ -1,0 +1,139 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// An empty replica in a region does not replay years of history before it votes. It skips, as a witness would, to a point
+// up to which the witness may forget. From then on it is one more witness: it votes, its acknowledgements count, and
+// if it is elected it passes its log on. Its node meanwhile copies the entries before that point, and an index,
+// as files from a peer. Then it regains its ledger, with no restart.
+//
+// Every rule for a log that starts late is therefore the witness's, and asks hasLedger. Two things follow from the choice of point:
+//
+//   - Both regions have had the entries up to there. So its acknowledgement releases nothing that its region never held.
+//   - It lacks nothing that the witness is bound to keep. So no majority is the poorer for having it in the witness's place.
+//
+// But a vote no longer proves a copy. The witness trims, a learner is promoted, and a shard counts as
+// redundant, only by logs that are known to start at the first entry. See progress.held. model/rebuild.pml checks this.
+
+// hasLedger reports whether the replica applies the log, and so can decide and answer. If not, its log may start after entry 1.
+func (r *release) hasLedger() bool { return r.ledger != nil }
+
+// rebuilding reports whether this is a replica in a region that has skipped.
+func (r *release) rebuilding() bool { return !r.raft.cfg.atWitness() && !r.hasLedger() }
+
+// chooseSkip decides where a replica that is about to rejoin should begin, and reports whether it has. One
+// that takes a single entry can no longer skip, so an empty one is kept waiting a little for a point, unless the shard needs it.
+func (p *progress) chooseSkip(f *followers) (chosen bool) {
+	empty := p.node.Site().IsRegion() && p.reported && p.standing.End.Index == 0
+	if !empty || !f.release.hasLedger() || f.cfg.SkipFrom == 0 || f.raft.committed < f.cfg.SkipFrom {
+		return true
+	}
+	if p.skipBy == 0 {
+		p.skipBy = f.now.Mono.Add(skipPatience)
+	}
+	p.skipTo = skipPoint(f)
+	hasLog := func(n topology.NodeID) bool {
+		return n == f.cfg.Self || f.group.answering(f.group.peer(n)) && f.group.peer(n).standing.End.Index > 0
+	}
+	return p.skipTo != nil || f.now.Mono >= p.skipBy || !f.group.members.Majority(hasLog)
+}
+
+// skipPoint returns the trim point, or the witness's own base if the loss of this replica's region has stopped the trimming.
+func skipPoint(f *followers) *TrimPoint {
+	place := f.trimPlace()
+	if forgotten := min(f.skipped, f.raft.committed); place.Index < forgotten {
+		place, _ = f.skipHash.find(f.log, f.out.Effects, forgotten)
+	}
+	if inherited := f.cfg.Start.InBoth; place.Index < inherited.Index && inherited.Index <= f.raft.committed {
+		place = inherited // That is where a salvage has an empty witness begin.
+	}
+	if !place.Hash.Known() || place.Index < max(f.cfg.SkipFrom, f.group.membersAt) {
+		return nil
+	}
+	return f.raft.trimPointAt(place)
+}
+
+// noteLog takes what a replica says of its log. Within one boot a log is first empty, then perhaps skipped, and then whole
+// for good. So the order in which its messages arrive does not matter.
+func (p *progress) noteLog(skipped bool, last uint64) {
+	p.whole = p.whole || !skipped && last > 0 && p.node.Site().IsRegion()
+}
+
+// held returns the entry up to which a replica is a full copy of the owner's log.
+func (p *progress) held() uint64 {
+	if !p.whole {
+		return 0
+	}
+	return p.match
+}
+
+// complete reports whether a replica is healthy, and has all that one in its site should.
+func (t *tenure) complete(node topology.NodeID) bool {
+	return t.followers.healthy(node) && (t.followers.of(node).whole || !node.Site().IsRegion())
+}
+
+// skipIfEmpty takes up an owner's offer. Only an empty replica does: any other may hold a last copy.
+func (u Upkeep) skipIfEmpty(owner *peer, to *TrimPoint) {
+	if to == nil || u.cfg.atWitness() || u.log.last > 0 || u.saver.exhausted || !to.Members.Has(u.cfg.Self) {
+		return
+	}
+	u.setLedger(nil)
+	u.raft.learnGrant(to.Grant)
+	u.following.skipTo(owner, to)
+}
+
+func (u Upkeep) setLedger(books *ledger.Ledger) {
+	u.release.setLedger(books)
+	u.service.setLedger(books)
+}
+
+func (r *release) setLedger(books *ledger.Ledger)  { r.ledger = books }
+func (sv *service) setLedger(books *ledger.Ledger) { sv.ledger, sv.calls.ledger = books, books }
+
+// Gap is what a replica that has skipped needs from its node.
+type Gap struct {
+	Through Place  // It lacks the entries up to here.
+	Settled uint64 // Its own are committed and synced up to here. An index must not go further.
+}
+
+// Gap reports false if the replica has not skipped, or has yet to save that it has.
+func (u Upkeep) Gap() (_ Gap, ok bool) {
+	return Gap{u.log.base, min(u.raft.committed, u.log.synced)}, u.release.rebuilding() && u.log.synced >= u.log.base.Index
+}
+
+// LoadLedger reads the disk, and any goroutine may call it.
+func (u Upkeep) LoadLedger(index ledger.Index) (*ledger.Ledger, error) {
+	return ledger.Load(index, u.log)
+}
+
+// Regain says that the disk now durably holds the whole log. epochs are the first entry of each, up to the gap's end.
+func (u Upkeep) Regain(epochs []Point, books *ledger.Ledger) {
+	invariant.Check(u.release.rebuilding(), "%v regains a log that it never skipped", u.cfg.Shard)
+	u.out.event(EventRebuilt, "with the %d entries that it had skipped, and an index of %d", u.log.base.Index, books.Applied())
+	u.log.regain(epochs)
+	u.setLedger(books)
+}
+
+// regain makes the log start at its first entry again.
+func (l *replicaLog) regain(earlier []Point) {
+	if l.firstHashed() == l.base.Index+1 { // The base may be the commit index, whose hash is saved.
+		var hashes fifo.Queue[Hash]
+		for hashes.Push(l.base.Hash); l.hashes.Len() > 0; {
+			hashes.Push(l.hashes.Pop())
+		}
+		l.hashes = hashes
+	}
+	l.base, l.epochs = Root, JoinEpochs(earlier, l.epochs)
+}
+
+// JoinEpochs takes the first entry of each epoch in two consecutive parts of a log, and returns those of the whole.
+func JoinEpochs(earlier, later []Point) []Point {
+	return slices.CompactFunc(slices.Concat(earlier, later), func(a, b Point) bool { return a.Epoch == b.Epoch })
+}

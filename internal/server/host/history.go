@@ -1,0 +1,123 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
+)
+
+// This file implements node.History. A file's name says whether it is the shelf's or the index's.
+
+var (
+	errNoSuchFile = errors.New("that is not the name of a volume or a run")
+	errNoRoom     = errors.New("the disk has no room for the next file")
+)
+
+// Offer implements node.History.
+func (s *Storage) Offer(id topology.ShardID, after, through uint64) (list []node.File, ok bool) {
+	if stored := s.Stored(id); s.indexes == nil || stored.Base.Index > 0 || stored.Last < through {
+		return nil, false
+	}
+	if after >= through {
+		for _, run := range s.indexes.Offer(id) {
+			list = append(list, node.File(run))
+		}
+		return list, true
+	}
+	for _, f := range s.disk.Shelf().Offer(id, after, through) {
+		list = append(list, node.File{Name: f.String(), Size: f.Size, Last: f.Last})
+	}
+	return list, len(list) > 0
+}
+
+// ReadFile implements node.History.
+func (s *Storage) ReadFile(id topology.ShardID, name string, p []byte, offset int64) error {
+	if s.indexes == nil {
+		return errNoSuchFile
+	}
+	volumeName, ok := volume.ParseName(name)
+	path := s.disk.Shelf().Path(id, volumeName)
+	if !ok {
+		path, ok = s.indexes.Path(id, name)
+	}
+	if !ok {
+		return errNoSuchFile
+	}
+	file, err := s.indexes.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if n, err := file.ReadAt(p, offset); n < len(p) {
+		return err
+	}
+	return nil
+}
+
+// Copied implements node.History.
+func (s *Storage) Copied(id topology.ShardID) uint64 { return s.disk.Shelf().Copied(id) }
+
+// Select implements node.History.
+func (s *Storage) Select(id topology.ShardID, offered []node.File) (lacking []node.File, err error) {
+	var runs []index.RunFile
+	for _, f := range offered {
+		if first, ok := volume.ParseName(f.Name); ok {
+			if err := s.disk.Shelf().Rewind(id, first.After); err != nil || s.Copied(id) != first.After {
+				return nil, err
+			}
+			return offered, nil
+		}
+		runs = append(runs, index.RunFile(f))
+	}
+	runs, err = s.indexes.Select(id, runs)
+	for _, run := range runs {
+		lacking = append(lacking, node.File(run))
+	}
+	return lacking, err
+}
+
+// Receive implements node.History. It leaves the disk's reserve alone, since the replica's vote is worth more than its copy.
+func (s *Storage) Receive(id topology.ShardID, f node.File) (node.IncomingFile, error) {
+	if room := s.disk.Space(); room.Size != 0 && room.Free-f.Size < room.Reserve() {
+		return nil, errNoRoom
+	}
+	if name, ok := volume.ParseName(f.Name); ok {
+		return s.disk.Shelf().Receive(id, shelf.Offered{Name: name, Size: f.Size})
+	}
+	if path, ok := s.indexes.Path(id, f.Name); ok {
+		return durable.Receive(s.indexes.FS, path)
+	}
+	return nil, errNoSuchFile
+}
+
+// Graft implements node.History.
+func (s *Storage) Graft(id topology.ShardID, gap shard.Gap) ([]shard.Point, ledger.Index, error) {
+	epochs, sound, err := s.disk.Shelf().Trace(id, gap.Through)
+	if err != nil && !files.OutOfDescriptors(err) {
+		err = errors.Join(err, s.disk.Shelf().Rewind(id, sound))
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", node.ErrCopyAgain, err)
+	}
+	if err := s.disk.Graft(id, gap.Through.Point, epochs); err != nil {
+		return nil, nil, err
+	}
+	stored, log := s.disk.Replica(id)
+	if stored.Base.Index > 0 || stored.Last < gap.Settled {
+		return nil, nil, fmt.Errorf("%w: it has been emptied meanwhile", node.ErrCopyAgain)
+	}
+	stored.Last = gap.Settled // Later entries may be replaced while the index is checked.
+	stored.Epochs = slices.DeleteFunc(slices.Clone(stored.Epochs), func(first shard.Point) bool { return first.Index > gap.Settled })
+	keys, err := s.indexes.Reopen(id, stored, log)
+	return epochs, keys, err
+}
