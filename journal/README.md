@@ -84,6 +84,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Packet loss](packet-loss.md): a lossy link is striped over many connections. BBR was nearly as good.
 - [The HTTP shortcut](http-shortcut.md) saved 1 ms, recorded bets that it should have refused, and is gone.
 - [The cost of a call](cost-of-a-call.md): grpc-go against HTTP/2 of our own, and reading sockets at intervals.
+- [The big day](big-day.md): a load that one machine can offer, and what it showed.
 - [The timer wheel and the protobuf shortcut](timer-wheel-and-protobuf-shortcut.md) gained nothing that a user would notice, and are gone.
 - [Speed on separate machines](speed-on-separate-machines.md).
 
