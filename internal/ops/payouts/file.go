@@ -1,7 +1,7 @@
 // Package payouts pays a file of payouts from one market's escrow.
 //
 // A payout is never undone. So the whole file is checked, by itself and against the market, before
-// anything is sent. It is held in memory meanwhile, at about 250 bytes a line.
+// anything is sent. It is held in memory meanwhile, at about 450 bytes a line.
 package payouts
 
 import (

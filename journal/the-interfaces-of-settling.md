@@ -1,0 +1,53 @@
+# The interfaces of cancels, releases and payouts
+
+**It stands.**
+
+- **Decision:** cancels travel on `PlaceBets`. Releases and payouts travel on `MoveFunds`, a second stream with the same messages. A void is a client's loop of releases, with no state.
+- **The number that settled it:** NUMBER
+- **Its price:** an `Item` has fields for four kinds, so the gateway must refuse those that do not belong. A client has one more stream to each node.
+
+## The problem
+
+A third of an exchange's bets are cancelled, and each cancel brings a release. As single calls, those would cost a node more than all of its streamed bets.
+They also need two roles, where a stream had one. And settling moves money in bulk from files and scripts, where a slip cannot be undone.
+
+## How they travel
+
+| Option | Built | Why not, or why |
+| --- | --- | --- |
+| A unary call in bulk for each kind | No | Each SDK would need a second way to batch, hedge and retry. One slow shard would hold up a whole batch's answer |
+| Everything on `PlaceBets`, with a role for each item | No | Roles are checked by path, in one table, and the rules for a revoked or inherited token hang on that check. Each would have needed a twin for items |
+| A stream for each role, with the same messages | Yes | One codec and one stream type in each SDK. A million payouts do not queue in front of the same client's bets |
+
+The resolves are a method for each kind for the same reason: aborting a payout's key needs the role `funds`. In the SDKs a key has its kind instead. Without that, the habit of
+`ResolveBet(doubt.Key)` would have answered a payout's doubt with the record of a bet that has the same request id.
+
+## A release of zero
+
+Protobuf cannot tell a plain zero from an absent field, and an absent amount means all that is left. A matcher that works out "unmatched: 0" would have given back a matched stake.
+So the field is `optional`, and zero is refused. The Go SDK has `All` beside `Amount`.
+
+## Void
+
+An earlier void made payouts under ids derived from positions, and had to work out from the records which had landed. A release of all that is left needs none of that: a second finds nothing.
+We first planned fixed ids all the same. But anybody who had resolved one would have blocked that bet's refund for ever, so each run draws new ones.
+
+It reads the market backwards, so it meets a bet's releases before the bet, and skips a bet that has nothing left. Forwards, it would need two passes, or would write a rejected record for every cancelled bet.
+
+## The file
+
+Of 61 variants of one file, as spreadsheets and editors save them, 28 were paid right, 33 were refused, and none was misread. We refuse `2500.0` and `2,500` on purpose: a column with decimals is probably in pounds.
+The one damage that the file alone cannot show is an account that has lost its leading zeros. The command reads the market anyway, to find what is paid already, so it compares the accounts with those that have bets.
+
+## `--prefix`
+
+A reopen must name a version, so that it cannot end a suspension that its sender has not seen. `reopen --prefix` has to list the versions itself. So `suspend --prefix` makes blanket suspensions, and it ends only those.
+A market that a trader suspended for a reason of its own survives the reopen after a goal. Two `suspend --prefix` of one match are not told apart.
+
+## Measured
+
+MEASURED
+
+## Decide again if
+
+A third role needs a stream, or operators need to tell two suspensions of one match apart. The second would call for an id, as a halt has.
