@@ -46,7 +46,7 @@ you run this. The exit code is 0 only if the release was accepted. It needs the 
 		Args: wantArgs(3, 3),
 	}
 	requestID := addRequestIDFlag(cmd, "release")
-	cause := addChoiceFlag(cmd, "cause", "why (required)", 0, "RELEASE_CAUSE_", client.Cancelled, client.Lapsed, client.Void)
+	cause := addChoiceFlag(cmd, "cause", "`why`: %s (required)", 0, "RELEASE_CAUSE_", client.Cancelled, client.Lapsed, client.Void)
 	cobra.CheckErr(cmd.MarkFlagRequired("cause"))
 	var amount *int64
 	addAmountFlag(cmd, &amount, "amount", "how much, in minor `units` (default all that is left)")
@@ -68,7 +68,7 @@ you run this. The exit code is 0 only if the release was accepted. It needs the 
 
 // addKindFlag is for a command that takes the key of any of an account's records.
 func addKindFlag(cmd *cobra.Command) *client.Kind {
-	return addChoiceFlag(cmd, "kind", "whose key it is (default bet)", client.KindBet, "RECORD_KIND_",
+	return addChoiceFlag(cmd, "kind", "the key's `kind`: %s (default bet)", client.KindBet, "RECORD_KIND_",
 		client.KindBet, client.KindCancel, client.KindRelease, client.KindPayout)
 }
 

@@ -38,13 +38,13 @@ func addAmountFlag(cmd *cobra.Command, amount **int64, name, help string) {
 	})
 }
 
-// addChoiceFlag adds a flag that takes one of an enum's values, by its name after the prefix.
+// addChoiceFlag adds a flag that takes one of an enum's values, by its name after the prefix. help has a %s for the choices.
 func addChoiceFlag[E fmt.Stringer](cmd *cobra.Command, name, help string, chosen E, prefix string, choices ...E) *E {
 	var names []string
 	for _, choice := range choices {
 		names = append(names, enumWords(choice, prefix))
 	}
-	cmd.Flags().Func(name, fmt.Sprintf("the `%s`, one of %s: %s", name, words.List(names), help), func(text string) error {
+	cmd.Flags().Func(name, fmt.Sprintf(help, words.Either(names)), func(text string) error {
 		i := slices.Index(names, input.Word(text))
 		if i < 0 {
 			return errors.New("use " + words.Either(names))

@@ -159,6 +159,8 @@ func couldCause(r *request, rec *history.Record, before state) bool {
 		return r.Op == history.Resolve && rec.Outcome == history.Aborted
 	case conflicts(r, rec):
 		return false
+	case rec.NotAfter != 0 && rec.NotAfter != r.NotAfter, rec.MarketVersion != 0 && rec.MarketVersion != r.MarketVersion:
+		return false // The record keeps the conditions of the attempt that was decided, unless it is older than that rule.
 	}
 	if rec.Outcome == history.Accepted {
 		return before.againstVersion(r) == 0

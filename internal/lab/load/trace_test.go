@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
@@ -55,6 +56,26 @@ func TestATraceKeepsEveryOp(t *testing.T) {
 	}
 	if !slices.Equal(trace.MarketIDs(), []string{"north.final", "south.cup"}) || trace.Length() != 12*us {
 		t.Errorf("markets %v, length %v", trace.MarketIDs(), trace.Length())
+	}
+}
+
+func TestATraceCancelsReleasesAndPaysOut(t *testing.T) {
+	trace := mustParse(t, `0,cancel,north,north.a.b,b:1,ana,,,,
+1,release,north,north.a.b,b:1/r1,ana,,,,30
+2,release,north,north.a.b,b:1,ana,,,,
+3,payout,north,north.a.b,w,bo,,,,20`)
+	want := []client.Request{
+		client.Cancel{Market: "north.a.b", Account: "ana", RequestID: "b:1", BetRequestID: "b:1"},
+		client.Release{Market: "north.a.b", Account: "ana", RequestID: "r1", BetRequestID: "b:1", Cause: client.Cancelled, Amount: 30},
+		client.Release{Market: "north.a.b", Account: "ana", RequestID: "b:1", BetRequestID: "b:1", Cause: client.Cancelled, All: true},
+		client.Payout{Market: "north.a.b", Account: "bo", RequestID: "w", Amount: 20},
+	}
+	var got []client.Request
+	for r := range trace.rows(0, 1) {
+		got = append(got, r.request(0, time.Time{}))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got  %+v\nwant %+v", got, want)
 	}
 }
 

@@ -26,6 +26,7 @@ func (f *File) Pay(ctx context.Context, c *client.Client, report func(Progress))
 	if err := f.check(ctx, c, report); err != nil {
 		return t, fmt.Errorf("nothing was sent: %w", err)
 	}
+	report(Progress{Total: len(f.rows)})
 	unpaid := func(yield func(client.Request) bool) {
 		for _, r := range f.rows {
 			if r.paid {

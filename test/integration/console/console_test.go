@@ -72,6 +72,10 @@ func TestARegionIsLostAndReturns(t *testing.T) {
 		Selection: 2, Side: pb.Side_SIDE_BACK, Price: 250, Stake: 9_007_199_254_740_993, // No float holds it.
 	})
 	harness.Must(t, err)
+	_, err = c.Client().ReleaseBet(t.Context(), client.Release{
+		Market: "north.hot", Account: "ana", RequestID: "b1", BetRequestID: "b1", Cause: client.Lapsed, Amount: 2,
+	})
+	harness.Must(t, err)
 	b.look("1-well")
 
 	c.Fault("kill", "north")
@@ -93,6 +97,7 @@ func TestARegionIsLostAndReturns(t *testing.T) {
 	b.await("a malformed key", says{"#record": {"Could not look", "<b>"}})
 	b.submit("#request-id", "b1")
 	b.await("a bet that North took", says{"#record": {"Bet accepted", "back selection 2 at 2.50", "9,007,199,254,740,993"}})
+	b.await("its release", says{"#record": {"Release accepted", "lapsed", "9,007,199,254,740,991"}})
 	b.look("2-lost")
 
 	c.Fault("start", "north")
