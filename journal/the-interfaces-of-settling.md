@@ -3,7 +3,7 @@
 **It stands.**
 
 - **Decision:** cancels travel on `PlaceBets`. Releases and payouts travel on `MoveFunds`, a second stream with the same messages. A void is a client's loop of releases, with no state.
-- **The number that settled it:** NUMBER
+- **The number that settled it:** with a third of the peak cancelled and released, bets, cancels and releases each wait 49 to 50 ms at p50.
 - **Its price:** an `Item` has fields for four kinds, so the gateway must refuse those that do not belong. A client has one more stream to each node.
 
 ## The problem
@@ -46,7 +46,15 @@ A market that a trader suspended for a reason of its own survives the reopen aft
 
 ## Measured
 
-MEASURED
+On an idle 32-core VM, at the peak, three runs of each in turn. The commands are [with the figures](../docs/performance.md#cancels-and-payouts).
+
+| Run | p99.9 of bets | Of cancels | Of releases | A million payouts | Bets' p99.9 in their worst second |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 98.1 ms | 97.9 ms | 95.9 ms | 11.4 s | 89 ms |
+| 2 | 85.2 ms | 85.2 ms | 82.9 ms | 10.7 s | 84 ms |
+| 3 | 78.5 ms | 78.7 ms | 77.6 ms | 10.9 s | 90 ms |
+
+The payouts are bound by `SendAll`'s window: a million, 6,000 at a time and 50 ms each, take 8.3 s. We tried no other window. A wider one would take credits from bets, to save seconds that nobody waits for.
 
 ## Decide again if
 
