@@ -70,7 +70,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
 - [Memory and history](memory-and-history.md): a filter for each open market, and reads that run beside the ledger.
-- [Capped markets](capped-markets.md): each account's liability is in the index, so new accounts neither fill a node nor are refused.
+- [Tallies](tallies.md): the newest record states what is left of a bet, or an account's total. They replaced [rows in the index](capped-markets.md).
 - [Real storage on a simulated disk](simulated-disk.md): one file interface, one task runner, and no Pebble.
 - [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [The tail at the peak](the-tail-at-the-peak.md): where each millisecond goes, and a disk that stops every ten seconds.
@@ -104,7 +104,7 @@ The bugs that are open are the README's [known issues](../README.md#known-issues
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
 7. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of full replicas that have
    left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
-8. **A market with `maxLiability`** costs its owner four times the CPU a bet, and [a read of the index](capped-markets.md) for an account that returns after leaving a node's cache of 262,144.
+8. **A market with `maxLiability`** costs its owner twice the CPU a bet, and beyond 6 million accounts [a read of the disk](tallies.md) for each that returns.
 9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. CI's older release is only a stand-in.
 10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours a revoked token of its configuration until it joins. Nothing is limited by address.
 11. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.

@@ -1,6 +1,6 @@
 # Accounts' liabilities live in the index
 
-2027-01-05. This stands. It overtakes the last section of [one hot market](one-hot-market.md).
+2027-01-05. [Tallies](tallies.md) have replaced this. It overtook the last section of [one hot market](one-hot-market.md).
 
 - **Decision:** a market with `maxLiability` keeps each account's total in the index. Memory has the accounts of the last two checkpoints, and a cache of 262,144 older totals for the whole node. No bet is refused for it.
 - **The number:** 4 million new accounts on one capped market grew a node by 1,160 MiB (the review's figure). They now grow it by 246 MiB (201 without the cache).
@@ -84,7 +84,7 @@ The same experiment, with the owner stopped for 16 s. Each run with a cache ran 
 
 In the first row's two bad runs the shard changed owner, and so came to a cold cache. Hence the second row, which was kept. Its cost to a follower was not measured.
 
-[Still open](bugs/capped-market-on-a-starved-owner.md): a capped bet costs more than one with no cap, and the starved node lost its shard in all three runs of the second row, against one of the three beside them. Why was not found.
+[Left open](bugs/capped-market-on-a-starved-owner.md): a capped bet costs more than one with no cap, and the starved node lost its shard in all three runs of the second row, against one of the three beside them. Why was not found.
 A market with more returning accounts than the cache holds is as slow as before, and so is the first bet of each account after a restart.
 
 In 40 seeds the simulator, whose budget is four totals, had 2,968 hits, 64 searches for a total and 66 sheddings by a node.

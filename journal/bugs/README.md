@@ -5,7 +5,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
-- [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
@@ -114,6 +113,7 @@ These, and all below, are mended.
 - [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)
 - [An owner that could not search its index kept its shard](an-owner-that-cannot-search-keeps-its-shard.md)
+- [A hot capped market fell behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [One full witness of three stopped every shard](one-full-witness-of-three.md)
 - [Slow answers shut the window](slow-answers-shut-the-window.md)
 - [A surge never ends](surge-never-ends.md)

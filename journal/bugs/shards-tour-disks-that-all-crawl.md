@@ -9,8 +9,9 @@ Without that fix none moved, and it was 22 s. With searches of 300 or 600 ms non
 Indexes that are stuck in turn, each for six seconds in seven, move a shard six to eight times in a minute.
 
 ## Cause
-When all are slow, nothing should move. But only an owner searches for the totals of a capped market, so every other node looks well until it has had the shard.
+When all are slow, nothing should move. But only an owner searches for the bet that a cancel or a release names, or for a total that has [left memory](../tallies.md), so every other node looks well until it has had the shard.
 A node that was stuck is doubted for 10 s (`doubtFor`, in `core/peers`), and then looks well again.
+One slow disk is judged badly too. Its owner steps aside only after 3 s, and [not at all](capped-market-on-a-starved-owner.md#cause) if each search takes under 500 ms.
 
 ## Fix
 None. To undo that fix would be worse: one slow disk then leaves bets undecided for as long as it lasts, while its neighbours are sound.
@@ -18,6 +19,7 @@ To doubt a node for longer would keep a shard on a stuck disk beside one that ha
 
 ## Test
 `TestNoShardMovesIfEveryDisksSearchesCrawl` and `TestShardsDoNotChaseIndexesThatAreStuckInTurn` are expected to fail.
+So is one case of `TestAnOwnerThatIsSlowToSearchItsIndexIsNoWorseThanADeadOne`. To force searches, it and the first leave room for only a few totals.
 
 ## Cost
 None.

@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
-// This shows the known issue capped-market-on-a-starved-owner. It has no mark, because it fails only on a slow or busy machine.
+// An owner that is short of CPU must keep up with a capped market, as it does with any other.
 // The market with no cap shows whether the machine is fast enough to judge.
 func TestAHotCappedMarketOnAStarvedOwnerAtThePeak(t *testing.T) {
 	rate := float64(peakRate(t)) * 5 / 12

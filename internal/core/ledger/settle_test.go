@@ -165,6 +165,9 @@ func TestASearchDoesNotMissWhatCameAndLeftMemoryMeanwhile(t *testing.T) {
 		ledger.OverRelease:      {release("slow", "old", 40), release("quick", "old", 40)},
 	} {
 		o := newOwner(t, 0)
+		if want == ledger.OverRelease {
+			o = newOwner(t, ampleRoom) // Otherwise its total would be missing too, and hide the fault.
+		}
 		o.ask(place("old", 60))
 		o.age()
 		slow := racers[0]

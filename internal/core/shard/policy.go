@@ -47,7 +47,7 @@ var policies = [ledger.Ops]policy{
 	ledger.Resolve:   {urgent: true, flow: resolving, allowed: notBetsTurn, whileClosed: paceResolve},
 	ledger.Create:    {flow: unmetered, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
 	ledger.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},
-	ledger.Amend:     {urgent: true, flow: vital, whileClosed: rationOther},
+	ledger.Amend:     {urgent: true, flow: vital, whileClosed: refuseIfFull},
 	// There can be as many of these as of bets, so they stop when bets do, and leave the disk's reserve alone.
 	// Nor are they urgent: a cancel that overtook its own bet would abort it.
 	ledger.Cancel:  {yields: true, whileClosed: refuseBet},
@@ -179,6 +179,11 @@ func rationChange(sv *service, req *ledger.Request) *Refusal {
 
 func rationOther(sv *service, req *ledger.Request) *Refusal {
 	return whileFull(sv, req, sv.ration.takeOther)
+}
+
+// refuseIfFull leaves the reserve to suspensions, which stop all that an amendment could, in far fewer bytes.
+func refuseIfFull(sv *service, req *ledger.Request) *Refusal {
+	return whileFull(sv, req, func() bool { return false })
 }
 
 // whileFull refuses a request if the disks are full, and it cannot take from its allowance.

@@ -154,6 +154,30 @@ func TestWhatAnOwnerStillTakesWhileItRefusesBets(t *testing.T) {
 	r.want("the registry's creation", taken(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}}), true)
 }
 
+func TestWhenAnOwnerTakesWhatFollowsABet(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		var taken []string
+		for _, op := range []ledger.Op{ledger.Cancel, ledger.Release, ledger.PayOut, ledger.Amend} {
+			req := as(op, "new")
+			req.Tagged, req.BetRequestID, req.Amount = op.Tag(), "bet", 1
+			if r.service.decide(&req, north) == nil {
+				taken = append(taken, op.Name())
+			}
+		}
+		return taken
+	}, map[string]func(*replicaRig){
+		"all is well: [cancel release pay_out amend]": func(*replicaRig) {},
+		"a halt is in flight: [cancel amend]": func(r *replicaRig) {
+			r.service.decide(new(ledger.HaltRequest(ledger.Halt, r.cfg.Shard, "h")), north)
+		},
+		"it has a backlog: [amend]": func(r *replicaRig) { r.service.intakeNow().closed = "behind" },
+		"the disks are full: []": func(r *replicaRig) {
+			in := r.service.intakeNow()
+			in.closed, in.full = "full", true
+		},
+	})
+}
+
 func TestABetWaitsForAnOwnerUnlessItsSiteIsCutOff(t *testing.T) {
 	quietFor := func(d time.Duration, heard ...topology.NodeID) func(*replicaRig) {
 		return func(r *replicaRig) {

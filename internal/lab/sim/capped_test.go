@@ -13,21 +13,28 @@ import (
 )
 
 // An owner that is short of CPU may take its turns in time, and yet fall behind with the searches for its accounts'
-// totals. Work costs no time here, so those searches are just held up. The market with no cap needs none.
+// totals. Work costs no time here, so those searches are just held up. A market needs none unless its totals have outgrown their room.
 func TestAnOwnerThatIsSlowToSearchItsIndexIsNoWorseThanADeadOne(t *testing.T) {
 	t.Parallel()
-	for name, maxLiability := range map[string]int64{"no cap": 0, "capped": 1e15} {
+	for name, kind := range map[string]struct {
+		maxLiability int64
+		totalsBytes  int
+	}{
+		"no cap": {},
+		"capped": {maxLiability: 1e15},
+		"capped, with room for far fewer totals than it has accounts": {1e15, 200},
+	} {
 		t.Run(name, func(t *testing.T) {
-			if maxLiability != 0 && knownissue.StillFails(t, "capped-market-on-a-starved-owner", "p99 was") {
+			if kind.totalsBytes != 0 && knownissue.StillFails(t, "shards-tour-disks-that-all-crawl", "p99 was") {
 				return
 			}
 			shape := Layout{2, 1}.shape()
 			shape.indexTuning.CheckpointWork = 64
-			shape.indexTuning.TotalsBytes = 200 // Far fewer than there are accounts.
+			shape.indexTuning.TotalsBytes = kind.totalsBytes
 			c := newCluster(shape, newDice(1), nil)
 			trial := &trial{cluster: c, load: newSteadyLoad(c)}
 			market := c.referees[0].marketNamed("hot")
-			create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2, MaxLiability: maxLiability}}
+			create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2, MaxLiability: kind.maxLiability}}
 			c.client.insist(create, func(*shard.Answer) {})
 			trial.requireRest()
 
