@@ -63,6 +63,25 @@ func (c *cluster) readFeed(node string, f *fed) error {
 	return stream.Err()
 }
 
+// follow reads the feed in the background. Stopping it closes the client.
+func (c *cluster) follow(sdk *client.Client) (followed *fed, stop func()) {
+	followed = newFed()
+	var following sync.WaitGroup
+	following.Go(func() {
+		for page, err := range sdk.ReadFeed(c.t.Context(), client.Feed{Follow: true}) {
+			if err == nil {
+				followed.take(c, page)
+			} else if err != client.ErrClosed {
+				c.t.Error(err)
+			}
+		}
+	})
+	return followed, func() {
+		sdk.Close()
+		following.Wait()
+	}
+}
+
 func (c *cluster) awaitCursorRefused(node string, f *fed, phrase string) {
 	c.t.Helper()
 	await(c.t, node+" to refuse the cursor", func() error {
@@ -89,18 +108,8 @@ func TestTheFeedHasNoGapOrRepeatThroughTheLossOfItsRegion(t *testing.T) {
 
 	sdk, err := client.New(c.rig.Cluster(), client.Options{Region: "north"})
 	must(t, err)
-	followed, following := newFed(), sync.WaitGroup{}
-	defer following.Wait()
-	defer sdk.Close()
-	following.Go(func() {
-		for page, err := range sdk.ReadFeed(t.Context(), client.Feed{Follow: true}) {
-			if err == nil {
-				followed.take(c, page)
-			} else if err != client.ErrClosed {
-				t.Error(err)
-			}
-		}
-	})
+	followed, stopFollowing := c.follow(sdk)
+	defer stopFollowing()
 	last := c.accept("north-1", derby).Record
 	await(t, "the feed to be followed", func() error { return followed.reaches(derby, last.Position) })
 	c.fault("kill", "north")
@@ -110,8 +119,7 @@ func TestTheFeedHasNoGapOrRepeatThroughTheLossOfItsRegion(t *testing.T) {
 		end := c.ownerRead("south-1", market).Position
 		await(t, "the feed to go on in South", func() error { return followed.reaches(market, end) })
 	}
-	sdk.Close()
-	following.Wait()
+	stopFollowing()
 	must(t, followed.err)
 	c.audit("south")
 }
@@ -265,4 +273,25 @@ func TestNoReaderGoesOnInASecondLedger(t *testing.T) {
 	fails(t, backup, "is not in this ledger")
 	fails(t, export, "is not in this ledger")
 	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
+}
+
+func TestAFollowerIsPushedNoRecordThatOnlyItsOwnRegionHolds(t *testing.T) {
+	slow(t)
+	c := start(t, rig.Options{})
+	c.awaitHome()
+	last := c.accept("north-1", derby).Record
+	sdk, err := client.New(c.rig.Cluster(), client.Options{Region: "north"})
+	must(t, err)
+	followed, stop := c.follow(sdk)
+	defer stop()
+	await(t, "the feed to be followed", func() error { return followed.reaches(derby, last.Position) })
+
+	c.fault("pause", "south", "witness")
+	bet := c.newBet(derby)
+	if _, err := c.tryPlace("north-1", bet); err == nil || followed.reaches(derby, last.Position+1) == nil {
+		t.Fatalf("with one site up, the bet got %v, and the feed: %v", err, followed.reaches(derby, last.Position+1))
+	}
+	c.fault("resume", "south", "witness")
+	placed := c.place("north-1", bet).Record
+	await(t, "the feed to go on", func() error { return followed.reaches(derby, placed.Position) })
 }
