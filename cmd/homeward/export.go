@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/ops/export"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
 // syncedLinger is for a file or a database, where each write costs a sync.
@@ -47,12 +49,12 @@ Look at each record's kind: cancels, releases and payouts have an account too.`,
 	flags.StringVar(&f.after, "after", "", "for standard output or a new file: the `cursor` to start after")
 	flags.StringVar(&f.postgres, "postgres", "", "the `URL` of a database; the password may be in $PGPASSWORD or ~/.pgpass")
 	flags.StringVar(&f.schema, "schema", "homeward", "the `name` of the schema to use there")
-	feed := client.Feed{AllKinds: true, Interrupted: printInterruption(cmd)}
-	flags.BoolVar(&feed.Follow, "follow", false, "go on until interrupted")
-	flags.BoolVar(&feed.FromNow, "from-now", false, "with no cursor, leave out what has been acknowledged so far")
-	flags.StringVar(&feed.Prefix, "prefix", "", "only the markets whose ids begin with this `text`, such as north.final")
-	flags.Uint32Var(&feed.Part, "part", 0, "only this one of --parts, counting from 0")
-	flags.Uint32Var(&feed.Parts, "parts", 0, "how many parts to split the markets into")
+	wanted := client.Feed{AllKinds: true, Interrupted: printInterruption(cmd)}
+	flags.BoolVar(&wanted.Follow, "follow", false, "go on until interrupted")
+	flags.BoolVar(&wanted.FromNow, "from-now", false, "with no cursor, leave out what has been acknowledged so far")
+	flags.StringVar(&wanted.Prefix, "prefix", "", "only the markets whose ids begin with this `text`, such as north.final")
+	flags.Uint32Var(&wanted.Part, "part", 0, "only this one of --parts, counting from 0")
+	flags.Uint32Var(&wanted.Parts, "parts", 0, "how many parts to split the markets into")
 	region := flags.String("via", "", "the `region` to read from first (default north)")
 	cmd.MarkFlagsMutuallyExclusive("out", "postgres")
 	cmd.MarkFlagsMutuallyExclusive("after", "postgres")
@@ -69,11 +71,11 @@ Look at each record's kind: cancels, releases and payouts have an account too.`,
 		if err != nil {
 			return err
 		}
-		if feed.After = sink.Cursor(); !f.toPipe() {
-			feed.Linger = syncedLinger
+		if wanted.After = sink.Cursor(); !f.toPipe() {
+			wanted.Linger = syncedLinger
 		}
-		written, err := export.Run(cmd.Context(), func(ctx context.Context) iter.Seq2[*client.FeedPage, error] { return sdk.ReadFeed(ctx, feed) }, sink)
-		if feed.Follow && errors.Is(err, context.Canceled) {
+		written, err := export.Run(cmd.Context(), func(ctx context.Context) iter.Seq2[*client.FeedPage, error] { return sdk.ReadFeed(ctx, wanted) }, sink)
+		if wanted.Follow && errors.Is(err, context.Canceled) {
 			err = nil // That is how following ends.
 		}
 		if err == nil || written > 0 {
@@ -91,6 +93,9 @@ func printInterruption(cmd *cobra.Command) func(error) {
 func (f *exportFlags) toPipe() bool { return f.out == "" && f.postgres == "" }
 
 func (f *exportFlags) open(cmd *cobra.Command) (export.Sink, error) {
+	if _, err := feed.ParseCursor(f.after); f.after != "" && err != nil {
+		return nil, fmt.Errorf("--after: %w", err)
+	}
 	switch format, err := export.ParseFormat(f.format); {
 	case err != nil:
 		return nil, err

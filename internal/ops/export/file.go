@@ -46,7 +46,7 @@ type bookmark struct {
 // A hash of the whole would have every run read all that was ever exported.
 const endingBytes = 4096
 
-// ToFile returns a sink that carries on where the last export to path stopped. Only a new file may begin after a cursor.
+// ToFile returns a sink that carries on where the last export to path stopped. Only an empty file may begin after a cursor.
 func ToFile(path string, format Format, after string) (Sink, error) {
 	lock, err := files.OS.Lock(path + ".lock")
 	if err != nil {
@@ -68,14 +68,16 @@ func (f *file) resume(format Format, after string) error {
 		return f.begin(after)
 	case err != nil:
 		return err
-	case after != "":
-		return fmt.Errorf("%s has begun, and keeps its own cursor: leave out --after", f.path)
 	case json.Unmarshal(text, &f.bookmark) != nil || f.bookmark.Bytes < 0:
 		return fmt.Errorf("%s is damaged: export again, to another file", f.bookmarkPath())
 	case f.bookmark.Format != format:
 		return fmt.Errorf("%s was begun with --format %s: keep to that, or choose another file", f.path, f.bookmark.Format)
 	case f.bookmark.Columns < firstColumns || f.bookmark.Columns > len(columns):
 		return fmt.Errorf("%s was begun by a newer homeward: run that, or choose another file", f.path)
+	case after != "" && f.bookmark.Bytes+int64(f.bookmark.HaltBytes) > 0:
+		return fmt.Errorf("%s has begun, and keeps its own cursor: leave out --after", f.path)
+	case after != "": // The one that it was first given may have been refused.
+		f.bookmark.Cursor = after
 	}
 	out, err := f.open(f.bookmark)
 	if err != nil {

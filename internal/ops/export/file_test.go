@@ -172,7 +172,10 @@ func TestACSVFileWithNoColumnForKindsStopsAtACancelAndANewOneCarriesOn(t *testin
 	if err := f.Write(t.Context(), records[6:7], "7"); !strings.HasSuffix(fmt.Sprint(err), "--after 6") || f.Cursor() != "6" {
 		t.Fatalf("it got %v, and is at %s", err, f.Cursor())
 	}
-	sink, err := ToFile(next, CSV, "6")
+	sink, err := ToFile(next, CSV, "mistyped")
+	must(t, err)
+	must(t, sink.Close())
+	sink, err = ToFile(next, CSV, "6")
 	must(t, err)
 	exportUpTo(t, len(records), sink)
 	lines := strings.SplitAfter(asCSV, "\n")

@@ -41,7 +41,7 @@ var (
 	noLedgerYet    = undecided(connect.CodeUnavailable, "this node's disk is empty, and it has yet to hear an owner: use another node", time.Second)
 
 	errFeedDoubted = errors.New("the token was revoked, or this node is out of touch and may have missed that: use another node")
-	errUnaskedKind = errors.New("have the reader look at each record's kind, set allKinds, and go on from the last cursor")
+	errUnaskedKind = errors.New("go on from the last cursor, with a reader that looks at each record's kind and sets allKinds")
 )
 
 // feedService implements homeward.v1.FeedService and homeward.v1.BackupService.
