@@ -37,6 +37,7 @@ type sender struct {
 	token   uint16
 	hot     bool // All its writes are for one market.
 	resolve bool
+	stale   bool
 	cold    bool // Its writes are retries of old keys, each of which takes the disk a second.
 
 	offered, refused, timely int
@@ -76,7 +77,7 @@ func (m *model) offer(s *sender) {
 		flow.Market, flow.Shard = m.serial, m.serial%modelShards
 	}
 	s.offered++
-	switch loan, ok := m.Lend(s.token, flow); {
+	switch loan, ok := m.Lend(s.token, flow, s.stale); {
 	case !ok:
 		s.refused++
 	case m.Silent(flow):
