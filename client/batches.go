@@ -44,6 +44,7 @@ func (b *betBatches) encode(batch []taggedAttempt) *v1.PlaceBetsRequest {
 		b.terms[i].fill(item, p.call.Request, &b.sentAt)
 	}
 	b.message.Items = b.items[:len(batch)]
+	b.message.WantsCredits = true
 	return &b.message
 }
 

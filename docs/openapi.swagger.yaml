@@ -2091,6 +2091,10 @@ definitions:
           type: object
           $ref: '#/definitions/Item'
         description: At most 10,000.
+      wantsCredits:
+        type: boolean
+        description: Asks for credits and silent_shards in every later response of
+          this stream.
   PlaceBetsResponse:
     type: object
     properties:
@@ -2103,8 +2107,8 @@ definitions:
         type: integer
         format: int64
         description: |-
-          How many items the stream may have unanswered from now on. A client may ignore
-          it, and then gets resource_exhausted for the items that the node has no credit for.
+          How many items the stream may have unanswered from now on, if it has set wants_credits.
+          A client that sends more gets resource_exhausted for those that the node has no credit for.
       silentShards:
         type: array
         items:

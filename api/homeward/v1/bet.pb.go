@@ -256,7 +256,9 @@ func (x *PlaceBetResponse) GetDurableIn() []string {
 type PlaceBetsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
-	Items         []*Item `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Items []*Item `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// Asks for credits and silent_shards in every later response of this stream.
+	WantsCredits  bool `protobuf:"varint,2,opt,name=wants_credits,json=wantsCredits,proto3" json:"wants_credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *PlaceBetsRequest) GetItems() []*Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *PlaceBetsRequest) GetWantsCredits() bool {
+	if x != nil {
+		return x.WantsCredits
+	}
+	return false
 }
 
 // Item is one request on a stream. Its fields are those of the single call for
@@ -463,8 +472,8 @@ func (x *Item) GetWholeMarket() bool {
 type PlaceBetsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	// How many items the stream may have unanswered from now on. A client may ignore
-	// it, and then gets resource_exhausted for the items that the node has no credit for.
+	// How many items the stream may have unanswered from now on, if it has set wants_credits.
+	// A client that sends more gets resource_exhausted for those that the node has no credit for.
 	Credits uint32 `protobuf:"varint,2,opt,name=credits,proto3" json:"credits,omitempty"`
 	// The shards for which the node hears no owner, in order. They count from 0, North's
 	// first. Items that wait for those use no credit, up to twice as many as there are credits.
@@ -1219,9 +1228,10 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\x10PlaceBetResponse\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn\";\n" +
+	"durable_in\x18\x02 \x03(\tR\tdurableIn\"`\n" +
 	"\x10PlaceBetsRequest\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.homeward.v1.ItemR\x05items\"\x9d\x04\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.homeward.v1.ItemR\x05items\x12#\n" +
+	"\rwants_credits\x18\x02 \x01(\bR\fwantsCredits\"\x9d\x04\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +

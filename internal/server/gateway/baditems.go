@@ -22,9 +22,9 @@ const unreadableField = protowire.MaxValidNumber
 func readItemByItem(b []byte, message any) (ok bool) {
 	switch batch := message.(type) {
 	case *pb.PlaceBetsRequest:
-		batch.Items, ok = readItems[pb.Item](b, "tag", "market", "account", "requestId", "request_id", "kind")
+		batch.Items, ok = readItems[pb.Item](b, &batch.WantsCredits, "tag", "market", "account", "requestId", "request_id", "kind")
 	case *pb.ReadMarketsRequest:
-		batch.Items, ok = readItems[pb.ReadItem](b, "tag")
+		batch.Items, ok = readItems[pb.ReadItem](b, nil, "tag")
 	}
 	return ok
 }
@@ -32,9 +32,9 @@ func readItemByItem(b []byte, message any) (ok bool) {
 func readItems[T any, Item interface {
 	*T
 	proto.Message
-}](b []byte, names ...string) (items []Item, ok bool) {
+}](b []byte, wantsCredits *bool, names ...string) (items []Item, ok bool) {
 	in := json.NewDecoder(bytes.NewReader(b))
-	if !json.Valid(b) || !takeTokens(in, json.Delim('{'), "items", json.Delim('[')) {
+	if !json.Valid(b) || !takeTokens(in, json.Delim('{')) || nextMember(in, wantsCredits) != "items" || !takeTokens(in, json.Delim('[')) {
 		return nil, false
 	}
 	for in.More() {
@@ -50,7 +50,17 @@ func readItems[T any, Item interface {
 		}
 		items = append(items, item)
 	}
-	return items, takeTokens(in, json.Delim(']'), json.Delim('}'))
+	return items, takeTokens(in, json.Delim(']')) && nextMember(in, wantsCredits) == json.Delim('}')
+}
+
+// nextMember returns the name of a batch's next member, or its end, or nil. It reads past wantsCredits, if the batch may have that.
+func nextMember(in *json.Decoder, wantsCredits *bool) json.Token {
+	name, _ := in.Token()
+	isFlag := name == "wantsCredits" || name == "wants_credits"
+	if isFlag && wantsCredits != nil && in.Decode(wantsCredits) == nil {
+		name, _ = in.Token()
+	}
+	return name
 }
 
 func takeTokens(in *json.Decoder, wanted ...json.Token) bool {

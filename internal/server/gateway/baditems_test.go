@@ -36,3 +36,13 @@ func TestJSONThatIsNoBatchStillEndsItsStream(t *testing.T) {
 		}
 	}
 }
+
+func TestABadItemFailsAloneInABatchThatAsksForCredits(t *testing.T) {
+	const items = `"items":[{"tag":1,"bet":7},{"tag":2}]`
+	for _, text := range []string{`{"wantsCredits":true,` + items + `}`, `{` + items + `,"wants_credits":true}`} {
+		var batch pb.PlaceBetsRequest
+		if !readItemByItem([]byte(text), &batch) || len(batch.Items) != 2 || !batch.WantsCredits {
+			t.Errorf("%s was read as %v", text, &batch)
+		}
+	}
+}

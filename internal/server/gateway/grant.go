@@ -7,30 +7,38 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/credit"
 )
 
-// writeStreams counts one token's streams of writes, which share its credits.
+// writeStreams counts those of one token's streams that keep to their credits, and so share them.
 type writeStreams struct{ open, answers atomic.Int64 }
 
-// grantee is one of those streams. Only its sender uses it.
+// grantee is a stream's part in that. Its receiver sets wanted, and only its sender uses the rest.
 type grantee struct {
+	wanted atomic.Bool
+
 	credit.Stream
+	joined      bool
 	answersSeen int64 // The token's, as of the stream's last message.
 }
 
-// shareCredits enters a stream of writes among its token's, and returns the way to leave. Reads need no credits.
-func (s *stream[Req, Res]) shareCredits() (leave func()) {
-	if _, writes := any((*Res)(nil)).(*pb.PlaceBetsResponse); !writes {
-		return func() {}
+func (s *stream[Req, Res]) noteIfWantsCredits(batch *Req) {
+	if m, ok := any(batch).(*pb.PlaceBetsRequest); ok && m.WantsCredits {
+		s.grantee.wanted.Store(true)
 	}
-	all := &s.exchange.account.writeStreams
-	all.open.Add(1)
-	s.grantee.answersSeen = all.answers.Load()
-	return func() { all.open.Add(-1) }
 }
 
-// write sends one message of answers. On a stream of writes it also says how many the client may now have unanswered.
+func (s *stream[Req, Res]) leaveCredits() {
+	if s.grantee.joined {
+		s.exchange.account.writeStreams.open.Add(-1)
+	}
+}
+
+// write sends one message of answers. If the client has asked, it also says how many writes that may now have unanswered.
 func (s *stream[Req, Res]) write(message *Res) error {
-	if m, ok := any(message).(*pb.PlaceBetsResponse); ok && s.statement != nil {
+	if m, ok := any(message).(*pb.PlaceBetsResponse); ok && s.grantee.wanted.Load() && s.statement != nil {
 		g, all := &s.grantee, &s.exchange.account.writeStreams
+		if !g.joined {
+			g.joined, g.answersSeen = true, all.answers.Load()
+			all.open.Add(1)
+		}
 		answers := all.answers.Add(int64(len(m.Answers)))
 		g.Answered(len(m.Answers), int(answers-g.answersSeen))
 		g.answersSeen = answers
