@@ -36,3 +36,10 @@ What the witness has kept is replayed, so the time to vote follows the outage, a
 | 1 of 5,000 | Only packing started the scrub, so rot in a copied file was never examined, and never mended |
 
 None lost a record or gave a wrong answer.
+
+## Freeing a replica that has moved
+The obvious way is to erase it. But its boot would then have forgotten its acknowledgements, and everything that makes an erased disk safe assumes a new boot.
+So it forgets as the witness does, and ends in the state of a replica that has skipped. The witness's way of asking served for both.
+
+That made a log able to lose its start within one boot. The owner had taken "whole" to be for good, and now goes by the message with the longest log.
+The simulator found one stall, in 3 of 1,500 seeds: a newcomer waited for a neighbour to copy first, which was leaving and never would.

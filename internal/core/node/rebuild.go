@@ -46,6 +46,8 @@ type History interface {
 	// Graft durably makes the files a part of the log, and returns the first entry of each of their epochs. If they do
 	// not lead to the gap's end, it drops those at fault and returns ErrCopyAgain. Any other error stops the node.
 	Graft(topology.ShardID, shard.Gap) ([]shard.Point, ledger.Index, error)
+	// Free removes all the files of a replica that has forgotten its history.
+	Free(topology.ShardID) error
 }
 
 // IncomingFile is one that is being copied. Either of its last two methods ends it.
@@ -100,11 +102,11 @@ type rebuilder struct {
 func (rb *rebuilder) tick() {
 	n := rb.node
 	for slot, r := range n.replicas {
-		if _, skipped := r.Upkeep().Gap(); skipped && r.rebuild == nil {
-			r.rebuild = &rebuild{node: n, slot: slot, replica: r, beganAt: n.now.Mono}
-		}
-		if r.rebuild != nil {
+		switch _, skipped := r.Upkeep().Gap(); {
+		case r.rebuild != nil:
 			r.rebuild.advance()
+		case skipped && (n.roster.keeps(n.cfg.Self, slot) || !r.freed):
+			r.rebuild, r.freed = &rebuild{node: n, slot: slot, replica: r, beganAt: n.now.Mono}, false
 		}
 	}
 }
@@ -113,12 +115,16 @@ func (rb *rebuilder) tick() {
 func (b *rebuild) advance() {
 	n, now := b.node, b.node.now.Mono
 	gap, skipped := b.replica.Upkeep().Gap()
-	switch wanted := skipped && b.replica.awake && !n.fence.stopped(); {
+	switch wanted := skipped && n.roster.keeps(n.cfg.Self, b.slot) && !n.fence.stopped(); {
 	case b.busy:
 	case !wanted && b.transfer != nil:
 		b.startOver()
-	case !wanted:
+	case !skipped || b.replica.freed:
 		b.replica.rebuild = nil
+	case !wanted && n.router.routes[b.slot].left() && now >= b.restsTil:
+		b.startOver()
+		b.run(History.Free, func() { b.replica.freed = true })
+	case !wanted:
 	case b.transfer != nil:
 		b.copyFile()
 	case len(b.queue) > 0:
@@ -196,6 +202,9 @@ func (b *rebuild) graft(gap shard.Gap) {
 		invariant.Must(fatal)
 		if now, skipped := b.replica.Upkeep().Gap(); skipped && now.Through == gap.Through {
 			b.node.wake(b.replica).Upkeep().Regain(epochs, books)
+		} else {
+			books.Close()
+			b.startOver()
 		}
 	})
 }
@@ -204,7 +213,7 @@ func (b *rebuild) graft(gap shard.Gap) {
 func (b *rebuild) fail(cause error) {
 	n := b.node
 	if b.failures++; b.failures > failuresPerDonor && n.disk.warn.due(n.now.Mono, warnEvery) {
-		n.out.log(Warn, "cannot copy a shard's history, and will keep trying", "shard", b.replica.ID(), "from", b.donor, "error", cause)
+		n.out.log(Warn, "cannot copy or free a shard's history, and will keep trying", "shard", b.replica.ID(), "from", b.donor, "error", cause)
 	}
 	b.restsTil = n.now.Mono.Add(min(listEvery*time.Duration(b.failures-1), donorPatience))
 	b.startOver()
@@ -238,12 +247,13 @@ func (b *rebuild) chooseDonor() topology.NodeID {
 		}
 		role, neighbour := h.state(b.slot).role, id.Site() == n.cfg.Self.Site()
 		aboutToSkip := role == shard.Unvouched && n.now.Mono.Since(b.beganAt) < donorPatience
+		willCopy := n.roster.keeps(id, b.slot) && !n.view.Of(id).Full && (role == shard.Rebuilding || aboutToSkip)
 		switch {
 		case role >= shard.Behind && neighbour:
 			near = append(near, id)
 		case role >= shard.Behind:
 			far = append(far, id)
-		case neighbour && comesFirst == (b.slot%2 == 0) && !n.view.Of(id).Full && (role == shard.Rebuilding || aboutToSkip):
+		case neighbour && comesFirst == (b.slot%2 == 0) && willCopy:
 			return 0
 		}
 	}

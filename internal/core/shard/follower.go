@@ -22,6 +22,7 @@ type following struct {
 	promise lease.Promise
 	// renewedUntil keeps the replica awake for one lease after any renewal. See Needed.
 	renewedUntil lease.Instant
+	mayForget    bool          // See former.go.
 	watchedUntil lease.Instant // See Pacing.Watch.
 
 	// The rest is of the present epoch.

@@ -81,10 +81,10 @@ func (f *following) mustHaveOneSource(owner topology.NodeID) {
 	f.source = owner
 }
 
-// sharedWith returns the owner's place at the index up to which a witness has committed, once that has been read.
+// sharedWith returns the owner's place at the index up to which a witness or a former member has committed, once that has been read.
 // The place is zero, or lacks its hash, if the owner cannot tell.
 func (f *followers) sharedWith(p *progress) (shared Place, ready bool) {
-	if p.node.Site() != topology.Witness {
+	if p.node.Site().IsRegion() && f.group.members.Has(p.node) {
 		return Place{}, true
 	}
 	committed := p.standing.Committed.Index

@@ -60,10 +60,12 @@ func skipPoint(f *followers) *TrimPoint {
 	return f.raft.trimPointAt(place)
 }
 
-// noteLog takes what a replica says of its log. Within one boot a log is first empty, then perhaps skipped, and then whole
-// for good. So the order in which its messages arrive does not matter.
+// noteLog takes what a replica says of its log. Its messages may arrive in any order, so it goes by the one with the longest log.
 func (p *progress) noteLog(skipped bool, last uint64) {
-	p.whole = p.whole || !skipped && last > 0 && p.node.Site().IsRegion()
+	whole := !skipped && p.node.Site().IsRegion()
+	if last > p.wholeAt || last == p.wholeAt && last > 0 && whole {
+		p.whole, p.wholeAt = whole, last
+	}
 }
 
 // held returns the entry up to which a replica is a full copy of the owner's log.
@@ -94,7 +96,13 @@ func (u Upkeep) setLedger(books *ledger.Ledger) {
 	u.service.setLedger(books)
 }
 
-func (r *release) setLedger(books *ledger.Ledger)  { r.ledger = books }
+func (r *release) setLedger(books *ledger.Ledger) {
+	if r.ledger != nil {
+		r.ledger.Close()
+	}
+	r.ledger = books
+}
+
 func (sv *service) setLedger(books *ledger.Ledger) { sv.ledger, sv.calls.ledger = books, books }
 
 // Gap is what a replica that has skipped needs from its node.

@@ -86,15 +86,6 @@ func (f *following) trimTo(trim Place) {
 	f.log.forget(trim)
 }
 
-// tellFormerSeat answers Shard.AskToTrim.
-func (f *followers) tellFormerSeat(p *peer) {
-	if trim := f.trimPoint(); trim != nil && p.node.Site() == topology.Witness {
-		if shared, ready := f.sharedWith(f.of(p.node)); ready {
-			f.out.send(p.node, &Append{Prev: shared.Point, PrevHash: shared.Hash, Trim: trim})
-		}
-	}
-}
-
 // skipTo empties the log of a replica that falls short of the trim point, and carries on from there.
 func (f *following) skipTo(owner *peer, trim *TrimPoint) {
 	if !f.trust.vouched() { // A healthy witness skips all the time, which is not worth an event.

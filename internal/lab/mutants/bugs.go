@@ -222,8 +222,8 @@ var bugs = []bug{
 	},
 	{
 		"Take a vote for a copy", "core/shard/rebuild.go",
-		"!skipped && last > 0",
-		"last > 0",
+		"whole := !skipped && ",
+		"whole := ",
 	},
 	{
 		"Skip what the region never had", "core/shard/rebuild.go",

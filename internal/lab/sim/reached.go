@@ -57,6 +57,7 @@ const (
 	DiedWhilePacking       State = "a node died while it wrote a volume"
 	IndexRebuilt           State = "a rotten index was rebuilt in use"
 	RestartedToRepair      State = "a node restarted to repair its storage"
+	ReplicaFreed           State = "a former replica freed its history"
 	HistoryCopied          State = "an empty replica skipped, and copied its history"
 	RebuildingLed          State = "a replica led before it had its history"
 	DiskRepaired           State = "a boot gave up part of a damaged log"

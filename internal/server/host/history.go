@@ -118,6 +118,15 @@ func (s *Storage) Graft(id topology.ShardID, gap shard.Gap) ([]shard.Point, ledg
 	}
 	stored.Last = gap.Settled // Later entries may be replaced while the index is checked.
 	stored.Epochs = slices.DeleteFunc(slices.Clone(stored.Epochs), func(first shard.Point) bool { return first.Index > gap.Settled })
-	keys, err := s.indexes.Reopen(id, stored, log)
+	keys, err := s.indexes.Shard(id, stored, log)
 	return epochs, keys, err
+}
+
+// Free implements node.History.
+func (s *Storage) Free(id topology.ShardID) error {
+	if err := s.disk.SyncBase(id); err != nil {
+		return err
+	}
+	_, err := s.indexes.Select(id, nil)
+	return errors.Join(err, s.disk.Shelf().Rewind(id, 0))
 }

@@ -2,12 +2,11 @@ package index
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // A replica that is rebuilt copies a peer's runs, and their salt with them, instead of replaying its log.
@@ -40,8 +39,11 @@ func (s *Store) Path(id topology.ShardID, name string) (path string, ok bool) {
 	return filepath.Join(s.folder(id), covers.fileName()), ok
 }
 
-// Select is for a shard whose index is not in use. It removes the files that are not among a peer's runs, and returns the runs that are lacking.
+// Select is for a shard that has no ledger. It removes the files that are not among a peer's runs, and returns the runs that are lacking.
 func (s *Store) Select(id topology.ShardID, offered []RunFile) ([]RunFile, error) {
+	if err := s.release(id); err != nil {
+		return nil, err
+	}
 	lacking := slices.Clone(offered)
 	names, err := s.FS.List(s.folder(id))
 	for _, name := range names {
@@ -56,10 +58,34 @@ func (s *Store) Select(id topology.ShardID, offered []RunFile) ([]RunFile, error
 	return lacking, err
 }
 
-// Reopen is Shard for a replica whose first index was never used, and whose runs have now been copied.
-func (s *Store) Reopen(id topology.ShardID, stored shard.Stored, log shard.Log) (ledger.Index, error) {
+// release closes a shard's index, so that Shard may open it again. It fails while one of its runs is being written.
+func (s *Store) release(id topology.ShardID) error {
+	s.scrubMu.Lock()
+	defer s.scrubMu.Unlock()
+	shards := s.all()
+	i := slices.IndexFunc(shards, func(x *shardIndex) bool { return x.id == id })
+	if i < 0 {
+		return nil
+	}
+	x := shards[i]
+	x.mu.Lock()
+	busy := x.writing > 0
+	x.mu.Unlock()
+	if busy {
+		return fmt.Errorf("the index of shard %v is still being written", id)
+	}
 	s.mu.Lock()
-	s.shards = slices.DeleteFunc(slices.Clone(s.shards), func(x *shardIndex) bool { return x.id == id && len(x.chain()) == 0 })
+	s.shards = slices.DeleteFunc(slices.Clone(s.shards), func(other *shardIndex) bool { return other == x })
 	s.mu.Unlock()
-	return s.Shard(id, stored, log)
+	s.scrubber.forget(x)
+	return x.close()
+}
+
+func (sc *scrubber) forget(x *shardIndex) {
+	sc.pending = slices.DeleteFunc(sc.pending, func(c *check) bool { return c.shard == x })
+	for _, b := range slices.Clone(sc.rebuilds) {
+		if b.index == x {
+			sc.end(b)
+		}
+	}
 }

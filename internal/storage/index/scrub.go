@@ -46,6 +46,8 @@ type scrubber struct {
 // merge has found damaged. Old keys are needed most after a failover, which is the
 // worst time to find them rotten. Calls must overlap neither each other nor Close.
 func (s *Store) Scrub() (pause time.Duration) {
+	s.scrubMu.Lock()
+	defer s.scrubMu.Unlock()
 	s.room.Store(new(s.Space()))
 	sc, shards := &s.scrubber, s.all()
 	for _, x := range shards {

@@ -35,6 +35,7 @@ type Store struct {
 
 	room     atomic.Pointer[space.Space] // As of the last Scrub.
 	markets  atomic.Int64                // See Earmark.
+	scrubMu  sync.Mutex                  // Held through each step of the scrubber.
 	scrubber scrubber
 
 	filterRoom atomic.Int64 // What the ledgers have left of Tuning.FilterBytes,
@@ -65,7 +66,7 @@ func Open(dir string, o Options) (*Store, error) {
 	return s, nil
 }
 
-// Shard returns the index of a replica's log, once. Its files are read by Restore.
+// Shard returns the index of a replica's log, once, or again after Select. Its files are read by Restore.
 // The log is read in the background too, and must stay open until Close.
 func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (ledger.Index, error) {
 	s.mu.Lock()

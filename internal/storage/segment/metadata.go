@@ -69,7 +69,7 @@ func (o *metadata) forgetThrough(base shard.Point) {
 	first := shard.Point{Index: base.Index + 1, Epoch: o.epochAt(base.Index + 1)}
 	o.scaleBytes(o.Last - base.Index)
 	o.Epochs = append([]shard.Point{first}, o.Epochs[o.epochsThrough(first.Index):]...)
-	o.Base = base
+	o.Base, o.Packed = base, 0 // A replica in a region forgets all that it has committed, and so all that is packed.
 }
 
 func (o *metadata) scaleBytes(kept uint64) {

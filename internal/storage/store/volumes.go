@@ -55,3 +55,11 @@ func (d *Disk) Graft(id topology.ShardID, base shard.Point, epochs []shard.Point
 	defer d.shelf.Wake()
 	return d.log.Graft(id, base, epochs)
 }
+
+// SyncBase returns once the log has durably forgotten the start of a replica's entries, or fails if it has yet to be told to.
+func (d *Disk) SyncBase(id topology.ShardID) error {
+	if d.log.Stored(id).Base.Index == 0 {
+		return fmt.Errorf("the log still needs the files of shard %v", id)
+	}
+	return d.log.Append(nil) // Stored includes an append that is under way.
+}
