@@ -552,8 +552,8 @@ var bugs = []bug{
 	},
 	{
 		"Time leases by the wall clock", "server/driver/driver.go",
-		"started: time.Now(),",
-		"started: time.Now().UTC(),",
+		"started: origin(),",
+		"started: origin().UTC(),",
 	},
 	{
 		"Search a live market only as far as its last row", "core/ledger/search.go",

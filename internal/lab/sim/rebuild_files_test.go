@@ -1,16 +1,23 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/node"
+)
 
 func TestHistoryCrossesBetweenTheRegionsOnlyIfItMustAndOnlyOnce(t *testing.T) {
 	copied := func(wiped string) (near, far int) {
 		s := &story{T: t}
 		s.play("cluster 2+2+1 skipping\nbets 200 at north-1")
 		s.c.network.intercept = func(p *packet) *packet {
-			if kind, to := s.open(p); kind == "Files" && to.id.Site() == p.from.id.Site() {
-				near += len(p.payload)
-			} else if kind == "Files" {
-				far += len(p.payload)
+			item := *p
+			for _, item.payload = range node.SplitPacket(p.payload) {
+				if kind, to := s.open(&item); kind == "Files" && to.id.Site() == p.from.id.Site() {
+					near += len(item.payload)
+				} else if kind == "Files" {
+					far += len(item.payload)
+				}
 			}
 			return p
 		}
