@@ -17,10 +17,11 @@ import (
 //	tree   = page*, each after its children, so that the root is the last
 //	page   = level:1 size:2 item* zeros checksum:8
 //	item   = key:8 size:1 value
+//	       | size<<4|n  key minus the one before:n  value       in a dense leaf
 //	state  = the ledger's bytes; checksum:8
 //	footer = version anchor-and-shard salt after last fingerprint epoch-and-tier page-size link-pages row-pages state-size; checksum
 //
-// Leaves have level 0. Items are sorted by key, and several may have the same:
+// Leaves have level 0, or denseLeaf if they are of links. Items are sorted by key, and several may have the same:
 //
 //	           key                   value
 //	a link     its tag               entry, entry minus previous
@@ -36,10 +37,11 @@ const (
 	oldestFormatVersion = 3
 	formatWithoutEpoch  = 4
 	// Format 5 keeps the epoch of the last entry in the same word as the tier, above its tierBits.
-	formatVersion = 5
-	tierBits      = 4
+	tierBits = 4
 	// It keeps an anchor above the shardBits of the shard's word. Protocol 11 kept a number there that now matches nothing.
 	shardBits = 16
+	// Format 6 has dense leaves. A run that was merged from those of format 4 still has no epoch.
+	formatVersion = 6
 
 	wordSize       = 8
 	pageHeaderSize = 3
@@ -61,9 +63,14 @@ var errChecksum = errors.New("wrong checksum")
 // items is what is left to read of a page.
 type items []byte
 
-// parsePage splits a page whose checksum has been verified.
-func parsePage(page []byte) (level byte, _ items) {
-	return page[0], page[pageHeaderSize:][:binary.LittleEndian.Uint16(page[1:])]
+// parsePage splits a page whose checksum has been verified, and sliced off. The items of a dense leaf are expanded into scratch.
+func parsePage(page []byte, scratch *items) (level byte, _ items) {
+	level, size := page[0], int(binary.LittleEndian.Uint16(page[1:]))
+	if level != denseLeaf {
+		return level, page[pageHeaderSize:][:size]
+	}
+	*scratch = expand((*scratch)[:0], page[pageHeaderSize:len(page)+wordSize], size)
+	return 0, *scratch
 }
 
 func (it items) key() uint64   { return binary.LittleEndian.Uint64(it) }

@@ -110,11 +110,12 @@ func isDamaged(r *run) bool { return r.damaged.Load() }
 
 // cursor reads all of a tree's items in order, a chunk at a time.
 type cursor struct {
-	run    *run
-	unread tree
-	buf    []byte
-	pages  []byte // Read, and not yet verified.
-	items  items  // Verified. The first is the current one. There are none at the end.
+	run     *run
+	unread  tree
+	buf     []byte
+	pages   []byte // Read, and not yet verified.
+	items   items  // Verified. The first is the current one. There are none at the end.
+	scratch items
 }
 
 func newCursor(r *run, t tree) (*cursor, error) {
@@ -143,7 +144,7 @@ func (c *cursor) nextLeaf() error {
 		if err != nil {
 			return c.run.markDamaged(err)
 		}
-		if level, items := parsePage(page); level == 0 {
+		if level, items := parsePage(page, &c.scratch); level == 0 {
 			c.items = items
 		}
 		c.pages = c.pages[size:]

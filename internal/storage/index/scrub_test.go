@@ -567,7 +567,7 @@ func TestRunsKeepTheirOldFormatUntilTheProtocolAllowsAnEpoch(t *testing.T) {
 		t.Fatal("the runs are not of both formats")
 	}
 	for _, run := range runs {
-		if old := run.last <= upgraded; old != (run.version == formatWithoutEpoch) || old != (run.epoch == 0) {
+		if old := run.last <= upgraded; old != (run.epoch == 0) {
 			t.Errorf("%s has format %d, and epoch %d", run.path, run.version, run.epoch)
 		}
 		r.hole = run.last

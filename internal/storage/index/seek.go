@@ -29,7 +29,12 @@ type pageID struct {
 	number uint64
 }
 
-var leafBuffers = sync.Pool{New: func() any { return new([maxPageBytes]byte) }}
+type leafBuffer struct {
+	page    [maxPageBytes]byte
+	scratch items
+}
+
+var leafBuffers = sync.Pool{New: func() any { return new(leafBuffer) }}
 
 // filterHash is what a leaf's filter has for a key. The keys of one leaf have nearly
 // the same high bits, and those would all choose the same block.
@@ -61,7 +66,7 @@ func (s *seek) inner(number uint64) error {
 		}
 		s.run.store.pages.Add(pageID{s.run, number}, page)
 	}
-	level, children := parsePage(page)
+	level, children := parsePage(page, nil)
 	for len(children) > 0 && !s.passed(children.key()) {
 		child := children
 		// Keys can repeat, so a child may end with the key that the next one starts with.
@@ -84,13 +89,13 @@ func (s *seek) inner(number uint64) error {
 
 // leaf visits the wanted items of a leaf. Leaves are left to the kernel to cache.
 func (s *seek) leaf(number uint64) error {
-	buf := leafBuffers.Get().(*[maxPageBytes]byte)
+	buf := leafBuffers.Get().(*leafBuffer)
 	defer leafBuffers.Put(buf)
-	page, err := s.read(number, buf[:s.run.pageSize])
+	page, err := s.read(number, buf.page[:s.run.pageSize])
 	if page == nil {
 		return err
 	}
-	for _, items := parsePage(page); len(items) > 0 && !s.passed(items.key()); items = items.next() {
+	for _, items := parsePage(page, &buf.scratch); len(items) > 0 && !s.passed(items.key()); items = items.next() {
 		if items.key() >= s.starts[0] {
 			s.stopped = !s.visit(items.key(), items.value())
 		}

@@ -24,6 +24,7 @@ type writer struct {
 	inRows  bool
 	levels  [][]byte // The items of each level's unfinished page, from the leaves up.
 	lastKey uint64
+	dense   int    // What the unfinished leaf of links will take.
 	ended   uint64 // Pages.
 	chunk   []byte // Ended pages that are not yet written.
 	err     error
@@ -32,9 +33,6 @@ type writer struct {
 // newWriter starts the run that f describes, except for its sizes.
 func newWriter(store *Store, dir string, f footer) (*writer, error) {
 	f.version = formatVersion
-	if f.epoch == 0 {
-		f.version = formatWithoutEpoch
-	}
 	f.pageSize = uint64(store.Tuning.PageBytes)
 	path := filepath.Join(dir, f.fileName())
 	file, err := store.FS.Create(tempPath(path))
@@ -59,19 +57,29 @@ func (w *writer) add(key uint64, value []byte) {
 	if key < w.lastKey {
 		invariant.Fail("%s is out of order, and lookups would miss its links", w.path)
 	}
-	w.lastKey = key
 	w.addAt(0, key, value)
+	w.lastKey = key
 }
 
 func (w *writer) addAt(level int, key uint64, value []byte) {
 	if level == len(w.levels) {
 		w.levels = append(w.levels, nil)
 	}
-	if pageHeaderSize+len(w.levels[level])+itemHeaderSize+len(value)+wordSize > int(w.pageSize) {
+	room := int(w.pageSize) - pageHeaderSize - wordSize
+	if w.isDense(level) {
+		size := w.dense + denseSize(key-w.lastKey, value)
+		if size > room {
+			w.endPage(level)
+			size = denseSize(key, value)
+		}
+		w.dense = size
+	} else if len(w.levels[level])+itemHeaderSize+len(value) > room {
 		w.endPage(level)
 	}
 	w.levels[level] = append(append(wire.Word(w.levels[level], key), byte(len(value))), value...)
 }
+
+func (w *writer) isDense(level int) bool { return level == 0 && !w.inRows }
 
 // endPage moves a level's page to the chunk, and lists it in its parent.
 func (w *writer) endPage(level int) {
@@ -86,7 +94,11 @@ func (w *writer) endPage(level int) {
 
 func (w *writer) appendPage(level int) {
 	start, page := len(w.chunk), w.levels[level]
-	w.chunk = append(binary.LittleEndian.AppendUint16(append(w.chunk, byte(level)), uint16(len(page))), page...)
+	if w.isDense(level) {
+		w.chunk = appendDense(binary.LittleEndian.AppendUint16(append(w.chunk, denseLeaf), uint16(w.dense)), page)
+	} else {
+		w.chunk = append(binary.LittleEndian.AppendUint16(append(w.chunk, byte(level)), uint16(len(page))), page...)
+	}
 	w.chunk = append(w.chunk, make([]byte, start+int(w.pageSize)-wordSize-len(w.chunk))...)
 	w.chunk = wire.Word(w.chunk, w.checksum(w.chunk[start:], w.ended*w.pageSize))
 	w.levels[level], w.ended = page[:0], w.ended+1
