@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -27,8 +28,8 @@ const (
 	chainedEntry
 )
 
-// minCompressedBytes is the least column that could repay the header of a zstd frame.
-const minCompressedBytes = 24
+// minSavedBytes is what compressing a column must gain. Each read of the block pays some microseconds for its tables.
+const minSavedBytes = 24
 
 // Each coder is used by one caller at a time, and so starts no goroutine.
 var (
@@ -82,8 +83,8 @@ func (b *blockBuilder) finish(block []byte) []byte {
 	block = appendPlace(block, b.prev)
 	for _, column := range b.columns {
 		compressed := 0
-		if len(column) >= minCompressedBytes {
-			if b.scratch = encoder.EncodeAll(column, b.scratch[:0]); len(b.scratch) < len(column) {
+		if len(column) > 2*minSavedBytes {
+			if b.scratch = encoder.EncodeAll(column, b.scratch[:0]); len(b.scratch)+minSavedBytes <= len(column) {
 				column, compressed = b.scratch, 1
 			}
 		}
@@ -94,26 +95,37 @@ func (b *blockBuilder) finish(block []byte) []byte {
 	return block
 }
 
-// decoder has the buffers of one read.
+// decoder has the buffers of one read. It decodes a block only as far as it is asked to, and remembers how far that was.
+// A page of a busy market is read entry by entry, and the pool mostly hands such a reader the same decoder again.
 type decoder struct {
 	joiner
-	zstd                    *zstd.Decoder
-	directory, stored, data []byte
-	plain                   [columnCount][]byte
+	zstd              *zstd.Decoder
+	directory, stored []byte
+	plain             [columnCount][]byte
+
+	block   []byte // The last that was opened, or empty.
+	prev    shard.Place
+	entries []shard.Entry // Those of it that have been decoded.
+	data    []byte        // Theirs.
 }
 
 // each visits the entries of a block that must hold a range, until visit returns false. Their data is good until the next call.
 func (d *decoder) each(block []byte, holds Range, visit func(shard.Entry) bool) error {
-	prev, err := d.open(block)
-	if err != nil || prev.Index+1 != holds.First || holds.Last < holds.First {
+	var err error
+	if len(block) == 0 || !bytes.Equal(block, d.block) {
+		d.block, d.entries, d.data = append(d.block[:0], block...), d.entries[:0], d.data[:0]
+		d.prev, err = d.open(d.block)
+	}
+	if err != nil || d.prev.Index+1 != holds.First || holds.Last < holds.First {
+		d.block = nil
 		return corrupt("a block cannot be decompressed, or is in the wrong place")
 	}
-	for prev.Index < holds.Last {
-		e := d.entryAfter(prev)
-		if d.failed() {
+	for i := range holds.Last - d.prev.Index {
+		if i == uint64(len(d.entries)) && !d.decodeNext() {
+			d.block = nil
 			return corrupt("a block is malformed")
 		}
-		if prev = e.Place(); !visit(e) {
+		if !visit(d.entries[i]) {
 			break
 		}
 	}
@@ -138,18 +150,19 @@ func (d *decoder) open(block []byte) (prev shard.Place, err error) {
 	return prev, r.Close()
 }
 
-func (d *decoder) entryAfter(prev shard.Place) shard.Entry {
-	head := &d.columns[heads]
-	e := shard.Entry{Point: shard.Point{Index: prev.Index + 1, Epoch: prev.Epoch + topology.Epoch(head.Uint())}}
-	form := head.UintUpTo(chainedEntry)
-	if form == emptyEntry {
-		return e
+func (d *decoder) decodeNext() (ok bool) {
+	prev, head, start := d.prev, &d.columns[heads], len(d.data)
+	if n := len(d.entries); n > 0 {
+		prev = d.entries[n-1].Place()
 	}
-	if kind := byte(head.Uint()); form == chainedEntry {
-		d.data = shard.AppendChained(d.data[:0], prev, e.Epoch, kind, d.join())
-	} else {
-		d.data = append(append(d.data[:0], kind), d.join()...)
+	at := shard.Point{Index: prev.Index + 1, Epoch: prev.Epoch + topology.Epoch(head.Uint())}
+	switch head.UintUpTo(chainedEntry) {
+	case chainedEntry:
+		d.data = shard.AppendChained(d.data, prev, at.Epoch, byte(head.Uint()), d.join())
+	case unchainedEntry:
+		d.data = append(d.data, byte(head.Uint()))
+		d.data = append(d.data, d.join()...)
 	}
-	e.Data = d.data
-	return e
+	d.entries = append(d.entries, shard.Entry{Point: at, Data: d.data[start:]})
+	return !d.failed() && len(d.data) <= maxBlockBytes
 }
