@@ -31,17 +31,7 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		folder, w := backup.In(args[0]), cmd.OutOrStdout()
 		if *verify {
-			origin, err := folder.Verify(cmd.Context())
-			if err != nil {
-				return err
-			}
-			lineage, err := folder.Lineage()
-			if err == nil {
-				printRestoredShards(w, origin)
-				fmt.Fprintf(w, "The backup is good. It holds %s.\n", describeOrigin(origin))
-				printGaps(w, lineage)
-			}
-			return err
+			return verifyBackup(cmd, folder, nil)
 		}
 		sdk, err := target.connect(*region)
 		if err != nil {

@@ -32,14 +32,17 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	// The second run meets a new epoch, and has to do without the first node that it tries.
 	old.fault("kill", "north-1")
 	old.acceptEverywhere("south-1")
-	promised := old.shownSoFar()
+	promised, heads := old.shownSoFar(), old.saveHeads()
 	succeeds(t, []string{"backup", folder, "--dir", old.options.Dir}, "Added")
 	late := old.newBet(derby)
 	lateEpoch := old.place("south-1", late).Record.Epoch
 	ahead := newFed()
 	await(t, "the feed", func() error { return old.readFeed("south-1", ahead) })
+	laterHeads := old.saveHeads()
 	stop()
 	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
+	succeeds(t, []string{"verify", folder, "--heads", heads}, "passes through its head")
+	fails(t, []string{"verify", folder, "--heads", laterHeads}, "before its head")
 
 	restored := initCluster(t, 3)
 	restore := []string{"restore", folder, "--config", restored.configFile()}
@@ -157,4 +160,10 @@ func TestAReopenFromBeforeARestoreEndsNoSuspension(t *testing.T) {
 	}
 	restored.endHalt()
 	restored.operate("market list --status suspended", before.Market)
+}
+
+func (c *cluster) saveHeads() (path string) {
+	path = filepath.Join(c.t.TempDir(), "heads.txt")
+	must(c.t, os.WriteFile(path, []byte(succeeds(c.t, []string{"heads", "--dir", c.options.Dir}, "north/0")), 0o600))
+	return path
 }

@@ -79,7 +79,7 @@ func (log oneShard) ReadLog(_ context.Context, after string, _ func(error)) iter
 func newDisk() *memfs.FS { return memfs.New(rand.New(rand.NewPCG(1, 2))) }
 
 // on returns a folder whose parts hold three batches each.
-func on(fs files.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 160, keysPerPass: 100} }
+func on(fs files.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 160, keysInMemory: 100} }
 
 func take(t testing.TB, f Folder, cluster oneShard) *Manifest {
 	t.Helper()
@@ -176,11 +176,58 @@ func TestGoodChecksumsHideNeitherAGapNorABrokenChain(t *testing.T) {
 		"is broken at entry 3":         {log[0], log[1], other[2]},
 		"is broken at entry 2":         {log[0], shard.Unchained(log[1].Point, batches[1])},
 	} {
-		f := on(newDisk())
-		take(t, f, cluster)
-		if _, err := f.Verify(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+		if _, err := unpackedFolder(t, cluster).Verify(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+		// A packed part cannot hold a broken chain, so the run that would write one fails.
+		f := on(newDisk())
+		if _, _, err := f.Take(t.Context(), cluster, nil); strings.Contains(fmt.Sprint(err), "is broken") {
+			continue
+		}
+		if _, err := f.Verify(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("packed, got %v, want %q", err, want)
+		}
+	}
+}
+
+// unpackedFolder writes a backup of format 4.
+func unpackedFolder(t *testing.T, log oneShard) Folder {
+	f := on(newDisk())
+	m := take(t, f, nil)
+	written, err := f.createPart(0)
+	must(t, err)
+	for _, e := range log {
+		must(t, written.add(&pb.LogEntry{Index: e.Index, Epoch: uint64(e.Epoch), Data: e.Data}))
+	}
+	part, err := f.finishPart(written)
+	must(t, err)
+	cursor, err := m.ends()
+	cursor.Places[0] = feed.PlaceOf(log[len(log)-1])
+	m.Format, m.Heads, m.Parts, m.Cursor = chainedFormat, nil, []Part{part}, cursor.String()
+	must(t, errors.Join(err, f.writeManifest(m)))
+	return f
+}
+
+func TestAFolderOfUnpackedPartsGoesOnWithPackedOnes(t *testing.T) {
+	log := withRecords(t, 9)
+	f := unpackedFolder(t, log[:4])
+	if m := take(t, f, log); m.Parts[0].Packed || !m.Parts[1].Packed || !restoredLog(t, f).equals(log) {
+		t.Errorf("its parts are %+v", m.Parts)
+	}
+}
+
+func TestVerifyReadsEachPartOnce(t *testing.T) {
+	disk, reads := newDisk(), 0
+	f := on(disk)
+	take(t, f, withRecords(t, 1000)) // Ten times the keys that it holds in memory.
+	disk.Intercept(func(op memfs.Op) error {
+		if op.Kind == memfs.OpRead && op.Offset == 0 && op.Path == f.join(partName(0)) {
+			reads++
+		}
+		return nil
+	})
+	if verified(t, f); reads != 1 {
+		t.Errorf("it read the first part %d times", reads)
 	}
 }
 
@@ -273,7 +320,7 @@ func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
 
 	f := on(newDisk())
 	take(t, f, chain(draft.Seal(nil)))
-	_, tally, err := f.verify(t.Context())
+	_, tally, err := f.verify(t.Context(), nil, nil)
 	must(t, err)
 	if got := tally.openMarkets(); got != 2 {
 		t.Errorf("it counts %d open markets, and not 2", got)
@@ -291,15 +338,15 @@ func TestVerifyFindsAKeyThatWasDecidedTwice(t *testing.T) {
 		must(t, l.Apply(uint64(i+1), 1, batches[i], nil))
 	}
 	cluster := chain(batches...)
-	for _, keysPerPass := range []uint64{1, 3, 100} {
+	for _, keysInMemory := range []int{1, 3, 4, 100} {
 		f := on(newDisk())
-		f.keysPerPass = keysPerPass
+		f.keysInMemory = keysInMemory
 		take(t, f, cluster[:6])
 		verified(t, f)
 		take(t, f, cluster)
 		_, err := f.Verify(t.Context())
 		if !strings.Contains(fmt.Sprint(err), "north.a/ana/twice at positions 3 and 7") || errors.Is(err, ErrDamaged) {
-			t.Errorf("with %d keys to a pass: %v", keysPerPass, err)
+			t.Errorf("with %d keys in memory: %v", keysInMemory, err)
 		}
 		// It may be the only copy of the ledger.
 		_, err = restore(t, f, blankCluster(t))

@@ -2,7 +2,7 @@
 // onto the disks of a new cluster.
 //
 //	manifest.json  which parts make up the backup, their checksums, and how far they reach
-//	000001.part    entries of the logs, each a length and a homeward.v1.LogEntry
+//	000001.part    entries of the logs, in the format of volumes
 //	backup.lock    held by the one process that adds to the folder
 //
 // # Promises

@@ -11,14 +11,17 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
-	// formatVersion is the first to hold whole entries. Formats 1 to 3 differ only in their cursors.
-	formatVersion = 4
+	// chainedFormat is the first to hold whole entries. Formats 1 to 3 differ only in their cursors.
+	chainedFormat = 4
+	// formatVersion is the first whose new parts are packed.
+	formatVersion = 5
 
 	manifestName = "manifest.json"
 	scratchName  = "manifest.tmp"
@@ -41,7 +44,9 @@ type Manifest struct {
 	// CompleteBefore is when the last run that finished had begun. It is zero until one has.
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
 	Cursor         string    `json:"cursor"` // Where the next run starts.
-	Parts          []Part    `json:"parts"`
+	// Heads is where each shard's chain ends, with the whole hash, of which the cursor has half.
+	Heads []shard.Place `json:"heads,omitempty"`
+	Parts []Part        `json:"parts"`
 	// BareParts is how many of the first were written in an earlier format. The one after them completes them.
 	BareParts int    `json:"bare_parts,omitempty"`
 	Checksum  string `json:"checksum,omitempty"` // The SHA-256 of the file as it would be without this.
@@ -51,6 +56,7 @@ type Manifest struct {
 type Part struct {
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
+	Packed bool   `json:"packed,omitempty"` // See pieces.go. Otherwise each entry is a length and a homeward.v1.LogEntry.
 }
 
 // Bytes returns the size of all the parts.
@@ -105,13 +111,13 @@ type Folder struct {
 	fs        files.FS
 	path      string
 	partBytes int64 // The size at which a part is full.
-	// keysPerPass is how many keys Verify compares in one reading of the backup.
-	keysPerPass uint64
+	// keysInMemory is how many keys Verify sorts at a time.
+	keysInMemory int
 }
 
 // In returns the backup in a folder of the real file system, which need not exist yet.
 func In(path string) Folder {
-	return Folder{fs: files.OS, path: path, partBytes: 256 << 20, keysPerPass: defaultKeysPerPass}
+	return Folder{fs: files.OS, path: path, partBytes: 256 << 20, keysInMemory: defaultKeysInMemory}
 }
 
 func (f Folder) join(name string) string { return filepath.Join(f.path, name) }

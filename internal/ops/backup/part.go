@@ -43,9 +43,13 @@ func (f Folder) createPart(index int) (*partWriter, error) {
 }
 
 func (p *partWriter) add(b *pb.LogEntry) error {
-	n, err := protodelim.MarshalTo(p.out, b)
-	p.bytes += int64(n)
+	_, err := protodelim.MarshalTo(p, b)
 	return err
+}
+
+func (p *partWriter) Write(b []byte) (int, error) {
+	p.bytes += int64(len(b))
+	return p.out.Write(b)
 }
 
 // finishPart makes a part durable, and its name too.
@@ -54,13 +58,13 @@ func (f Folder) finishPart(p *partWriter) (Part, error) {
 	return Part{Bytes: p.bytes, SHA256: fmt.Sprintf("%x", p.sum.Sum(nil))}, err
 }
 
-// visitor takes an entry of the shard that has a slot in topology.Shards.
+// visitor takes an entry of the shard that has a slot in topology.Shards. It must keep none of its memory.
 type visitor func(slot int, e shard.Entry) error
 
 // eachEntry visits every entry of a backup, each shard's in order. A part's checksum is known only
 // at its end, so nothing that visit did may be relied on until eachEntry has returned nil.
 func (f Folder) eachEntry(ctx context.Context, m *Manifest, visit visitor) error {
-	if m.Format < formatVersion {
+	if m.Format < chainedFormat {
 		return f.eachRenumbered(ctx, m, visit)
 	}
 	first := 0
@@ -83,11 +87,12 @@ func (f Folder) readParts(ctx context.Context, m *Manifest, lo, hi int, visit fu
 	if err != nil {
 		return err
 	}
+	shards := topology.Shards(ends.ShardsPerHome())
 	for index := lo; index < hi; index++ {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		err := f.readPart(partName(index), m.Parts[index], func(e *pb.LogEntry) error {
+		err := f.readPart(partName(index), m.Parts[index], shards, func(e *pb.LogEntry) error {
 			if int(e.Shard) >= len(ends.Places) {
 				return damaged("it holds an entry of shard number %d, and there are %d shards", e.Shard, len(ends.Places))
 			}
@@ -100,7 +105,7 @@ func (f Folder) readParts(ctx context.Context, m *Manifest, lo, hi int, visit fu
 	return nil
 }
 
-func (f Folder) readPart(name string, part Part, visit func(*pb.LogEntry) error) error {
+func (f Folder) readPart(name string, part Part, shards []topology.ShardID, visit func(*pb.LogEntry) error) error {
 	file, err := f.fs.Open(f.join(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return damaged("it is missing")
@@ -110,10 +115,24 @@ func (f Folder) readPart(name string, part Part, visit func(*pb.LogEntry) error)
 	defer file.Close()
 	sum := sha256.New()
 	in := bufio.NewReaderSize(io.TeeReader(file, sum), bufferBytes)
+	if part.Packed {
+		err = readPieces(in, shards, func(slot int, e shard.Entry) error {
+			return visit(&pb.LogEntry{Shard: uint32(slot), Index: e.Index, Epoch: uint64(e.Epoch), Data: e.Data})
+		})
+	} else {
+		err = readUnpacked(in, visit)
+	}
+	if err == nil && fmt.Sprintf("%x", sum.Sum(nil)) != part.SHA256 {
+		return damaged("it fails its checksum")
+	}
+	return err
+}
+
+func readUnpacked(part *bufio.Reader, visit func(*pb.LogEntry) error) error {
 	for {
 		b := new(pb.LogEntry)
-		if err := protodelim.UnmarshalFrom(in, b); err == io.EOF {
-			break
+		if err := protodelim.UnmarshalFrom(part, b); err == io.EOF {
+			return nil
 		} else if err != nil {
 			return damaged("it cannot be read (%v)", err)
 		}
@@ -121,10 +140,6 @@ func (f Folder) readPart(name string, part Part, visit func(*pb.LogEntry) error)
 			return err
 		}
 	}
-	if fmt.Sprintf("%x", sum.Sum(nil)) != part.SHA256 {
-		return damaged("it fails its checksum")
-	}
-	return nil
 }
 
 // checkSizes finds the damage that can be seen without reading the parts.

@@ -1,9 +1,15 @@
 package backup
 
 import (
+	"bufio"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"hash/maphash"
+	"io"
+	"math/bits"
+	"os"
 	"slices"
 	"strings"
 
@@ -13,79 +19,141 @@ import (
 )
 
 const (
-	// defaultKeysPerPass bounds the memory of the search for repeated keys, at 512 MiB of hashes.
-	defaultKeysPerPass = 1 << 26
-	// maxSuspects bounds how many repeated hashes one pass looks into.
-	maxSuspects = 100
+	// defaultKeysInMemory bounds the memory of the search for repeated keys, at 128 MiB of hashes.
+	defaultKeysInMemory = 1 << 24
+	// maxSuspects bounds how many repeated hashes are looked into. A trillion keys have 27,000 by chance.
+	maxSuspects = 1 << 20
+	// maxNamed bounds how many repeated keys an error names.
+	maxNamed  = 100
+	hashBytes = 8
 )
 
-// checkKeys fails if some key has two records, which means that a bet may have been charged twice. Each
-// pass reads the whole backup, and takes one share of the keys by their hashes.
-func (f Folder) checkKeys(ctx context.Context, m *Manifest, records uint64) error {
-	seed := maphash.MakeSeed()
-	passes := records/f.keysPerPass + 1
-	share := records / passes
-	hashes := make([]uint64, 0, share+share/64) // The shares are not quite even.
-	for pass := range passes {
-		hashes = hashes[:0]
-		err := f.eachRecord(ctx, m, func(r *ledger.Record) {
-			if hash := maphash.Comparable(seed, r.Key); hash%passes == pass {
-				hashes = append(hashes, hash)
-			}
-		})
-		if err != nil {
+// keySorter finds the hashes that more than one record's key has. It is an external merge sort: each
+// time that its memory is full it writes a sorted run to a temporary file, which takes 8 bytes a record.
+type keySorter struct {
+	seed   maphash.Seed
+	limit  int
+	hashes []uint64
+
+	spill *os.File
+	runs  int64 // Each has limit hashes.
+	err   error
+}
+
+func newKeySorter(inMemory int) *keySorter {
+	return &keySorter{seed: maphash.MakeSeed(), limit: inMemory}
+}
+
+// hash returns false for the registry's records, which are of each cluster that the ledger was restored from.
+func (s *keySorter) hash(r *ledger.Record) (uint64, bool) {
+	return maphash.Comparable(s.seed, r.Key), r.Market != registry.Market
+}
+
+func (s *keySorter) add(r *ledger.Record) {
+	if hash, ok := s.hash(r); ok && s.err == nil {
+		if s.hashes = append(s.hashes, hash); len(s.hashes) == s.limit {
+			s.err = s.writeRun()
+		}
+	}
+}
+
+func (s *keySorter) writeRun() (err error) {
+	if s.spill == nil {
+		if s.spill, err = os.CreateTemp("", "homeward-keys-"); err != nil {
 			return err
 		}
-		if suspects := repeated(hashes); len(suspects) > 0 {
-			if err := f.checkSuspects(ctx, m, seed, suspects); err != nil {
-				return err
+		if err := os.Remove(s.spill.Name()); err != nil { // So that it goes with the process, however that ends.
+			return err
+		}
+	}
+	slices.Sort(s.hashes)
+	out := bufio.NewWriterSize(s.spill, bufferBytes)
+	for _, hash := range s.hashes {
+		_, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), hash)) // Flush reports any error.
+	}
+	s.hashes, s.runs = s.hashes[:0], s.runs+1
+	return out.Flush()
+}
+
+func (s *keySorter) close() {
+	if s.spill != nil {
+		_ = s.spill.Close() // Nothing in it is needed.
+	}
+}
+
+// repeated merges the runs. Hashes are spread evenly, so if their range is cut into as
+// many parts as there are runs, what all the runs have of one part fits in memory again.
+func (s *keySorter) repeated(ctx context.Context) (map[uint64]bool, error) {
+	runBytes := int64(s.limit) * hashBytes
+	if s.runs > 0 && s.err == nil {
+		s.err = s.writeRun()
+	}
+	var runs []*bufio.Reader
+	for i := range s.runs {
+		runs = append(runs, bufio.NewReader(io.NewSectionReader(s.spill, i*runBytes, runBytes)))
+	}
+	found, parts := map[uint64]bool{}, uint64(max(s.runs, 1))
+	for part := uint64(0); part < parts && s.err == nil; part++ {
+		for _, run := range runs {
+			s.err = cmp.Or(s.err, ctx.Err(), s.readPart(run, part, parts))
+		}
+		slices.Sort(s.hashes)
+		for i := 1; i < len(s.hashes) && len(found) < maxSuspects; i++ {
+			if s.hashes[i] == s.hashes[i-1] {
+				found[s.hashes[i]] = true
 			}
 		}
+		s.hashes = s.hashes[:0]
 	}
-	return nil
+	if s.err != nil && ctx.Err() == nil {
+		return nil, fmt.Errorf("cannot look for keys that were decided twice: %w; that takes %d bytes a record, so set TMPDIR to a folder with room", s.err, hashBytes)
+	}
+	return found, ctx.Err()
 }
 
-// repeated sorts some hashes, and returns those that occur more than once.
-func repeated(hashes []uint64) map[uint64]bool {
-	slices.Sort(hashes)
-	found := map[uint64]bool{}
-	for i := 1; i < len(hashes) && len(found) < maxSuspects; i++ {
-		if hashes[i] == hashes[i-1] {
-			found[hashes[i]] = true
+// readPart takes the hashes of one part off the front of a run.
+func (s *keySorter) readPart(run *bufio.Reader, part, parts uint64) error {
+	for {
+		next, err := run.Peek(hashBytes)
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
 		}
+		hash := binary.LittleEndian.Uint64(next)
+		if its, _ := bits.Mul64(hash, parts); its != part {
+			return nil
+		}
+		s.hashes = append(s.hashes, hash)
+		_, _ = run.Discard(hashBytes) // They are in its buffer.
 	}
-	return found
 }
 
-// checkSuspects compares the keys themselves, since two may share a hash by chance.
-func (f Folder) checkSuspects(ctx context.Context, m *Manifest, seed maphash.Seed, suspects map[uint64]bool) error {
+// checkKeys fails if some key has two records, which means that a bet may have been charged twice.
+// Only if two hashes are the same does it read the backup again, to compare the keys themselves.
+func (f Folder) checkKeys(ctx context.Context, m *Manifest, keys *keySorter) error {
+	suspects, err := keys.repeated(ctx)
+	if err != nil || len(suspects) == 0 {
+		return err
+	}
 	firstAt := map[string]uint64{}
 	var repeats []string
-	err := f.eachRecord(ctx, m, func(r *ledger.Record) {
-		if !suspects[maphash.Comparable(seed, r.Key)] {
-			return
-		}
-		key := r.Market + "/" + r.Account + "/" + r.RequestID
-		if first, seen := firstAt[key]; seen {
-			repeats = append(repeats, fmt.Sprintf("%s at positions %d and %d", key, first, r.Position))
-		} else {
-			firstAt[key] = r.Position
-		}
+	err = f.eachEntry(ctx, m, func(_ int, e shard.Entry) error {
+		return scan(e, func(r *ledger.Record) {
+			if hash, ok := keys.hash(r); !ok || !suspects[hash] {
+				return
+			}
+			key := string(ledger.AppendKey(nil, &r.Key))
+			if first, seen := firstAt[key]; !seen {
+				firstAt[key] = r.Position
+			} else if len(repeats) < maxNamed {
+				repeats = append(repeats, fmt.Sprintf("%s/%s/%s at positions %d and %d", r.Market, r.Account, r.RequestID, first, r.Position))
+			}
+		})
 	})
 	if err != nil || len(repeats) == 0 {
 		return err
 	}
 	return fmt.Errorf("the backup is a true copy and can be restored, but its ledger has decided at least these keys twice: %s; "+
 		"homeward market read shows whether an account was charged twice", strings.Join(repeats, ", "))
-}
-
-// eachRecord visits every record but the registry's, which holds those of each cluster that the ledger was restored from.
-func (f Folder) eachRecord(ctx context.Context, m *Manifest, visit func(*ledger.Record)) error {
-	return f.eachEntry(ctx, m, func(_ int, e shard.Entry) error {
-		return scan(e, func(r *ledger.Record) {
-			if r.Market != registry.Market {
-				visit(r)
-			}
-		})
-	})
 }

@@ -65,7 +65,7 @@ func (s *Summary) add(e shard.Entry) error {
 	// An entry from before the chain follows anything, so only this keeps one from replacing a chained entry.
 	leavesChain := !e.Chained() && s.End.Hash != shard.UnchainedHash(s.End.Point)
 	if e.Index != s.End.Index+1 || e.Epoch < s.End.Epoch || leavesChain || !e.Follows(s.End.Hash) {
-		return corrupt("the chain of shard %v is broken at entry %d", s.Shard, s.End.Index+1)
+		return corrupt("the chain of shard %v is broken at or shortly before entry %d", s.Shard, s.End.Index+1)
 	}
 	s.End, s.Bytes = e.Place(), s.Bytes+int64(len(e.Data))
 	if at := ledger.DecidedAt(e.Epoch, e.Batch()); at != 0 {

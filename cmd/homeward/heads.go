@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/api/input"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/ops/backup"
+)
+
+func newHeads() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "heads",
+		Short: "Print each shard's newest entry and its hash, for an auditor to keep",
+		Long: `Print where each shard's hash chain has got to. Each hash depends on every record
+before it. Keep the table where those who run the cluster cannot change it, and
+homeward verify --heads can then prove that a later backup has the same records.`,
+		Example: `  homeward heads > heads-2027-01-08.txt`,
+		Args:    wantArgs(0, 0),
+	}
+	target := addClusterFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		sdk, err := target.connect("")
+		if err != nil {
+			return err
+		}
+		defer sdk.Close()
+		heads, err := backup.ReadHeads(cmd.Context(), sdk, printInterruption(cmd))
+		if err != nil {
+			return err
+		}
+		return heads.Print(cmd.OutOrStdout())
+	}
+	return cmd
+}
+
+func newVerify() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify FOLDER",
+		Short: "Check a backup, and prove that no record has changed since some heads",
+		Long: `Read a whole backup, and check its checksums, its hash chains and its ledger. That
+needs no cluster. With --heads, each chain must also pass through the entry and hash
+that homeward heads once printed. It exits 1, and names the place, if anything differs.`,
+		Example: `  homeward verify /mnt/backups/homeward
+  homeward verify /mnt/backups/homeward --heads heads-2027-01-08.txt`,
+		Args: wantArgs(1, 1),
+	}
+	path := cmd.Flags().String("heads", "", "a `file` of what homeward heads printed")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var heads backup.Heads
+		if cmd.Flags().Changed("heads") {
+			text, err := input.ReadFile(*path)
+			if err != nil {
+				return fmt.Errorf("--heads: %w", err)
+			}
+			if heads, err = backup.ParseHeads(string(text)); err != nil {
+				return fmt.Errorf("%s: %w", *path, err)
+			}
+		}
+		return verifyBackup(cmd, backup.In(args[0]), heads)
+	}
+	return cmd
+}
+
+func verifyBackup(cmd *cobra.Command, folder backup.Folder, heads backup.Heads) error {
+	proof, err := folder.Prove(cmd.Context(), heads)
+	if err != nil {
+		return err
+	}
+	lineage, err := folder.Lineage()
+	if err != nil {
+		return err
+	}
+	w := cmd.OutOrStdout()
+	printRestoredShards(w, proof.Origin)
+	fmt.Fprintf(w, "The backup is good. It holds %s.\n", describeOrigin(proof.Origin))
+	printGaps(w, lineage)
+	if heads == nil {
+		return nil
+	}
+	fmt.Fprintf(w, "Every chain passes through its head, which proves %s unchanged.\n", words.Count(int(proof.Covered), "record"))
+	if proof.Unchained > 0 {
+		fmt.Fprintf(w, "No head covers the %s from releases before the hash chain.\n", words.Count(int(proof.Unchained), "record"))
+	}
+	return nil
+}
