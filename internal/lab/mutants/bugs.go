@@ -45,6 +45,7 @@ var caughtBy = map[string]tests{
 	"Trust a second sync of the last frame":               {"storage/store", "TestAFailedWriteOrSyncIsFinal"},
 	"Heal a hole with another epoch's entry":              {"storage/store", "TestWithNoCopyToBeHad"},
 	"Miss a link whose tag repeats across pages":          {"storage/index", "TestConformance"},
+	"Rely on a volume that does not read back":            {"storage/store", "TestAVolumeThatDoesNotReadBack"},
 	"Never unpin a run":                                   {"storage/index", "TestAReaderOutlivesAMerge"},
 	"Count the queued writes from boot":                   {"storage/store", "TestAQueueThatKeepsUp"},
 	"Answer a lookup again after it has expired":          {"core/shard", "TestADiskThatHangs"},
@@ -504,6 +505,46 @@ var bugs = []bug{
 		"Miss a link whose tag repeats across pages", "storage/index/seek.go",
 		"children.key() < s.starts[0] {",
 		"children.key() <= s.starts[0] {",
+	},
+	{
+		"Pack entries that are not known to be committed", "storage/segment/packed.go",
+		"return min(o.Committed(), o.Last)",
+		"return o.Last",
+	},
+	{
+		"Name a volume without syncing it", "storage/shelf/task.go",
+		"err = t.handle.Sync()\n\t}\n\tif err := errors.Join(err, t.close()); err != nil {\n\t\treturn err\n\t}\n\tif t.handle, err = t.shelf.FS.OpenUncached(",
+		"err = nil\n\t}\n\tif t.handle, err = t.shelf.FS.Open(",
+	},
+	{
+		"Rely on a volume whose name is not durable", "storage/shelf/task.go",
+		"if err := s.FS.SyncDir(s.folder(t.shard)); err != nil {",
+		"if err := error(nil); err != nil {",
+	},
+	{
+		"Free one entry more than a volume holds", "storage/segment/replica.go",
+		"r.packThrough(rec.point.Index)",
+		"r.packThrough(min(rec.point.Index+1, r.Committed()))",
+	},
+	{
+		"Prefer a piece to the volume that replaced it", "storage/shelf/open.go",
+		"range slices.Backward(texts)",
+		"range texts",
+	},
+	{
+		"Remove a mended volume with the one that it replaced", "storage/shelf/task.go",
+		"return old.Name == f.Name }",
+		"return false }",
+	},
+	{
+		"Take a rotten volume for a failed disk", "storage/shelf/read.go",
+		"return fmt.Errorf(\"%w: %w\", ledger.ErrMending, err)",
+		"return fmt.Errorf(\"%v: %v\", ledger.ErrMending, err)",
+	},
+	{
+		"Rely on a volume that does not read back", "storage/shelf/task.go",
+		"t.proof.Err != nil {",
+		"false {",
 	},
 	{
 		"Never unpin a run", "storage/index/read.go",

@@ -42,7 +42,7 @@ func (l *Log) Backlogs() (list []Backlog) {
 		if len(r.spans) == 0 || r.Base.Index > 0 {
 			continue
 		}
-		b := Backlog{Shard: id, Packed: r.Packed, Committed: min(r.Committed(), r.Last), Bytes: r.Bytes, oldest: r.spans[0].segment.number}
+		b := Backlog{Shard: id, Packed: r.Packed, Committed: r.packable(), Bytes: r.Bytes, oldest: r.spans[0].segment.number}
 		for _, s := range r.spans[:min(len(r.spans), maxBacklogSegments)] {
 			if s.segment.number < recent {
 				b.Old = s.last
@@ -115,8 +115,11 @@ func (o *metadata) holds(p shard.Point) bool {
 	return o.Base.Index < p.Index && p.Index <= o.Last && o.epochAt(p.Index) == p.Epoch
 }
 
+// packable returns the last entry that the saved state knows to be committed.
+func (o *metadata) packable() uint64 { return min(o.Committed(), o.Last) }
+
 func (o *metadata) mayPack(through shard.Point) bool {
-	return o.holds(through) && through.Index <= o.Committed()
+	return o.holds(through) && through.Index <= o.packable()
 }
 
 func (o *metadata) packThrough(index uint64) {
@@ -129,7 +132,7 @@ func (o *metadata) packThrough(index uint64) {
 // committedOnly is for an earlier state of a replica, beyond whose commit index the log has since been packed.
 // It returns the replica with only its committed entries, all of which are in volumes.
 func (o metadata) committedOnly() metadata {
-	committed := min(o.Committed(), o.Last)
+	committed := o.packable()
 	if committed <= o.Base.Index {
 		return metadata{}
 	}
