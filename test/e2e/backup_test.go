@@ -27,7 +27,9 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	abortion := old.resolve("south-1", aborted)
 	behind := newFed()
 	await(t, "the feed", func() error { return old.readFeed("south-1", behind) })
+	firstHeads := old.saveHeads()
 	succeeds(t, []string{"backup", folder, "--dir", old.options.Dir}, "Added")
+	succeeds(t, []string{"verify", folder, "--heads", firstHeads}, "passes through its head")
 
 	// The second run meets a new epoch, and has to do without the first node that it tries.
 	old.fault("kill", "north-1")

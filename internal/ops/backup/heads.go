@@ -39,7 +39,7 @@ func ReadHeads(ctx context.Context, cluster *client.Client, interrupted func(err
 		cursor, err := feed.ParseCursor(page.Cursor)
 		heads := make(Heads, len(cursor.Places))
 		for slot, p := range cursor.Places {
-			if heads[slot] = (Head{p.Index, p.Hash}); p.Epoch != 0 {
+			if heads[slot] = (Head{p.Index, p.Hash}); p.Epoch != 0 || p.Index == 0 {
 				at := shard.Point{Index: p.Index, Epoch: p.Epoch}
 				heads[slot] = headOf(shard.Place{Point: at, Hash: shard.UnchainedHash(at)})
 			}
@@ -96,7 +96,7 @@ func parseHead(fields []string) (head Head, ok bool) {
 	_, badHash := hex.Decode(head.Hash[:], []byte(fields[2]))
 	index, badIndex := strconv.ParseUint(fields[1], 10, 64)
 	head.Index = index
-	return head, badHash == nil && badIndex == nil && index > 0
+	return head, badHash == nil && badIndex == nil
 }
 
 // ErrNotAsHeads is wrapped by the error for a backup that is sound in itself, and does not lead to the heads.

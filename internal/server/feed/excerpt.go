@@ -25,7 +25,7 @@ type Want struct {
 type Excerpt struct {
 	Entries []shard.Entry // They follow on from Want.After.
 	Horizon shard.Point   // How far the replica could have gone.
-	Place   Place         // The horizon's, for a Want that is Placed.
+	Place   Place         // That of the last records up to the horizon, for a Want that is Placed.
 	// Problem says why there is no answer just now. Another replica may have one.
 	Problem string
 	// Lost means that the shard has released another entry at the index of Want.After.

@@ -68,12 +68,17 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 	return excerpts
 }
 
+// placed goes back over the entries that a stream would withhold, so that any later backup has the place.
 func placed(log shard.Log, horizon shard.Point) Excerpt {
-	at, err := log.Entries(horizon.Index, horizon.Index+1, 0)
-	if err != nil {
-		return Excerpt{Problem: err.Error()}
+	for index := horizon.Index; index > 0; index-- {
+		at, err := log.Entries(index, index+1, 0)
+		if err != nil {
+			return Excerpt{Problem: err.Error()}
+		} else if len(at[0].Batch()) > 0 || !at[0].Chained() {
+			return Excerpt{Horizon: horizon, Place: PlaceOf(at[0])}
+		}
 	}
-	return Excerpt{Horizon: horizon, Place: PlaceOf(at[0])}
+	return Excerpt{Horizon: horizon}
 }
 
 // ends answers the wants of an end, each with the horizon of an owner read.

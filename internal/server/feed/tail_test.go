@@ -270,3 +270,13 @@ func TestAWindowKeepsToItsRoomAndToOneChain(t *testing.T) {
 		t.Error("it joined two ledgers")
 	}
 }
+
+// An auditor's heads are such places, and a backup leaves out the elections after a shard's last records.
+func TestThePresentIsPlacedAtTheLastRecords(t *testing.T) {
+	log := logOf(1, 1)
+	want := PlaceOf(log[len(log)-1])
+	log = append(log, shard.Link(log[len(log)-1].Place(), 2, nil))
+	if got := placed(log, log[len(log)-1].Point); got.Place != want {
+		t.Errorf("it is placed at %v, and not at %v", got.Place, want)
+	}
+}
