@@ -166,6 +166,8 @@ func TestAReopenFromBeforeARestoreEndsNoSuspension(t *testing.T) {
 
 func (c *cluster) saveHeads() (path string) {
 	path = filepath.Join(c.t.TempDir(), "heads.txt")
-	must(c.t, os.WriteFile(path, []byte(succeeds(c.t, []string{"heads", "--dir", c.options.Dir}, "north/0")), 0o600))
+	out := succeeds(c.t, []string{"heads", "--dir", c.options.Dir}, "SHARD")
+	table := out[strings.Index(out, "SHARD"):] // Before it comes what went to stderr, about any node that is dead.
+	must(c.t, os.WriteFile(path, []byte(table), 0o600))
 	return path
 }

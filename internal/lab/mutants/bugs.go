@@ -46,6 +46,7 @@ var caughtBy = map[string]tests{
 	"Heal a hole with another epoch's entry":              {"storage/store", "TestWithNoCopyToBeHad"},
 	"Miss a link whose tag repeats across pages":          {"storage/index", "TestConformance"},
 	"Rely on a volume that does not read back":            {"storage/store", "TestAVolumeThatDoesNotReadBack"},
+	"Prefer a piece to the volume that replaced it":       {"storage/store", "TestACrashAtAnyStepOfPacking"},
 	"Never unpin a run":                                   {"storage/index", "TestAReaderOutlivesAMerge"},
 	"Count the queued writes from boot":                   {"storage/store", "TestAQueueThatKeepsUp"},
 	"Answer a lookup again after it has expired":          {"core/shard", "TestADiskThatHangs"},
