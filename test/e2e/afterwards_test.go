@@ -139,3 +139,33 @@ func TestNoBetGetsBackMoreThanItsLiability(t *testing.T) {
 	_, err = sdk.ReadMarket(t.Context(), client.Read{Market: market, After: head.Position, Limit: 1})
 	must(t, expect(errors.Is(err, client.ErrInvalid), "a read of the payout without AllKinds got %v", err))
 }
+
+// It spells the JSON as the pages do.
+func TestABetsLaterLifeAsJSON(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster of its own")
+	}
+	c := start(t, rig.Options{})
+	const (
+		ana   = `"market":"south.a.b","account":"ana",`
+		amend = `{"market":"south.a.b","marketVersion":2,"removedSelections":[2],"maxStake":0,"requestId":`
+	)
+	for _, step := range []struct{ method, body, want string }{
+		{"MarketService/CreateMarkets", `"markets":[{"id":"south.a.b","selections":2,"status":"MARKET_STATUS_SUSPENDED"}]`, "MARKET_STATUS_SUSPENDED"},
+		{"MarketService/SetMarketStatus", `"market":"south.a.b","requestId":"o","status":"MARKET_STATUS_OPEN","marketVersion":1`, "ACCEPTED"},
+		{"BetService/PlaceBet", ana + `"requestId":"b","ref":"x:1","marketVersion":2,"notAfter":"2100-01-01T00:00:00Z","bet":{"selection":1,"side":"SIDE_BACK","price":200,"stake":90}`,
+			`"marketVersion":"2","kind":"RECORD_KIND_BET","ref":"x:1","notAfter":"2100-01-01T00:00:00Z"`},
+		{"BetService/CancelBet", ana + `"requestId":"b","betRequestId":"b"`, `"kind":"RECORD_KIND_CANCEL","betRequestId":"b"`},
+		{"BetService/ReleaseBet", ana + `"requestId":"b","betRequestId":"b","cause":"RELEASE_CAUSE_LAPSED","amount":30`, `"amount":"30","remaining":"60"`},
+		{"BetService/ResolveRelease", ana + `"requestId":"b"`, `"amount":"30","remaining":"60"`},
+		{"MarketService/PayOut", ana + `"requestId":"b","amount":"20"`, `"kind":"RECORD_KIND_PAYOUT","amount":"20"`},
+		{"MarketService/ResolveAmendment", `"market":"south.a.b","requestId":"a1"`, "ABORTED"},
+		{"MarketService/AmendMarkets", `"amendments":[` + amend + `"a1"},` + amend + `"a2"}]`, `"amendment":{"removedSelections":[2],"maxStake":"0"}`},
+		{"MarketService/ReadMarket", `"market":"south.a.b"`, `"version":"3","escrow":"40"`},
+	} {
+		await(t, step.method+" to be decided", func() error {
+			body, err := c.post(t.Context(), "north-1", step.method, c.rig.Cluster().Token, []byte("{"+step.body+"}"))
+			return errors.Join(err, mentions(strings.ReplaceAll(string(body), " ", ""), step.want))
+		})
+	}
+}
