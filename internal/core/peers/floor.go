@@ -26,8 +26,16 @@ func (f *floor) note(sample time.Duration, now lease.Instant) time.Duration {
 type copyTimer struct{ trip, sync floor }
 
 // judge counts two syncs, since a write waits for the one that is under way.
-func (t *copyTimer) judge(node *Facts, now lease.Instant) {
+func (t *copyTimer) judge(node *Facts, trip time.Duration, now lease.Instant) {
 	// A disk that is quick only now and then shows in the average. But so does the wait for the turn that hears of a sync.
 	sync := max(node.LastSync, node.SyncTime-2*node.TurnLateness-slowBy)
-	node.CopyTime = t.trip.note(node.RoundTrip, now) + 2*t.sync.note(sync, now)
+	node.CopyTime = t.trip.note(trip, now) + 2*t.sync.note(sync, now)
+}
+
+// bareTrip is RoundTrip without the queue of bets on a thin link, which probes pass. They do not cross a relayed path.
+func (p *Peer) bareTrip() time.Duration {
+	if p.Via != 0 {
+		return p.RoundTrip
+	}
+	return p.link.lastTrip
 }

@@ -216,7 +216,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 		}
 		v.judgeWidth(p, local)
 		v.judgeDistance(p)
-		p.copies.judge(&p.Facts, v.now.Awake)
+		p.copies.judge(&p.Facts, p.bareTrip(), v.now.Awake)
 	}
 	v.judgeShaky()
 	v.judgeClocks(local)
@@ -226,7 +226,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 	v.own.Spare = local.Spare
 	v.own.CatchingUp = local.CatchingUp
 	v.own.LastSync = local.LastSync
-	v.copies.judge(&v.own, v.now.Awake)
+	v.copies.judge(&v.own, 0, v.now.Awake)
 	v.judgeSpeed(local)
 	return rerouted
 }
