@@ -67,5 +67,8 @@ All on 32 idle cores, one run each. The first three were stopped after 30 s, bef
 
 The hot market's owner does not seem to be the limit: the busiest node used at most 1.6 times the CPU of the idlest. Each witness took 0.3 to 0.5 cores, and at full scale the load took 8.
 
+**No whole day has run at full scale.** The whole two minutes ran at `--scale 0.05`, on four busy cores: every answer was right, and the load and the audit held 3.2 million requests in 1,785 MB.
+In proportion, the 160 million of five minutes at full scale would take 90 GB. That is an upper bound, since part of it does not grow.
+
 ## What should make us decide again
 A load that falls behind at full scale while the nodes keep up. Most of its requests are reads through the SDK, so a lean stream would come next, or a second machine.
