@@ -1,6 +1,6 @@
 # What the libraries allocate, and a guard that measures
 
-2027-01-05. This stands. It adds to [Hostile clients](hostile-clients.md). A third review found two more ways past the budgets, which the guard
+2027-01-05. This stands, but for its frame watcher, which went when [HTTP/2 became our own](cost-of-a-call.md). It adds to [Hostile clients](hostile-clients.md). A third review found two more ways past the budgets, which the guard
 did not hold: [hang-ups](bugs/hang-ups-stay-in-memory.md), and [one malformed frame](bugs/one-frame-past-the-limit.md).
 
 - **Decision:** no library parses what the gateway has not first bounded. Behind those bounds, a guard measures what clients really hold, and drops connections when that passes what they are charged.

@@ -1,6 +1,6 @@
 # One call for each bet, from stock clients
 
-2027-01-05. This stands. It overtakes [Calls that travel alone](calls-that-travel-alone.md).
+2027-01-05. The method stands, but [HTTP/2 is now our own](cost-of-a-call.md). It overtakes [Calls that travel alone](calls-that-travel-alone.md).
 
 - **Decision:** the path that most users take is measured with Go's own `net/http` and with grpc-go. Nothing in the server or the SDK serves the load alone. HTTP/2 gets a write scheduler that ignores idle streams.
 - **The number:** on separate machines, the peak's p99.9 was at most 101 ms, as JSON and from grpc-go, against a goal of 150. Through a region's loss, markets that stay had a p99 of at most 218 ms, against 250.
