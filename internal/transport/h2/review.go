@@ -47,21 +47,14 @@ func (c *conn) review() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l, now := c.limits, time.Now()
-	pingAt, deadAt := c.heardAt.Add(l.PingAfter), c.heardAt.Add(l.PingAfter*3/2)
 	neverBegan := !c.sawSettings && now.Sub(c.usedAt) >= settingsWithin
-	if c.closed || neverBegan || c.hasLingered(now) || !now.Before(deadAt) {
+	if c.closed || neverBegan || c.hasLingered(now) {
 		return false
 	}
-	c.reviewAt = deadAt
-	c.reviewer.Reset(deadAt.Sub(now))
-
-	// Pings find the clients that vanished without closing their streams.
-	if now.Before(pingAt) {
-		c.reviewBy(pingAt)
-	} else if c.pingedAt.Before(pingAt) {
-		c.pingedAt = now
-		c.sent(c.framer.WritePing(false, [8]byte{}))
+	if c.reviewAt = c.reviewSilence(now); !now.Before(c.reviewAt) {
+		return false
 	}
+	c.reviewer.Reset(c.reviewAt.Sub(now))
 
 	switch idleAt := c.usedAt.Add(l.IdleTimeout); {
 	case c.lingering:
@@ -79,6 +72,20 @@ func (c *conn) review() bool {
 		c.reviewBy(now.Add(l.reviewCallsEvery()))
 	}
 	return true
+}
+
+// reviewSilence finds the clients that vanished without closing their streams, and returns how long this one may stay silent.
+// Silence alone proves nothing, since it may be this process that was frozen. So there is always a ping first.
+func (c *conn) reviewSilence(now time.Time) (until time.Time) {
+	pingAt := c.heardAt.Add(c.limits.PingAfter)
+	if now.Before(pingAt) {
+		return pingAt
+	}
+	if c.pingedAt.Before(pingAt) {
+		c.pingedAt = now
+		c.sent(c.framer.WritePing(false, [8]byte{}))
+	}
+	return c.pingedAt.Add(c.limits.PingAfter / 2)
 }
 
 // hasLingered gives the last frames as long to leave as any others have.

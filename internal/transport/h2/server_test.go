@@ -228,6 +228,15 @@ func TestASilentClientIsPingedAndThenDropped(t *testing.T) {
 	})
 }
 
+func TestAServerThatWasFrozenPingsBeforeItDrops(t *testing.T) {
+	play(t, func(c *client) {
+		conn := c.server.stop()[0]
+		conn.reviewer.Reset(2 * testLimits.PingAfter)
+		time.Sleep(2 * testLimits.PingAfter)
+		c.want(0, "ack ping")
+	})
+}
+
 func TestOnlyRequestsKeepAConnectionOpen(t *testing.T) {
 	play(t, func(c *client) {
 		keepAlive := func(length time.Duration) {
