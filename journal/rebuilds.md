@@ -35,6 +35,7 @@ What the witness has kept is replayed, so the time to vote follows the outage, a
 | 3 of 4,000 | A replica that had just been rebuilt would not offer its last file, which reached beyond what its log relied on. So its neighbour never finished |
 | 1 of 5,000 | Only packing started the scrub, so rot in a copied file was never examined, and never mended |
 | 1 of 9,000 | A replica that had skipped, the witness and a laggard were a majority that could commit nothing. They elected one another for ever, and the restarted voters that had the ledger were never vouched for. Such a laggard no longer makes up a majority. That only withholds an election, so the models are unchanged |
+| 1 of 6,000 | A hundred tiny volumes took a round trip each, and over 10 s. A transfer now asks ahead, across files |
 
 None lost a record or gave a wrong answer.
 

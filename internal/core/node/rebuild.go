@@ -75,9 +75,8 @@ type rebuild struct {
 	restsTil lease.Instant
 
 	listing  *listing  // The question that the donor has yet to answer.
-	queue    []File    // What is left of its last answer.
-	transfer *transfer // Of the first of those.
-	// indexed means that the queue is, or was, the index. It covers the log up to indexedTo.
+	transfer *transfer // Of what is left of its last answer.
+	// indexed means that that answer was the index. It covers the log up to indexedTo.
 	indexed   bool
 	indexedTo uint64
 }
@@ -126,9 +125,7 @@ func (b *rebuild) advance() {
 		b.run(History.Free, func() { b.replica.freed = true })
 	case !wanted:
 	case b.transfer != nil:
-		b.copyFile()
-	case len(b.queue) > 0:
-		b.beginFile()
+		b.copyFiles()
 	case now < b.restsTil:
 	case b.listing != nil && now.Since(b.listing.firstAskedAt) > donorPatience:
 		b.fail(errors.New("it has listed no files"))
@@ -178,7 +175,10 @@ func (b *rebuild) onList(from topology.NodeID, answer listing) {
 		lacking, err = h.Select(id, answer.files)
 		return err
 	}, func() {
-		b.queue, b.indexed, b.indexedTo = lacking, answer.after >= answer.through, 0
+		if len(lacking) > 0 {
+			b.transfer = &transfer{files: lacking}
+		}
+		b.indexed, b.indexedTo = answer.after >= answer.through, 0
 		for _, f := range answer.files {
 			b.indexedTo = f.Last
 		}
@@ -222,8 +222,8 @@ func (b *rebuild) fail(cause error) {
 // startOver keeps only the files that are installed.
 func (b *rebuild) startOver() {
 	t := b.transfer
-	b.listing, b.queue, b.transfer, b.indexed = nil, nil, nil, false
-	if t != nil {
+	b.listing, b.transfer, b.indexed = nil, nil, false
+	if t != nil && t.into != nil {
 		b.run(func(History, topology.ShardID) error {
 			t.into.Discard()
 			return nil

@@ -22,8 +22,6 @@ const (
 	// The largest window is half of what a connection may queue, and 230 MB/s between regions that are 35 ms apart.
 	leastWindow, largestWindow = 4 << 10, 8 << 20
 	largestChunk               = 256 << 10
-	// maxTransfers bounds the files that a node has open for rebuilds.
-	maxTransfers = 8
 	// maxDonorJobs bounds the questions that a donor is working on. More are dropped.
 	maxDonorJobs = 256
 )
@@ -39,14 +37,17 @@ type chunk struct {
 	askedAt lease.Instant
 }
 
-// transfer is the copying of one file.
+// transfer is the copying of some files. It writes them one by one, and asks ahead for those that follow.
 type transfer struct {
-	File
-	into    IncomingFile
-	next    int64   // The first byte that has not been asked for.
+	files   []File       // Those that have yet to be installed.
+	into    IncomingFile // The first of them, once it is begun.
+	written int64        // Of that file.
+
+	asking  int     // Among files, the first that has not been asked for in full,
+	next    int64   // and the first byte of it that has not.
 	asked   []chunk // In the order of asking.
 	arrived []chunk // They have yet to be written.
-	written int64
+	pending int     // The bytes of both.
 	heardAt lease.Instant
 }
 
@@ -71,71 +72,74 @@ func (rb *rebuilder) windowOf(donor topology.NodeID) (w *window, used int) {
 	}
 	for _, r := range n.replicas {
 		if b := r.rebuild; b != nil && b.transfer != nil && b.donor == donor {
-			used += int(b.transfer.next - b.transfer.written)
+			used += b.transfer.pending
 		}
 	}
 	return rb.windows[donor], used
 }
 
-func (b *rebuild) beginFile() {
-	open := 0
-	for _, r := range b.node.replicas {
-		if r.rebuild != nil && (r.rebuild.busy || r.rebuild.transfer != nil) {
-			open++
-		}
-	}
-	if open >= maxTransfers {
-		return
-	}
-	t := &transfer{File: b.queue[0]}
-	b.run(func(h History, id topology.ShardID) (err error) {
-		t.into, err = h.Receive(id, t.File)
-		return err
-	}, func() { b.transfer, t.heardAt = t, b.node.now.Awake })
-}
-
-// copyFile writes what has arrived, and asks for more.
-func (b *rebuild) copyFile() {
+// copyFiles writes what has arrived, and asks for more.
+func (b *rebuild) copyFiles() {
 	t, now := b.transfer, b.node.now.Awake
-	switch arrived := t.arrived; {
-	case slices.ContainsFunc(arrived, func(c chunk) bool { return len(c.data) != c.size }):
-		b.fail(errors.New("it no longer has " + t.Name))
-	case len(arrived) > 0:
-		t.arrived = nil
-		var size int64
-		b.run(func(History, topology.ShardID) error {
-			for _, c := range arrived {
-				if _, err := t.into.WriteAt(c.data, c.offset); err != nil {
-					return err
-				}
-				size += int64(c.size)
-			}
-			return nil
-		}, func() {
-			t.written += size
-			b.askForChunks()
-		})
-	case t.written == t.Size:
-		b.transfer = nil
-		b.run(func(History, topology.ShardID) error { return t.into.Install() }, func() {
-			b.queue, b.copied = b.queue[1:], max(b.copied, t.Last)
-			b.failures -= b.failures % failuresPerDonor
-		})
+	file := t.files[0]
+	ofFile := func(c chunk) bool { return c.name == file.Name }
+	b.askForChunks()
+	switch {
+	case slices.ContainsFunc(t.arrived, func(c chunk) bool { return ofFile(c) && len(c.data) != c.size }):
+		b.fail(errors.New("it no longer has " + file.Name))
+	case t.into == nil:
+		var into IncomingFile
+		b.run(func(h History, id topology.ShardID) (err error) {
+			into, err = h.Receive(id, file)
+			return err
+		}, func() { t.into = into })
+	case slices.ContainsFunc(t.arrived, ofFile):
+		ready := slices.DeleteFunc(slices.Clone(t.arrived), func(c chunk) bool { return !ofFile(c) })
+		t.arrived = slices.DeleteFunc(t.arrived, ofFile)
+		b.write(ready)
+	case t.written == file.Size:
+		into := t.into
+		t.into = nil
+		b.run(func(History, topology.ShardID) error { return into.Install() }, b.onInstalled)
 	case len(t.asked) > 0 && now.Since(max(t.heardAt, t.asked[0].askedAt)) > donorPatience:
 		delete(b.node.rebuilder.windows, b.donor)
 		b.fail(errors.New("it has stopped answering"))
-	default:
-		b.askForChunks()
+	}
+}
+
+func (b *rebuild) write(chunks []chunk) {
+	t, size := b.transfer, 0
+	b.run(func(History, topology.ShardID) error {
+		for _, c := range chunks {
+			if _, err := t.into.WriteAt(c.data, c.offset); err != nil {
+				return err
+			}
+			size += c.size
+		}
+		return nil
+	}, func() { t.written, t.pending = t.written+int64(size), t.pending-size })
+}
+
+func (b *rebuild) onInstalled() {
+	t := b.transfer
+	b.copied = max(b.copied, t.files[0].Last)
+	b.failures -= b.failures % failuresPerDonor
+	if t.files, t.asking, t.written = t.files[1:], t.asking-1, 0; len(t.files) == 0 {
+		b.transfer = nil
 	}
 }
 
 func (b *rebuild) askForChunks() {
 	t := b.transfer
 	w, used := b.node.rebuilder.windowOf(b.donor)
-	for t.next < t.Size && used < w.bytes {
-		size := int(min(int64(max(w.bytes/8, leastWindow)), largestChunk, t.Size-t.next))
-		b.ask(chunk{shard: b.replica.ID(), name: t.Name, offset: t.next, size: size})
-		t.next, used = t.next+int64(size), used+size
+	for t.asking < len(t.files) && used < w.bytes {
+		file := t.files[t.asking]
+		size := int(min(int64(max(w.bytes/8, leastWindow)), largestChunk, file.Size-t.next))
+		b.ask(chunk{shard: b.replica.ID(), name: file.Name, offset: t.next, size: size})
+		t.pending, used = t.pending+size, used+size
+		if t.next += int64(size); t.next == file.Size {
+			t.asking, t.next = t.asking+1, 0
+		}
 	}
 }
 
@@ -147,10 +151,12 @@ func (b *rebuild) ask(c chunk) {
 
 func (b *rebuild) onChunk(from topology.NodeID, c chunk) {
 	t, now := b.transfer, b.node.now.Awake
-	if t == nil || from != b.donor || c.name != t.Name {
+	if t == nil || from != b.donor {
 		return
 	}
-	i := slices.IndexFunc(t.asked, func(asked chunk) bool { return asked.offset == c.offset && asked.size == c.size })
+	i := slices.IndexFunc(t.asked, func(asked chunk) bool {
+		return asked.name == c.name && asked.offset == c.offset && asked.size == c.size
+	})
 	if i < 0 {
 		return
 	}
