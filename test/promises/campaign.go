@@ -89,6 +89,7 @@ func nemesisMain(args []string) {
 	names := flags.String("scenarios", "", "named scenarios or files of plans, with commas between, or all")
 	fresh := flags.Int("fresh", 0, "how many fresh seeds to play of the first four families, and as many again of the rest; with none of -seeds, -scenarios and -fresh, it plays every scenario and 12")
 	seconds := flags.Int("seconds", 60, "the length of a seed's load")
+	volumeBytes := flags.Int("volume-bytes", 0, "end volumes at this size in every plan that names none, but for upgrades")
 	repeat := flags.Int("repeat", 1, "times to play each")
 	jobs := flags.Int("jobs", max(1, len(allowedCores())/5), "runs at once, each on its own share of the cores")
 	show := flags.Bool("print", false, "print the plans, and play nothing")
@@ -122,6 +123,11 @@ func nemesisMain(args []string) {
 	}
 	all, err := plans(*seeds, *names, *seconds)
 	must(err)
+	for _, p := range all {
+		if p.VolumeBytes == 0 && !p.Upgrade {
+			p.VolumeBytes = *volumeBytes
+		}
+	}
 	if *show {
 		for _, p := range all {
 			fmt.Printf("# %s\n%v\n", p.Name, p)

@@ -33,6 +33,7 @@ var cases = map[string]func(*Case){
 	"generations":             generations,
 	"floors":                  floors,
 	"founding":                founding,
+	"later-lives":             laterLives,
 	"long-cut":                longCut,
 	"health":                  health,
 	"greedy-token":            greedyToken,

@@ -24,6 +24,8 @@ type Setup struct {
 	Lossy                bool // such a cluster's nodes are 35 ms apart, and 1% of their packets are lost
 	RealDisks            bool // each has an ext4 of its own, which a power cut robs of what was not synced
 	Budget               int  // such a cluster's witness_budget in MiB, if not the default
+	VolumeBytes          int  // the size at which a volume ends, if not the default
+	History              int  // the records that the busiest market of later-lives has before the first fault
 	RTT, WitnessRTT      int  // dev's round trips, if not the defaults
 	TLS                  bool
 	Planted              bool   // the case spoils what it does or sees, and so must fail
@@ -63,6 +65,12 @@ func (p *Plan) String() string {
 	if p.Budget > 0 {
 		text += fmt.Sprint(" budget=", p.Budget)
 	}
+	if p.VolumeBytes > 0 {
+		text += fmt.Sprint(" volume-bytes=", p.VolumeBytes)
+	}
+	if p.History > 0 {
+		text += fmt.Sprint(" history=", p.History)
+	}
 	if p.RTT+p.WitnessRTT > 0 {
 		text += fmt.Sprint(" rtt=", p.RTT, " witness-rtt=", p.WitnessRTT)
 	}
@@ -85,7 +93,7 @@ func secs(t Tick) string { return fmt.Sprintf("%.2f", float64(t)/1e6) }
 func parsePlan(name, text string) (*Plan, error) {
 	p := &Plan{Name: name, Setup: Setup{Layout: "2+2+1", Nodes: 2, PerHome: 4, Rate: 6000, Seconds: 30}}
 	numbers := map[string]*int{"nodes": &p.Nodes, "spares": &p.Spares, "shards": &p.PerHome, "rate": &p.Rate, "seconds": &p.Seconds, "cores": &p.Cores, "seed": &p.Seed,
-		"budget": &p.Budget, "rtt": &p.RTT, "witness-rtt": &p.WitnessRTT}
+		"budget": &p.Budget, "history": &p.History, "volume-bytes": &p.VolumeBytes, "rtt": &p.RTT, "witness-rtt": &p.WitnessRTT}
 	switches := p.switches()
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
@@ -124,6 +132,14 @@ func parsePlan(name, text string) (*Plan, error) {
 }
 
 var layouts = []string{"1+1+1", "2+2+1", "2+2+3"}
+
+// volumeFlags are for dev and for init.
+func (s Setup) volumeFlags() []string {
+	if s.VolumeBytes == 0 {
+		return nil
+	}
+	return []string{"--volume-bytes", strconv.Itoa(s.VolumeBytes)}
+}
 
 func (s Setup) copies() int    { return int(s.Layout[0] - '0') }
 func (s Setup) witnesses() int { return int(s.Layout[4] - '0') }

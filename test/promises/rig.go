@@ -104,7 +104,7 @@ func startRig(program, work string, s Setup) (*Rig, error) {
 	if s.TLS {
 		args = append(args, "--tls")
 	}
-	r.dev = r.spawn("dev.log", args...)
+	r.dev = r.spawn("dev.log", append(args, s.volumeFlags()...)...)
 	for began := time.Now(); !strings.Contains(r.log("dev.log"), "Ctrl-C"); time.Sleep(50 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			r.stop()

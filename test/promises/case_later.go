@@ -1,0 +1,199 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"google.golang.org/protobuf/encoding/protojson"
+)
+
+// laterLives cancels, releases, pays out, amends and voids while nodes fail, and checks the whole record afterwards.
+func laterLives(c *Case) {
+	cluster, err := openCluster(filepath.Join(c.dir, "cluster.json"), c.nodes...)
+	must(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	l := &laterLoad{laterClient: newLaterClient(ctx, c, cluster)}
+	for _, id := range c.markets {
+		l.Created[id] = &pb.Market{Selections: 2, Status: pb.MarketStatus(open)}
+	}
+	var stops []func()
+	for slot := range l.books {
+		if l.open(slot); slot >= lastingMarkets {
+			stops = append(stops, repeatedly(1, 0, func() { l.match(slot) }))
+		}
+	}
+	follow := func(s *Sieve) {
+		l.Sieves = append(l.Sieves, s)
+		stops = append(stops, repeatedly(1, 50*time.Millisecond, func() { l.sift(s, chance(80), 200*time.Millisecond+rand.N(3*time.Second)) }))
+	}
+	for _, s := range newSieves() {
+		follow(s)
+	}
+	customers := c.Rate / 25 // Each waits for its answers, so the rate is only roughly the plan's.
+	stops = append(stops, repeatedly(customers, time.Millisecond, l.customer), repeatedly(customers/8, time.Millisecond, l.repeater),
+		repeatedly(8, 10*time.Millisecond, l.reader), repeatedly(2, 200*time.Millisecond, l.trader))
+
+	// A crowd comes first, so that a wiped node has volumes and runs of the index to copy.
+	stopCrowd := repeatedly(10*customers, 0, l.customer)
+	within(2*mendLimit, func() bool { return l.books[0].Load().length.Load() > uint64(c.History) })
+	stopCrowd()
+
+	for began := time.Now(); time.Since(began) < time.Duration(c.Seconds)*time.Second; l.pause() {
+		follow(&Sieve{ReadFeedRequest: &pb.ReadFeedRequest{FromNow: true, AllKinds: true, Prefix: fmt.Sprintf("%s.match-%d.", sites[rand.IntN(2)], rand.IntN(5))}})
+		l.episode()
+	}
+	for _, stop := range stops {
+		go stop()
+	}
+	for _, stop := range stops {
+		stop()
+	}
+	c.whole()
+	l.gather()
+	l.judge()
+}
+
+func (l *laterLoad) pause() { time.Sleep(time.Duration(50+l.dice.IntN(2000)) * time.Millisecond) }
+
+// episode draws some faults, and mends them. It leaves a bad disk only once the cluster is whole again.
+func (l *laterLoad) episode() {
+	home := l.dice.IntN(2)
+	node := fmt.Sprint(sites[home], "-", 1+l.dice.IntN(l.Setup.Nodes))
+	episodes := []string{
+		"kill HERE, start HERE",
+		"kill NODE, start NODE",
+		"pause HERE, resume HERE",
+		"power-cut, start HERE, start witness, start THERE",
+		"halt, kill NODE, start NODE, end-halt",
+		"whole, wipe NODE, start NODE, whole",
+		"whole, wipe HERE, start HERE, whole",
+		"whole, wipe NODE, start NODE, kill THERE, start THERE, whole",
+		"whole, wipe HERE, start HERE, power-cut, start HERE, start witness, start THERE, whole",
+		"whole, kill NODE, spoil-volumes, start NODE, read-all, whole",
+	}
+	if !l.Init {
+		episodes = append(episodes, "cut HERE, heal", "cut north:south, kill NODE, start NODE, heal", "whole, snapshot HERE, cut THERE, rollback HERE, heal, start HERE, whole")
+	}
+	names, halt := strings.NewReplacer("THERE", sites[1-home], "HERE", sites[home], "NODE", node), l.newID()
+	for step := range strings.SplitSeq(names.Replace(episodes[l.dice.IntN(len(episodes))]), ", ") {
+		switch step {
+		case "whole":
+			l.whole()
+			continue
+		case "halt":
+			l.do("market suspend --all --halt " + halt)
+			cancel := &pb.Record{Kind: kindCancel, Market: l.anyBook().id, Account: "ana", RequestId: l.newID(), BetRequestId: l.newID()}
+			l.timely("cancels-go-on-in-a-halt", func() (bool, string) {
+				return within(10*time.Second, func() bool { return l.attempt(cancel, place).Code == success }), "a cancel was undecided for 10 s"
+			})
+		case "end-halt":
+			l.do("market reopen --all --halt " + halt)
+		case "power-cut":
+			if l.RealDisks {
+				l.hosts.unplug(l.named("all"))
+			}
+			l.faults("kill north", "kill south", "kill witness")
+		case "spoil-volumes":
+			l.spoilVolumes(node)
+		case "read-all": // so that the damage is found before another site's disks go bad
+			l.try("backup backup-" + l.newID() + " --via " + sites[home])
+		default:
+			l.faults(step)
+		}
+		time.Sleep(time.Duration(l.dice.IntN(1+l.dice.IntN(3000))) * time.Millisecond)
+	}
+}
+
+func (l *laterLoad) volumes(node string) []string {
+	paths, _ := filepath.Glob(filepath.Join(l.home(node), "data/shard-volumes/*/*.volume"))
+	return paths
+}
+
+// spoilVolumes flips a bit in one of a stopped node's volumes, and deletes another.
+func (l *laterLoad) spoilVolumes(node string) {
+	paths := l.volumes(node)
+	if len(paths) < 2 {
+		return
+	}
+	order := l.dice.Perm(len(paths))
+	rotten, lost := paths[order[0]], paths[order[1]]
+	l.say("STEP rot %s, and delete %s", rotten, lost)
+	l.verdict.Met = append(l.verdict.Met, "spoil-volumes")
+	raw, err := os.ReadFile(rotten)
+	must(err)
+	raw[l.dice.IntN(len(raw))] ^= 1
+	must(errors.Join(os.WriteFile(rotten, raw, 0o600), os.Remove(lost)))
+}
+
+// gather reads the final ledger in every way that there is.
+func (l *laterLoad) gather() {
+	time.Sleep(3 * time.Second) // An attempt that was given up is held for up to 2.5 s.
+	if !within(mendLimit, func() bool {
+		l.Pages = nil
+		code, _ := l.feedCall(&pb.ReadFeedRequest{AllKinds: true}, mendLimit, func(page *pb.ReadFeedResponse) { l.Pages = append(l.Pages, page) })
+		return code == success
+	}) {
+		l.expect("feed-is-whole", false, "it never came to its end")
+		l.abandon(errors.New("the ledger cannot be read"))
+	}
+	for _, s := range l.Sieves {
+		l.expect("feed-is-whole", within(mendLimit, func() bool { return l.sift(s, false, mendLimit) }), "{%v} never came to its end", s.ReadFeedRequest)
+		l.tryOtherFilters(s)
+	}
+	l.readEverything()
+
+	l.do("export --out export.json")
+	export := &Sieve{ReadFeedRequest: new(pb.ReadFeedRequest)}
+	for line := range strings.Lines(l.log("export.json")) {
+		r := new(pb.Record)
+		must(protojson.Unmarshal([]byte(line), r))
+		export.Records = append(export.Records, seenOf(r))
+	}
+	l.Sieves = append(l.Sieves, export)
+
+	must(os.WriteFile(filepath.Join(l.work, "heads.txt"), []byte(l.do("heads")), 0o644))
+	l.do("backup backup")
+	out, ok := l.try("verify backup --heads heads.txt")
+	l.expect("heads-hold", ok, "%s", out)
+}
+
+func (l *laterLoad) judge() {
+	breaches, tried := checkLives(l.Lives)
+	if l.Planted && len(breaches) == 0 {
+		breaches = plantInLives(l.Lives)
+	}
+	maps.Copy(l.verdict.Breaches, breaches)
+	l.verdict.Tried = append(l.verdict.Tried, append(tried, "every-key-resolves")...)
+
+	decisions, records, volumes, rebuilds := map[string]int{}, 0, 0, 0
+	for _, page := range l.Pages {
+		for _, r := range page.Records {
+			decisions[fmt.Sprint(r.Kind, " ", r.Outcome, " ", r.Reason)]++
+			records++
+		}
+	}
+	for _, decision := range slices.Sorted(maps.Keys(decisions)) {
+		l.say("%7d %s", decisions[decision], decision)
+	}
+	for _, node := range l.nodes {
+		volumes = max(volumes, len(l.volumes(node.Name)))
+		rebuilds += strings.Count(l.log(filepath.Join("cluster/logs", node.Name+".log")), "msg=rebuilt ")
+	}
+	for what, times := range map[string]int{"volumes": volumes, "rebuild": rebuilds} {
+		if times > 0 {
+			l.verdict.Met = append(l.verdict.Met, what)
+		}
+	}
+	l.verdict.Figures += fmt.Sprintf("records=%d attempts=%d reads=%d readers=%d voids=%d volumes=%d rebuilds=%d ",
+		records, len(l.Exchanges), len(l.Readings), len(l.Sieves), len(l.Voids), volumes, rebuilds)
+}
