@@ -223,8 +223,8 @@ func TestTheGuardWritesOffOnlySoMuch(t *testing.T) {
 	runtime.GC()
 	for range 2 {
 		g.check(t.Context())
-		if allowed := g.allowance(g.look()); allowed > (1+maxWriteOffs)*margin || g.overdrawn == 0 {
-			t.Errorf("clients are allowed %d MiB, and %d more is known to be held", allowed>>20, g.overdrawn>>20)
+		if allowed := g.allowance(g.look()); allowed > (1+maxWriteOffs)*margin || g.unclaimed == 0 {
+			t.Errorf("clients are allowed %d MiB, of which %d KiB is written off", allowed>>20, g.unclaimed>>10)
 		}
 	}
 	runtime.KeepAlive(left)
