@@ -105,4 +105,7 @@ func TestAShardRestsBesideTwoWildClocks(t *testing.T) {
 			}
 		}
 	}
+	if len(s.elected) > 3 {
+		t.Errorf("the shard goes on moving: %v", s.elected)
+	}
 }
