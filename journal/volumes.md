@@ -61,6 +61,18 @@ Only what the saved state knows to be committed is packed. That state is saved o
 Repair was the hard part. It goes back to an earlier state of the log, whose segments may have been freed since, and at first that emptied the replica. Now it falls back on the volumes, cuts the replica to its committed entries if those go further,
 and steps over freed segments when the newest manifest is lost. The test for that found two more ways to lose all history: a cut-back that did not try the spare footer, and a bridged segment that condemned the older ones.
 
+## Pace
+At first each step of 256 KiB was followed by 3 ms of rest. That is a burst of about a second for each segment, and every replica fills its segments at the same time. Now the pace follows the backlog, from 6 MiB a second up.
+This is each second's p99.9, in ms, at 40,000 bets a second with volumes of 64 MiB. Each is one run, with every node and the load on three cores.
+
+| | Seconds in which some node packed: median, worst | The others |
+| --- | --- | --- |
+| Bursts, 3+3+1 nodes | 348, 4,223 | 123, 840 |
+| **Steady,** 3+3+1 nodes | 170, 1,883 | 122, 726 |
+| **Steady,** 1+1+1 nodes | 66, 198 | 65, 170 |
+
+So it still shows where the cores are short. It has not been timed on an idle machine.
+
 ## Backups
 A part is now a sequence of pieces. A file for each shard's volume would have broken `cp *.part`, and a backup that runs every minute would have made a file a minute for each shard.
 `--verify` read the whole backup again for each 67 million keys. It now sorts their hashes in a temporary file.
@@ -79,6 +91,10 @@ A part is now a sequence of pieces. A file for each shard's volume would have br
   Other tests overloaded the second run for a part of its time, which made its entries larger.
 - A crash, and a failure, at each operation on a file while a disk packs, and a crash at each while it mends (`store/volumes_test.go`).
 - The simulator's volumes are of 3 to 16 KiB. Its referee takes packed entries only from the bytes of durable files. Of 1,000 seeds, 553 made a volume, 44 killed a node as it wrote one, and 14 mended one.
+- With `--volume-bytes 65536 --scale 0.1`, the drills `region-wipe` and `cold-history` passed. `chaos` missed the limit of 10 s by 0.3 s, with the witness dead and 5 Mbit/s between the regions.
+  Those two faults, played again, gave a p99.9 of 9.9 s with 475 files, and of 9.7 s with none.
+- A cluster of `ccb1f64` with 3.6 million bets packed its disks under load, and its old history was then audited. In another run, four replicas' first volume had one SHA-256.
+- A backup of 6.2 million records took 170 MiB and 9 s. `verify --heads` took 6 s.
 - Eight planted bugs. Seeds catch six, by seed 137. A volume that does not read back needs its own test. So does a piece that is preferred to the volume which replaced it: it survived 600 seeds.
 
 ## What comes next must know

@@ -44,10 +44,9 @@ func (w *worker) plan() *task {
 // review takes from the backlogs what holds for the whole node.
 func (w *worker) review(backlogs []segment.Backlog) {
 	var stale []segment.Hole
-	var waiting int64
 	sweep := w.sweepDue.Swap(false)
 	for _, b := range backlogs {
-		if waiting += b.Bytes; sweep {
+		if sweep {
 			w.unswept[b.Shard] = true
 		}
 		if b.Old > b.Committed {
@@ -55,9 +54,6 @@ func (w *worker) review(backlogs []segment.Backlog) {
 		}
 	}
 	w.stale.Store(&stale)
-	if w.pause = stepPause; waiting > hurryBytes {
-		w.pause = hurriedPause
-	}
 }
 
 // dropEmptied removes the files of replicas whose logs have been reset.

@@ -33,6 +33,8 @@ type task struct {
 	out    *bufio.Writer
 	writer *volume.Writer
 	proof  *volume.Check
+
+	stepBytes int64 // How much the last step worked on.
 }
 
 // scout watches for a boundary while a piece is written.
@@ -71,7 +73,7 @@ func (t *task) scratch() string { return filepath.Join(t.shelf.folder(t.shard), 
 
 // step does a bounded part of the work. After an error the task must be discarded.
 func (t *task) step() (done bool, err error) {
-	switch {
+	switch t.stepBytes = 0; {
 	case t.writer == nil:
 		return false, t.begin()
 	case t.writer.End.Index < t.name.Last:
@@ -79,7 +81,7 @@ func (t *task) step() (done bool, err error) {
 	case t.proof == nil:
 		return false, t.finish()
 	}
-	if _, done = t.proof.Step(t.shelf.Tuning.StepBytes); t.proof.Err != nil {
+	if t.stepBytes, done = t.proof.Step(t.shelf.Tuning.StepBytes); t.proof.Err != nil {
 		return false, fmt.Errorf("it does not read back: %w", t.proof.Err)
 	} else if !done {
 		return false, nil
@@ -130,6 +132,7 @@ func (t *task) copy() error {
 	}
 	entries, err := s.Entries(t.shard, t.writer.End.Index+1, t.name.Last+1, s.Tuning.StepBytes)
 	for _, e := range entries {
+		t.stepBytes += int64(len(e.Data))
 		if t.scout.findsBoundaryBefore(e) {
 			return t.becomeVolume(e)
 		}
@@ -169,6 +172,7 @@ func (t *task) becomeVolume(next shard.Entry) error {
 // finish ends the file, and opens it again past the kernel's cache. Its entries are about to have no other copy here.
 func (t *task) finish() error {
 	if done, err := t.writer.Finish(); !done {
+		t.stepBytes = int64(t.shelf.Tuning.StepBytes) // Sorting its keys took about as long.
 		return err
 	}
 	err := t.out.Flush()

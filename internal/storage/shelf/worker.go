@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,10 +15,12 @@ import (
 const (
 	// lookPause lets the states of many replicas be saved for one look at what is due.
 	lookPause = 250 * time.Millisecond
-	// stepPause follows each step, which takes one or two milliseconds. So packing has at most a third of a core, and goes at
-	// about 40 MB/s, which is 400,000 bets a second. hurriedPause takes its place while more than hurryBytes wait.
-	stepPause, hurriedPause = 3 * time.Millisecond, 500 * time.Microsecond
-	hurryBytes              = 256 << 20
+	// Packing goes just fast enough to read all that is in segments within packWithin, and no slower than leastPace. So it takes
+	// a steady share of a core, a twentieth at the peak. Bursts would come on all of a shard's replicas at once, and delay its bets.
+	packWithin = 20 * time.Second
+	leastPace  = 6 << 20 // Bytes a second.
+	// leastPause lets the log's syncs by, however urgent the work is.
+	leastPause = 500 * time.Microsecond
 	// retryPause follows a round in which some file could not be written.
 	retryPause = 2 * time.Second
 	// healPause is how often the worker looks whether the copies for a damaged file have come.
@@ -33,7 +36,6 @@ type worker struct {
 	job, looking, retrying, healing, sweeping *background.Job
 
 	task    *task
-	pause   time.Duration
 	failed  map[subject]bool          // Since the last retryPause. They let the others by.
 	unswept map[topology.ShardID]bool // In this sweep.
 	warned  bool                      // Of a failure, since the last success.
@@ -112,7 +114,20 @@ func (w *worker) step() {
 		w.task, w.warned = nil, false
 		w.finish(t)
 	}
-	w.job.Schedule(w.pause)
+	w.job.Schedule(w.pauseAfter(t))
+}
+
+// pauseAfter does not hold back work that makes up for a lost copy, here or on a peer.
+func (w *worker) pauseAfter(t *task) time.Duration {
+	if t.damaged != nil || w.peerWaits() {
+		return leastPause
+	}
+	pace := max(leastPace, w.log.Bytes()/int64(packWithin/time.Second))
+	return max(leastPause, time.Duration(t.stepBytes)*time.Second/time.Duration(pace))
+}
+
+func (w *worker) peerWaits() bool {
+	return slices.ContainsFunc(w.log.Shards(), func(id topology.ShardID) bool { return w.wantedThrough(id) > w.log.Packed(id) })
 }
 
 func (w *worker) finish(t *task) {
