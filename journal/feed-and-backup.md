@@ -1,6 +1,6 @@
 # The feed, and backups made from it
 
-The feed's shape and its figures stand. What a cursor names, and what a restore writes, gave way to [cursors on the chain](cursors-on-the-chain.md).
+The feed's shape and its figures stand, but a reader that has caught up is now [pushed its records](a-pushed-feed.md). What a cursor names, and what a restore writes, gave way to [cursors on the chain](cursors-on-the-chain.md).
 
 ## The problem
 

@@ -1,6 +1,7 @@
 # Slow readers of the feed fell behind, or were reset
 
 **Mended.** A reader that took 150 ms a message fell ever further behind 20 bets a second. One that took 2 s a page got `INTERNAL` after 12 s. Neither lost a record.
+The four pages a second below are now [a default, `linger`](../a-pushed-feed.md#slow-readers).
 
 ## How it showed
 
