@@ -47,6 +47,9 @@ func readPages[M any, P page[M]](ctx context.Context, c *Client, feed Feed, kind
 		defer cancel()
 		defer context.AfterFunc(c.ctx, cancel)()
 		t := tour[M]{ctx: ctx, client: c, feed: feed, kind: kind, after: feed.After, movedAt: time.Now()}
+		if feed.FromNow && feed.After == "" {
+			t.slack = hedgeLasts // The first page waits for a word from every owner.
+		}
 		t.current = t.visit(t.nextNode())
 		for yieldedAt := (time.Time{}); ; {
 			m, err := t.next()

@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,14 +16,15 @@ import (
 
 // tickingLogs each release one record at every tick. An entry's epoch is its index.
 type tickingLogs struct {
-	began time.Time
-	batch []byte
+	began     time.Time
+	batch     []byte
+	endsAsked *atomic.Int32
 }
 
 const logTick = 40 * time.Millisecond
 
 func (f *fakeCluster) tick() tickingLogs {
-	logs := tickingLogs{time.Now(), oneRecord(f.t)}
+	logs := tickingLogs{time.Now(), oneRecord(f.t), new(atomic.Int32)}
 	f.logs.Store(new(feed.Source(logs)))
 	f.restate.Store(new(func(status *node.Status) { status.Routes[0].Owner = status.Node }))
 	return logs
@@ -37,6 +39,10 @@ func oneRecord(t *testing.T) (batch []byte) {
 }
 
 func (l tickingLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
+	if wants[0].End {
+		l.endsAsked.Add(1)
+		time.Sleep(300 * time.Millisecond) // As when several readers begin at once.
+	}
 	for _, w := range wants {
 		x := feed.Excerpt{Horizon: shard.Point{Index: uint64(time.Since(l.began) / logTick)}}
 		for next := (shard.Point{Index: w.After.Index, Epoch: w.After.Epoch}); next.Index < x.Horizon.Index; {
@@ -88,6 +94,19 @@ func TestASlowFollowerGetsAllThatWaitsAsOnePage(t *testing.T) {
 		c, logs := f.connect(options), f.tick()
 		if worst, left := logs.follow(t, c, 10*time.Second, time.Second); worst > 1200*time.Millisecond || len(left) > 0 {
 			t.Errorf("a record was %v late, and the reader left %v", worst, left)
+		}
+	})
+}
+
+func TestAFollowerFromNowAsksOneNodeForItsStart(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, options client.Options) {
+		c, logs := f.connect(options), f.tick()
+		for _, err := range c.ReadFeed(t.Context(), client.Feed{Follow: true, FromNow: true}) {
+			must(t, err)
+			break
+		}
+		if asked := logs.endsAsked.Load(); asked != 1 {
+			t.Errorf("it asked %d nodes", asked)
 		}
 	})
 }

@@ -74,6 +74,7 @@ class Tour {
     private readonly hedgeAfterMs: number,
   ) {
     this.home = plan.region ?? "north";
+    if (request.fromNow && request.after === "") this.slackMs = hedgeLastsMs; // The first page waits for a word from every owner.
     this.current = this.visit(this.nextNode());
     plan.stop.addEventListener("abort", () => this.close());
   }

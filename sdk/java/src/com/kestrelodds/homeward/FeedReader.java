@@ -60,6 +60,9 @@ public final class FeedReader implements AutoCloseable {
     this.options = options;
     this.request = request.toBuilder().setLinger(request.getLinger()); // None is then zero, and not the node's default.
     hedgeAfter = options.hedgeAfter.plus(BEAT).toNanos() + 2L * request.getLinger().getNanos();
+    if (request.getFromNow() && request.getAfter().isEmpty()) {
+      slack = HEDGE_LASTS.toNanos(); // The first page waits for a word from every owner.
+    }
   }
 
   /**
