@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,9 @@ type Feed struct {
 	// Linger, up to half a second, has the node gather records for that long. It suits a reader
 	// in no hurry, which then also takes longer to leave a dead node.
 	Linger time.Duration
+	// MaxJoined is how many records a page may hold before no more messages are joined to it. One message
+	// may have a few thousand. Default 32,768.
+	MaxJoined int
 	// Interrupted, if set, is told each time that the feed must move to another node.
 	Interrupted func(error)
 }
@@ -77,14 +81,16 @@ func feedPages(feed Feed) pageKind[FeedPage] {
 		}))
 	}}
 	if feed.Follow {
-		kind.join = joinPages
+		kind.join = func(first, next *FeedPage) bool {
+			return joinPages(first, next, cmp.Or(feed.MaxJoined, maxJoinedRecords))
+		}
 		kind.empty = func(p *FeedPage) bool { return len(p.Records)+len(p.Halts) == 0 }
 	}
 	return kind
 }
 
-func joinPages(first, next *FeedPage) (joined bool) {
-	if len(first.Records)+len(first.Halts) >= maxJoinedRecords {
+func joinPages(first, next *FeedPage, limit int) (joined bool) {
+	if len(first.Records)+len(first.Halts) >= limit {
 		return false
 	}
 	for _, h := range next.Halts {

@@ -71,7 +71,9 @@ Look at each record's kind: cancels, releases and payouts have an account too.`,
 		if err != nil {
 			return err
 		}
-		if wanted.After = sink.Cursor(); !f.toPipe() {
+		if wanted.After = sink.Cursor(); f.toPipe() {
+			wanted.MaxJoined = export.MaxWrite(sink)
+		} else {
 			wanted.Linger = syncedLinger
 		}
 		written, err := export.Run(cmd.Context(), func(ctx context.Context) iter.Seq2[*client.FeedPage, error] { return sdk.ReadFeed(ctx, wanted) }, sink)

@@ -13,12 +13,8 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 )
 
-const (
-	// maxQueuedRecords bounds what is read while the sink is busy, and so what it gets at once.
-	maxQueuedRecords = 100_000
-	// sinkTimeout ends an export whose database has gone silent.
-	sinkTimeout = time.Minute
-)
+// sinkTimeout ends an export whose database has gone silent.
+const sinkTimeout = time.Minute
 
 // Sink is where records go.
 type Sink interface {
@@ -29,6 +25,15 @@ type Sink interface {
 	Close() error
 }
 
+// MaxWrite returns the number of records at which no more pages are joined, while a sink is busy. A sync
+// pays for a large write. A pipe gains nothing by one, and a slow reader would hold its cursor back meanwhile.
+func MaxWrite(sink Sink) int {
+	if _, isPipe := sink.(*pipe); isPipe {
+		return 500
+	}
+	return 100_000
+}
+
 // Run copies pages, which must start at the sink's cursor, until they or ctx end.
 // It returns how many records it wrote.
 func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.FeedPage, error], sink Sink) (written int64, err error) {
@@ -37,7 +42,7 @@ func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.Feed
 	queue, ended := make(chan *client.FeedPage, 1), make(chan error, 1)
 	go func() {
 		defer close(queue)
-		ended <- read(reading, pages(reading), queue)
+		ended <- read(reading, pages(reading), queue, MaxWrite(sink))
 	}()
 	for page := range queue {
 		if page.Cursor == sink.Cursor() {
@@ -52,14 +57,14 @@ func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.Feed
 }
 
 // read joins the pages that wait, so that a sink which falls behind makes fewer, larger writes.
-func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue chan *client.FeedPage) error {
+func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue chan *client.FeedPage, limit int) error {
 	for page, err := range pages {
 		if err != nil {
 			return err
 		}
 		select {
 		case waiting := <-queue:
-			if len(waiting.Records) < maxQueuedRecords {
+			if len(waiting.Records) < limit {
 				page = &client.FeedPage{Records: append(waiting.Records, page.Records...), Halts: append(waiting.Halts, page.Halts...), Cursor: page.Cursor}
 			} else {
 				queue <- waiting // Nothing else sends, so there is room.

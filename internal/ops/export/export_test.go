@@ -2,8 +2,10 @@ package export
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -105,6 +107,32 @@ func TestAPipeTellsItsCursorWithinASecondThoughNothingFollows(t *testing.T) {
 		}
 		if time.Sleep(time.Minute); len(told) > 0 {
 			t.Error("it told the same cursor again")
+		}
+	})
+}
+
+// slowReader takes a thousand lines a second.
+type slowReader struct{}
+
+func (slowReader) Write(text []byte) (int, error) {
+	time.Sleep(time.Duration(strings.Count(string(text), "\n")) * time.Millisecond)
+	return len(text), nil
+}
+
+func TestAPipeTellsItsCursorEverySecondThoughItsReaderIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		toldAt, longest := time.Now(), time.Duration(0)
+		note := func(string) { toldAt, longest = time.Now(), max(longest, time.Since(toldAt)) }
+		sink := ToPipe(t.Context(), slowReader{}, CSV, "", note)
+		_, err := Run(t.Context(), func(context.Context) iter.Seq2[*client.FeedPage, error] {
+			return func(yield func(*client.FeedPage, error) bool) {
+				for i := 0; i < 50 && yield(&client.FeedPage{Records: slices.Repeat(records, 10), Cursor: strconv.Itoa(i)}, nil); i++ {
+				}
+			}
+		}, sink)
+		must(t, errors.Join(err, sink.Close()))
+		if note(""); longest > time.Second {
+			t.Errorf("it told no cursor for %v", longest)
 		}
 	})
 }
