@@ -37,6 +37,8 @@ These are the longest waits in that drill, in seconds, all on a very busy machin
 | Five | 11.3 | 7.3, 4.8, 7.0 | 1.5, 1.4 |
 
 ## Test
+[Credits](../credits.md) have since replaced the window. Its tests went with it, and their stories are played in `internal/core/credit`.
+
 `api/admission/waits_test.go` has both cases in simulated time. Without the ceiling `TestNoBetWaitsLongInAnOverloadOnAStarvedCore` sees a wait of 20 s, and with it 6.
 `01f632f` fails `TestNoKeyStaysLongInDoubtBehindASlowWitness`. `ceiling_test.go` and `TestBetsThatAreRefusedAgainAndAgainHoldNoOthersBack` have the details.
 `TestAnOverloadOnOneCoreIsRefusedInTime` runs the drill if `HOMEWARD_PEAK` is set.

@@ -19,6 +19,8 @@ So from then on they may append a quarter as many bytes as the region syncs. Its
 Resolves that alone are more than a shard can write, or than that quarter, are still refused in part, since each needs a record. [Full disks](resolve-on-full-disks.md) refuse them too, once they have spent their part of the reserve.
 
 ## Test
+[Credits](../credits.md) have since replaced the window. Its tests went with it, and their stories are played in `internal/core/credit`.
+
 `TestManyMarketsAndTokensDoNotKeepAResolveOut`, `TestWhatAnOwnerStillTakesWhileItRefusesBets`, `TestAFloodThatWaitsForTheDiskHoldsUpNoResolveOrSuspension`,
 `TestAKeyIsResolvedWhileALaggingRegionWorksOffItsBacklog`, `TestAFloodOfResolvesDoesNotKeepALaggingRegionBehind`.
 

@@ -20,6 +20,8 @@ so on a path over 260 ms the window shrank in every round trip, until only its 1
 The windows of one client or node drain at the same moments, because they often share a queue.
 
 ## Test
+[Credits](../credits.md) have since replaced the window. Its tests went with it, and their stories are played in `internal/core/credit`.
+
 `api/admission/path_test.go` has paths of up to 1.7 s, bunched answers, and queues that must not pass for paths. In the simulator,
 `TestAHeavyLoadIsTakenWithARegionDeadAndASlowWitness`. On real processes, `TestNoKeyStaysInDoubtWithARegionDeadAndASlowDiskAtTheWitness`.
 

@@ -13,6 +13,8 @@ and what was then refused kept the surge going. It is the same mistake as [slow-
 The budget is no longer cut in a surge, and it follows the path.
 
 ## Test
+[Credits](../credits.md) have since replaced the window. Its tests went with it, and their stories are played in `internal/core/credit`.
+
 `TestRefusalsEndSoonAfterAnOverloadOnAnyPath`.
 
 ## Cost

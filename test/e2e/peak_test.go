@@ -46,7 +46,7 @@ func TestARegionIsCutOffTwiceAtThePeak(t *testing.T) {
 	}
 }
 
-// Package admission has the same case in simulated time.
+// Package credit has the same case in simulated time.
 func TestAnOverloadOnOneCoreIsRefusedInTime(t *testing.T) {
 	peakRate(t)
 	args := strings.Fields("drill overload --scale 0.5 --shards 4 --cores 1 --duration 20s --port 0")

@@ -13,7 +13,7 @@ const (
 	inTime      = 400 * ms
 )
 
-// model is a node as its pool sees it: one queue, a server of some capacity, and then a path. Its senders ignore refusals.
+// model is a node as its pool sees it: one queue, a server of some capacity, and then a path.
 type model struct {
 	*Pool
 	now      time.Duration
@@ -33,12 +33,14 @@ type write struct {
 }
 
 type sender struct {
-	rate    int
-	token   uint16
-	hot     bool // All its writes are for one market.
-	resolve bool
-	stale   bool
-	cold    bool // Its writes are retries of old keys, each of which takes the disk a second.
+	rate         int
+	token        uint16
+	hot          bool // All its writes are for one market.
+	resolve      bool
+	stale        bool
+	cold         bool // Its writes are retries of old keys, each of which takes the disk a second.
+	retry        bool // Its writes are retries of recent keys, which are answered at once.
+	keepsToGrant bool // As the SDK does. What it holds back counts as refused.
 
 	offered, refused, timely int
 	longest                  time.Duration
@@ -77,11 +79,17 @@ func (m *model) offer(s *sender) {
 		flow.Market, flow.Shard = m.serial, m.serial%modelShards
 	}
 	s.offered++
+	if st := m.Statement(s.token); s.keepsToGrant && st.Held >= st.Allowance {
+		s.refused++
+		return
+	}
 	switch loan, ok := m.Lend(s.token, flow, s.stale); {
 	case !ok:
 		s.refused++
 	case m.Silent(flow):
 		m.stuck = append(m.stuck, write{loan: loan, from: s, sent: m.now})
+	case s.retry:
+		m.Repay(loan, true)
 	case s.cold:
 		m.onDisk.Push(write{loan: loan, ends: m.now + time.Second})
 	default:

@@ -13,6 +13,8 @@ const (
 	mostSpare = 8 << 10
 	// The spare credits take spareHorizons to grow by the whole supply. So a node that is near its limit tries for more a little at a time.
 	spareHorizons = 2
+	// longestHiccup outlasts a failover. If writes are late for longer, the spare credits also fade by themselves, over that time.
+	longestHiccup = time.Second
 )
 
 // supply works out how many credits a node has.
@@ -24,11 +26,12 @@ const (
 //
 // A node that has been quiet has earned nothing, so it also has spare credits for a burst. While writes wait longer
 // than the horizon, a spare credit is used only once. They come back while writes hardly wait. A stall, in which
-// nothing is answered, costs none: it may be a hiccup or a failover, which is worth waiting for.
+// nothing is answered, costs none at first: it may be a hiccup or a failover, which is worth waiting for.
 type supply struct {
 	path          time.Duration
 	earned, spare fractions
 	late          bool          // Writes wait longer than the horizon.
+	spell         time.Duration // How long that has been so, or not so.
 	rest          time.Duration // For so long yet, no spare credit comes back.
 }
 
@@ -54,11 +57,18 @@ func (s *supply) horizon() time.Duration { return s.path + s.path/2 + queueing }
 // age lets time pass, in which so many credits were held.
 func (s *supply) age(elapsed time.Duration, held int) {
 	horizon := s.horizon()
-	// By Little's law, held is to earned as the mean wait is to the horizon.
 	s.rest = max(s.rest-elapsed, 0)
-	s.late = held > leastCredits+s.earned.whole()
+	// By Little's law, held is to earned as the mean wait is to the horizon.
+	late := held > leastCredits+s.earned.whole()
 	prompt := held < leastCredits/2+s.earned.times((s.path+horizon)/2, horizon).whole()
-	if prompt {
+	s.spell += elapsed
+	if late != s.late {
+		s.late, s.spell = late, 0
+	}
+	switch {
+	case late && s.spell > max(longestHiccup, spareHorizons*horizon):
+		s.spare = s.spare.times(longestHiccup, longestHiccup+elapsed)
+	case prompt && s.spell > spareHorizons*horizon: // An overloaded node looks prompt too, just after each bunch of answers.
 		s.regrow(elapsed)
 	}
 	s.earned = s.earned.times(horizon, horizon+elapsed)
