@@ -39,6 +39,8 @@ What the witness has kept is replayed, so the time to vote follows the outage, a
 
 None lost a record or gave a wrong answer.
 
+A tester on real processes found one more stall: a region that had every volume, and lacked only the index, waited for a donor that had died. After 5 s with no donor it now replays.
+
 ## Freeing a replica that has moved
 The obvious way is to erase it. But its boot would then have forgotten its acknowledgements, and everything that makes an erased disk safe assumes a new boot.
 So it forgets as the witness does, and ends in the state of a replica that has skipped. The witness's way of asking served for both.

@@ -202,7 +202,7 @@ func (s *Survey) fallBack(ledgers nodes) (Answer, Remedy) {
 	witnesses := s.where(func(n *Node) bool { return n.Answered() && !n.isEmpty() })
 	return Answer{
 		fmt.Sprintf("Start a node in a region that has a disk of generation %s, and do not empty %v", s.Generation.ID(), ledgers),
-		fmt.Sprintf("If there is none, the only ledger left is on %v, and is of another generation. To go on from that, stop %v, move each data folder aside, start again, and look again.", ledgers, witnesses),
+		fmt.Sprintf("If there is none, the only ledger left is on %v, and is of another generation. To go on from that, stop %v, move the data folder of %[2]v aside, start again, and look again.", ledgers, witnesses),
 	}, Remedy{Empty, witnesses.names()}
 }
 

@@ -52,6 +52,9 @@ func (e *ConflictError) Error() string {
 		e.Kept, e.Other, e.Index, e.Shard)
 }
 
+// ErrNoHistory means that only witnesses and replicas that were rebuilding are left of some shard.
+var ErrNoHistory = errors.New("empty no disk, but bring back a node that has its own, or restore a backup")
+
 // NoMajorityError means that too few nodes remain to elect an owner, or to put a bet on disk in two sites.
 type NoMajorityError struct {
 	Shard   topology.ShardID

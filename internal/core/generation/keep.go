@@ -2,6 +2,7 @@ package generation
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -162,8 +163,10 @@ type claim struct {
 // judge plans one shard. rank is where placement wants it.
 func judge(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, error) {
 	v, candidates := verdict{ShardPlan: ShardPlan{Shard: id}}, suppliable(logs)
-	if len(candidates) == 0 {
+	if !slices.ContainsFunc(logs, func(h held) bool { return h.node.Site().IsRegion() }) {
 		return v, &NoMajorityError{id, slices.DeleteFunc(slices.Clone(rank), func(n topology.NodeID) bool { return !n.Site().IsRegion() })}
+	} else if len(candidates) == 0 {
+		return v, fmt.Errorf("no remaining node has the start of the log of shard %v: %w", id, ErrNoHistory)
 	}
 	v.log = chooseLog(candidates, logs)
 	v.End = v.log.end()

@@ -69,10 +69,11 @@ type rebuild struct {
 	beganAt lease.Instant
 	copied  uint64 // The last entry in the volumes so far.
 
-	donor    topology.NodeID // Zero until one is chosen.
-	failures int             // Says whose turn it is to be the donor. See failuresPerDonor.
-	busy     bool            // A job is running.
-	restsTil lease.Instant
+	donor     topology.NodeID // Zero until one is chosen.
+	failures  int             // Says whose turn it is to be the donor. See failuresPerDonor.
+	busy      bool            // A job is running.
+	restsTil  lease.Instant
+	hopefulAt lease.Instant // When it last had a donor, or a neighbour to wait for.
 
 	listing  *listing  // The question that the donor has yet to answer.
 	transfer *transfer // Of what is left of its last answer.
@@ -105,7 +106,7 @@ func (rb *rebuilder) tick() {
 		case r.rebuild != nil:
 			r.rebuild.advance()
 		case skipped && (n.roster.keeps(n.cfg.Self, slot) || !r.freed):
-			r.rebuild, r.freed = &rebuild{node: n, slot: slot, replica: r, beganAt: n.now.Mono}, false
+			r.rebuild, r.freed = &rebuild{node: n, slot: slot, replica: r, beganAt: n.now.Mono, hopefulAt: n.now.Mono}, false
 		}
 	}
 }
@@ -155,14 +156,24 @@ func (b *rebuild) run(work func(History, topology.ShardID) error, then func()) {
 }
 
 func (b *rebuild) beginListing(gap shard.Gap) {
-	if b.donor = b.chooseDonor(); b.donor == 0 {
+	var worthWaiting bool
+	if b.donor, worthWaiting = b.chooseDonor(); worthWaiting {
+		b.hopefulAt = b.node.now.Mono
+	}
+	if b.donor == 0 && b.node.now.Mono.Since(b.hopefulAt) < replayAfter {
 		return
 	}
 	l := &listing{shard: b.replica.ID(), through: gap.Through.Index}
 	b.run(func(h History, id topology.ShardID) error {
 		l.after = h.Copied(id)
 		return nil
-	}, func() { b.listing, b.copied, l.firstAskedAt = l, l.after, b.node.now.Mono })
+	}, func() {
+		if b.copied, b.hopefulAt = l.after, b.node.now.Mono; b.donor != 0 {
+			b.listing, l.firstAskedAt = l, b.node.now.Mono
+		} else { // With every volume it needs no donor. The index can be made again, however slowly.
+			b.indexed, b.indexedTo = l.after >= l.through, 0
+		}
+	})
 }
 
 func (b *rebuild) onList(from topology.NodeID, answer listing) {
@@ -235,11 +246,11 @@ func (b *rebuild) startOver() {
 const failuresPerDonor = 4
 
 // chooseDonor prefers a neighbour. If that is rebuilding too, the first of them copies across
-// the regions and the other waits for it, so that the history crosses once. Zero means to wait.
-func (b *rebuild) chooseDonor() topology.NodeID {
+// the regions and the other waits for it, so that the history crosses once. Zero means to wait. exists reports whether some peer has the history.
+func (b *rebuild) chooseDonor() (donor topology.NodeID, exists bool) {
 	n := b.node
 	var near, far []topology.NodeID
-	comesFirst := true
+	comesFirst, waits := true, false
 	for _, id := range b.replica.Members().All() {
 		h := n.neighbors.last(id)
 		if comesFirst = comesFirst && id != n.cfg.Self; id == n.cfg.Self || h == nil || !n.view.Of(id).InTouch {
@@ -254,11 +265,12 @@ func (b *rebuild) chooseDonor() topology.NodeID {
 		case role >= shard.Behind:
 			far = append(far, id)
 		case neighbour && comesFirst == (b.slot%2 == 0) && willCopy:
-			return 0
+			waits = true
 		}
 	}
-	if donors := slices.Concat(near, far); len(donors) > 0 {
-		return donors[b.failures/failuresPerDonor%len(donors)]
+	donors := slices.Concat(near, far)
+	if waits || len(donors) == 0 {
+		return 0, len(donors) > 0
 	}
-	return 0
+	return donors[b.failures/failuresPerDonor%len(donors)], true
 }

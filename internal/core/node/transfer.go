@@ -250,3 +250,8 @@ func readChunk(r *wire.Reader) chunk {
 
 // CarriesFiles reports whether the frame has a part of some file, for a rebuild.
 func (f *Frame) CarriesFiles() bool { return len(f.chunks) > 0 }
+
+// OffersRuns reports whether the frame lists an index, for a rebuild.
+func (f *Frame) OffersRuns() bool {
+	return slices.ContainsFunc(f.lists, func(l listing) bool { return l.after >= l.through })
+}

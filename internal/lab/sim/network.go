@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -20,6 +21,8 @@ type network struct {
 
 // weather is what befalls frames on every link. Each chance is one in so many.
 type weather struct {
+	noFiles bool // No rebuild gets anywhere, so faults strike replicas that have only a vote.
+
 	loss, duplication, reordering int
 	// A straggler is a copy that arrives seconds later, perhaps after both ends have restarted.
 	stragglers int
@@ -83,6 +86,9 @@ func (w *network) send(p *packet) {
 		if p = w.intercept(p); p == nil {
 			return
 		}
+	}
+	if w.noFiles && p.channel == node.Bulk && p.carriesFiles() {
+		return
 	}
 	if w.oneIn(w.stragglers) {
 		w.after(w.between(100*ms, 6*time.Second), func() {
@@ -224,4 +230,9 @@ func (w *network) mend(a, b []*machine) {
 	}
 	w.each(a, b, mend)
 	w.each(b, a, mend)
+}
+
+func (p *packet) carriesFiles() bool {
+	decoded, err := node.DecodePacket(p.sender, p.to.id, p.payload)
+	return err == nil && slices.ContainsFunc(decoded.Frames, (*node.Frame).CarriesFiles)
 }

@@ -31,7 +31,9 @@ func (o *operator) obey() {
 		o.follow(seen)
 		diagnosis := seen.Diagnose(false)
 		o.logf("homeward status says: %v %v", diagnosis.Happened, diagnosis.Do)
-		if !o.takeStep(seen, diagnosis.LastResort()) && len(seen.Waiting()) == 0 && o.reopen() {
+		// A graver trouble that passes by itself may hide this step for one look.
+		toEmpty := slices.ContainsFunc(diagnosis.Troubles, func(t survey.Trouble) bool { return t.Remedy.Action == survey.Empty })
+		if !o.takeStep(seen, diagnosis.LastResort()) && len(seen.Waiting()) == 0 && !toEmpty && o.reopen() {
 			return
 		}
 	}
@@ -113,7 +115,7 @@ func (o *operator) recoverAsAdvised(seen *survey.Survey, targets []string) {
 // requireNoLedgerInARegion is for a status that offers nothing but a backup.
 func (o *operator) requireNoLedgerInARegion() {
 	for _, n := range o.members() {
-		if n.up() && n.id.Site().IsRegion() && n.process.generation == o.plan.Name() {
+		if n.up() && n.id.Site().IsRegion() && n.process.generation == o.plan.Name() && !slices.ContainsFunc(n.replicas, (*replica).skipped) {
 			o.fail(statusCures, "it says to restore a backup, and %v has a ledger", n.id)
 		}
 	}

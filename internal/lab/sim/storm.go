@@ -86,6 +86,7 @@ func (s *storm) gather() {
 		loss: pick(s.dice, 0, 0, 100, 20), duplication: pick(s.dice, 0, 0, 50, 10),
 		reordering: pick(s.dice, 0, 0, 50, 5), stragglers: pick(s.dice, 0, 100, 10),
 	}
+	s.network.weather.noFiles = s.oneIn(3)
 	s.logf("the storm begins: %+v", s.network.weather)
 	s.onMoment = s.aim
 	s.keepStriking()

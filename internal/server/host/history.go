@@ -106,7 +106,7 @@ func (s *Storage) Graft(id topology.ShardID, gap shard.Gap) ([]shard.Point, ledg
 	if err != nil && !files.OutOfDescriptors(err) {
 		err = errors.Join(err, s.disk.Shelf().Rewind(id, sound))
 	}
-	if err != nil {
+	if err = errors.Join(err, s.indexes.Release(id)); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", node.ErrCopyAgain, err)
 	}
 	if err := s.disk.Graft(id, gap.Through.Point, epochs); err != nil {

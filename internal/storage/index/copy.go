@@ -41,7 +41,7 @@ func (s *Store) Path(id topology.ShardID, name string) (path string, ok bool) {
 
 // Select is for a shard that has no ledger. It removes the files that are not among a peer's runs, and returns the runs that are lacking.
 func (s *Store) Select(id topology.ShardID, offered []RunFile) ([]RunFile, error) {
-	if err := s.release(id); err != nil {
+	if err := s.Release(id); err != nil {
 		return nil, err
 	}
 	lacking := slices.Clone(offered)
@@ -58,8 +58,8 @@ func (s *Store) Select(id topology.ShardID, offered []RunFile) ([]RunFile, error
 	return lacking, err
 }
 
-// release closes a shard's index, so that Shard may open it again. It fails while one of its runs is being written.
-func (s *Store) release(id topology.ShardID) error {
+// Release closes a shard's index, so that Shard may open it again. It fails while one of its runs is being written.
+func (s *Store) Release(id topology.ShardID) error {
 	s.scrubMu.Lock()
 	defer s.scrubMu.Unlock()
 	shards := s.all()

@@ -56,7 +56,7 @@ func (w *worker) review(backlogs []segment.Backlog) {
 	w.stale.Store(&stale)
 }
 
-// dropEmptied removes the files of replicas whose logs have been reset.
+// dropEmptied sets aside the files beyond a log that a salvage has reset. They may be last copies.
 func (w *worker) dropEmptied() {
 	for _, id := range w.shards() {
 		c, packed := w.chain(id), w.reach(id)
@@ -64,7 +64,13 @@ func (w *worker) dropEmptied() {
 			continue
 		}
 		first := c[slices.IndexFunc(c, func(f *file) bool { return f.After >= packed })]
-		if err := w.remove(w.replace(id, volume.Range{First: first.After + 1, Last: math.MaxUint64})); err != nil {
+		var beyond []volume.Name
+		for _, f := range w.replace(id, volume.Range{First: first.After + 1, Last: math.MaxUint64}) {
+			if !f.missing {
+				beyond = append(beyond, f.Name)
+			}
+		}
+		if err := w.setAside(volume.Folder(id), beyond, w.NewAside); err != nil {
 			w.Log.Warn("cannot remove volumes that are no longer needed", "shard", id, "err", err)
 		}
 	}
