@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,8 @@ never comes back. The exit code is 0 only if the amendment was accepted.`,
 	cmd.MarkFlagsOneRequired("selections", "remove-selections", "min-stake", "max-stake", "max-liability")
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 		a.Market, a.RequestID = args[0], requestID()
-		if a.MarketVersion == 0 {
+		anyVersion := a.MarketVersion == 0
+		if anyVersion {
 			now, err := c.ReadMarket(ctx, client.Read{Market: a.Market})
 			if errors.Is(err, client.ErrNotFound) || err == nil && now.Rules == nil {
 				return noSuchMarket(a.Market)
@@ -54,11 +56,19 @@ never comes back. The exit code is 0 only if the amendment was accepted.`,
 			a.MarketVersion = now.Version
 		}
 		receipt, err := c.AmendMarket(ctx, a)
+		if errors.Is(err, client.ErrConflict) && anyVersion {
+			// The version is a term, and an earlier run has raised it. The key has a record, so the resolve aborts nothing.
+			if receipt, err = c.ResolveBet(ctx, client.Key{Market: a.Market, RequestID: a.RequestID, Kind: client.KindChange}); err != nil {
+				return fmt.Errorf("read the earlier change with the request id %s: %w", a.RequestID, err)
+			}
+			a.MarketVersion = cmp.Or(receipt.MarketVersion, a.MarketVersion)
+			receipt, err = c.AmendMarket(ctx, a)
+		}
 		if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
 			return fmt.Errorf("the amendment is in doubt, and may still take effect (%v): to learn its fate, run it again with --request-id %s --market-version %d",
 				doubt.Cause, a.RequestID, a.MarketVersion)
 		} else if errors.Is(err, client.ErrConflict) {
-			return fmt.Errorf("%w: a repeat must give the --market-version that the first attempt amended", err)
+			return fmt.Errorf("%w: repeat the first attempt exactly, or use a new --request-id", err)
 		} else if err != nil {
 			return err
 		}

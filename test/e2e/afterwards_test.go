@@ -46,7 +46,10 @@ func TestABetsLaterLifeByCommand(t *testing.T) {
 	c.shows("bet get north.cup.win ana r1 --kind release"+bettor, "release 60 of bet b:1, as cancelled")
 	c.shows("bet place north.cup.win ana b2 --stake 60"+odds, "accepted") // The release made room under the cap.
 
-	c.shows("market amend north.cup.win --remove-selections 3 --max-stake 50"+trader, "remove selection 3, largest stake 50", "asked by trading")
+	for range 2 {
+		c.shows("market amend north.cup.win --remove-selections 3 --max-stake 50 --request-id a1"+trader, "remove selection 3, largest stake 50", "asked by trading")
+	}
+	c.mustRefuse("market amend north.cup.win --max-stake 60 --request-id a1", "other terms")
 	c.mustRefuse("market amend north.cup.win --selections 4 --market-version 1", "version changed")
 	c.shows("bet place north.cup.win bo b3 --stake 5"+odds, "selection removed")
 	c.operate("market create north.cup.win north.cup.goals --selections 3 --max-liability 100") // Still safe to repeat.
