@@ -41,7 +41,7 @@ func laterLives(c *Case) {
 	}
 	customers := c.Rate / 25 // Each waits for its answers, so the rate is only roughly the plan's.
 	stops = append(stops, repeatedly(customers, time.Millisecond, l.customer), repeatedly(customers/8, time.Millisecond, l.repeater),
-		repeatedly(8, 10*time.Millisecond, l.reader), repeatedly(2, 200*time.Millisecond, l.trader))
+		repeatedly(8, 10*time.Millisecond, l.reader), repeatedly(8, 10*time.Millisecond, l.latecomer), repeatedly(2, 200*time.Millisecond, l.trader))
 
 	// A crowd comes first, so that a wiped node has volumes and runs of the index to copy.
 	stopCrowd := repeatedly(10*customers, 0, l.customer)
@@ -61,6 +61,7 @@ func laterLives(c *Case) {
 	c.whole()
 	l.gather()
 	l.judge()
+	l.voidAfterARestore(l.books[0].Load().id)
 }
 
 func (l *laterLoad) pause() { time.Sleep(time.Duration(50+l.dice.IntN(2000)) * time.Millisecond) }
@@ -79,10 +80,12 @@ func (l *laterLoad) episode() {
 		"whole, wipe HERE, start HERE, whole",
 		"whole, wipe NODE, start NODE, kill THERE, start THERE, whole",
 		"whole, wipe HERE, start HERE, power-cut, start HERE, start witness, start THERE, whole",
+		"whole, rot-index, kill NODE, start NODE, whole",
 		"whole, kill NODE, spoil-volumes, start NODE, read-all, whole",
 	}
 	if !l.Init {
-		episodes = append(episodes, "cut HERE, heal", "cut north:south, kill NODE, start NODE, heal", "whole, snapshot HERE, cut THERE, rollback HERE, heal, start HERE, whole")
+		episodes = append(episodes, "cut HERE, heal", "cut north:south, kill NODE, start NODE, heal", "whole, snapshot HERE, cut THERE, rollback HERE, heal, start HERE, whole",
+			"whole, wipe HERE, thin north:south@3, start HERE, pause witness, kill THERE, resume witness, start THERE, heal, whole")
 	}
 	names, halt := strings.NewReplacer("THERE", sites[1-home], "HERE", sites[home], "NODE", node), l.newID()
 	for step := range strings.SplitSeq(names.Replace(episodes[l.dice.IntN(len(episodes))]), ", ") {
@@ -103,6 +106,8 @@ func (l *laterLoad) episode() {
 				l.hosts.unplug(l.named("all"))
 			}
 			l.faults("kill north", "kill south", "kill witness")
+		case "rot-index":
+			l.say("STEP rot-index %s %s", node, l.rotIndex(node, 20))
 		case "spoil-volumes":
 			l.spoilVolumes(node)
 		case "read-all": // so that the damage is found before another site's disks go bad
@@ -152,13 +157,8 @@ func (l *laterLoad) gather() {
 	}
 	l.readEverything()
 
-	l.do("export --out export.json")
 	export := &Sieve{ReadFeedRequest: new(pb.ReadFeedRequest)}
-	for line := range strings.Lines(l.log("export.json")) {
-		r := new(pb.Record)
-		must(protojson.Unmarshal([]byte(line), r))
-		export.Records = append(export.Records, seenOf(r))
-	}
+	l.eachExported("", func(r *pb.Record) { export.Records = append(export.Records, seenOf(r)) })
 	l.Sieves = append(l.Sieves, export)
 
 	must(os.WriteFile(filepath.Join(l.work, "heads.txt"), []byte(l.do("heads")), 0o644))
@@ -196,4 +196,41 @@ func (l *laterLoad) judge() {
 	}
 	l.verdict.Figures += fmt.Sprintf("records=%d attempts=%d reads=%d readers=%d voids=%d volumes=%d rebuilds=%d ",
 		records, len(l.Exchanges), len(l.Readings), len(l.Sieves), len(l.Voids), volumes, rebuilds)
+}
+
+// voidAfterARestore has a new cluster give back all that is left of a market, which must bring every bet to exactly nothing.
+func (l *laterLoad) voidAfterARestore(market string) {
+	l.faults("kill north", "kill south", "kill witness")
+	rig := l.newCluster(l.newID())
+	out, err := rig.cli(mendLimit, "restore", filepath.Join(l.work, "backup"), "--config", filepath.Join(rig.dir, "homeward.toml"))
+	if !l.expect("restore-is-whole", err == nil, "%s", lastLines(out, 3)) {
+		return
+	}
+	must(rig.hosts.launch())
+	defer rig.stop()
+	l.expect("restore-is-whole", rig.owned(mendLimit), "the restored cluster does not start")
+	restored := newCase(rig, l.Setup)
+	restored.endHalts()
+	out, ok := restored.try("market void --yes " + market)
+	if !l.expect("restore-keeps-what-is-left", ok, "%s", lastLines(out, 3)) {
+		return
+	}
+	m := &replayed{held: map[string]int64{}, left: map[Key]int64{}}
+	restored.eachExported("--prefix "+market, func(r *pb.Record) {
+		if uint8(r.Outcome) == accepted {
+			m.apply(r)
+		}
+	})
+	for key, left := range m.left {
+		l.expect("restore-keeps-what-is-left", left == 0, "%v ends with %d", key, left)
+	}
+}
+
+func (c *Case) eachExported(flags string, take func(*pb.Record)) {
+	c.do("export --out export.json " + flags)
+	for line := range strings.Lines(c.log("export.json")) {
+		r := new(pb.Record)
+		must(protojson.Unmarshal([]byte(line), r))
+		take(r)
+	}
 }

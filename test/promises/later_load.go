@@ -18,6 +18,7 @@ type book struct {
 	id      string
 	version atomic.Uint64 // the last that anyone heard
 	length  atomic.Uint64 // a recent position
+	over    atomic.Bool
 
 	mu   sync.Mutex
 	bets []*pb.Record // as they were asked for
@@ -34,6 +35,7 @@ func (b *book) placed() []*pb.Record {
 type laterLoad struct {
 	*laterClient
 	books [lastingMarkets + briefMarkets]atomic.Pointer[book]
+	past  []*book // every one so far; see keep
 }
 
 const lastingMarkets, briefMarkets = 4, 6
@@ -148,6 +150,15 @@ func (l *laterLoad) repeater() {
 	}
 }
 
+// latecomer asks for more money from a market that may have been settled long ago, and have left the nodes' memory.
+func (l *laterLoad) latecomer() {
+	var b *book
+	l.keep(func() { b = anyOf(l.past[lastingMarkets:]) })
+	if bets := b.placed(); len(bets) > 0 && b.over.Load() {
+		l.atOnce(l.sequel(anyOf(bets)), &pb.Record{Kind: kindPayout, Market: b.id, Account: "late", RequestId: l.newID(), Amount: 1 + rand.Int64N(1000)})
+	}
+}
+
 // open puts a new market in a slot.
 func (l *laterLoad) open(slot int) *book {
 	b := &book{id: fmt.Sprintf("%s.match-%d.%s", sites[slot%2], slot/2, l.newID())}
@@ -158,7 +169,7 @@ func (l *laterLoad) open(slot int) *book {
 	if slot >= lastingMarkets && chance(40) {
 		m.Status = pb.MarketStatus(halted)
 	}
-	l.keep(func() { l.Created[m.Id] = m })
+	l.keep(func() { l.Created[m.Id], l.past = m, append(l.past, b) })
 	l.books[slot].Store(b) // so a few requests come before the market does
 	within(2*mendLimit, func() bool {
 		in := &pb.CreateMarketsRequest{Markets: []*pb.Market{m}}
@@ -209,6 +220,7 @@ func (l *laterLoad) match(slot int) {
 	b := l.books[slot].Load()
 	time.Sleep(time.Second + rand.N(3*time.Second))
 	var wg sync.WaitGroup
+	defer b.over.Store(true)
 	defer wg.Wait()
 	wg.Go(func() {
 		time.Sleep(200 * time.Millisecond)
