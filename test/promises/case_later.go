@@ -61,6 +61,7 @@ func laterLives(c *Case) {
 	c.whole()
 	l.gather()
 	l.judge()
+	l.expectNoExits()
 	l.voidAfterARestore(l.books[0].Load().id)
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -61,6 +62,7 @@ type laterClient struct {
 	tags        atomic.Uint64
 	waiting     sync.Map   // a channel for each tag
 	keeping     sync.Mutex // guards Lives
+	givingUp    sync.Once
 }
 
 func newLaterClient(ctx context.Context, c *Case, cluster *Cluster) *laterClient {
@@ -107,8 +109,18 @@ func (l *laterClient) settle(ask *pb.Record, how Kind) *pb.Record {
 			how = resolve
 		}
 	}
-	l.expect("every-key-resolves", false, "{%v}", ask)
+	l.givingUp.Do(func() {
+		l.expect("every-key-resolves", false, "{%v}", ask)
+		l.expectNoExits()
+		l.abandon(errors.New("a request is never answered"))
+	})
 	return nil
+}
+
+func (l *laterClient) expectNoExits() {
+	for line := range strings.Lines(l.log("dev.log")) {
+		l.expect("no-node-exits", !strings.Contains(line, " stopped by itself "), "%s", line)
+	}
 }
 
 func (l *laterClient) attempt(ask *pb.Record, how Kind) *Exchange {
