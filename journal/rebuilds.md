@@ -40,6 +40,7 @@ What the witness has kept is replayed, so the time to vote follows the outage, a
 None lost a record or gave a wrong answer.
 
 A tester on real processes found one more stall: a region that had every volume, and lacked only the index, waited for a donor that had died. After 5 s with no donor it now replays.
+Another: the only whole log in reach was on a replica that had restarted, and that nobody could vouch for. A donor is not trusted, so such a one now gives its files too.
 
 ## Freeing a replica that has moved
 The obvious way is to erase it. But its boot would then have forgotten its acknowledgements, and everything that makes an erased disk safe assumes a new boot.

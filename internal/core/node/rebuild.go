@@ -69,11 +69,13 @@ type rebuild struct {
 	beganAt lease.Instant
 	copied  uint64 // The last entry in the volumes so far.
 
-	donor     topology.NodeID // Zero until one is chosen.
-	failures  int             // Says whose turn it is to be the donor. See failuresPerDonor.
-	busy      bool            // A job is running.
-	restsTil  lease.Instant
-	hopefulAt lease.Instant // When it last had a donor, or a neighbour to wait for.
+	donor      topology.NodeID // Zero until one is chosen.
+	turn       int             // Says which of the donors that is.
+	failures   int             // Since a file was last installed.
+	busy       bool            // A job is running.
+	restsTil   lease.Instant
+	listedAt   lease.Instant // When a donor last answered with a list.
+	unanswered int           // How many have not, since then.
 
 	listing  *listing  // The question that the donor has yet to answer.
 	transfer *transfer // Of what is left of its last answer.
@@ -106,7 +108,7 @@ func (rb *rebuilder) tick() {
 		case r.rebuild != nil:
 			r.rebuild.advance()
 		case skipped && (n.roster.keeps(n.cfg.Self, slot) || !r.freed):
-			r.rebuild, r.freed = &rebuild{node: n, slot: slot, replica: r, beganAt: n.now.Mono, hopefulAt: n.now.Mono}, false
+			r.rebuild, r.freed = &rebuild{node: n, slot: slot, replica: r, beganAt: n.now.Mono, listedAt: n.now.Mono}, false
 		}
 	}
 }
@@ -129,7 +131,8 @@ func (b *rebuild) advance() {
 		b.copyFiles()
 	case now < b.restsTil:
 	case b.listing != nil && now.Since(b.listing.firstAskedAt) > donorPatience:
-		b.fail(errors.New("it has listed no files"))
+		b.unanswered++
+		b.passOver(errors.New("it has listed no files"))
 	case b.listing != nil:
 		n.out.Outbox.addListing(b.donor, itemListWanted, b.listing)
 		b.restsTil = now.Add(listEvery)
@@ -156,22 +159,20 @@ func (b *rebuild) run(work func(History, topology.ShardID) error, then func()) {
 }
 
 func (b *rebuild) beginListing(gap shard.Gap) {
-	var worthWaiting bool
-	if b.donor, worthWaiting = b.chooseDonor(); worthWaiting {
-		b.hopefulAt = b.node.now.Mono
-	}
-	if b.donor == 0 && b.node.now.Mono.Since(b.hopefulAt) < replayAfter {
-		return
-	}
 	l := &listing{shard: b.replica.ID(), through: gap.Through.Index}
 	b.run(func(h History, id topology.ShardID) error {
 		l.after = h.Copied(id)
 		return nil
 	}, func() {
-		if b.copied, b.hopefulAt = l.after, b.node.now.Mono; b.donor != 0 {
-			b.listing, l.firstAskedAt = l, b.node.now.Mono
-		} else { // With every volume it needs no donor. The index can be made again, however slowly.
-			b.indexed, b.indexedTo = l.after >= l.through, 0
+		now, hasVolumes := b.node.now.Mono, l.after >= l.through
+		donors, neighbourGoesFirst := b.donors()
+		switch b.copied = l.after; {
+		case hasVolumes && b.unanswered >= len(donors) && now.Since(b.listedAt) > replayAfter:
+			b.indexed, b.indexedTo = true, 0 // The index can be made again, however slowly.
+		case len(donors) == 0 || neighbourGoesFirst && !hasVolumes:
+			b.restsTil = now.Add(listEvery / 2)
+		default:
+			b.donor, b.listing, l.firstAskedAt = donors[b.turn%len(donors)], l, now
 		}
 	})
 }
@@ -180,7 +181,7 @@ func (b *rebuild) onList(from topology.NodeID, answer listing) {
 	if asked := b.listing; asked == nil || from != b.donor || answer.after != asked.after || answer.through != asked.through {
 		return
 	}
-	b.listing, b.restsTil = nil, 0
+	b.listing, b.restsTil, b.unanswered, b.listedAt = nil, 0, 0, b.node.now.Mono
 	var lacking []File
 	b.run(func(h History, id topology.ShardID) (err error) {
 		lacking, err = h.Select(id, answer.files)
@@ -222,11 +223,20 @@ func (b *rebuild) graft(gap shard.Gap) {
 
 // fail is common enough: a donor replaces its pieces and its newer runs all the time.
 func (b *rebuild) fail(cause error) {
-	n := b.node
-	if b.failures++; b.failures > failuresPerDonor && n.disk.warn.due(n.now.Mono, warnEvery) {
+	b.restsTil = b.node.now.Mono.Add(min(listEvery*time.Duration(b.failures), donorPatience))
+	if b.failures++; b.failures%failuresPerDonor == 0 {
+		b.passOver(cause)
+	} else {
+		b.startOver()
+	}
+}
+
+// passOver gives the next donor its turn.
+func (b *rebuild) passOver(cause error) {
+	if n := b.node; n.disk.warn.due(n.now.Mono, warnEvery) {
 		n.out.log(Warn, "cannot copy or free a shard's history, and will keep trying", "shard", b.replica.ID(), "from", b.donor, "error", cause)
 	}
-	b.restsTil = n.now.Mono.Add(min(listEvery*time.Duration(b.failures-1), donorPatience))
+	b.turn++
 	b.startOver()
 }
 
@@ -245,32 +255,29 @@ func (b *rebuild) startOver() {
 // failuresPerDonor is how often in a row a donor may fail before the next has its turn.
 const failuresPerDonor = 4
 
-// chooseDonor prefers a neighbour. If that is rebuilding too, the first of them copies across
-// the regions and the other waits for it, so that the history crosses once. Zero means to wait. exists reports whether some peer has the history.
-func (b *rebuild) chooseDonor() (donor topology.NodeID, exists bool) {
+// donors lists a neighbour first, and last those that have not been vouched for: they may have all the history that is left in reach.
+// If a neighbour is rebuilding too, one of the two copies across the regions and the other waits for it, so that the history crosses once.
+func (b *rebuild) donors() (donors []topology.NodeID, neighbourGoesFirst bool) {
 	n := b.node
-	var near, far []topology.NodeID
-	comesFirst, waits := true, false
+	var near, far, unvouched []topology.NodeID
+	comesFirst := true
 	for _, id := range b.replica.Members().All() {
 		h := n.neighbors.last(id)
-		if comesFirst = comesFirst && id != n.cfg.Self; id == n.cfg.Self || h == nil || !n.view.Of(id).InTouch {
+		if comesFirst = comesFirst && id != n.cfg.Self; id == n.cfg.Self || !id.Site().IsRegion() || h == nil || !n.view.Of(id).InTouch {
 			continue
 		}
 		role, neighbour := h.state(b.slot).role, id.Site() == n.cfg.Self.Site()
-		aboutToSkip := role == shard.Unvouched && n.now.Mono.Since(b.beganAt) < donorPatience
-		willCopy := n.roster.keeps(id, b.slot) && !n.view.Of(id).Full && (role == shard.Rebuilding || aboutToSkip)
 		switch {
 		case role >= shard.Behind && neighbour:
 			near = append(near, id)
 		case role >= shard.Behind:
 			far = append(far, id)
-		case neighbour && comesFirst == (b.slot%2 == 0) && willCopy:
-			waits = true
+		case role == shard.Unvouched:
+			unvouched = append(unvouched, id)
 		}
+		aboutToSkip := role == shard.Unvouched && n.now.Mono.Since(b.beganAt) < donorPatience
+		willCopy := n.roster.keeps(id, b.slot) && !n.view.Of(id).Full && (role == shard.Rebuilding || aboutToSkip)
+		neighbourGoesFirst = neighbourGoesFirst || neighbour && willCopy && comesFirst == (b.slot%2 == 0)
 	}
-	donors := slices.Concat(near, far)
-	if waits || len(donors) == 0 {
-		return 0, len(donors) > 0
-	}
-	return donors[b.failures/failuresPerDonor%len(donors)], true
+	return slices.Concat(near, far, unvouched), neighbourGoesFirst
 }

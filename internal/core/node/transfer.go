@@ -103,7 +103,7 @@ func (b *rebuild) copyFiles() {
 		b.run(func(History, topology.ShardID) error { return into.Install() }, b.onInstalled)
 	case len(t.asked) > 0 && now.Since(max(t.heardAt, t.asked[0].askedAt)) > donorPatience:
 		delete(b.node.rebuilder.windows, b.donor)
-		b.fail(errors.New("it has stopped answering"))
+		b.passOver(errors.New("it has stopped answering"))
 	}
 }
 
@@ -123,7 +123,7 @@ func (b *rebuild) write(chunks []chunk) {
 func (b *rebuild) onInstalled() {
 	t := b.transfer
 	b.copied = max(b.copied, t.files[0].Last)
-	b.failures -= b.failures % failuresPerDonor
+	b.failures = 0
 	if t.files, t.asking, t.written = t.files[1:], t.asking-1, 0; len(t.files) == 0 {
 		b.transfer = nil
 	}
