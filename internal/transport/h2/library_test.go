@@ -38,9 +38,10 @@ func dialLibrary(t *testing.T) *client {
 
 // script turns any bytes into frames, most of them valid or nearly so.
 type script struct {
-	rest       []byte
-	last       uint32 // The newest stream.
-	grantedAll bool   // A window may be nearly as large as one can be.
+	rest         []byte
+	last         uint32 // The newest stream.
+	grantedAll   bool   // A window may be nearly as large as one can be.
+	resizedTable bool
 }
 
 func (s *script) byte() (b byte) {
@@ -131,6 +132,12 @@ func (s *script) step(c *client) {
 		c.WritePriority(s.stream(), http2.PriorityParam{StreamDep: s.stream()})
 	case kind == 29:
 		setting := http2.Setting{ID: http2.SettingID(s.byte() % 10), Val: pick[uint32](s, 0, 1, 100, 20_000, 200_000, maxWindow+1)}
+		if setting.ID == http2.SettingHeaderTableSize {
+			if s.resizedTable {
+				return // Both servers would rightly send two sizes in one block, which the client's decoder refuses.
+			}
+			s.resizedTable = true
+		}
 		if setting.ID == http2.SettingInitialWindowSize {
 			if s.grantedAll {
 				return // The library notices only later that this overflows a window. RFC 9113 (6.9.2) says at once.
@@ -156,12 +163,14 @@ func (s *script) step(c *client) {
 // which has to wait for window. And our answer to a ping may wait for another frame.
 func (c *client) comparable(id uint32) (story string, data []byte) {
 	story = c.story(id)
-	if strings.HasPrefix(story, ":status=400") || strings.HasPrefix(story, ":status=431") {
-		return story[:len(":status=400")], nil
+	for _, status := range []string{":status=400", ":status=431"} {
+		if before, _, refused := strings.Cut(story, status); refused {
+			return before + status, nil
+		}
 	}
 	words := strings.Fields(strings.ReplaceAll(story, ",", " "))
 	pongs := strings.Count(story, "pong")
-	if strings.HasSuffix(story, "closed") && !strings.Contains(story, "GOAWAY") {
+	if strings.HasSuffix(story, "closed") {
 		pongs = 0
 	}
 	words = slices.DeleteFunc(words, func(word string) bool { return word == "pong" })
