@@ -71,8 +71,8 @@ The answer to a ping now follows the data in the next write, or leaves by itself
 - x/net's whole server stays in the tests. `FuzzAgainstTheLibrary` sends both servers the same frames, and compares what each handler saw and what each stream got.
   `FuzzDirectCalls` makes the same call through each, and compares what the node was asked and what the client was told.
 
-The first of those found three differences. We did not close a connection that sent no settings, and could answer a ping after our GOAWAY: both are mended.
-The third is among the differences that are meant, which the tests leave out:
+The first of those found four differences, the last after two million inputs. We did not close a connection that sent no settings, could answer a ping after our GOAWAY,
+and let `Host` stand for the authority of a CONNECT. Those are mended. The other is among the differences that are meant, which the tests leave out:
 
 | | The library | Ours |
 | --- | --- | --- |

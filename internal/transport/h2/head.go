@@ -68,7 +68,7 @@ func (h *Head) parse(f *http2.MetaHeadersFrame) bool {
 	case f.PseudoValue("protocol") != "", !httpguts.ValidHostHeader(h.Authority):
 		return false
 	case h.Method == http.MethodConnect:
-		return h.Path == "" && scheme == "" && h.Authority != ""
+		return h.Path == "" && scheme == "" && f.PseudoValue("authority") != ""
 	case h.Method == "", scheme != "https" && scheme != "http":
 		return false
 	}
