@@ -3,7 +3,7 @@
 2027-01-08. This stands. It replaces the rows of [capped markets](capped-markets.md).
 
 - **Decision:** what is left of a bet, and an account's total on a capped market, are one mechanism: a *tally*. Each record that changes one states its new value, and is linked in the index under the tally's tag. Totals are also kept in a flat table in memory.
-- **The number:** a capped bet cost its owner about 7 µs, and 2 more in searches. It now costs about 2, and no search.
+- **The number:** a capped bet cost its owner 7.7 µs, and 2.3 more in searches. It now costs 2.1, and no search.
 - **Price:** about 5 bytes of log for a capped bet, and up to 512 MiB of a node's memory. A total that has left memory costs a read of the log, where it cost only one of the index.
 
 ## The problem
@@ -51,6 +51,24 @@ The worst second of the homecoming then had a p99 of 176 ms. That is one run of 
 The new fields made records and requests about a third larger. In the same benchmark with no cap, that raised the garbage from 430 to 470 bytes a bet. Using a draft's chunks again took it to 385.
 An owner also encodes and hashes a key once fewer, one-byte varints have a fast path, and the index's writer sizes its buffer first. The gain in time of each was below the noise.
 A fifth of the time on many markets is cache misses that are overlapped already, and we found no way to make them fewer.
+
+## Against the release
+`7d9f8209` and `ccb1f64` in turn, three runs each, on an idle machine with 32 cores. The three kinds of experiment ran side by side, on cores of their own.
+The later commit has other changes too, such as [credits](credits.md), so only the benchmark's rows are mostly the ledger's.
+
+| | `ccb1f64` | `7d9f8209` |
+| --- | --- | --- |
+| 170,000 bets a second on one capped market for 25 s: decided within 30 s, of 4.25 million | 2.2, 2.5 and 2.5 million | All |
+| Their p99.9 | Over 26 s in the last second | 152, 139 and 175 ms |
+| [An owner that is stopped](bugs/capped-market-on-a-starved-owner.md) for 20 ms of every 24: p99 | 1.3, 1.5 and 1.6 s | 121, 146 and 122 ms |
+| The owner's loop, one capped market, µs a bet | 8.1, 7.6 and 7.7 | 2.0, 2.1 and 2.1 |
+| One market with no cap | 1.34, 1.23 and 1.28 | 1.09, 1.26 and 1.18 |
+| Many markets with no cap | 1.43, 1.59 and 1.32 | **1.75, 1.62 and 1.75** |
+
+So a plain bet on many markets became dearer. A market's book had grown by a cache line, and past the size at which Go gives it a header. It was then packed into its old number of lines.
+On a busy machine, the medians of five alternated runs were 1.52 µs for `ccb1f64`, 1.74 before the packing and 1.66 after it. We put the rest down to larger requests and records, and did not prove that.
+
+A million payouts from a market that had had a million bets, and had closed 10 s before, took 8.2 s beside 60,000 bets a second. That is one run through the SDK, on 16 busy cores.
 
 ## Checks
 The ledger's model, the index's three replicas and the simulator's ordinary seeds all draw the new requests. Of ten bugs planted for them, seeds catch nine, the slowest at seed 109.

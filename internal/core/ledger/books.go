@@ -8,6 +8,9 @@ import (
 
 // book is all that is kept in memory of one market. What every record needs comes
 // first, so that a replica which does not decide need not prefetch the rest.
+//
+// That part is exactly five cache lines, and an owner's seven. Beyond 512 bytes in all,
+// Go would put a header before it, and each part would straddle one more.
 type book struct {
 	name   marketName
 	length uint8 // Of the id.

@@ -92,7 +92,9 @@ func (r *Recount) read(entry uint64) error {
 func (l *Ledger) ConcludeRecount(r *Recount) {
 	for group := range slices.Chunk(r.totals, GroupSize) {
 		for _, t := range group {
-			t.book.totals.byAccount.PrefetchCell(&l.group.prefetcher, t.hash)
+			if table := t.book.totals.byAccount; table != nil {
+				table.PrefetchCell(&l.group.prefetcher, t.hash)
+			}
 		}
 		l.group.prefetcher.Load()
 		for _, t := range group {

@@ -8,17 +8,6 @@ import "math"
 // states what it leaves there, and a replica applies it without reading the market back. They are never
 // decided during a halt: after a salvage, the history that was lost may have paid the same money already.
 
-// outflow is what a market remembers of the money that has left it.
-type outflow struct {
-	paidOut int64 // See View.
-	voided  bool
-	drawn   bool // Some release or payout was accepted. Even a partial market then knows its escrow.
-}
-
-func (o outflow) merge(other outflow) outflow {
-	return outflow{max(o.paidOut, other.paidOut), o.voided || other.voided, o.drawn || other.drawn}
-}
-
 // draws reports whether the record takes money from the escrow.
 func (r *Record) draws() bool {
 	return (r.Tagged == KindRelease || r.Tagged == KindPayout) && r.Outcome == Accepted
@@ -77,8 +66,8 @@ func (m *market) decidePayout(req *Request, rec *stored) {
 
 // draw takes in an accepted release or payout.
 func (m *market) draw(rec *stored) {
-	m.escrow = rec.escrow
-	m.outflow = m.merge(outflow{paidOut: rec.paidOut, voided: rec.WholeMarket, drawn: true})
+	m.escrow, m.drawn = rec.escrow, true
+	m.paidOut, m.voided = max(m.paidOut, rec.paidOut), m.voided || rec.WholeMarket
 }
 
 // MayDraw reports whether money may leave the shard's markets. An owner decides no release or payout otherwise.

@@ -8,7 +8,7 @@ import "github.com/kestrel-odds/homeward/internal/core/keyed"
 // It is only a cache of those tallies. It starts again when it has outgrown its room, and
 // an account that has bet before then costs one search. After a restart, a Recount fills it.
 type totals struct {
-	byAccount keyed.Amounts
+	byAccount *keyed.Amounts // Nil while it has none.
 	// whole is set while it has every account that the market has had, so that any other has nothing.
 	whole bool
 	// recounting is set while it has every account that has changed since where the Recount has got to.
@@ -16,13 +16,18 @@ type totals struct {
 }
 
 func (ts *totals) find(hash uint64, account string) (total int64, known bool) {
-	total, known = ts.byAccount.Get(hash, account)
+	if ts.byAccount != nil {
+		total, known = ts.byAccount.Get(hash, account)
+	}
 	return total, known || ts.whole
 }
 
 // set keeps a total if it can. A table may be as large as the room that it leaves, so
 // a market that is flooded with new accounts takes half at most.
 func (ts *totals) set(hash uint64, account string, total int64, room Room) {
+	if ts.byAccount == nil {
+		ts.byAccount = new(keyed.Amounts)
+	}
 	before := ts.byAccount.Bytes()
 	ts.byAccount.Set(hash, account, total)
 	if size := ts.byAccount.Bytes(); size != before {
@@ -33,6 +38,8 @@ func (ts *totals) set(hash uint64, account string, total int64, room Room) {
 }
 
 func (ts *totals) drop(room Room) {
-	room.Add(int64(ts.byAccount.Bytes()))
+	if ts.byAccount != nil {
+		room.Add(int64(ts.byAccount.Bytes()))
+	}
 	*ts = totals{}
 }
