@@ -41,7 +41,7 @@ func (s *Store) Path(id topology.ShardID, name string) (path string, ok bool) {
 
 // Select is for a shard that has no ledger. It removes the files that are not among a peer's runs, and returns the runs that are lacking.
 func (s *Store) Select(id topology.ShardID, offered []RunFile) ([]RunFile, error) {
-	if err := s.Release(id); err != nil {
+	if err := errors.Join(s.Release(id), s.FS.MkdirAll(s.folder(id))); err != nil {
 		return nil, err
 	}
 	lacking := slices.Clone(offered)
