@@ -6,11 +6,12 @@ import (
 
 // An fsync that extends a file must also write its metadata, and takes twice as long as
 // one that does not. So the tail preallocates, by writing zeros ahead of small frames.
-// Every byte is then written twice. That is cheap for small frames, which rewrite whole
-// blocks anyway, but would halve the throughput of large ones.
+// Every byte is then written twice. That is cheap while frames are small, and the disk has
+// bandwidth to spare, but would halve the throughput of large ones.
 const (
 	blockBytes          = 4 << 10
 	maxPreallocateBytes = 128 << 10
+	smallFrameBytes     = maxPreallocateBytes / 4 // At the peak, a beat's frame is about 12 KB.
 	// sizeMemory is roughly how many frames the typical size is averaged over.
 	sizeMemory = 64
 )
@@ -44,7 +45,7 @@ func (t *tail) append(frame []byte, preallocate int64) (end int64, err error) {
 	end = t.end + int64(len(frame))
 	t.frames++
 	t.typical += (int64(len(frame)) - t.typical) / sizeMemory
-	if end > t.length && t.typical < blockBytes {
+	if end > t.length && t.typical < smallFrameBytes {
 		block := min(blockBytes, preallocate)
 		t.length = (end + preallocate) / block * block
 		if _, err := t.file.WriteAt(zeros[:t.length-end], end); err != nil {
