@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-const beatsPerSecond = int(time.Second / busyPeriod)
+const beatsPerSecond = int(time.Second / shortBeat)
 
 // pacing is a node that has something to seal in every turn.
 type pacing struct {
@@ -22,7 +22,7 @@ type pacing struct {
 
 // play returns the count of turns in the second second, and how far into a beat each of its seals was.
 func (s pacing) play() (turns int, seals []time.Duration) {
-	p := pacer{busyRate: busyRate}
+	p := pacer{beat: shortBeat, busyRate: busyRate}
 	promptAt := lease.Instant(s.promptAt)
 	for now := lease.Instant(0); now < lease.Instant(2*time.Second); {
 		wall := time.Duration(now) + s.offset
@@ -34,7 +34,7 @@ func (s pacing) play() (turns int, seals []time.Duration) {
 		if now >= lease.Instant(time.Second) {
 			turns++
 			if sealed {
-				seals = append(seals, wall%busyPeriod)
+				seals = append(seals, wall%shortBeat)
 			}
 		}
 		at := shard.Time{Mono: now, Wall: ledger.Micros(wall.Microseconds())}
@@ -61,8 +61,8 @@ func TestABusyNodeSealsOnceInABeat(t *testing.T) {
 	}{
 		"on the beat":                             {pacing{rate: rate}, 0, 1},
 		"by the wall clock, which others share":   {pacing{rate: rate, offset: time.Hour + 1234*time.Microsecond}, 0, 1},
-		"as forwarded bets arrive":                {pacing{rate: rate, promptAt: time.Millisecond, promptEvery: busyPeriod}, time.Millisecond, 2},
-		"on the beat, if they arrive just before": {pacing{rate: rate, promptAt: busyPeriod - gatherFor/2, promptEvery: busyPeriod}, 0, 2},
+		"as forwarded bets arrive":                {pacing{rate: rate, promptAt: time.Millisecond, promptEvery: shortBeat}, time.Millisecond, 2},
+		"on the beat, if they arrive just before": {pacing{rate: rate, promptAt: shortBeat - gatherFor/2, promptEvery: shortBeat}, 0, 2},
 	} {
 		turns, seals := c.play()
 		if len(seals) < beatsPerSecond || len(seals) > beatsPerSecond+1 || turns > (beatsPerSecond+1)*c.turnsPerBeat {
@@ -73,6 +73,13 @@ func TestABusyNodeSealsOnceInABeat(t *testing.T) {
 				t.Fatalf("%s: it sealed %v into a beat", name, at)
 			}
 		}
+	}
+}
+
+func TestOnlyAClusterWithManyShardsHasTheLongBeat(t *testing.T) {
+	for shards, want := range map[int]time.Duration{6: shortBeat, 24: longBeat} {
+		r := bootNodeRig(t, n1, shards)
+		r.want("the beat", r.pacer.beat, want)
 	}
 }
 
@@ -93,7 +100,7 @@ func TestACalmNodeGathersNothingAndSealsALoneBetAtOnce(t *testing.T) {
 	if _, seals := (pacing{rate: busyRate / 2}).play(); len(seals) != int(time.Second/calmPeriod) {
 		t.Errorf("%d seals in a second", len(seals))
 	}
-	p := pacer{busyRate: busyRate}
+	p := pacer{beat: shortBeat, busyRate: busyRate}
 	if next := p.plan(shard.Time{}, served{}, 9); next != (NextTurn{Due: 9}) || !p.maySeal(0) || !p.onBeat(0) {
 		t.Errorf("after a turn that sealed nothing: %+v", next)
 	}

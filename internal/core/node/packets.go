@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
@@ -158,6 +159,7 @@ type Outbox struct {
 	view            *peers.View
 	generation      topology.Generation
 	now             lease.Instant
+	beat            time.Duration
 	frames, packets payloads
 }
 

@@ -49,7 +49,7 @@ func (s spares) writeBy(r *replica, now lease.Instant) lease.Instant {
 	case !r.Pacing().Steady():
 		return now
 	case s.exist() && r.Pacing().Follows().Site() == s.cfg.Self.Site():
-		return now.Add(busyPeriod + promptSlack)
+		return now.Add(s.pacer.beat + promptSlack)
 	}
 	return s.pacer.soon(now)
 }

@@ -31,15 +31,15 @@ func TestASpareMessageLeavesWithTheNextOrAfterABeatAndInOrder(t *testing.T) {
 		return sent
 	}
 	add(1, true)
-	r.want("by itself", leave(busyPeriod/2), "[]")
+	r.want("by itself", leave(shortBeat/2), "[]")
 	add(1, false)
 	add(1, true)
 	r.want("with one that is needed", leave(0), "[1 2 3]")
 
 	add(1, true)
-	leave(busyPeriod / 2)
+	leave(shortBeat / 2)
 	add(1, true)
-	r.want("a beat after the first", leave(busyPeriod/2), "[4 5]")
+	r.want("a beat after the first", leave(shortBeat/2), "[4 5]")
 
 	add(fullPayload, true)
 	add(1, true)
