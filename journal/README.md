@@ -81,6 +81,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Catching up at the peak](catching-up.md): a refused append passed for a queue, and a throttled one held a single read.
 - [When a cut heals](when-a-cut-heals.md): stale bets arrive all at once, and each costs a read of the log.
 - [Batching](batching.md): the cost is in events, not in bets. [Fewer wake-ups](wake-ups.md) replaced its pace.
+- [The beat](the-beat.md): a bet waits only where it enters, and the loop reads its own sockets. [How many shards](how-many-shards.md): two for each node.
 - [More than one core](more-than-one-core.md): a heavy turn's replicas are served side by side.
 - [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md), whose rule [credits](credits.md) replaced.
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under

@@ -1,6 +1,6 @@
 # Fewer wake-ups
 
-2027-01-05. This stands. It replaces the pacing of [Batching](batching.md).
+2027-01-05. [The beat](the-beat.md) has replaced its fixed turns. The slack on timers stands. It replaced the pacing of [Batching](batching.md).
 
 - **Decision:** a busy node takes its turns at fixed times, and seals once in 8 ms, on a beat that all nodes share. The kernel may fire its timers 1 ms late.
 - **The number:** the peak costs 57 to 69 CPU seconds for a million bets, where `26e6541` cost 142 to 150.
