@@ -37,7 +37,6 @@ type sender struct {
 	token        uint16
 	hot          bool // All its writes are for one market.
 	resolve      bool
-	stale        bool
 	cold         bool // Its writes are retries of old keys, each of which takes the disk a second.
 	retry        bool // Its writes are retries of recent keys, which are answered at once.
 	keepsToGrant bool // As the SDK does. What it holds back counts as refused.
@@ -83,7 +82,7 @@ func (m *model) offer(s *sender) {
 		s.refused++
 		return
 	}
-	switch loan, ok := m.Lend(s.token, flow, s.stale); {
+	switch loan, ok := m.Lend(s.token, flow); {
 	case !ok:
 		s.refused++
 	case m.Silent(flow):

@@ -54,13 +54,7 @@ func NewPool(shards int) *Pool {
 //
 // It allows a token half as much again as the token's streams are told. Their grants are always a
 // little out of date, and a client that keeps to its grant should not be refused.
-//
-// A stale write has waited in a socket. The node can catch up with its reading only by deciding less, so such a
-// write gets only a spare credit, which carries one burst. A resolve is exempt, since a key in doubt must get its turn.
-func (p *Pool) Lend(token uint16, f admission.Flow, stale bool) (Loan, bool) {
-	if stale && !f.Resolve && !p.supply.spendOnStale() {
-		return Loan{}, false
-	}
+func (p *Pool) Lend(token uint16, f admission.Flow) (Loan, bool) {
 	a := p.accounts[token]
 	if a == nil {
 		a = admission.NewAccount(len(p.silent))

@@ -121,18 +121,6 @@ func TestRetriesThatWaitForAColdDiskKeepOutNoNewBet(t *testing.T) {
 	}
 }
 
-func TestStaleWritesGetInOnlyAsOneBurst(t *testing.T) {
-	m := newModel(100_000, 45*ms)
-	stale, fresh, resolves := &sender{rate: 20_000, stale: true}, &sender{rate: 5000}, &sender{rate: 100, stale: true, resolve: true}
-	m.run(3*time.Second, stale, fresh, resolves)
-	if got := stale.offered - stale.refused; got > mostSpare+1 || got < mostSpare/2 || fresh.refused+resolves.refused > 0 {
-		t.Errorf("%d stale writes got in, and %d others were refused", got, fresh.refused+resolves.refused)
-	}
-	if m.run(2*time.Second, fresh); m.Usage().SparePercent < 100 {
-		t.Errorf("the pool is left at %+v", m.Usage())
-	}
-}
-
 func TestAFailoverOfHalfTheShardsRefusesNothing(t *testing.T) {
 	m := newModel(200_000, 45*ms)
 	s := m.run(time.Second, &sender{rate: 60_000})

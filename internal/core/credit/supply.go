@@ -32,7 +32,6 @@ type supply struct {
 	earned, spare fractions
 	late          bool          // Writes wait longer than the horizon.
 	spell         time.Duration // How long that has been so, or not so.
-	rest          time.Duration // For so long yet, no spare credit comes back.
 }
 
 // fractions count credits in whole numbers, because floating point may round differently between machines.
@@ -57,7 +56,6 @@ func (s *supply) horizon() time.Duration { return s.path + s.path/2 + queueing }
 // age lets time pass, in which so many credits were held.
 func (s *supply) age(elapsed time.Duration, held int) {
 	horizon := s.horizon()
-	s.rest = max(s.rest-elapsed, 0)
 	// By Little's law, held is to earned as the mean wait is to the horizon.
 	late := held > leastCredits+s.earned.whole()
 	prompt := held < leastCredits/2+s.earned.times((s.path+horizon)/2, horizon).whole()
@@ -76,21 +74,9 @@ func (s *supply) age(elapsed time.Duration, held int) {
 
 // regrow brings spare credits back, for a time in which writes hardly waited.
 func (s *supply) regrow(elapsed time.Duration) {
-	if s.rest > 0 {
-		return
-	}
 	horizon := s.horizon()
 	more := (fractions(s.credits()) * one).times(min(elapsed, horizon), spareHorizons*horizon)
 	s.spare = min(s.spare+more, mostSpare*one)
-}
-
-// spendOnStale uses up a spare credit, if there is one. Writes that get in may well be quick
-// meanwhile, but that shows no capacity to spare: their queue is in the sockets.
-func (s *supply) spendOnStale() bool {
-	s.rest = spareHorizons * s.horizon()
-	had := s.spare > 0
-	s.spare = max(s.spare-one, 0)
-	return had
 }
 
 // earn notes an answer.

@@ -74,9 +74,6 @@ func (d *directCall) Start(body []byte) bool {
 	if refusal == wrongToken {
 		return false
 	}
-	for i := range calls {
-		calls[i].Stale = d.exchange.conn.backlog.standing
-	}
 	d.submitted = time.Now()
 	d.uncounted.Store(true)
 	if d.plain.timeout > 0 {

@@ -43,7 +43,7 @@ func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []ref
 		call, ok := &calls[i], true
 		flow, needed := c.config.FlowOf(&call.Request)
 		if needed {
-			call.Loan, ok = c.pool.Lend(call.Token, flow, call.Stale)
+			call.Loan, ok = c.pool.Lend(call.Token, flow)
 		}
 		if !ok {
 			why = c.whyNot(flow, why)
