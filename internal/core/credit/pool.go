@@ -170,7 +170,7 @@ type Usage struct {
 
 // Usage returns how the pool stands.
 func (p *Pool) Usage() Usage {
-	u := Usage{Credits: p.supply.credits(), Held: p.held, Path: p.supply.path, SparePercent: 100 * p.supply.spare.whole() / mostSpare}
+	u := Usage{Credits: p.supply.credits(), Held: p.held, Path: p.supply.path, SparePercent: min(100*p.supply.spare.whole()/mostSpare, 100)}
 	for _, a := range p.accounts {
 		u.Parked += a.Parked()
 	}

@@ -18,13 +18,15 @@ func TestABurstThatTheNodeCanCarryIsNotRefused(t *testing.T) {
 }
 
 func TestAHiccupRefusesNothing(t *testing.T) {
-	m, s := newModel(200_000, 45*ms), &sender{rate: 40_000}
-	for _, capacity := range []int{200_000, 200_000, 0, 200_000, 200_000} {
-		m.capacity = capacity
-		m.run(250*ms, s)
-	}
-	if s.refused > 0 {
-		t.Errorf("%d were refused", s.refused)
+	for rate, stall := range map[int]time.Duration{40_000: 250 * ms, 150_000: 200 * ms} {
+		m := newModel(400_000, 45*ms)
+		s := m.run(time.Second, &sender{rate: rate})
+		m.capacity = 0
+		m.run(stall, s)
+		m.capacity = 400_000
+		if m.run(500*ms, s); s.refused > 0 {
+			t.Errorf("at %d a second, %d were refused", rate, s.refused)
+		}
 	}
 }
 

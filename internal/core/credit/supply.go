@@ -11,6 +11,8 @@ const (
 	// mostSpare is the most that a node lends without proof. It takes the largest message whole, and a
 	// rise of 200,000 writes a second. In a surge it is what gets in before the node knows.
 	mostSpare = 8 << 10
+	// A busy node may have sparePerEarned times what it has earned instead. It then rides out a stall of 200 ms at any rate.
+	sparePerEarned = 2
 	// The spare credits take spareHorizons to grow by the whole supply. So a node that is near its limit tries for more a little at a time.
 	spareHorizons = 2
 	// longestHiccup outlasts a failover. If writes are late for longer, the spare credits also fade by themselves, over that time.
@@ -76,7 +78,7 @@ func (s *supply) age(elapsed time.Duration, held int) {
 func (s *supply) regrow(elapsed time.Duration) {
 	horizon := s.horizon()
 	more := (fractions(s.credits()) * one).times(min(elapsed, horizon), spareHorizons*horizon)
-	s.spare = min(s.spare+more, mostSpare*one)
+	s.spare = min(s.spare+more, max(mostSpare*one, sparePerEarned*s.earned))
 }
 
 // earn notes an answer.
