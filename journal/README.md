@@ -105,7 +105,7 @@ The bugs that are open are the README's [known issues](../README.md#known-issues
 3. **Slow things are borne, but that is new,** and several known issues are about them. On starved cores, [one check](third-check.md) waited 16 s, which was never reproduced. A disk that is slow only in bursts has its shards moved back and forth.
 4. **Overload is borne, with a long tail.** In [a surge](overload.md#measured) p99.9 was 600 to 2,200 ms, and in one run of three owners changed. The rule for load has [been mended since](bugs/surge-never-ends.md), and only a small surge has been timed again. [On starved cores](bugs/overload-on-starved-cores.md) bets can still wait for some seconds.
 5. **Markets that stay have passed 250 ms for a second** on separate machines: [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), and on busy machines whose clients do not route
-   (293). One JSON call for each bet needs far more cores than a stream, and without them takes [seconds](stock-clients.md).
+   (293). One call for each bet needs [two to seven times the CPU](cost-of-a-call.md) of a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
 7. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of full replicas that have
    left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
