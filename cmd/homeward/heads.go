@@ -38,13 +38,15 @@ homeward verify --heads can then prove that a later backup has the same records.
 
 func newVerify() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "verify FOLDER",
-		Short: "Check a backup, and prove that no record has changed since some heads",
-		Long: `Read a whole backup, and check its checksums, its hash chains and its ledger. That
-needs no cluster. With --heads, each chain must also pass through the entry and hash
-that homeward heads once printed. It exits 1, and names the place, if anything differs.`,
+		Use:   "verify FOLDER_OR_URL",
+		Short: "Check a backup or a store, and prove that no record has changed since some heads",
+		Long: `Read a whole backup, or a region's store, and check its checksums, its hash chains and
+its ledger. That needs no cluster. With --heads, each chain must also pass through the
+entry and hash that homeward heads once printed. It exits 1, and names the place, if
+anything differs.`,
 		Example: `  homeward verify /mnt/backups/homeward
-  homeward verify /mnt/backups/homeward --heads heads-2027-01-08.txt`,
+  homeward verify /mnt/backups/homeward --heads heads-2027-01-08.txt
+  homeward verify 's3://ledger-north?endpoint=https://s3.north.example'`,
 		Args: wantArgs(1, 1),
 	}
 	path := cmd.Flags().String("heads", "", "a `file` of what homeward heads printed")
@@ -59,24 +61,24 @@ that homeward heads once printed. It exits 1, and names the place, if anything d
 				return fmt.Errorf("%s: %w", *path, err)
 			}
 		}
-		return verifyBackup(cmd, backup.In(args[0]), heads)
+		source, err := backup.At(args[0])
+		if err != nil {
+			return err
+		}
+		return verifyBackup(cmd, source, heads)
 	}
 	return cmd
 }
 
-func verifyBackup(cmd *cobra.Command, folder backup.Folder, heads backup.Heads) error {
-	proof, err := folder.Prove(cmd.Context(), heads)
-	if err != nil {
-		return err
-	}
-	lineage, err := folder.Lineage()
+func verifyBackup(cmd *cobra.Command, source backup.Source, heads backup.Heads) error {
+	proof, err := backup.Prove(cmd.Context(), source, heads)
 	if err != nil {
 		return err
 	}
 	w := cmd.OutOrStdout()
 	printRestoredShards(w, proof.Origin)
-	fmt.Fprintf(w, "The backup is good. It holds %s.\n", describeOrigin(proof.Origin))
-	printGaps(w, lineage)
+	fmt.Fprintf(w, "The %s is good. It holds %s.\n", source.Noun(), describeOrigin(proof.Origin))
+	printGaps(w, proof.Lineage)
 	if heads == nil {
 		return nil
 	}

@@ -63,7 +63,7 @@ so that one more failure, restart or slow disk holds up the bets.`,
 	flags.IntVar(&plan.Seats, "seats", 0, "voters of a shard at the witness: 1 or 3 (default 3, given three hosts and two copies)")
 	flags.DurationVar(&plan.Lease, "lease", config.DefaultLease, "how long a silent owner keeps its shards")
 	flags.StringVar(&plan.StandInAfter, "stand-in-after", config.FormatStandIn(config.DefaultStandInAfter), `lag at which the witness stands in for a region, or "never"`)
-	addVolumeBytesFlag(flags, &plan.VolumeBytes)
+	addHistoryFlags(flags, &plan.VolumeBytes, &plan.Archive)
 	return cmd
 }
 
@@ -109,6 +109,7 @@ To bear a region and one more node, use three witness nodes and two copies.
 	}
 }
 
-func addVolumeBytesFlag(flags *pflag.FlagSet, size *string) {
+func addHistoryFlags(flags *pflag.FlagSet, size, stores *string) {
+	flags.StringVar(stores, "archive", "", "each region's store, as `north=URL,south=URL`, with file:///FOLDER or s3://BUCKET/FOLDER")
 	flags.StringVar(size, "volume-bytes", "", fmt.Sprintf("the `size` of a shard's entries at which a volume ends (default %dMiB)", volume.DefaultBytes>>20))
 }

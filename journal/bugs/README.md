@@ -14,7 +14,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
-- [A restore that is killed as it puts the disks in place cannot be run again](a-killed-restore-cannot-go-on.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -320,6 +319,7 @@ These, and all below, are mended.
 - [A node whose index folder was lost exited, and did not rebuild it](a-lost-index-folder-stops-the-node.md)
 - [A removal waited for a move in another site](a-removal-waits-for-another-site.md)
 - [A hung disk kept the removal of a node in another site from ending](a-hung-disk-holds-up-a-removal.md)
+- [A restore that is killed as it puts the disks in place cannot be run again](a-killed-restore-cannot-go-on.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -1,6 +1,6 @@
 # A restore that is killed as it puts the disks in place cannot be run again
 
-**Open.** The second run refuses, since one folder "has been used". Delete the new cluster's folder, and begin again with `init`.
+**Mended.** The second run used to refuse, since one folder "has been used". It now finishes the first.
 
 ## How it showed
 
@@ -13,11 +13,12 @@ The disks are renamed into place one by one, and the token is moved last. A run 
 
 ## Fix
 
-None yet. A run could finish the plan whose token waits beside `cluster.json`, as `salvage` does.
+The token is saved only once every disk is built. So if a token waits beside `cluster.json`, and each node has that plan in its folder or beside it, a run puts the rest in place.
+It first checks that its own source ends where that plan does.
 
 ## Test
 
-`TestAKilledRestoreCanBeRunAgain`, which is expected to fail.
+`TestAKilledRestoreCanBeRunAgain`, before each disk and before the token.
 
 ## Cost
 

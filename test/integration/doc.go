@@ -7,6 +7,7 @@
 //
 //	apt-get install postgresql chromium prometheus nodejs npm systemd haproxy nginx python3-grpcio python3-pyflakes \
 //		git checkstyle $(cat sdk/java/debian-packages)
+//	micromamba create -p /opt/minio -c conda-forge minio-server
 //
 // What the folders share is in test/harness.
 package integration

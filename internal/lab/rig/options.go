@@ -29,6 +29,7 @@ type Options struct {
 	Lease                            time.Duration
 	StandInAfter                     string // A duration, or "never".
 	VolumeBytes                      string // A size.
+	Archive                          string // As in north=URL,south=URL. A folder that is missing is made.
 
 	// Port is the first client port. Zero means the ports of the cluster in
 	// Dir, or else free ones.
@@ -99,6 +100,7 @@ func (o Options) devArgs() []string {
 	args = appendFlag(args, "--shards", o.Shards)
 	args = appendFlag(args, "--lease", o.Lease)
 	args = appendFlag(args, "--volume-bytes", o.VolumeBytes)
+	args = appendFlag(args, "--archive", o.Archive)
 	return appendFlag(args, "--stand-in-after", o.StandInAfter)
 }
 

@@ -41,7 +41,7 @@ func (s *supervisor) create() (*config.Config, error) {
 	}
 	c, err := plan.Config()
 	if err == nil {
-		err = addSpares(c, plan, o.Spares)
+		err = cmp.Or(addSpares(c, plan, o.Spares), o.addArchive(c))
 	}
 	if err != nil {
 		return nil, err
@@ -58,6 +58,24 @@ func (s *supervisor) create() (*config.Config, error) {
 		return nil, err
 	}
 	return c, bootstrap.Create(o.Dir, c, devdir.StoredFile)
+}
+
+func (o Options) addArchive(c *config.Config) (err error) {
+	if o.Archive == "" {
+		return nil
+	}
+	if c.Archive, err = config.ParseArchive(o.Archive); err != nil {
+		return err
+	}
+	if len(c.Archive) == 2 && c.Archive[topology.North] == c.Archive[topology.South] {
+		return errors.New("--archive gives both regions one folder of this machine: give each its own")
+	}
+	for _, store := range c.Archive {
+		if folder, ok := store.Folder(); ok {
+			err = errors.Join(err, os.MkdirAll(folder, 0o700))
+		}
+	}
+	return err
 }
 
 func addSpares(c *config.Config, plan bootstrap.Plan, count int) error {
@@ -88,6 +106,9 @@ func (s *supervisor) reuse() (*config.Config, error) {
 		if c.VolumeBytes, err = config.ParseVolumeBytes(o.VolumeBytes); err != nil {
 			return nil, err
 		}
+	}
+	if err := o.addArchive(c); err != nil {
+		return nil, err
 	}
 	if o.StandInAfter != "" {
 		if c.StandInAfter, err = config.ParseStandIn(o.StandInAfter); err != nil {

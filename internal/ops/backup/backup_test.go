@@ -320,7 +320,9 @@ func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
 
 	f := on(newDisk())
 	take(t, f, chain(draft.Seal(nil)))
-	_, tally, err := f.verify(t.Context(), nil, nil)
+	c, err := f.open(t.Context())
+	must(t, err)
+	tally, err := c.verify(t.Context(), nil, nil)
 	must(t, err)
 	if got := tally.openMarkets(); got != 2 {
 		t.Errorf("it counts %d open markets, and not 2", got)

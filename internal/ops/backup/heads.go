@@ -100,7 +100,7 @@ func parseHead(fields []string) (head Head, ok bool) {
 }
 
 // ErrNotAsHeads is wrapped by the error for a backup that is sound in itself, and does not lead to the heads.
-var ErrNotAsHeads = errors.New("the backup does not match the heads")
+var ErrNotAsHeads = errors.New("the copy does not match the heads")
 
 // check takes each entry of a chain that is known to be unbroken so far.
 func (hs Heads) check(slot int, e shard.Entry) error {
@@ -116,6 +116,6 @@ func (hs Heads) checkReached(slot int, s *shardTally) error {
 	if hs == nil || s.end.Index >= hs[slot].Index {
 		return nil
 	}
-	return fmt.Errorf("%w: shard %v ends at entry %d, before its head at entry %d; entries were removed, or the backup is older than the heads and must be run again",
+	return fmt.Errorf("%w: shard %v ends at entry %d, before its head at entry %d; entries were removed, or the copy is older than the heads: run the backup again, or let the store catch up",
 		ErrNotAsHeads, s.id, s.end.Index, hs[slot].Index)
 }

@@ -17,7 +17,7 @@ func TestHeadsShowALedgerThatWasWrittenAgain(t *testing.T) {
 	prove := func(log oneShard) (*Proof, error) {
 		f := on(newDisk())
 		take(t, f, log)
-		return f.Prove(t.Context(), heads)
+		return Prove(t.Context(), f, heads)
 	}
 	proof, err := prove(log)
 	if must(t, err); proof.Covered != 2 || proof.Unchained != 6 {

@@ -59,7 +59,7 @@ func (f Folder) finishPart(p *partWriter) (Part, error) {
 }
 
 // visitor takes an entry of the shard that has a slot in topology.Shards. It must keep none of its memory.
-type visitor func(slot int, e shard.Entry) error
+type visitor = func(slot int, e shard.Entry) error
 
 // eachEntry visits every entry of a backup, each shard's in order. A part's checksum is known only
 // at its end, so nothing that visit did may be relied on until eachEntry has returned nil.

@@ -131,14 +131,14 @@ func (s *keySorter) readPart(run *bufio.Reader, part, parts uint64) error {
 
 // checkKeys fails if some key has two records, which means that a bet may have been charged twice.
 // Only if two hashes are the same does it read the backup again, to compare the keys themselves.
-func (f Folder) checkKeys(ctx context.Context, m *Manifest, keys *keySorter) error {
+func (c *ledgerCopy) checkKeys(ctx context.Context, keys *keySorter) error {
 	suspects, err := keys.repeated(ctx)
 	if err != nil || len(suspects) == 0 {
 		return err
 	}
 	firstAt := map[string]uint64{}
 	var repeats []string
-	err = f.eachEntry(ctx, m, func(_ int, e shard.Entry) error {
+	err = c.eachEntry(ctx, func(_ int, e shard.Entry) error {
 		return scan(e, func(r *ledger.Record) {
 			if hash, ok := keys.hash(r); !ok || !suspects[hash] {
 				return

@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -115,8 +114,20 @@ func copyOf(t *testing.T, dir string) string {
 }
 
 func restore(t *testing.T, f Folder, c *config.Config) (*pb.Origin, error) {
-	_, origin, err := f.Restore(t.Context(), c, generation.Occasion{Seed: 1}, func(*generation.Plan) error { return nil })
+	_, origin, err := Restore(t.Context(), f, c, generation.Occasion{Seed: 1}, &keyring{})
 	return origin, err
+}
+
+type keyring struct {
+	held    topology.Generation
+	failure error
+}
+
+func (k *keyring) Holds(g topology.Generation) bool { return k.held == g }
+
+func (k *keyring) Hold(g topology.Generation) error {
+	k.held = g
+	return k.failure
 }
 
 // restoredLog restores a backup, and returns north/0 as a node then has it, whose plan must begin just after that.
@@ -148,7 +159,7 @@ func TestARestoreKeepsEveryEntryAtItsIndex(t *testing.T) {
 func TestARestoreWhoseTokenCannotBeSavedLeavesNoDisk(t *testing.T) {
 	f, c, full := on(newDisk()), blankCluster(t), errors.New("no room for the token")
 	take(t, f, withRecords(t, restoredRecords))
-	if _, _, err := f.Restore(t.Context(), c, generation.Occasion{}, func(*generation.Plan) error { return full }); !errors.Is(err, full) {
+	if _, _, err := Restore(t.Context(), f, c, generation.Occasion{}, &keyring{failure: full}); !errors.Is(err, full) {
 		t.Errorf("got %v", err)
 	}
 	_, err := restore(t, f, c)
@@ -165,18 +176,28 @@ func planOn(t *testing.T, disk *store.Disk) *generation.Plan {
 	return saved.Current
 }
 
-// The disks are put in place one by one. This one was killed after the first.
+// The disks are put in place one by one, and then the token. It is killed before each of those steps.
 func TestAKilledRestoreCanBeRunAgain(t *testing.T) {
-	if knownissue.StillFails(t, "a-killed-restore-cannot-go-on", "has been used") {
-		return
-	}
-	f, c := on(newDisk()), blankCluster(t)
+	f, other := on(newDisk()), on(newDisk())
 	take(t, f, withRecords(t, restoredRecords))
-	_, err := restore(t, f, c)
-	must(t, err)
-	for _, n := range c.Nodes[1:] {
-		must(t, os.Rename(n.DataDir, n.DataDir+stagedSuffix))
+	take(t, other, withRecords(t, restoredRecords+1))
+	for inPlace := range 4 {
+		c, keys := blankCluster(t), &keyring{}
+		first, _, err := Restore(t.Context(), f, c, generation.Occasion{Seed: 1}, keys)
+		must(t, err)
+		for _, n := range c.Nodes[inPlace:] {
+			must(t, os.Rename(n.DataDir, n.DataDir+stagedSuffix))
+			must(t, os.MkdirAll(n.DataDir+retiredSuffix+"/half-deleted", 0o700))
+		}
+		if _, _, err := Restore(t.Context(), other, c, generation.Occasion{Seed: 2}, keys); !strings.Contains(fmt.Sprint(err), "other entries") {
+			t.Errorf("with another backup, it got %v", err)
+		}
+		second, _, err := Restore(t.Context(), f, c, generation.Occasion{Seed: 3}, keys)
+		must(t, err)
+		for _, n := range c.Nodes {
+			if got := planIn(c, n.ID, n.DataDir).Name(); got != first.Generation || got != second.Generation || got != keys.held {
+				t.Errorf("after %d disks, %v has generation %v, and the token is of %v", inPlace, n.ID, got, keys.held)
+			}
+		}
 	}
-	_, err = restore(t, f, c)
-	must(t, err)
 }

@@ -28,6 +28,7 @@ type Plan struct {
 	Lease                 time.Duration
 	StandInAfter          string // A duration, or "never".
 	VolumeBytes           string // A size.
+	Archive               string // As in north=URL,south=URL.
 }
 
 // The ports of a host's first node.
@@ -52,6 +53,9 @@ func (p Plan) Config() (*config.Config, error) {
 	}
 	c.Seats = cmp.Or(p.Seats, config.DefaultSeats(c.Copies, len(p.Witness)))
 	if c.VolumeBytes, err = config.ParseVolumeBytes(p.VolumeBytes); err != nil {
+		return nil, err
+	}
+	if c.Archive, err = config.ParseArchive(p.Archive); err != nil {
 		return nil, err
 	}
 

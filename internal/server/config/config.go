@@ -44,6 +44,9 @@ type Config struct {
 	StandInAfter  time.Duration // Zero means never.
 	WitnessBudget int64         // Bytes of log that a witness node may keep.
 	VolumeBytes   int64         // The size of the entries at which a volume ends. Zero means volume.DefaultBytes.
+	// Archive gains a copy of the ledger that outlives the nodes, and is seconds behind them. It is off unless a store is named,
+	// since only an operator can provide one. Turn it on in any cluster that holds real bets (journal/stores.md).
+	Archive Archive
 
 	TokenHashes []string // SHA-256, in hex, of the admin tokens that are not in the registry.
 	// Nodes says where the nodes are. Which of them are members is up to the registry.

@@ -52,6 +52,13 @@ witness_budget = {{value (size .WitnessBudget)}}
 # The size of a shard's entries at which a volume ends, unless the day ends first.
 volume_bytes = {{value (size .VolumeBytes)}}
 {{- end}}
+{{- if .Archive}}
+
+# The store to which each region's nodes copy the ledger.
+{{- range $region, $store := .Archive}}
+archive.{{$region}} = {{value $store.String}}
+{{- end}}
+{{- end}}
 
 # The SHA-256 of the first admin token. Make others with "homeward token create",
 # and add one here only if every admin token is lost:

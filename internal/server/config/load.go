@@ -31,6 +31,7 @@ type file struct {
 	StandInAfter  string            `toml:"stand_in_after"`
 	WitnessBudget string            `toml:"witness_budget"`
 	VolumeBytes   string            `toml:"volume_bytes"`
+	Archive       map[string]string `toml:"archive"`
 	TokenHashes   []string          `toml:"token_hashes"`
 	Nodes         []fileNode        `toml:"node"`
 }
@@ -111,6 +112,9 @@ func (f *file) config(dir string) (c *Config, err error) {
 		return nil, fmt.Errorf("witness_budget: %w", err)
 	}
 	if c.VolumeBytes, err = ParseVolumeBytes(f.VolumeBytes); err != nil {
+		return nil, err
+	}
+	if c.Archive, err = parseStores(f.Archive); err != nil {
 		return nil, err
 	}
 	for _, entry := range f.Nodes {

@@ -1,0 +1,110 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
+	"github.com/kestrel-odds/homeward/internal/storage/archive"
+)
+
+// Source is a copy of a ledger that can be checked and restored: a Folder or a Store.
+type Source interface {
+	// Noun is what to call it in a sentence.
+	Noun() string
+	open(context.Context) (*ledgerCopy, error)
+}
+
+// At returns the store at a URL, or else the backup in a folder.
+func At(place string) (Source, error) {
+	if !strings.Contains(place, "://") {
+		return In(place), nil
+	}
+	address, err := archive.ParseAddress(place)
+	if err != nil {
+		return nil, err
+	}
+	store, err := address.Open("")
+	return Store{store}, err
+}
+
+// ledgerCopy is what a source says that it holds, and how to read that.
+type ledgerCopy struct {
+	cluster       string
+	shardsPerHome int
+	lineage       []generation.Summary
+	through       time.Time    // It has every record that was acknowledged before this.
+	ends          []feed.Place // Where the chains must end. Nil if eachEntry sees to that.
+	keysInMemory  int
+
+	eachEntry func(context.Context, visitor) error
+	// checkRest looks at what a restore could do without, and a copy that is to be kept could not.
+	checkRest func(context.Context) error
+}
+
+// Noun implements Source.
+func (Folder) Noun() string { return "backup" }
+
+func (f Folder) open(context.Context) (*ledgerCopy, error) {
+	m, err := f.readManifest()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%s has no %s: name the folder that homeward backup wrote to, or a store by its URL, as in file:///mnt/archive", f.path, manifestName)
+	case err != nil:
+		return nil, err
+	case m.CompleteBefore.IsZero():
+		return nil, fmt.Errorf("the first backup into %s never finished: run it again, and it will carry on", f.path)
+	}
+	ends, err := m.ends()
+	if err != nil {
+		return nil, err
+	}
+	c := &ledgerCopy{cluster: m.Cluster, shardsPerHome: ends.ShardsPerHome(), lineage: m.lineage(), through: m.CompleteBefore, keysInMemory: f.keysInMemory}
+	if m.Format >= chainedFormat {
+		c.ends = ends.Places
+	}
+	c.eachEntry = func(ctx context.Context, visit visitor) error { return f.eachEntry(ctx, m, visit) }
+	c.checkRest = func(context.Context) error {
+		if err := f.syncCopy(m); err != nil {
+			return fmt.Errorf("the backup reads well, but may not survive a loss of power: %w; check its disk", err)
+		}
+		return nil
+	}
+	return c, nil
+}
+
+// Store is one region's archive.
+type Store struct{ archive.Store }
+
+// Noun implements Source.
+func (Store) Noun() string { return "store" }
+
+func (s Store) open(ctx context.Context) (*ledgerCopy, error) {
+	found, err := archive.Inspect(ctx, s.Store)
+	if err != nil {
+		return nil, adviseOnStore(err)
+	}
+	first := found.Receipts[0]
+	c := &ledgerCopy{cluster: first.Cluster, shardsPerHome: first.Shards, lineage: first.Lineage, through: found.Through(), keysInMemory: defaultKeysInMemory}
+	c.eachEntry = func(ctx context.Context, visit visitor) error { return adviseOnStore(found.EachEntry(ctx, visit)) }
+	c.checkRest = func(ctx context.Context) error {
+		flaws, err := found.Flaws(ctx)
+		if len(flaws) > 0 {
+			return fmt.Errorf("%w\nThe ledger is whole all the same, and can be restored. Remove any such file that the nodes do not repair", errors.Join(flaws[:min(len(flaws), maxNamed)]...))
+		}
+		return err
+	}
+	return c, nil
+}
+
+func adviseOnStore(err error) error {
+	if errors.Is(err, archive.ErrDamaged) {
+		return fmt.Errorf("%w; running nodes repair that, within an hour once the file is gone; otherwise use the other region's store", err)
+	}
+	return err
+}

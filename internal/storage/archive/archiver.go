@@ -1,0 +1,222 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
+)
+
+// Interval is the rest between two rounds, and so about how far a healthy store is behind.
+const Interval = 15 * time.Second
+
+// Options is everything that an Archiver takes from the outside world. All are required.
+type Options struct {
+	Cluster string
+	Shards  int // For each home.
+	Self    topology.NodeID
+
+	Store Store
+	Node  Node
+	Disk  Disk
+
+	Now   func() time.Time
+	Sleep func(context.Context, time.Duration) error
+	Rand  *rand.Rand
+	Log   *slog.Logger
+}
+
+// Node is what an Archiver asks of the protocol.
+type Node interface {
+	// Replicas lists the node's replicas that have their logs from the start, and gives the lineage of their generation.
+	Replicas() ([]Replica, []generation.Summary)
+	// Confirm asks the shards' owners. For each that answers, it returns an entry after which no record had been acknowledged when the call began.
+	Confirm(context.Context, []topology.ShardID) map[topology.ShardID]uint64
+}
+
+// Replica is one shard's copy on a node.
+type Replica struct {
+	Shard   topology.ShardID
+	Horizon uint64 // The last entry that may be shown.
+	// First is true of one replica in each region. The others upload only what it has left undone.
+	First bool
+}
+
+// Disk is a node's logs.
+type Disk interface {
+	// Volumes lists a shard's volumes from the start of its log. It fails if any is missing.
+	Volumes(topology.ShardID) ([]volume.Name, error)
+	OpenVolume(topology.ShardID, volume.Name) (files.File, *volume.Reader, error)
+	Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error)
+}
+
+// Archiver keeps a region's store supplied from one node, for one boot. Status may be called from any goroutine.
+type Archiver struct {
+	Options
+	storeID  string
+	shards   map[topology.ShardID]*holding
+	scrubber scrubber
+	counts   Counts
+	trouble  string
+	status   atomic.Pointer[Status]
+}
+
+// Status is what a node knows of its region's store.
+type Status struct {
+	Shards  []ShardStatus
+	Trouble string // Why the last round failed, if it did.
+	Counts
+}
+
+// ShardStatus is how much of one shard a store holds.
+type ShardStatus struct {
+	Shard   topology.ShardID
+	Entries uint64    // It has the log from its start to this entry.
+	Through time.Time // See Receipt. It is zero until that is known in this boot, and while the store lacks what it once had.
+	// Bytes is the size of the files that hold those entries, and LackingBytes that of the node's volumes which the store lacks.
+	Bytes, LackingBytes int64
+}
+
+// Counts are since the node started.
+type Counts struct {
+	UploadedBytes, ScrubbedBytes int64
+	DamagedFiles                 int64 // Found changed or lost.
+}
+
+// New returns an Archiver that knows nothing of its store.
+func New(o Options) *Archiver {
+	a := &Archiver{Options: o, shards: map[topology.ShardID]*holding{}}
+	a.publish()
+	return a
+}
+
+// Status waits for nothing.
+func (a *Archiver) Status() *Status { return a.status.Load() }
+
+func (a *Archiver) publish() {
+	st := &Status{Trouble: a.trouble, Counts: a.counts}
+	for _, id := range slices.Sorted(maps.Keys(a.shards)) {
+		h := a.shards[id]
+		st.Shards = append(st.Shards, ShardStatus{id, h.reach.Index, h.receipt.Through, h.bytes, h.lackingBytes})
+	}
+	a.status.Store(st)
+}
+
+// Run does rounds until ctx ends. The first few come sooner, since a node that has just started may have no replica ready.
+func (a *Archiver) Run(ctx context.Context) {
+	for rest := time.Second; a.Sleep(ctx, rest) == nil; rest = min(2*rest, Interval) {
+		for a.Round(ctx) {
+		}
+	}
+}
+
+// Round uploads some of what the store lacks, and checks some of what it has. It reports whether there is more to do at once.
+func (a *Archiver) Round(ctx context.Context) (more bool) {
+	more, err := a.round(ctx)
+	if ctx.Err() != nil {
+		return false
+	}
+	was := a.trouble
+	if a.trouble = ""; err != nil {
+		a.trouble = err.Error()
+	}
+	if err != nil && a.trouble != was {
+		a.Log.Warn("cannot archive, and will try again", "err", err)
+	} else if a.trouble != was {
+		a.Log.Info("archiving again")
+	}
+	a.publish()
+	return more && err == nil
+}
+
+func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
+	if err := a.identify(ctx); err != nil {
+		return false, err
+	}
+	replicas, _ := a.Node.Replicas()
+	var ids []topology.ShardID
+	for _, r := range replicas {
+		ids = append(ids, r.Shard)
+	}
+	maps.DeleteFunc(a.shards, func(id topology.ShardID, _ *holding) bool { return !slices.Contains(ids, id) })
+	failure = a.scrub(ctx) // It goes first, so that what it finds is repaired in this round.
+
+	asked := a.Now()
+	confirmed := a.Node.Confirm(ctx, ids)
+	// A follower hears of an entry's release a little after its owner has spoken of it.
+	if err := a.Sleep(ctx, 250*time.Millisecond); err != nil {
+		return false, err
+	}
+	replicas, lineage := a.Node.Replicas()
+	for _, r := range replicas {
+		h := a.shards[r.Shard]
+		if h == nil {
+			h = newHolding(a, r.Shard)
+			a.shards[r.Shard] = h
+		}
+		if index, ok := confirmed[r.Shard]; ok {
+			h.aimAt(goal{index, asked})
+		}
+		unfinished, err := h.supply(ctx, r)
+		if err == nil {
+			err = h.acknowledge(ctx, lineage)
+		}
+		if more = more || unfinished; err != nil {
+			failure = cmp.Or(failure, fmt.Errorf("shard %v: %w", r.Shard, err))
+		}
+		if a.publish(); errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			break // Each of the others would wait as long.
+		}
+	}
+	return more, failure
+}
+
+// identify claims a store that is nobody's, and refuses the other region's. If both counted one store as their own, its
+// loss would take two copies. If they claim it at once the later write wins, and the loser finds out in its next round.
+func (a *Archiver) identify(ctx context.Context) error {
+	ours := identity{Format: formatVersion, Cluster: a.Cluster, Shards: a.Shards, Region: a.Self.Site().String()}
+	found, err := readIdentity(ctx, a.Store, a.Cluster)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		a.meet("")
+		ours.ID = fmt.Sprintf("%016x", a.Rand.Uint64())
+		if err = writeNote(ctx, a.Store, path.Join(a.Cluster, identityName), ours); err == nil {
+			found, err = readIdentity(ctx, a.Store, a.Cluster)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if ours.ID = found.ID; found != ours {
+		a.meet("")
+		return fmt.Errorf("%s's store is already that of %s in cluster %s: give each region a store of its own", ours.Region, found.Region, found.Cluster)
+	}
+	a.meet(found.ID)
+	return nil
+}
+
+// meet forgets whatever was known of another store than this one.
+func (a *Archiver) meet(id string) {
+	if id != a.storeID {
+		clear(a.shards)
+		a.storeID, a.scrubber = id, scrubber{}
+	}
+}
+
+// pace spreads work out, so that it takes little of the node's cores and disk at any moment.
+func (a *Archiver) pace(ctx context.Context, bytes, perSecond int) error {
+	return a.Sleep(ctx, time.Duration(bytes)*time.Second/time.Duration(perSecond))
+}

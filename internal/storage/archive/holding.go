@@ -1,0 +1,272 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
+)
+
+const (
+	// patience is how long a replica that is not the first lets the store stand still before it uploads.
+	patience = 3 * Interval
+	// A folder of more than onePage of files is listed whole only every relistAfter. In between, only its end is.
+	onePage, relistAfter = 1000, time.Hour
+	// turnBytes is how much of one shard's volumes is uploaded before the next shard has its turn.
+	turnBytes = 256 << 20
+	maxGoals  = 8
+)
+
+// holding is what a store has of one shard, set against the node's own replica.
+type holding struct {
+	*Archiver
+	id topology.ShardID
+
+	own             map[volume.Name]ownVolume // Each footer is read once.
+	volumes, pieces listing
+	spoiled         map[string]bool // The paths of listed files that do not read back.
+
+	// What the last survey found.
+	lacking             []ownVolume
+	boundary            uint64      // The store has every volume up to this entry,
+	reach               shard.Place // and every entry up to here.
+	bytes, lackingBytes int64
+
+	helpedAt time.Time // When the store last lacked nothing, or had grown by another replica's work.
+	goals    []goal    // Those that the store has yet to reach, oldest first.
+	receipt  Receipt   // The last that was written, while it is still true.
+}
+
+type ownVolume struct {
+	name volume.Name
+	span
+	last shard.Place
+	size int64
+}
+
+// goal says that a store which has the log up to an entry is whole through a time.
+type goal struct {
+	index uint64
+	at    time.Time
+}
+
+// listing is the files of one folder, in the order in which they begin.
+type listing struct {
+	folder  string
+	files   []file
+	wholeAt time.Time
+}
+
+func newHolding(a *Archiver, id topology.ShardID) *holding {
+	return &holding{
+		Archiver: a, id: id, own: map[volume.Name]ownVolume{}, spoiled: map[string]bool{},
+		volumes: listing{folder: volumesFolder(a.Cluster, id)}, reach: shard.Root, helpedAt: a.Now(),
+	}
+}
+
+// aimAt keeps the oldest goals, so that a store which is always somewhat behind still reaches some.
+func (h *holding) aimAt(g goal) { h.goals = append(h.goals[:min(len(h.goals), maxGoals-1)], g) }
+
+// supply uploads the oldest of what the store lacks, if that is this replica's job.
+func (h *holding) supply(ctx context.Context, r Replica) (more bool, err error) {
+	before := h.extent()
+	if err := h.survey(ctx, r.Horizon); err != nil {
+		return false, err
+	}
+	if h.has(r.Horizon) || h.extent().beyond(before) {
+		h.helpedAt = h.Now()
+	}
+	// The first replica may not learn of a spoiled file for weeks, so the one that has found it goes ahead.
+	foundDamage := before.beyond(h.extent()) && len(h.spoiled) > 0
+	if itsJob := r.First || foundDamage || h.Now().Sub(h.helpedAt) >= patience; !itsJob || h.has(r.Horizon) {
+		return false, nil
+	}
+	before = h.extent()
+	if err = h.uploadSome(ctx, r.Horizon); err == nil && !h.extent().beyond(before) {
+		err = damaged("it does not list what it was just given")
+	}
+	return !h.has(r.Horizon), err
+}
+
+func (h *holding) has(horizon uint64) bool { return len(h.lacking) == 0 && h.reach.Index >= horizon }
+
+// extent is how far a store's volumes go, and then its pieces. A new volume is progress, although the pieces begin again after it.
+type extent struct{ boundary, reach uint64 }
+
+func (h *holding) extent() extent { return extent{h.boundary, h.reach.Index} }
+
+func (e extent) beyond(other extent) bool {
+	return cmp.Or(cmp.Compare(e.boundary, other.boundary), cmp.Compare(e.reach, other.reach)) > 0
+}
+
+// uploadSome sends volumes, and once none is lacking, a piece.
+func (h *holding) uploadSome(ctx context.Context, horizon uint64) error {
+	if len(h.lacking) > 0 {
+		for i, sent := 0, int64(0); i < len(h.lacking) && sent < turnBytes; i++ {
+			if err := h.uploadVolume(ctx, h.lacking[i]); err != nil {
+				return err
+			}
+			sent += max(h.lacking[i].size, leastBytes)
+		}
+		if err := h.survey(ctx, horizon); err != nil || len(h.lacking) > 0 || h.has(horizon) {
+			return err
+		}
+	}
+	if err := h.uploadPiece(ctx, horizon); err != nil {
+		return err
+	}
+	return h.survey(ctx, horizon)
+}
+
+// survey lists the store, and finds how far it has this replica's log. A file counts only by its hashes,
+// so one of a history that a salvage gave up is passed over.
+func (h *holding) survey(ctx context.Context, horizon uint64) error {
+	own, err := h.ownVolumes(horizon)
+	if err == nil {
+		err = h.refresh(ctx, &h.volumes, h.boundary)
+	}
+	if err != nil {
+		return err
+	}
+	sizes := map[span]int64{}
+	for _, f := range h.sound(h.volumes) {
+		sizes[f.span] = f.size
+	}
+	reach, bytes := shard.Root, int64(0)
+	h.lacking, h.lackingBytes = nil, 0
+	for _, v := range own {
+		if size, held := sizes[v.span]; !held {
+			h.lacking, h.lackingBytes = append(h.lacking, v), h.lackingBytes+v.size
+		} else if len(h.lacking) == 0 {
+			reach, bytes = v.last, bytes+size
+		}
+	}
+	boundary, inPieces := reach.Index, int64(0)
+	if reach, inPieces, err = h.followPieces(ctx, reach, horizon); err != nil {
+		return err
+	}
+	h.boundary, h.reach, h.bytes = boundary, reach, bytes+inPieces
+	if promised := (extent{h.receipt.Boundary, h.receipt.End.Index}); promised.beyond(h.extent()) {
+		h.receipt = Receipt{}
+	}
+	return nil
+}
+
+// followPieces returns the furthest place of this replica's log to which pieces lead from a boundary, and their size.
+func (h *holding) followPieces(ctx context.Context, boundary shard.Place, horizon uint64) (shard.Place, int64, error) {
+	if folder := piecesFolder(h.Cluster, h.id, boundary.Index); folder != h.pieces.folder {
+		h.pieces = listing{folder: folder}
+	}
+	if err := h.refresh(ctx, &h.pieces, h.reach.Index); err != nil {
+		return boundary, 0, err
+	}
+	bytesTo := map[head]int64{headOf(boundary): 0}
+	var ends []head
+	for _, f := range h.sound(h.pieces) {
+		if bytes, reached := bytesTo[f.prev]; reached && f.end.index <= horizon {
+			bytesTo[f.end], ends = bytes+f.size, append(ends, f.end)
+		}
+	}
+	slices.SortStableFunc(ends, func(a, b head) int { return cmp.Compare(b.index, a.index) })
+	for _, end := range ends {
+		entries, err := h.Disk.Entries(h.id, end.index, end.index+1, 0)
+		if err != nil {
+			return boundary, 0, err
+		} else if place := entries[0].Place(); headOf(place) == end {
+			return place, bytesTo[end], nil
+		}
+	}
+	return boundary, 0, nil
+}
+
+func (h *holding) sound(l listing) []file {
+	if len(h.spoiled) == 0 {
+		return l.files
+	}
+	return slices.DeleteFunc(slices.Clone(l.files), func(f file) bool { return h.spoiled[f.path()] })
+}
+
+// refresh lists a folder again, at least from an entry on.
+func (h *holding) refresh(ctx context.Context, l *listing, from uint64) error {
+	now := h.Now()
+	if len(l.files) < onePage || now.Sub(l.wholeAt) >= relistAfter {
+		from = 0
+	}
+	listed, err := listFiles(ctx, h.Store, l.folder, from)
+	if err != nil {
+		return err
+	} else if from == 0 {
+		l.wholeAt = now
+	}
+	kept, _ := slices.BinarySearchFunc(l.files, from, func(f file, from uint64) int { return cmp.Compare(f.prev.index, from) })
+	sizes := map[[32]byte]int64{}
+	for _, f := range listed {
+		sizes[f.sum] = f.size
+	}
+	for _, f := range l.files[kept:] {
+		switch size, present := sizes[f.sum]; {
+		case !present && f.kind == "volume": // An operator may let pieces expire.
+			h.noteDamage(f, damaged("%s is missing", f.path()))
+			fallthrough
+		case !present:
+			delete(h.spoiled, f.path())
+		case size < f.size:
+			h.scrubber.suspect(h.id, f)
+		}
+	}
+	l.files = append(l.files[:kept], listed...)
+	return nil
+}
+
+func (h *holding) noteDamage(f file, what error) {
+	h.spoiled[f.path()] = true
+	h.counts.DamagedFiles++
+	h.Log.Warn("a file in the store is damaged, and will be uploaded again", "err", what)
+}
+
+func (h *holding) ownVolumes(horizon uint64) (list []ownVolume, _ error) {
+	names, err := h.Disk.Volumes(h.id)
+	for _, name := range names {
+		if name.Last > horizon {
+			break
+		}
+		if _, known := h.own[name]; !known {
+			handle, r, err := h.Disk.OpenVolume(h.id, name)
+			if err != nil {
+				return nil, err
+			}
+			size, err := handle.Size()
+			if err = cmp.Or(err, handle.Close()); err != nil {
+				return nil, err
+			}
+			h.own[name] = ownVolume{name, spanOf(r.Summary), r.End, size}
+		}
+		list = append(list, h.own[name])
+	}
+	return list, err
+}
+
+// acknowledge writes a receipt, with the time of the newest goal that the store has reached. Before it has
+// reached any there is nothing to say, and the receipt from the node's last boot stays.
+func (h *holding) acknowledge(ctx context.Context, lineage []generation.Summary) error {
+	r := Receipt{Cluster: h.Cluster, Shards: h.Shards, End: h.reach, Boundary: h.boundary, Through: h.receipt.Through, Lineage: lineage}
+	rest := h.goals
+	for ; len(rest) > 0 && rest[0].index <= r.End.Index; rest = rest[1:] {
+		r.Through = rest[0].at.UTC()
+	}
+	if r.Through.IsZero() || r.End.Index < h.receipt.End.Index {
+		return nil
+	}
+	name := path.Join(h.Cluster, receiptsFolder, receiptName(h.id, r.generation().Generation, h.Self))
+	if err := writeNote(ctx, h.Store, name, r); err != nil {
+		return err
+	}
+	h.receipt, h.goals = r, rest
+	return nil
+}

@@ -1,0 +1,158 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/kestrel-odds/homeward/api/input"
+)
+
+// bucket is a store in S3, or in a server that speaks its protocol.
+type bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+func checkS3(u *url.URL) error {
+	if err := s3utils.CheckValidBucketNameStrict(u.Host); err != nil {
+		return fmt.Errorf("%w: write s3://BUCKET/FOLDER, and name any server but Amazon's with ?endpoint=https://HOST:PORT", err)
+	}
+	options, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return errors.New("the options of an s3 URL are NAME=VALUE, with & between them")
+	}
+	for name := range options {
+		if name != "endpoint" && name != "region" && name != "credentials" {
+			return fmt.Errorf("an s3 URL has no option %q: use endpoint, region or credentials", name)
+		}
+	}
+	if options.Has("credentials") && !path.IsAbs(options.Get("credentials")) {
+		return errors.New("credentials must be a file's whole path, such as /etc/homeward/s3.keys")
+	}
+	_, err = endpointOf(options)
+	return err
+}
+
+func endpointOf(options url.Values) (*url.URL, error) {
+	if !options.Has("endpoint") {
+		return &url.URL{Scheme: "https", Host: "s3.amazonaws.com"}, nil
+	}
+	text := strings.TrimSuffix(options.Get("endpoint"), "/")
+	if u, err := url.Parse(text); err == nil && u.Host != "" && (text == "https://"+u.Host || text == "http://"+u.Host) {
+		return u, nil
+	}
+	return nil, errors.New("endpoint must be a server's URL with no path, such as https://s3.north.example:9000")
+}
+
+func openS3(u *url.URL) (*bucket, error) {
+	options := u.Query()
+	endpoint, err := endpointOf(options)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.New(keys{options.Get("credentials")}), Secure: endpoint.Scheme == "https", Region: options.Get("region"), MaxRetries: 3,
+	})
+	return &bucket{client, u.Host, u.Path}, err
+}
+
+func (b *bucket) key(name string) string { return strings.TrimPrefix(path.Join(b.prefix, name), "/") }
+
+func (b *bucket) List(ctx context.Context, folder, after string) (list []Object, _ error) {
+	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(b.key(folder)+"/", "/")}
+	if after != "" {
+		options.StartAfter = options.Prefix + after
+	}
+	for o := range b.client.ListObjectsIter(ctx, b.name, options) {
+		if o.Err != nil {
+			return nil, o.Err
+		}
+		list = append(list, Object{path.Base(o.Key), o.Size, strings.HasSuffix(o.Key, "/")})
+	}
+	return list, ctx.Err() // A listing that is cut short just ends.
+}
+
+func (b *bucket) Read(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+size-1); err != nil {
+		return nil, err
+	}
+	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), options)
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code == minio.NoSuchKey:
+		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	case code == minio.InvalidRange:
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	defer body.Close()
+	content := make([]byte, min(size, max(0, info.Size)))
+	_, err = io.ReadFull(body, content)
+	return content, err
+}
+
+// Write sends one request. An upload in parts that was cut short would leave parts which only a deletion could free.
+func (b *bucket) Write(ctx context.Context, name string, content io.Reader, size int64) error {
+	_, err := b.client.PutObject(ctx, b.name, b.key(name), content, size, minio.PutObjectOptions{DisableMultipart: true})
+	return err
+}
+
+const whereKeysGo = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment, or in a file that the URL names with credentials=/PATH"
+
+// keys come from a file, or from the environment if none is named, and from nowhere else. The library's
+// usual chain would go on to ask a cloud's metadata address. The file is read for each request, so keys can be rotated.
+type keys struct{ file string }
+
+func (k keys) IsExpired() bool { return true }
+
+func (k keys) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	return k.Retrieve()
+}
+
+func (k keys) Retrieve() (credentials.Value, error) {
+	get := os.Getenv
+	if k.file != "" {
+		settings, err := readSettings(k.file)
+		if err != nil {
+			return credentials.Value{}, fmt.Errorf("cannot read the store's keys: %v", err) // A missing file of keys must not pass for a missing object.
+		}
+		get = func(name string) string { return settings[name] }
+	}
+	v := credentials.Value{
+		AccessKeyID: get("AWS_ACCESS_KEY_ID"), SecretAccessKey: get("AWS_SECRET_ACCESS_KEY"), SessionToken: get("AWS_SESSION_TOKEN"),
+		SignerType: credentials.SignatureV4,
+	}
+	if v.AccessKeyID == "" || v.SecretAccessKey == "" {
+		return v, fmt.Errorf("%s has no keys for the store: %s", cmp.Or(k.file, "the environment"), whereKeysGo)
+	}
+	return v, nil
+}
+
+// readSettings takes lines of NAME=VALUE, as a shell, systemd or Amazon's tools would have them.
+func readSettings(file string) (map[string]string, error) {
+	text, err := input.ReadFile(file)
+	settings := map[string]string{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(strings.TrimPrefix(input.Trim(line), "export "), "=")
+		if name = strings.ToUpper(input.Trim(name)); !strings.HasPrefix(name, "AWS_") {
+			continue
+		} else if settings[name] != "" {
+			return nil, fmt.Errorf("%s sets %s twice: keep one profile in it", file, name)
+		}
+		settings[name] = strings.Trim(input.Trim(value), `"'`)
+	}
+	return settings, err
+}
