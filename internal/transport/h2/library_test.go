@@ -42,6 +42,8 @@ type script struct {
 	last         uint32 // The newest stream.
 	grantedAll   bool   // A window may be nearly as large as one can be.
 	resizedTable bool
+	steps        int
+	leftOut      map[int]bool // The steps that would be late trailers. Our server's run finds them for both.
 }
 
 func (s *script) byte() (b byte) {
@@ -97,7 +99,25 @@ func (s *script) head() []string {
 	return append(pairs[:mostly(s, 8, 4, 0)], s.fields()...)
 }
 
+// hasClosed reports whether our server is done with a stream.
+func (c *client) hasClosed(id uint32) (closed bool) {
+	synctest.Wait()
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	for conn := range c.server.conns {
+		conn.mu.Lock()
+		closed = !conn.neverBegun(id) && conn.streams[id] == nil
+		conn.mu.Unlock()
+	}
+	return closed
+}
+
 func (s *script) headers(c *client, id uint32, end bool, pairs []string) {
+	trailers := end && (len(pairs) == 0 || !strings.HasPrefix(pairs[0], ":"))
+	if s.leftOut[s.steps] || trailers && c.server != nil && c.hasClosed(id) {
+		s.leftOut[s.steps] = true
+		return // The library ends the connection. RFC 9113 (5.1) says to ignore what crosses a reset.
+	}
 	block := c.encode(pairs...)
 	cut := mostly(s, len(block), 0, len(block)/2)
 	c.WriteHeaders(http2.HeadersFrameParam{
@@ -111,6 +131,7 @@ func (s *script) headers(c *client, id uint32, end bool, pairs []string) {
 
 // step sends one frame, or one block of headers.
 func (s *script) step(c *client) {
+	s.steps++
 	switch kind := s.byte() % 32; {
 	case kind < 9 || s.last == 0:
 		s.last = (s.last + 1) | 1
@@ -183,8 +204,9 @@ func compareWithLibrary(t *testing.T, input []byte) {
 	const maxSteps = 40 // So that no client overruns a window. Where that happens depends on when a server grants more.
 	synctest.Test(t, func(t *testing.T) {
 		ours, theirs := dial(t), dialLibrary(t)
+		leftOut := map[int]bool{}
 		for _, c := range []*client{ours, theirs} {
-			s := script{rest: input}
+			s := script{rest: input, leftOut: leftOut}
 			if s.oneIn(100) {
 				s.step(c)
 			}

@@ -76,6 +76,9 @@ func (c *conn) receiveHeaders(f *http2.MetaHeadersFrame) error {
 	if st := c.streams[id]; st != nil {
 		return st.receiveTrailers(f)
 	}
+	if !c.neverBegun(id) && areTrailers(f) {
+		return nil // They may have crossed an early answer, which must not cost the client its other streams.
+	}
 	if id%2 == 0 || id <= c.lastStream {
 		return errProtocol
 	}
@@ -118,11 +121,15 @@ func (st *stream) sendStatus(status int, last bool) {
 	st.send(&Response{Header: []Field{{Name: ":status", Value: strconv.Itoa(status)}}}, last)
 }
 
+func areTrailers(f *http2.MetaHeadersFrame) bool {
+	return f.StreamEnded() && len(f.PseudoFields()) == 0
+}
+
 func (st *stream) receiveTrailers(f *http2.MetaHeadersFrame) error {
 	if st.bodyEnded {
 		return streamError(st.id, http2.ErrCodeStreamClosed)
 	}
-	if !f.StreamEnded() || len(f.PseudoFields()) > 0 {
+	if !areTrailers(f) {
 		return malformed(st.id)
 	}
 	for _, field := range f.Fields {

@@ -74,6 +74,18 @@ func TestAnAnswerWaitsForWindowAndIsResetIfNoneComes(t *testing.T) {
 	}, window(10))
 }
 
+func TestTrailersThatCrossAnEarlyAnswerSpareTheConnection(t *testing.T) {
+	play(t, func(c *client) {
+		c.post(1, "/call", "hold")
+		c.begin(3, "/early")
+		c.want(3, ":status=403 end NO_ERROR")
+		c.WriteHeaders(http2.HeadersFrameParam{StreamID: 3, BlockFragment: c.encode("x", "y"), EndStream: true, EndHeaders: true})
+		c.want(0, "ack")
+		c.answerHeld()
+		c.want(1, answerTo("hold"))
+	})
+}
+
 func TestASettingThatOverflowsAWindowEndsTheConnection(t *testing.T) {
 	play(t, func(c *client) {
 		c.begin(1, "/")
