@@ -79,6 +79,26 @@ func TestNoKeyStaysLongInDoubtBehindASlowWitness(t *testing.T) {
 	}
 }
 
+// The pool has no spare credits, and learns only after two seconds that the disk has become slow.
+func TestABacklogBehindASlowDiskIsWorkedOff(t *testing.T) {
+	for _, sync := range []time.Duration{70 * ms, 150 * ms, 260 * ms, 500 * ms, 800 * ms} {
+		m := newModel(100_000, 45*ms)
+		m.path, m.bunch, m.supply.spare = 2*sync, sync, 0
+		backlog := 0
+		offer := func(length time.Duration) {
+			for range length / ms {
+				s := m.run(ms, &sender{rate: 1000 * min(backlog+5, 50), hot: true, keepsToGrant: true})
+				backlog += 5 - (s.offered - s.refused)
+			}
+		}
+		offer(2 * time.Second)
+		m.SetPath(m.path)
+		if offer(4*time.Second + 40*sync); backlog > 0 {
+			t.Errorf("with syncs of %v, %d are still held back", sync, backlog)
+		}
+	}
+}
+
 // Nobody has said yet that the shard is silent, and its replica goes on answering retries.
 func TestAStormOfRetriesDoesNotHideAFailover(t *testing.T) {
 	m := newModel(100_000, 45*ms)
