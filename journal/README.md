@@ -104,7 +104,7 @@ The bugs that are open are the README's [known issues](../README.md#known-issues
 2. **The tests miss more than they should.** Readers of the source found most of [the bugs](bugs/README.md), which every test had passed. [Large searches](searches.md) of the simulator have each found a few violations, and it
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
 3. **Slow things are borne, but that is new,** and several known issues are about them. On starved cores, [one check](third-check.md) waited 16 s, which was never reproduced. A disk that is slow only in bursts has its shards moved back and forth.
-4. **Overload is borne, with a long tail.** In [a surge](overload.md#measured) p99.9 was 600 to 2,200 ms, and in one run of three owners changed. The rule for load has [been mended since](bugs/surge-never-ends.md), and only a small surge has been timed again. [On starved cores](bugs/overload-on-starved-cores.md) bets can still wait for some seconds.
+4. **An overload from the Go SDK is borne, and one of single calls is not.** With [credits](credits.md#measured), a surge of ten times capacity is decided at capacity. Single calls at twice theirs [wait for seconds](credits.md#what-is-missed), and a surge by one token still costs another.
 5. **Markets that stay have passed 250 ms for a second** on separate machines: [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), and on busy machines whose clients do not route
    (293). One call for each bet needs [two to seven times the CPU](cost-of-a-call.md) of a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
