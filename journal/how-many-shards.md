@@ -33,7 +33,8 @@ A shared renewal would also change what a lease means.
 Three shards are cheaper still. But a fourth node would then own nothing, and a dead node's markets would all move to one other. With six they spread over both, and a region can double.
 
 ## What it means for a cluster that exists
-It keeps its 24, and gets a beat of 6.07 ms in place of 3.64. So it gains less in its wait, and little in CPU.
+It keeps its 24, and gets a beat of 6.07 ms in place of 3.64. In one run on 6,000 markets that gave a median of 44.3 ms on 56 CPU seconds a million,
+where 6 shards had given 41.8 on 53, on another VM. So a longer beat buys back most of the CPU, and what fewer shards really gain is 2.5 ms.
 
 ## When to decide again
 If shards can ever be split, start with one for each node.

@@ -3,7 +3,7 @@
 2027-01-08. This stands. It replaces the fixed turns of [Fewer wake-ups](wake-ups.md).
 
 - **Decision:** a busy node gathers bets for a beat of 3.64 ms, but only where they enter. Its loop reads and writes its peers' sockets itself. What no bet waits for shares the next frame or sync.
-- **The number:** the peak's median is 41.8 ms on 53 CPU seconds a million bets, where `ccb1f64` had 47.7 on 75. The goal of half the CPU is missed.
+- **The number:** the peak's median is 41.9 ms on 60 CPU seconds a million bets, where `ccb1f64` had 47.6 on 74. Idle nodes take half of what they did. Both goals for CPU are missed.
 - **Price:** the beat is fitted to regions 35 ms apart. If an entrance's disk or its partner is late, a bet may wait a beat or two for the copy that takes its place.
 
 ## The problem
@@ -69,6 +69,14 @@ The first four changes were told apart only on eight cores of a busy machine, in
 | Leaving hashes out of an append of small entries | A simulated story on a thin link failed for 5 dice of 64, against 9; in another set, 5 of 24 against 3 | No clear gain, and it changed those outcomes too |
 
 We first meant to lock every hop to the beat, with two turns in each. On paper that gives 43 to 44 ms, so it was not built.
+
+## The last timing
+[Performance](../docs/performance.md#the-peak) has the peak, on all 200,000 markets. One run each of `region-loss --duration 16s --markets 20000` recovered in 0.40 s, against 0.41 at `ccb1f64`, with a p99.9 around the loss of 392 ms against 394.
+
+`peak --nodes 1 --copies 1 --markets 2`, at 450,000 a second on one market, did not keep up: from the third second 359,000 to 407,000 were decided. The load took 7 cores and ran half a second late, and the nodes took 3.3.
+We did not trace whether the load or its credits held it back.
+
+With one JSON call for each bet, the peak's median was 44.2 ms, on 6.5 cores. Before these changes it was 51 ms on 5.1, on another VM. Those two were not alternated, but a single call may have become dearer.
 
 ## Faults
 `homeward sim --matrix --sample 16`, before and after the first four changes: the same 4 of 426 cells miss. Its loads never make a node busy, so we played it again with every node forced to be.
