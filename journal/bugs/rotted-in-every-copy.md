@@ -4,8 +4,8 @@
 
 ## How it showed
 
-It takes bad disks in both regions at once, at the same entry. Bets go on at first. A node that then loses its disk stays just before that entry, so later bets have fewer copies.
-Its floor lets it vote all the same. Before the floor, each restart of another node could stop the shard until an operator ran `recover`.
+It takes bad disks in both regions at once, at the same entry. Bets go on at first. A node that then loses its disk skips it and takes new bets, but can never copy the volume, so earlier bets have fewer copies.
+Before the floor, each restart of another node could stop the shard until an operator ran `recover`.
 
 A salvage meets it with one bad disk, if that has the only log that is left. It names the entries that the nodes have found before it asks.
 If the operator goes on, the other shards start, and that one stays stopped, since no empty node can catch up. To refuse outright would hold the sound shards too, and to end the log before the entry could give up years of bets.

@@ -15,10 +15,11 @@ func TestOwnerDiesAfterCommitAndBeforeReply(t *testing.T) {
 	c := start(t, rig.Options{StandInAfter: "never"})
 	before := c.accept("north-1", derby).Record
 	c.fault("cut", "south>north", "south>witness") // Nor by way of the witness.
-	bet := c.newBet(derby)
+	cutAt, bet := time.Now(), c.newBet(derby)
 	first := inBackground[pb.PlaceBetResponse](c, "north-1", placeBet, bet)
 	owner := c.awaitReplica("north-1", derby, "to commit the bet and not release it", func(r *pb.Replica) bool {
-		return r.Role == pb.Role_ROLE_OWNING && r.Committed > r.Released
+		// A status from before the cut may show the first bet between its commit and its release.
+		return time.Since(cutAt) > 300*time.Millisecond && r.Role == pb.Role_ROLE_OWNING && r.Committed > r.Released
 	})
 	c.fault("kill", "north-1")
 	diedAt := time.Now()

@@ -59,6 +59,9 @@ type window struct {
 
 func (w *window) answered(size int, took time.Duration) {
 	if w.quickest = min(w.quickest, took); took > w.quickest+rebuildDelay {
+		if w.bytes == leastWindow { // The delay is not of its making, so the path itself has become longer.
+			w.quickest += (took - w.quickest) / 8
+		}
 		size /= -2
 	}
 	w.bytes = min(max(w.bytes+size, leastWindow), largestWindow)

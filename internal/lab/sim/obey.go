@@ -114,8 +114,17 @@ func (o *operator) recoverAsAdvised(seen *survey.Survey, targets []string) {
 
 // requireNoLedgerInARegion is for a status that offers nothing but a backup.
 func (o *operator) requireNoLedgerInARegion() {
+	for _, ref := range o.referees {
+		skipped := func(r *replica) bool { return r.up() && r.skipped() }
+		whole := func(r *replica) bool {
+			return r.up() && r.member() && r.id.Site().IsRegion() && !r.skipped() && r.synced.last() > 0
+		}
+		if slices.ContainsFunc(ref.replicas, skipped) && !slices.ContainsFunc(ref.replicas, whole) {
+			return // Nobody has the start of this shard's log.
+		}
+	}
 	for _, n := range o.members() {
-		if n.up() && n.id.Site().IsRegion() && n.process.generation == o.plan.Name() && !slices.ContainsFunc(n.replicas, (*replica).skipped) {
+		if n.up() && n.id.Site().IsRegion() && n.process.generation == o.plan.Name() {
 			o.fail(statusCures, "it says to restore a backup, and %v has a ledger", n.id)
 		}
 	}

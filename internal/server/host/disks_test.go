@@ -472,10 +472,12 @@ func TestACutBackNeedsNoRoomForASecondLog(t *testing.T) {
 	north, south := c.nodes[0], c.nodes[1]
 	north.accept(creationOf("north.derby"))
 	north.accept(creationOf("south.oaks"))
-	north.accept(betOn("north.derby", "an-old-bet"))
-	const rounds, lastOfOaks = 6000, 5900
+	const rounds, lastOfOaks = 6000, 5990
 	for round := range rounds {
 		var bets []ledger.Request
+		if round == rounds-15 { // Any older, and it might be in a volume, which a cut back does not read.
+			bets = append(bets, betOn("north.derby", "an-old-bet"))
+		}
 		for i := range 100 {
 			bets = append(bets, betOn("north.derby", fmt.Sprintf("%030d-%030d", round, i)))
 		}
@@ -538,7 +540,7 @@ func TestAShardOutlivesAnEntryThatHasRottedEverywhere(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.StillFails(t, "rotted-in-every-copy", `all the sound bets after the rotten one have a single copy`) {
+	if knownissue.StillFails(t, "rotted-in-every-copy", `the sound bets around the rotten one have a single copy`) {
 		return
 	}
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
@@ -556,8 +558,8 @@ func TestAShardOutlivesAnEntryThatHasRottedEverywhere(t *testing.T) {
 	south.start()
 	c.run(time.Minute)
 	has, _ := south.Disk.disk.Replica(topology.Shard(topology.North, 0))
-	if want, _ := north.Disk.disk.Replica(topology.Shard(topology.North, 0)); has.Last < want.Last {
-		t.Errorf("South has %d of %d entries, so all the sound bets after the rotten one have a single copy", has.Last, want.Last)
+	if want, _ := north.Disk.disk.Replica(topology.Shard(topology.North, 0)); has.Last-has.Base.Index < want.Last {
+		t.Errorf("South has %d of %d entries, so the sound bets around the rotten one have a single copy", has.Last-has.Base.Index, want.Last)
 	}
 
 	north.kill()
