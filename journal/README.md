@@ -56,6 +56,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Searches of the simulator](searches.md): each large run of seeds, and what every failure was.
 - [The matrix](matrix.md): every lasting fault, alone and in pairs, with a limit on time. The node of the day failed three cells in ten.
 - [An independent check](independent-check.md), made without the source. It found two ways to lose bets.
+- [Trying the ways in and out](trying-the-ways-in-and-out.md): real clients against our HTTP/2, credits and the pushed feed.
 - [A second one](second-check.md), of the feed, backups, tokens and changes. It found a good token refused for good.
 - [The final check](final-check.md), at the peak, on one machine and on several. No bet was lost; some limits on waiting were missed.
 - [A third check](third-check.md), after routing. No answer was wrong; on starved cores, one run missed the 10 s.
