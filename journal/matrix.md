@@ -108,6 +108,16 @@ With generations, 29 cells miss, as at `ccb1f64`. Founding changes every cell's 
 | `2+2+1/starved@north/dead@south` | It gains `no-end` | 3 of 12 | 2 of 12 |
 | `1+1+1/uplink-thin@north-1/cut@south:witness` | It no longer misses | Not played again | Not played again |
 
+With credits, the new beat and volumes, 31 cells miss where 29 did. `2+2+1/starved@north/starved@south-1` no longer does, and three more miss `stall`. Their stalls with six other timings, in seconds:
+
+| Cell | At `de3b2197` | At `b01f9474` |
+| --- | --- | --- |
+| `1+1+1/uplink-thin@north-1/cut@south:witness` | 4.6 to 20 | 4.2 to 20 |
+| `2+2+3/thin@north:south/dead@witness` | 4.2 to 10.4 | 4.3 to 8.2 |
+| `2+2+3/dead@witness/starved@north` | 3.0 to 4.4, and once 11.7 | 7.8 to 11.0 |
+
+The first two are the dice. The third is a real loss, which bisects to [credits](credits.md) (`21cab2d1`). We have not traced how. The guess is that a starved majority is now given more than the old window let through.
+
 ## That it can fail
 Besides those 1,637, `TestEachLimitCanBeMissed` plays clusters that are worse than their cell says, or better, and five of the limits must each object.
 In no cell of class `none` was a bet decided, so the referee and the core agree on where a majority ends.
