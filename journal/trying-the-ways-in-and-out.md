@@ -20,6 +20,7 @@ x/net's server does the same, so the fuzz test that compares the two could not s
 
 **Four million accounts on one capped market grew a node by 534 and 537 MiB.** `ccb1f64` grew by 227. Their totals come to about 190 MiB,
 and they are on Go's heap, which may grow to twice what is live. So a bound on the totals costs up to twice as much in resident memory.
+With the bound halved to 256 MiB, the node grew by 389 MiB in one run. One market's table now holds 3 million accounts and not 6, and we did not time a market beyond that.
 
 ## What it did not try
 
