@@ -33,9 +33,14 @@ func checkS3(u *url.URL) error {
 	if err != nil {
 		return errors.New("the options of an s3 URL are NAME=VALUE, with & between them")
 	}
-	for name := range options {
-		if name != "endpoint" && name != "region" && name != "credentials" {
+	for name, values := range options {
+		switch {
+		case name != "endpoint" && name != "region" && name != "credentials":
 			return fmt.Errorf("an s3 URL has no option %q: use endpoint, region or credentials", name)
+		case len(values) > 1:
+			return fmt.Errorf("an s3 URL gives %s twice: keep one", name)
+		case name != "endpoint" && strings.Contains(values[0], "://"):
+			return fmt.Errorf("%s has a URL in it: put & between two options", name)
 		}
 	}
 	if options.Has("credentials") && !path.IsAbs(options.Get("credentials")) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/url"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/storage/files"
@@ -42,6 +43,8 @@ func ParseAddress(text string) (Address, error) {
 		return Address{}, errors.New("a store's URL must hold no key: " + whereKeysGo)
 	case u.Fragment != "":
 		return Address{}, errors.New("write a # in a store's URL as %23")
+	case strings.Contains(u.Path, "://"): // An endpoint that passed for a folder would send the ledger to Amazon.
+		return Address{}, errors.New("a store's folder has another URL in it: put ? before the first option, and a comma between two regions' stores")
 	case u.Scheme == "s3":
 		err = checkS3(u)
 	case u.Host != "" || u.RawQuery != "" || !path.IsAbs(u.Path):

@@ -38,6 +38,10 @@ func TestABadURLIsExplainedAndNotRepeated(t *testing.T) {
 		"s3://bucket?secret=hunter2":              "no option",
 		"s3://bucket?endpoint=127.0.0.1:9000":     "a server's URL",
 		"s3://bucket?endpoint=http://a:hunter2@b": "a server's URL",
+		"s3://bucket/a&endpoint=http://b":         "put ?",
+		"s3://bucket?region=a?endpoint=http://b":  "put &",
+		"s3://bucket?region=a&region=hunter2":     "twice",
+		"file:///a south=file:///b":               "a comma",
 		"s3://bucket?credentials=keys":            "whole path",
 	} {
 		_, err := archive.ParseAddress(url)
