@@ -24,4 +24,4 @@ A `sentAt` that is later than this is what a freeze looks like, or a fast client
 A client whose clock is slow by the length of the owner's freeze, to within about 2 s, vouches for it wrongly. The likely way is that both share a frozen host. Its deadlines then come from the same slow clock.
 
 ## What it gains
-In the simulator a bet with a deadline and a `sentAt` waits one round trip, as a plain one does (`TestADeadlineCostsNoRoundTripIfItsSenderAgrees`).
+On an idle `homeward dev`, the median of 41 bets was 79 ms with a `notAfter` and 39 without. With a `sentAt` too, both are 39. `TestADeadlineCostsNoRoundTripIfItsSenderAgrees` holds that in the simulator.
