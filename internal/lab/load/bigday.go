@@ -125,11 +125,11 @@ func (d *BigDay) validate() error { return d.burst.validate() }
 func (d *BigDay) lanes(batched Protocol) []lane {
 	rate := d.burst.Rate
 	return []lane{
-		{rows: d.bets(0, 2), rate: rate / 2, protocol: batched, maxBatch: dayBatch, linger: dayLinger},
+		{rows: d.bets(0, 2), rate: rate / 2, protocol: batched, maxBatch: dayBatch, linger: dayLinger, direct: true},
 		{rows: d.bets(1, 4), rate: rate / 4, protocol: GRPC, connections: dayConnections / 2},
 		{rows: d.bets(3, 4), rate: rate / 4, protocol: JSON, connections: dayConnections / 2},
-		{rows: d.reads, rate: rate * readsPerBet, linger: maxLinger},
-		{rows: d.oldKeys, rate: oldKeyRate * d.scale, maxBatch: dayBatch, linger: maxLinger},
+		{rows: d.reads, rate: rate * readsPerBet, linger: maxLinger, direct: true},
+		{rows: d.oldKeys, rate: oldKeyRate * d.scale, maxBatch: dayBatch, linger: maxLinger, direct: true},
 		{rows: d.trading, rate: 2 * briefRate * d.scale},
 	}
 }

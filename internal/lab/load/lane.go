@@ -61,6 +61,7 @@ type lane struct {
 	token    string        // If set, it takes the place of the cluster's.
 	maxBatch int           // If set, it bounds a message of a stream.
 	linger   time.Duration // The least time between two such messages, however low the rate.
+	direct   bool          // Its streams use Options.Connect, as single calls do.
 	// connections, if set, spreads the calls of GRPC or JSON over at least so many,
 	// each call in a write of its own, as if from that many clients.
 	connections int
@@ -103,6 +104,9 @@ func (o *Options) connect(l lane) (caller, error) {
 	}
 	options := client.Options{NoResend: o.NoResend, MaxBatch: l.maxBatch}
 	options.Linger = max(l.linger, min(time.Duration(l.rate/lingerPerRate)*time.Millisecond, maxLinger))
+	if l.direct {
+		options.Dial = o.Connect
+	}
 	if o.window > 0 {
 		// A full window waits in queues on purpose, so a hedge would only add work.
 		options.MaxInFlight = o.window
