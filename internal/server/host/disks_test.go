@@ -472,18 +472,16 @@ func TestACutBackNeedsNoRoomForASecondLog(t *testing.T) {
 	north, south := c.nodes[0], c.nodes[1]
 	north.accept(creationOf("north.derby"))
 	north.accept(creationOf("south.oaks"))
-	const rounds, lastOfOaks = 6000, 5990
+	const rounds, lastOfOaks = 6000, 5970
 	for round := range rounds {
 		var bets []ledger.Request
-		if round == rounds-15 { // Any older, and it might be in a volume, which a cut back does not read.
-			bets = append(bets, betOn("north.derby", "an-old-bet"))
-		}
 		for i := range 100 {
 			bets = append(bets, betOn("north.derby", fmt.Sprintf("%030d-%030d", round, i)))
 		}
 		if round < lastOfOaks {
 			bets = append(bets, betOn("south.oaks", round))
 		} else if round == lastOfOaks {
+			c.run(10 * time.Second) // Packing ends, so this bet stays in a segment.
 			bets = append(bets, betOn("south.oaks", "the-last-bet"))
 		}
 		north.ask(bets...)
@@ -492,10 +490,14 @@ func TestACutBackNeedsNoRoomForASecondLog(t *testing.T) {
 	space := south.Disk.disk.Space()
 	south.kill()
 	south.fs.SetCapacity((space.Size - space.Free) * 10 / 6)
-	south.rot("an-old-bet")
+	c.must(south.fs.FlipBit(south.fs.Files("/data/shard-volumes/north-0")[0], 1000, 0))
 	south.rot("the-last-bet")
 
 	south.start()
+	hot, _ := south.Disk.disk.Replica(topology.Shard(topology.North, 0))
+	if quiet, _ := south.Disk.disk.Replica(topology.Shard(topology.South, 0)); hot.CutBack || !quiet.CutBack {
+		t.Errorf("the hot shard was cut back: %v, and the quiet one: %v", hot.CutBack, quiet.CutBack)
+	}
 	c.run(5 * time.Minute)
 	if south.Host == nil {
 		t.Fatalf("South has stopped after %d boots: %v", south.boots, south.exit)
