@@ -248,6 +248,17 @@ func TestAnyFileThatIsSpoiledOrLostIsFoundAndRepaired(t *testing.T) {
 	}
 }
 
+// It would lend its time to a shard that is further behind.
+func TestAnotherShardsReceiptIsFound(t *testing.T) {
+	r := newRegion(t)
+	r.logs[topology.Shard(topology.North, 0)].Grow(5)
+	r.rounds(2)
+	names := r.store.Names(".north-1.json")
+	r.store.Files[names[0]] = r.store.Files[names[1]]
+	_, err := r.read()
+	mustSay(t, err, "is not the receipt that its name says")
+}
+
 func TestAStoreThatHasLostAFileIsNotCalledWhole(t *testing.T) {
 	for _, kind := range []string{".volume", ".piece"} {
 		r := newRegion(t)

@@ -110,7 +110,7 @@ func (c *Contents) readReceipts(ctx context.Context) (receipts, error) {
 			c.flaws = append(c.flaws, err)
 		case err != nil:
 			return nil, err
-		case len(r.Lineage) == 0 || r.generation().Generation.String() != g || r.Shards < 1 || r.Shards > topology.MaxNumber+1:
+		case r.Shard != id || len(r.Lineage) == 0 || r.generation().Generation.String() != g || r.Shards < 1 || r.Shards > topology.MaxNumber+1:
 			c.flaws = append(c.flaws, damaged("%s is not the receipt that its name says", o.Name))
 		default:
 			all[g][id] = further(all[g][id], r)

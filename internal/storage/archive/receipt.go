@@ -43,6 +43,7 @@ func readIdentity(ctx context.Context, s Store, folder string) (id identity, err
 type Receipt struct {
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"` // As in the identity, which a restore can therefore do without.
+	Shard   string `json:"shard"`  // As its folders spell it.
 
 	End shard.Place `json:"end"`
 	// Boundary is the entry at which volumes give way to pieces.
