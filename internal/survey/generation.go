@@ -168,8 +168,13 @@ func (e examination) commandUnfinished() []Trouble {
 		t = e.sparingTheSilent(t)
 	}
 	hasPlan := func(n *Node) bool { return n.next != nil }
-	if needless := len(e.Shards) > 0 && len(e.Waiting()) == 0; needless && !e.tokenIsHeld && !slices.ContainsFunc(e.where(e.reached), hasPlan) {
-		t.Do = Answer{"Unless it is still running, restart " + held.String(), "Every shard has an owner and no node has saved a plan, so no salvage is needed."}
+	inTrouble := e.where(func(n *Node) bool { return !n.Answered() || n.LostData })
+	needless, why := len(e.Shards) > 0 && len(e.Waiting()) == 0, "Every shard has an owner and no node has saved a plan, so no salvage is needed."
+	if !needless && len(inTrouble) == 0 && len(held) < len(e.Nodes) {
+		needless, why = true, "Every node answers with its data, and none has saved a plan. Then look again."
+	}
+	if needless && !e.tokenIsHeld && !slices.ContainsFunc(e.where(e.reached), hasPlan) {
+		t.Do = Answer{"Unless it is still running, restart " + held.String(), why}
 		t.Remedy = Remedy{Restart, held.names()}
 	}
 	return []Trouble{t}

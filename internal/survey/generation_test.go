@@ -190,3 +190,12 @@ func TestAStoppedNodeOfAClusterThatTakesBetsNeedsNoSalvage(t *testing.T) {
 		t.Errorf("it advises %v, as %v", d.Do, d.Remedy)
 	}
 }
+
+// Two runs of found overlapped, and the second died just after it had stopped a node.
+func TestAStoppedNodeInASoundClusterNeedsNoSalvage(t *testing.T) {
+	statuses := statusesOf(stop)
+	statuses[0].Stopped = true
+	if remedy := Of(statuses...).Remedy(); remedy.Action != Restart {
+		t.Errorf("it advises %v", remedy)
+	}
+}

@@ -184,8 +184,12 @@ func (o *operator) attend() {
 	if slices.ContainsFunc(members, func(n *machine) bool { return !n.up() }) {
 		return // One has stopped by itself, and will be started again.
 	}
-	if slices.ContainsFunc(members, func(n *machine) bool { return n.disk.plans.Current == nil && n.disk.plans.Next != nil }) {
-		if seen := o.survey(members); seen.Remedy().Action == survey.Found { // A repair has taken a disk back to the midst of the founding.
+	// A repair may have taken a disk back to the midst of the founding, or a second run of that may have died after stopping a node.
+	midCommand := func(n *machine) bool {
+		return n.disk.plans.Current == nil && n.disk.plans.Next != nil || n.process.host.Status().Stopped
+	}
+	if slices.ContainsFunc(members, midCommand) {
+		if seen := o.survey(members); seen.Remedy().Action == survey.Found || seen.Remedy().Action == survey.Restart {
 			o.takeStep(seen, seen.Remedy())
 			return
 		}
