@@ -201,3 +201,14 @@ func TestAKilledRestoreCanBeRunAgain(t *testing.T) {
 		}
 	}
 }
+
+// Whatever it wrote there, a kill could leave half made, and the next restore would take that for a disk that had been used.
+func TestARestoreOnlyLocksANodesFolderUntilItsDiskIsReady(t *testing.T) {
+	c := blankCluster(t)
+	_, err := restore(t, interruptedBackup(t, func() {
+		if found, err := os.ReadDir(c.Nodes[0].DataDir); err != nil || len(found) != 1 {
+			t.Errorf("it holds %v: %v", found, err)
+		}
+	}), c)
+	must(t, err)
+}

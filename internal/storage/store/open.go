@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
@@ -48,7 +49,19 @@ func LogOptions(dir, cluster string, node topology.NodeID, o Options) segment.Op
 	return o.at(dir).logOptions(identity{Cluster: cluster, Node: node})
 }
 
+// LockEmpty keeps nodes out of a directory that is missing or empty, and leaves it empty.
+func LockEmpty(dir string, o Options) (io.Closer, error) { return o.at(dir).lockEmpty() }
+
 func (dir directory) format(id identity) error {
+	lock, err := dir.lockEmpty()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return dir.create(id)
+}
+
+func (dir directory) lockEmpty() (io.Closer, error) {
 	refuseContents := func() error {
 		c, err := dir.listContents()
 		if err == nil && len(c.own)+len(c.foreign) > 0 {
@@ -57,17 +70,16 @@ func (dir directory) format(id identity) error {
 		return err
 	}
 	if err := refuseContents(); err != nil {
-		return err
+		return nil, err
 	}
 	lock, err := dir.lock()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer lock.Close()
 	if err := refuseContents(); err != nil {
-		return err
+		return nil, errors.Join(err, lock.Close())
 	}
-	return dir.create(id)
+	return lock, nil
 }
 
 // create writes the identity last, so that a half-made directory is never taken for
