@@ -62,6 +62,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [A third check](third-check.md), after routing. No answer was wrong; on starved cores, one run missed the 10 s.
 - [A fourth](fourth-check.md), of generations. No bet was lost; no export ends over a 600 ms link, and two limits were missed.
 - [An attack on rebuilds and volumes](attacking-rebuilds.md), with the source. No answer was wrong; three stalls were found and mended.
+- [An attack on the archive](attacking-the-archive.md). No restore was wrong; three faults were mended, and a salvage still reads no store.
 - [A fifth](fifth-check.md), of releases, payouts, volumes and rebuilds. No answer was wrong; an old page costs four times the CPU.
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
