@@ -356,7 +356,8 @@ func TestARepairNeedsNoRoomForASecondLog(t *testing.T) {
 
 func TestRepairsInARowKeepWhatTheFirstSetAside(t *testing.T) {
 	p := newPatient(t, 7)
-	must(t, p.dir.fs.Remove(p.segments()[1]))
+	p.open() // This deletes any segment that is no longer needed, whose loss would call for no repair.
+	must(t, errors.Join(p.Close(), p.dir.fs.Remove(p.segments()[1])))
 	p.open()
 	first := p.dir.mem().Files(p.dir.aside(1))
 	for range maxAsides {
