@@ -1198,6 +1198,45 @@ definitions:
       error:
         $ref: '#/definitions/ItemError'
     description: Answer holds either a record and where it is durable, or an error.
+  Archive:
+    type: object
+    properties:
+      shards:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/ArchivedShard'
+        description: Those of which it has a whole replica.
+      trouble:
+        type: string
+        description: Why its last round of uploads failed, if it did.
+    description: Archive is what a node knows of its region's store.
+  ArchivedShard:
+    type: object
+    properties:
+      shard:
+        type: string
+      entries:
+        type: string
+        format: uint64
+        description: It has the log from its start to this entry.
+      bytes:
+        type: string
+        format: int64
+        description: The size of the files that hold those.
+      lackingBytes:
+        type: string
+        format: int64
+        description: The size of the node's volumes that it lacks.
+      wholeThrough:
+        type: string
+        format: date-time
+        description: It has every record that was acknowledged before this. Absent
+          until the node knows that.
+      behind:
+        type: string
+        description: How long ago that was.
+    description: ArchivedShard is how much of one shard's log a store holds.
   Bet:
     type: object
     properties:
@@ -1365,6 +1404,10 @@ definitions:
         format: int64
         description: Files of the index that are damaged, and are being rebuilt from
           the log.
+      fullIn:
+        type: string
+        description: How long until it is full, at its recent rate. Absent if it is
+          not filling.
     description: Disk describes a node's storage.
   DrainNodeRequest:
     type: object
@@ -1607,6 +1650,13 @@ definitions:
       stopped:
         type: boolean
         description: One of those commands has stopped it. It neither votes nor answers.
+      archive:
+        $ref: '#/definitions/Archive'
+        description: Absent if its site has no store.
+      backupAge:
+        type: string
+        description: Since the start of the last backup that it served to its end.
+          Absent if it has served none since it started.
   Grant:
     type: object
     properties:

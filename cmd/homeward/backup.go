@@ -41,7 +41,7 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 		m, added, err := folder.Take(cmd.Context(), sdk, printInterruption(cmd))
 		if err == nil {
 			fmt.Fprintf(w, "Added %s, making %s. It holds every record that cluster %s acknowledged before %s.\n",
-				describeBytes(added), describeBytes(m.Bytes()), m.Cluster, m.CompleteBefore.Format(recordTime))
+				words.Bytes(added), words.Bytes(m.Bytes()), m.Cluster, m.CompleteBefore.Format(recordTime))
 			printGaps(w, m.Lineage)
 		}
 		return err

@@ -15,14 +15,6 @@ const recordTime = "2006-01-02 15:04:05.000 MST"
 
 func newColumns(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
 
-func describeBytes(n int64) string {
-	size, units := float64(n)/1024, []string{"KiB", "MiB", "GiB", "TiB"}
-	for size >= 1024 && len(units) > 1 {
-		size, units = size/1024, units[1:]
-	}
-	return fmt.Sprintf("%.1f %s", size, units[0])
-}
-
 // printAsJSON prints an API message under the API's names, and anything else under its tags.
 func printAsJSON(w io.Writer, value any) error {
 	if message, ok := value.(proto.Message); ok {

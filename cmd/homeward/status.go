@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -97,6 +98,7 @@ func printSurvey(w io.Writer, s *survey.Survey) {
 	if line := s.DescribeProtocol(); line != "" {
 		fmt.Fprintf(w, "\n%s\n", line)
 	}
+	fmt.Fprintf(w, "\n%s\n", strings.Join(s.Keeping(), "\n"))
 	printDiagnosis(w, s.Diagnose(false))
 }
 
@@ -138,9 +140,9 @@ func describeNode(n *survey.Node) string {
 
 func describeLog(n *survey.Node) string {
 	if n.BudgetBytes == 0 {
-		return describeBytes(n.LogBytes)
+		return words.Bytes(n.LogBytes)
 	}
-	return describeBytes(n.LogBytes) + " of " + describeBytes(n.BudgetBytes)
+	return words.Bytes(n.LogBytes) + " of " + words.Bytes(n.BudgetBytes)
 }
 
 // printShards gives one line to all the shards of a home that are in the same state.

@@ -97,4 +97,4 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          requests: {storage: 100Gi} # It must be larger than witness_budget.
+          requests: {storage: 100Gi} # It bounds the outage that the witness can ride out.

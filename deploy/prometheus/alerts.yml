@@ -262,6 +262,36 @@ groups:
           summary: "{{ $labels.node }} found its disk {{ $labels.condition }}."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskwasrepaired
 
+      - alert: HomewardDiskRunsOut
+        expr: homeward_disk_full_in_seconds{site!="witness"} < 30 * 86400
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} will be full in {{ $value | humanizeDuration }}."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskrunsout
+
+      - alert: HomewardArchiveBehind
+        expr: homeward_archive_behind_seconds > 600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The store of {{ $labels.node }} is {{ $value | humanizeDuration }} behind."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardarchivebehind
+
+      - alert: HomewardArchiveDamaged
+        expr: increase(homeward_archive_damaged_files_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has found files changed or lost in its store."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardarchivedamaged
+
+      - alert: HomewardBackupOld
+        expr: time() - max(max_over_time(homeward_backup_timestamp_seconds[14d]) > 0) > 2 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The last backup began {{ $value | humanizeDuration }} ago."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardbackupold
+
       - alert: HomewardCertificateExpiring
         expr: homeward_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

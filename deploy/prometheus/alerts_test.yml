@@ -375,3 +375,22 @@ tests:
       - expr: *firing
         eval_time: 20m
         exp_samples: []
+
+  - name: For two days nobody looks. A disk fills, a store fails, and backups stop, which a restart does not hide.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x2900}
+      - {series: 'homeward_disk_full_in_seconds{node="north-1", site="north"}', values: 2000000x2900}
+      - {series: 'homeward_disk_full_in_seconds{node="north-2", site="north"}', values: 3000000x2900}
+      - {series: 'homeward_archive_behind_seconds{node="north-1", site="north"}', values: 15+60x2900}
+      - {series: 'homeward_archive_behind_seconds{node="south-1", site="south"}', values: 15x2900}
+      - {series: 'homeward_archive_damaged_files_total{node="south-1", site="south"}', values: 0x2880 1x20}
+      - {series: 'homeward_backup_timestamp_seconds{node="north-1", site="north"}', values: 60x10 0x2890}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2890m
+        exp_samples:
+          - {labels: '{alertname="HomewardDiskRunsOut", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardArchiveBehind", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardArchiveDamaged", node="south-1"}', value: 1}
+          - {labels: '{alertname="HomewardBackupOld"}', value: 1}

@@ -34,6 +34,9 @@ type Survey struct {
 	Origin   *Origin `json:"origin,omitempty"`   // Nil unless it was restored from a backup.
 	// Generation is that of the nodes, or the latest if they differ.
 	Generation Generation `json:"generation,omitzero"`
+	Stores     []Store    `json:"stores,omitempty"`
+	// BackupAgeSeconds is nil if no node that answered has served a backup since it started.
+	BackupAgeSeconds *int64 `json:"backup_age_s,omitempty"`
 
 	tokenIsHeld bool     // The generation's token has been made, and is not yet in the operator's file.
 	cluster     string   // Its id.
@@ -74,6 +77,8 @@ type Node struct {
 	BudgetBytes int64      `json:"budget_bytes,omitempty"`
 	FreeBytes   int64      `json:"free_bytes,omitempty"`
 	DiskFull    bool       `json:"disk_full,omitempty"`
+	// FullInSeconds is how long its disk, or a witness's budget, lasts at its recent rate. It is zero if that is not filling.
+	FullInSeconds int64 `json:"full_in_s,omitempty"`
 	// Slow is disk, cpu or links if the node has stepped aside. It may be another node's word.
 	Slow       string `json:"slow,omitempty"`
 	SyncMillis int64  `json:"sync_ms"`

@@ -72,7 +72,7 @@ func newHosts(r *Rig, s Setup) (*Hosts, error) {
 		}
 	}
 	if s.Budget > 0 {
-		text := strings.Replace(r.log("cluster/homeward.toml"), `witness_budget = "64GiB"`, fmt.Sprintf(`witness_budget = "%dMiB"`, s.Budget), 1)
+		text := strings.Replace(r.log("cluster/homeward.toml"), `witness_budget = `, fmt.Sprintf(`witness_budget = "%dMiB" # It was `, s.Budget), 1)
 		must(os.WriteFile(filepath.Join(r.dir, "homeward.toml"), []byte(text), 0o644))
 	}
 	return h, os.MkdirAll(filepath.Join(r.dir, "logs"), 0o755)

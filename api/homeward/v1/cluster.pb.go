@@ -358,7 +358,11 @@ type GetStatusResponse struct {
 	// One that it has saved for homeward found or homeward salvage, and has yet to begin.
 	NextGeneration *Generation `protobuf:"bytes,32,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
 	// One of those commands has stopped it. It neither votes nor answers.
-	Stopped       bool `protobuf:"varint,33,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,33,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Absent if its site has no store.
+	Archive *Archive `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Since the start of the last backup that it served to its end. Absent if it has served none since it started.
+	BackupAge     *durationpb.Duration `protobuf:"bytes,41,opt,name=backup_age,json=backupAge,proto3" json:"backup_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +565,165 @@ func (x *GetStatusResponse) GetStopped() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetBackupAge() *durationpb.Duration {
+	if x != nil {
+		return x.BackupAge
+	}
+	return nil
+}
+
+// Archive is what a node knows of its region's store.
+type Archive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of which it has a whole replica.
+	Shards []*ArchivedShard `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Why its last round of uploads failed, if it did.
+	Trouble       string `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Archive) GetShards() []*ArchivedShard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Archive) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+// ArchivedShard is how much of one shard's log a store holds.
+type ArchivedShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// It has the log from its start to this entry.
+	Entries uint64 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	// The size of the files that hold those.
+	Bytes int64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The size of the node's volumes that it lacks.
+	LackingBytes int64 `protobuf:"varint,4,opt,name=lacking_bytes,json=lackingBytes,proto3" json:"lacking_bytes,omitempty"`
+	// It has every record that was acknowledged before this. Absent until the node knows that.
+	WholeThrough *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=whole_through,json=wholeThrough,proto3" json:"whole_through,omitempty"`
+	// How long ago that was.
+	Behind        *durationpb.Duration `protobuf:"bytes,6,opt,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedShard) Reset() {
+	*x = ArchivedShard{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedShard) ProtoMessage() {}
+
+func (x *ArchivedShard) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedShard.ProtoReflect.Descriptor instead.
+func (*ArchivedShard) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ArchivedShard) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *ArchivedShard) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *ArchivedShard) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ArchivedShard) GetLackingBytes() int64 {
+	if x != nil {
+		return x.LackingBytes
+	}
+	return 0
+}
+
+func (x *ArchivedShard) GetWholeThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WholeThrough
+	}
+	return nil
+}
+
+func (x *ArchivedShard) GetBehind() *durationpb.Duration {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
 // Generation names one history of the ledger. Only homeward found, salvage and restore make one.
 type Generation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -591,7 +754,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +766,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +779,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Generation) GetId() string {
@@ -703,7 +866,7 @@ type Protocol struct {
 
 func (x *Protocol) Reset() {
 	*x = Protocol{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +878,7 @@ func (x *Protocol) String() string {
 func (*Protocol) ProtoMessage() {}
 
 func (x *Protocol) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +891,7 @@ func (x *Protocol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protocol.ProtoReflect.Descriptor instead.
 func (*Protocol) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Protocol) GetInForce() uint32 {
@@ -766,7 +929,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +941,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +954,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Node) GetName() string {
@@ -844,7 +1007,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1019,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1032,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Route) GetShard() string {
@@ -994,7 +1157,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1169,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1182,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Replica) GetShard() string {
@@ -1245,7 +1408,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1420,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1433,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogEnd) GetLast() uint64 {
@@ -1299,7 +1462,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1474,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1487,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetEpoch() uint64 {
@@ -1362,7 +1525,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1537,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1550,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Follower) GetNode() string {
@@ -1427,7 +1590,7 @@ type Speed struct {
 
 func (x *Speed) Reset() {
 	*x = Speed{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1602,7 @@ func (x *Speed) String() string {
 func (*Speed) ProtoMessage() {}
 
 func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1615,7 @@ func (x *Speed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speed.ProtoReflect.Descriptor instead.
 func (*Speed) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Speed) GetSlow() Slowness {
@@ -1503,7 +1666,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1678,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1691,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Peer) GetNode() string {
@@ -1627,14 +1790,16 @@ type Disk struct {
 	// Entries of the log that are damaged, and wait for a copy from a peer.
 	DamagedEntries int64 `protobuf:"varint,13,opt,name=damaged_entries,json=damagedEntries,proto3" json:"damaged_entries,omitempty"`
 	// Files of the index that are damaged, and are being rebuilt from the log.
-	DamagedRuns   int64 `protobuf:"varint,14,opt,name=damaged_runs,json=damagedRuns,proto3" json:"damaged_runs,omitempty"`
+	DamagedRuns int64 `protobuf:"varint,14,opt,name=damaged_runs,json=damagedRuns,proto3" json:"damaged_runs,omitempty"`
+	// How long until it is full, at its recent rate. Absent if it is not filling.
+	FullIn        *durationpb.Duration `protobuf:"bytes,17,opt,name=full_in,json=fullIn,proto3" json:"full_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1811,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1824,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Disk) GetIncarnation() uint64 {
@@ -1760,6 +1925,13 @@ func (x *Disk) GetDamagedRuns() int64 {
 	return 0
 }
 
+func (x *Disk) GetFullIn() *durationpb.Duration {
+	if x != nil {
+		return x.FullIn
+	}
+	return nil
+}
+
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes to do without.
@@ -1770,7 +1942,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1954,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1967,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoverRequest) GetWithout() []string {
@@ -1816,7 +1988,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2000,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2013,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverResponse) GetIgnored() bool {
@@ -1861,7 +2033,7 @@ type ObeyRequest struct {
 
 func (x *ObeyRequest) Reset() {
 	*x = ObeyRequest{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2045,7 @@ func (x *ObeyRequest) String() string {
 func (*ObeyRequest) ProtoMessage() {}
 
 func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2058,7 @@ func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObeyRequest.ProtoReflect.Descriptor instead.
 func (*ObeyRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ObeyRequest) GetStep() []byte {
@@ -1906,7 +2078,7 @@ type ObeyResponse struct {
 
 func (x *ObeyResponse) Reset() {
 	*x = ObeyResponse{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[16]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2090,7 @@ func (x *ObeyResponse) String() string {
 func (*ObeyResponse) ProtoMessage() {}
 
 func (x *ObeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[16]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2103,7 @@ func (x *ObeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObeyResponse.ProtoReflect.Descriptor instead.
 func (*ObeyResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ObeyResponse) GetReply() []byte {
@@ -1948,7 +2120,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\x8a\a\n" +
+	"routesOnly\"\xf4\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -1977,7 +2149,20 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x18\x1f \x01(\v2\x17.homeward.v1.GenerationR\n" +
 	"generation\x12@\n" +
 	"\x0fnext_generation\x18  \x01(\v2\x17.homeward.v1.GenerationR\x0enextGeneration\x12\x18\n" +
-	"\astopped\x18! \x01(\bR\astopped\"\xc6\x03\n" +
+	"\astopped\x18! \x01(\bR\astopped\x12.\n" +
+	"\aarchive\x18( \x01(\v2\x14.homeward.v1.ArchiveR\aarchive\x128\n" +
+	"\n" +
+	"backup_age\x18) \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\"W\n" +
+	"\aArchive\x122\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1a.homeward.v1.ArchivedShardR\x06shards\x12\x18\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xee\x01\n" +
+	"\rArchivedShard\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12#\n" +
+	"\rlacking_bytes\x18\x04 \x01(\x03R\flackingBytes\x12?\n" +
+	"\rwhole_through\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fwholeThrough\x121\n" +
+	"\x06behind\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06behind\"\xc6\x03\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
@@ -2069,7 +2254,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"round_trip\x18\a \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x12(\n" +
 	"\x05speed\x18\b \x01(\v2\x12.homeward.v1.SpeedR\x05speed\x12)\n" +
-	"\x10other_generation\x18\t \x01(\tR\x0fotherGeneration\"\xd8\x03\n" +
+	"\x10other_generation\x18\t \x01(\tR\x0fotherGeneration\"\x8c\x04\n" +
 	"\x04Disk\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12\x14\n" +
@@ -2087,7 +2272,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\v \x01(\x03R\freserveBytes\x12\x12\n" +
 	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
-	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRunsJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"W\n" +
+	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\x122\n" +
+	"\afull_in\x18\x11 \x01(\v2\x19.google.protobuf.DurationR\x06fullInJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"W\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithoutJ\x04\b\x02\x10\x06R\vaccept_lossR\aonly_inR\x04keptR\tset_aside\"+\n" +
 	"\x0fRecoverResponse\x12\x18\n" +
@@ -2138,7 +2324,7 @@ func file_homeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_homeward_v1_cluster_proto_goTypes = []any{
 	(GenerationKind)(0),           // 0: homeward.v1.GenerationKind
 	(Cure)(0),                     // 1: homeward.v1.Cure
@@ -2146,66 +2332,74 @@ var file_homeward_v1_cluster_proto_goTypes = []any{
 	(Slowness)(0),                 // 3: homeward.v1.Slowness
 	(*GetStatusRequest)(nil),      // 4: homeward.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 5: homeward.v1.GetStatusResponse
-	(*Generation)(nil),            // 6: homeward.v1.Generation
-	(*Protocol)(nil),              // 7: homeward.v1.Protocol
-	(*Node)(nil),                  // 8: homeward.v1.Node
-	(*Route)(nil),                 // 9: homeward.v1.Route
-	(*Replica)(nil),               // 10: homeward.v1.Replica
-	(*LogEnd)(nil),                // 11: homeward.v1.LogEnd
-	(*Grant)(nil),                 // 12: homeward.v1.Grant
-	(*Follower)(nil),              // 13: homeward.v1.Follower
-	(*Speed)(nil),                 // 14: homeward.v1.Speed
-	(*Peer)(nil),                  // 15: homeward.v1.Peer
-	(*Disk)(nil),                  // 16: homeward.v1.Disk
-	(*RecoverRequest)(nil),        // 17: homeward.v1.RecoverRequest
-	(*RecoverResponse)(nil),       // 18: homeward.v1.RecoverResponse
-	(*ObeyRequest)(nil),           // 19: homeward.v1.ObeyRequest
-	(*ObeyResponse)(nil),          // 20: homeward.v1.ObeyResponse
-	(*Origin)(nil),                // 21: homeward.v1.Origin
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
+	(*Archive)(nil),               // 6: homeward.v1.Archive
+	(*ArchivedShard)(nil),         // 7: homeward.v1.ArchivedShard
+	(*Generation)(nil),            // 8: homeward.v1.Generation
+	(*Protocol)(nil),              // 9: homeward.v1.Protocol
+	(*Node)(nil),                  // 10: homeward.v1.Node
+	(*Route)(nil),                 // 11: homeward.v1.Route
+	(*Replica)(nil),               // 12: homeward.v1.Replica
+	(*LogEnd)(nil),                // 13: homeward.v1.LogEnd
+	(*Grant)(nil),                 // 14: homeward.v1.Grant
+	(*Follower)(nil),              // 15: homeward.v1.Follower
+	(*Speed)(nil),                 // 16: homeward.v1.Speed
+	(*Peer)(nil),                  // 17: homeward.v1.Peer
+	(*Disk)(nil),                  // 18: homeward.v1.Disk
+	(*RecoverRequest)(nil),        // 19: homeward.v1.RecoverRequest
+	(*RecoverResponse)(nil),       // 20: homeward.v1.RecoverResponse
+	(*ObeyRequest)(nil),           // 21: homeward.v1.ObeyRequest
+	(*ObeyResponse)(nil),          // 22: homeward.v1.ObeyResponse
+	(*Origin)(nil),                // 23: homeward.v1.Origin
+	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
 }
 var file_homeward_v1_cluster_proto_depIdxs = []int32{
-	8,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
-	9,  // 1: homeward.v1.GetStatusResponse.routes:type_name -> homeward.v1.Route
-	10, // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
-	15, // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
-	16, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
-	21, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
-	14, // 6: homeward.v1.GetStatusResponse.speed:type_name -> homeward.v1.Speed
-	7,  // 7: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
-	6,  // 8: homeward.v1.GetStatusResponse.generation:type_name -> homeward.v1.Generation
-	6,  // 9: homeward.v1.GetStatusResponse.next_generation:type_name -> homeward.v1.Generation
-	0,  // 10: homeward.v1.Generation.kind:type_name -> homeward.v1.GenerationKind
-	22, // 11: homeward.v1.Generation.made_at:type_name -> google.protobuf.Timestamp
-	22, // 12: homeward.v1.Generation.verified_through:type_name -> google.protobuf.Timestamp
-	22, // 13: homeward.v1.Generation.newest_kept:type_name -> google.protobuf.Timestamp
-	6,  // 14: homeward.v1.Generation.earlier:type_name -> homeward.v1.Generation
-	2,  // 15: homeward.v1.Replica.role:type_name -> homeward.v1.Role
-	12, // 16: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	23, // 17: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
-	13, // 18: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	23, // 19: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	23, // 20: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
-	1,  // 21: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
-	11, // 22: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
-	3,  // 23: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
-	23, // 24: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
-	23, // 25: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
-	23, // 26: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	23, // 27: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
-	14, // 28: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
-	4,  // 29: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	17, // 30: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	19, // 31: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
-	5,  // 32: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	18, // 33: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	20, // 34: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
-	32, // [32:35] is the sub-list for method output_type
-	29, // [29:32] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	10, // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
+	11, // 1: homeward.v1.GetStatusResponse.routes:type_name -> homeward.v1.Route
+	12, // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
+	17, // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
+	18, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
+	23, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
+	16, // 6: homeward.v1.GetStatusResponse.speed:type_name -> homeward.v1.Speed
+	9,  // 7: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
+	8,  // 8: homeward.v1.GetStatusResponse.generation:type_name -> homeward.v1.Generation
+	8,  // 9: homeward.v1.GetStatusResponse.next_generation:type_name -> homeward.v1.Generation
+	6,  // 10: homeward.v1.GetStatusResponse.archive:type_name -> homeward.v1.Archive
+	24, // 11: homeward.v1.GetStatusResponse.backup_age:type_name -> google.protobuf.Duration
+	7,  // 12: homeward.v1.Archive.shards:type_name -> homeward.v1.ArchivedShard
+	25, // 13: homeward.v1.ArchivedShard.whole_through:type_name -> google.protobuf.Timestamp
+	24, // 14: homeward.v1.ArchivedShard.behind:type_name -> google.protobuf.Duration
+	0,  // 15: homeward.v1.Generation.kind:type_name -> homeward.v1.GenerationKind
+	25, // 16: homeward.v1.Generation.made_at:type_name -> google.protobuf.Timestamp
+	25, // 17: homeward.v1.Generation.verified_through:type_name -> google.protobuf.Timestamp
+	25, // 18: homeward.v1.Generation.newest_kept:type_name -> google.protobuf.Timestamp
+	8,  // 19: homeward.v1.Generation.earlier:type_name -> homeward.v1.Generation
+	2,  // 20: homeward.v1.Replica.role:type_name -> homeward.v1.Role
+	14, // 21: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
+	24, // 22: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	15, // 23: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
+	24, // 24: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	24, // 25: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	1,  // 26: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
+	13, // 27: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
+	3,  // 28: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
+	24, // 29: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
+	24, // 30: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
+	24, // 31: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	24, // 32: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
+	16, // 33: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
+	24, // 34: homeward.v1.Disk.full_in:type_name -> google.protobuf.Duration
+	4,  // 35: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	19, // 36: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	21, // 37: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
+	5,  // 38: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	20, // 39: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	22, // 40: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
+	38, // [38:41] is the sub-list for method output_type
+	35, // [35:38] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }
@@ -2220,7 +2414,7 @@ func file_homeward_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_cluster_proto_rawDesc), len(file_homeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

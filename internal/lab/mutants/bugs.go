@@ -18,6 +18,7 @@ func loss(name string) tests {
 // caughtBy lists the bugs that seeds would not find soon, or whose harm the referee cannot
 // tell from a fault's.
 var caughtBy = map[string]tests{
+	"Count a spoiled file as archived":                     {"lab/sim", "TestStoresThatHang"},
 	"Overlook a release that came during a long search":    {"core/ledger", "TestASearchDoesNotMiss"},
 	"Take a vote for a copy":                               script("a-vote-is-no-copy"),
 	"Relay a call again for ever":                          {"core/node", "TestARelayedCallIsAnsweredInTime"},
@@ -546,6 +547,11 @@ var bugs = []bug{
 		"Rely on a volume that does not read back", "storage/shelf/task.go",
 		"t.proof.Err != nil {",
 		"false {",
+	},
+	{
+		"Count a spoiled file as archived", "storage/archive/holding.go",
+		"if len(h.spoiled) == 0 {",
+		"if true {",
 	},
 	{
 		"Never unpin a run", "storage/index/read.go",

@@ -94,7 +94,7 @@ func (c Cell) seed(seed uint64) uint64 { return xxh3.HashStringSeed(c.String(), 
 func (l Layout) shape() shape {
 	return shape{
 		copies: l.Copies, seats: l.Seats, shardsPerRegion: 1,
-		lease: config.DefaultLease, standInAfter: config.DefaultStandInAfter, witnessBudget: config.DefaultWitnessBudget,
+		lease: config.DefaultLease, standInAfter: config.DefaultStandInAfter, witnessBudget: 64 << 30,
 		regionRTT: 35 * ms, witnessRTT: 50 * ms, bandwidth: 100e6, sync: 2 * ms,
 		logTuning: store.Tuning{SegmentBytes: 64 << 10, PreallocateBytes: 1 << 10},
 	}

@@ -19,7 +19,7 @@ import (
 const (
 	DefaultLease         = 200 * time.Millisecond
 	DefaultStandInAfter  = 120 * time.Millisecond
-	DefaultWitnessBudget = 64 << 30
+	DefaultWitnessBudget = 1 << 50 // More than any disk, so that the disk is the limit. The file calls it "disk".
 )
 
 // DefaultShards gives each node of a region two of its home's shards, and a small cluster room to double.

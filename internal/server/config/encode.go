@@ -14,6 +14,7 @@ var layout = template.Must(template.New("config").Funcs(template.FuncMap{
 	"relative": relative,
 	"standIn":  FormatStandIn,
 	"size":     formatSize,
+	"budget":   formatBudget,
 }).Parse(`# A Homeward cluster. Every node reads the same copy of this file, once, at its
 # start. Relative paths begin at the folder that holds the file.
 version = {{.Version}}
@@ -45,8 +46,8 @@ lease = {{value .Lease.String}}
 stand_in_after = {{value (standIn .StandInAfter)}}
 
 # The most log that a witness node may keep for a region that is away. Once it
-# is spent, bets are refused.
-witness_budget = {{value (size .WitnessBudget)}}
+# is spent, bets are refused. It is a size, such as "64GiB", or all of its "disk".
+witness_budget = {{value (budget .WitnessBudget)}}
 {{- if .VolumeBytes}}
 
 # The size of a shard's entries at which a volume ends, unless the day ends first.

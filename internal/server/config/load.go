@@ -74,7 +74,7 @@ func parse(text, dir string) (*Config, error) {
 	f := file{
 		Lease:         DefaultLease.String(),
 		StandInAfter:  FormatStandIn(DefaultStandInAfter),
-		WitnessBudget: formatSize(DefaultWitnessBudget),
+		WitnessBudget: wholeDisk,
 	}
 	meta, err := toml.Decode(text, &f)
 	if err != nil {
@@ -108,7 +108,7 @@ func (f *file) config(dir string) (c *Config, err error) {
 	if c.StandInAfter, err = ParseStandIn(strings.ReplaceAll(input.Word(f.StandInAfter), " ", "")); err != nil {
 		return nil, err
 	}
-	if c.WitnessBudget, err = parseSize(f.WitnessBudget); err != nil {
+	if c.WitnessBudget, err = parseBudget(f.WitnessBudget); err != nil {
 		return nil, fmt.Errorf("witness_budget: %w", err)
 	}
 	if c.VolumeBytes, err = ParseVolumeBytes(f.VolumeBytes); err != nil {

@@ -34,6 +34,22 @@ func FormatStandIn(d time.Duration) string {
 	return d.String()
 }
 
+const wholeDisk = "disk"
+
+func parseBudget(text string) (int64, error) {
+	if input.Word(text) == wholeDisk {
+		return DefaultWitnessBudget, nil
+	}
+	return parseSize(text)
+}
+
+func formatBudget(n int64) string {
+	if n == DefaultWitnessBudget {
+		return wholeDisk
+	}
+	return formatSize(n)
+}
+
 // ParseVolumeBytes reads a value of volume_bytes, with or without a unit. It returns zero for none.
 func ParseVolumeBytes(text string) (int64, error) {
 	size := strings.ReplaceAll(input.Trim(text), " ", "")

@@ -25,6 +25,7 @@ type view struct {
 	Points   []point       `json:"points"`
 	Markets  []market      `json:"markets"`
 	Timeline []line        `json:"timeline"`
+	Keeping  []string      `json:"keeping"`
 }
 
 // shardView and grantView give an epoch as a string. After a few recoveries it passes 2^53, and JavaScript would round it.
@@ -44,7 +45,7 @@ func compose(now time.Time, statuses []*pb.GetStatusResponse, diaries map[topolo
 	s, events := survey.Of(statuses...), merged(diaries)
 	v := &view{
 		ServedBy: statuses[0].Node, At: now, Summary: s.Summary(),
-		Sites: describeSites(s, diaries), Links: s.Links,
+		Sites: describeSites(s, diaries), Links: s.Links, Keeping: s.Keeping(),
 		Points: plot(now, diaries), Markets: busiestMarkets(s, diaries), Timeline: fold(events),
 	}
 	moving := onTheMove(now, s, events)

@@ -29,6 +29,14 @@ func (d *Driver) newArchiver(store archive.Store) *archive.Archiver {
 	})
 }
 
+// Archive returns nil if the node's site has no store.
+func (d *Driver) Archive() *archive.Status {
+	if d.archiver == nil {
+		return nil
+	}
+	return d.archiver.Status()
+}
+
 // archiveNode implements archive.Node.
 type archiveNode struct {
 	*host.Host

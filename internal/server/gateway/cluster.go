@@ -38,6 +38,7 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 	if !routesOnly {
 		m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
 		m.NeverStandsIn = s.config.StandInAfter == 0
+		s.keeping.addTo(m)
 	}
 	return m
 }

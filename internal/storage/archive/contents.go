@@ -113,7 +113,7 @@ func (c *Contents) readReceipts(ctx context.Context) (receipts, error) {
 		case r.Shard != id || len(r.Lineage) == 0 || r.generation().Generation.String() != g || r.Shards < 1 || r.Shards > topology.MaxNumber+1:
 			c.flaws = append(c.flaws, damaged("%s is not the receipt that its name says", o.Name))
 		default:
-			all[g][id] = further(all[g][id], r)
+			all[g][id] = further(r, all[g][id])
 		}
 	}
 	return all, err

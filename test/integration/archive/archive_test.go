@@ -61,6 +61,11 @@ func TestAClusterIsArchivedAndRestoredFromOneStore(t *testing.T) {
 	c.Restart()
 	harness.Must(t, server.Signal(syscall.SIGCONT))
 	awaitGood(north)
+	succeeds(t, "backup", t.TempDir(), "--dir", c.Dir)
+	harness.Await(t, "the status", func() error {
+		said, _ := harness.Homeward(t, "status", "--dir", c.Dir)
+		return harness.Mentions(said, "North's store has", "South's store has", "is whole through", "The last backup began")
+	})
 
 	// One changed bit is found, and repaired.
 	c.Fault("kill", "north")

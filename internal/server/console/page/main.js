@@ -45,6 +45,7 @@ function show(view) {
   showMarkets(view);
   showShards(view);
   showWitness(view);
+  fill($("keeping"), (view.keeping ?? []).map((line) => html("p", {}, line)));
 }
 
 function showStale() {
@@ -63,7 +64,7 @@ function reveal(signedIn) {
 function askForToken(refusal) {
   signOut();
   last = undefined;
-  for (const id of ["source", "verdict", "summary", "sites", "timeline", "rate", "latency", "markets", "shards", "witness", "record"]) fill($(id));
+  for (const id of ["source", "verdict", "summary", "sites", "timeline", "rate", "latency", "markets", "shards", "witness", "keeping", "record"]) fill($(id));
   $("search").reset();
   document.title = "Homeward";
   fill($("refusal"), refusal);

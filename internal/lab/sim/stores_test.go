@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/host"
+	"github.com/kestrel-odds/homeward/internal/storage/archive"
+	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
+)
+
+// Each seed is played as usual, while the nodes supply stores that hang, forget and lie. Whatever can be read
+// from a store must be the ledger's. Once its faults end, it must come to hold every record that a client saw.
+func TestStoresThatHangForgetAndLie(t *testing.T) {
+	seeds := uint64(40)
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := uint64(1); seed <= seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			d := newDice(seed)
+			a := &archives{
+				T: t, c: newEmptyCluster(drawShape(d), d, nil), rand: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1e9, 0),
+				archivers: map[*process]*archive.Archiver{},
+			}
+			for i := range a.stores {
+				s := archivetest.New(2*seed + uint64(i))
+				s.Hangs, s.Forgets, s.Spoils, s.Lies = 0.02, 0.05, 0.05, 0.02
+				a.stores[i] = s
+			}
+			a.tick()
+			a.c.play()
+			if a.c.violation != nil {
+				t.Fatal(a.c.violation)
+			}
+			a.requireWhole()
+		})
+	}
+}
+
+// archives has dice of its own, and a clock that runs an Interval for each tick.
+type archives struct {
+	*testing.T
+	c         *cluster
+	rand      *rand.Rand
+	now       time.Time
+	stores    [2]*archivetest.Store // North's and South's.
+	archivers map[*process]*archive.Archiver
+	calm      bool
+}
+
+func (a *archives) tick() {
+	a.c.after(250*ms, a.tick)
+	a.now = a.now.Add(archive.Interval)
+	for _, n := range a.c.installed {
+		if runs := n.up() && !n.process.paused && !n.disk.stalled; runs && n.id.Site().IsRegion() {
+			n.guard(func() { a.archiverOf(n.process).Round(a.Context()) })
+		}
+	}
+	for _, s := range a.stores {
+		if !a.calm {
+			a.harm(s)
+			_, _ = a.read(s) // It need not be readable yet.
+		}
+	}
+}
+
+func (a *archives) archiverOf(p *process) *archive.Archiver {
+	if a.archivers[p] == nil {
+		a.archivers[p] = archive.New(archive.Options{
+			Cluster: clusterName, Shards: p.shardsPerRegion, Self: p.id,
+			Store: a.stores[p.id.Site()-topology.North], Node: archivingNode{p.host, p}, Disk: p.host.Disk.Shelf(),
+			Now: func() time.Time { return a.now }, Sleep: func(context.Context, time.Duration) error { return nil },
+			Rand: a.rand, Log: slog.New(slog.DiscardHandler),
+		})
+	}
+	return a.archivers[p]
+}
+
+type archivingNode struct {
+	*host.Host
+	p *process
+}
+
+// Confirm stands in for the feed, which the simulator does not run. It gives the least that an owner could.
+func (n archivingNode) Confirm(_ context.Context, ids []topology.ShardID) map[topology.ShardID]uint64 {
+	ends := map[topology.ShardID]uint64{}
+	for _, id := range ids {
+		ends[id] = lastShown(n.p.replica(id).referee).Index
+	}
+	return ends
+}
+
+func lastShown(ref *referee) shard.Point {
+	if len(ref.shown) == 0 {
+		return shard.Point{}
+	}
+	return ref.shown[len(ref.shown)-1].Point
+}
+
+func (a *archives) harm(s *archivetest.Store) {
+	names := s.Names("")
+	if len(names) == 0 {
+		return
+	}
+	switch name, roll := names[a.rand.IntN(len(names))], a.rand.IntN(100); {
+	case roll < 1:
+		clear(s.Files)
+	case roll < 15:
+		delete(s.Files, name)
+	case roll < 30:
+		s.Rot(name)
+	}
+}
+
+// read returns the points of each shard's entries in a store.
+func (a *archives) read(s *archivetest.Store) ([][]shard.Point, error) {
+	contents, err := archive.Inspect(a.Context(), s)
+	if err != nil {
+		return nil, err
+	}
+	lineage := contents.Receipts[0].Lineage
+	h, logs := a.c.histories[lineage[len(lineage)-1].Generation], make([][]shard.Point, len(a.c.shards))
+	err = contents.EachEntry(a.Context(), func(slot int, e shard.Entry) error {
+		if !bytes.Equal(h.referees[slot].entries[e.Point].data, e.Data) {
+			a.Fatalf("a store has an entry %v of %v that is not its generation's", e.Point, a.c.shards[slot])
+		}
+		logs[slot] = append(logs[slot], e.Point)
+		return nil
+	})
+	if err == nil && h != a.c.history {
+		err = fmt.Errorf("it holds generation %v", h.plan.Name())
+	}
+	return logs, err
+}
+
+func (a *archives) requireWhole() {
+	a.calm = true
+	for _, s := range a.stores {
+		s.Calm()
+		for g := range a.c.histories { // After a schism, only the operator can say which side was given up.
+			if !slices.ContainsFunc(a.c.plan.Lineage(), func(kept generation.Summary) bool { return kept.Generation == g }) {
+				for _, name := range s.Names("." + g.String() + ".") {
+					delete(s.Files, name)
+				}
+			}
+		}
+	}
+	a.c.runFor(3 * time.Second)
+	for i, s := range a.stores {
+		logs, err := a.read(s)
+		if err != nil {
+			a.Fatalf("store %d: %v", i, err)
+		}
+		for slot, ref := range a.c.referees {
+			if last := lastShown(ref); last.Index > 0 && !slices.Contains(logs[slot], last) {
+				a.Errorf("store %d has %d entries of %v, and a client saw %v", i, len(logs[slot]), ref.shard, last)
+			}
+		}
+	}
+}

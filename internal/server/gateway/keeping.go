@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/storage/archive"
+)
+
+// Keeper says how a node's history is being kept.
+type Keeper interface {
+	Archive() *archive.Status // Nil if its site has no store.
+	FullIn() time.Duration    // Zero if its disk is not filling.
+}
+
+// keeping adds that to the status, with the last backup that this node served.
+type keeping struct {
+	keeper     Keeper
+	lastBackup atomic.Int64 // When it began, in seconds since 1970.
+}
+
+func (k *keeping) init(keeper Keeper, metrics prometheus.Registerer) {
+	k.keeper = keeper
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "homeward_backup_timestamp_seconds", Help: "When the last backup that this node served to its end began. Zero if it has served none since it started.",
+	}, func() float64 { return float64(k.lastBackup.Load()) })
+}
+
+func (k *keeping) addTo(m *pb.GetStatusResponse) {
+	if at := k.lastBackup.Load(); at != 0 {
+		m.BackupAge = durationpb.New(time.Since(time.Unix(at, 0)))
+	}
+	if k.keeper == nil {
+		return
+	}
+	if left := k.keeper.FullIn(); left > 0 {
+		m.Disk.FullIn = durationpb.New(left)
+	}
+	if st := k.keeper.Archive(); st != nil {
+		// A store's words may be any bytes, and those would make the whole status fail to encode.
+		m.Archive = &pb.Archive{Trouble: strings.ToValidUTF8(st.Trouble, "?"), Shards: each(st.Shards, encodeArchivedShard)}
+	}
+}
+
+func encodeArchivedShard(s archive.ShardStatus) *pb.ArchivedShard {
+	m := &pb.ArchivedShard{Shard: s.Shard.String(), Entries: s.Entries, Bytes: s.Bytes, LackingBytes: s.LackingBytes}
+	if !s.Through.IsZero() {
+		m.WholeThrough, m.Behind = timestamppb.New(s.Through), durationpb.New(time.Since(s.Through))
+	}
+	return m
+}

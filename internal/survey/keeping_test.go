@@ -1,0 +1,40 @@
+package survey
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+func TestAStoreIsAsWholeAsItsLeastArchivedShard(t *testing.T) {
+	noon := time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+	held := func(shard string, behind time.Duration) *pb.ArchivedShard {
+		return &pb.ArchivedShard{Shard: shard, Bytes: 1 << 20, WholeThrough: timestamppb.New(noon.Add(-behind)), Behind: durationpb.New(behind)}
+	}
+	node := func(name, trouble string, shards ...*pb.ArchivedShard) Node {
+		return Node{Name: name, Site: name[:5], status: &pb.GetStatusResponse{Archive: &pb.Archive{Shards: shards, Trouble: trouble}}}
+	}
+	s := &Survey{Shards: make([]Shard, 2), Nodes: []Node{
+		node("north-1", "", held("north/0", time.Second), held("south/0", time.Hour)),
+		node("north-2", "", held("south/0", 9*time.Second)),
+		node("south-1", "no such bucket", held("north/0", time.Second), &pb.ArchivedShard{Shard: "south/0"}),
+	}}
+	s.Nodes[0].status.BackupAge, s.Nodes[1].status.BackupAge = durationpb.New(9*time.Hour), durationpb.New(3*time.Hour)
+	s.Nodes[0].FullInSeconds, s.Nodes[1].FullInSeconds = 90*86400, 40*86400
+	s.Stores, s.BackupAgeSeconds = s.describeStores(), s.backupAge()
+	const want = `North's store has 2.0 MiB, and is whole through 2027-01-08 11:59:51 UTC, 9 s ago.
+South's store has 1.0 MiB, and is known to be whole for 1 of 2 shards. It lacks 0.0 KiB of volumes.
+The last backup began 3 h ago.
+At its recent rate, north-2 is full in 40 days.`
+	if got := strings.Join(s.Keeping(), "\n"); got != want {
+		t.Errorf("it says:\n%s", got)
+	}
+	if found := (examination{Survey: s}).storesBehind(); len(found) != 1 || found[0].Happened.Short != "South cannot archive" {
+		t.Errorf("its troubles are %v", found)
+	}
+}
