@@ -33,6 +33,7 @@ The first claim stands, in one file that every round reads. A claim for each reg
 - The questions to the owners named no generation, so none was answered and no receipt written. The package's tests mock that call, and passed. The test with MinIO found it.
 - A volume whose entries the pieces already held was not uploaded until its shard grew again.
 - The scrub read a file only as far as its last listed size, and missed a byte added to its end.
+- A reader gave up at a spoiled piece, although another that began earlier held its entries. The simulator found that, at seed 15.
 
 ## How it was checked
 - Each file of a small store is changed, lost, emptied and lengthened in turn. A reader notices, and one round repairs it.

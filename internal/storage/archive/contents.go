@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"maps"
 	"path"
 	"slices"
@@ -165,7 +166,13 @@ func (c *Contents) EachEntry(ctx context.Context, visit func(slot int, e shard.E
 			return damaged("the file with entry %d of shard %v is missing", gapEnd, id)
 		}
 		for at := headOf(shard.Root); at != headOf(r.End); {
-			if at, err = c.readOneOf(ctx, id, onward[at], func(e shard.Entry) error { return visit(slot, e) }); err != nil {
+			visitNew := func(e shard.Entry) error {
+				if e.Index <= at.index {
+					return nil
+				}
+				return visit(slot, e)
+			}
+			if at, err = c.readOneOf(ctx, id, waysOn(onward, at), visitNew); err != nil {
 				return err
 			}
 		}
@@ -192,10 +199,29 @@ func (c *Contents) routes(ctx context.Context, id topology.ShardID, r Receipt) (
 	return onward, gapEnd, err
 }
 
+// waysOn yields the files that begin at a place, and then those that pass over it. Two replicas may have cut their
+// pieces differently, and they do not repair a spoiled one whose entries are in another.
+func waysOn(onward map[head][]file, at head) iter.Seq[file] {
+	return func(yield func(file) bool) {
+		for _, f := range onward[at] {
+			if !yield(f) {
+				return
+			}
+		}
+		all := slices.Concat(slices.Collect(maps.Values(onward))...)
+		slices.SortFunc(all, func(a, b file) int { return bytes.Compare(a.sum[:], b.sum[:]) }) // So that a seed replays.
+		for _, f := range all {
+			if passesOver := f.prev.index < at.index && at.index < f.end.index; passesOver && !yield(f) {
+				return
+			}
+		}
+	}
+}
+
 // readOneOf visits the entries of the first sound file, and returns where that ends.
-func (c *Contents) readOneOf(ctx context.Context, id topology.ShardID, choices []file, visit func(shard.Entry) error) (head, error) {
+func (c *Contents) readOneOf(ctx context.Context, id topology.ShardID, choices iter.Seq[file], visit func(shard.Entry) error) (head, error) {
 	err := damaged("the files of shard %v do not begin where a log does", id)
-	for _, f := range choices {
+	for f := range choices {
 		content := make([]byte, 0, min(f.size, volume.DefaultBytes))
 		err = fetch(ctx, c.store, f, func(part []byte) { content = append(content, part...) })
 		if c.fetched[f.path()] = err; errors.Is(err, ErrDamaged) {
