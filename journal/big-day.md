@@ -119,5 +119,9 @@ So a late cluster may get three quarters of its requests twice. We did not measu
 **One market,** with `peak --nodes 1 --copies 1 --markets 2 --rate 450000 --hot-rate 450000 --duration 8s`, on a quiet host: 256,000 in the first second, and then 386,000 to 483,000.
 The backlog stayed, with a median of 220 to 390 ms. It was not profiled, and we stopped its audit.
 
+**Little of the cost follows the load.** At a fifth of the scale the nodes still take 10.2 cores, and the relay 2.7.
+
+**The peak was not timed again at `72377588`.** Our own time limit stopped one run of a minute, with `--not-after 5s --readers 1`, during its audit, and we kept no figure from it.
+
 ## What should make us decide again
 A load that falls behind at full scale while the nodes keep up. Most of its requests are reads through the SDK, so a lean stream would come next, or a second machine.
