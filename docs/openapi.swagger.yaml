@@ -24,6 +24,17 @@ tags:
           again, in either region. A google.rpc.RetryInfo detail says when.
         - already_exists means that the key was used with other terms. It,
           invalid_argument, unauthenticated and permission_denied are final, and record nothing.
+  - name: MarketService
+    description: |-
+      MarketService creates, changes, settles and reads markets. Its errors mean what
+      BetService's do.
+  - name: AccountService
+    description: |-
+      AccountService keeps the money of funded accounts, which are named north.NAME or
+      south.NAME. Its errors mean what BetService's do.
+
+      Each write happens once under its key, which is the account and the request id. Deposits,
+      withdrawals and changes of status share those keys. MarketService.MoveFunds is their form in bulk.
   - name: ClusterService
     description: |-
       ClusterService is for operators, and for clients that route their requests.
@@ -37,10 +48,6 @@ tags:
       node serves the whole feed, and a cursor from one node is good at every other.
   - name: BackupService
     description: BackupService is what homeward backup reads.
-  - name: MarketService
-    description: |-
-      MarketService creates, changes, settles and reads markets. Its errors mean what
-      BetService's do.
   - name: NodeService
     description: |-
       NodeService changes a running cluster. But for the two about restarts, any node takes
@@ -364,147 +371,6 @@ paths:
             $ref: '#/definitions/ResolveRequest'
       tags:
         - BetService
-  /homeward.v1.ClusterService/GetStatus:
-    post:
-      summary: GetStatus returns the node's view of itself and of the cluster.
-      operationId: ClusterService_GetStatus
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/GetStatusResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/GetStatusRequest'
-      tags:
-        - ClusterService
-  /homeward.v1.ClusterService/Recover:
-    post:
-      summary: |-
-        Recover lets this node, once, help to elect owners without the named nodes.
-        It is for when too many are lost for an ordinary election, and every remaining
-        node must be told. A shard goes on waiting unless most of its voters still have
-        their data. The voters do not change, and the named nodes may return later.
-        A node that refuses answers failed_precondition.
-      operationId: ClusterService_Recover
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/RecoverResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/RecoverRequest'
-      tags:
-        - ClusterService
-  /homeward.v1.ClusterService/Obey:
-    post:
-      summary: |-
-        Obey takes one step of homeward found or homeward salvage. Only those commands should
-        call it: the steps are private to a release, and one of them stops the node.
-      operationId: ClusterService_Obey
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/ObeyResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/ObeyRequest'
-      tags:
-        - ClusterService
-  /homeward.v1.FeedService/ReadFeed:
-    post:
-      summary: |-
-        ReadFeed streams the records that come after a cursor. Each market's records
-        come in order of position, with no gap or repeat. Different markets have no
-        order among themselves.
-      description: |-
-        A message comes at least twice a second even if there are no records. After three
-        seconds of silence, or the error unavailable or resource_exhausted, call again
-        at any node with the last cursor. failed_precondition is final: the cursor is
-        another ledger's or another filter's, or it names records that a salvage or a
-        restore gave up, or the next records need all_kinds.
-      operationId: FeedService_ReadFeed
-      responses:
-        "200":
-          description: A successful response.(streaming responses)
-          schema:
-            type: object
-            properties:
-              result:
-                $ref: '#/definitions/ReadFeedResponse'
-            title: Stream result of ReadFeedResponse
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/ReadFeedRequest'
-      tags:
-        - FeedService
-  /homeward.v1.BackupService/ReadLog:
-    post:
-      summary: |-
-        ReadLog is ReadFeed without follow, and with each shard's log as it is stored.
-        It includes the elections and the cluster's record of itself, which the feed leaves out.
-      operationId: BackupService_ReadLog
-      responses:
-        "200":
-          description: A successful response.(streaming responses)
-          schema:
-            type: object
-            properties:
-              result:
-                $ref: '#/definitions/ReadLogResponse'
-            title: Stream result of ReadLogResponse
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/ReadLogRequest'
-      tags:
-        - BackupService
   /homeward.v1.MarketService/CreateMarkets:
     post:
       summary: |-
@@ -666,7 +532,8 @@ paths:
     post:
       summary: |-
         PayOut pays winnings or commission from a market's escrow, which never goes below
-        zero. During a halt a payout is undecided.
+        zero. A funded account can spend the money as soon as this returns, and must have
+        been opened. During a halt a payout is undecided.
       operationId: MarketService_PayOut
       responses:
         "200":
@@ -715,8 +582,8 @@ paths:
   /homeward.v1.MarketService/MoveFunds:
     post:
       summary: |-
-        MoveFunds is ReleaseBet, PayOut and their resolves in bulk. It has the messages of
-        PlaceBets, and behaves as that does. Each item must give its kind.
+        MoveFunds is ReleaseBet, PayOut, the writes of AccountService and all their resolves in bulk. It has
+        the messages of PlaceBets, and behaves as that does. Each item must give its kind or its entry_kind.
       operationId: MarketService_MoveFunds
       responses:
         "200":
@@ -897,6 +764,322 @@ paths:
             $ref: '#/definitions/ReadMarketsRequest'
       tags:
         - MarketService
+  /homeward.v1.AccountService/Deposit:
+    post:
+      summary: |-
+        Deposit adds to an account, and opens it if need be. The money can be spent
+        as soon as this returns.
+      operationId: AccountService_Deposit
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/EntryReceipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/DepositRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/Withdraw:
+    post:
+      summary: |-
+        Withdraw takes from an account, unless that is frozen or has too little. Look at the entry's
+        outcome before handing any money over. If the account is short only by what is held for
+        undecided bets, the call waits for them, or is undecided. During a halt it is undecided.
+      operationId: AccountService_Withdraw
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/EntryReceipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/WithdrawRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/SetAccountStatus:
+    post:
+      summary: |-
+        SetAccountStatus excludes, freezes or reopens an account, and bumps its version. A bet
+        that is first sent after an exclusion or a freeze was answered is never accepted. A reopen
+        names the version that it reopens, so a delayed one cannot undo a later change.
+      operationId: AccountService_SetAccountStatus
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/EntryReceipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/SetAccountStatusRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/ResolveEntry:
+    post:
+      summary: ResolveEntry is ResolveBet for the key of a deposit, a withdrawal or
+        a change of status.
+      operationId: AccountService_ResolveEntry
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/EntryReceipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResolveEntryRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/GetEntry:
+    post:
+      summary: GetEntry is GetBet for such a key. Its not_found is never final.
+      operationId: AccountService_GetEntry
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/GetEntryResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/GetEntryRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/ReadAccount:
+    post:
+      summary: ReadAccount returns an account and one page of its statement, or not_found.
+      operationId: AccountService_ReadAccount
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ReadAccountResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadAccountRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/ReadAccounts:
+    post:
+      summary: ReadAccounts is ReadAccount in bulk, and behaves as ReadMarkets does.
+      operationId: AccountService_ReadAccounts
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/ReadAccountsResponse'
+            title: Stream result of ReadAccountsResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ' (streaming inputs)'
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadAccountsRequest'
+      tags:
+        - AccountService
+  /homeward.v1.ClusterService/GetStatus:
+    post:
+      summary: GetStatus returns the node's view of itself and of the cluster.
+      operationId: ClusterService_GetStatus
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/GetStatusResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/GetStatusRequest'
+      tags:
+        - ClusterService
+  /homeward.v1.ClusterService/Recover:
+    post:
+      summary: |-
+        Recover lets this node, once, help to elect owners without the named nodes.
+        It is for when too many are lost for an ordinary election, and every remaining
+        node must be told. A shard goes on waiting unless most of its voters still have
+        their data. The voters do not change, and the named nodes may return later.
+        A node that refuses answers failed_precondition.
+      operationId: ClusterService_Recover
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/RecoverResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/RecoverRequest'
+      tags:
+        - ClusterService
+  /homeward.v1.ClusterService/Obey:
+    post:
+      summary: |-
+        Obey takes one step of homeward found or homeward salvage. Only those commands should
+        call it: the steps are private to a release, and one of them stops the node.
+      operationId: ClusterService_Obey
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ObeyResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ObeyRequest'
+      tags:
+        - ClusterService
+  /homeward.v1.FeedService/ReadFeed:
+    post:
+      summary: |-
+        ReadFeed streams the records that come after a cursor. Each market's records
+        come in order of position, with no gap or repeat. Different markets have no
+        order among themselves.
+      description: |-
+        A message comes at least twice a second even if there are no records. After three
+        seconds of silence, or the error unavailable or resource_exhausted, call again
+        at any node with the last cursor. failed_precondition is final: the cursor is
+        another ledger's or another filter's, or it names records that a salvage or a
+        restore gave up, or the next records need all_kinds.
+      operationId: FeedService_ReadFeed
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/ReadFeedResponse'
+            title: Stream result of ReadFeedResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadFeedRequest'
+      tags:
+        - FeedService
+  /homeward.v1.BackupService/ReadLog:
+    post:
+      summary: |-
+        ReadLog is ReadFeed without follow, and with each shard's log as it is stored.
+        It includes the elections and the cluster's record of itself, which the feed leaves out.
+      operationId: BackupService_ReadLog
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/ReadLogResponse'
+            title: Stream result of ReadLogResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadLogRequest'
+      tags:
+        - BackupService
   /homeward.v1.NodeService/AddNode:
     post:
       summary: |-
@@ -1068,6 +1251,19 @@ paths:
       tags:
         - NodeService
 definitions:
+  AccountStatus:
+    type: string
+    enum:
+      - ACCOUNT_STATUS_UNSPECIFIED
+      - ACCOUNT_STATUS_OPEN
+      - ACCOUNT_STATUS_FROZEN
+      - ACCOUNT_STATUS_EXCLUDED
+    default: ACCOUNT_STATUS_UNSPECIFIED
+    description: |-
+      AccountStatus says whether money may leave an account. Deposits, refunds and credits always go on.
+
+       - ACCOUNT_STATUS_FROZEN: Bets and withdrawals are rejected.
+       - ACCOUNT_STATUS_EXCLUDED: Bets are rejected, and the customer may withdraw.
   Action:
     type: object
     properties:
@@ -1197,7 +1393,11 @@ definitions:
         description: The item's tag.
       error:
         $ref: '#/definitions/ItemError'
-    description: Answer holds either a record and where it is durable, or an error.
+      entry:
+        $ref: '#/definitions/Entry'
+        description: In place of record, for a key of RECORD_KIND_ENTRY.
+    description: Answer holds a record or an entry, and where that is durable, or
+      else an error.
   Archive:
     type: object
     properties:
@@ -1338,6 +1538,21 @@ definitions:
        - CURE_UNSPECIFIED: Nothing, or only that the silent nodes are started.
        - CURE_RECOVER: homeward recover, without the voters that have lost their data.
        - CURE_SALVAGE: homeward salvage: there is no way on that is sure to lose nothing.
+  DepositRequest:
+    type: object
+    properties:
+      account:
+        type: string
+        description: |-
+          north.NAME or south.NAME, where NAME is [A-Za-z0-9_-]{1,48}. The prefix is the
+          region that owns the account whenever it can.
+      requestId:
+        type: string
+        description: '[A-Za-z0-9_.:-]{1,64}. A retry repeats it, with the same amount.'
+      amount:
+        type: string
+        format: int64
+        description: In minor units, and positive.
   Disk:
     type: object
     properties:
@@ -1424,6 +1639,133 @@ definitions:
         description: north or south.
   EmptyRegionResponse:
     type: object
+  Entry:
+    type: object
+    properties:
+      account:
+        type: string
+      position:
+        type: string
+        format: uint64
+        description: Counts the account's entries from 1, with no gaps.
+      epoch:
+        type: string
+        format: uint64
+        description: The ownership under which it was decided. It never falls as position
+          rises.
+      requestId:
+        type: string
+        description: With a market, it is that of the bet, the release or the payout.
+      kind:
+        $ref: '#/definitions/EntryKind'
+      amount:
+        type: string
+        format: int64
+        description: |-
+          In minor units, and never negative: kind says which way it went. It moved only
+          if the outcome is accepted.
+      outcome:
+        $ref: '#/definitions/Outcome'
+        description: |-
+          An accepted debit says only that the money was taken. The market's record says
+          what became of the bet, and a refund follows if that is not accepted.
+      reason:
+        $ref: '#/definitions/Reason'
+        description: Why it was rejected.
+      market:
+        type: string
+        description: For a debit, a refund, a credit or a reversal.
+      balance:
+        type: string
+        format: int64
+        description: What could be spent afterwards.
+      decidedAt:
+        type: string
+        format: date-time
+        description: By the clock of the account's owner, to the microsecond.
+      bet:
+        $ref: '#/definitions/Bet'
+        description: 'For a debit: the bet''s terms, as are ref, market_version and
+          not_after.'
+      askedBy:
+        type: string
+        description: 'For a deposit, a withdrawal or a change of status: the name
+          of the token that asked for it first.'
+      status:
+        $ref: '#/definitions/AccountStatus'
+        description: 'For a change of status: the status that was asked for.'
+      version:
+        type: string
+        format: uint64
+        description: 'For a change of status: the account''s version afterwards.'
+      accountVersion:
+        type: string
+        format: uint64
+        description: 'For a change of status: the version that its request named,
+          if any.'
+      recordKind:
+        $ref: '#/definitions/RecordKind'
+        description: |-
+          With a market: the kind of the record there, which is a bet, a release or a payout.
+          Market, account, request id and this make that record's key.
+      betRequestId:
+        type: string
+        description: 'For the credit of a release: the request id of its bet.'
+      cause:
+        $ref: '#/definitions/ReleaseCause'
+        description: 'For the credit of a release: why the money came back.'
+      ref:
+        type: string
+      marketVersion:
+        type: string
+        format: uint64
+      notAfter:
+        type: string
+        format: date-time
+      debt:
+        type: string
+        format: int64
+        description: What the account owed afterwards. If this is not zero, balance
+          is.
+      rebuilt:
+        type: boolean
+        description: No client asked for this entry. After a salvage or a restore,
+          it was written to agree with the market.
+    description: Entry is one line of a funded account's statement. It never changes.
+  EntryKind:
+    type: string
+    enum:
+      - ENTRY_KIND_UNSPECIFIED
+      - ENTRY_KIND_DEPOSIT
+      - ENTRY_KIND_WITHDRAWAL
+      - ENTRY_KIND_DEBIT
+      - ENTRY_KIND_REFUND
+      - ENTRY_KIND_CREDIT
+      - ENTRY_KIND_STATUS_CHANGE
+      - ENTRY_KIND_RESOLVE
+      - ENTRY_KIND_REVERSAL
+    default: ENTRY_KIND_UNSPECIFIED
+    description: |-
+      EntryKind says what made an entry.
+
+       - ENTRY_KIND_DEBIT: A bet's liability left the account.
+       - ENTRY_KIND_REFUND: A debit came back, because its bet was rejected or aborted.
+       - ENTRY_KIND_CREDIT: A release or a payout arrived from a market's escrow.
+       - ENTRY_KIND_STATUS_CHANGE: The account was excluded, frozen or reopened.
+       - ENTRY_KIND_RESOLVE: A resolve claimed the key before any other request did. Its outcome is aborted.
+       - ENTRY_KIND_REVERSAL: A credit was taken back, because a salvage or a restore left it with no release or payout.
+  EntryReceipt:
+    type: object
+    properties:
+      entry:
+        $ref: '#/definitions/Entry'
+      durableIn:
+        type: array
+        items:
+          type: string
+        description: The two or more sites that have synced the entry.
+    description: EntryReceipt answers a deposit, a withdrawal or a change of status,
+      or a resolve of one.
   ErrorCode:
     type: string
     enum:
@@ -1439,7 +1781,7 @@ definitions:
       ErrorCode holds the gRPC status codes that an item can get, under gRPC's numbers.
 
        - ERROR_CODE_INVALID_ARGUMENT: Final: the item is malformed.
-       - ERROR_CODE_NOT_FOUND: Only for a read: there is no such market yet.
+       - ERROR_CODE_NOT_FOUND: Only for a read: there is no such market or account yet.
        - ERROR_CODE_ALREADY_EXISTS: Final: the key was used with other terms.
        - ERROR_CODE_RESOURCE_EXHAUSTED: Undecided: a queue was full.
        - ERROR_CODE_FAILED_PRECONDITION: Only for a read: its page has a kind of record that needs all_kinds.
@@ -1542,6 +1884,18 @@ definitions:
     properties:
       record:
         $ref: '#/definitions/Record'
+  GetEntryRequest:
+    type: object
+    properties:
+      account:
+        type: string
+      requestId:
+        type: string
+  GetEntryResponse:
+    type: object
+    properties:
+      entry:
+        $ref: '#/definitions/Entry'
   GetStatusRequest:
     type: object
     properties:
@@ -1761,8 +2115,9 @@ definitions:
         format: date-time
       kind:
         $ref: '#/definitions/RecordKind'
-        description: On PlaceBets, a bet (the default) or a cancel. On MoveFunds,
-          a release or a payout.
+        description: |-
+          On PlaceBets, a bet (the default) or a cancel. On MoveFunds, a release, a payout or
+          RECORD_KIND_ENTRY, which an item that has an entry_kind may leave out.
       betRequestId:
         type: string
       cause:
@@ -1772,6 +2127,15 @@ definitions:
         format: int64
       wholeMarket:
         type: boolean
+      entryKind:
+        $ref: '#/definitions/EntryKind'
+        description: 'On MoveFunds: a deposit, a withdrawal or a change of status.
+          Such an item has no market.'
+      status:
+        $ref: '#/definitions/AccountStatus'
+      accountVersion:
+        type: string
+        format: uint64
     description: |-
       Item is one request on a stream. Its fields are those of the single call for
       its kind. It is invalid if it has any that the call lacks.
@@ -1794,7 +2158,7 @@ definitions:
         type: string
       kind:
         $ref: '#/definitions/RecordKind'
-        description: Set for a cancel, a release or a payout.
+        description: Set for a cancel, a release, a payout or an entry.
     description: ItemError is the error that an item would have got as a call of its
       own.
   ListActionsRequest:
@@ -1962,6 +2326,9 @@ definitions:
           format: int64
         description: 'Set in a list: the selections that amendments have removed.
           A request must leave it out.'
+      fundedOnly:
+        type: boolean
+        description: Reject bets from plain accounts.
     description: Market is a market's id and rules. A limit of zero is no limit.
   MarketStatus:
     type: string
@@ -2095,7 +2462,9 @@ definitions:
         description: north.NAME or south.NAME, where NAME is [a-z0-9_.-]{1,48}.
       account:
         type: string
-        description: '[A-Za-z0-9_-]{1,64}.'
+        description: |-
+          A plain account is [A-Za-z0-9_-]{1,64}. A funded one, which pays for its bets, is
+          north.NAME or south.NAME, where NAME is [A-Za-z0-9_-]{1,48}.
       requestId:
         type: string
         description: '[A-Za-z0-9_.:-]{1,64}. The client chooses it, and repeats it
@@ -2184,6 +2553,113 @@ definitions:
         format: int64
     description: Protocol gives versions of the protocol between nodes. It does not
       concern clients.
+  ReadAccountAnswer:
+    type: object
+    properties:
+      reading:
+        $ref: '#/definitions/ReadAccountResponse'
+      tag:
+        type: string
+        format: uint64
+        description: The item's tag.
+      error:
+        $ref: '#/definitions/ItemError'
+    description: ReadAccountAnswer holds either a reading or an error.
+  ReadAccountItem:
+    type: object
+    properties:
+      account:
+        type: string
+      after:
+        type: string
+        format: uint64
+      limit:
+        type: integer
+        format: int64
+      consistency:
+        $ref: '#/definitions/Consistency'
+      tag:
+        type: string
+        format: uint64
+        description: Comes back on the answer, which has no other way to name its
+          read.
+    description: ReadAccountItem is one read on a stream. But for the tag, its fields
+      are those of ReadAccountRequest.
+  ReadAccountRequest:
+    type: object
+    properties:
+      account:
+        type: string
+      after:
+        type: string
+        format: uint64
+        description: The page starts after this position.
+      limit:
+        type: integer
+        format: int64
+        description: The most entries to return, from 0 to 1,000.
+      consistency:
+        $ref: '#/definitions/Consistency'
+  ReadAccountResponse:
+    type: object
+    properties:
+      balance:
+        type: string
+        format: int64
+        description: What can be spent.
+      held:
+        type: string
+        format: int64
+        description: Debited for bets that the account does not yet know to be decided.
+          It is no part of balance.
+      status:
+        $ref: '#/definitions/AccountStatus'
+        description: Frozen while the account has a debt, whatever status it was given.
+      version:
+        type: string
+        format: uint64
+        description: Each change of status bumps it.
+      epoch:
+        type: string
+        format: uint64
+        description: The ownership under which the read was served.
+      position:
+        type: string
+        format: uint64
+        description: Of the account's newest entry, whatever page is returned.
+      servedBy:
+        type: string
+        description: The name of the node that served the read.
+      authoritative:
+        type: boolean
+        description: True only for a confirmed owner read.
+      entries:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Entry'
+      debt:
+        type: string
+        format: int64
+        description: What the account has spent of money that a salvage or a restore
+          lost. Money that comes in pays it first.
+  ReadAccountsRequest:
+    type: object
+    properties:
+      items:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/ReadAccountItem'
+        description: At most 10,000.
+  ReadAccountsResponse:
+    type: object
+    properties:
+      answers:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/ReadAccountAnswer'
   ReadAnswer:
     type: object
     properties:
@@ -2243,6 +2719,10 @@ definitions:
           The least time between two messages that are not full, up to 0.5 s. With zero, each record is
           sent as it is released, and a node that can read every shard sends a following reader a message at
           least every 50 ms. The default is zero if any of the five fields above is set, and otherwise 0.25 s.
+      entries:
+        type: boolean
+        description: Give the entries of funded accounts' statements too. Without
+          this the cursor passes over them.
   ReadFeedResponse:
     type: object
     properties:
@@ -2273,6 +2753,14 @@ definitions:
           type: string
         description: The shard of each of the records, such as north/7, which says
           what halts cover it.
+      entries:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Entry'
+        description: |-
+          Only if the request asked for them. Each account's come in order of position, with no
+          gap or repeat. They have no order against records. The cursor stands for these too.
   ReadItem:
     type: object
     properties:
@@ -2393,6 +2881,11 @@ definitions:
         type: string
         format: int64
         description: The sum of the accepted payouts up to position.
+      fundedEscrow:
+        type: string
+        format: int64
+        description: The part of escrow that came from funded accounts, and can go
+          only to them.
   ReadMarketsRequest:
     type: object
     properties:
@@ -2431,23 +2924,35 @@ definitions:
       - REASON_INVALID_AMENDMENT
       - REASON_MARKET_PAID_OUT
       - REASON_MARKET_VOIDED
+      - REASON_INSUFFICIENT_FUNDS
+      - REASON_ACCOUNT_FROZEN
+      - REASON_FUNDED_ONLY
+      - REASON_TOO_MUCH_MONEY
+      - REASON_UNKNOWN_ACCOUNT
     default: REASON_UNSPECIFIED
     description: |-
       Reason says why a request was rejected. Overload and handover never are one.
 
-       - REASON_VERSION_CHANGED: The market was not at the request's market_version.
+       - REASON_VERSION_CHANGED: The market was not at the request's market_version, or the account at its account_version.
        - REASON_TOO_LATE: The request's not_after had passed.
        - REASON_ESCROW_FULL: The market's escrow would pass 2^63 - 1, or the bet's liability is over 10^12
       and the escrow would pass 2^62. That keeps room for ordinary bets, whatever
       the market's rules.
        - REASON_UNKNOWN_BET: A cancel or a release named no accepted bet of its account.
        - REASON_OVER_RELEASE: Less is left of the bet's liability than the release asked for, or nothing is.
-       - REASON_INSUFFICIENT_ESCROW: A release or a payout would take the market's escrow below zero.
+       - REASON_INSUFFICIENT_ESCROW: A release or a payout is more than the escrow that came from its own kind of account, funded or plain.
        - REASON_SELECTION_REMOVED: An amendment has removed the bet's selection.
        - REASON_INVALID_AMENDMENT: The amendment does not fit the market: it has fewer selections, removes too
       many, puts min_stake above max_stake, or caps a market that has no cap.
        - REASON_MARKET_PAID_OUT: A market that has an accepted payout cannot be voided.
        - REASON_MARKET_VOIDED: A market that has been voided pays nothing out.
+       - REASON_INSUFFICIENT_FUNDS: The account could not pay for the bet or the withdrawal, even if every undecided bet
+      of its own were refunded. An account that was never opened has nothing.
+       - REASON_ACCOUNT_FROZEN: The account is frozen or has a debt, or the request is a bet and the account is excluded.
+       - REASON_FUNDED_ONLY: The account is plain, and the market was created with funded_only.
+       - REASON_TOO_MUCH_MONEY: A deposit would pass the bound on all the money in the cluster, which keeps
+      every balance and escrow within 64 bits.
+       - REASON_UNKNOWN_ACCOUNT: The funded account was never opened.
   Receipt:
     type: object
     properties:
@@ -2565,6 +3070,10 @@ definitions:
       wholeMarket:
         type: boolean
         description: 'For a release: it was part of voiding the whole market.'
+      rebuilt:
+        type: boolean
+        description: No client asked for this record. After a salvage or a restore,
+          it was written to agree with a funded account's statement.
     description: |-
       Record is one decision about one market. It never changes, and it is kept for
       ever under its key: kind, market, account and request id.
@@ -2577,6 +3086,7 @@ definitions:
       - RECORD_KIND_CANCEL
       - RECORD_KIND_RELEASE
       - RECORD_KIND_PAYOUT
+      - RECORD_KIND_ENTRY
     default: RECORD_KIND_UNSPECIFIED
     description: |-
       RecordKind says what a record is.
@@ -2586,6 +3096,8 @@ definitions:
        - RECORD_KIND_CANCEL: A customer's wish to withdraw a bet. It moves no money.
        - RECORD_KIND_RELEASE: Some or all of a bet's liability, given back.
        - RECORD_KIND_PAYOUT: Winnings or commission, paid from the escrow.
+       - RECORD_KIND_ENTRY: No Record has this kind. It names the key of a deposit, a withdrawal or a change of an
+      account's status, each of which ends in an Entry.
   RecoverRequest:
     type: object
     properties:
@@ -2799,6 +3311,13 @@ definitions:
         type: array
         items:
           type: string
+  ResolveEntryRequest:
+    type: object
+    properties:
+      account:
+        type: string
+      requestId:
+        type: string
   ResolveRequest:
     type: object
     properties:
@@ -2958,8 +3477,28 @@ definitions:
           type: integer
           format: int64
         description: The selections that take no more bets, in rising order.
+      fundedOnly:
+        type: boolean
+        description: Bets from plain accounts are rejected. No amendment changes this.
     description: Rules are set when a market is created, and changed by AmendMarket.
       A limit of zero is no limit.
+  SetAccountStatusRequest:
+    type: object
+    properties:
+      account:
+        type: string
+      requestId:
+        type: string
+        description: A retry repeats it, with the same status and version.
+      status:
+        $ref: '#/definitions/AccountStatus'
+      accountVersion:
+        type: string
+        format: uint64
+        description: |-
+          The version to change. If the account is at any other, the change is rejected.
+          A reopen without it is invalid_argument: give the version in the entry of the
+          change that you mean to end. An exclusion or a freeze may leave it out.
   SetMarketStatusRequest:
     type: object
     properties:
@@ -3064,6 +3603,18 @@ definitions:
         type: string
         description: One of bets, trading, funds, read and admin.
     description: Token describes a bearer token, and is no secret.
+  WithdrawRequest:
+    type: object
+    properties:
+      account:
+        type: string
+      requestId:
+        type: string
+        description: A retry repeats it, with the same amount.
+      amount:
+        type: string
+        format: int64
+        description: In minor units, and positive.
   v1.Halt:
     type: object
     properties:

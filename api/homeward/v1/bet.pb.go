@@ -30,7 +30,7 @@ const (
 	ErrorCode_ERROR_CODE_UNSPECIFIED ErrorCode = 0
 	// Final: the item is malformed.
 	ErrorCode_ERROR_CODE_INVALID_ARGUMENT ErrorCode = 3
-	// Only for a read: there is no such market yet.
+	// Only for a read: there is no such market or account yet.
 	ErrorCode_ERROR_CODE_NOT_FOUND ErrorCode = 5
 	// Final: the key was used with other terms.
 	ErrorCode_ERROR_CODE_ALREADY_EXISTS ErrorCode = 6
@@ -95,7 +95,8 @@ type PlaceBetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// north.NAME or south.NAME, where NAME is [a-z0-9_.-]{1,48}.
 	Market string `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
-	// [A-Za-z0-9_-]{1,64}.
+	// A plain account is [A-Za-z0-9_-]{1,64}. A funded one, which pays for its bets, is
+	// north.NAME or south.NAME, where NAME is [A-Za-z0-9_-]{1,48}.
 	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// [A-Za-z0-9_.:-]{1,64}. The client chooses it, and repeats it in every retry.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -324,14 +325,19 @@ type Item struct {
 	Resolve bool                   `protobuf:"varint,8,opt,name=resolve,proto3" json:"resolve,omitempty"`
 	Ref     string                 `protobuf:"bytes,9,opt,name=ref,proto3" json:"ref,omitempty"`
 	SentAt  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
-	// On PlaceBets, a bet (the default) or a cancel. On MoveFunds, a release or a payout.
-	Kind          RecordKind   `protobuf:"varint,11,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
-	BetRequestId  string       `protobuf:"bytes,12,opt,name=bet_request_id,json=betRequestId,proto3" json:"bet_request_id,omitempty"`
-	Cause         ReleaseCause `protobuf:"varint,13,opt,name=cause,proto3,enum=homeward.v1.ReleaseCause" json:"cause,omitempty"`
-	Amount        *int64       `protobuf:"varint,14,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	WholeMarket   bool         `protobuf:"varint,15,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On PlaceBets, a bet (the default) or a cancel. On MoveFunds, a release, a payout or
+	// RECORD_KIND_ENTRY, which an item that has an entry_kind may leave out.
+	Kind         RecordKind   `protobuf:"varint,11,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
+	BetRequestId string       `protobuf:"bytes,12,opt,name=bet_request_id,json=betRequestId,proto3" json:"bet_request_id,omitempty"`
+	Cause        ReleaseCause `protobuf:"varint,13,opt,name=cause,proto3,enum=homeward.v1.ReleaseCause" json:"cause,omitempty"`
+	Amount       *int64       `protobuf:"varint,14,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	WholeMarket  bool         `protobuf:"varint,15,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
+	// On MoveFunds: a deposit, a withdrawal or a change of status. Such an item has no market.
+	EntryKind      EntryKind     `protobuf:"varint,16,opt,name=entry_kind,json=entryKind,proto3,enum=homeward.v1.EntryKind" json:"entry_kind,omitempty"`
+	Status         AccountStatus `protobuf:"varint,17,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
+	AccountVersion uint64        `protobuf:"varint,18,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -469,6 +475,27 @@ func (x *Item) GetWholeMarket() bool {
 	return false
 }
 
+func (x *Item) GetEntryKind() EntryKind {
+	if x != nil {
+		return x.EntryKind
+	}
+	return EntryKind_ENTRY_KIND_UNSPECIFIED
+}
+
+func (x *Item) GetStatus() AccountStatus {
+	if x != nil {
+		return x.Status
+	}
+	return AccountStatus_ACCOUNT_STATUS_UNSPECIFIED
+}
+
+func (x *Item) GetAccountVersion() uint64 {
+	if x != nil {
+		return x.AccountVersion
+	}
+	return 0
+}
+
 type PlaceBetsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -533,14 +560,16 @@ func (x *PlaceBetsResponse) GetSilentShards() []uint32 {
 	return nil
 }
 
-// Answer holds either a record and where it is durable, or an error.
+// Answer holds a record or an entry, and where that is durable, or else an error.
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Record    *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	DurableIn []string               `protobuf:"bytes,2,rep,name=durable_in,json=durableIn,proto3" json:"durable_in,omitempty"`
 	// The item's tag.
-	Tag           uint64     `protobuf:"varint,3,opt,name=tag,proto3" json:"tag,omitempty"`
-	Error         *ItemError `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Tag   uint64     `protobuf:"varint,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	Error *ItemError `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// In place of record, for a key of RECORD_KIND_ENTRY.
+	Entry         *Entry `protobuf:"bytes,5,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +632,13 @@ func (x *Answer) GetError() *ItemError {
 	return nil
 }
 
+func (x *Answer) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 // ItemError is the error that an item would have got as a call of its own.
 type ItemError struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -614,7 +650,7 @@ type ItemError struct {
 	Market    string `protobuf:"bytes,4,opt,name=market,proto3" json:"market,omitempty"`
 	Account   string `protobuf:"bytes,5,opt,name=account,proto3" json:"account,omitempty"`
 	RequestId string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Set for a cancel, a release or a payout.
+	// Set for a cancel, a release, a payout or an entry.
 	Kind          RecordKind `protobuf:"varint,7,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1213,7 +1249,7 @@ var File_homeward_v1_bet_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\n" +
-	"\x15homeward/v1/bet.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/record.proto\"\xad\x02\n" +
+	"\x15homeward/v1/bet.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17homeward/v1/entry.proto\x1a\x18homeward/v1/record.proto\"\xad\x02\n" +
 	"\x0fPlaceBetRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1231,7 +1267,7 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"durable_in\x18\x02 \x03(\tR\tdurableIn\"`\n" +
 	"\x10PlaceBetsRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.homeward.v1.ItemR\x05items\x12#\n" +
-	"\rwants_credits\x18\x02 \x01(\bR\fwantsCredits\"\x9d\x04\n" +
+	"\rwants_credits\x18\x02 \x01(\bR\fwantsCredits\"\xb1\x05\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1249,18 +1285,23 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\x0ebet_request_id\x18\f \x01(\tR\fbetRequestId\x12/\n" +
 	"\x05cause\x18\r \x01(\x0e2\x19.homeward.v1.ReleaseCauseR\x05cause\x12\x1b\n" +
 	"\x06amount\x18\x0e \x01(\x03H\x00R\x06amount\x88\x01\x01\x12!\n" +
-	"\fwhole_market\x18\x0f \x01(\bR\vwholeMarketB\t\n" +
+	"\fwhole_market\x18\x0f \x01(\bR\vwholeMarket\x125\n" +
+	"\n" +
+	"entry_kind\x18\x10 \x01(\x0e2\x16.homeward.v1.EntryKindR\tentryKind\x122\n" +
+	"\x06status\x18\x11 \x01(\x0e2\x1a.homeward.v1.AccountStatusR\x06status\x12'\n" +
+	"\x0faccount_version\x18\x12 \x01(\x04R\x0eaccountVersionB\t\n" +
 	"\a_amount\"\x81\x01\n" +
 	"\x11PlaceBetsResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\x12\x18\n" +
 	"\acredits\x18\x02 \x01(\rR\acredits\x12#\n" +
-	"\rsilent_shards\x18\x03 \x03(\rR\fsilentShards\"\x94\x01\n" +
+	"\rsilent_shards\x18\x03 \x03(\rR\fsilentShards\"\xbe\x01\n" +
 	"\x06Answer\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
 	"durable_in\x18\x02 \x03(\tR\tdurableIn\x12\x10\n" +
 	"\x03tag\x18\x03 \x01(\x04R\x03tag\x12,\n" +
-	"\x05error\x18\x04 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error\"\x8b\x02\n" +
+	"\x05error\x18\x04 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error\x12(\n" +
+	"\x05entry\x18\x05 \x01(\v2\x12.homeward.v1.EntryR\x05entry\"\x8b\x02\n" +
 	"\tItemError\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.homeward.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
@@ -1370,7 +1411,10 @@ var file_homeward_v1_bet_proto_goTypes = []any{
 	(*Record)(nil),                // 18: homeward.v1.Record
 	(RecordKind)(0),               // 19: homeward.v1.RecordKind
 	(ReleaseCause)(0),             // 20: homeward.v1.ReleaseCause
-	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(EntryKind)(0),                // 21: homeward.v1.EntryKind
+	(AccountStatus)(0),            // 22: homeward.v1.AccountStatus
+	(*Entry)(nil),                 // 23: homeward.v1.Entry
+	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
 }
 var file_homeward_v1_bet_proto_depIdxs = []int32{
 	16, // 0: homeward.v1.PlaceBetRequest.bet:type_name -> homeward.v1.Bet
@@ -1383,38 +1427,41 @@ var file_homeward_v1_bet_proto_depIdxs = []int32{
 	17, // 7: homeward.v1.Item.sent_at:type_name -> google.protobuf.Timestamp
 	19, // 8: homeward.v1.Item.kind:type_name -> homeward.v1.RecordKind
 	20, // 9: homeward.v1.Item.cause:type_name -> homeward.v1.ReleaseCause
-	6,  // 10: homeward.v1.PlaceBetsResponse.answers:type_name -> homeward.v1.Answer
-	18, // 11: homeward.v1.Answer.record:type_name -> homeward.v1.Record
-	7,  // 12: homeward.v1.Answer.error:type_name -> homeward.v1.ItemError
-	0,  // 13: homeward.v1.ItemError.code:type_name -> homeward.v1.ErrorCode
-	21, // 14: homeward.v1.ItemError.retry_after:type_name -> google.protobuf.Duration
-	19, // 15: homeward.v1.ItemError.kind:type_name -> homeward.v1.RecordKind
-	18, // 16: homeward.v1.ResolveBetResponse.record:type_name -> homeward.v1.Record
-	19, // 17: homeward.v1.GetBetRequest.kind:type_name -> homeward.v1.RecordKind
-	18, // 18: homeward.v1.GetBetResponse.record:type_name -> homeward.v1.Record
-	20, // 19: homeward.v1.ReleaseBetRequest.cause:type_name -> homeward.v1.ReleaseCause
-	18, // 20: homeward.v1.Receipt.record:type_name -> homeward.v1.Record
-	1,  // 21: homeward.v1.BetService.PlaceBet:input_type -> homeward.v1.PlaceBetRequest
-	3,  // 22: homeward.v1.BetService.PlaceBets:input_type -> homeward.v1.PlaceBetsRequest
-	8,  // 23: homeward.v1.BetService.ResolveBet:input_type -> homeward.v1.ResolveBetRequest
-	10, // 24: homeward.v1.BetService.GetBet:input_type -> homeward.v1.GetBetRequest
-	12, // 25: homeward.v1.BetService.CancelBet:input_type -> homeward.v1.CancelBetRequest
-	14, // 26: homeward.v1.BetService.ResolveCancel:input_type -> homeward.v1.ResolveRequest
-	13, // 27: homeward.v1.BetService.ReleaseBet:input_type -> homeward.v1.ReleaseBetRequest
-	14, // 28: homeward.v1.BetService.ResolveRelease:input_type -> homeward.v1.ResolveRequest
-	2,  // 29: homeward.v1.BetService.PlaceBet:output_type -> homeward.v1.PlaceBetResponse
-	5,  // 30: homeward.v1.BetService.PlaceBets:output_type -> homeward.v1.PlaceBetsResponse
-	9,  // 31: homeward.v1.BetService.ResolveBet:output_type -> homeward.v1.ResolveBetResponse
-	11, // 32: homeward.v1.BetService.GetBet:output_type -> homeward.v1.GetBetResponse
-	15, // 33: homeward.v1.BetService.CancelBet:output_type -> homeward.v1.Receipt
-	15, // 34: homeward.v1.BetService.ResolveCancel:output_type -> homeward.v1.Receipt
-	15, // 35: homeward.v1.BetService.ReleaseBet:output_type -> homeward.v1.Receipt
-	15, // 36: homeward.v1.BetService.ResolveRelease:output_type -> homeward.v1.Receipt
-	29, // [29:37] is the sub-list for method output_type
-	21, // [21:29] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 10: homeward.v1.Item.entry_kind:type_name -> homeward.v1.EntryKind
+	22, // 11: homeward.v1.Item.status:type_name -> homeward.v1.AccountStatus
+	6,  // 12: homeward.v1.PlaceBetsResponse.answers:type_name -> homeward.v1.Answer
+	18, // 13: homeward.v1.Answer.record:type_name -> homeward.v1.Record
+	7,  // 14: homeward.v1.Answer.error:type_name -> homeward.v1.ItemError
+	23, // 15: homeward.v1.Answer.entry:type_name -> homeward.v1.Entry
+	0,  // 16: homeward.v1.ItemError.code:type_name -> homeward.v1.ErrorCode
+	24, // 17: homeward.v1.ItemError.retry_after:type_name -> google.protobuf.Duration
+	19, // 18: homeward.v1.ItemError.kind:type_name -> homeward.v1.RecordKind
+	18, // 19: homeward.v1.ResolveBetResponse.record:type_name -> homeward.v1.Record
+	19, // 20: homeward.v1.GetBetRequest.kind:type_name -> homeward.v1.RecordKind
+	18, // 21: homeward.v1.GetBetResponse.record:type_name -> homeward.v1.Record
+	20, // 22: homeward.v1.ReleaseBetRequest.cause:type_name -> homeward.v1.ReleaseCause
+	18, // 23: homeward.v1.Receipt.record:type_name -> homeward.v1.Record
+	1,  // 24: homeward.v1.BetService.PlaceBet:input_type -> homeward.v1.PlaceBetRequest
+	3,  // 25: homeward.v1.BetService.PlaceBets:input_type -> homeward.v1.PlaceBetsRequest
+	8,  // 26: homeward.v1.BetService.ResolveBet:input_type -> homeward.v1.ResolveBetRequest
+	10, // 27: homeward.v1.BetService.GetBet:input_type -> homeward.v1.GetBetRequest
+	12, // 28: homeward.v1.BetService.CancelBet:input_type -> homeward.v1.CancelBetRequest
+	14, // 29: homeward.v1.BetService.ResolveCancel:input_type -> homeward.v1.ResolveRequest
+	13, // 30: homeward.v1.BetService.ReleaseBet:input_type -> homeward.v1.ReleaseBetRequest
+	14, // 31: homeward.v1.BetService.ResolveRelease:input_type -> homeward.v1.ResolveRequest
+	2,  // 32: homeward.v1.BetService.PlaceBet:output_type -> homeward.v1.PlaceBetResponse
+	5,  // 33: homeward.v1.BetService.PlaceBets:output_type -> homeward.v1.PlaceBetsResponse
+	9,  // 34: homeward.v1.BetService.ResolveBet:output_type -> homeward.v1.ResolveBetResponse
+	11, // 35: homeward.v1.BetService.GetBet:output_type -> homeward.v1.GetBetResponse
+	15, // 36: homeward.v1.BetService.CancelBet:output_type -> homeward.v1.Receipt
+	15, // 37: homeward.v1.BetService.ResolveCancel:output_type -> homeward.v1.Receipt
+	15, // 38: homeward.v1.BetService.ReleaseBet:output_type -> homeward.v1.Receipt
+	15, // 39: homeward.v1.BetService.ResolveRelease:output_type -> homeward.v1.Receipt
+	32, // [32:40] is the sub-list for method output_type
+	24, // [24:32] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_bet_proto_init() }
@@ -1422,6 +1469,7 @@ func file_homeward_v1_bet_proto_init() {
 	if File_homeward_v1_bet_proto != nil {
 		return
 	}
+	file_homeward_v1_entry_proto_init()
 	file_homeward_v1_record_proto_init()
 	file_homeward_v1_bet_proto_msgTypes[3].OneofWrappers = []any{}
 	file_homeward_v1_bet_proto_msgTypes[12].OneofWrappers = []any{}

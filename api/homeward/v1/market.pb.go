@@ -188,8 +188,10 @@ type Market struct {
 	Halted bool `protobuf:"varint,9,opt,name=halted,proto3" json:"halted,omitempty"`
 	// Set in a list: the selections that amendments have removed. A request must leave it out.
 	RemovedSelections []uint32 `protobuf:"varint,10,rep,packed,name=removed_selections,json=removedSelections,proto3" json:"removed_selections,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Reject bets from plain accounts.
+	FundedOnly    bool `protobuf:"varint,11,opt,name=funded_only,json=fundedOnly,proto3" json:"funded_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Market) Reset() {
@@ -290,6 +292,13 @@ func (x *Market) GetRemovedSelections() []uint32 {
 		return x.RemovedSelections
 	}
 	return nil
+}
+
+func (x *Market) GetFundedOnly() bool {
+	if x != nil {
+		return x.FundedOnly
+	}
+	return false
 }
 
 type SetMarketStatusRequest struct {
@@ -1032,7 +1041,9 @@ type ReadMarketResponse struct {
 	// The market is suspended only because of a halt, and will open when that ends.
 	Halted bool `protobuf:"varint,10,opt,name=halted,proto3" json:"halted,omitempty"`
 	// The sum of the accepted payouts up to position.
-	PaidOut       int64 `protobuf:"varint,11,opt,name=paid_out,json=paidOut,proto3" json:"paid_out,omitempty"`
+	PaidOut int64 `protobuf:"varint,11,opt,name=paid_out,json=paidOut,proto3" json:"paid_out,omitempty"`
+	// The part of escrow that came from funded accounts, and can go only to them.
+	FundedEscrow  int64 `protobuf:"varint,12,opt,name=funded_escrow,json=fundedEscrow,proto3" json:"funded_escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,6 +1151,13 @@ func (x *ReadMarketResponse) GetHalted() bool {
 func (x *ReadMarketResponse) GetPaidOut() int64 {
 	if x != nil {
 		return x.PaidOut
+	}
+	return 0
+}
+
+func (x *ReadMarketResponse) GetFundedEscrow() int64 {
+	if x != nil {
+		return x.FundedEscrow
 	}
 	return 0
 }
@@ -1389,7 +1407,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x14CreateMarketsRequest\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"F\n" +
 	"\x15CreateMarketsResponse\x12-\n" +
-	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xc5\x02\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xe6\x02\n" +
 	"\x06Market\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1403,7 +1421,9 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\ablanket\x18\b \x01(\bR\ablanket\x12\x16\n" +
 	"\x06halted\x18\t \x01(\bR\x06halted\x12-\n" +
 	"\x12removed_selections\x18\n" +
-	" \x03(\rR\x11removedSelections\"\xc3\x01\n" +
+	" \x03(\rR\x11removedSelections\x12\x1f\n" +
+	"\vfunded_only\x18\v \x01(\bR\n" +
+	"fundedOnly\"\xc3\x01\n" +
 	"\x16SetMarketStatusRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1d\n" +
 	"\n" +
@@ -1464,7 +1484,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\tall_kinds\x18\x06 \x01(\bR\ballKinds\"\xfa\x02\n" +
+	"\tall_kinds\x18\x06 \x01(\bR\ballKinds\"\x9f\x03\n" +
 	"\x12ReadMarketResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1477,7 +1497,8 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x05rules\x18\t \x01(\v2\x12.homeward.v1.RulesR\x05rules\x12\x16\n" +
 	"\x06halted\x18\n" +
 	" \x01(\bR\x06halted\x12\x19\n" +
-	"\bpaid_out\x18\v \x01(\x03R\apaidOut\"A\n" +
+	"\bpaid_out\x18\v \x01(\x03R\apaidOut\x12#\n" +
+	"\rfunded_escrow\x18\f \x01(\x03R\ffundedEscrow\"A\n" +
 	"\x12ReadMarketsRequest\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\"\xb9\x01\n" +
 	"\bReadItem\x12\x16\n" +

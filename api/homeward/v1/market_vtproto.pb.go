@@ -138,6 +138,16 @@ func (m *Market) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FundedOnly {
+		i--
+		if m.FundedOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.RemovedSelections) > 0 {
 		var pksize2 int
 		for _, num := range m.RemovedSelections {
@@ -895,6 +905,11 @@ func (m *ReadMarketResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FundedEscrow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FundedEscrow))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.PaidOut != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PaidOut))
 		i--
@@ -1268,6 +1283,9 @@ func (m *Market) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.FundedOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1573,6 +1591,9 @@ func (m *ReadMarketResponse) SizeVT() (n int) {
 	}
 	if m.PaidOut != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PaidOut))
+	}
+	if m.FundedEscrow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FundedEscrow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2121,6 +2142,26 @@ func (m *Market) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedSelections", wireType)
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FundedOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FundedOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4006,6 +4047,25 @@ func (m *ReadMarketResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PaidOut |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FundedEscrow", wireType)
+			}
+			m.FundedEscrow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FundedEscrow |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

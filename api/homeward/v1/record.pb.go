@@ -37,6 +37,9 @@ const (
 	RecordKind_RECORD_KIND_RELEASE RecordKind = 6
 	// Winnings or commission, paid from the escrow.
 	RecordKind_RECORD_KIND_PAYOUT RecordKind = 7
+	// No Record has this kind. It names the key of a deposit, a withdrawal or a change of an
+	// account's status, each of which ends in an Entry.
+	RecordKind_RECORD_KIND_ENTRY RecordKind = 8
 )
 
 // Enum value maps for RecordKind.
@@ -48,6 +51,7 @@ var (
 		5: "RECORD_KIND_CANCEL",
 		6: "RECORD_KIND_RELEASE",
 		7: "RECORD_KIND_PAYOUT",
+		8: "RECORD_KIND_ENTRY",
 	}
 	RecordKind_value = map[string]int32{
 		"RECORD_KIND_UNSPECIFIED": 0,
@@ -56,6 +60,7 @@ var (
 		"RECORD_KIND_CANCEL":      5,
 		"RECORD_KIND_RELEASE":     6,
 		"RECORD_KIND_PAYOUT":      7,
+		"RECORD_KIND_ENTRY":       8,
 	}
 )
 
@@ -254,7 +259,7 @@ const (
 	Reason_REASON_UNKNOWN_MARKET   Reason = 1
 	Reason_REASON_MARKET_SUSPENDED Reason = 2
 	Reason_REASON_MARKET_CLOSED    Reason = 3
-	// The market was not at the request's market_version.
+	// The market was not at the request's market_version, or the account at its account_version.
 	Reason_REASON_VERSION_CHANGED Reason = 4
 	// The request's not_after had passed.
 	Reason_REASON_TOO_LATE           Reason = 5
@@ -270,7 +275,7 @@ const (
 	Reason_REASON_UNKNOWN_BET Reason = 11
 	// Less is left of the bet's liability than the release asked for, or nothing is.
 	Reason_REASON_OVER_RELEASE Reason = 12
-	// A release or a payout would take the market's escrow below zero.
+	// A release or a payout is more than the escrow that came from its own kind of account, funded or plain.
 	Reason_REASON_INSUFFICIENT_ESCROW Reason = 13
 	// An amendment has removed the bet's selection.
 	Reason_REASON_SELECTION_REMOVED Reason = 14
@@ -281,6 +286,18 @@ const (
 	Reason_REASON_MARKET_PAID_OUT Reason = 16
 	// A market that has been voided pays nothing out.
 	Reason_REASON_MARKET_VOIDED Reason = 17
+	// The account could not pay for the bet or the withdrawal, even if every undecided bet
+	// of its own were refunded. An account that was never opened has nothing.
+	Reason_REASON_INSUFFICIENT_FUNDS Reason = 18
+	// The account is frozen or has a debt, or the request is a bet and the account is excluded.
+	Reason_REASON_ACCOUNT_FROZEN Reason = 19
+	// The account is plain, and the market was created with funded_only.
+	Reason_REASON_FUNDED_ONLY Reason = 20
+	// A deposit would pass the bound on all the money in the cluster, which keeps
+	// every balance and escrow within 64 bits.
+	Reason_REASON_TOO_MUCH_MONEY Reason = 21
+	// The funded account was never opened.
+	Reason_REASON_UNKNOWN_ACCOUNT Reason = 22
 )
 
 // Enum value maps for Reason.
@@ -304,6 +321,11 @@ var (
 		15: "REASON_INVALID_AMENDMENT",
 		16: "REASON_MARKET_PAID_OUT",
 		17: "REASON_MARKET_VOIDED",
+		18: "REASON_INSUFFICIENT_FUNDS",
+		19: "REASON_ACCOUNT_FROZEN",
+		20: "REASON_FUNDED_ONLY",
+		21: "REASON_TOO_MUCH_MONEY",
+		22: "REASON_UNKNOWN_ACCOUNT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -324,6 +346,11 @@ var (
 		"REASON_INVALID_AMENDMENT":   15,
 		"REASON_MARKET_PAID_OUT":     16,
 		"REASON_MARKET_VOIDED":       17,
+		"REASON_INSUFFICIENT_FUNDS":  18,
+		"REASON_ACCOUNT_FROZEN":      19,
+		"REASON_FUNDED_ONLY":         20,
+		"REASON_TOO_MUCH_MONEY":      21,
+		"REASON_UNKNOWN_ACCOUNT":     22,
 	}
 )
 
@@ -469,7 +496,9 @@ type Record struct {
 	// For an amendment: what it asked for.
 	Amendment *Amendment `protobuf:"bytes,24,opt,name=amendment,proto3" json:"amendment,omitempty"`
 	// For a release: it was part of voiding the whole market.
-	WholeMarket   bool `protobuf:"varint,25,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
+	WholeMarket bool `protobuf:"varint,25,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
+	// No client asked for this record. After a salvage or a restore, it was written to agree with a funded account's statement.
+	Rebuilt       bool `protobuf:"varint,26,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +708,13 @@ func (x *Record) GetWholeMarket() bool {
 	return false
 }
 
+func (x *Record) GetRebuilt() bool {
+	if x != nil {
+		return x.Rebuilt
+	}
+	return false
+}
+
 // Bet holds a bet's terms. A retry must repeat them exactly.
 type Bet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -762,8 +798,10 @@ type Rules struct {
 	MaxLiability int64 `protobuf:"varint,4,opt,name=max_liability,json=maxLiability,proto3" json:"max_liability,omitempty"`
 	// The selections that take no more bets, in rising order.
 	RemovedSelections []uint32 `protobuf:"varint,5,rep,packed,name=removed_selections,json=removedSelections,proto3" json:"removed_selections,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Bets from plain accounts are rejected. No amendment changes this.
+	FundedOnly    bool `protobuf:"varint,6,opt,name=funded_only,json=fundedOnly,proto3" json:"funded_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rules) Reset() {
@@ -829,6 +867,13 @@ func (x *Rules) GetRemovedSelections() []uint32 {
 		return x.RemovedSelections
 	}
 	return nil
+}
+
+func (x *Rules) GetFundedOnly() bool {
+	if x != nil {
+		return x.FundedOnly
+	}
+	return false
 }
 
 // Amendment holds an amendment's terms. Its fields are those of AmendMarketRequest.
@@ -912,7 +957,7 @@ var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x96\a\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb0\a\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -941,12 +986,13 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x06amount\x18\x16 \x01(\x03R\x06amount\x12\x1c\n" +
 	"\tremaining\x18\x17 \x01(\x03R\tremaining\x124\n" +
 	"\tamendment\x18\x18 \x01(\v2\x16.homeward.v1.AmendmentR\tamendment\x12!\n" +
-	"\fwhole_market\x18\x19 \x01(\bR\vwholeMarket\"v\n" +
+	"\fwhole_market\x18\x19 \x01(\bR\vwholeMarket\x12\x18\n" +
+	"\arebuilt\x18\x1a \x01(\bR\arebuilt\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +
 	"\x05price\x18\x03 \x01(\rR\x05price\x12\x14\n" +
-	"\x05stake\x18\x04 \x01(\x03R\x05stake\"\xb5\x01\n" +
+	"\x05stake\x18\x04 \x01(\x03R\x05stake\"\xd6\x01\n" +
 	"\x05Rules\x12\x1e\n" +
 	"\n" +
 	"selections\x18\x01 \x01(\rR\n" +
@@ -954,7 +1000,9 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\tmin_stake\x18\x02 \x01(\x03R\bminStake\x12\x1b\n" +
 	"\tmax_stake\x18\x03 \x01(\x03R\bmaxStake\x12#\n" +
 	"\rmax_liability\x18\x04 \x01(\x03R\fmaxLiability\x12-\n" +
-	"\x12removed_selections\x18\x05 \x03(\rR\x11removedSelections\"\xf6\x01\n" +
+	"\x12removed_selections\x18\x05 \x03(\rR\x11removedSelections\x12\x1f\n" +
+	"\vfunded_only\x18\x06 \x01(\bR\n" +
+	"fundedOnly\"\xf6\x01\n" +
 	"\tAmendment\x12\x1e\n" +
 	"\n" +
 	"selections\x18\x01 \x01(\rR\n" +
@@ -967,7 +1015,7 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"_min_stakeB\f\n" +
 	"\n" +
 	"_max_stakeB\x10\n" +
-	"\x0e_max_liability*\xab\x01\n" +
+	"\x0e_max_liability*\xc2\x01\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
@@ -975,7 +1023,8 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x12RECORD_KIND_CHANGE\x10\x02\x12\x16\n" +
 	"\x12RECORD_KIND_CANCEL\x10\x05\x12\x17\n" +
 	"\x13RECORD_KIND_RELEASE\x10\x06\x12\x16\n" +
-	"\x12RECORD_KIND_PAYOUT\x10\a\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04*|\n" +
+	"\x12RECORD_KIND_PAYOUT\x10\a\x12\x15\n" +
+	"\x11RECORD_KIND_ENTRY\x10\b\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04*|\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RELEASE_CAUSE_CANCELLED\x10\x01\x12\x18\n" +
@@ -989,7 +1038,7 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_REJECTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x03*\xf3\x03\n" +
+	"\x0fOUTCOME_ABORTED\x10\x03*\xfc\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REASON_UNKNOWN_MARKET\x10\x01\x12\x1b\n" +
@@ -1009,7 +1058,12 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x18REASON_SELECTION_REMOVED\x10\x0e\x12\x1c\n" +
 	"\x18REASON_INVALID_AMENDMENT\x10\x0f\x12\x1a\n" +
 	"\x16REASON_MARKET_PAID_OUT\x10\x10\x12\x18\n" +
-	"\x14REASON_MARKET_VOIDED\x10\x11*|\n" +
+	"\x14REASON_MARKET_VOIDED\x10\x11\x12\x1d\n" +
+	"\x19REASON_INSUFFICIENT_FUNDS\x10\x12\x12\x19\n" +
+	"\x15REASON_ACCOUNT_FROZEN\x10\x13\x12\x16\n" +
+	"\x12REASON_FUNDED_ONLY\x10\x14\x12\x19\n" +
+	"\x15REASON_TOO_MUCH_MONEY\x10\x15\x12\x1a\n" +
+	"\x16REASON_UNKNOWN_ACCOUNT\x10\x16*|\n" +
 	"\fMarketStatus\x12\x1d\n" +
 	"\x19MARKET_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MARKET_STATUS_OPEN\x10\x01\x12\x1b\n" +

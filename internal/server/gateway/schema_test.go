@@ -15,7 +15,9 @@ import (
 func services() (all []protoreflect.ServiceDescriptor) {
 	protoregistry.GlobalFiles.RangeFilesByPackage("homeward.v1", func(file protoreflect.FileDescriptor) bool {
 		for i := range file.Services().Len() {
-			all = append(all, file.Services().Get(i))
+			if service := file.Services().Get(i); service.Name() != "AccountService" { // It is not served yet.
+				all = append(all, service)
+			}
 		}
 		return true
 	})
@@ -68,6 +70,11 @@ func TestEnumsHaveTheServersNumbers(t *testing.T) {
 		15:                      pb.Reason_REASON_INVALID_AMENDMENT,
 		16:                      pb.Reason_REASON_MARKET_PAID_OUT,
 		17:                      pb.Reason_REASON_MARKET_VOIDED,
+		18:                      pb.Reason_REASON_INSUFFICIENT_FUNDS,
+		19:                      pb.Reason_REASON_ACCOUNT_FROZEN,
+		20:                      pb.Reason_REASON_FUNDED_ONLY,
+		21:                      pb.Reason_REASON_TOO_MUCH_MONEY,
+		22:                      pb.Reason_REASON_UNKNOWN_ACCOUNT,
 	})
 	wantSameNumbers(t, pb.ErrorCode_name, map[connect.Code]pb.ErrorCode{
 		connect.CodeInvalidArgument:    pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,

@@ -99,12 +99,13 @@ type MarketServiceClient interface {
 	// share those keys, so it resolves one of them too.
 	ResolveAmendment(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
 	// PayOut pays winnings or commission from a market's escrow, which never goes below
-	// zero. During a halt a payout is undecided.
+	// zero. A funded account can spend the money as soon as this returns, and must have
+	// been opened. During a halt a payout is undecided.
 	PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.Receipt], error)
 	// ResolvePayout is ResolveBet for a payout's key.
 	ResolvePayout(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
-	// MoveFunds is ReleaseBet, PayOut and their resolves in bulk. It has the messages of
-	// PlaceBets, and behaves as that does. Each item must give its kind.
+	// MoveFunds is ReleaseBet, PayOut, the writes of AccountService and all their resolves in bulk. It has
+	// the messages of PlaceBets, and behaves as that does. Each item must give its kind or its entry_kind.
 	MoveFunds(context.Context) *connect.BidiStreamForClient[v1.PlaceBetsRequest, v1.PlaceBetsResponse]
 	// Halt suspends every market, including those that are created or reopened later,
 	// with one record in each shard. It succeeds once every shard has that. Until the
@@ -365,12 +366,13 @@ type MarketServiceHandler interface {
 	// share those keys, so it resolves one of them too.
 	ResolveAmendment(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
 	// PayOut pays winnings or commission from a market's escrow, which never goes below
-	// zero. During a halt a payout is undecided.
+	// zero. A funded account can spend the money as soon as this returns, and must have
+	// been opened. During a halt a payout is undecided.
 	PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.Receipt], error)
 	// ResolvePayout is ResolveBet for a payout's key.
 	ResolvePayout(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
-	// MoveFunds is ReleaseBet, PayOut and their resolves in bulk. It has the messages of
-	// PlaceBets, and behaves as that does. Each item must give its kind.
+	// MoveFunds is ReleaseBet, PayOut, the writes of AccountService and all their resolves in bulk. It has
+	// the messages of PlaceBets, and behaves as that does. Each item must give its kind or its entry_kind.
 	MoveFunds(context.Context, *connect.BidiStream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]) error
 	// Halt suspends every market, including those that are created or reopened later,
 	// with one record in each shard. It succeeds once every shard has that. Until the
