@@ -66,13 +66,22 @@ func (t *betTerms) fill(item *v1.Item, request Request, sentAt *timestamppb.Time
 		}
 	case Payout:
 		t.amount, item.Amount = r.Amount, &t.amount
+	case Deposit:
+		t.amount, item.Amount, item.EntryKind = r.Amount, &t.amount, v1.EntryKind_ENTRY_KIND_DEPOSIT
+	case Withdrawal:
+		t.amount, item.Amount, item.EntryKind = r.Amount, &t.amount, v1.EntryKind_ENTRY_KIND_WITHDRAWAL
 	case Resolve:
 		item.Resolve = true
 	}
 }
 
 func (*betBatches) decode(message *v1.PlaceBetsResponse) iter.Seq2[uint64, Result] {
-	return results(message.Answers, func(a *v1.Answer) Result { return recordResult(a.Record, a.DurableIn) })
+	return results(message.Answers, func(a *v1.Answer) Result {
+		if a.Entry != nil {
+			return Result{Entry: EntryReceipt{a.Entry, a.DurableIn}}
+		}
+		return recordResult(a.Record, a.DurableIn)
+	})
 }
 
 // readBatches is the messages of ReadMarkets.
@@ -87,7 +96,7 @@ func (b *readBatches) encode(batch []taggedAttempt) *v1.ReadMarketsRequest {
 	}
 	for i, p := range batch {
 		r := p.call.Request.(Read)
-		*b.items[i] = v1.ReadItem{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: r.consistency(), AllKinds: r.AllKinds, Tag: p.tag}
+		*b.items[i] = v1.ReadItem{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: consistency(r.Local), AllKinds: r.AllKinds, Tag: p.tag}
 	}
 	b.message.Items = b.items[:len(batch)]
 	return &b.message
@@ -99,6 +108,33 @@ func (*readBatches) decode(message *v1.ReadMarketsResponse) iter.Seq2[uint64, Re
 			return Result{Err: errEmptyAnswer}
 		}
 		return Result{Reading: a.Reading}
+	})
+}
+
+// accountBatches is the messages of ReadAccounts.
+type accountBatches struct {
+	items   []*v1.ReadAccountItem // Reused from one message to the next.
+	message v1.ReadAccountsRequest
+}
+
+func (b *accountBatches) encode(batch []taggedAttempt) *v1.ReadAccountsRequest {
+	for len(b.items) < len(batch) {
+		b.items = append(b.items, new(v1.ReadAccountItem))
+	}
+	for i, p := range batch {
+		r := p.call.Request.(AccountRead)
+		*b.items[i] = v1.ReadAccountItem{Account: r.Account, After: r.After, Limit: r.Limit, Consistency: consistency(r.Local), Tag: p.tag}
+	}
+	b.message.Items = b.items[:len(batch)]
+	return &b.message
+}
+
+func (*accountBatches) decode(message *v1.ReadAccountsResponse) iter.Seq2[uint64, Result] {
+	return results(message.Answers, func(a *v1.ReadAccountAnswer) Result {
+		if a.Reading == nil {
+			return Result{Err: errEmptyAnswer}
+		}
+		return Result{Account: a.Reading}
 	})
 }
 

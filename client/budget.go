@@ -50,7 +50,7 @@ func (c *Client) reserveFor(request Request) *retryBudget {
 	if _, isResolve := request.(Resolve); isResolve {
 		budgets = &c.reserves[1]
 	}
-	shard := shardOf(request.key().Market, max(c.router.table.Load().perHome, 1))
+	shard := shardOf(request.key().book(), max(c.router.table.Load().perHome, 1))
 	return &budgets[(shard.number*len(regions)+int(shard.home))%len(budgets)]
 }
 

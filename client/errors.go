@@ -19,7 +19,7 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrDenied means that the cluster does not accept the token for this call.
 	ErrDenied = errors.New("access denied")
-	// ErrNotFound means that there is no such record or market yet. It is never
+	// ErrNotFound means that there is no such record, market or account yet. It is never
 	// final for a bet, which may still be on its way: only ResolveBet settles that.
 	ErrNotFound = errors.New("not found")
 	// ErrCursorRefused means that the feed cannot go on from a cursor: it is another
@@ -41,6 +41,8 @@ type InDoubtError struct {
 	Cause error // Why the client stopped trying.
 	// MarketVersion is the version that a call of SetMarketStatus or AmendMarket named. A retry must repeat it.
 	MarketVersion uint64
+	// AccountVersion is the same for SetAccountStatus.
+	AccountVersion uint64
 }
 
 func (e *InDoubtError) Error() string {

@@ -36,6 +36,8 @@ type Feed struct {
 	// AllKinds says that the reader looks at each record's Kind. Without it, the pages end with
 	// ErrInvalid short of the first cancel, release or payout, so that none is taken for a bet.
 	AllKinds bool
+	// Entries asks for the entries of funded accounts' statements too. They come in each page's Entries.
+	Entries bool
 
 	// Prefix keeps to the markets whose ids begin with it, and Part to one of Parts, counting
 	// from 0. A market is always in the same part. A cursor is refused under any other filter.
@@ -76,7 +78,7 @@ func feedPages(feed Feed) pageKind[FeedPage] {
 	kind := pageKind[FeedPage]{open: func(ctx context.Context, t *http2Client, url, after, end string) (*connect.ServerStreamForClient[FeedPage], error) {
 		service := homewardv1connect.NewFeedServiceClient(t, url, feedOptions())
 		return service.ReadFeed(ctx, connect.NewRequest(&v1.ReadFeedRequest{
-			After: after, End: end, Follow: feed.Follow, FromNow: feed.FromNow, AllKinds: feed.AllKinds,
+			After: after, End: end, Follow: feed.Follow, FromNow: feed.FromNow, AllKinds: feed.AllKinds, Entries: feed.Entries,
 			Prefix: feed.Prefix, Part: feed.Part, Parts: feed.Parts, Linger: durationpb.New(feed.Linger),
 		}))
 	}}
@@ -84,19 +86,22 @@ func feedPages(feed Feed) pageKind[FeedPage] {
 		kind.join = func(first, next *FeedPage) bool {
 			return joinPages(first, next, cmp.Or(feed.MaxJoined, maxJoinedRecords))
 		}
-		kind.empty = func(p *FeedPage) bool { return len(p.Records)+len(p.Halts) == 0 }
+		kind.empty = func(p *FeedPage) bool { return sizeOf(p) == 0 }
 	}
 	return kind
 }
 
+func sizeOf(p *FeedPage) int { return len(p.Records) + len(p.Halts) + len(p.Entries) }
+
 func joinPages(first, next *FeedPage, limit int) (joined bool) {
-	if len(first.Records)+len(first.Halts) >= limit {
+	if sizeOf(first) >= limit {
 		return false
 	}
 	for _, h := range next.Halts {
 		h.AfterRecords += uint32(len(first.Records))
 	}
 	first.Records, first.Shards = append(first.Records, next.Records...), append(first.Shards, next.Shards...)
+	first.Entries = append(first.Entries, next.Entries...)
 	first.Halts, first.Cursor = append(first.Halts, next.Halts...), next.Cursor
 	return true
 }

@@ -16,15 +16,21 @@ func (c *Client) PlaceBet(ctx context.Context, bet Bet) (Receipt, error) {
 	return r.Receipt, r.Err
 }
 
-// ResolveBet ends the doubt about a key of any kind. It returns the key's record, or else
+// ResolveBet ends the doubt about a key of any kind but [KindEntry]. It returns the key's record, or else
 // aborts the key, so that a request still on its way cannot get in.
 func (c *Client) ResolveBet(ctx context.Context, key Key) (Receipt, error) {
+	if key.Kind == KindEntry {
+		return Receipt{}, errEntryKey
+	}
 	r := c.await(ctx, Resolve(key))
 	return r.Receipt, r.Err
 }
 
 // GetBet returns the record of a bet, cancel, release or payout, or [ErrNotFound], which is never final.
 func (c *Client) GetBet(ctx context.Context, key Key) (*Record, error) {
+	if key.Kind == KindEntry {
+		return nil, errEntryKey
+	}
 	r := c.await(ctx, Lookup(key))
 	return r.Receipt.Record, r.Err
 }

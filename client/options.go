@@ -13,7 +13,7 @@ import (
 // Options adjust a Client. The zero value is a good start.
 type Options struct {
 	// Region is where this program runs, north or south, and so where its
-	// requests enter. If it is empty, each enters at its market's home.
+	// requests enter. If it is empty, each enters at its market's home, or for a funded bet at its account's.
 	//
 	// Setting it has every request enter nearby. That gain was not measured, and has no
 	// journal entry. It is empty by default, since the SDK cannot tell where it runs. Set

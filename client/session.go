@@ -26,13 +26,14 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	streams *http2Client
-	bets    homewardv1connect.BetServiceClient
-	markets homewardv1connect.MarketServiceClient
-	cluster homewardv1connect.ClusterServiceClient
+	streams  *http2Client
+	bets     homewardv1connect.BetServiceClient
+	markets  homewardv1connect.MarketServiceClient
+	accounts homewardv1connect.AccountServiceClient
+	cluster  homewardv1connect.ClusterServiceClient
 
-	// There is an outbox for each way to the node: the three streams, and unary calls.
-	writes, funds, reads, unary outbox
+	// There is an outbox for each way to the node: the four streams, and unary calls.
+	writes, funds, reads, statements, unary outbox
 
 	heard       atomic.Bool // Set by every answer, and cleared by the health check.
 	probing     atomic.Bool
@@ -53,6 +54,7 @@ func openSession(c *Client, url string) *session {
 	calls := newHTTP2Client(s.ctx, c)
 	s.bets = homewardv1connect.NewBetServiceClient(calls, url, common)
 	s.markets = homewardv1connect.NewMarketServiceClient(calls, url, common)
+	s.accounts = homewardv1connect.NewAccountServiceClient(calls, url, common)
 	s.cluster = homewardv1connect.NewClusterServiceClient(calls, url, common)
 
 	for _, o := range s.outboxes() {
@@ -62,22 +64,28 @@ func openSession(c *Client, url string) *session {
 	place := homewardv1connect.NewBetServiceClient(s.streams, url, common, connect.WithGRPC()).PlaceBets
 	move := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).MoveFunds
 	read := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).ReadMarkets
+	readAccounts := homewardv1connect.NewAccountServiceClient(s.streams, url, common, connect.WithGRPC()).ReadAccounts
 	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.writes, place, new(betBatches)}).run)
 	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.funds, move, new(betBatches)}).run)
 	c.background.Go((&stream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]{s, &s.reads, read, new(readBatches)}).run)
+	c.background.Go((&stream[v1.ReadAccountsRequest, v1.ReadAccountsResponse]{s, &s.statements, readAccounts, new(accountBatches)}).run)
 	c.background.Go(s.runUnary)
 	return s
 }
 
-func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.funds, &s.reads, &s.unary} }
+func (s *session) outboxes() []*outbox {
+	return []*outbox{&s.writes, &s.funds, &s.reads, &s.statements, &s.unary}
+}
 
 // outboxFor says which way a request goes to the node.
 func (s *session) outboxFor(request Request) *outbox {
 	switch request.(type) {
-	case Bet, Cancel, Release, Payout, Resolve:
+	case Bet, Cancel, Release, Payout, Deposit, Withdrawal, Resolve:
 		return s.outboxOf(request.key().Kind)
 	case Read:
 		return &s.reads
+	case AccountRead:
+		return &s.statements
 	}
 	return &s.unary
 }
@@ -85,7 +93,7 @@ func (s *session) outboxFor(request Request) *outbox {
 // outboxOf returns the way that the writes of a kind take, and their resolves.
 func (s *session) outboxOf(kind Kind) *outbox {
 	switch kind {
-	case KindRelease, KindPayout:
+	case KindRelease, KindPayout, KindEntry:
 		return &s.funds
 	case KindChange:
 		return &s.unary

@@ -36,7 +36,7 @@ func (s *session) call(a taggedAttempt) {
 	}
 	if r.Err != nil {
 		r = Result{Err: classify(r.Err)}
-	} else if r.Receipt.Record == nil && !isAdministrative(a.call.Request) {
+	} else if r.Receipt.Record == nil && r.Entry.Entry == nil && !isAdministrative(a.call.Request) {
 		r = Result{Err: errEmptyAnswer}
 	}
 	s.unary.remove(a.tag)
@@ -45,7 +45,16 @@ func (s *session) call(a taggedAttempt) {
 
 func (s *session) invoke(ctx context.Context, request Request) Result {
 	switch r := request.(type) {
+	case AccountChange:
+		m, err := unary(ctx, s.accounts.SetAccountStatus, &v1.SetAccountStatusRequest{
+			Account: r.Account, RequestId: r.RequestID, Status: r.Status, AccountVersion: r.AccountVersion,
+		})
+		return Result{Entry: EntryReceipt{m.GetEntry(), m.GetDurableIn()}, Err: err}
 	case Lookup:
+		if r.Kind == KindEntry {
+			m, err := unary(ctx, s.accounts.GetEntry, &v1.GetEntryRequest{Account: r.Account, RequestId: r.RequestID})
+			return Result{Entry: EntryReceipt{Entry: m.GetEntry()}, Err: err}
+		}
 		m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID, Kind: r.Kind})
 		return Result{Receipt: Receipt{Record: m.GetRecord()}, Err: err}
 	case StatusChange:
@@ -88,8 +97,8 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 	panic(fmt.Sprintf("%T belongs on a stream", request))
 }
 
-func (r Read) consistency() v1.Consistency {
-	if r.Local {
+func consistency(local bool) v1.Consistency {
+	if local {
 		return v1.Consistency_CONSISTENCY_LOCAL
 	}
 	return v1.Consistency_CONSISTENCY_OWNER
