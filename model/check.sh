@@ -66,7 +66,7 @@ case ${1-} in
 	;;
 *)
 	search "$@"
-	[ "$verdict" != broken ] || ./pan -r -S | sed '/^pan:/,$d'
+	[ "$verdict" != broken ] || spin $switches -t -T -B "$model.pml" | sed '/^spin:/,$d'
 	echo "$verdict: $detail"
 	[ "$verdict" = holds ]
 	;;
