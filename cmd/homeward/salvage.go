@@ -23,7 +23,8 @@ func newSalvage() *cobra.Command {
 		Long: `Start a new generation from the disks that remain, although bets may be lost.
 It is for when homeward recover refuses, and the lost disks will not come back.
 
-It stops every shard, shows where each log will end, and asks. The new generation
+It stops every shard, and adds to each log what only the regions' stores still hold.
+It shows where each will end, and asks. The new generation
 starts halted, and with a new token, which goes in cluster.json. Every other token is
 refused from then on, but for the operator's. Whatever it cuts off a log is saved in
 cut-off/, beside cluster.json.
@@ -77,7 +78,10 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	}
 	table.Flush()
 	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater may be given up, and its key can be used again. So may be all that a shard with no record ever took.")
-	fmt.Fprintln(w, "A salvage reads no store or backup. If homeward verify gives one a later time, restore from that instead.")
+	fmt.Fprintln(w, "A salvage reads no backup. If homeward verify gives one a later time, restore from that instead.")
+	for _, u := range found.Unread {
+		fmt.Fprintf(w, "\nThere may be more in %v, which could not be read in full: %s\nIf you can mend that, refuse this plan and run the command again.\n", u.Store, u.Why)
+	}
 	fmt.Fprint(w, describeEarlierLosses(before))
 	if len(found.CutOff) > 0 {
 		fmt.Fprintf(w, "\nThese entries are cut off, and will be saved in %s:\n", cutOffFolder)

@@ -20,6 +20,12 @@ const (
 // Node returns the id of a site's node. Nodes are numbered from 1.
 func Node(site Site, number int) NodeID { return NodeID(site)<<numberBits | NodeID(number) }
 
+// StoreOf stands for a region's archive, among the holders of a log. It is never a member.
+func StoreOf(region Site) NodeID { return Node(region, 0) }
+
+// IsStore reports whether the id is one of StoreOf's.
+func (n NodeID) IsStore() bool { return n.Site().IsRegion() && n.Number() == 0 }
+
 // ParseNode is the inverse of NodeID.String.
 func ParseNode(name string) (NodeID, error) {
 	prefix, suffix, _ := strings.Cut(name, "-")
@@ -40,6 +46,8 @@ func (n NodeID) Number() int { return int(n & MaxNumber) }
 func (n NodeID) String() string {
 	if n == 0 {
 		return "nobody"
+	} else if n.IsStore() {
+		return n.Site().String() + "'s store"
 	}
 	return n.Site().String() + "-" + strconv.Itoa(n.Number())
 }

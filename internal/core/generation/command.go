@@ -26,6 +26,8 @@ type Command struct {
 	Keep func(CutOff, []shard.Entry) error
 
 	stopped []answer
+	stores  []store
+	unread  []Unread
 }
 
 // Survey is what a run has found beside its plan.
@@ -33,6 +35,8 @@ type Survey struct {
 	CutOff []CutOff
 	// Unreadable are kept entries that are known to have rotted on every remaining disk. No empty node can catch up past them.
 	Unreadable []Hole
+	// Unread are stores that may hold entries which the plan gives up.
+	Unread []Unread
 }
 
 type answer struct {
@@ -77,7 +81,7 @@ func (c *Command) run(kind Kind, makePlan func() (*Plan, []verdict, error)) (_ *
 	if err != nil {
 		return nil, err
 	}
-	var survey Survey
+	survey := Survey{Unread: c.unread}
 	for _, v := range verdicts {
 		survey.CutOff, survey.Unreadable = append(survey.CutOff, v.cutOff...), append(survey.Unreadable, v.unreadable...)
 	}
@@ -182,6 +186,7 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 	plan := newPlan(KindSalvaged, members, c.Occasion)
 	plan.Without, plan.Signers = c.Without, c.signers()
 
+	c.findStores(parent.Generation)
 	cluster := c.stopped[0].Cluster
 	shards := topology.Shards(cluster.ShardsPerRegion)
 	var verdicts []verdict
@@ -193,17 +198,17 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 				return nil, nil, fmt.Errorf("%v has %d shards, and %v has %d: give every node the same file", a.node, len(a.Holdings), c.stopped[0].node, len(shards))
 			}
 			logs = append(logs, held{a.node, a.Holdings[slot], indexesIn(a.Holes, shards[slot])})
-			newest = max(newest, a.Holdings[slot].Epoch)
 		}
-		v, err := c.judgeReadable(shards[slot], rank, logs)
-		if err == nil {
-			err = c.checkClaims(v)
+		tails := c.storedTails(shards[slot], slot, logs)
+		for _, h := range slices.Concat(logs, tails) {
+			newest = max(newest, h.Epoch)
 		}
+		v, err := c.judgeWithStores(shards[slot], rank, logs, tails)
 		if err == nil {
 			v.InBoth, err = c.placeUpTo(v, v.InBoth.Index)
 		}
 		if err == nil {
-			v.Through, err = c.newestRecord(v)
+			v.Through, err = c.newestRecord(parent, v)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -285,7 +290,7 @@ func (c *Command) placeUpTo(v verdict, index uint64) (shard.Place, error) {
 }
 
 // placeAt returns the place at an index of the kept log.
-func (c *Command) placeAt(v verdict, index uint64) (place shard.Place, err error) {
+func (c *Command) placeAt(v verdict, index uint64) (shard.Place, error) {
 	switch index {
 	case 0:
 		return shard.Root, nil
@@ -293,28 +298,42 @@ func (c *Command) placeAt(v verdict, index uint64) (place shard.Place, err error
 		return v.End, nil
 	}
 	source, _ := v.log.partAt(index)
-	err = c.read(source.node, v.Shard, index, index, func(entries []shard.Entry) error {
-		place = entries[0].Place()
-		return nil
-	})
-	return place, err
+	e, err := c.entryAt(source.node, v.Shard, index)
+	return e.Place(), err
 }
 
 // newestRecord asks the parts of the kept log, from the last, until one has a record. The log is verified only up to its first hole.
-func (c *Command) newestRecord(v verdict) (ledger.Micros, error) {
+func (c *Command) newestRecord(parent *Plan, v verdict) (ledger.Micros, error) {
 	last := v.End.Index
 	if len(v.unreadable) > 0 {
 		last = v.unreadable[0].First - 1
 	}
 	for last > 0 {
 		source, _ := v.log.partAt(last)
-		reply, err := c.call(source.node, Request{Step: Date, Shard: v.Shard, First: source.first, Last: last, Now: c.At})
-		if err != nil || reply.Newest != 0 {
-			return reply.Newest, err
+		newest, err := c.date(source.node, parent, Request{Step: Date, Shard: v.Shard, First: source.first, Last: last, Now: c.At})
+		if err != nil || newest != 0 {
+			return newest, err
 		}
 		last = source.first - 1
 	}
 	return 0, nil
+}
+
+// date has a node take that step, or takes it for a store.
+func (c *Command) date(n topology.NodeID, parent *Plan, req Request) (ledger.Micros, error) {
+	if !n.IsStore() {
+		reply, err := c.call(n, req)
+		return reply.Newest, err
+	}
+	return NewestRecord(parent, req, func(index uint64) (shard.Entry, error) { return c.entryAt(n, req.Shard, index) })
+}
+
+func (c *Command) entryAt(n topology.NodeID, id topology.ShardID, index uint64) (e shard.Entry, err error) {
+	err = c.read(n, id, index, index, func(entries []shard.Entry) error {
+		e = entries[0]
+		return nil
+	})
+	return e, err
 }
 
 // readTails visits, in order, the entries of the kept log that its holder lacks.
@@ -399,6 +418,9 @@ func (c *Command) release() {
 
 func (c *Command) call(n topology.NodeID, req Request) (Reply, error) {
 	req.Run = c.Seed | 1
+	if i := slices.IndexFunc(c.stores, func(s store) bool { return s.id == n }); i >= 0 {
+		req.Store, n = n.Site(), c.stores[i].via
+	}
 	reply, err := c.Call(n, req)
 	if err != nil {
 		return reply, fmt.Errorf("%v, at the step %q: %w", n, req.Step, err)

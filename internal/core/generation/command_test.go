@@ -37,6 +37,7 @@ type fake struct {
 	base, committed uint64
 	rotted          []uint64
 	dropped         shard.Point
+	stores          fakes // Those that it can read.
 }
 
 // holding makes a node from a picture of its log. A digit is an entry of that epoch, and a letter after it
@@ -55,7 +56,7 @@ func holding(picture string) *fake {
 		case "|":
 			f.committed = last
 		default:
-			batch := ledger.Opening(first, ledger.HaltID(word), 0, ledger.Micros(last+1))
+			batch := batchOf(ledger.Record{Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: word}, Position: 1, Outcome: ledger.Aborted, DecidedAt: ledger.Micros(last + 1)})
 			f.log = append(f.log, shard.Link(f.place(last), topology.Epoch(word[0]-'0'), batch))
 		}
 	}
@@ -70,7 +71,16 @@ func (f *fake) place(index uint64) shard.Place {
 }
 
 func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
-	switch {
+	switch store := f.stores[topology.StoreOf(req.Store)]; {
+	case req.Step == Inspect && store == nil:
+	case req.Step == Inspect && store.Current == nil:
+		return Reply{}, errors.New("it is down")
+	case req.Step == Inspect:
+		return Reply{Stored: []shard.Place{store.place(uint64(len(store.log))), {}}}, nil
+	case store != nil && slices.Contains(store.rotted, req.First):
+		return Reply{}, errors.New("it is damaged")
+	case store != nil:
+		return Reply{Entries: store.log[req.First-1 : req.First]}, nil
 	case req.Step == Peek:
 		return Reply{Saved: f.Saved}, nil
 	case req.Step == Date && req.First > f.base:
@@ -118,7 +128,7 @@ type fakes map[topology.NodeID]*fake
 // command gives up every founder that is not there, and agrees to anything.
 func (fs fakes) command(seed uint64) *Command {
 	return &Command{
-		Occasion: Occasion{Seed: seed << 1},
+		Occasion: Occasion{Seed: seed << 1, At: 100},
 		Nodes:    slices.Sorted(maps.Keys(fs)),
 		Without:  slices.DeleteFunc(slices.Clone(cluster.Founding.Nodes), func(n topology.NodeID) bool { return fs[n] != nil }),
 		Call:     func(n topology.NodeID, req Request) (Reply, error) { return fs[n].obey(n, req) },
@@ -129,6 +139,7 @@ func (fs fakes) command(seed uint64) *Command {
 
 func TestWhatASalvageKeeps(t *testing.T) {
 	const s3 = topology.NodeID(topology.South)<<12 | 3
+	northStore, southStore := topology.StoreOf(topology.North), topology.StoreOf(topology.South)
 	for name, c := range map[string]struct {
 		logs map[topology.NodeID]string
 		want string
@@ -157,6 +168,22 @@ func TestWhatASalvageKeeps(t *testing.T) {
 			map[topology.NodeID]string{s1: "1 ! 1 1 |", s2: "1 1 |", w1: "1 1 1 ["}, "3 of epoch 1"},
 		"and those that none can, of which the operator is told": {
 			map[topology.NodeID]string{s1: "1 ! 1 ! 1 1 |", s2: "1 ! 1 |", w1: "1 1 1 [ 1"}, "4 of epoch 1, 2-3 unreadable"},
+		"what only a store has, in place of a deposed owner's tail": {
+			map[topology.NodeID]string{s1: "1 | 1", s2: "-", w1: "1 [", northStore: "1 2 2 3", southStore: "1 2"}, "4 of epoch 3, cut south-1 2-2"},
+		"a witness's tail, if a store fills the gap": {
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 1 1 [ 1 1 |", southStore: "1 1 1"}, "5 of epoch 1"},
+		"even from empty regions": {
+			map[topology.NodeID]string{s1: "-", s2: "-", w1: "1 1 [ 1 |", southStore: "1 1"}, "3 of epoch 1"},
+		"a store's entries up to its damage, of which the operator is told": {
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "1 1 ! 1 1"}, "2 of epoch 1, 2 missing, north's store unread"},
+		"the other store's, if one is damaged": {
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "1 ! 1 1", southStore: "1 1 1"}, "3 of epoch 1, north's store unread"},
+		"or down": {
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "-", southStore: "1 1"}, "2 of epoch 1, north's store unread"},
+		"nothing of a store with another ledger": {
+			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [", northStore: "1 1x 1x"}, "2 of epoch 1, 1 missing, north's store unread"},
+		"nor if only a witness contradicts it": {
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [ 1 |", northStore: "1 1x 1x"}, "2 of epoch 1, north's store unread"},
 		"a former voter's log": {
 			map[topology.NodeID]string{s1: "-", s2: "-", s3: "1 1 |", w1: "-"}, "2 of epoch 1, restarts [witness-1], seats south-3"},
 		"no choice between two ledgers": {
@@ -170,9 +197,13 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		"nothing of empty disks": {
 			map[topology.NodeID]string{s1: "-", s2: "-", w1: "-"}, "the remaining disks are all empty"},
 	} {
-		fs := fakes{}
+		fs, stores := fakes{}, fakes{}
 		for n, picture := range c.logs {
-			fs[n] = holding(picture)
+			if f := holding(picture); n.IsStore() {
+				stores[n] = f
+			} else {
+				fs[n], f.stores = f, stores
+			}
 		}
 		cmd, kept, cuts := fs.command(1), 0, ""
 		cmd.Keep = func(_ CutOff, entries []shard.Entry) error { kept += len(entries); return nil }
@@ -182,6 +213,9 @@ func TestWhatASalvageKeeps(t *testing.T) {
 			for _, h := range s.Unreadable {
 				readable = min(readable, h.First-1)
 				cuts += fmt.Sprintf(", %d-%d unreadable", h.First, h.Last)
+			}
+			for _, u := range s.Unread {
+				cuts += fmt.Sprintf(", %v unread", u.Store)
 			}
 			for _, cut := range s.CutOff {
 				kept -= int(cut.Last-cut.First+1) - len(fs[cut.Node].rotted)
@@ -336,8 +370,10 @@ func TestASavedPlanIsReadBackWhole(t *testing.T) {
 }
 
 func TestTheHaltOfAnEarlierSalvageVerifiesNothing(t *testing.T) {
-	f := holding("1 2")
-	if newest, err := NewestRecord(parent, Request{First: 1, Last: 2, Now: 9}, func(index uint64) (shard.Entry, error) { return f.log[index-1], nil }); newest != 0 || err != nil {
+	opening := func(index uint64) (shard.Entry, error) {
+		return shard.Link(shard.Root, 1, ledger.Opening(first, "halt", 0, ledger.Micros(index))), nil
+	}
+	if newest, err := NewestRecord(parent, Request{First: 1, Last: 2, Now: 9}, opening); newest != 0 || err != nil {
 		t.Errorf("a log of two openings is verified through %d, with error %v", newest, err)
 	}
 }

@@ -14,9 +14,9 @@
 //  1. Stop. The node takes no more part in any shard, and says what it holds. It obeys only the run that
 //     stopped it last, in this boot. Until it has saved a plan, a restart or Release frees it.
 //  2. If any node has applied a plan that another has only saved, the run finishes that one. Otherwise it
-//     makes a plan from what the nodes hold, and the operator agrees to it.
+//     makes a plan from what the nodes and the stores hold, and the operator agrees to it.
 //  3. Save, on every node. From then on the node stays stopped, even after a restart.
-//  4. Read and Extend, to copy what only a witness has to a full replica.
+//  4. Read and Extend, to copy what only a witness or a store has to a full replica.
 //  5. Apply, on every node. It restarts, and its replicas enter the generation: see shard.Start.
 //
 // A run may die at any step, and another may start at any time. The nodes that they both reach still end in one

@@ -39,8 +39,8 @@ func indexesIn(holes []Hole, id topology.ShardID) (indexes []uint64) {
 	return indexes
 }
 
-// isTail reports whether the log is a witness's, or that of a replica which has skipped and so is no more than a witness.
-func (h held) isTail() bool { return !h.node.Site().IsRegion() || h.Base.Index > 0 }
+// isTail reports whether the log is a witness's, a store's, or that of a replica which has skipped and so is no more than a witness.
+func (h held) isTail() bool { return !h.node.Site().IsRegion() || h.node.IsStore() || h.Base.Index > 0 }
 
 // keptLog is a full replica's log, and after it any tails that only witnesses have. Each part replaces all from its first entry on.
 type keptLog []part
@@ -253,7 +253,7 @@ func chooseVoters(rank []topology.NodeID, logs []held, holder topology.NodeID) (
 		}
 		return len(rank)
 	}
-	logs = slices.Clone(logs)
+	logs = slices.DeleteFunc(slices.Clone(logs), func(h held) bool { return h.node.IsStore() })
 	slices.SortStableFunc(logs, func(a, b held) int {
 		return cmp.Or(inRaftOrder(b.End.Point, a.End.Point), cmp.Compare(preference(a), preference(b)))
 	})

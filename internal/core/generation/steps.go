@@ -12,8 +12,9 @@ type Step string
 
 // The steps.
 const (
-	Peek    Step = "peek" // It says its generation, and goes on as it was.
-	Date    Step = "date" // It says when the newest record in a range of entries was decided, and goes on likewise.
+	Peek    Step = "peek"    // It says its generation, and goes on as it was.
+	Date    Step = "date"    // It says when the newest record in a range of entries was decided, and goes on likewise.
+	Inspect Step = "inspect" // It says where a generation's logs end in a store, and goes on likewise.
 	Stop    Step = "stop"
 	Release Step = "release"
 	Read    Step = "read"
@@ -30,6 +31,7 @@ type Request struct {
 	Step Step
 	Run  uint64 `json:",omitzero"` // Random, and never zero.
 
+	Store       topology.Site    `json:",omitzero"` // For Inspect, and for a Read of that region's store in place of the node's disk.
 	Shard       topology.ShardID `json:",omitzero"` // For Date, Read and Extend.
 	First, Last uint64           `json:",omitzero"` // For Date and Read.
 	Now         ledger.Micros    `json:",omitzero"` // For Date, by the operator's clock.
@@ -37,7 +39,7 @@ type Request struct {
 	Entries     []shard.Entry    `json:",omitempty"`
 
 	Plan       *Plan               `json:",omitempty"` // For Save.
-	Generation topology.Generation `json:",omitzero"`  // For Apply.
+	Generation topology.Generation `json:",omitzero"`  // For Inspect and Apply.
 }
 
 // Reply is a node's answer to a Request.
@@ -52,6 +54,7 @@ type Reply struct {
 	Holdings    []shard.Holding      `json:",omitempty"` // In the order of topology.Shards.
 	Holes       []Hole               `json:",omitempty"` // Those that it has found so far.
 
+	Stored  []shard.Place `json:",omitempty"` // After Inspect, in the order of topology.Shards. Empty if the region has no store.
 	Entries []shard.Entry `json:",omitempty"` // After Read.
 	Damaged bool          `json:",omitzero"`  // In place of Entries, if the first has rotted.
 	Newest  ledger.Micros `json:",omitzero"`  // After Date. Zero if there is no record.

@@ -26,7 +26,7 @@ func (s clusterService) Obey(ctx context.Context, req *connect.Request[pb.ObeyRe
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	if !slices.Contains([]generation.Step{generation.Peek, generation.Date, generation.Read}, step.Step) {
+	if !slices.Contains([]generation.Step{generation.Peek, generation.Date, generation.Inspect, generation.Read}, step.Step) {
 		s.log.Warn("admin action", "by", callerOf(ctx), "kind", "a step toward a new generation", "detail", step.Step)
 	}
 	encoded, err := json.Marshal(reply)
