@@ -145,7 +145,7 @@ func (o metadata) committedOnly() metadata {
 // of the segments of that time may have been freed since, because volumes hold the log through an entry.
 func (r *replica) fallBackOnVolumes(through uint64) {
 	switch {
-	case through == 0:
+	case through == 0 || r.Base.Index > 0: // One that is back before its graft has no use of volumes until it has traced them again.
 	case through >= r.Committed():
 		r.metadata = r.committedOnly()
 	default:
