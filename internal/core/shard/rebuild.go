@@ -127,6 +127,9 @@ func (u Upkeep) Regain(epochs []Point, books *ledger.Ledger) {
 	u.out.event(EventRebuilt, "with the %d entries that it had skipped, and an index of %d", u.log.base.Index, books.Applied())
 	u.log.regain(epochs)
 	u.setLedger(books)
+	if t := u.tenure; t != nil { // It sends itself no report, and on an idle shard no acknowledgement.
+		t.followers.of(u.cfg.Self).noteLog(false, u.log.last)
+	}
 }
 
 // regain makes the log start at its first entry again.

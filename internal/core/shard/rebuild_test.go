@@ -47,3 +47,11 @@ func TestALogCountsAsACopyOnlyOnceItIsKnownToBeWhole(t *testing.T) {
 		t.Errorf("one that has its history holds %d entries", p.held())
 	}
 }
+
+func TestAnOwnerThatRegainsItsLogCountsAsACopy(t *testing.T) {
+	r := newOwnerRig(t)
+	books := r.release.ledger
+	r.release.ledger, r.progress(r.cfg.Self).whole = nil, false // As if it had been elected while it was rebuilding.
+	r.Upkeep().Regain(nil, books)
+	r.want("it is complete", r.tenure.complete(r.cfg.Self), true)
+}
