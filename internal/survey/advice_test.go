@@ -118,6 +118,21 @@ func TestRecoveryIsNeitherAdvisedNorRunWhileBetsWaitForBothRegions(t *testing.T)
 	}
 }
 
+func TestAnEmptyRegionNeedsNoRecoveryEvenIfBetsWaitForBoth(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) {
+		w.NeverStandsIn = true
+		w.LostData = []string{"south-1", "south-2"}
+	})
+	for _, st := range statuses {
+		if strings.HasPrefix(st.Node, "south") {
+			st.Generation = nil
+		}
+	}
+	if d := Of(statuses...).Diagnose(false); d.LastResort().Action != "" {
+		t.Errorf("North and the witness can elect an owner, and it advises: %v", d.Do)
+	}
+}
+
 // An old disk shows as lost data, but counts in an election by everyone.
 func TestWithEveryNodeUpRecoveryIsAdvisedOnlyIfAReplicaAsks(t *testing.T) {
 	for _, asks := range []bool{false, true} {

@@ -31,6 +31,9 @@ func (s *Survey) mayElectUnaided(shard Shard) bool {
 	e := s.electorate(shard.Name)
 	exhausted := s.exhaustedVoters(shard.Name)
 	e.able = e.able.where(func(n *Node) bool { return !slices.Contains(exhausted, n) })
+	e.rejoining = e.running.where(func(n *Node) bool {
+		return slices.Contains(slices.Concat(e.voters...), n.Name) && !n.Foreign && !slices.Contains(exhausted, n)
+	})
 	return e.canElect(nobody)
 }
 
