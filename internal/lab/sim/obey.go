@@ -123,8 +123,9 @@ func (o *operator) requireNoLedgerInARegion() {
 			return // Nobody has the start of this shard's log.
 		}
 	}
+	hasEntries := func(r *replica) bool { return r.synced.last() > 0 } // A node that had just been added may have only the generation's name.
 	for _, n := range o.members() {
-		if n.up() && n.id.Site().IsRegion() && n.process.generation == o.plan.Name() {
+		if n.up() && n.id.Site().IsRegion() && n.process.generation == o.plan.Name() && slices.ContainsFunc(n.replicas, hasEntries) {
 			o.fail(statusCures, "it says to restore a backup, and %v has a ledger", n.id)
 		}
 	}
