@@ -48,3 +48,12 @@ So it forgets as the witness does, and ends in the state of a replica that has s
 
 That made a log able to lose its start within one boot. The owner had taken "whole" to be for good, and now goes by the message with the longest log.
 The simulator found one stall, in 3 of 1,500 seeds: a newcomer waited for a neighbour to copy first, which was leaving and never would.
+
+## What 56,012 fresh seeds found afterwards
+None lost data or answered wrongly. Each of these showed once.
+
+- An owner that was elected while it was rebuilding never counted itself as a copy again, on an idle shard. It learned what each log holds from reports and acknowledgements, and sends itself neither.
+- A repair took a log back to before its graft, and then let volumes stand in for its later entries. A log with both a base and packed entries could neither use its files nor replace them. It now gives up those entries, as any other would.
+- [A former seat keeps its tail](bugs/a-former-seat-keeps-its-tail.md).
+- With `stand_in_after = "never"`, `status` advised a needless `recover` for an empty region, while the other waited out a lease. It had not counted on the new owner's vouching.
+- The referee took a node that had just been added, and held no entry, for one with a ledger.

@@ -51,3 +51,10 @@ What archiving costs a bet has not been timed on an idle machine. Amazon's own S
 - `restore` refuses a store that lacks any needed file. It cannot yet take that file from the other store, or stop short of it.
 
 Decide again if requests cost too much: an idle replica makes three in each round, beside the scrub's.
+
+## A salvage reads them
+At first it did not, and only told the operator to compare times with `verify`. That gave up bets which a store held, and a restore instead would give up those that only the disks held.
+A store is now one more tail for the rule that chooses a log, beginning at the best commit index of any full replica. So it can also fill the gap between an old disk and the witness, and then nothing is lost at all.
+
+A receipt lists no epochs, so the tail is read once to learn them and to check its chain, once to judge it, and once to copy it. It goes through the operator's command as JSON. That suits hours of bets, and a restore is quicker for years.
+To refuse when a store cannot be read would stop the one command that is for when everything else has failed. So the plan names the store, beside the other losses that the operator agrees to.
