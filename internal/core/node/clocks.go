@@ -20,7 +20,7 @@ type clockReading struct {
 
 // askClocks asks the peers for the time, if a bet has begun to wait since it last did. It adds nothing to a late path.
 func (n *Node) askClocks() {
-	needsReading := func(r *replica) bool { return r.AwaitsClocksAfter(n.clocksAskedAt) }
+	needsReading := func(r *replica) bool { return r.Pacing().AwaitsClocksAfter(n.clocksAskedAt) }
 	if !slices.ContainsFunc(n.replicas, needsReading) {
 		return
 	}
@@ -42,7 +42,7 @@ func (n *Node) receiveClocks(from *peers.Peer, f *Frame) {
 	}
 	n.view.HeardClock(from, f.clockReading.askedAt, f.clockReading.wall)
 	for _, r := range n.replicas {
-		if r.AwaitsClocksAfter(0) {
+		if r.Pacing().AwaitsClocksAfter(0) {
 			n.wake(r)
 		}
 	}

@@ -20,6 +20,7 @@ type scheduler struct {
 // turnState is what the scheduler knows of one replica.
 type turnState struct {
 	dirty      bool
+	listed     bool          // It stays on the list until the turn ends, even with its work done.
 	passedOver int           // Turns in a row.
 	cost       time.Duration // A moving average of the time that serving it takes.
 	sealed     bool          // In this turn.
@@ -33,8 +34,8 @@ type served struct {
 }
 
 func (s *scheduler) add(r *replica) {
-	if !r.turn.dirty {
-		r.turn.dirty, s.dirty = true, append(s.dirty, r)
+	if r.turn.dirty = true; !r.turn.listed {
+		r.turn.listed, s.dirty = true, append(s.dirty, r)
 	}
 }
 
@@ -109,6 +110,9 @@ func (r *replica) serve(now shard.Time, seal bool, deadline time.Duration, clock
 
 // tidy forgets the replicas that have done all their work, and reports whether any has not.
 func (s *scheduler) tidy() (more bool) {
-	s.dirty = slices.DeleteFunc(s.dirty, func(r *replica) bool { return !r.turn.dirty })
+	s.dirty = slices.DeleteFunc(s.dirty, func(r *replica) bool {
+		r.turn.listed = r.turn.dirty
+		return !r.turn.listed
+	})
 	return len(s.dirty) > 0
 }

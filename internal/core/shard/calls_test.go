@@ -462,3 +462,25 @@ func TestTokensThatAllFloodShareAQueueEqually(t *testing.T) {
 		t.Errorf("served %v, want %v", served, want)
 	}
 }
+
+// The new ledger may have their keys, and would never answer them.
+func TestANewLedgerDropsTheCallsThatWait(t *testing.T) {
+	r := newCallsRig(t)
+	r.ask(bet("old"))
+	r.release()
+	r.answers()
+	r.owner = south
+	r.ask(bet("waits"), bet("old"))
+	r.submit(&Call{Request: bet("queued")}, 0)
+	r.setLedger(r.ledger)
+	r.want(r.answers(), "[unavailable unavailable unavailable]")
+	r.owner, r.decided = 0, nil
+	for _, read := range r.effects.Reads {
+		read.Run()
+		read.then()
+	}
+	r.onNewOwner()
+	r.ask()
+	r.want(r.decided, "[]")
+	r.want(r.answers(), "[]")
+}

@@ -103,7 +103,10 @@ func (r *release) setLedger(books *ledger.Ledger) {
 	r.ledger = books
 }
 
-func (sv *service) setLedger(books *ledger.Ledger) { sv.ledger, sv.calls.ledger = books, books }
+func (sv *service) setLedger(books *ledger.Ledger) {
+	sv.ledger = books
+	sv.calls.setLedger(books)
+}
 
 // Gap is what a replica that has skipped needs from its node.
 type Gap struct {
