@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/bench/peers"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
 )
 
 // experiment is some runs, and the figures that are drawn from them.
@@ -34,6 +38,8 @@ var experiments = []experiment{
 	{"overload", "Three times what it can take", overload, overloadFigures},
 	{"stored", "The peak on top of a long history", stored, storedFigures},
 	{"cold-history", "The peak on ten times the history, with a cold page cache", coldHistory, coldHistoryFigures},
+	{"funded", "The peak from funded accounts", once("peak --funded --not-after 5s --duration %ds", 120, 20), fundedFigures},
+	{"wallet", "Funded bets beside a wallet on PostgreSQL", wallet, walletFigures},
 	{name: "ladder", title: "Homeward", run: climb(homewardRung)},
 	{name: "postgres", title: "PostgreSQL", run: climb(postgresRung)},
 	{name: "etcd", title: "etcd", run: climb(etcdRung)},
@@ -131,6 +137,16 @@ func stored(t *trial) error {
 		}
 	}
 	return nil
+}
+
+// wallet gives the same bets to funded accounts, and then to plain ones behind a wallet.
+func wallet(t *trial) error {
+	const seed = 1
+	w := load.Peak(time.Duration(t.either(60, 20)) * time.Second).Scaled(t.scale)
+	w.Seed = seed
+	_, funded := t.drill("peak --funded --duration %s --seed %d", w.Duration, seed)
+	_, plain := t.peer(func() (peers.System, error) { return peers.Wallet(t.binary, w) }, w)
+	return errors.Join(funded, plain)
 }
 
 // coldHistory needs about 50 GB of disk at full size.

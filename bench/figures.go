@@ -137,3 +137,24 @@ var coldHistoryFigures = []figure{
 	{name: "A retry of the oldest bets: p99, ms", of: second(func(r *result) float64 { return latency(r.Retries).P99 }), digits: 1},
 	{name: "An old page: p99, ms", of: second(func(r *result) float64 { return latency(r.Reads).P99 }), digits: 1},
 }
+
+func p50(r *result) float64 { return latency(r.All).P50 }
+
+var fundedFigures = []figure{
+	betsPerS,
+	{"p50, ms", worst(p50), 1, atMost(85)},
+	{"p99.9, ms", allP999, 1, atMost(150)},
+	{"Largest node, MB", worst(memory), 0, atMost(2048)},
+	cpu,
+}
+
+var walletFigures = slices.Concat(
+	compared("p50, ms", p50),
+	compared("p99.9, ms", func(r *result) float64 { return latency(r.All).P999 }),
+	compared("CPU seconds per million bets", func(r *result) float64 { return value(r.CPUPerMillion) }),
+	[]figure{{name: "Wallet: p50 beside its primary, ms", of: second(func(r *result) float64 { return latency(r.Near).P50 }), digits: 1}},
+)
+
+func compared(name string, of func(*result) float64) []figure {
+	return []figure{{name: "Funded: " + name, of: first(of), digits: 1}, {name: "Wallet: " + name, of: second(of), digits: 1}}
+}

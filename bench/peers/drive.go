@@ -105,12 +105,21 @@ func (d *driver) write(ctx context.Context, queue <-chan *history.Entry, fail fu
 			}
 		}
 		for _, bet := range batch {
-			if bet.Result = result; bet.Via == history.North {
-				d.end(bet)
+			bet.Result = result
+			if p, places := d.system.(placer); places && result == history.OK {
+				p.place(bet, d.answer)
 			} else {
-				d.back.send(bet)
+				d.answer(bet)
 			}
 		}
+	}
+}
+
+func (d *driver) answer(bet *history.Entry) {
+	if bet.Via == history.North {
+		d.end(bet)
+	} else {
+		d.back.send(bet)
 	}
 }
 

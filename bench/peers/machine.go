@@ -34,6 +34,7 @@ type machine struct {
 	relay   *relay.Relay
 	user    *syscall.Credential // Nil for this process's own.
 	servers []*exec.Cmd
+	rig     *rig.Rig // If a Homeward cluster is part of the peer.
 }
 
 func newMachine(parent string) (*machine, error) {
@@ -105,6 +106,10 @@ func (m *machine) stop() {
 // cpuSeconds covers the servers and their children, living or ended.
 func (m *machine) cpuSeconds() (sum float64) {
 	const ticksPerSecond = 100
+	if m.rig != nil {
+		usage, _ := m.rig.Usage()
+		sum = usage.CPUSeconds
+	}
 	all, _ := procfs.AllProcs()
 	for _, p := range all {
 		stat, err := p.Stat()

@@ -1,5 +1,5 @@
 // Package peers gives Homeward's traffic to the systems that one would build a
-// bet ledger on instead, and measures them as a drill measures Homeward.
+// bet ledger, or a wallet, on instead, and measures them as a drill measures Homeward.
 //
 // Each peer takes writes in North. Its copies are behind the relay, with the
 // delays of a drill, and sync to disk before a bet is answered. Writers beside
@@ -32,6 +32,11 @@ type System interface {
 	// stored counts the bets, and checks whatever else the peer promises of them.
 	stored(ctx context.Context) (int64, error)
 	disconnect()
+}
+
+// placer is a System whose write only prepares a bet. It calls answer once the bet has ended.
+type placer interface {
+	place(bet *history.Entry, answer func(*history.Entry))
 }
 
 // batching is how a peer is best fed.

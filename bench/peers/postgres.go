@@ -74,26 +74,21 @@ type postgres struct {
 
 // Postgres returns the newest PostgreSQL that Debian's packages have installed.
 func Postgres() (System, error) {
+	bin, err := findPostgres()
+	return &postgres{bin: bin}, err
+}
+
+func findPostgres() (bin string, err error) {
 	found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/postgres")
 	if len(found) == 0 {
-		return nil, errors.New("PostgreSQL is not installed: apt-get install postgresql")
+		return "", errors.New("PostgreSQL is not installed: apt-get install postgresql")
 	}
-	return &postgres{bin: filepath.Dir(found[len(found)-1])}, nil
+	return filepath.Dir(found[len(found)-1]), nil
 }
 
 func (p *postgres) start(ctx context.Context, on *machine, markets []string) error {
 	p.hot = markets[0]
-	addresses, err := freeAddresses(2)
-	if err != nil {
-		return err
-	}
-	if err := on.dropRootTo("postgres"); err != nil {
-		return err
-	}
-	if err := p.startPrimary(ctx, on, addresses[0]); err != nil {
-		return err
-	}
-	if err := p.startStandby(ctx, on, addresses[0], addresses[1]); err != nil {
+	if err := p.startServers(ctx, on, postgresWriters); err != nil {
 		return err
 	}
 	if _, err := p.pool.Exec(ctx, postgresSchema); err != nil {
@@ -102,18 +97,32 @@ func (p *postgres) start(ctx context.Context, on *machine, markets []string) err
 	if _, err := p.pool.Exec(ctx, "INSERT INTO markets (id) SELECT unnest($1::text[])", markets); err != nil {
 		return err
 	}
-	_, err = p.pool.Exec(ctx, "VACUUM ANALYZE markets")
+	_, err := p.pool.Exec(ctx, "VACUUM ANALYZE markets")
 	return err
 }
 
-func (p *postgres) startPrimary(ctx context.Context, on *machine, address string) (err error) {
+func (p *postgres) startServers(ctx context.Context, on *machine, connections int) error {
+	addresses, err := freeAddresses(2)
+	if err != nil {
+		return err
+	}
+	if err := on.dropRootTo("postgres"); err != nil {
+		return err
+	}
+	if err := p.startPrimary(ctx, on, addresses[0], connections); err != nil {
+		return err
+	}
+	return p.startStandby(ctx, on, addresses[0], addresses[1])
+}
+
+func (p *postgres) startPrimary(ctx context.Context, on *machine, address string, connections int) (err error) {
 	if err := on.do(ctx, filepath.Join(p.bin, "initdb"), "--no-sync", "--auth=trust", "--username=bench", "--locale=C", on.path("north")); err != nil {
 		return err
 	}
 	if err := p.serve(on, "north", address); err != nil {
 		return err
 	}
-	url := fmt.Sprintf("%s&pool_min_conns=%d&pool_max_conns=%[2]d", postgresURL(address), postgresWriters)
+	url := fmt.Sprintf("%s&pool_min_conns=%d&pool_max_conns=%[2]d", postgresURL(address), connections)
 	if p.pool, err = pgxpool.New(ctx, url); err != nil {
 		return err
 	}

@@ -18,8 +18,9 @@ func newAudit() *cobra.Command {
 		Use:   "audit HISTORY...",
 		Short: "Hold what clients sent and got back against the ledger of both regions",
 		Long: `Audit reads the final ledger of both regions, and holds it against the histories
-that homeward load saved, promise by promise. Give it the history of every load
-that wrote to the markets, once they have all ended.
+that homeward load saved, promise by promise. It reads the statement of every funded
+account too, and holds that against the markets. Give it the history of every load
+that wrote to those markets and accounts, once they have all ended.
 
 It exits 1 if a promise was broken, a request has no final answer, or a region
 could not be read.`,
@@ -33,7 +34,7 @@ could not be read.`,
 	// --partial gains an audit of markets that the histories do not wholly explain. It is off because it leaves checks out. Turn it
 	// on if others wrote to them, or after a restore, as in journal/feed-and-backup.md. It has no entry of its own, and no gain was
 	// measured.
-	flags.BoolVar(&o.Partial, "partial", false, "other clients wrote to these markets too, so leave out the checks that need every request")
+	flags.BoolVar(&o.Partial, "partial", false, "other clients wrote to these markets or accounts too, so leave out the checks that need every request")
 	// --resolve gains a final outcome to check for each bet in doubt. It is off because it writes to the ledger. Turn it on once no
 	// client will send those bets again. It has no journal entry, and no gain was measured.
 	flags.BoolVar(&o.Resolve, "resolve", false, "first resolve each bet that got no final answer, which aborts it unless it was decided")

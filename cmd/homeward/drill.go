@@ -14,15 +14,15 @@ import (
 )
 
 type drillFlags struct {
-	rig                     rig.Options
-	plan                    drill.Plan
-	rate, hotRate, reads    float64
-	markets, cores          int
-	trace, faults, protocol string
-	report, outcomes        string
-	profiles                string
-	readers                 uint32
-	strict                  bool
+	rig                      rig.Options
+	plan                     drill.Plan
+	rate, hotRate, reads     float64
+	markets, accounts, cores int
+	trace, faults, protocol  string
+	report, outcomes         string
+	profiles                 string
+	readers                  uint32
+	strict                   bool
 }
 
 func newDrill() *cobra.Command {
@@ -32,6 +32,7 @@ func newDrill() *cobra.Command {
 		Short: "Start a fresh cluster, run load and faults, and audit it",
 		Long:  drillHelp(),
 		Example: `  homeward drill region-loss --scale 0.1
+  homeward drill peak --funded --not-after 5s --scale 0.1
   homeward drill chaos --scale 0.5 --duration 10m --seed 7
   homeward drill --trace trace.csv --faults faults.csv --report report.json`,
 		Args: cobra.MaximumNArgs(1),
@@ -49,7 +50,7 @@ print a verdict that names every limit on time that was missed.
 The drill exits 1, and keeps its data, for a wrong answer, a wait of over 10 s while a safe
 majority existed, or a node that exited by itself or never caught up. With --strict it also
 does so if p99.9 of the steady bets is over 400 ms, or if after a fault the markets that did
-not move have a p99 of 250 ms, or if big-day misses one of its own limits.
+not move have a p99 of 250 ms, or if big-day or payout misses one of its own limits.
 At --scale 1 it needs a large machine.
 
 Scenarios:`)
@@ -71,7 +72,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	// --strict gains a verdict on the tail, and not only on answers and the 10 s. It changes nothing in the run, so no gain was
 	// measured. It is off because on a small or busy machine it would time the machine. Turn it on on a quiet one, as before a
 	// release (journal/checks-that-can-fail.md).
-	flags.BoolVar(&f.strict, "strict", false, "also exit 1 for missing the 400 ms, the 250 ms or a limit of big-day")
+	flags.BoolVar(&f.strict, "strict", false, "also exit 1 for missing the 400 ms, the 250 ms or a scenario's own limit")
 	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of a scenario")
 	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`")
 
@@ -79,6 +80,9 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.Float64Var(&f.rate, "rate", 60_000, "bets a second, the hot market's included")
 	flags.Float64Var(&f.hotRate, "hot-rate", 25_000, "bets a second on the hot market; unless set, at most 5/12 of --rate")
 	flags.IntVar(&f.markets, "markets", 200_000, "how many markets there are, half in each home")
+	flags.IntVar(&f.accounts, "accounts", 3_000_000, "how many accounts bet")
+	flags.BoolVar(&f.plan.Funded, "funded", false, fundedUsage)
+	flags.BoolVar(&f.plan.AtHome, "at-home", false, atHomeUsage)
 	flags.Float64Var(&f.reads, "reads", 0, "reads a second, every tenth from the owner (default none, or in chaos --rate/20)")
 	flags.Float64Var(&f.plan.Cancels, "cancels", 0, cancelsUsage)
 	flags.DurationVar(&f.plan.NotAfter, "not-after", 0, notAfterUsage)
@@ -90,7 +94,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.plan.From, "from", "", "the older `program` that rolling-upgrade starts from")
 	flags.Float64Var(&f.plan.Times, "times", 0, "make a surge this many times the capacity that is measured first (default by --rate)")
 	flags.IntVar(&f.cores, "cores", 0, "make the nodes share this many cores until the load is over (default all)")
-	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "reads", "not-after", "cancels", "seed", "region", "fault-at", "outage", "times", "from"} {
+	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "accounts", "at-home", "reads", "not-after", "cancels", "seed", "region", "fault-at", "outage", "times", "from"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 
@@ -142,11 +146,15 @@ func (f *drillFlags) scenario(cmd *cobra.Command, args []string) (drill.Scenario
 		if f.plan.Scale != 1 {
 			cmd.PrintErrln("A trace is replayed as it is written, so --scale changes nothing.")
 		}
+		if f.plan.Funded {
+			cmd.PrintErrln(traceFundsItself)
+		}
 		return drill.Replay(f.trace, f.faults)
 	}
 	p := f.plan
 	p.Rate, p.HotRate = ifGiven(cmd, "rate", &f.rate), ifGiven(cmd, "hot-rate", &f.hotRate)
 	p.Reads, p.Markets = ifGiven(cmd, "reads", &f.reads), ifGiven(cmd, "markets", &f.markets)
+	p.Accounts = ifGiven(cmd, "accounts", &f.accounts)
 	if !cmd.Flags().Changed("seed") {
 		p.Seed = uint64(rand.Uint32())
 	}

@@ -21,6 +21,10 @@ const (
 	cancelsUsage  = "the `share` of bets that are cancelled half a second later, and then released"
 	notAfterUsage = "give every bet a notAfter that is this long after it is due, such as 5s"
 	protocolUsage = "stream, or one call per bet: grpc or json from a lean client, json-stock or json-http1 from net/http"
+	fundedUsage   = "have the accounts pay for their bets, and fund them all before the clock starts"
+	atHomeUsage   = "have each funded bet enter in its account's home region"
+
+	traceFundsItself = "In a trace a funded account has only what the trace deposits, so --funded changes nothing."
 )
 
 type loadFlags struct {
@@ -70,7 +74,7 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.StringVar(&w.HotHome, "hot-home", peak.HotHome, "the hot market's home `region`")
 	flags.IntVar(&w.Accounts, "accounts", peak.Accounts, "how many accounts bet")
 	flags.IntVar(&w.Markets, "markets", peak.Markets, "how many markets there are, half in each home")
-	flags.StringVar(&w.Prefix, "prefix", "", "start every market's name with this, to keep runs on one cluster apart")
+	flags.StringVar(&w.Prefix, "prefix", "", "start the name of every market and funded account with this, to keep runs on one cluster apart")
 	flags.Float64Var(&w.Away, "away", peak.Away, "the share of requests that enter away from their market's home")
 	flags.Float64Var(&w.Reads, "reads", 0, "reads a second, every tenth from the owner")
 	flags.Float64Var(&w.Suspensions, "suspensions", 0, "markets a second that are suspended and reopened")
@@ -80,8 +84,13 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.Float64Var(&w.Cancels, "cancels", 0, cancelsUsage)
 	flags.Float64Var(&w.Payouts, "payouts", 0, "the `share` of bets whose stake is paid out half a second later")
 	flags.DurationVar(&w.NotAfter, "not-after", 0, notAfterUsage)
+	flags.BoolVar(&w.AtHome, "at-home", false, atHomeUsage)
+	flags.Float64Var(&w.HotAccountRate, "hot-account-rate", 0, "bets a second by one account, on markets other than the hot one")
+	flags.Float64Var(&w.Poor, "poor", 0, "with --funded: the `share` of bets from a few accounts that keep running short")
+	flags.Float64Var(&w.Transfers, "transfers", 0, "with --poor: deposits, withdrawals, payouts and changes of status a second, of those accounts")
 	flags.Uint64Var(&w.Seed, "seed", 0, "fix the traffic, all but its request ids (default random)")
 	cmd.Flags().AddFlagSet(flags)
+	cmd.Flags().BoolVar(&w.Funded, "funded", false, fundedUsage)
 	cmd.Flags().StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of generating traffic")
 	flags.VisitAll(func(flag *pflag.Flag) { cmd.MarkFlagsMutuallyExclusive("trace", flag.Name) })
 	cmd.PreRun = func(*cobra.Command, []string) {
@@ -106,7 +115,7 @@ func (f *loadFlags) addRunFlags(cmd *cobra.Command) {
 	flags.BoolVar(&o.NoResend, "no-resend", false, "leave refused requests unanswered, for an overload test")
 	flags.StringVar(&f.part, "part", "1/1", "send only part `I/N` of the traffic, as one of N machines")
 	flags.StringVar(&f.start, "start", "", "start the clock at this `time`: RFC 3339, or seconds since 1970 (default when ready)")
-	flags.BoolVar(&o.SkipCreate, "skip-create", false, "assume that the markets exist")
+	flags.BoolVar(&o.SkipCreate, "skip-create", false, "assume that the markets exist, and that the accounts are funded")
 	flags.StringVar(&f.saved, "history", "load.history", "write the history to this `file`, for homeward audit; empty for none")
 }
 
@@ -120,11 +129,18 @@ func (f *loadFlags) run(ctx context.Context, out io.Writer) error {
 	}
 	f.options.Progress = func(p load.Progress) { printLoadProgress(out, p.Elapsed.String(), p) }
 	fmt.Fprintln(out, "Connecting and preparing the markets.")
+	if f.trace != "" && f.workload.Funded {
+		fmt.Fprintln(out, traceFundsItself)
+	}
 	l, err := load.Prepare(ctx, f.options)
 	if err != nil {
 		return err
 	}
 	defer l.Close()
+	groundwork, err := load.LayGroundwork(ctx, f.options, func(done string) { fmt.Fprintln(out, done) })
+	if err != nil {
+		return err
+	}
 	if err := awaitStartTime(ctx, start); err != nil {
 		return err
 	}
@@ -136,6 +152,9 @@ func (f *loadFlags) run(ctx context.Context, out io.Writer) error {
 		err = fmt.Errorf("stopped early, with %d requests unanswered: homeward audit --resolve settles them", total.Unanswered)
 	} else if total.Unanswered > 0 && !f.options.NoResend {
 		err = fmt.Errorf("%d requests got no final answer: homeward status says what the cluster waits for", total.Unanswered)
+	}
+	for _, earlier := range groundwork {
+		h.Include(earlier)
 	}
 	return errors.Join(err, f.save(out, h))
 }

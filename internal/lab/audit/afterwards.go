@@ -11,8 +11,8 @@ import (
 
 // This file restates the rules of cancels, releases, payouts and amendments from the API's documentation.
 
-// books follows the money of a market's accounts and bets, as its records are replayed.
-type books struct {
+// stakes follows the money of a market's accounts and bets, as its records are replayed.
+type stakes struct {
 	atRisk   map[string]int64 // By account. Kept only if the market caps it.
 	released map[int]int64    // By the number of the bet's record.
 }
@@ -23,53 +23,54 @@ func betOf(key history.Key, details history.Packed) history.Key {
 }
 
 // checkAfterwards checks the i-th record, a cancel, a release or a payout that met the market in state s, and books it.
-func (m *market) checkAfterwards(i int, s state, b books) {
-	rec := &m.records[i]
+func (b *book) checkAfterwards(i int, s state, st stakes) {
+	rec := &b.records[i]
 	if rec.Outcome == history.Aborted {
-		m.check(Outcomes, rec.Details == "", func() string { return describe(rec) + " has terms" })
+		b.check(Outcomes, rec.Details == "", func() string { return describe(rec) + " has terms" })
 		return
 	}
 	d := rec.Details.Unpack()
-	bet, found := m.index.find(betOf(rec.Key, rec.Details))
-	stands := found && m.records[bet].Outcome == history.Accepted
-	m.check(Aborts, !stands || bet < i, func() string {
-		return fmt.Sprintf("%s, although %s had named it", describe(&m.records[bet]), describe(rec))
+	bet, found := b.index.find(betOf(rec.Key, rec.Details))
+	stands := found && b.records[bet].Outcome == history.Accepted
+	b.check(Aborts, !stands || bet < i, func() string {
+		return fmt.Sprintf("%s, although %s had named it", describe(&b.records[bet]), describe(rec))
 	})
 	var left int64
 	if stands = stands && bet < i; stands {
-		left = m.records[bet].Liability - b.released[bet]
+		left = b.records[bet].Liability - st.released[bet]
 	}
 
-	against := s.againstAfterwards(rec.Kind, d, stands, left)
+	against := s.againstAfterwards(rec.Key, d, stands, left)
 	accepted := rec.Outcome == history.Accepted
-	explained := accepted && against == 0 && rec.Reason == 0 || !accepted && against.has(rec.Reason)
+	explained := accepted && against == 0 && rec.Reason == 0 || !accepted && (against|unopened(rec.Key)).has(rec.Reason)
 	movesMoney := accepted && rec.Kind != history.KindCancel
-	m.check(Outcomes, explained && movesMoney == (accepted && d.Amount > 0), func() string {
+	b.check(Outcomes, explained && movesMoney == (accepted && d.Amount > 0), func() string {
 		return fmt.Sprintf("%s, when the market was %s and its bet had %d left", describe(rec), s, left)
 	})
 	if !movesMoney {
 		return
 	}
-	m.check(Suspension, s.halts == 0, func() string { return describe(rec) + " moved money during a halt" })
+	b.check(Suspension, s.halts == 0, func() string { return describe(rec) + " moved money during a halt" })
+	b.check(Apart, d.Amount <= s.escrowFor(rec.Account), func() string { return fmt.Sprintf("%s, when the market was %s", describe(rec), s) })
 	if rec.Kind == history.KindRelease {
-		m.check(Money, d.Amount <= left && d.Remaining == left-d.Amount, func() string {
+		b.check(Money, d.Amount <= left && d.Remaining == left-d.Amount, func() string {
 			return fmt.Sprintf("%s, when its bet had %d left", describe(rec), left)
 		})
-		b.released[bet] += d.Amount
-		if m.rules.maxLiability > 0 {
-			b.atRisk[rec.Account] -= d.Amount
+		st.released[bet] += d.Amount
+		if b.rules.maxLiability > 0 {
+			st.atRisk[rec.Account] -= d.Amount
 		}
 	}
 }
 
 // againstAfterwards takes whether the bet that is named was accepted, and what is left of its liability.
-func (s state) againstAfterwards(kind history.Kind, d history.Details, betStands bool, left int64) reasons {
+func (s state) againstAfterwards(key history.Key, d history.Details, betStands bool, left int64) reasons {
 	unknown := when(s.status == 0, homewardv1.Reason_REASON_UNKNOWN_MARKET)
 	noBet := when(!betStands, homewardv1.Reason_REASON_UNKNOWN_BET)
 	short := func(amount int64) reasons {
-		return when(amount > s.escrow, homewardv1.Reason_REASON_INSUFFICIENT_ESCROW)
+		return when(amount > s.escrowFor(key.Account), homewardv1.Reason_REASON_INSUFFICIENT_ESCROW)
 	}
-	switch kind {
+	switch key.Kind {
 	case history.KindCancel:
 		return s.againstChange() | noBet
 	case history.KindRelease:
@@ -78,6 +79,19 @@ func (s state) againstAfterwards(kind history.Kind, d history.Details, betStands
 			when(d.WholeMarket && s.paidOut, homewardv1.Reason_REASON_MARKET_PAID_OUT)
 	}
 	return unknown | short(d.Amount) | when(s.voided, homewardv1.Reason_REASON_MARKET_VOIDED)
+}
+
+// escrowFor returns the escrow that came from an account's own kind, funded or plain.
+func (s state) escrowFor(account string) int64 {
+	if history.Funded(account) {
+		return s.funds
+	}
+	return s.escrow - s.funds
+}
+
+// unopened returns the ground that only a payout's statement can show to be true. See checkUnopened.
+func unopened(key history.Key) reasons {
+	return when(key.Kind == history.KindPayout && history.Funded(key.Account), homewardv1.Reason_REASON_UNKNOWN_ACCOUNT)
 }
 
 // afterMoney returns the state after an accepted cancel, release or payout.
@@ -106,6 +120,7 @@ func (r rules) with(set *history.Rules) rules {
 		minStake:     limit(r.minStake, set.MinStake),
 		maxStake:     limit(r.maxStake, set.MaxStake),
 		maxLiability: limit(r.maxLiability, set.MaxLiability),
+		fundedOnly:   r.fundedOnly,
 	}
 }
 

@@ -49,7 +49,7 @@ func TestTheAuditFollowsABetsLaterLife(t *testing.T) {
 		for i := range records {
 			records[i].Position, records[i].Epoch, records[i].Outcome = uint64(i+1), 1, max(records[i].Outcome, history.Accepted)
 		}
-		m := &market{id: final, sent: gather([]*history.History{history.New()}, nil), records: records}
+		m := &book{Book: history.Book{Name: final}, sent: gather([]*history.History{history.New()}, nil), records: records}
 		m.checkLedger()
 		for promise := range promises {
 			if f := m.Findings[promise]; promise == c.broken && f.Violations == 0 || c.broken == promises && f.Violations > 0 {

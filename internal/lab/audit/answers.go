@@ -22,7 +22,13 @@ type origin struct {
 // origins holds an origin for each record. Any goroutine may add to it.
 type origins struct {
 	byRecord []origin
-	locks    [256]sync.Mutex // Each guards the records whose number ends in its own.
+	locks    []sync.Mutex // Each guards the records whose number ends in its own.
+}
+
+const maxOriginLocks = 256
+
+func newOrigins(records int) *origins {
+	return &origins{byRecord: make([]origin, records), locks: make([]sync.Mutex, min(records, maxOriginLocks))}
 }
 
 func (o *origins) add(i int, more origin) {
@@ -42,16 +48,20 @@ func (o *origins) add(i int, more origin) {
 }
 
 // checkHistory holds every answer against the ledger, and then every record against the requests.
-func (m *market) checkHistory() {
-	refs := m.sent.byMarket[m.id]
-	line, causes := newTimeline(m.sent, refs, m.skew), &origins{byRecord: make([]origin, len(m.records))}
-	m.inShares(len(refs), func(share *market, from, to int) {
-		for r := range m.sent.at(refs[from:to]) {
-			share.checkRequest(r, line.knownBefore(r), causes)
+func (b *book) checkHistory() {
+	b.line = b.newTimeline()
+	causes := newOrigins(len(b.records))
+	b.inShares(len(b.requests), func(share *book, from, to int) {
+		for r := range b.sent.at(b.requests[from:to]) {
+			if r.Book() == b.Book {
+				share.checkRequest(r, b.line.knownBefore(r), causes)
+			} else {
+				share.noteTransfer(r, b.line.knownBefore(r), causes)
+			}
 		}
 	})
-	if m.complete {
-		m.inShares(len(m.records), func(share *market, from, to int) {
+	if b.complete {
+		b.inShares(len(b.records), func(share *book, from, to int) {
 			for i := from; i < to; i++ {
 				share.checkOrigin(i, causes.byRecord[i])
 			}
@@ -59,92 +69,99 @@ func (m *market) checkHistory() {
 	}
 }
 
-// inShares spreads checks over the cores. Each share has findings of its own, which end up in m's.
-func (m *market) inShares(n int, check func(share *market, from, to int)) {
+// inShares spreads checks over the cores. Each share has findings of its own, which end up in b's.
+func (b *book) inShares(n int, check func(share *book, from, to int)) {
+	if n < minShare {
+		check(b, 0, n)
+		return
+	}
 	var mu sync.Mutex
-	blank := *m
+	blank := *b
 	blank.Findings = Findings{}
 	inShares(n, func(from, to int) {
 		share := blank
 		check(&share, from, to)
 		mu.Lock()
 		defer mu.Unlock()
-		m.Findings.add(&share.Findings)
+		b.Findings.add(&share.Findings)
 	})
 }
 
-func (m *market) checkRequest(r *request, known progress, causes *origins) {
+func (b *book) checkRequest(r *request, known progress, causes *origins) {
 	if r.Result != history.Unanswered {
 		refused := r.Result == history.Refused || r.Result == history.NotFound && !r.Op.Reads() ||
 			r.Result == history.AlreadyExists && r.Op.Reads()
-		m.check(Decided, !refused || !wellFormed(r), func() string { return fmt.Sprintf("%s got %s", r, r.Result) })
+		b.check(Decided, !refused || !wellFormed(r), func() string { return fmt.Sprintf("%s got %s", r, r.Result) })
 	}
 	if r.Op.Reads() {
-		m.checkRead(r, known)
+		b.checkRead(r, known)
 		return
 	}
 	if r.Op == history.Cancel || r.Op == history.Release { // It aborts a bet that has yet to arrive.
-		if bet, found := m.index.find(betOf(r.Key, r.Details)); found && m.records[bet].Outcome == history.Aborted {
+		if bet, found := b.index.find(betOf(r.Key, r.Details)); found && b.records[bet].Outcome == history.Aborted {
 			causes.add(bet, origin{asked: true, known: known, sent: r.Sent})
 		}
 	}
-	i, found := m.index.find(r.Key)
+	i, found := b.index.find(r.Key)
 	if !found {
-		m.checkAnswer(r, nil)
+		b.checkAnswer(r, nil)
 		return
 	}
-	m.checkAnswer(r, &m.records[i])
-	if rec := &m.records[i]; couldCause(r, rec, m.states[i]) {
-		causes.add(i, origin{asked: fitsDeadline(r, rec, m.earliest(i)), known: known, sent: r.Sent, deadline: r.NotAfter != 0})
+	b.checkAnswer(r, &b.records[i])
+	if rec := &b.records[i]; couldCause(r, rec, b.states[i]) || b.couldBeSwept(r, rec) {
+		causes.add(i, origin{asked: fitsDeadline(r, rec, b.earliest(i)), known: known, sent: r.Sent, deadline: r.NotAfter != 0})
 	}
 }
 
 // earliest returns the earliest time that the owner's clock can have shown when it decided
 // the i-th record. That is the record's own time, unless it repeats that of the record before:
 // it may then be held up by a clock that was ahead, though by no more than the skew.
-func (m *market) earliest(i int) int64 {
-	at := m.records[i].DecidedAt
-	if i > 0 && at == m.records[i-1].DecidedAt {
-		return at - m.skew.Microseconds()
+func (b *book) earliest(i int) int64 {
+	at := b.records[i].DecidedAt
+	if i > 0 && at == b.records[i-1].DecidedAt {
+		return at - b.skew.Microseconds()
 	}
 	return at
 }
 
 // checkAnswer takes the ledger's record for the request's key, or nil.
-func (m *market) checkAnswer(r *request, rec *history.Record) {
+func (b *book) checkAnswer(r *request, rec *history.Record) {
 	switch r.Result {
 	case history.AlreadyExists:
-		m.check(Terms, rec != nil && conflicts(r, rec), func() string {
+		if rec != nil && abortsFundedBet(r, rec) {
+			return // Its debit may hold other terms. See checkConflicts.
+		}
+		b.check(Terms, rec != nil && conflicts(r, rec), func() string {
 			return fmt.Sprintf("%s got already_exists, but no other terms hold its key", r)
 		})
 	case history.OK:
 		answer := &r.Record
-		if m.check(Kept, rec != nil, func() string { return fmt.Sprintf("%s was answered, and is not in the ledger", describe(answer)) }) {
-			m.check(SameAnswer, *answer == *rec, func() string {
+		if b.check(Kept, rec != nil, func() string { return fmt.Sprintf("%s was answered, and is not in the ledger", describe(answer)) }) {
+			b.check(SameAnswer, *answer == *rec, func() string {
 				return fmt.Sprintf("the answer was %s, but the ledger has %s", describe(answer), describe(rec))
 			})
 		}
 		if r.Op == history.Reopen {
-			m.check(Suspension, r.MarketVersion != 0, func() string { return fmt.Sprintf("%s named no version, and was not refused", r) })
+			b.check(Suspension, r.MarketVersion != 0, func() string { return fmt.Sprintf("%s named no version, and was not refused", r) })
 		}
-		m.check(Terms, !conflicts(r, answer), func() string {
+		b.check(Terms, !conflicts(r, answer), func() string {
 			return fmt.Sprintf("%s, with terms %+v, was answered with %s", r, r.Bet, describe(answer))
 		})
-		if r.Op == history.Place || r.Op.Afterwards() || r.DurableIn != 0 { // The others need not say.
-			m.check(TwoSites, bits.OnesCount8(uint8(r.DurableIn)) >= 2, func() string {
+		if r.Op == history.Place || r.Op.Afterwards() || r.Op.Banks() || r.DurableIn != 0 { // The others need not say.
+			b.check(TwoSites, bits.OnesCount8(uint8(r.DurableIn)) >= 2, func() string {
 				return fmt.Sprintf("%s was answered as durable in %q", r, r.DurableIn)
 			})
 		}
 	}
 }
 
-func (m *market) checkRead(r *request, known progress) {
+func (b *book) checkRead(r *request, known progress) {
 	if r.Result != history.OK && r.Result != history.NotFound {
 		return
 	}
-	v := r.View // Position 0 if the market was not found.
+	v := r.View // Position 0 if the book was not found.
 	if r.Op == history.ReadOwner {
-		m.check(FreshReads, v.Position >= known.position && (v.Authoritative || r.Result == history.NotFound), func() string {
+		b.check(FreshReads, v.Position >= known.position && (v.Authoritative || r.Result == history.NotFound), func() string {
 			return fmt.Sprintf("%s got position %d from %s (authoritative: %t), after position %d had been answered",
 				r, v.Position, v.ServedBy, v.Authoritative, known.position)
 		})
@@ -152,51 +169,57 @@ func (m *market) checkRead(r *request, known progress) {
 	if r.Result == history.NotFound {
 		return
 	}
-	m.checkPrefix(v)
+	b.checkPrefix(v)
 	if r.Op == history.ReadLocal {
-		m.checkLocal(v, r.From)
+		b.checkLocal(v, r.From)
 		return
 	}
-	m.check(Epochs, v.Epoch >= known.epoch, func() string {
+	b.check(Epochs, v.Epoch >= known.epoch, func() string {
 		return fmt.Sprintf("%s was served by %s in epoch %d, after epoch %d had answered", r, v.ServedBy, v.Epoch, known.epoch)
 	})
 }
 
-func (m *market) checkLocal(v history.View, receivedIn history.Sites) {
-	m.check(LocalReads, history.SiteOf(v.ServedBy) == receivedIn && !v.Authoritative, func() string {
-		return fmt.Sprintf("a local read of %s sent to %s was served by %s (authoritative: %t)", m.id, receivedIn, v.ServedBy, v.Authoritative)
+func (b *book) checkLocal(v history.View, receivedIn history.Sites) {
+	b.check(LocalReads, history.SiteOf(v.ServedBy) == receivedIn && !v.Authoritative, func() string {
+		return fmt.Sprintf("a local read of %s sent to %s was served by %s (authoritative: %t)", b.Name, receivedIn, v.ServedBy, v.Authoritative)
 	})
 }
 
 // checkOrigin checks that somebody asked for the i-th record, and that it took
 // effect no earlier than they asked.
-func (m *market) checkOrigin(i int, o origin) {
-	rec := &m.records[i]
-	if creates(rec) || m.index.repeats[i] {
+func (b *book) checkOrigin(i int, o origin) {
+	rec := &b.records[i]
+	if creates(rec) || b.index.repeats[i] {
 		return // A history leaves out the making of markets, and a duplicate is reported already.
 	}
-	if o.deadline && !m.check(Deadlines, o.asked, func() string { return fmt.Sprintf("%s goes against its notAfter", describe(rec)) }) {
+	if rec.Line == history.Refund {
+		return // Nobody asks for one. See checkRefund.
+	}
+	if o.deadline && !b.check(Deadlines, o.asked, func() string { return fmt.Sprintf("%s goes against its notAfter", describe(rec)) }) {
 		return
 	}
 	promise := Asked
 	if rec.Outcome == history.Aborted {
 		promise = Aborts
 	}
-	if !m.check(promise, o.asked, func() string { return fmt.Sprintf("nobody asked for %s", describe(rec)) }) {
+	if !b.check(promise, o.asked, func() string { return fmt.Sprintf("nobody asked for %s", describe(rec)) }) {
 		return
 	}
-	m.check(Order, rec.Position > o.known.position, func() string {
+	b.check(Order, rec.Position > o.known.position, func() string {
 		return fmt.Sprintf("%s was first sent after position %d had been answered", describe(rec), o.known.position)
 	})
-	m.check(Epochs, rec.Epoch >= o.known.epoch, func() string {
+	b.check(Epochs, rec.Epoch >= o.known.epoch, func() string {
 		return fmt.Sprintf("%s was first sent after epoch %d had answered", describe(rec), o.known.epoch)
 	})
-	m.checkHalts(i, o.sent)
-	then := m.states[min(o.known.position, uint64(len(m.records)))]
-	if rec.IsBet() && (then.status == history.Suspended || then.status == history.Closed) {
-		reopened := m.states[i].status == history.Open && m.states[i].version > then.version
-		m.check(Suspension, rec.Outcome != history.Accepted || reopened, func() string {
-			return fmt.Sprintf("%s was first sent after the market was known to be %s at position %d", describe(rec), then.status, o.known.position)
+	b.checkHalts(i, o.sent)
+	then := b.states[min(o.known.position, uint64(len(b.records)))]
+	if then.stops(rec) {
+		if promise = Suspension; b.Statement {
+			promise = Freezes
+		}
+		reopened := !b.states[i].stops(rec) && b.states[i].version > then.version
+		b.check(promise, rec.Outcome != history.Accepted || reopened, func() string {
+			return fmt.Sprintf("%s was first sent after %s was known to be %s at position %d", describe(rec), b.Name, then.status, o.known.position)
 		})
 	}
 }
@@ -204,7 +227,7 @@ func (m *market) checkOrigin(i int, o origin) {
 func (r *request) String() string {
 	subject := r.Key.String()
 	if r.Op.Reads() {
-		subject = r.Market
+		subject = r.Book().Name
 	}
 	return fmt.Sprintf("the %s of %s sent at %s", r.Op, subject, r.Sent)
 }

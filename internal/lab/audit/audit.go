@@ -6,6 +6,10 @@
 // the markets that it is told of, one at a time, so it needs memory for
 // the histories and the largest markets rather than for the whole ledger.
 //
+// Then it replays the statement of each funded account in the same way, and holds it against what
+// the markets recorded of that account, which it has kept. If there are many accounts, most
+// statements come from the feed: see feed.go.
+//
 // It reads each page once from each region, from the nodes there in turn. So it
 // compares the regions whole, but only samples the copies within one.
 //
@@ -47,10 +51,10 @@ type Options struct {
 	// and this machine. Events on two machines count as concurrent unless
 	// they are further apart. Within one history the order is exact.
 	Skew time.Duration
-	// Partial says that other clients wrote to these markets too. That rules
+	// Partial says that other clients wrote to these markets or accounts too. That rules
 	// out the checks that need to know every request for a key.
 	Partial bool
-	// Resolve settles the key of every bet that got no answer, before the audit.
+	// Resolve settles the key of every write for an account that got no answer, before the audit.
 	Resolve bool
 	// Without names a region that is known to be down. It is left out.
 	Without string
@@ -84,8 +88,11 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		}
 		sent.add(resolves)
 		report.Resolved = int64(len(sent.inDoubt))
+	} else if err := awaitSweep(ctx, sent.inDoubt); err != nil {
+		return nil, err
 	}
-	if err := auditMarkets(ctx, c, sent, o, report); err != nil {
+	a := &auditor{Options: o, cluster: c, sent: sent, report: report, reported: time.Now()}
+	if err := a.run(ctx); err != nil {
 		return nil, err
 	}
 	report.Audited, report.NotAudited = c.coverage()
@@ -96,51 +103,96 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 // trip between the regions, so it takes many to keep a machine busy.
 func concurrency() int { return min(256*runtime.GOMAXPROCS(0), 4096) }
 
-func auditMarkets(ctx context.Context, c *cluster, sent *traffic, o Options, report *Report) error {
-	var mu sync.Mutex
+// auditor is one audit in progress.
+type auditor struct {
+	Options
+	cluster *cluster
+	sent    *traffic
+	placed  placements
+
+	mu       sync.Mutex
+	report   *Report
+	reported time.Time
+}
+
+func (a *auditor) run(ctx context.Context) error {
+	var fed [accountGroups]history.Records
+	group, reading := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.auditMarkets(reading) })
+	group.Go(func() (err error) {
+		if fed, err = a.readFeeds(reading); err != nil && reading.Err() == nil && a.Progress != nil {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			fmt.Fprintf(a.Progress, "Every statement will be read in pages, which is slow. Could not %v.\n", err)
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := a.auditAccounts(ctx, &fed); err != nil {
+		return err
+	}
+	if a.report.Accounts > 0 && !a.Partial {
+		a.report.checkConservation()
+	}
+	return nil
+}
+
+func (a *auditor) auditMarkets(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency())
-	halts := c.readHaltsOnce(ctx)
-	ids, reported := sent.busiestFirst(), time.Now()
-	for _, id := range ids {
+	halts := a.cluster.readHaltsOnce(ctx)
+	for _, id := range a.sent.busiestFirst() {
 		group.Go(func() error {
-			m := &market{id: id, sent: sent, skew: o.Skew, complete: !o.Partial, acknowledged: o.Halts}
-			if err := c.fetch(ctx, m); err != nil {
+			b := a.newBook(history.Book{Name: id}, a.sent.byMarket[id])
+			b.acknowledged = a.Halts
+			if err := a.cluster.fetch(ctx, b); err != nil {
 				return err
 			}
-			if m.mayHaveMetHalts() {
+			if b.mayHaveMetHalts() {
 				log, err := halts()
 				if err != nil {
 					return err
 				}
-				m.meet(log)
+				b.meet(log)
 			}
-			m.checkLedger()
-			m.checkHistory()
-
-			mu.Lock()
-			defer mu.Unlock()
-			report.Findings.add(&m.Findings)
-			report.Markets++
-			report.Records += int64(len(m.records))
-			report.Bets += m.bets
-			if o.Progress != nil && time.Since(reported) > progressEvery {
-				reported = time.Now()
-				fmt.Fprintf(o.Progress, "Audited %d of %d markets so far.\n", report.Markets, len(ids))
-			}
+			b.checkLedger()
+			b.checkHistory()
+			a.placed.keep(b.records)
+			a.count(b)
 			return nil
 		})
 	}
 	return group.Wait()
 }
 
-// market is the audit of one market.
-type market struct {
+func (a *auditor) count(b *book) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.report.add(b)
+	if a.Progress != nil && time.Since(a.reported) > progressEvery {
+		a.reported = time.Now()
+		fmt.Fprintf(a.Progress, "Audited %d of %d markets", a.report.Markets, len(a.sent.byMarket))
+		if b.Statement {
+			fmt.Fprintf(a.Progress, ", and %d accounts,", a.report.Accounts)
+		}
+		fmt.Fprintln(a.Progress, " so far.")
+	}
+}
+
+func (a *auditor) newBook(id history.Book, requests []ref) *book {
+	return &book{Book: id, sent: a.sent, requests: requests, skew: a.Skew, complete: !a.Partial}
+}
+
+// book is the audit of one market's ledger, or of one account's statement.
+type book struct {
+	history.Book
 	Findings
-	id           string
+	requests     []ref // For a statement, all that name the account.
 	sent         *traffic
 	skew         time.Duration
-	complete     bool // The histories hold every request that the market ever got.
+	complete     bool // The histories hold every request that the book ever got.
 	acknowledged []Halt
 
 	// From the cluster.
@@ -150,9 +202,11 @@ type market struct {
 	precede []uint64                 // and where they fall: see marketHalts.
 
 	// Worked out from the records.
-	states []state            // states[p] is the market after p records, and the halts and resumes before the next.
-	passed map[uint64][]state // By position, the states that those halts and resumes ended.
-	rules  rules              // As of the record that is being replayed.
-	index  *index
-	bets   int64
+	states               []state            // states[p] is the market after p records, and the halts and resumes before the next.
+	passed               map[uint64][]state // By position, the states that those halts and resumes ended.
+	rules                rules              // As of the record that is being replayed.
+	index                *index
+	line                 timeline
+	bets                 int64
+	deposited, withdrawn int64
 }

@@ -21,11 +21,19 @@ func printed(r *Report) string {
 }
 
 func TestACleanHistoryPassesEveryCheck(t *testing.T) {
-	report := cleanWorld().audit(t)
-	if err := report.Err(); err != nil {
-		t.Fatalf("%v\n%s", err, printed(report))
+	report, funded := cleanWorld().audit(t), fundedWorld().audit(t)
+	for _, r := range []*Report{report, funded} {
+		if err := r.Err(); err != nil {
+			t.Fatalf("%v\n%s", err, printed(r))
+		}
+	}
+	if want := (Funds{Deposited: 100, Withdrawn: 15, Balances: 30, Escrows: 55}); funded.Funds != want {
+		t.Errorf("%s, want that %s", funded.Funds, want)
 	}
 	for p, f := range report.Findings {
+		if Promise(p) >= Balances {
+			f = funded.Findings[p]
+		}
 		if f.Checks == 0 {
 			t.Errorf("never checked that %s", Promise(p))
 		}
@@ -35,11 +43,13 @@ func TestACleanHistoryPassesEveryCheck(t *testing.T) {
 	}
 }
 
-var plants = []struct {
+type plant struct {
 	name   string
 	broken Promise
 	plant  func(*world)
-}{
+}
+
+var plants = []plant{
 	{"a lost bet", Kept, func(w *world) { w.ledger = w.ledger[:len(w.ledger)-1] }},
 	{"a lost market", Kept, func(w *world) { w.again("elsewhere", "back").Market = "south.gone" }},
 	{"a lost creation", Kept, func(w *world) { w.options.Created = []string{final, "south.quiet"} }},
@@ -120,10 +130,13 @@ var plants = []struct {
 
 func TestPlantedViolationsAreCaught(t *testing.T) {
 	planted := map[Promise]bool{}
-	for _, tc := range plants {
+	for i, tc := range slices.Concat(plants, fundedPlants) {
 		planted[tc.broken] = true
 		t.Run(tc.name, func(t *testing.T) {
 			w := cleanWorld()
+			if i >= len(plants) {
+				w = fundedWorld()
+			}
 			tc.plant(w)
 			report := w.audit(t)
 			if f := report.Findings[tc.broken]; f.Violations == 0 || len(f.Examples) == 0 || report.Err() == nil {
@@ -255,7 +268,8 @@ func BenchmarkHotMarket(b *testing.B) {
 		h.Add(e)
 	}
 	for b.Loop() {
-		m := &market{id: final, sent: gather([]*history.History{h}, nil), complete: true, records: w.ledger, rules: rules{selections: 8}}
+		m := &book{Book: history.Book{Name: final}, sent: gather([]*history.History{h}, nil), complete: true, records: w.ledger, rules: rules{selections: 8}}
+		m.requests = m.sent.byMarket[final]
 		m.checkLedger()
 		m.checkHistory()
 	}

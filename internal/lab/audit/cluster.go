@@ -31,6 +31,7 @@ type cluster struct {
 	access   client.Cluster
 	nodes    *probe.Nodes
 	streams  map[*probe.Node]*client.Client
+	owners   *client.Client // Knows every node that answers, and asks the owner where it can.
 	regions  []*region
 	anywhere region // The nodes of all regions.
 	patience time.Duration
@@ -75,8 +76,12 @@ func dial(ctx context.Context, o Options) (*cluster, error) {
 		return nil, errors.New("no node of a region to be audited answers: start the cluster, and audit again")
 	}
 	c.streams = make(map[*probe.Node]*client.Client)
+	if c.owners, err = openStreams(o.Cluster, c.anywhere.nodes...); err != nil {
+		nodes.Close()
+		return nil, err
+	}
 	for _, n := range c.anywhere.nodes {
-		stream, err := openStream(o.Cluster, n)
+		stream, err := openStreams(o.Cluster, n)
 		if err != nil {
 			c.close()
 			return nil, err
@@ -90,6 +95,7 @@ func (c *cluster) close() {
 	for _, stream := range c.streams {
 		stream.Close()
 	}
+	c.owners.Close()
 	c.nodes.Close()
 }
 

@@ -9,14 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/probe"
 )
 
 const (
 	pageRecords  = 1000    // The most that the API returns at once.
-	pagesAtOnce  = 16      // For one market.
+	pagesAtOnce  = 16      // For one book.
 	maxPositions = 1 << 31 // Keeps an absurd answer from exhausting memory.
 )
 
@@ -27,58 +26,64 @@ type page struct {
 	view    history.View
 }
 
-// fetch learns from the owner how long a market's ledger is, reads that much of
+// fetch learns from the owner how long a book is, reads that much of
 // it from each region, and compares the two as it goes.
-func (c *cluster) fetch(ctx context.Context, m *market) error {
-	head, err := c.read(ctx, &c.anywhere, &homewardv1.ReadMarketRequest{Market: m.id}, 0)
+func (c *cluster) fetch(ctx context.Context, b *book) error {
+	head, err := c.read(ctx, &c.anywhere, query{Book: b.Book}, 0)
 	if err != nil {
-		return fmt.Errorf("read %s from its owner: %w", m.id, err)
+		return fmt.Errorf("read %s from its owner: %w", b.Name, err)
 	}
-	end := head.GetPosition()
+	end := head.view.Position
 	if end > maxPositions {
-		return fmt.Errorf("%s claims that %s has %d records, which is more than can be audited", head.GetServedBy(), m.id, end)
+		return fmt.Errorf("%s claims that %s has %d records, which is more than can be audited", head.view.ServedBy, b.Name, end)
 	}
-	m.final = append(m.final, history.ViewOf(head))
+	b.final = append(b.final, head.view)
 
 	var mu sync.Mutex
 	pages := make([][]history.Record, (end+pageRecords-1)/pageRecords)
+	err = inParallel(ctx, len(pages), func(ctx context.Context, i int) error {
+		after := uint64(i) * pageRecords
+		copies, err := c.copies(ctx, b.Book, after, min(after+pageRecords, end))
+		if err != nil {
+			return err
+		}
+		pages[i] = copies[0].records
+		mu.Lock()
+		defer mu.Unlock()
+		b.checkCopies(copies, end)
+		return nil
+	})
+	b.records = slices.Concat(pages...)
+	return err
+}
+
+// inParallel fetches some pages. Most books have one, and it gets no goroutine.
+func inParallel(ctx context.Context, pages int, fetch func(context.Context, int) error) error {
+	if pages == 1 {
+		return fetch(ctx, 0)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pagesAtOnce)
 	for i := range pages {
-		group.Go(func() error {
-			after := uint64(i) * pageRecords
-			copies, err := c.copies(ctx, m.id, after, min(after+pageRecords, end))
-			if err != nil {
-				return err
-			}
-			pages[i] = copies[0].records
-			mu.Lock()
-			defer mu.Unlock()
-			m.checkCopies(copies, end)
-			return nil
-		})
+		group.Go(func() error { return fetch(ctx, i) })
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	m.records = slices.Concat(pages...)
-	return nil
+	return group.Wait()
 }
 
-func (m *market) checkCopies(copies []page, end uint64) {
+func (b *book) checkCopies(copies []page, end uint64) {
 	for _, p := range copies {
-		m.checkLocal(p.view, p.region.site)
+		b.checkLocal(p.view, p.region.site)
 		if p.view.Position == end {
-			m.final = append(m.final, p.view)
+			b.final = append(b.final, p.view)
 		}
 	}
 	if len(copies) < 2 {
 		return
 	}
-	a, b := copies[0], copies[1]
-	for i := range max(len(a.records), len(b.records)) {
-		m.check(Identical, i < min(len(a.records), len(b.records)) && a.records[i] == b.records[i], func() string {
-			return fmt.Sprintf("%s, but %s", a.describe(i), b.describe(i))
+	north, south := copies[0], copies[1]
+	for i := range max(len(north.records), len(south.records)) {
+		b.check(Identical, i < min(len(north.records), len(south.records)) && north.records[i] == south.records[i], func() string {
+			return fmt.Sprintf("%s, but %s", north.describe(i), south.describe(i))
 		})
 	}
 }
@@ -92,13 +97,13 @@ func (p page) describe(i int) string {
 
 // copies reads the positions after one and up to another from every region
 // that can serve them. It gives up on a region that cannot, and fails if none can.
-func (c *cluster) copies(ctx context.Context, market string, after, end uint64) ([]page, error) {
+func (c *cluster) copies(ctx context.Context, of history.Book, after, end uint64) ([]page, error) {
 	var copies []page
 	var failures []error
 	for _, r := range c.regions {
-		p, err := c.page(ctx, r, market, after, end)
+		p, err := c.page(ctx, r, of, after, end)
 		if err != nil {
-			r.giveUp(fmt.Errorf("it did not serve %s up to position %d: %w", market, end, err))
+			r.giveUp(fmt.Errorf("it did not serve %s up to position %d: %w", of.Name, end, err))
 			failures = append(failures, fmt.Errorf("%s cannot be audited: %w", r.site, r.failed()))
 			continue
 		}
@@ -110,25 +115,19 @@ func (c *cluster) copies(ctx context.Context, market string, after, end uint64) 
 	return copies, nil
 }
 
-func (c *cluster) page(ctx context.Context, r *region, market string, after, end uint64) (page, error) {
+func (c *cluster) page(ctx context.Context, r *region, of history.Book, after, end uint64) (page, error) {
 	p := page{region: r, records: make([]history.Record, 0, end-after)}
 	for after < end {
-		ask := &homewardv1.ReadMarketRequest{
-			Market: market, After: after, Limit: uint32(end - after), Consistency: homewardv1.Consistency_CONSISTENCY_LOCAL, AllKinds: true,
-		}
-		answer, err := c.read(ctx, r, ask, end)
+		answer, err := c.read(ctx, r, query{Book: of, after: after, limit: uint32(end - after), local: true}, end)
 		if err != nil {
 			return p, err
 		}
-		p.view = history.ViewOf(answer)
+		p.view = answer.view
 		reached := after
-		for _, rec := range answer.GetRecords() {
-			if rec.GetPosition() <= end {
-				if rec.Market == market {
-					rec.Market = market // Millions of records can share one copy of the name.
-				}
-				p.records = append(p.records, history.RecordOf(rec))
-				reached = max(reached, rec.GetPosition())
+		for _, rec := range answer.records {
+			if rec.Position <= end {
+				p.records = append(p.records, rec)
+				reached = max(reached, rec.Position)
 			}
 		}
 		if reached == after {
@@ -140,24 +139,23 @@ func (c *cluster) page(ctx context.Context, r *region, market string, after, end
 }
 
 // read repeats a read until the replica that serves it has reached a position.
-// It returns nil for a market that was never heard of.
-func (c *cluster) read(ctx context.Context, r *region, ask *homewardv1.ReadMarketRequest, position uint64) (*homewardv1.ReadMarketResponse, error) {
-	if ask.Limit > 0 {
-		weight := int64(max(leastPage, min(uint64(ask.Limit), position-min(position, ask.After))))
+func (c *cluster) read(ctx context.Context, r *region, q query, position uint64) (reading, error) {
+	if q.limit > 0 {
+		weight := int64(max(leastPage, min(uint64(q.limit), position-min(position, q.after))))
 		if err := r.pages.Acquire(ctx, weight); err != nil {
-			return nil, err
+			return reading{}, err
 		}
 		defer r.pages.Release(weight)
 	}
-	var view *homewardv1.ReadMarketResponse
+	var answer reading
 	err := c.persist(ctx, r, func(ctx context.Context, n *probe.Node) (err error) {
-		if view, err = c.readFrom(ctx, n, ask); err != nil {
+		if answer, err = c.readFrom(ctx, n, q); err != nil {
 			return err
 		}
-		if view.GetPosition() < position {
-			return fmt.Errorf("the replica is still at position %d", view.GetPosition())
+		if answer.view.Position < position {
+			return fmt.Errorf("the replica is still at position %d", answer.view.Position)
 		}
 		return nil
 	})
-	return view, err
+	return answer, err
 }

@@ -74,44 +74,44 @@ func (l *haltLog) add(page *client.FeedPage) {
 
 // mayHaveMetHalts reports whether the market's version is other than its changes would make it. If it is
 // not, and the audit was told of no halt, the feed need not be read.
-func (m *market) mayHaveMetHalts() bool {
+func (b *book) mayHaveMetHalts() bool {
 	var changes uint64
-	for i := range m.records {
-		if rec := &m.records[i]; rec.IsChange() && rec.Outcome == history.Accepted {
+	for i := range b.records {
+		if rec := &b.records[i]; rec.IsChange() && rec.Outcome == history.Accepted {
 			changes++
 		}
 	}
-	return len(m.acknowledged) > 0 || slices.ContainsFunc(m.final, func(v history.View) bool { return v.Version != changes })
+	return len(b.acknowledged) > 0 || slices.ContainsFunc(b.final, func(v history.View) bool { return v.Version != changes })
 }
 
 // meet gives the market its shard's halts, and checks that none which was acknowledged is missing.
-func (m *market) meet(log *haltLog) {
-	own := log.byMarket[m.id]
+func (b *book) meet(log *haltLog) {
+	own := log.byMarket[b.Name]
 	if own == nil {
 		return // It has no records.
 	}
-	m.halts, m.precede = log.byShard[own.shard], own.precede
-	for _, halt := range m.acknowledged {
-		m.check(Kept, m.indexOf(halt) >= 0, func() string {
+	b.halts, b.precede = log.byShard[own.shard], own.precede
+	for _, halt := range b.acknowledged {
+		b.check(Kept, b.indexOf(halt) >= 0, func() string {
 			return fmt.Sprintf("halt %s was acknowledged, and is not in shard %s", halt.ID, own.shard)
 		})
 	}
 }
 
-func (m *market) indexOf(halt Halt) int {
-	return slices.IndexFunc(m.halts, func(h *homewardv1.HaltRecord) bool { return h.Halt == halt.ID && !h.Resume })
+func (b *book) indexOf(halt Halt) int {
+	return slices.IndexFunc(b.halts, func(h *homewardv1.HaltRecord) bool { return h.Halt == halt.ID && !h.Resume })
 }
 
 // passHalts moves the market's newest state past the halts and resumes that come before its next record.
-func (m *market) passHalts() state {
-	position := uint64(len(m.states) - 1)
-	now := &m.states[position]
-	for now.met < len(m.halts) && (position == uint64(len(m.records)) || now.met < len(m.precede) && m.precede[now.met] <= position+1) {
-		if m.passed == nil {
-			m.passed = map[uint64][]state{}
+func (b *book) passHalts() state {
+	position := uint64(len(b.states) - 1)
+	now := &b.states[position]
+	for now.met < len(b.halts) && (position == uint64(len(b.records)) || now.met < len(b.precede) && b.precede[now.met] <= position+1) {
+		if b.passed == nil {
+			b.passed = map[uint64][]state{}
 		}
-		m.passed[position] = append(m.passed[position], *now)
-		*now = now.afterHalt(m.halts[now.met])
+		b.passed[position] = append(b.passed[position], *now)
+		*now = now.afterHalt(b.halts[now.met])
 	}
 	return *now
 }
@@ -132,11 +132,11 @@ func (s state) afterHalt(h *homewardv1.HaltRecord) state {
 
 // checkHalts checks that the i-th record, if it was first asked for after a halt was acknowledged, comes
 // after that halt. checkLedger has then seen to it that no bet is accepted until the resume.
-func (m *market) checkHalts(i int, firstSent time.Duration) {
-	for _, halt := range m.acknowledged {
-		if firstSent-m.skew > halt.Acknowledged.Sub(m.sent.start) {
-			m.check(Suspension, m.states[i].met > m.indexOf(halt), func() string {
-				return fmt.Sprintf("%s was first sent after halt %s was acknowledged, and comes before it", describe(&m.records[i]), halt.ID)
+func (b *book) checkHalts(i int, firstSent time.Duration) {
+	for _, halt := range b.acknowledged {
+		if firstSent-b.skew > halt.Acknowledged.Sub(b.sent.start) {
+			b.check(Suspension, b.states[i].met > b.indexOf(halt), func() string {
+				return fmt.Sprintf("%s was first sent after halt %s was acknowledged, and comes before it", describe(&b.records[i]), halt.ID)
 			})
 		}
 	}

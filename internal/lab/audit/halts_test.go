@@ -42,10 +42,11 @@ func (w haltedWorld) broken() (broken []Promise) {
 	}
 	log := &haltLog{byShard: map[string][]*homewardv1.HaltRecord{}, byMarket: map[string]*marketHalts{}}
 	log.add(page)
-	m := &market{
-		id: final, sent: gather([]*history.History{h}, nil), complete: true, records: w.ledger, rules: rules{selections: 2},
+	m := &book{
+		Book: history.Book{Name: final}, sent: gather([]*history.History{h}, nil), complete: true, records: w.ledger, rules: rules{selections: 2},
 		acknowledged: []Halt{{"h", h.Start().Add(w.acknowledged)}},
 	}
+	m.requests = m.sent.byMarket[final]
 	m.meet(log)
 	m.checkLedger()
 	m.checkHistory()

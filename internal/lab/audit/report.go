@@ -36,6 +36,16 @@ const (
 	FreshReads
 	TrueReads
 	LocalReads
+	Balances
+	Overdraft
+	TrueShortage
+	Freezes
+	Paid
+	Refunds
+	Credits
+	Apart
+	Held
+	Conserved
 	promises
 )
 
@@ -45,7 +55,7 @@ var wording = [promises]string{
 	SameAnswer: "every answer for a key is the ledger's record",
 	Terms:      "already_exists if and only if other terms hold the key",
 	Asked:      "every record was asked for, with those terms",
-	Aborts:     "only a resolve, a cancel or a release aborts a key",
+	Aborts:     "only a resolve, a cancel, a release or 3 s of an open debit aborts a key",
 	Decided:    "a well-formed request is never refused for good",
 	TwoSites:   "every answer is durable in two sites",
 	Gapless:    "positions count from 1 with no gaps",
@@ -58,8 +68,19 @@ var wording = [promises]string{
 	Epochs:     "epochs never go back, by position or in time",
 	Times:      "decidedAt never decreases along a market's records",
 	FreshReads: "an owner read includes all that was answered before it",
-	TrueReads:  "every read's status and escrow are a prefix of the ledger",
+	TrueReads:  "every read's status and money are a prefix of the ledger",
 	LocalReads: "a local read is served in the region that received it",
+
+	Balances:     "every balance is the one before, and what its entry moved",
+	Overdraft:    "no account is ever overdrawn",
+	TrueShortage: "a rejection for lack of funds, or of an account, is true",
+	Freezes:      "nothing gets past a freeze, and no bet past an exclusion",
+	Paid:         "a funded bet has its debit's terms and verdict",
+	Refunds:      "a debit is refunded if and only if its bet was not accepted",
+	Credits:      "accepted releases and payouts are credited, and nothing else is",
+	Apart:        "money leaves only its own kind of escrow, funded or plain",
+	Held:         "nothing is left held",
+	Conserved:    "deposits less withdrawals are the balances and the funded escrows",
 }
 
 func (p Promise) String() string { return wording[p] }
@@ -117,10 +138,50 @@ type Report struct {
 	Resolved   int64 `json:"resolved"`   // Of those, the ones whose key the audit settled.
 	Markets    int64 `json:"markets"`
 	Records    int64 `json:"records"`
-	Bets       int64 `json:"bets"` // Records that have an account: the distinct keys decided.
+	Bets       int64 `json:"bets"`     // The distinct keys of bets that were decided.
+	Accounts   int64 `json:"accounts"` // Funded ones.
+	Entries    int64 `json:"entries"`  // On their statements.
+	Funds      Funds `json:"funds"`
 
 	Audited    []string          `json:"audited"`     // The regions whose whole ledger was read.
 	NotAudited map[string]string `json:"not_audited"` // Why not, for each region that should have been.
+}
+
+// Funds is all the money of the funded accounts that were audited.
+type Funds struct {
+	// By their statements.
+	Deposited int64 `json:"deposited"`
+	Withdrawn int64 `json:"withdrawn"`
+	// By what the owners of the accounts and the markets say at the end.
+	Balances int64 `json:"balances"`
+	Escrows  int64 `json:"escrows"`
+}
+
+func (f Funds) String() string {
+	return fmt.Sprintf("%d was deposited and %d withdrawn; %d is in balances and %d in escrow", f.Deposited, f.Withdrawn, f.Balances, f.Escrows)
+}
+
+// add counts a book that has been audited.
+func (r *Report) add(b *book) {
+	r.Findings.add(&b.Findings)
+	if b.Statement {
+		r.Accounts++
+		r.Entries += int64(len(b.records))
+		r.Funds.Deposited += b.deposited
+		r.Funds.Withdrawn += b.withdrawn
+		r.Funds.Balances += b.final[0].Funds
+	} else {
+		r.Markets++
+		r.Records += int64(len(b.records))
+		r.Bets += b.bets
+		r.Funds.Escrows += b.final[0].Funds
+	}
+}
+
+// checkConservation holds only if no other market or account has any of this money.
+func (r *Report) checkConservation() {
+	f := r.Funds
+	r.Findings.check(Conserved, f.Deposited-f.Withdrawn == f.Balances+f.Escrows, f.String)
 }
 
 // Violations returns the number of failed checks.
@@ -158,8 +219,14 @@ func (r *Report) Err() error {
 func (r *Report) Print(out io.Writer) {
 	fmt.Fprintf(out, "Audited %d requests against %d records of %d markets, in %s.\n",
 		r.Requests, r.Records, r.Markets, strings.Join(r.Audited, " and "))
+	if r.Accounts > 0 {
+		fmt.Fprintf(out, "And against %d entries of %d funded accounts: %s.\n", r.Entries, r.Accounts, r.Funds)
+	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	for p, f := range r.Findings {
+		if Promise(p) >= Balances && r.Accounts == 0 && f.Checks == 0 {
+			continue // It is about funds, and the load had none.
+		}
 		fmt.Fprintf(table, "  %s\t%s\t%10d checks\n", f.verdict(), Promise(p), f.Checks)
 	}
 	table.Flush()

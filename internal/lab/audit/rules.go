@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"regexp"
 	"slices"
+	"time"
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -16,6 +17,13 @@ var (
 	marketID  = regexp.MustCompile(`^(north|south)\.[a-z0-9_.-]{1,48}$`)
 	nameID    = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 	requestID = regexp.MustCompile(`^[A-Za-z0-9_.:-]{1,64}$`)
+	fundedID  = regexp.MustCompile(`^(north|south)\.[A-Za-z0-9_-]{1,48}$`)
+)
+
+const (
+	maxDeposit = 1e17
+	// sweepAfter is how long a debit stays open before its account's owner resolves the bet.
+	sweepAfter = 3 * time.Second
 )
 
 func wellFormed(r *request) bool {
@@ -28,7 +36,10 @@ func wellFormed(r *request) bool {
 	case history.Cancel, history.Release:
 		d := r.Details.Unpack()
 		return namesAccount(r) && requestID.MatchString(d.BetRequestID) && d.Amount >= 0
-	case history.PayOut:
+	case history.Deposit:
+		amount := r.Details.Unpack().Amount
+		return namesAccount(r) && amount > 0 && amount <= maxDeposit
+	case history.PayOut, history.Withdraw:
 		return namesAccount(r) && r.Details.Unpack().Amount > 0
 	case history.Reopen:
 		return r.MarketVersion != 0 && requestID.MatchString(r.RequestID)
@@ -38,7 +49,7 @@ func wellFormed(r *request) bool {
 }
 
 func namesAccount(r *request) bool {
-	return nameID.MatchString(r.Account) && requestID.MatchString(r.RequestID)
+	return (nameID.MatchString(r.Account) || fundedID.MatchString(r.Account)) && requestID.MatchString(r.RequestID)
 }
 
 // liability returns what a bet puts at risk, or false if its terms are out of range.
@@ -63,14 +74,16 @@ type rules struct {
 	selections                       uint32
 	minStake, maxStake, maxLiability int64
 	removed                          []uint32
+	fundedOnly                       bool
 }
 
-// state is a market after some of its records.
+// state is a market or an account after some of its records.
 type state struct {
 	status  history.Status
 	version uint64
 	escrow  int64
-	blanket bool // Its newest change was a blanket suspension.
+	funds   int64 // An account's balance, or the part of escrow that came from funded accounts.
+	blanket bool  // Its newest change was a blanket suspension.
 	paidOut bool
 	voided  bool
 
@@ -87,10 +100,26 @@ func (s state) shown() history.Status {
 	return s.status
 }
 
+// stops reports whether the book's own status forbids the record to be accepted.
+func (s state) stops(rec *history.Record) bool {
+	if rec.Line == 0 {
+		return rec.IsBet() && (s.status == history.Suspended || s.status == history.Closed)
+	}
+	return takes(rec) && s.status == history.Frozen || rec.Line == history.Debit && s.status == history.Excluded
+}
+
 // reasons is a set of grounds for rejection. Where several apply, the server may name any.
 type reasons uint32
 
 func (set reasons) has(r history.Reason) bool { return set&(1<<r) != 0 }
+
+// allow reports whether a record was accepted with no ground against it, or rejected on one of them.
+func (set reasons) allow(rec *history.Record) bool {
+	if rec.Outcome == history.Accepted {
+		return set == 0 && rec.Reason == 0
+	}
+	return rec.Outcome == history.Rejected && set.has(rec.Reason)
+}
 
 func when(applies bool, r homewardv1.Reason) reasons {
 	if applies {
@@ -102,16 +131,34 @@ func when(applies bool, r homewardv1.Reason) reasons {
 // conditional holds the grounds that depend on the request, and not only on the ledger.
 const conditional = reasons(1<<homewardv1.Reason_REASON_VERSION_CHANGED | 1<<homewardv1.Reason_REASON_TOO_LATE)
 
+// fromDebit holds the grounds that a funded bet takes over from its debit.
+const fromDebit = reasons(1<<insufficientFunds | 1<<accountFrozen)
+
+const (
+	insufficientFunds = history.Reason(homewardv1.Reason_REASON_INSUFFICIENT_FUNDS)
+	accountFrozen     = history.Reason(homewardv1.Reason_REASON_ACCOUNT_FROZEN)
+	unknownAccount    = history.Reason(homewardv1.Reason_REASON_UNKNOWN_ACCOUNT)
+)
+
+// againstTaking is for a debit or a withdrawal. The account's status comes before any other ground.
+func (s state) againstTaking(entry *history.Record) reasons {
+	if s.stops(entry) {
+		return 1 << accountFrozen
+	}
+	return when(entry.Amount > s.funds, homewardv1.Reason_REASON_INSUFFICIENT_FUNDS)
+}
+
 func (s state) againstChange() reasons {
 	return when(s.status == 0, homewardv1.Reason_REASON_UNKNOWN_MARKET) |
 		when(s.status == history.Closed, homewardv1.Reason_REASON_MARKET_CLOSED)
 }
 
 // againstBet takes what the account has at risk on the market already.
-func (s state) againstBet(limits rules, bet history.Bet, atRisk int64) reasons {
+func (s state) againstBet(limits rules, account string, bet history.Bet, atRisk int64) reasons {
 	owed, _ := liability(bet)
 	return s.againstChange() |
 		when(s.shown() == history.Suspended, homewardv1.Reason_REASON_MARKET_SUSPENDED) |
+		when(limits.fundedOnly && !history.Funded(account), homewardv1.Reason_REASON_FUNDED_ONLY) |
 		when(bet.Selection > limits.selections, homewardv1.Reason_REASON_UNKNOWN_SELECTION) |
 		when(slices.Contains(limits.removed, bet.Selection), homewardv1.Reason_REASON_SELECTION_REMOVED) |
 		when(bet.Stake < limits.minStake, homewardv1.Reason_REASON_BELOW_MIN_STAKE) |
@@ -132,16 +179,25 @@ var statusAsked = [...]history.Status{
 	history.Suspend: history.Suspended,
 	history.Reopen:  history.Open,
 	history.Close:   history.Closed,
+	history.Freeze:  history.Frozen,
+	history.Exclude: history.Excluded,
 }
+
+var lineAsked = [...]history.Line{history.Deposit: history.Deposited, history.Withdraw: history.Withdrawn}
 
 // conflicts reports whether a record holds the request's key with other terms.
 // An aborted record has no terms, and neither has a resolve.
 func conflicts(r *request, rec *history.Record) bool {
+	if rec.Outcome == history.Aborted && !r.IsChange() {
+		return false
+	}
 	switch r.Op {
 	case history.Place:
-		return rec.Outcome != history.Aborted && (rec.Bet != r.Bet || rec.Details != r.Details)
+		return rec.Bet != r.Bet || rec.Details != r.Details
+	case history.Deposit, history.Withdraw:
+		return rec.Line != lineAsked[r.Op] || rec.Amount != r.Details.Unpack().Amount
 	case history.Cancel, history.Release, history.PayOut:
-		return rec.Outcome != history.Aborted && otherTerms(r, rec, r.Result == history.AlreadyExists)
+		return otherTerms(r, rec, r.Result == history.AlreadyExists)
 	case history.Resolve:
 		return false
 	default:

@@ -21,16 +21,19 @@ func TestTheAuditHasARuleForEveryReason(t *testing.T) {
 		details   history.Details
 		noBet     bool
 		left      int64
+		account   state
 	}
 	limits := rules{selections: 3, minStake: 10, maxStake: 100, maxLiability: 500, removed: []uint32{2}}
 	against := func(change func(*situation)) reasons {
-		s := situation{state: state{status: history.Open, version: 1}}
+		s := situation{state: state{status: history.Open, version: 1}, account: state{funds: 50}}
 		s.Bet = history.Bet{Selection: 1, Side: history.Back, Price: 250, Stake: 50}
 		change(&s)
-		if s.kind != 0 {
-			return s.againstAfterwards(s.kind, s.details, !s.noBet, s.left)
+		limits.fundedOnly = s.Account != ""
+		if s.Kind = s.kind; s.kind != 0 {
+			return s.againstAfterwards(s.Key, s.details, !s.noBet, s.left) | unopened(s.Key)
 		}
-		return limits.againstAmendment(s.amendment) | s.againstBet(limits, s.Bet, s.atRisk) | s.againstVersion(&s.request) | againstDeadline(&s.request, decidedAt)
+		return limits.againstAmendment(s.amendment) | s.againstBet(limits, s.Account, s.Bet, s.atRisk) | s.againstVersion(&s.request) | againstDeadline(&s.request, decidedAt) |
+			s.account.againstTaking(&history.Record{Line: history.Debit, Amount: 50})
 	}
 	earns := map[homewardv1.Reason]func(*situation){
 		homewardv1.Reason_REASON_UNSPECIFIED:        func(*situation) {},
@@ -51,16 +54,32 @@ func TestTheAuditHasARuleForEveryReason(t *testing.T) {
 		homewardv1.Reason_REASON_OVER_RELEASE:        func(s *situation) { s.kind = history.KindRelease },
 		homewardv1.Reason_REASON_INSUFFICIENT_ESCROW: func(s *situation) { s.kind, s.left = history.KindRelease, 1 },
 		homewardv1.Reason_REASON_MARKET_VOIDED:       func(s *situation) { s.kind, s.voided = history.KindPayout, true },
+		homewardv1.Reason_REASON_INSUFFICIENT_FUNDS:  func(s *situation) { s.account.funds = 49 },
+		homewardv1.Reason_REASON_ACCOUNT_FROZEN:      func(s *situation) { s.account = state{status: history.Excluded} },
+		homewardv1.Reason_REASON_FUNDED_ONLY:         func(s *situation) { s.Account = "ana" },
+		homewardv1.Reason_REASON_UNKNOWN_ACCOUNT:     func(s *situation) { s.kind, s.Account = history.KindPayout, ana },
 		homewardv1.Reason_REASON_MARKET_PAID_OUT: func(s *situation) {
 			s.kind, s.left, s.escrow, s.paidOut, s.details.WholeMarket = history.KindRelease, 1, 1, true, true
 		},
 	}
 	for number := range homewardv1.Reason_name {
 		reason := homewardv1.Reason(number)
+		if reason == homewardv1.Reason_REASON_TOO_MUCH_MONEY {
+			continue // It depends on a whole shard. See TestADepositIsRejectedOnlyAsTooMuch.
+		}
 		if change := earns[reason]; change == nil {
 			t.Errorf("no bet here earns %v: add its rule to rules.go, and a bet to this test", reason)
 		} else if got := against(change); got != when(reason != 0, reason) || reason != 0 && got == 0 {
 			t.Errorf("the bet that should earn only %v has the grounds %b", reason, got)
+		}
+	}
+}
+
+func TestADepositIsRejectedOnlyAsTooMuch(t *testing.T) {
+	for number := range homewardv1.Reason_name {
+		deposit := history.Record{Line: history.Deposited, Amount: 1, AskedBy: "till", Outcome: history.Rejected, Reason: history.Reason(number)}
+		if want := homewardv1.Reason(number) == homewardv1.Reason_REASON_TOO_MUCH_MONEY; (state{}).explainsEntry(&deposit) != want {
+			t.Errorf("the audit misjudges a deposit that was rejected with %v", homewardv1.Reason(number))
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
-// progress is how far a market is known to have got.
+// progress is how far a book is known to have got.
 type progress struct{ position, epoch uint64 }
 
 func (p progress) atLeast(q progress) progress {
@@ -22,11 +22,13 @@ func (p progress) atMost(q progress) progress {
 }
 
 // shown returns the progress that an answer proves.
-func shown(r *request) progress {
-	switch r.Op {
-	case history.ReadOwner:
+func (b *book) shown(r *request) progress {
+	switch {
+	case r.Book() != b.Book:
+		return b.shownByMarket(&r.Record)
+	case r.Op == history.ReadOwner:
 		return progress{r.View.Position, r.View.Epoch}
-	case history.ReadLocal:
+	case r.Op == history.ReadLocal:
 		// A replica may have heard of an epoch in which nobody has been elected yet.
 		return progress{position: r.View.Position}
 	default:
@@ -34,7 +36,7 @@ func shown(r *request) progress {
 	}
 }
 
-// timeline says how far clients knew a market to have got, at any moment. Every
+// timeline says how far clients knew a book to have got, at any moment. Every
 // promise about real time comes down to comparing something with it.
 type timeline struct {
 	byMachine []steps
@@ -42,15 +44,15 @@ type timeline struct {
 	skew      time.Duration
 }
 
-func newTimeline(sent *traffic, refs []ref, skew time.Duration) timeline {
-	machines := len(sent.offsets)
-	t := timeline{byMachine: make([]steps, machines), skew: skew}
+func (b *book) newTimeline() timeline {
+	machines := len(b.sent.offsets)
+	t := timeline{byMachine: make([]steps, machines), skew: b.skew}
 	var mu sync.Mutex
-	inShares(len(refs), func(from, to int) {
+	inShares(len(b.requests), func(from, to int) {
 		share := make([]steps, machines)
-		for r := range sent.at(refs[from:to]) {
+		for r := range b.sent.at(b.requests[from:to]) {
 			if r.Result == history.OK {
-				share[r.machine] = append(share[r.machine], step{r.Answered, shown(r)})
+				share[r.machine] = append(share[r.machine], step{r.Answered, b.shown(r)})
 			}
 		}
 		for i := range share {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"hash/maphash"
 	"iter"
 	"maps"
 	"runtime"
@@ -16,13 +17,22 @@ import (
 // of every market, so more would cost memory and save little time.
 const maxSorters = 8
 
-// traffic is the histories of all machines, merged and sorted by market.
+// accountGroups is how many groups the funded accounts fall into, by hash. A map of millions
+// of accounts would take more memory than their requests, so each group is sorted when its turn comes.
+const accountGroups = 1024
+
+var groupSeed = maphash.MakeSeed()
+
+func groupOf(account string) int { return int(maphash.String(groupSeed, account) % accountGroups) }
+
+// traffic is the histories of all machines, merged, and sorted by market and by funded account.
 type traffic struct {
-	start    time.Time       // Of the first history.
-	offsets  []time.Duration // For each machine, when its history started.
-	chunks   []chunk
-	byMarket map[string][]ref
-	created  map[string]bool
+	start     time.Time       // Of the first history.
+	offsets   []time.Duration // For each machine, when its history started.
+	chunks    []chunk
+	byMarket  map[string][]ref
+	created   map[string]bool
+	byAccount [accountGroups][]ref // All that name a funded account.
 
 	requests, unanswered int64
 	inDoubt              []history.Key // Of the unanswered requests that a resolve can settle.
@@ -76,6 +86,9 @@ func (t *traffic) add(h *history.History) {
 		for id, refs := range share.byMarket {
 			t.byMarket[id] = append(t.byMarket[id], refs...)
 		}
+		for group, refs := range share.byAccount {
+			t.byAccount[group] = append(t.byAccount[group], refs...)
+		}
 		t.requests += share.requests
 		t.unanswered += share.unanswered
 		t.inDoubt = append(t.inDoubt, share.inDoubt...)
@@ -87,14 +100,21 @@ func (t *traffic) sort(c history.Chunk, number uint32) {
 		if e.Withheld() {
 			continue // It is not in doubt. A record under its key would be one that nobody asked for.
 		}
-		t.byMarket[e.Market] = append(t.byMarket[e.Market], ref{number, uint32(offset)})
+		at := ref{number, uint32(offset)}
+		if !e.Book().Statement {
+			t.byMarket[e.Market] = append(t.byMarket[e.Market], at)
+		}
+		if history.Funded(e.Account) {
+			group := &t.byAccount[groupOf(e.Account)]
+			*group = append(*group, at)
+		}
 		if e.Echo {
 			continue
 		}
 		t.requests++
 		if e.Result == history.Unanswered {
 			t.unanswered++
-			if e.Op == history.Place || e.Op == history.Resolve || e.Op.Afterwards() {
+			if !e.IsChange() && !e.Op.Reads() {
 				t.inDoubt = append(t.inDoubt, e.Key)
 			}
 		}

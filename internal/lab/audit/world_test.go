@@ -21,7 +21,7 @@ import (
 
 const final = "north.final"
 
-// world is a ledger of one market, and the history of the clients that made it.
+// world is a ledger of one market, the statement of one account, and the history of the clients that made them.
 type world struct {
 	ledger  []history.Record
 	south   func([]history.Record) []history.Record // Changes South's copy.
@@ -30,6 +30,13 @@ type world struct {
 	remote  []*history.Entry // Seen on a second machine.
 	now     time.Duration
 	epoch   uint64
+
+	escrowOver     int64 // What the market shows beyond its true, funded escrow.
+	statement      []history.Record
+	southStatement func([]history.Record) []history.Record
+	pagesRead      atomic.Int32 // Of the statement.
+	held           int64
+	heldFor        atomic.Int32 // The owner reads that show money held, before it is settled.
 
 	southDown bool
 	southLags atomic.Int32 // The reads that South serves before it has caught up.
@@ -104,8 +111,12 @@ func (w *world) read(name string, op history.Op) {
 
 // rewrite changes a record in the ledger and in every answer, as a server that is consistently wrong would.
 func (w *world) rewrite(name string, change func(*history.Record)) {
-	old := w.named[name].Record
-	change(&w.ledger[old.Position-1])
+	w.rewriteAt(&w.ledger[w.named[name].Record.Position-1], change)
+}
+
+func (w *world) rewriteAt(rec *history.Record, change func(*history.Record)) {
+	old := *rec
+	change(rec)
 	for _, e := range w.entries {
 		if e.Record == old {
 			change(&e.Record)
@@ -140,6 +151,8 @@ func (w *world) serve(t *testing.T, name string) client.Node {
 	mux.Handle(homewardv1connect.NewMarketServiceHandler(n))
 	mux.Handle(homewardv1connect.NewClusterServiceHandler(n))
 	mux.Handle(homewardv1connect.NewBetServiceHandler(n))
+	mux.Handle(homewardv1connect.NewAccountServiceHandler(n))
+	mux.Handle(homewardv1connect.NewFeedServiceHandler(n))
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -152,6 +165,7 @@ func (w *world) serve(t *testing.T, name string) client.Node {
 }
 
 type fakeNode struct {
+	homewardv1connect.UnimplementedAccountServiceHandler
 	homewardv1connect.UnimplementedBetServiceHandler
 	homewardv1connect.UnimplementedMarketServiceHandler
 	homewardv1connect.UnimplementedClusterServiceHandler
@@ -182,6 +196,8 @@ func (n *fakeNode) ReadMarket(_ context.Context, req *connect.Request[homewardv1
 		}
 	}
 	answer := view(records)
+	answer.Escrow += n.escrowOver
+	answer.FundedEscrow += n.escrowOver
 	answer.ServedBy, answer.Authoritative = n.name, !local
 	for _, rec := range records {
 		if rec.Position > req.Msg.After && len(answer.Records) < int(req.Msg.Limit) {
@@ -214,10 +230,76 @@ func (n *fakeNode) ReadMarkets(ctx context.Context, stream *connect.BidiStream[h
 	}
 }
 
+func (n *fakeNode) ReadAccounts(_ context.Context, stream *connect.BidiStream[homewardv1.ReadAccountsRequest, homewardv1.ReadAccountsResponse]) error {
+	for {
+		batch, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		var answers homewardv1.ReadAccountsResponse
+		for _, item := range batch.Items {
+			if item.Limit > 0 {
+				n.pagesRead.Add(1)
+			}
+			answers.Answers = append(answers.Answers, &homewardv1.ReadAccountAnswer{Tag: item.Tag, Reading: n.readAccount(item)})
+		}
+		if err := stream.Send(&answers); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *fakeNode) ReadAccount(_ context.Context, req *connect.Request[homewardv1.ReadAccountRequest]) (*connect.Response[homewardv1.ReadAccountResponse], error) {
+	return connect.NewResponse(n.readAccount(&homewardv1.ReadAccountItem{After: req.Msg.After, Limit: req.Msg.Limit, Consistency: req.Msg.Consistency})), nil
+}
+
+func (n *fakeNode) ReadFeed(_ context.Context, _ *connect.Request[homewardv1.ReadFeedRequest], out *connect.ServerStream[homewardv1.ReadFeedResponse]) error {
+	all := n.readAccount(&homewardv1.ReadAccountItem{Limit: uint32(len(n.statement)), Consistency: homewardv1.Consistency_CONSISTENCY_LOCAL})
+	return out.Send(&homewardv1.ReadFeedResponse{Entries: all.Entries, Cursor: "end"})
+}
+
+func (n *fakeNode) readAccount(item *homewardv1.ReadAccountItem) *homewardv1.ReadAccountResponse {
+	entries, local := n.statement, item.Consistency == homewardv1.Consistency_CONSISTENCY_LOCAL
+	if local && n.name == "south-1" && n.southStatement != nil {
+		entries = n.southStatement(slices.Clone(entries))
+	}
+	answer := n.account(entries)
+	answer.ServedBy, answer.Authoritative = n.name, !local
+	if !local && n.heldFor.Add(-1) >= 0 {
+		answer.Held++
+	}
+	for _, e := range entries[item.After:][:item.Limit] {
+		bet := toAPI(e)
+		answer.Entries = append(answer.Entries, &homewardv1.Entry{
+			Kind: homewardv1.EntryKind(e.Line), RecordKind: homewardv1.RecordKind(e.Kind), Market: e.Market, Account: e.Account, RequestId: e.RequestID, Position: e.Position, Epoch: e.Epoch,
+			Outcome: bet.Outcome, Reason: bet.Reason, Bet: bet.Bet, Amount: e.Amount, Balance: e.Balance, DecidedAt: bet.DecidedAt,
+			Status: accountStatuses[e.Status], Version: e.Version, AccountVersion: e.MarketVersion, AskedBy: e.AskedBy,
+			NotAfter: timestamppb.New(time.UnixMicro(e.NotAfter)),
+		})
+	}
+	return answer
+}
+
+var accountStatuses = map[history.Status]client.AccountStatus{history.Open: client.AccountOpen, history.Frozen: client.AccountFrozen, history.Excluded: client.AccountExcluded}
+
+func (w *world) account(entries []history.Record) *homewardv1.ReadAccountResponse {
+	v := &homewardv1.ReadAccountResponse{Status: client.AccountOpen, Version: 1, Epoch: w.epoch, Held: w.held}
+	for _, e := range entries {
+		v.Position, v.Balance = e.Position, e.Balance
+		if e.Version != 0 {
+			v.Status, v.Version = accountStatuses[e.Status], e.Version
+		}
+	}
+	return v
+}
+
 func view(records []history.Record) *homewardv1.ReadMarketResponse {
 	v := &homewardv1.ReadMarketResponse{Rules: &homewardv1.Rules{Selections: 8}}
 	for _, rec := range records {
-		v.Position, v.Epoch, v.Escrow = rec.Position, max(v.Epoch, rec.Epoch), v.Escrow+rec.Liability
+		v.Position, v.Epoch, v.Escrow = rec.Position, max(v.Epoch, rec.Epoch), v.Escrow+rec.Liability-moved(&rec)
+		if history.Funded(rec.Account) {
+			v.FundedEscrow += rec.Liability - moved(&rec)
+		}
 		if rec.Version != 0 {
 			v.Status, v.Version = homewardv1.MarketStatus(rec.Status), rec.Version
 		}
@@ -226,9 +308,13 @@ func view(records []history.Record) *homewardv1.ReadMarketResponse {
 }
 
 func toAPI(r history.Record) *homewardv1.Record {
+	d := r.Details.Unpack()
 	var rules *homewardv1.Rules
 	if r.IsChange() && r.RequestID == "" {
-		rules = &homewardv1.Rules{Selections: 8}
+		rules = &homewardv1.Rules{Selections: 8, FundedOnly: d.FundedOnly}
+		if d.Rules != nil {
+			rules.MaxLiability = d.Rules.MaxLiability
+		}
 	}
 	return &homewardv1.Record{
 		Market: r.Market, Account: r.Account, RequestId: r.RequestID, Position: r.Position, Epoch: r.Epoch,
@@ -236,5 +322,6 @@ func toAPI(r history.Record) *homewardv1.Record {
 		Bet:       &homewardv1.Bet{Selection: r.Bet.Selection, Side: homewardv1.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake},
 		DecidedAt: timestamppb.New(time.UnixMicro(r.DecidedAt)), Status: homewardv1.MarketStatus(r.Status), Version: r.Version,
 		MarketVersion: r.MarketVersion, Blanket: r.Blanket, AskedBy: r.AskedBy, Rules: rules,
+		Kind: homewardv1.RecordKind(r.Kind), BetRequestId: d.BetRequestID, Amount: d.Amount, Remaining: d.Remaining,
 	}
 }

@@ -64,6 +64,9 @@ func bigDay(p Plan, w load.Workload) (Scenario, error) {
 
 // fitsBigDay refuses a plan that the big day would have to ignore part of.
 func (p Plan) fitsBigDay() error {
+	if p.Funded || p.AtHome || p.Accounts != nil {
+		return errors.New("big-day has its own accounts, which are plain: leave out --funded, --at-home and --accounts")
+	}
 	setsTraffic := p.Rate != nil || p.HotRate != nil || p.Reads != nil || p.Markets != nil || p.Cancels != 0 || p.History != 0
 	if setsFaults := p.FaultAt != 0 || p.Outage != 0; setsTraffic || setsFaults {
 		return errors.New("big-day has its own traffic and faults: change it with --scale and --duration, " +

@@ -46,7 +46,7 @@ func (r *run) placeArchive(ctx context.Context, options load.Options, w load.Wor
 		usage, _ := r.rig.Usage()
 		r.say("%6.0f s %9d bets, %4.0f MB in the largest node", clock.Now().Seconds(), bets, megabytes(usage.RSSBytes))
 	})
-	r.preloaded = archive.Histories
+	r.preloaded = append(r.preloaded, archive.Histories...)
 	r.Scenario.Storm.Of = archive.Oldest
 	r.report.Cold = &ColdReport{ClosedMarkets: archive.Markets}
 	return err

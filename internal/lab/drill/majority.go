@@ -146,3 +146,15 @@ func (s span) longestWithin(spans []span) (longest time.Duration) {
 	}
 	return longest
 }
+
+// overlap returns the times that lie within both lists of spans.
+func overlap(these, those []span) (both []span) {
+	for _, a := range these {
+		for _, b := range those {
+			if common := (span{max(a.from, b.from), min(a.to, b.to)}); common.from < common.to {
+				both = append(both, common)
+			}
+		}
+	}
+	return both
+}

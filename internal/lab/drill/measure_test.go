@@ -7,6 +7,7 @@ import (
 	"time"
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
@@ -222,4 +223,20 @@ func TestANodeVotesOnceItIsVouchedForInEveryShard(t *testing.T) {
 	if at, _ := say("north-1", &homewardv1.Replica{Shard: "north/0", Role: homewardv1.Role_ROLE_FOLLOWING}); at != now {
 		t.Errorf("it could vote at %v, want %v", at, now)
 	}
+}
+
+func TestAFundedBetNeedsItsAccountsShardToo(t *testing.T) {
+	from := func(account string) func(*history.Entry) { return func(e *history.Entry) { e.Account = account } }
+	s := newStory()
+	s.act(time.Second, "kill")
+	s.reigns["north/0"] = append(s.reigns["north/0"], reign{epoch: 2, owner: "south-1", seen: 1300 * ms})
+	s.safe = map[topology.ShardID][]span{
+		topology.Shard(topology.North, 0): {{0, time.Second}, {1200 * ms, never}},
+		topology.Shard(topology.South, 0): {{0, never}},
+	}
+	s.bet("south.derby", 1, 1100*ms, 90*ms, from("south.ana"))
+	s.bet("south.derby", 1, 1100*ms, 400*ms, from("north.bo"))
+	r := s.report()
+	near(t, "the bystanders' p99", r.BystanderP99, 90)
+	near(t, "the longest wait with a safe majority", &r.LongestWait, 0.3)
 }

@@ -46,8 +46,9 @@ func (r *run) placeOnOpenMarkets(ctx context.Context, options load.Options, w lo
 			r.say("%6.0f s %9d", p.Elapsed.Seconds(), placed)
 		}
 	}
-	r.preloaded = []*history.History{history.New()}
-	oldest, err := load.Preload(ctx, options, w, s.History, r.preloaded[0])
+	h := history.New()
+	r.preloaded = append(r.preloaded, h)
+	oldest, err := load.Preload(ctx, options, w, s.History, h)
 	if s.Storm.Rate == 0 {
 		s.Storm = load.Storm{Rate: oldRetryRate, For: w.Duration, Of: oldest}
 	}

@@ -23,6 +23,9 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(out, "%-12s"+format+"\n", append([]any{name}, args...)...)
 	}
 	row("Bets", "%d decided, %.0f a second: %d accepted, %d rejected and %d aborted", r.Bets, r.BetsPerS, r.Accepted, r.Rejected, r.Aborted)
+	if p := r.Payouts; p != nil {
+		row("Payouts", "%d in %.1f s, %.0f a second, with p50 of %.0f ms and p99 of %.0f ms", p.Count, p.Took, p.PerS, p.P50, p.P99)
+	}
 	if r.Refused > 0 {
 		row("Refused", "%d as undecided, of which the audit resolved all that had been sent", r.Refused)
 	}
@@ -100,6 +103,7 @@ func (r *Report) printLatency(out io.Writer) {
 		{"  on the hot market", r.SteadyHot},
 		{"  on the rest", r.SteadyRest},
 		{"  entering away from their owner", r.SteadyAway},
+		{"  from the hot account", r.SteadyHotAccount},
 		{"deliberate retries", r.Retries},
 		{"cancels", r.Cancels},
 		{"releases", r.Releases},

@@ -44,6 +44,9 @@ func (r *Report) misses() (misses []miss) {
 	if r.HaltMS != nil && *r.HaltMS > milliseconds(r.haltTarget) {
 		misses = append(misses, miss{fmt.Sprintf("%v: the halt was acknowledged after %.0f ms", r.haltTarget, *r.HaltMS), r.Strict})
 	}
+	if r.settles && r.Payouts != nil && r.Payouts.Took > payoutsLimit.Seconds() {
+		misses = append(misses, miss{fmt.Sprintf("20 s: paying the winners took %.1f s", r.Payouts.Took), r.Strict})
+	}
 	if r.Day != nil {
 		for _, text := range r.Day.misses(r.Faults) {
 			misses = append(misses, miss{text, r.Strict})

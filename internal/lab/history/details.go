@@ -4,10 +4,11 @@ package history
 type Details struct {
 	Ref          string
 	BetRequestID string // Of a cancel or a release.
-	Amount       int64  // Of a release or a payout. In a release's request, zero asks for all that is left.
+	Amount       int64  // Of a release or a payout, or the request for a deposit or a withdrawal. In a release's request, zero asks for all that is left.
 	Remaining    int64  // In a release's record.
 	Cause        uint8  // Of a release. The numbers are the API's.
 	WholeMarket  bool
+	FundedOnly   bool   // Of a creation.
 	Rules        *Rules // Of a creation or an amendment.
 }
 
@@ -24,6 +25,11 @@ const Unchanged = -1
 // Packed is Details in a form that can be compared, and that costs a plain bet nothing.
 type Packed string
 
+const (
+	wholeMarketBit = 1 << iota
+	fundedOnlyBit
+)
+
 // Pack returns the empty string for the zero Details.
 func (d Details) Pack() Packed {
 	if d == (Details{}) {
@@ -32,7 +38,10 @@ func (d Details) Pack() Packed {
 	b := appendString(appendString(make([]byte, 0, 64), d.Ref), d.BetRequestID)
 	b = append(appendNumbers(b, uint64(d.Amount), uint64(d.Remaining)), d.Cause, 0)
 	if d.WholeMarket {
-		b[len(b)-1] = 1
+		b[len(b)-1] |= wholeMarketBit
+	}
+	if d.FundedOnly {
+		b[len(b)-1] |= fundedOnlyBit
 	}
 	if r := d.Rules; r != nil {
 		b = appendNumbers(b, uint64(r.Selections), uint64(r.MinStake), uint64(r.MaxStake), uint64(r.MaxLiability))
@@ -49,7 +58,9 @@ func (p Packed) Unpack() Details {
 		return Details{}
 	}
 	r := reader{b: []byte(p)}
-	d := Details{Ref: r.string(), BetRequestID: r.string(), Amount: int64(r.number()), Remaining: int64(r.number()), Cause: r.byte(), WholeMarket: r.byte() != 0}
+	d := Details{Ref: r.string(), BetRequestID: r.string(), Amount: int64(r.number()), Remaining: int64(r.number()), Cause: r.byte()}
+	bits := r.byte()
+	d.WholeMarket, d.FundedOnly = bits&wholeMarketBit != 0, bits&fundedOnlyBit != 0
 	if len(r.b) > 0 {
 		d.Rules = &Rules{Selections: uint32(r.number()), MinStake: int64(r.number()), MaxStake: int64(r.number()), MaxLiability: int64(r.number())}
 	}

@@ -48,7 +48,7 @@ func (e *Entry) Withheld() bool { return e.Shed && e.Sent == e.Answered }
 // Op is the kind of a request.
 type Op uint8
 
-// The kinds of request.
+// The kinds of request. A resolve, a reopen or a read is an account's if its key is of KindEntry.
 const (
 	Place Op = iota + 1
 	Resolve
@@ -60,19 +60,28 @@ const (
 	Cancel
 	Release
 	PayOut
+	Deposit
+	Withdraw
+	Freeze
+	Exclude
+	ops
 )
 
 // Afterwards reports whether the request is a cancel, a release or a payout.
-func (op Op) Afterwards() bool { return op >= Cancel }
+func (op Op) Afterwards() bool { return op >= Cancel && op <= PayOut }
+
+// Banks reports whether the request is a deposit or a withdrawal.
+func (op Op) Banks() bool { return op == Deposit || op == Withdraw }
 
 // Reads reports whether the request is answered with a View, not a Record.
 func (op Op) Reads() bool { return op == ReadOwner || op == ReadLocal }
 
-// Changes reports whether the request sets a market's status.
-func (op Op) Changes() bool { return op >= Suspend && op <= Close }
+// Changes reports whether the request sets the status of a market or an account.
+func (op Op) Changes() bool { return op >= Suspend && op <= Close || op == Freeze || op == Exclude }
 
 func (op Op) String() string {
-	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read", "cancel", "release", "payout")
+	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read", "cancel", "release", "payout",
+		"deposit", "withdrawal", "freeze", "exclusion")
 }
 
 // Result is how a request ended.
@@ -83,7 +92,7 @@ const (
 	Unanswered    Result = iota // It may or may not have taken effect.
 	OK                          // It was answered with a record or a view.
 	AlreadyExists               // The key is held with other terms.
-	NotFound                    // A read met no such market.
+	NotFound                    // A read met no such market or account.
 	Refused                     // Any other final error.
 )
 
@@ -100,6 +109,8 @@ type View struct {
 	Position      uint64
 	Authoritative bool
 	ServedBy      string
+	Funds         int64 // An account's balance, or the part of a market's escrow that came from funded accounts.
+	Held          int64 // An account's.
 }
 
 // Fault is an action of the rig, such as a kill or a heal.

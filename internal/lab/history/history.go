@@ -82,6 +82,17 @@ func (h *History) lockBuffer() *buffer {
 	return &h.buffers[0]
 }
 
+// Include adds the entries of an earlier history from this machine, on h's clock.
+func (h *History) Include(earlier *History) {
+	shift := earlier.start.Sub(h.start)
+	for e := range earlier.All() {
+		e.Due += shift
+		e.Sent += shift
+		e.Answered += shift
+		h.Add(e)
+	}
+}
+
 // AddFault notes an action of the rig.
 func (h *History) AddFault(f Fault) {
 	h.mu.Lock()

@@ -26,7 +26,9 @@ func samples() []Entry {
 		{Op: Place, Key: key, NotAfter: 8, Result: OK, Record: Record{Key: key, NotAfter: 9}},
 		{Op: Release, Key: released.Key, Details: Details{BetRequestID: "b7", Cause: 1}.Pack(), Result: OK, Record: released},
 		{Op: Resolve, Key: key, Result: OK, Record: record},
-		{Op: ReadOwner, Key: Key{Market: "north.final"}, Result: OK, View: View{Open, 1, 2, 3, 4, true, "north-2"}},
+		{Op: ReadOwner, Key: Key{Market: "north.final"}, Result: OK, View: View{Open, 1, 2, 3, 4, true, "north-2", 5, 6}},
+		{Op: Withdraw, Key: Key{"", "north.ana", "w", KindEntry}, Details: Details{Amount: 5}.Pack(), Result: OK, Record: Record{Line: Withdrawn, Amount: 5, Balance: -6}},
+		{Op: Exclude, Key: Key{"", "north.ana", "x", KindEntry}, MarketVersion: 2, Result: OK, Record: Record{Line: StatusChanged, Status: Excluded}},
 	}
 }
 
@@ -152,4 +154,18 @@ func BenchmarkAdd(b *testing.B) {
 			h.Add(&e)
 		}
 	})
+}
+
+func TestPackedRecordsComeBackInOrder(t *testing.T) {
+	var packed Records
+	for range blockBytes / 100 {
+		for _, e := range samples() {
+			packed.Add(&e.Record)
+		}
+	}
+	for i := range packed.Len() {
+		if got, want := packed.At(i), samples()[i%len(samples())].Record; got != want || packed.AccountAt(i) != want.Account {
+			t.Fatalf("record %d is %+v, want %+v", i, got, want)
+		}
+	}
 }

@@ -5,29 +5,32 @@ import (
 	"strings"
 )
 
-// Record is a record of the ledger as the API shows it. Two answers are the
-// same if their Records are equal.
+// Record is a record of a market, or an entry of a statement, as the API shows it.
+// Two answers are the same if their Records are equal.
 type Record struct {
 	Key
 	Position  uint64
 	Epoch     uint64
 	Outcome   Outcome
 	Reason    Reason
+	Line      Line
+	Status    Status // On a change of status: what was asked for.
 	Bet       Bet
 	Liability int64
 	DecidedAt int64  // Microseconds since 1970.
-	Status    Status // On a change to the market: what was asked for.
-	Version   uint64 // On a change to the market: its version afterwards.
+	Version   uint64 // On a change: the version afterwards.
+
+	Amount, Balance int64 // On a statement. A debt is a balance below zero.
 
 	NotAfter int64 // On a bet: the deadline that it named, if any.
 	Details  Packed
 
 	MarketVersion uint64 // On a bet or a change: the version that it named, if any.
 	Blanket       bool   // On a suspension: it was one of many.
-	AskedBy       string // On a change to the market: the name of the token that asked for it.
+	AskedBy       string // On a change, a deposit or a withdrawal: the name of the token that asked for it.
 }
 
-// Key identifies a request. A change of status has no account.
+// Key identifies a request. A change to a market has no account, and a write to an account no market.
 type Key struct {
 	Market, Account, RequestID string
 	Kind                       Kind
@@ -41,6 +44,8 @@ const (
 	KindCancel Kind = iota + 5
 	KindRelease
 	KindPayout
+	KindEntry  // All that a client writes on a statement.
+	KindRefund // Not in the API, where a refund has the key of its debit.
 )
 
 // IsBet reports whether the key names a bet.
@@ -49,8 +54,14 @@ func (k Key) IsBet() bool { return k.Kind == 0 && !k.IsChange() }
 // IsChange reports whether the key names a change to its market.
 func (k Key) IsChange() bool { return k.Account == "" }
 
+// Refund returns the key of a bet's refund.
+func (k Key) Refund() Key { return Key{k.Market, k.Account, k.RequestID, KindRefund} }
+
 func (k Key) String() string {
-	return name(k.Kind, "", "", "", "", "", "cancel ", "release ", "payout ") + k.Market + "/" + k.Account + "/" + k.RequestID
+	if k.Kind == KindEntry {
+		return k.Account + "/" + k.RequestID
+	}
+	return name(k.Kind, "", "", "", "", "", "cancel ", "release ", "payout ", "", "") + k.Market + "/" + k.Account + "/" + k.RequestID
 }
 
 // Bet holds a bet's terms.
@@ -87,7 +98,7 @@ func (o Outcome) String() string { return name(o, "none", "accepted", "rejected"
 // Reason says why a request was rejected. The numbers are those of the API.
 type Reason uint8
 
-// Status says whether a market takes bets. Zero means that it was never created.
+// Status says whether a market takes bets, or an account pays for them. Zero means that it was never created.
 type Status uint8
 
 // The statuses.
@@ -95,9 +106,13 @@ const (
 	Open Status = iota + 1
 	Suspended
 	Closed
+	Frozen
+	Excluded
 )
 
-func (s Status) String() string { return name(s, "unknown", "open", "suspended", "closed") }
+func (s Status) String() string {
+	return name(s, "unknown", "open", "suspended", "closed", "frozen", "excluded")
+}
 
 // Sites is a set of sites. Where a field names one region, it has one member.
 type Sites uint8

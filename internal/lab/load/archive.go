@@ -32,12 +32,12 @@ type Archive struct {
 // wave creates half as many markets as w has, bets on them by Zipf's law, and closes them.
 // placed is called after each wave, with the total so far.
 func PlaceArchive(ctx context.Context, options Options, w Workload, bets int, placed func(bets int)) (a Archive, err error) {
-	perWave, prefix := max(w.Markets/2, minMarkets)*BetsPerClosedMarket, w.Prefix
+	perWave := max(w.Markets/2, minMarkets) * BetsPerClosedMarket
 	closing, ctx := errgroup.WithContext(ctx)
 	closing.SetLimit(1) // One wave closes while the next is bet on.
 	for done := 0; done < bets; done += perWave {
 		wave := &preload{Workload: w, bets: min(perWave, bets-done)}
-		wave.Prefix, wave.HotRate = fmt.Sprint(prefix, "w", done/perWave, "-"), 0
+		wave.wave, wave.HotRate = fmt.Sprint("w", done/perWave, "-"), 0
 		wave.Markets, wave.skip = max(wave.bets/BetsPerClosedMarket, minMarkets), wave.bets/(preloadSenders*maxOldest)
 		betting, closes := history.New(), history.New()
 		options.Source = wave

@@ -3,10 +3,10 @@ package load
 import "github.com/kestrel-odds/homeward/internal/lab/history"
 
 // changes chooses the version that each of a sender's reopens names: the newest
-// among the answers to the market's earlier changes. Only the goroutine that
-// sends the rows uses it.
+// among the answers to the earlier changes of its market or account. Only the
+// goroutine that sends the rows uses it.
 type changes struct {
-	last map[string]*change // By market.
+	last map[history.Book]*change
 	// reopens holds the change that preceded each reopen's first row. A row that
 	// repeats the key is a retry, so it names the same version.
 	reopens map[history.Key]*change
@@ -22,15 +22,15 @@ type change struct {
 }
 
 func newChanges() changes {
-	return changes{last: map[string]*change{}, reopens: map[history.Key]*change{}}
+	return changes{last: map[history.Book]*change{}, reopens: map[history.Key]*change{}}
 }
 
 // send dispatches a suspension or a close at once. A reopen waits for the market's
 // earlier changes in a goroutine of its own, so that it holds up no other row.
 func (cs changes) send(r *request, dispatch func(*request)) {
-	earlier := cs.last[r.Market]
+	earlier := cs.last[r.Book()]
 	c := &change{answered: make(chan uint64, 1), settled: make(chan struct{})}
-	r.change, cs.last[r.Market] = c, c
+	r.change, cs.last[r.Book()] = c, c
 	settle := func() {
 		c.newest = max(<-c.answered, earlier.wait())
 		close(c.settled)

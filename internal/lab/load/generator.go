@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
-	"strconv"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -19,6 +18,7 @@ type generator struct {
 	zipf      zipf
 	reads     int
 	suspended string // The market that the next flip reopens.
+	frozen    string // The account that the next flipAccount reopens.
 	text      []byte
 }
 
@@ -33,7 +33,9 @@ func (g *generator) bet(key history.Key, due time.Duration) row {
 		Price:     101 + g.random.Uint32N(2000),
 		Stake:     100 + g.random.Int64N(10_000),
 	}}
-	r.via = g.via(r.Market)
+	if r.via = g.via(r.Market); g.AtHome && history.Funded(r.Account) {
+		r.via = history.SiteOf(r.Account)
+	}
 	if g.Deadlines > 0 && g.random.Float64() < g.Deadlines {
 		r.notAfter = due + g.timeToDeadline()
 	} else if g.NotAfter > 0 {
@@ -44,7 +46,7 @@ func (g *generator) bet(key history.Key, due time.Duration) row {
 
 // appendBet appends a bet, and whatever races with it.
 func (g *generator) appendBet(rows []row, due time.Duration) []row {
-	r := g.bet(g.key(g.appendMarket(g.text[:0], g.rank())), due)
+	r := g.bet(g.betKey(), due)
 	rows = append(rows, r)
 	if g.random.Float64() < g.Conflicts {
 		r.bet.Stake++
@@ -63,8 +65,15 @@ func (g *generator) timeToDeadline() time.Duration {
 	return time.Duration(float64(time.Second) * math.Pow(10, -4*g.random.Float64()))
 }
 
+// accountReadEvery makes one read in so many an account's, if there are poor ones to watch.
+const accountReadEvery = 5
+
 func (g *generator) read(market string, due time.Duration) row {
 	g.reads++
+	if g.Poor > 0 && g.random.IntN(accountReadEvery) == 0 {
+		account := g.poorAccount()
+		return row{Key: history.Key{Account: account, Kind: history.KindEntry}, due: due, op: readOp(g.reads), via: g.via(account)}
+	}
 	return row{Key: history.Key{Market: market}, due: due, op: readOp(g.reads), via: g.via(market)}
 }
 
@@ -87,8 +96,8 @@ func (g *generator) rank() int {
 	return g.zipf.rank(g.random.Float64())
 }
 
-func (g *generator) via(market string) history.Sites {
-	home := history.SiteOf(market)
+func (g *generator) via(book string) history.Sites {
+	home := history.SiteOf(book)
 	if g.random.Float64() < g.Away {
 		return otherRegion(home)
 	}
@@ -100,15 +109,34 @@ func (g *generator) market(rank int) string {
 	return string(g.text)
 }
 
-// key draws an account and a request id for a market, whose name it appends to. The three strings share one allocation.
+func (g *generator) betKey() history.Key {
+	if g.Poor > 0 && g.random.Float64() < g.Poor {
+		return g.poorKey()
+	}
+	rank := g.rank()
+	market := g.appendMarket(g.text[:0], rank)
+	if rank > 0 && g.HotAccountRate > 0 && g.random.Float64()*(g.Rate-g.HotRate) < g.HotAccountRate {
+		return g.keyOf(market, busiest, 0)
+	}
+	return g.key(market)
+}
+
+// key draws an account and a request id for a market, whose name it appends to.
 func (g *generator) key(market []byte) history.Key {
+	return g.keyOf(market, ordinary, g.random.IntN(g.Accounts))
+}
+
+// keyOf is key for the n-th account of a class. The three strings share one allocation.
+func (g *generator) keyOf(market []byte, class byte, n int) history.Key {
 	account := len(market)
-	b := strconv.AppendInt(append(append(market, g.accountPrefix...), 'a'), int64(g.random.IntN(g.Accounts)), 10)
+	b := g.appendAccount(market, class, n)
 	id := len(b)
 	g.text = appendRequestID(b, g.idBits)
 	s := string(g.text)
 	return history.Key{Market: s[:account], Account: s[account:id], RequestID: s[id:]}
 }
+
+func newRequestID() string { return string(appendRequestID(nil, rand.Uint64)) }
 
 // appendRequestID appends 128 random bits as 22 characters. Unlike the SDK's ids
 // they have no order, which is the hardest case for an index.

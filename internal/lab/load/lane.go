@@ -24,6 +24,8 @@ const (
 	maxLinger     = 6 * time.Millisecond
 	// gatherCalls is how long single calls wait to share a write, unless their lane stands for many clients.
 	gatherCalls = time.Millisecond
+	// besideWindow bounds the requests in flight of Options.Beside.
+	besideWindow = 16_384
 )
 
 // Protocol says how a load's requests travel.
@@ -65,6 +67,7 @@ type lane struct {
 	// connections, if set, spreads the calls of GRPC or JSON over at least so many,
 	// each call in a write of its own, as if from that many clients.
 	connections int
+	beside      bool // It is that of Options.Beside, which no storm repeats.
 }
 
 func (o *Options) lanes() []lane {
@@ -76,7 +79,11 @@ func (o *Options) lanes() []lane {
 	}
 	source := o.Source.(oneLane)
 	writes, reads := source.rates()
-	return []lane{{rows: source.rows, rate: writes + reads, protocol: o.Protocol}}
+	lanes := []lane{{rows: source.rows, rate: writes + reads, protocol: o.Protocol}}
+	if beside, ok := o.Beside.(oneLane); ok {
+		lanes = append(lanes, lane{rows: beside.rows, beside: true})
+	}
+	return lanes
 }
 
 // senders returns how many this process needs for a lane.
@@ -104,6 +111,9 @@ func (o *Options) connect(l lane) (caller, error) {
 	}
 	options := client.Options{NoResend: o.NoResend, MaxBatch: l.maxBatch}
 	options.Linger = max(l.linger, min(time.Duration(l.rate/lingerPerRate)*time.Millisecond, maxLinger))
+	if l.beside {
+		options.MaxInFlight = besideWindow
+	}
 	if l.direct {
 		options.Dial = o.Connect
 	}

@@ -16,12 +16,17 @@ const (
 	createParallel = 8
 )
 
-// CreateMarkets creates the source's markets, as Prepare does unless it is told
+// CreateMarkets creates the sources' markets, as Prepare does unless it is told
 // not to. It has a client of its own, which resends whatever the load's do.
 func CreateMarkets(ctx context.Context, o Options) error {
-	if err := o.Source.validate(); err != nil {
-		return err
+	var all []string
+	for _, source := range o.sources() {
+		if err := source.validate(); err != nil {
+			return err
+		}
+		all = append(all, source.MarketIDs()...)
 	}
+	w, _ := o.Source.(Workload)
 	c, err := client.New(o.Cluster, client.Options{})
 	if err != nil {
 		return err
@@ -29,11 +34,12 @@ func CreateMarkets(ctx context.Context, o Options) error {
 	defer c.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(createParallel)
-	for ids := range slices.Chunk(o.Source.MarketIDs(), createBatch) {
+	for ids := range slices.Chunk(all, createBatch) {
 		group.Go(func() error {
 			markets := make([]*client.Market, len(ids))
 			for i, id := range ids {
 				markets[i] = &client.Market{Id: id, Selections: selections}
+				w.limit(markets[i])
 				if day, ok := o.Source.(*BigDay); ok && slices.Contains(day.hot, id) {
 					markets[i].MaxLiability = hotCap
 				}

@@ -63,11 +63,8 @@ func (r *request) entry(result client.Result) history.Entry {
 	switch {
 	case e.Result == history.Unanswered:
 		e.Shed = r.sender.noResend && time.Now().Before(r.sender.deadline)
-	case e.Result != history.OK:
-	case e.Op.Reads():
-		e.View = history.ViewOf(result.Reading)
-	default:
-		e.Record, e.DurableIn = history.RecordOf(result.Receipt.Record), history.SitesOf(result.Receipt.DurableIn)
+	case e.Result == history.OK:
+		e.Take(result)
 	}
 	return e
 }
@@ -101,6 +98,9 @@ var statuses = [...]client.MarketStatus{history.Suspend: client.Suspended, histo
 
 // request takes the version that the request names, and a bet's deadline.
 func (r *row) request(marketVersion uint64, notAfter time.Time) client.Request {
+	if r.Book().Statement {
+		return r.accountRequest(marketVersion)
+	}
 	switch r.op {
 	case history.Place:
 		return client.Bet{
@@ -111,7 +111,7 @@ func (r *row) request(marketVersion uint64, notAfter time.Time) client.Request {
 	case history.Cancel, history.Release, history.PayOut:
 		return r.requestAfterwards()
 	case history.Resolve:
-		return client.Resolve{Market: r.Market, Account: r.Account, RequestID: r.RequestID}
+		return client.Resolve{Market: r.Market, Account: r.Account, RequestID: r.RequestID, Kind: client.Kind(r.Kind)}
 	case history.ReadOwner, history.ReadLocal:
 		return client.Read{Market: r.Market, Limit: uint32(r.limit), AllKinds: true, Local: r.op == history.ReadLocal}
 	}

@@ -16,6 +16,7 @@ type sender struct {
 	client      caller
 	rows        schedule
 	part, parts int
+	beside      bool // As its lane.
 	pace        pacer
 	meter       meter
 	changes     changes
@@ -43,7 +44,7 @@ func (s *sender) run(ctx context.Context, storm Storm) {
 	defer context.AfterFunc(ctx, s.client.Close)()
 	var bets *recentBets
 	var storming sync.WaitGroup
-	if storm.Rate > 0 {
+	if storm.Rate > 0 && !s.beside {
 		bets = newRecentBets()
 		storming.Go(func() { s.storm(ctx, storm, bets) })
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
-// Source is a schedule of requests: a *Trace, a Workload or a *BigDay.
+// Source is a schedule of requests: a *Trace, a Workload or a *BigDay, or beside a Workload, Sprees or a Settlement.
 type Source interface {
 	// MarketIDs lists the markets that must exist before the clock starts.
 	MarketIDs() []string

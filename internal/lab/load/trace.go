@@ -27,7 +27,7 @@ type block struct {
 type packedRow struct {
 	due               time.Duration
 	bet               history.Bet
-	market            uint32 // An index into Trace.markets.
+	market            uint32 // An index into Trace.markets, unless the row is a deposit or a withdrawal.
 	op                history.Op
 	via               history.Sites
 	accountLen, idLen uint8
@@ -63,8 +63,13 @@ func (t *Trace) rows(part, parts int) iter.Seq[row] {
 				if owner != part {
 					continue
 				}
-				key := history.Key{Market: t.markets[p.market], Account: account, RequestID: id}
+				key := history.Key{Account: account, RequestID: id}
 				r := row{Key: key, bet: p.bet, due: p.due, number: uint32(dealt), op: p.op, via: p.via}
+				if p.op.Banks() {
+					r.setAmount(p.bet.Stake)
+				} else {
+					r.Market = t.markets[p.market]
+				}
 				if p.op.Afterwards() {
 					var betRequestID string
 					betRequestID, r.RequestID = splitIDs(p.op, id)

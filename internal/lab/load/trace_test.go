@@ -133,10 +133,29 @@ func FuzzParseTrace(f *testing.F) {
 		}
 		var last time.Duration
 		for r := range trace.rows(0, 1) {
-			if r.due < last || !marketID.MatchString(r.Market) || !r.op.Reads() && !isName(r.RequestID, "_-") || r.request(1, time.Time{}) == nil {
+			if r.due < last || !marketID.MatchString(r.Market) && !r.op.Banks() || !r.op.Reads() && !isName(r.RequestID, "_-") || r.request(1, time.Time{}) == nil {
 				t.Fatalf("took the row %+v", r)
 			}
 			last = r.due
 		}
 	})
+}
+
+func TestATraceMovesFunds(t *testing.T) {
+	trace := mustParse(t, `0,deposit,north,,d1,south.ana,,,,1000
+0,withdraw,south,,w1,south.ana,,,,-5
+0,payout,south,north.final,p1,south.ana,,,,30
+`)
+	want := []client.Request{
+		client.Deposit{Account: "south.ana", RequestID: "d1", Amount: 1000},
+		client.Withdrawal{Account: "south.ana", RequestID: "w1", Amount: -5},
+		client.Payout{Market: "north.final", Account: "south.ana", RequestID: "p1", Amount: 30},
+	}
+	var got []client.Request
+	for r := range trace.rows(0, 1) {
+		got = append(got, r.request(0, time.Time{}))
+	}
+	if !slices.Equal(got, want) || !slices.Equal(trace.MarketIDs(), []string{"north.final"}) {
+		t.Errorf("got %+v on the markets %v", got, trace.MarketIDs())
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"regexp"
 	"slices"
@@ -42,6 +41,7 @@ var (
 		"place": history.Place, "resolve": history.Resolve, "read": history.ReadLocal,
 		"suspend": history.Suspend, "reopen": history.Reopen, "close": history.Close,
 		"cancel": history.Cancel, "release": history.Release, "payout": history.PayOut,
+		"deposit": history.Deposit, "withdraw": history.Withdraw,
 	}
 )
 
@@ -74,7 +74,7 @@ func parseTrace(from io.Reader) (*Trace, error) {
 	if err := input.EachRow(from, traceHeader, b.add); err != nil {
 		return nil, err
 	}
-	if len(b.trace.markets) == 0 {
+	if b.trace.writes+b.trace.reads == 0 {
 		return nil, errors.New("the trace has no rows")
 	}
 	b.seal()
@@ -95,8 +95,10 @@ func (b *traceBuilder) add(fields []string) error {
 	if p.due < b.trace.length {
 		return fmt.Errorf("at_us goes back from %d to %d: sort the trace by time", b.trace.length.Microseconds(), p.due.Microseconds())
 	}
-	if p.market, err = b.index(fields[colMarket]); err != nil {
-		return err
+	if market := fields[colMarket]; market != "" || !p.op.Banks() {
+		if p.market, err = b.index(market); err != nil {
+			return err
+		}
 	}
 	if err := b.addNames(&p, fields[colAccount], fields[colRequestID]); err != nil {
 		return err
@@ -140,10 +142,10 @@ func (b *traceBuilder) addNames(p *packedRow, account, id string) error {
 	case p.op.Changes():
 		account = ""
 		if id == "" {
-			id = string(appendRequestID(nil, rand.Uint64))
+			id = newRequestID()
 		}
-	case !isName(account, "_-"):
-		return fmt.Errorf("account is %q: use 1 to 64 of A-Z, a-z, 0-9, _ and -", account)
+	case !isAccount(account):
+		return fmt.Errorf("account is %q: use 1 to 64 of A-Z, a-z, 0-9, _ and -, or for a funded one north.NAME or south.NAME, with up to 48 of those", account)
 	}
 	if bet, own := splitIDs(p.op, id); !isName(bet, "_.:-") || !isName(own, "_.:-") {
 		return fmt.Errorf("request_id is %q: use 1 to 64 of A-Z, a-z, 0-9, _, ., : and -", id)
@@ -161,6 +163,15 @@ func splitIDs(op history.Op, id string) (bet, own string) {
 	return id, id
 }
 
+func isAccount(s string) bool {
+	const maxFundedName = 48
+	if history.Funded(s) {
+		_, name, _ := strings.Cut(s, ".")
+		return isName(name, "_-") && len(name) <= maxFundedName
+	}
+	return isName(s, "_-")
+}
+
 func isName(s, punctuation string) bool {
 	return len(s) >= 1 && len(s) <= 64 && !strings.ContainsFunc(s, func(c rune) bool {
 		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.ContainsRune(punctuation, c))
@@ -175,7 +186,7 @@ func parseRow(fields []string) (p packedRow, err error) {
 	}
 	p.due = time.Duration(at) * time.Microsecond
 	if p.op = traceOps[fields[colOp]]; p.op == 0 {
-		return p, fmt.Errorf("op is %q: use place, resolve, cancel, release, payout, read, suspend, reopen or close", fields[colOp])
+		return p, fmt.Errorf("op is %q: use place, resolve, cancel, release, payout, deposit, withdraw, read, suspend, reopen or close", fields[colOp])
 	}
 	if via := fields[colVia]; via != "north" && via != "south" {
 		return p, fmt.Errorf("via is %q: use north or south", via)
@@ -184,7 +195,7 @@ func parseRow(fields []string) (p packedRow, err error) {
 	switch {
 	case p.op == history.Place:
 		p.bet, err = parseBet(fields)
-	case p.op == history.PayOut:
+	case p.op == history.PayOut, p.op.Banks():
 		p.bet.Stake, err = parseStake(fields)
 	case p.op == history.Release && fields[colStake] != "":
 		if p.bet.Stake, err = parseStake(fields); err == nil && p.bet.Stake == 0 {

@@ -17,7 +17,7 @@ type Workload struct {
 	Duration time.Duration
 	Accounts int
 	Markets  int    // Half in each home. The hot market is one of them.
-	Prefix   string // Starts the name of every market, to keep runs on one cluster apart.
+	Prefix   string // Starts the name of every market and funded account, to keep runs on one cluster apart.
 
 	Rate    float64 // Bets a second, those on the hot market included.
 	HotRate float64 // Bets a second on the hot market.
@@ -34,12 +34,25 @@ type Workload struct {
 	// NotAfter, if set, gives each of the other bets a notAfter that is this long after it is due.
 	NotAfter time.Duration
 
+	// Funded gives every account a home, and more money than it will spend. See LayGroundwork.
+	Funded bool
+	// AtHome has each funded bet enter at its account's home, whatever Away is.
+	AtHome bool
+	// HotAccountRate is the bets a second of one account. They are part of Rate, and not on the hot market.
+	HotAccountRate float64
+	// Poor is the share of bets that come from a few funded accounts which keep running short,
+	// and from some plain or unopened ones, on a few markets with limits.
+	Poor float64
+	// Transfers is the deposits, withdrawals, payouts and changes of status a second of those accounts.
+	Transfers float64
+
 	Surge Surge
 
 	// Seed fixes everything but the request ids.
 	Seed uint64
 
 	accountPrefix string
+	wave          string // Follows Prefix in the markets' names, but not in the accounts'.
 }
 
 // Surge multiplies a workload's rates for a while. The zero Surge does not.
@@ -68,7 +81,7 @@ func (w Workload) surging() Workload {
 }
 
 // arrivals returns the rows a second. A suspension takes two: one suspends, and the next reopens.
-func (w *Workload) arrivals() float64 { return w.Rate + w.Reads + 2*w.Suspensions }
+func (w *Workload) arrivals() float64 { return w.Rate + w.Reads + w.Transfers + 2*w.Suspensions }
 
 // Peak returns the traffic of a big match, for the given time.
 func Peak(duration time.Duration) Workload {
@@ -82,6 +95,7 @@ func Peak(duration time.Duration) Workload {
 func (w Workload) Scaled(x float64) Workload {
 	w.Accounts, w.Markets = max(int(float64(w.Accounts)*x), 1), max(int(float64(w.Markets)*x), minMarkets)
 	w.Rate, w.HotRate, w.Reads, w.Suspensions = w.Rate*x, w.HotRate*x, w.Reads*x, w.Suspensions*x
+	w.HotAccountRate, w.Transfers = w.HotAccountRate*x, w.Transfers*x
 	return w
 }
 
@@ -91,8 +105,9 @@ const (
 	maxRate    = 10_000_000
 )
 
+func within(x, limit float64) bool { return x >= 0 && x <= limit }
+
 func (w Workload) validate() error {
-	within := func(x, limit float64) bool { return x >= 0 && x <= limit }
 	switch {
 	case w.Duration <= 0:
 		return errors.New("the duration must be positive")
@@ -115,17 +130,20 @@ func (w Workload) validate() error {
 	case !marketID.MatchString("north." + w.Prefix + "m" + strconv.Itoa(maxMarkets)):
 		return fmt.Errorf("the prefix %q cannot start a market's name: use up to 39 of a-z, 0-9, _ and -", w.Prefix)
 	}
-	return nil
+	return w.validateFunds()
 }
 
 // HotMarket returns the id of the hot market.
 func (w Workload) HotMarket() string { return w.HotHome + "." + w.Prefix + "hot" }
 
-// MarketIDs lists the hot market and then the rest, busiest first.
+// MarketIDs lists the hot market and then the rest, busiest first, and last those of the poor.
 func (w Workload) MarketIDs() []string {
 	ids := make([]string, w.Markets)
 	for rank := range ids {
 		ids[rank] = string(w.appendMarket(nil, rank))
+	}
+	for n := 0; w.Poor > 0 && n < poorMarkets; n++ {
+		ids = append(ids, w.poorMarket(n))
 	}
 	return ids
 }
@@ -137,7 +155,7 @@ func (w *Workload) appendMarket(b []byte, rank int) []byte {
 	if (w.HotHome == "north") == (rank%2 == 0) {
 		home = "north."
 	}
-	b = append(append(b, home...), w.Prefix...)
+	b = append(append(append(b, home...), w.Prefix...), w.wave...)
 	if rank == 0 {
 		return append(b, "hot"...)
 	}
@@ -161,7 +179,7 @@ func (w Workload) Entries() iter.Seq[history.Entry] {
 
 func (w Workload) rates() (writes, reads float64) {
 	most := w.surging()
-	return most.Rate * (1 + 2*w.Cancels + w.Payouts), most.Reads
+	return most.Rate*(1+2*w.Cancels+w.Payouts) + w.Transfers, most.Reads
 }
 
 func (w Workload) rows(part, parts int) iter.Seq[row] {
@@ -189,6 +207,8 @@ func (w Workload) arrive(part, parts int) iter.Seq[row] {
 				rows = g.appendBet(rows[:0], due)
 			case x < g.Rate+g.Reads:
 				rows = append(rows[:0], g.read(g.market(g.rank()), due))
+			case x < g.Rate+g.Reads+g.Transfers:
+				rows = g.appendTransfer(rows[:0], due)
 			default:
 				rows = append(rows[:0], g.flip(due))
 			}

@@ -114,3 +114,53 @@ func TestAStormRepeatsBetsInDoubtFirst(t *testing.T) {
 		t.Error("with none in doubt, nothing was picked")
 	}
 }
+
+func TestAFundedWorkloadFundsEveryAccountThatIsMeantToPay(t *testing.T) {
+	w := Peak(10 * time.Second).Scaled(0.02)
+	w.Funded, w.HotAccountRate, w.Poor, w.Transfers, w.Resolves = true, 200, 0.1, 200, 0.1
+	if err := w.validate(); err != nil {
+		t.Fatal(err)
+	}
+	funded, inNorth := map[string]bool{}, 0
+	for r := range w.groundwork()[0].rows(0, 1) {
+		funded[r.Account] = true
+		if history.SiteOf(r.Account) == history.North {
+			inNorth++
+		}
+	}
+	if len(funded) != w.Accounts+1+leastPoor || inNorth != len(funded)/2+1 {
+		t.Errorf("%d accounts are funded, %d of them in North", len(funded), inNorth)
+	}
+	ops, hotBets := map[history.Op]bool{}, map[history.Sites]int{}
+	for r := range w.rows(0, 1) {
+		ops[r.op] = true
+		if history.Funded(r.Account) && !funded[r.Account] && r.Account[len("north.")] != stranger {
+			t.Fatalf("%s was not funded", r.Account)
+		}
+		if r.op == history.Place && r.Account == w.HotAccount() {
+			hotBets[history.SiteOf(r.Market)]++
+		}
+	}
+	if hotBets[history.North] < 700 || hotBets[history.South] < 700 {
+		t.Errorf("the hot account's bets by their market's home are %v, want about 900 in each", hotBets)
+	}
+	for op := history.Deposit; op <= history.Exclude; op++ {
+		if !ops[op] {
+			t.Errorf("there is no %s", op)
+		}
+	}
+}
+
+func TestSpreesAndSettlementsExpectExactOutcomes(t *testing.T) {
+	w := Peak(spreeEvery).Scaled(0.001)
+	sprees, settlement := Sprees{Of: w}, Settlement{Of: w, Bets: 10, Rate: 100}
+	for source, check := range map[Source]func(*history.History) error{sprees: sprees.Check, settlement: settlement.Check} {
+		h, accepted := history.New(), 0
+		for r := range source.(oneLane).rows(0, 1) {
+			h.Add(&history.Entry{Op: r.op, Key: r.Key, Result: history.OK, Record: history.Record{Outcome: history.Accepted}})
+			if accepted++; (check(h) == nil) != (accepted == 10) {
+				t.Fatalf("%T with %d accepted: %v", source, accepted, check(h))
+			}
+		}
+	}
+}

@@ -38,12 +38,13 @@ type Nodes struct {
 
 // Node holds one node's services.
 type Node struct {
-	Name    string
-	URL     string
-	Bets    homewardv1connect.BetServiceClient
-	Markets homewardv1connect.MarketServiceClient
-	Cluster homewardv1connect.ClusterServiceClient
-	Access  homewardv1connect.AccessServiceClient
+	Name     string
+	URL      string
+	Bets     homewardv1connect.BetServiceClient
+	Markets  homewardv1connect.MarketServiceClient
+	Accounts homewardv1connect.AccountServiceClient
+	Cluster  homewardv1connect.ClusterServiceClient
+	Access   homewardv1connect.AccessServiceClient
 }
 
 // Dial prepares to call a cluster's nodes. If they are not all named, it asks
@@ -97,12 +98,13 @@ func (ns *Nodes) add(name, url string) {
 		connect.WithAcceptCompression("gzip", nil, nil), // Compressing a ledger costs more than sending it.
 	)
 	ns.All = append(ns.All, &Node{
-		Name:    name,
-		URL:     url,
-		Bets:    homewardv1connect.NewBetServiceClient(web, url, options),
-		Markets: homewardv1connect.NewMarketServiceClient(web, url, options),
-		Cluster: homewardv1connect.NewClusterServiceClient(web, url, options),
-		Access:  homewardv1connect.NewAccessServiceClient(web, url, options),
+		Name:     name,
+		URL:      url,
+		Bets:     homewardv1connect.NewBetServiceClient(web, url, options),
+		Markets:  homewardv1connect.NewMarketServiceClient(web, url, options),
+		Accounts: homewardv1connect.NewAccountServiceClient(web, url, options),
+		Cluster:  homewardv1connect.NewClusterServiceClient(web, url, options),
+		Access:   homewardv1connect.NewAccessServiceClient(web, url, options),
 	})
 }
 

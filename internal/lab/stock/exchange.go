@@ -42,8 +42,7 @@ func exchangeOf(request client.Request) exchange {
 		payout := &v1.PayOutRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID, Amount: r.Amount}
 		return exchange{homewardv1connect.MarketServicePayOutProcedure, payout, new(v1.Receipt)}
 	case client.Resolve:
-		resolve := &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID}
-		return exchange{homewardv1connect.BetServiceResolveBetProcedure, resolve, new(v1.ResolveBetResponse)}
+		return resolveOf(r)
 	case client.StatusChange:
 		change := &v1.SetMarketStatusRequest{Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion}
 		return exchange{homewardv1connect.MarketServiceSetMarketStatusProcedure, change, new(v1.SetMarketStatusResponse)}
@@ -54,6 +53,40 @@ func exchangeOf(request client.Request) exchange {
 		}
 		return exchange{homewardv1connect.MarketServiceReadMarketProcedure, read, new(v1.ReadMarketResponse)}
 	}
+	return accountExchangeOf(request)
+}
+
+func resolveOf(r client.Resolve) exchange {
+	switch r.Kind {
+	case v1.RecordKind_RECORD_KIND_ENTRY:
+		resolve := &v1.ResolveEntryRequest{Account: r.Account, RequestId: r.RequestID}
+		return exchange{homewardv1connect.AccountServiceResolveEntryProcedure, resolve, new(v1.EntryReceipt)}
+	case v1.RecordKind_RECORD_KIND_PAYOUT:
+		resolve := &v1.ResolveRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID}
+		return exchange{homewardv1connect.MarketServiceResolvePayoutProcedure, resolve, new(v1.Receipt)}
+	}
+	resolve := &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID}
+	return exchange{homewardv1connect.BetServiceResolveBetProcedure, resolve, new(v1.ResolveBetResponse)}
+}
+
+func accountExchangeOf(request client.Request) exchange {
+	switch r := request.(type) {
+	case client.Deposit:
+		deposit := &v1.DepositRequest{Account: r.Account, RequestId: r.RequestID, Amount: r.Amount}
+		return exchange{homewardv1connect.AccountServiceDepositProcedure, deposit, new(v1.EntryReceipt)}
+	case client.Withdrawal:
+		withdrawal := &v1.WithdrawRequest{Account: r.Account, RequestId: r.RequestID, Amount: r.Amount}
+		return exchange{homewardv1connect.AccountServiceWithdrawProcedure, withdrawal, new(v1.EntryReceipt)}
+	case client.AccountChange:
+		change := &v1.SetAccountStatusRequest{Account: r.Account, RequestId: r.RequestID, Status: r.Status, AccountVersion: r.AccountVersion}
+		return exchange{homewardv1connect.AccountServiceSetAccountStatusProcedure, change, new(v1.EntryReceipt)}
+	case client.AccountRead:
+		read := &v1.ReadAccountRequest{Account: r.Account, After: r.After, Limit: r.Limit}
+		if r.Local {
+			read.Consistency = v1.Consistency_CONSISTENCY_LOCAL
+		}
+		return exchange{homewardv1connect.AccountServiceReadAccountProcedure, read, new(v1.ReadAccountResponse)}
+	}
 	panic(fmt.Sprintf("a load does not send %T as a single call", request))
 }
 
@@ -63,8 +96,13 @@ type recordAnswer interface {
 }
 
 func (x exchange) result(err error) client.Result {
-	if answer, ok := x.response.(recordAnswer); ok {
+	switch answer := x.response.(type) {
+	case recordAnswer:
 		return client.Result{Receipt: client.Receipt{Record: answer.GetRecord(), DurableIn: answer.GetDurableIn()}, Err: err}
+	case *v1.EntryReceipt:
+		return client.Result{Entry: client.EntryReceipt{Entry: answer.Entry, DurableIn: answer.DurableIn}, Err: err}
+	case *v1.ReadAccountResponse:
+		return client.Result{Account: answer, Err: err}
 	}
 	return client.Result{Reading: x.response.(*v1.ReadMarketResponse), Err: err}
 }

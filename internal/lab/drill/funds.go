@@ -1,0 +1,86 @@
+package drill
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
+)
+
+// What the scenarios with funds add to the peak, at scale 1.
+const (
+	hotAccountRate = 20_000
+	// A million payouts come due in payoutsFor, and should all be made within payoutsLimit of the first.
+	payoutRate   = 100_000
+	payoutsFor   = 10 * time.Second
+	payoutsLimit = 20 * time.Second
+)
+
+func hotAccount(p Plan, w load.Workload) Scenario {
+	w.Funded = true
+	w.HotAccountRate = min(hotAccountRate*p.Scale, w.Rate-w.HotRate)
+	return Scenario{Source: w, HotAccount: w.HotAccount()}
+}
+
+func overdraft(p Plan, w load.Workload) Scenario {
+	sprees := load.Sprees{Of: w}
+	return Scenario{Beside: sprees, Check: sprees.Check, Faults: func(Layout) []Step { return p.outage("kill", p.Region) }}
+}
+
+// payout kills the market's region, which is also that of half its winners, when half of the payouts have come due.
+func payout(p Plan, w load.Workload) Scenario {
+	w.Funded = true
+	half := min(payoutsFor/2, p.FaultAt, p.Duration-p.FaultAt)
+	s := load.Settlement{Of: w, At: p.FaultAt - half, Rate: payoutRate * p.Scale}
+	s.Bets = int(math.Round(s.Rate * 2 * half.Seconds()))
+	return Scenario{Source: w, Beside: s, Check: s.Check, Faults: func(Layout) []Step { return p.outage("kill", p.Region) }}
+}
+
+// funded reports whether the scenario funds its accounts before the clock starts.
+func (s *Scenario) funded() bool {
+	w, _ := s.Source.(load.Workload)
+	return w.Funded
+}
+
+// layGroundwork funds the accounts, and does whatever else the scenario needs before the clock starts.
+func (r *run) layGroundwork(ctx context.Context, options load.Options) (err error) {
+	r.preloaded, err = load.LayGroundwork(ctx, options, func(done string) { r.say("%s", done) })
+	return err
+}
+
+// PayoutReport says how fast the payouts of a load went.
+type PayoutReport struct {
+	Latency
+	// From when the first was due to the last answer, through any fault.
+	Took float64 `json:"took_s"`
+	PerS float64 `json:"per_s"`
+}
+
+// payoutMeter gathers a PayoutReport.
+type payoutMeter struct {
+	took        histogram
+	answered    int64
+	first, last time.Duration
+}
+
+func (m *payoutMeter) add(e *history.Entry, final time.Duration) {
+	if m.took.counts == nil || e.Due < m.first {
+		m.first = e.Due
+	}
+	m.last = max(m.last, final)
+	m.took.add(final - e.Due)
+	if e.Result == history.OK {
+		m.answered++
+	}
+}
+
+// report returns nil if there was no payout.
+func (m *payoutMeter) report() *PayoutReport {
+	if m.last <= m.first {
+		return nil
+	}
+	seconds := (m.last - m.first).Seconds()
+	return &PayoutReport{Latency: *m.took.summary(), Took: hundredths(seconds), PerS: math.Round(float64(m.answered) / seconds)}
+}
