@@ -64,7 +64,7 @@ func newTabletop(t *testing.T) *tabletop {
 	var err error
 	c.ledger, err = ledger.Load(ledger.NewMemIndex(), &c.log)
 	c.check(err)
-	c.draft = c.ledger.BeginDraft()
+	c.draft = c.ledger.BeginDraft(2)
 
 	cfg := &config.Config{Cluster: "c1", Shards: 1, Copies: 1, StandInAfter: config.DefaultStandInAfter, TokenHashes: []string{fmt.Sprintf("%x", sha256.Sum256([]byte("secret")))}}
 	c.Shape.TokenHashes = cfg.TokenHashes

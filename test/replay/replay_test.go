@@ -132,7 +132,7 @@ func (n *node) load(indexes *index.Store, id topology.ShardID) (*replica, error)
 	if err != nil {
 		return nil, err
 	}
-	r.draft = r.ledger.BeginDraft()
+	r.draft = r.ledger.BeginDraft(2)
 	return r, nil
 }
 

@@ -33,7 +33,7 @@ func (f *fakeCluster) tick() tickingLogs {
 func oneRecord(t *testing.T) (batch []byte) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
-	draft := l.BeginDraft()
+	draft := l.BeginDraft(2)
 	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
 	return draft.Seal(nil)
 }

@@ -38,7 +38,7 @@ func withMarkets(t *testing.T, perHome int, test func(*testing.T, *exchange, *cl
 		for _, id := range topology.Shards(shards) {
 			l := new(shardLedger)
 			l.Ledger, _ = ledger.Load(ledger.NewMemIndex(), &l.log)
-			l.draft = l.BeginDraft()
+			l.draft = l.BeginDraft(2)
 			x.ledgers[id] = l
 		}
 		for _, home := range []string{"north", "south"} {

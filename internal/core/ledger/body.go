@@ -5,10 +5,10 @@ import "github.com/kestrel-odds/homeward/internal/base/wire"
 // The body of a record is the part of the permanent format that depends on its kind: see batch.go. What
 // stands in [brackets] is there only if the record was accepted. An aborted key has no body.
 //
-//	bet       = selection price<<1|lay stake [balance] extras?
+//	bet       = selection price<<1|lay stake [balance] stamp? extras?
 //	cancel    = bet-request-id extras?
-//	release   = bet-request-id cause<<2|whole-market<<1|all-left amount remaining [escrow] extras?
-//	payout    = amount [escrow paid-out] extras?
+//	release   = bet-request-id cause<<2|whole-market<<1|all-left amount remaining [escrow] stamp? extras?
+//	payout    = amount [escrow paid-out] stamp? extras?
 //	extras    = flags ref? market-version? not-after? total?
 //
 //	creation  = status version rules cause?
@@ -17,6 +17,7 @@ import "github.com/kestrel-odds/homeward/internal/base/wire"
 //	halt      = leap cause                                       And so is a resume.
 //
 // escrow is what the record leaves in the escrow that its account draws on. not-after is counted from the record's time.
+// A stamp is there if the account is funded.
 // Each flag announces one of the extras. A reader refuses one that it does not know, so a new field takes the next.
 const (
 	hasRef = 1 << iota
@@ -46,6 +47,9 @@ func (s *stored) appendBody(b []byte) []byte {
 			b = wire.Uint(wire.Uint(b, s.escrow), s.paidOut)
 		}
 	}
+	if s.MovesFunds() {
+		b = AppendStamp(b, s.Needs)
+	}
 	return s.appendExtras(b)
 }
 
@@ -67,6 +71,9 @@ func (s *stored) readBody(r *wire.Reader) {
 		if s.Amount = readAmount(r); s.Outcome == Accepted {
 			s.escrow, s.paidOut = readAmount(r), readAmount(r)
 		}
+	}
+	if s.MovesFunds() {
+		s.Needs = ReadStamp(r)
 	}
 	if r.Len() > 0 {
 		s.readExtras(r)
@@ -95,20 +102,26 @@ func (s *stored) readBet(r *wire.Reader) {
 	}
 }
 
+func (s *stored) appendReleaseTerms(b []byte) []byte {
+	return wire.Uint(wire.Bytes(b, s.BetRequestID), uint8(s.ReleaseCause)<<2|flag(s.WholeMarket, 2)|flag(s.AllLeft, 1))
+}
+
 func (s *stored) appendRelease(b []byte) []byte {
-	b = wire.Bytes(b, s.BetRequestID)
-	b = wire.Uint(b, uint8(s.ReleaseCause)<<2|flag(s.WholeMarket, 2)|flag(s.AllLeft, 1))
-	b = wire.Uint(wire.Uint(b, s.Amount), s.Remaining)
+	b = wire.Uint(wire.Uint(s.appendReleaseTerms(b), s.Amount), s.Remaining)
 	if s.Outcome == Accepted {
 		b = wire.Uint(b, s.escrow)
 	}
 	return b
 }
 
-func (s *stored) readRelease(r *wire.Reader) {
+func (s *stored) readReleaseTerms(r *wire.Reader) {
 	s.BetRequestID = readID(r)
 	terms := r.UintUpTo(uint64(Void)<<2 | 3)
 	s.ReleaseCause, s.WholeMarket, s.AllLeft = ReleaseCause(terms>>2), terms&2 != 0, terms&1 != 0
+}
+
+func (s *stored) readRelease(r *wire.Reader) {
+	s.readReleaseTerms(r)
 	s.Amount, s.Remaining = readAmount(r), readAmount(r)
 	if s.Outcome == Accepted {
 		s.escrow = readAmount(r)

@@ -14,17 +14,17 @@ import (
 type book struct {
 	name   marketName
 	length uint8 // Of the id.
-	// inState is set while the index's checkpoints list the market as live.
+	// inState is set while the index's checkpoints list the market as resident.
 	inState bool
 	// owesRow is set from a creation that followed other records until the next checkpoint.
 	owesRow bool
 	used    bool // It has been looked up since it joined the eviction queue.
 
 	applied market
-	keys    keyFilter
 	// firstLayers backs keys.layers until that outgrows it, which few markets do. It
 	// saves each bet a cache miss that could not overlap with the book's own.
 	firstLayers [2]layer
+	keys        keyFilter
 
 	// drafted is the market as the records in flight leave it, if the present
 	// draft is the one with this number.
@@ -39,6 +39,12 @@ type book struct {
 	searches uint64
 }
 
+// What a bet needs of a book.
+const (
+	followerBookBytes = unsafe.Offsetof(book{}.keys) + unsafe.Offsetof(keyFilter{}.missingKeys)
+	ownerBookBytes    = unsafe.Offsetof(book{}.drafted) + unsafe.Offsetof(market{}.entry)
+)
+
 func (b *book) id() []byte { return b.name[:b.length] }
 
 // missing returns the entries that may hold keys which the market's filter lacks.
@@ -49,9 +55,9 @@ func (b *book) suspects(tag Tag, after uint64) Span {
 	return b.keys.where(tag).extend(b.missing()).Intersect(Span{after + 1, b.applied.entry})
 }
 
-// books holds the markets that are in memory: every live one, and a cache of the rest.
+// books holds the markets that are in memory: every resident one, and a cache of the rest.
 //
-// A market that is not live is evicted only after the index has saved it. So if a
+// A market that is not resident is evicted only after the index has saved it. So if a
 // market has no book, the index has all that there is to know about it.
 type books struct {
 	table keyed.Table[book]
@@ -90,7 +96,7 @@ func (b *book) size() int {
 // enqueue makes a book a candidate for eviction. One that is in the queue already is
 // measured again: an owner queues a market before its creation, when its filter is empty.
 func (bs *books) enqueue(b *book) {
-	if b.applied.live() {
+	if b.applied.resident() {
 		return
 	}
 	if b.queuedBytes == 0 {
@@ -131,7 +137,7 @@ func (l *Ledger) evict() {
 	}
 	for bs.queuedBytes > l.tuning.CacheBytes {
 		switch b := bs.dequeue(); {
-		case b.applied.live() || b.applied.entry > saved || l.inFlight(b):
+		case b.applied.resident() || b.applied.entry > saved || l.inFlight(b):
 			// It is needed. A checkpoint, or the end of the draft, will queue it again.
 		case b.used:
 			bs.enqueue(b)
@@ -174,5 +180,5 @@ func (l *Ledger) bookOf(id string) *book {
 	if b := l.books.last; b != nil && string(b.id()) == id {
 		return b
 	}
-	return l.book(l.hashMarket(id), id)
+	return l.book(l.hasher.hashMarket(id), id)
 }

@@ -32,6 +32,9 @@ func standingOf(bet *Record, released reading) standing {
 // total on a capped market, and the bet that it names. If not, use a [Search]. A true answer holds until the
 // ledger next applies an entry, or is asked about another request.
 func (l *Ledger) CanDecide(req *Request) bool {
+	if req.OnStatement() {
+		return l.draft != nil
+	}
 	b := l.bookOf(req.Market)
 	if b == nil || l.draft == nil {
 		return false
@@ -53,7 +56,7 @@ func (d *Draft) grounds(b *book, req *Request) (g grounds, ok bool) {
 
 func (d *Draft) total(b *book, t tally) (int64, bool) {
 	l := d.ledger
-	hash := l.hashTally(&t)
+	hash := l.hasher.hashTally(&t)
 	if r := d.newest(&t, hash); r.stated || b.applied.status == 0 { // The market's creation may be in flight too.
 		return r.value, true
 	}
@@ -73,13 +76,13 @@ func (d *Draft) total(b *book, t tally) (int64, bool) {
 func (l *Ledger) learnTotal(b *book, t *tally, total int64) {
 	l.lastTotal.set(t, total)
 	if b.applied.live() && total != 0 {
-		b.totals.set(l.hashTally(t), t.Account, total, l.totalsRoom)
+		b.totals.set(l.hasher.hashTally(t), t.Account, total, l.totalsRoom)
 	}
 }
 
 func (d *Draft) standing(b *book, t tally) (standing, bool) {
 	l, key := d.ledger, Key(t)
-	if r := d.newest(&t, l.hashTally(&t)); r.stated {
+	if r := d.newest(&t, l.hasher.hashTally(&t)); r.stated {
 		return standingOf(nil, r), true
 	}
 	hash := l.Hash(&key)
@@ -102,7 +105,7 @@ func (l *Ledger) recallBet(after uint64, b *book, t *tally, s standing) (standin
 		s = standingOf(nil, released)
 	} else if key := Key(*t); s.outcome == 0 {
 		var bet Record
-		if _, p, _ := l.findAfter(after, b, &key, l.tag(b.hash, l.Hash(&key)), &bet); p == Unknown {
+		if _, p, _ := l.findAfter(after, b, &key, l.hasher.tag(b.hash, l.Hash(&key)), &bet); p == Unknown {
 			return s, false
 		}
 		s = standingOf(&bet, released)

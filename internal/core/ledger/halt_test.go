@@ -34,7 +34,7 @@ func TestEachShardKeepsItsOwnHalts(t *testing.T) {
 func TestAHaltSparesTheRegistry(t *testing.T) {
 	notes := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}}
 	r := newReplica()
-	if err := r.apply(seal(newReplica().BeginDraft(), create, notes), ledger.Opening(ledgertest.Shard, "new", 1000, 1)); err != nil {
+	if err := r.apply(seal(newReplica().BeginDraft(2), create, notes), ledger.Opening(ledgertest.Shard, "new", 1000, 1)); err != nil {
 		t.Fatal(err)
 	}
 	wantHead(t, r, final, ledger.Suspended, 1002)
@@ -50,14 +50,14 @@ func TestAnOpeningIsAlwaysTheSameBytes(t *testing.T) {
 }
 
 func TestApplyRefusesABetThatWasAcceptedDuringAHalt(t *testing.T) {
-	d := newReplica().BeginDraft()
+	d := newReplica().BeginDraft(2)
 	if newReplica().apply(seal(d, create), ledger.Opening(ledgertest.Shard, "new", 0, 1), seal(d, place("a", 10))) == nil {
 		t.Error("it was applied")
 	}
 }
 
 func TestHaltsInForceAreBounded(t *testing.T) {
-	d := newReplica().BeginDraft()
+	d := newReplica().BeginDraft(2)
 	for n := range ledger.MaxHalts {
 		if !d.MayHalt() {
 			t.Fatalf("there is no room after %d", n)
@@ -74,7 +74,7 @@ func TestHaltsInForceAreBounded(t *testing.T) {
 
 // The market is created, and its row saved, after the query was made. Its version would otherwise be worked out from older halts than its own.
 func TestAQueryThatAHaltOvertakesIsMadeAgain(t *testing.T) {
-	r, d := newReplica(), newReplica().BeginDraft()
+	r, d := newReplica(), newReplica().BeginDraft(2)
 	query := r.Query(final, 0, 0)
 	err := r.apply(seal(d, resolve("early"), halting(ledger.Halt, "h"), create))
 	for i := range 100 { // Enough for a checkpoint.
@@ -95,7 +95,7 @@ func TestALogFromBeforeHaltsKeepsItsVersionsAndItsBlanketSuspension(t *testing.T
 			t.Fatal(err)
 		}
 	}
-	d := r.BeginDraft()
+	d := r.BeginDraft(2)
 	if err := r.apply(seal(d, halting(ledger.Halt, "h"), halting(ledger.Resume, "h"))); err != nil {
 		t.Fatal(err)
 	}

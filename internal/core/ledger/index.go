@@ -85,13 +85,17 @@ type IndexReader interface {
 	Rows(hash uint64, id string, within Span, visit func(value []byte) bool) error
 }
 
-// Tag is what an index knows of a key: 24 bits of its market's hash, and then 40
+// Tag is what an index knows of a key: 24 bits of its book's hash, and then 40
 // bits of its own. Sorting by tag puts each market's keys together.
 type Tag uint64
 
 const (
 	tagKeyBits = 40
 	tagKeyMask = 1<<tagKeyBits - 1
+
+	// cashierTags is where the tags of deposits, withdrawals and changes of accounts begin. Nothing else
+	// can tell whether such a key is new, so they stand apart from the rest of their statements.
+	cashierTags Tag = 0xff << 56
 )
 
 // Market returns the smallest tag that a key of the same market could have.
@@ -135,7 +139,7 @@ func (s Span) extend(t Span) Span {
 type Checkpoint struct {
 	Applied uint64
 	Epoch   topology.Epoch // Of that entry.
-	State   []byte         // The live markets, which a restart loads.
+	State   []byte         // The resident markets and the funds, which a restart loads.
 	Rows    []Row          // The other markets, which are loaded on demand. They are in no order.
 }
 

@@ -45,7 +45,7 @@ func TestValidateNamesTheProblem(t *testing.T) {
 		{"minimum", create, func(r *request) { r.Rules.MinStake, r.Rules.MaxStake = 2, 1 }},
 		{"limit", create, func(r *request) { r.Op, r.Limit = ledger.Read, 1001 }},
 		{"", place("order:7.1", 1), func(r *request) { r.Market, r.Ref = "north.cup.final", "slip:1.a" }},
-		{"account", place("a", 1), func(r *request) { r.Account = "north.ana" }},
+		{"account", place("a", 1), func(r *request) { r.Account = "west.ana" }},
 		{"ref", place("a", 1), func(r *request) { r.Ref = "a/b" }},
 		{"status", create, func(r *request) { r.Status = ledger.Closed }},
 		{"betRequestId", cancel("c", ""), func(*request) {}},

@@ -28,7 +28,7 @@ func (m *market) rejectCancel(bet standing) Reason {
 func (m *market) decideRelease(req *Request, g grounds, rec *stored) {
 	rec.BetRequestID, rec.ReleaseTerms = req.BetRequestID, req.ReleaseTerms
 	rec.Amount, rec.AllLeft, rec.Remaining = req.Amount, req.Amount == 0, g.bet.remaining
-	amount := req.Amount
+	amount, escrow := req.Amount, *m.escrowFor(req.Account)
 	if rec.AllLeft {
 		amount = g.bet.remaining
 	}
@@ -39,10 +39,10 @@ func (m *market) decideRelease(req *Request, g grounds, rec *stored) {
 		rec.Reason = MarketPaidOut
 	case amount == 0 || amount > g.bet.remaining:
 		rec.Reason = OverRelease
-	case amount > m.escrow:
+	case amount > escrow:
 		rec.Reason = InsufficientEscrow
 	default:
-		rec.Amount, rec.Remaining, rec.escrow = amount, g.bet.remaining-amount, m.escrow-amount
+		rec.Amount, rec.Remaining, rec.escrow = amount, g.bet.remaining-amount, escrow-amount
 		if m.needsTotal(Release) {
 			rec.total, rec.statesTotal = g.total-amount, true
 		}
@@ -50,25 +50,28 @@ func (m *market) decideRelease(req *Request, g grounds, rec *stored) {
 }
 
 func (m *market) decidePayout(req *Request, rec *stored) {
-	switch rec.Amount = req.Amount; {
+	escrow := *m.escrowFor(req.Account)
+	switch rec.Amount, rec.Needs = req.Amount, req.Heard.Stamp; {
 	case m.status == 0:
 		rec.Reason = UnknownMarket
-	case req.Amount > m.escrow:
+	case req.Heard.Outcome == Rejected:
+		rec.Reason = req.Heard.Reason
+	case req.Amount > escrow:
 		rec.Reason = InsufficientEscrow
 	case m.voided:
 		// The bets that are still to be released would find their money gone.
 		rec.Reason = MarketVoided
 	default:
-		rec.escrow = m.escrow - req.Amount
+		rec.escrow = escrow - req.Amount
 		rec.paidOut = m.paidOut + min(req.Amount, math.MaxInt64-m.paidOut)
 	}
 }
 
 // draw takes in an accepted release or payout.
 func (m *market) draw(rec *stored) {
-	m.escrow, m.drawn = rec.escrow, true
+	*m.escrowFor(rec.Account), m.drawn = rec.escrow, true
 	m.paidOut, m.voided = max(m.paidOut, rec.paidOut), m.voided || rec.WholeMarket
 }
 
-// MayDraw reports whether money may leave the shard's markets. An owner decides no release or payout otherwise.
+// MayDraw reports whether money may leave the shard's markets and accounts. An owner decides no release, payout or withdrawal otherwise.
 func (d *Draft) MayDraw() bool { return !d.halts.halted() }

@@ -52,7 +52,7 @@ func laterKinds() []byte {
 	bet, suspended := place("a", 60), create
 	bet.Ref, bet.MarketVersion, bet.NotAfter = "slip:7", 2, 1_800_000_000_500_000
 	suspended.Status = ledger.Suspended
-	return seal(newReplica().BeginDraft(), suspended, reopen("o", 1), bet, cancel("a", "a"), cancel("c", "none"), release("a", "a", 10),
+	return seal(newReplica().BeginDraft(2), suspended, reopen("o", 1), bet, cancel("a", "a"), cancel("c", "none"), release("a", "a", 10),
 		release("r", "a", 51), payout("a", 5), payout("p", 99), void("v", "a"), remove("x", 2, 3, 2),
 		ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: final, RequestID: "y"}, OfChange: true})
 }

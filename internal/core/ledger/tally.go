@@ -117,27 +117,33 @@ func (t *tally) inEntries(entries []uint64, read func(uint64) (topology.Epoch, [
 
 // recall reads a tally from the applied entries after a given one, if memory has all that this needs.
 func (l *Ledger) recall(after uint64, b *book, t *tally) (r reading, ok bool) {
-	tag := l.tag(b.hash, l.hashTally(t))
+	tag := l.hasher.tag(b.hash, l.hasher.hashTally(t))
 	suspects := b.suspects(tag, after)
 	if suspects.Empty() {
 		return reading{}, true
 	}
+	entries, sawEveryLink := l.recentEntries(tag, suspects)
+	r, err := t.inEntries(entries, l.readCached, &l.found) // A search will meet any other error again, and report it.
+	return r, err == nil && (r.stated || sawEveryLink)
+}
+
+// recentEntries returns the newest of the entries in a span that are linked under a tag, and
+// whether those are all. It uses only memory. The slice is good until the next call.
+func (l *Ledger) recentEntries(tag Tag, within Span) (_ []uint64, all bool) {
 	var since uint64
 	l.links, since = l.index.Recent(tag, l.links[:0])
 	l.entries = l.entries[:0]
 	for _, link := range l.links {
-		if link.Entry > since && suspects.Contains(link.Entry) {
+		if link.Entry > since && within.Contains(link.Entry) {
 			l.entries = append(l.entries, link.Entry)
 		}
 	}
-	r, err := t.inEntries(l.entries, l.readCached, &l.found) // A search will meet any other error again, and report it.
-	sawEveryLink := since < suspects.First
-	return r, err == nil && (r.stated || sawEveryLink)
+	return l.entries, since < within.First
 }
 
 // link files an entry that changes a tally.
 func (l *Ledger) link(b *book, hash, entry uint64) {
-	tag := l.tag(b.hash, hash)
+	tag := l.hasher.tag(b.hash, hash)
 	b.keys.add(tag, Span{entry, entry}, &l.filters)
 	if !l.linked.repeats(tag, entry) {
 		l.index.Add(tag, Link{Entry: entry})
@@ -149,13 +155,13 @@ func (l *Ledger) link(b *book, hash, entry uint64) {
 func (l *Ledger) applyTallies(b *book, rec *stored, entry uint64) {
 	if rec.statesRemainder() {
 		remainder := remainderOf(&rec.Key, rec.BetRequestID)
-		l.link(b, l.hashTally(&remainder), entry)
+		l.link(b, l.hasher.hashTally(&remainder), entry)
 	}
 	if !b.applied.totalIsChangedBy(rec) {
 		return
 	}
 	total := totalOf(&rec.Key)
-	hash := l.hashTally(&total)
+	hash := l.hasher.hashTally(&total)
 	l.link(b, hash, entry)
 	r := total.in(rec)
 	if !r.stated {

@@ -24,7 +24,7 @@ func TestAReplicaStopsIfItsPartsDisagree(t *testing.T) {
 		{follower, func(r *replicaRig) { r.election.campaign = new(campaign) }, "two roles"},
 		{follower, func(r *replicaRig) { r.following.promise.Holder = north2 }, "without a promise"},
 		{follower, func(r *replicaRig) { r.following.owner = 0 }, "to nobody"},
-		{follower, func(r *replicaRig) { r.service.draft = r.service.ledger.BeginDraft() }, "has a draft"},
+		{follower, func(r *replicaRig) { r.service.draft = r.service.ledger.BeginDraft(2) }, "has a draft"},
 		{owner, func(r *replicaRig) { r.raft.votedFor = south }, "not voted for itself"},
 		{owner, func(r *replicaRig) { r.tenure.grantAt = 3 }, "without a grant"},
 		{owner, func(r *replicaRig) { r.tenure.followers.own.match = 3 }, "before that is synced"},

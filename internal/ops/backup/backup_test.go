@@ -35,7 +35,7 @@ type oneShard []shard.Entry
 func batchesOf(t testing.TB, n int) (batches [][]byte) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
-	draft := l.BeginDraft()
+	draft := l.BeginDraft(2)
 	for i := range n {
 		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: fmt.Sprint(i)}}, 1)
 		batches = append(batches, draft.Seal(nil))
@@ -296,7 +296,7 @@ func must(t testing.TB, err error) {
 func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
-	draft := l.BeginDraft()
+	draft := l.BeginDraft(2)
 	create := func(market string) {
 		draft.Decide(&ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}, 1)
 	}
@@ -334,7 +334,7 @@ func TestVerifyFindsAKeyThatWasDecidedTwice(t *testing.T) {
 	must(t, err)
 	var batches [][]byte
 	for i, id := range []string{"a", "b", "twice", "c", "d", "e", "twice", "f"} {
-		draft := l.BeginDraft() // Like an owner whose index has lost a key, it decides without a search.
+		draft := l.BeginDraft(2) // Like an owner whose index has lost a key, it decides without a search.
 		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: id}}, 1)
 		batches = append(batches, draft.Seal(nil))
 		must(t, l.Apply(uint64(i+1), 1, batches[i], nil))

@@ -78,7 +78,7 @@ func TestNoFeedOrBackupIsServedByANodeThatMayHaveMissedARevocation(t *testing.T)
 	h := start(t, accept)
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
-	draft := l.BeginDraft()
+	draft := l.BeginDraft(2)
 	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
 	h.server.feed = busyLogs{draft.Seal(nil)}
 	endOf := func(s grpc.ClientStream, page any) (err error) {
@@ -117,7 +117,7 @@ func TestNoFeedOrBackupIsServedByANodeThatMayHaveMissedARevocation(t *testing.T)
 func withBusyLogs(t *testing.T, h *harness) (firstRecords func() error) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
-	draft := l.BeginDraft()
+	draft := l.BeginDraft(2)
 	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
 	h.server.feed = busyLogs{draft.Seal(nil)}
 	return func() error {

@@ -48,7 +48,7 @@ func TestTheFeedShowsEachHaltInItsPlaceAndNoMark(t *testing.T) {
 	id := topology.Shard(topology.North, 3)
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
-	draft := l.BeginDraft()
+	draft := l.BeginDraft(2)
 	resolve := func(request string) ledger.Request {
 		return ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: request}}
 	}

@@ -58,7 +58,7 @@ func (o *owner) boot() {
 	for entry := o.ledger.Applied(); int(entry) < len(o.log); entry++ {
 		o.must(o.ledger.Apply(entry+1, 1, o.log[entry], nil))
 	}
-	o.draft = o.ledger.BeginDraft()
+	o.draft = o.ledger.BeginDraft(2)
 }
 
 func (o *owner) Entries(lo, _ uint64, _ int) ([]shard.Entry, error) {

@@ -104,7 +104,7 @@ func (r *replica) Read(entry uint64) (topology.Epoch, []byte, error) {
 
 // grow applies entries of random requests.
 func (r *replica) grow(entries int) {
-	draft := r.ledger.BeginDraft()
+	draft := r.ledger.BeginDraft(2)
 	defer r.ledger.DropDraft()
 	for range entries {
 		for range 100 {
@@ -603,7 +603,7 @@ func TestARebuiltRunKeepsTheRowOfAMarketThatWasCreatedLate(t *testing.T) {
 	create := func(market string) ledger.Request {
 		return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}
 	}
-	draft := owner.ledger.BeginDraft()
+	draft := owner.ledger.BeginDraft(2)
 	for i, req := range []ledger.Request{early, create("north.a"), create("north.b"), create("north.late")} {
 		owner.ledger.CanDecide(&req)
 		draft.Decide(&req, 1e15)

@@ -29,12 +29,17 @@ func (m *model) remaining(bet ledger.Key) int64 {
 func (m *model) judgeLater(req *ledger.Request, view summary, rec *ledger.Record, rejectIf func(bool, ledger.Reason)) {
 	rec.BetRequestID, rec.Amount, rec.ReleaseTerms = req.BetRequestID, req.Amount, req.ReleaseTerms
 	rejectIf(req.Op != ledger.PayOut && m.byKey[betOf(req)].Outcome != ledger.Accepted, ledger.UnknownBet)
+	escrow := view.Escrow - view.FundedEscrow
+	if isFunded(req.Account) {
+		escrow = view.FundedEscrow
+	}
 	switch req.Op {
 	case ledger.Cancel:
 		rejectIf(view.Status == ledger.Closed, ledger.MarketClosed)
 	case ledger.PayOut:
 		rejectIf(view.Version == 0, ledger.UnknownMarket)
-		rejectIf(req.Amount > view.Escrow, ledger.InsufficientEscrow)
+		rejectIf(req.Heard.Reason != 0, req.Heard.Reason)
+		rejectIf(req.Amount > escrow, ledger.InsufficientEscrow)
 		rejectIf(view.Voided, ledger.MarketVoided)
 	case ledger.Release:
 		left, amount := m.remaining(betOf(req)), req.Amount
@@ -43,9 +48,15 @@ func (m *model) judgeLater(req *ledger.Request, view summary, rec *ledger.Record
 		}
 		rejectIf(req.WholeMarket && view.PaidOut > 0, ledger.MarketPaidOut)
 		rejectIf(left == 0 || amount > left, ledger.OverRelease)
-		rejectIf(amount > view.Escrow, ledger.InsufficientEscrow)
+		rejectIf(amount > escrow, ledger.InsufficientEscrow)
 		if rec.Remaining = left; rec.Outcome == ledger.Accepted {
 			rec.Amount, rec.Remaining = amount, left-amount
+		}
+	}
+	if isFunded(req.Account) && req.Op != ledger.Cancel {
+		rec.Needs = req.Heard.Stamp
+		if rec.Needs.Shard = shardOf(req.Account); rec.Outcome == ledger.Accepted {
+			m.open[req.Key] = true
 		}
 	}
 }

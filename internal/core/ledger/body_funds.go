@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+// The bodies of a statement's entries, which are part of the permanent format as those in body.go are.
+// A balance has a sign. A batch may also hold settlements, which begin as no key can.
+//
+//	entry          = balance (cashier | debit | refund | payout-credit | release-credit)
+//	cashier        = op amount (status version account-version)? cause
+//	debit          = stamp selection side price stake extras?
+//	refund         = stamp amount extras?                          And so is a payout-credit.
+//	release-credit = stamp bet-request-id cause<<2|whole-market<<1|all-left amount extras?
+//	settlement     = length 0 serial stamp
+
+// cashierOps lists the operations in the order of their stored numbers.
+var cashierOps = [...]Op{Resolve, Deposit, Withdraw, SetAccountStatus}
+
+func (s *stored) appendEntry(b []byte) []byte {
+	b = wire.Uint(b, zigzag(s.Balance))
+	if s.Tagged == KindCashier {
+		b = wire.Uint(wire.Uint(b, slices.Index(cashierOps[:], s.Op)), s.Amount)
+		if s.Op == SetAccountStatus {
+			b = wire.Uint(wire.Uint(wire.Uint(b, s.Status), s.Version), s.MarketVersion)
+		}
+		return appendCause(b, &s.Cause)
+	}
+	b = AppendStamp(b, s.Needs)
+	switch s.Tagged {
+	case KindDebit:
+		b = appendBet(b, s.Bet)
+	case KindReleaseCredit:
+		b = wire.Uint(s.appendReleaseTerms(b), s.Amount)
+	default:
+		b = wire.Uint(b, s.Amount)
+	}
+	return s.appendExtras(b)
+}
+
+func (s *stored) readEntry(r *wire.Reader) {
+	s.Balance = int64(unzigzag(r.Uint()))
+	if s.Tagged == KindCashier {
+		s.Op, s.Amount = cashierOps[r.UintUpTo(uint64(len(cashierOps)-1))], readAmount(r)
+		if s.Op == SetAccountStatus {
+			s.Status, s.Version, s.MarketVersion = Status(r.UintUpTo(uint64(Excluded))), r.Uint(), r.Uint()
+		}
+		s.Cause = readCause(r)
+		return
+	}
+	s.Needs = ReadStamp(r)
+	switch s.Tagged {
+	case KindDebit:
+		var err error
+		s.Bet = readBet(r)
+		if s.Amount, err = s.Bet.checkedLiability(); err != nil {
+			r.Fail()
+		}
+	case KindReleaseCredit:
+		s.readReleaseTerms(r)
+		s.Amount = readAmount(r)
+	default:
+		s.Amount = readAmount(r)
+	}
+	if r.Len() > 0 {
+		s.readExtras(r)
+	}
+}
+
+const settlementPrefix = 0
+
+func appendSettlement(b []byte, serial uint64, by Stamp) []byte {
+	return AppendStamp(wire.Uint(append(b, settlementPrefix), serial), by)
+}
+
+func (s *stored) readSettlement(r *wire.Reader) {
+	r.UintUpTo(settlementPrefix)
+	s.settles, s.Needs = r.Uint(), ReadStamp(r)
+	if s.settles == 0 {
+		r.Fail()
+	}
+}
