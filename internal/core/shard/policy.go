@@ -86,6 +86,9 @@ func (sv *service) whyNot(req *ledger.Request) *Refusal {
 	if sv.revoked(req) {
 		return revokedBearer
 	}
+	if ledger.Funded(req.Account) {
+		return &Refusal{Code: Unavailable, Detail: "this build serves no funded accounts"}
+	}
 	p := policyOf(req)
 	load := p.whileOpen
 	if sv.intake.closed != "" {
