@@ -162,7 +162,7 @@ func FuzzRequest(f *testing.F) {
 		{Op: ledger.Get, Key: place("a", 1).Key, Local: true},
 		{Op: ledger.Read, Key: create.Key, After: 5, Limit: 1000, Local: true},
 		{Op: ledger.List, Key: create.Key, From: "north.a", Limit: ledger.MaxList},
-		blanket("s"),
+		blanket("s"), debit("a", 1, 2), cashier(ledger.Deposit, "d", 1), setAccount("s", ledger.Excluded, 2),
 	}
 	for r := rand.New(rand.NewPCG(1, 1)); len(seeds) < 100; {
 		seeds = append(seeds, ledgertest.RandomRequest(r, 1000), ledgertest.Sequel(r, []ledger.Key{place("a", 1).Key}))
@@ -178,5 +178,5 @@ func FuzzView(f *testing.F) {
 	view, _ := r.Read(final, 0, 20)
 	view.Records[0].AskedBy = "desk"
 	list := ledger.View{Markets: []ledger.Listed{{ID: final, Status: ledger.Suspended, Blanket: true, Version: 2, Rules: create.Rules}}}
-	fuzzMessage(f, ledger.AppendView, ledger.ReadView, []ledger.View{{}, view, list})
+	fuzzMessage(f, ledger.AppendView, ledger.ReadView, []ledger.View{{}, view, list, {Status: ledger.Excluded, Balance: 1, Held: 2, Debt: 3, Opened: true}})
 }

@@ -28,7 +28,7 @@ const (
 // Key is the hash of something to look for.
 type Key uint64
 
-// MarketKey finds all of a market's records.
+// MarketKey finds all of a market's records, or of an account's entries.
 func MarketKey(market string) Key { return Key(xxh3.HashString(market)) }
 
 // RequestKey finds a request's record, of any kind.
@@ -63,7 +63,7 @@ func (b *blockKeys) add(e shard.Entry, w keyWidths, block int) {
 		return
 	}
 	err := ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) {
-		b.numbers = append(b.numbers, w.pack(MarketKey(r.Market), block), w.pack(RequestKey(&r.Key), block))
+		b.numbers = append(b.numbers, w.pack(MarketKey(r.Book()), block), w.pack(RequestKey(&r.Key), block))
 	})
 	b.incomplete = b.incomplete || err != nil
 }
