@@ -33,10 +33,10 @@ func TestEveryMethodHasItsRoles(t *testing.T) {
 // granted repeats, for each role but admin, what docs/security.md promises. A slip
 // in the gateway's table therefore cannot pass for what was meant.
 var granted = map[role]string{
-	roleBets:    "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet CancelBet ResolveCancel",
-	roleFunds:   "GetStatus GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds",
+	roleBets:    "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet CancelBet ResolveCancel GetEntry ReadAccount ReadAccounts",
+	roleFunds:   "GetStatus GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds Deposit Withdraw SetAccountStatus ResolveEntry GetEntry ReadAccount ReadAccounts",
 	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets SetMarketStatus SetMarketStatuses Halt Resume ListHalts ListMarkets AmendMarket AmendMarkets ResolveAmendment",
-	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ListHalts ListMarkets ReadFeed view",
+	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ListHalts ListMarkets ReadFeed view GetEntry ReadAccount ReadAccounts",
 }
 
 // holder is one way of presenting oneself, and what it should get for a path.

@@ -16,11 +16,14 @@ func TestEachChangeNamesItsAsker(t *testing.T) {
 	})
 	const change = `{"market": "north.a", "requestId": "s", "status": "MARKET_STATUS_SUSPENDED"}`
 	for method, body := range map[string]string{
-		"CreateMarkets":     `{"markets": [{"id": "north.a", "selections": 2}]}`,
-		"SetMarketStatus":   change,
-		"SetMarketStatuses": `{"changes": [` + change + `]}`,
+		"MarketService/CreateMarkets":     `{"markets": [{"id": "north.a", "selections": 2}]}`,
+		"MarketService/SetMarketStatus":   change,
+		"MarketService/SetMarketStatuses": `{"changes": [` + change + `]}`,
+		"AccountService/Deposit":          `{"amount": 1, ` + entryKeyJSON + `}`,
+		"AccountService/Withdraw":         `{"amount": 1, ` + entryKeyJSON + `}`,
+		"AccountService/SetAccountStatus": `{"status": 2, ` + entryKeyJSON + `}`,
 	} {
-		if r := h.post("MarketService/"+method, body); len(askers) == 0 {
+		if r := h.post(method, body); len(askers) == 0 {
 			t.Fatalf("%s got %s", method, r.body)
 		}
 		if asker := <-askers; asker == "" || asker == token {

@@ -22,9 +22,11 @@ const unreadableField = protowire.MaxValidNumber
 func readItemByItem(b []byte, message any) (ok bool) {
 	switch batch := message.(type) {
 	case *pb.PlaceBetsRequest:
-		batch.Items, ok = readItems[pb.Item](b, &batch.WantsCredits, "tag", "market", "account", "requestId", "request_id", "kind")
+		batch.Items, ok = readItems[pb.Item](b, &batch.WantsCredits, "tag", "market", "account", "requestId", "request_id", "kind", "entryKind", "entry_kind")
 	case *pb.ReadMarketsRequest:
 		batch.Items, ok = readItems[pb.ReadItem](b, nil, "tag")
+	case *pb.ReadAccountsRequest:
+		batch.Items, ok = readItems[pb.ReadAccountItem](b, nil, "tag")
 	}
 	return ok
 }

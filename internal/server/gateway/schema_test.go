@@ -15,9 +15,7 @@ import (
 func services() (all []protoreflect.ServiceDescriptor) {
 	protoregistry.GlobalFiles.RangeFilesByPackage("homeward.v1", func(file protoreflect.FileDescriptor) bool {
 		for i := range file.Services().Len() {
-			if service := file.Services().Get(i); service.Name() != "AccountService" { // It is not served yet.
-				all = append(all, service)
-			}
+			all = append(all, file.Services().Get(i))
 		}
 		return true
 	})
@@ -52,29 +50,34 @@ func TestEnumsHaveTheServersNumbers(t *testing.T) {
 		ledger.Suspended: pb.MarketStatus_MARKET_STATUS_SUSPENDED,
 		ledger.Closed:    pb.MarketStatus_MARKET_STATUS_CLOSED,
 	})
+	wantSameNumbers(t, pb.AccountStatus_name, map[ledger.Status]pb.AccountStatus{
+		ledger.Open:     pb.AccountStatus_ACCOUNT_STATUS_OPEN,
+		ledger.Frozen:   pb.AccountStatus_ACCOUNT_STATUS_FROZEN,
+		ledger.Excluded: pb.AccountStatus_ACCOUNT_STATUS_EXCLUDED,
+	})
 	wantSameNumbers(t, pb.Reason_name, map[ledger.Reason]pb.Reason{
-		ledger.UnknownMarket:    pb.Reason_REASON_UNKNOWN_MARKET,
-		ledger.MarketSuspended:  pb.Reason_REASON_MARKET_SUSPENDED,
-		ledger.MarketClosed:     pb.Reason_REASON_MARKET_CLOSED,
-		ledger.VersionChanged:   pb.Reason_REASON_VERSION_CHANGED,
-		ledger.TooLate:          pb.Reason_REASON_TOO_LATE,
-		ledger.UnknownSelection: pb.Reason_REASON_UNKNOWN_SELECTION,
-		ledger.BelowMinStake:    pb.Reason_REASON_BELOW_MIN_STAKE,
-		ledger.AboveMaxStake:    pb.Reason_REASON_ABOVE_MAX_STAKE,
-		ledger.OverLiabilityCap: pb.Reason_REASON_OVER_LIABILITY_CAP,
-		ledger.EscrowFull:       pb.Reason_REASON_ESCROW_FULL,
-		11:                      pb.Reason_REASON_UNKNOWN_BET,
-		12:                      pb.Reason_REASON_OVER_RELEASE,
-		13:                      pb.Reason_REASON_INSUFFICIENT_ESCROW,
-		14:                      pb.Reason_REASON_SELECTION_REMOVED,
-		15:                      pb.Reason_REASON_INVALID_AMENDMENT,
-		16:                      pb.Reason_REASON_MARKET_PAID_OUT,
-		17:                      pb.Reason_REASON_MARKET_VOIDED,
-		18:                      pb.Reason_REASON_INSUFFICIENT_FUNDS,
-		19:                      pb.Reason_REASON_ACCOUNT_FROZEN,
-		20:                      pb.Reason_REASON_FUNDED_ONLY,
-		21:                      pb.Reason_REASON_TOO_MUCH_MONEY,
-		22:                      pb.Reason_REASON_UNKNOWN_ACCOUNT,
+		ledger.UnknownMarket:     pb.Reason_REASON_UNKNOWN_MARKET,
+		ledger.MarketSuspended:   pb.Reason_REASON_MARKET_SUSPENDED,
+		ledger.MarketClosed:      pb.Reason_REASON_MARKET_CLOSED,
+		ledger.VersionChanged:    pb.Reason_REASON_VERSION_CHANGED,
+		ledger.TooLate:           pb.Reason_REASON_TOO_LATE,
+		ledger.UnknownSelection:  pb.Reason_REASON_UNKNOWN_SELECTION,
+		ledger.BelowMinStake:     pb.Reason_REASON_BELOW_MIN_STAKE,
+		ledger.AboveMaxStake:     pb.Reason_REASON_ABOVE_MAX_STAKE,
+		ledger.OverLiabilityCap:  pb.Reason_REASON_OVER_LIABILITY_CAP,
+		ledger.EscrowFull:        pb.Reason_REASON_ESCROW_FULL,
+		11:                       pb.Reason_REASON_UNKNOWN_BET,
+		12:                       pb.Reason_REASON_OVER_RELEASE,
+		13:                       pb.Reason_REASON_INSUFFICIENT_ESCROW,
+		14:                       pb.Reason_REASON_SELECTION_REMOVED,
+		15:                       pb.Reason_REASON_INVALID_AMENDMENT,
+		16:                       pb.Reason_REASON_MARKET_PAID_OUT,
+		17:                       pb.Reason_REASON_MARKET_VOIDED,
+		ledger.InsufficientFunds: pb.Reason_REASON_INSUFFICIENT_FUNDS,
+		ledger.AccountFrozen:     pb.Reason_REASON_ACCOUNT_FROZEN,
+		ledger.FundedOnly:        pb.Reason_REASON_FUNDED_ONLY,
+		ledger.TooMuchMoney:      pb.Reason_REASON_TOO_MUCH_MONEY,
+		ledger.UnknownAccount:    pb.Reason_REASON_UNKNOWN_ACCOUNT,
 	})
 	wantSameNumbers(t, pb.ErrorCode_name, map[connect.Code]pb.ErrorCode{
 		connect.CodeInvalidArgument:    pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,

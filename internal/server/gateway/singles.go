@@ -50,6 +50,25 @@ var singles = map[string]*single{
 	homewardv1connect.BetServiceResolveReleaseProcedure:      resolverOf(ledger.Release),
 	homewardv1connect.MarketServiceResolvePayoutProcedure:    resolverOf(ledger.PayOut),
 	homewardv1connect.MarketServiceResolveAmendmentProcedure: resolverOf(ledger.Amend),
+
+	homewardv1connect.AccountServiceDepositProcedure: singleOf(ledger.Deposit,
+		func(r *ledger.Request, m *pb.DepositRequest) error { return decodeCash(r, ledger.Deposit, m, m.Amount) }, encodeEntryReceipt),
+	homewardv1connect.AccountServiceWithdrawProcedure: singleOf(ledger.Withdraw,
+		func(r *ledger.Request, m *pb.WithdrawRequest) error {
+			return decodeCash(r, ledger.Withdraw, m, m.Amount)
+		}, encodeEntryReceipt),
+	homewardv1connect.AccountServiceSetAccountStatusProcedure: singleOf(ledger.SetAccountStatus,
+		func(r *ledger.Request, m *pb.SetAccountStatusRequest) error { return decodeAccountChange(r, m) }, encodeEntryReceipt),
+	homewardv1connect.AccountServiceResolveEntryProcedure: singleOf(ledger.Resolve,
+		func(r *ledger.Request, m *pb.ResolveEntryRequest) error {
+			return decodeEntryLookup(r, ledger.Resolve, m)
+		}, encodeEntryReceipt),
+	homewardv1connect.AccountServiceGetEntryProcedure: singleOf(ledger.Get,
+		func(r *ledger.Request, m *pb.GetEntryRequest) error { return decodeEntryLookup(r, ledger.Get, m) },
+		func(a *shard.Answer) *pb.GetEntryResponse { return &pb.GetEntryResponse{Entry: encodeEntry(&a.Record)} }),
+	homewardv1connect.AccountServiceReadAccountProcedure: singleOf(ledger.Read,
+		func(r *ledger.Request, m *pb.ReadAccountRequest) error { return decodeAccountRead(r, m) },
+		func(a *shard.Answer) *pb.ReadAccountResponse { return encodeAccount(a.Reading) }),
 }
 
 // single is all that differs between those methods.

@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// entryMessage is recordMessage for an entry of a statement.
+type entryMessage struct {
+	entry pb.Entry
+	innerMessages
+}
+
+func (m *entryMessage) encode(r *ledger.Record) *pb.Entry {
+	m.entry = pb.Entry{
+		Account:      r.Account,
+		Position:     r.Position,
+		Epoch:        uint64(r.Epoch),
+		RequestId:    r.RequestID,
+		Amount:       r.Amount,
+		Outcome:      pb.Outcome(r.Outcome),
+		Reason:       pb.Reason(r.Reason),
+		Market:       r.Market,
+		Balance:      max(r.Balance, 0),
+		Debt:         max(-r.Balance, 0),
+		AskedBy:      r.AskedBy,
+		Status:       pb.AccountStatus(r.Status),
+		Version:      r.Version,
+		BetRequestId: r.BetRequestID,
+		Cause:        pb.ReleaseCause(r.ReleaseCause),
+		Ref:          r.Ref,
+	}
+	e := &m.entry
+	e.Bet, e.DecidedAt, e.NotAfter = m.fill(r)
+	if r.Tagged == ledger.KindCashier {
+		e.Kind, e.AccountVersion = cashierKinds[r.Op], r.MarketVersion
+	} else {
+		atMarket := r.Mirror()
+		e.Kind, e.RecordKind, e.MarketVersion = transferKinds[r.Tagged], pb.RecordKind(atMarket.Kind()), r.MarketVersion
+	}
+	return e
+}
+
+// The ledger tells entries apart by their keys' kinds, and those that share keys by what was asked for.
+var (
+	cashierKinds = [...]pb.EntryKind{
+		ledger.Deposit:          pb.EntryKind_ENTRY_KIND_DEPOSIT,
+		ledger.Withdraw:         pb.EntryKind_ENTRY_KIND_WITHDRAWAL,
+		ledger.SetAccountStatus: pb.EntryKind_ENTRY_KIND_STATUS_CHANGE,
+		ledger.Resolve:          pb.EntryKind_ENTRY_KIND_RESOLVE,
+	}
+	transferKinds = [...]pb.EntryKind{
+		ledger.KindDebit:         pb.EntryKind_ENTRY_KIND_DEBIT,
+		ledger.KindRefund:        pb.EntryKind_ENTRY_KIND_REFUND,
+		ledger.KindReleaseCredit: pb.EntryKind_ENTRY_KIND_CREDIT,
+		ledger.KindPayoutCredit:  pb.EntryKind_ENTRY_KIND_CREDIT,
+	}
+)
+
+func encodeEntry(r *ledger.Record) *pb.Entry { return new(entryMessage).encode(r) }
+
+func encodeEntryReceipt(a *shard.Answer) *pb.EntryReceipt {
+	return &pb.EntryReceipt{Entry: encodeEntry(&a.Record), DurableIn: siteNames[a.DurableIn]}
+}
+
+func encodeAccount(r *shard.Reading) *pb.ReadAccountResponse {
+	messages := make([]entryMessage, len(r.Records))
+	entries := make([]*pb.Entry, len(r.Records))
+	for i := range r.Records {
+		entries[i] = messages[i].encode(&r.Records[i])
+	}
+	return &pb.ReadAccountResponse{
+		Balance:       r.Balance,
+		Held:          r.Held,
+		Debt:          r.Debt,
+		Status:        pb.AccountStatus(r.Status),
+		Version:       r.Version,
+		Epoch:         uint64(r.Epoch),
+		Position:      r.Position,
+		ServedBy:      r.ServedBy.String(),
+		Authoritative: r.Authoritative,
+		Entries:       entries,
+	}
+}
