@@ -81,6 +81,9 @@ func explainDoubt(err error) error {
 }
 
 func resolveCommand(k client.Key) string {
+	if k.Kind == client.KindEntry {
+		return fmt.Sprintf("homeward account resolve %s %s", k.Account, k.RequestID)
+	}
 	command := fmt.Sprintf("homeward bet resolve %s %s %s", k.Market, k.Account, k.RequestID)
 	if k.Kind > client.KindBet {
 		command += " --kind " + enumWords(k.Kind, "RECORD_KIND_")

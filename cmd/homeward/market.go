@@ -52,7 +52,7 @@ was created, and neither reopens it nor undoes an amendment.`,
 			for _, id := range ids {
 				markets = append(markets, &client.Market{
 					Id: id, Selections: rules.Selections, MinStake: rules.MinStake, MaxStake: rules.MaxStake, MaxLiability: rules.MaxLiability,
-					Status: status,
+					Status: status, FundedOnly: rules.FundedOnly,
 				})
 			}
 			if err := c.CreateMarkets(ctx, markets...); err != nil {
@@ -72,6 +72,7 @@ was created, and neither reopens it nor undoes an amendment.`,
 	flags.Int64Var(&rules.MinStake, "min-stake", 0, "the smallest stake, in minor units")
 	flags.Int64Var(&rules.MaxStake, "max-stake", 0, "the largest stake, in minor units")
 	flags.Int64Var(&rules.MaxLiability, "max-liability", 0, "the cap on the sum of one account's liabilities")
+	flags.BoolVar(&rules.FundedOnly, "funded-only", false, "reject bets from plain accounts")
 	flags.BoolVar(&suspended, "suspended", false, "take no bets until the market is reopened")
 	return cmd
 }
@@ -98,10 +99,7 @@ func newMarketRead(f *requestFlags) *cobra.Command {
 			return printReading(w, read.Market, reading)
 		}),
 	}
-	flags := cmd.Flags()
-	flags.Uint64Var(&read.After, "after", 0, "start the page after this position")
-	flags.Uint32Var(&read.Limit, "limit", 20, "the most records to show, from 0 to 1000")
-	flags.BoolVar(&read.Local, "local", false, "ask a replica in the --via region, which may lag, instead of the owner")
+	addPageFlags(cmd, "records", &read.After, &read.Limit, &read.Local)
 	return cmd
 }
 
@@ -114,11 +112,10 @@ func printReading(w io.Writer, market string, r *client.Reading) error {
 	if r.Halted {
 		fmt.Fprintln(w, "only a halt suspends it: see homeward market reopen --all")
 	}
-	source := "a replica, which may lag"
-	if r.Authoritative {
-		source = "its owner"
+	fmt.Fprintf(w, "escrow %d %s\n", r.Escrow, describeSource(r))
+	if r.FundedEscrow > 0 {
+		fmt.Fprintf(w, "%d of that is from funded accounts\n", r.FundedEscrow)
 	}
-	fmt.Fprintf(w, "escrow %d at position %d, read in epoch %d from %s, %s\n", r.Escrow, r.Position, r.Epoch, r.ServedBy, source)
 	if r.PaidOut > 0 {
 		fmt.Fprintf(w, "%d has been paid out\n", r.PaidOut)
 	}
@@ -129,9 +126,7 @@ func printReading(w io.Writer, market string, r *client.Reading) error {
 	if err := printRecords(w, r.Records); err != nil {
 		return err
 	}
-	if last := r.Records[len(r.Records)-1].Position; last < r.Position {
-		fmt.Fprintf(w, "\n%d more: continue with --after %d\n", r.Position-last, last)
-	}
+	printMore(w, r.Records[len(r.Records)-1].Position, r.Position)
 	return nil
 }
 

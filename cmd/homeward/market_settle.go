@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/words"
-	"github.com/kestrel-odds/homeward/internal/ops/payouts"
+	"github.com/kestrel-odds/homeward/internal/ops/payments"
 )
 
 func newMarketPayout(f *requestFlags) *cobra.Command {
@@ -23,23 +23,15 @@ func newMarketPayout(f *requestFlags) *cobra.Command {
 and request id are paid once, however often you run this. A payout is never undone, and a
 market that has one cannot be voided. It needs the role funds.
 
-A file is CSV, with a header that names the columns ` + payouts.Header + `. Nothing
+A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
 is sent unless every line is valid, and the escrow covers all that is still to be paid. It is
 safe to stop, and to run again. --timeout then applies to each payout.`,
 		Example: `  homeward market payout north.final ana 2500 --request-id win-2
   homeward market payout north.final --file winners.csv`,
 	}
 	requestID := addRequestIDFlag(cmd, "payout")
-	file := cmd.Flags().String("file", "", "a CSV `file` of payouts, or - for standard input")
-	cmd.MarkFlagsMutuallyExclusive("file", "request-id")
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if *file != "" {
-			return wantArgs(1, 1)(cmd, args)
-		}
-		return wantArgs(3, 3)(cmd, args)
-	}
-	payOne := f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
-		amount, err := payouts.ParseAmount(args[2])
+	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+		amount, err := payments.ParseAmount(args[2])
 		if err != nil {
 			return err
 		}
@@ -49,31 +41,18 @@ safe to stop, and to run again. --timeout then applies to each payout.`,
 		}
 		return f.printAccepted(w, receipt, "nothing was paid, and that is final for this request id")
 	})
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *file == "" {
-			return payOne(cmd, args)
-		}
-		return f.payFile(cmd, args[0], *file)
-	}
+	addPaymentsFile(cmd, "payouts", 1, f.payFile)
 	return cmd
 }
 
-func (f *requestFlags) payFile(cmd *cobra.Command, market, path string) error {
-	source := cmd.InOrStdin()
-	if path != "-" {
-		opened, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer opened.Close()
-		source = opened
-	}
-	file, err := payouts.Read(source, market)
+func (f *requestFlags) payFile(cmd *cobra.Command, args []string, path string, source io.Reader) error {
+	market := args[0]
+	file, err := payments.ReadPayouts(source, market)
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %s: %w", path, err)
 	}
 	return f.runLong(cmd, func(c *client.Client, p *progress) error {
-		tally, err := file.Pay(cmd.Context(), c, func(now payouts.Progress) {
+		tally, err := file.Pay(cmd.Context(), c, func(now payments.Progress) {
 			format := "made %d of %d payouts"
 			if now.Checking {
 				format = "checked %d of the market's %d records"

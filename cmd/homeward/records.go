@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
@@ -18,7 +19,7 @@ func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {
 		// The other methods' answers have the same fields.
 		return printAsJSON(w, &pb.PlaceBetResponse{Record: r.Record, DurableIn: r.DurableIn})
 	}
-	fmt.Fprintf(w, "%s: %s\n", describeOutcome(r.Record), describeRequest(r.Record))
+	fmt.Fprintf(w, "%s: %s\n", describeOutcome(r.Outcome, r.Reason), describeRequest(r.Record))
 	t := newColumns(w)
 	fmt.Fprintf(t, "  market\t%s\n", r.Market)
 	if r.Kind != client.KindChange {
@@ -44,11 +45,15 @@ func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {
 		fmt.Fprintf(t, "  remaining\t%d\n", r.Remaining)
 	}
 	fmt.Fprintf(t, "  record\tposition %d, epoch %d\n", r.Position, r.Epoch)
-	fmt.Fprintf(t, "  decided\t%s\n", r.DecidedAt.AsTime().Format(recordTime))
-	if len(r.DurableIn) > 0 {
-		fmt.Fprintf(t, "  durable in\t%s\n", strings.Join(r.DurableIn, ", "))
-	}
+	printDecided(t, r.DecidedAt.AsTime(), r.DurableIn)
 	return t.Flush()
+}
+
+func printDecided(columns io.Writer, at time.Time, durableIn []string) {
+	fmt.Fprintf(columns, "  decided\t%s\n", at.Format(recordTime))
+	if len(durableIn) > 0 {
+		fmt.Fprintf(columns, "  durable in\t%s\n", strings.Join(durableIn, ", "))
+	}
 }
 
 // printAccepted is printReceipt for a command that fails unless its request was accepted.
@@ -63,30 +68,41 @@ func printRecords(w io.Writer, records []*client.Record) error {
 	t := newColumns(w)
 	fmt.Fprintln(t, "POSITION\tEPOCH\tACCOUNT\tREQUEST ID\tREQUEST\tOUTCOME\tLIABILITY")
 	for _, r := range records {
-		request := describeRequest(r)
-		if r.AskedBy != "" {
-			request += ", by " + r.AskedBy
-		}
+		request := describeRequest(r) + describeAsker(r.AskedBy, r.Rebuilt)
 		fmt.Fprintf(t, "%d\t%d\t%s\t%s\t%s\t%s\t%d\n", r.Position, r.Epoch,
-			cmp.Or(r.Account, "-"), cmp.Or(r.RequestId, "-"), request, describeOutcome(r), r.Liability)
+			cmp.Or(r.Account, "-"), cmp.Or(r.RequestId, "-"), request, describeOutcome(r.Outcome, r.Reason), r.Liability)
 	}
 	return t.Flush()
 }
 
-func describeOutcome(r *client.Record) string {
-	if r.Outcome == client.Rejected {
-		return "rejected (" + enumWords(r.Reason, "REASON_") + ")"
+func describeAsker(askedBy string, rebuilt bool) string {
+	switch {
+	case rebuilt:
+		return ", rebuilt after a loss"
+	case askedBy != "":
+		return ", by " + askedBy
 	}
-	return enumWords(r.Outcome, "OUTCOME_")
+	return ""
+}
+
+func describeOutcome(outcome pb.Outcome, reason pb.Reason) string {
+	if outcome == client.Rejected {
+		return "rejected (" + enumWords(reason, "REASON_") + ")"
+	}
+	return enumWords(outcome, "OUTCOME_")
+}
+
+func describeBet(b *pb.Bet) string {
+	return fmt.Sprintf("%s selection %d at %d.%02d, stake %d", enumWords(b.Side, "SIDE_"), b.Selection, b.Price/100, b.Price%100, b.Stake)
 }
 
 // statusVerbs are the verbs of the market command that set each status.
 var statusVerbs = map[client.MarketStatus]string{client.Open: "reopen", client.Suspended: "suspend", client.Closed: "close"}
 
 func describeRequest(r *client.Record) string {
-	switch b := r.Bet; {
-	case b != nil:
-		return fmt.Sprintf("%s selection %d at %d.%02d, stake %d", enumWords(b.Side, "SIDE_"), b.Selection, b.Price/100, b.Price%100, b.Stake)
+	switch {
+	case r.Bet != nil:
+		return describeBet(r.Bet)
 	case r.Outcome == client.Aborted:
 		return "resolved before any " + enumWords(r.Kind, "RECORD_KIND_")
 	case r.Kind == client.KindCancel:
@@ -120,6 +136,9 @@ func describeRules(r *pb.Rules) string {
 	}
 	if r.MaxLiability != 0 {
 		s += fmt.Sprintf(", liability up to %d an account", r.MaxLiability)
+	}
+	if r.FundedOnly {
+		s += ", funded accounts only"
 	}
 	if len(r.RemovedSelections) > 0 {
 		s += ", without " + describeSelections(r.RemovedSelections)

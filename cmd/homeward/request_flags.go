@@ -23,7 +23,7 @@ type requestFlags struct {
 func addRequestFlags(cmd *cobra.Command) *requestFlags {
 	f := &requestFlags{clusterFlags: addClusterFlags(cmd)}
 	flags := cmd.PersistentFlags()
-	flags.StringVar(&f.region, "via", "", "the `region` to try first, north or south (default the market's home)")
+	flags.StringVar(&f.region, "via", "", "the `region` to try first, north or south (default the home of the market or the funded account)")
 	flags.DurationVar(&f.timeout, "timeout", 15*time.Second, "how long to keep trying")
 	flags.BoolVar(&f.json, "json", false, "print the API's answer as JSON")
 	return f

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strconv"
 
@@ -24,6 +26,34 @@ func addRequestIDFlag(cmd *cobra.Command, noun string) func() string {
 		return nil
 	})
 	return func() string { return cmp.Or(id, client.NewRequestID()) }
+}
+
+// addPaymentsFile adds --file to a command that makes one payment, and has its RunE and its --request-id already.
+// The file stands for the account and the amount, which come after so many other arguments.
+func addPaymentsFile(cmd *cobra.Command, plural string, others int, payAll func(cmd *cobra.Command, args []string, path string, source io.Reader) error) {
+	path := cmd.Flags().String("file", "", "a CSV `file` of "+plural+", or - for standard input")
+	cmd.MarkFlagsMutuallyExclusive("file", "request-id")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *path != "" {
+			return wantArgs(others, others)(cmd, args)
+		}
+		return wantArgs(others+2, others+2)(cmd, args)
+	}
+	payOne := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		switch *path {
+		case "":
+			return payOne(cmd, args)
+		case "-":
+			return payAll(cmd, args, *path, cmd.InOrStdin())
+		}
+		file, err := os.Open(*path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return payAll(cmd, args, *path, file)
+	}
 }
 
 // addAmountFlag leaves *amount nil unless the flag is given. The usual flag for a number would read 0100 as 64.

@@ -1,4 +1,4 @@
-package payouts
+package payments
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ func TestAFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"account,request_id,amount,note\rana,w1,250,\"two\rlines\"\rbo,w:2,7\r",
 		unicodeText,
 	} {
-		f, err := Read(strings.NewReader(text), "north.final")
+		f, err := ReadPayouts(strings.NewReader(text), "north.final")
 		if err != nil {
 			t.Errorf("%q: %v", text, err)
 			continue
@@ -52,7 +52,7 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		Header + ",amount\nana,w1,2,3":      "line 1: the header has two columns",
 		Header:                              "no payout",
 	} {
-		if _, err := Read(strings.NewReader(text), "north.final"); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ReadPayouts(strings.NewReader(text), "north.final"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
 	}

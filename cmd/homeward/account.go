@@ -1,0 +1,185 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/ops/payments"
+)
+
+func newAccount() *cobra.Command {
+	cmd := newNoun("account", "Fund, read, exclude and freeze the accounts whose money Homeward holds", `  homeward account deposit north.ana 5000 --request-id card-8841
+  homeward account read north.ana`)
+	f := addRequestFlags(cmd)
+	cmd.AddCommand(
+		newAccountDeposit(f),
+		newAccountWithdraw(f),
+		newAccountRead(f),
+		newAccountChange(f, client.AccountExcluded, "Stop an account's bets; its customer may still withdraw"),
+		newAccountChange(f, client.AccountFrozen, "Stop an account's bets and withdrawals"),
+		newAccountChange(f, client.AccountOpen, "End an exclusion or a freeze"),
+		newAccountResolve(f),
+	)
+	return cmd
+}
+
+func newAccountDeposit(f *requestFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "deposit (ACCOUNT AMOUNT | --file FILE)",
+		Short: "Add to an account, or to all those in a file",
+		Long: `Add to an account, in minor units, and open it if need be. A funded account is north.NAME or
+south.NAME, after the region that owns it whenever it can. It needs the role funds.
+
+The same account and request id are paid once, however often you run this, so use the
+payment's own reference. With no request id a new one is drawn, and each run is a new deposit.
+
+A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
+is sent unless every line is valid. It is safe to stop, and to run again. --timeout then
+applies to each deposit.`,
+		Example: `  homeward account deposit north.ana 5000 --request-id card-8841
+  homeward account deposit --file balances.csv`,
+	}
+	requestID := addRequestIDFlag(cmd, "deposit")
+	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+		amount, err := payments.ParseAmount(args[1])
+		if err != nil {
+			return err
+		}
+		receipt, err := c.Deposit(ctx, client.Deposit{Account: args[0], RequestID: requestID(), Amount: amount})
+		if err != nil {
+			return explainDoubt(err)
+		}
+		return f.printAcceptedEntry(w, receipt, "nothing was deposited, and that is final for this request id")
+	})
+	addPaymentsFile(cmd, "deposits", 0, f.depositFile)
+	return cmd
+}
+
+func (f *requestFlags) depositFile(cmd *cobra.Command, _ []string, path string, source io.Reader) error {
+	file, err := payments.ReadDeposits(source)
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %s: %w", path, err)
+	}
+	return f.runLong(cmd, func(c *client.Client, p *progress) error {
+		made, err := file.Make(cmd.Context(), c, func(now payments.Progress) { p.set("made %d of %d deposits", int64(now.Done), int64(now.Total)) })
+		p.stop()
+		if err != nil {
+			return err
+		}
+		if f.json {
+			return printAsJSON(cmd.OutOrStdout(), made)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "each line is made once: %d in %s, which opened %s\n",
+			made.Amount, words.Count(made.Deposits, "deposit"), words.Count(made.Opened, "account"))
+		return err
+	})
+}
+
+func newAccountWithdraw(f *requestFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "withdraw ACCOUNT AMOUNT",
+		Short: "Take from an account, if it has that much",
+		Long: `Take from an account, in minor units, if it has that much and is not frozen. Hand the money
+over only if the exit code is 0. The same account and request id are paid once, however often
+you run this. It needs the role funds, and waits while a halt is in force.`,
+		Example: "  homeward account withdraw north.ana 2000 --request-id bank-207",
+		Args:    wantArgs(2, 2),
+	}
+	requestID := addRequestIDFlag(cmd, "withdrawal")
+	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+		amount, err := payments.ParseAmount(args[1])
+		if err != nil {
+			return err
+		}
+		receipt, err := c.Withdraw(ctx, client.Withdrawal{Account: args[0], RequestID: requestID(), Amount: amount})
+		if err != nil {
+			return explainDoubt(err)
+		}
+		return f.printAcceptedEntry(w, receipt, "nothing was withdrawn, and that is final for this request id")
+	})
+	return cmd
+}
+
+func newAccountRead(f *requestFlags) *cobra.Command {
+	var read client.AccountRead
+	cmd := &cobra.Command{
+		Use:   "read ACCOUNT",
+		Short: "Show an account and a page of its statement",
+		Example: `  homeward account read north.ana
+  homeward account read north.ana --after 1000 --limit 100 --local --via south`,
+		Args: wantArgs(1, 1),
+		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+			read.Account = args[0]
+			account, err := c.ReadAccount(ctx, read)
+			if errors.Is(err, client.ErrNotFound) {
+				return fmt.Errorf("there is no account %s: check its name, or open it with homeward account deposit %[1]s AMOUNT", read.Account)
+			}
+			if err != nil {
+				return err
+			}
+			return f.printAccount(w, read.Account, account)
+		}),
+	}
+	addPageFlags(cmd, "entries", &read.After, &read.Limit, &read.Local)
+	return cmd
+}
+
+func newAccountChange(f *requestFlags, status client.AccountStatus, short string) *cobra.Command {
+	verb := accountVerbs[status]
+	cmd := &cobra.Command{
+		Use:     verb + " ACCOUNT",
+		Short:   short,
+		Example: "  homeward account " + verb + " north.ana",
+		Args:    wantArgs(1, 1),
+	}
+	requestID := addRequestIDFlag(cmd, "change")
+	versionHelp := "change the account only if it is still at this `version` (default any)"
+	if status == client.AccountOpen {
+		versionHelp = "the `version` of the exclusion or the freeze to end (required)"
+		cmd.Example += " --account-version 2"
+	}
+	version := cmd.Flags().Uint64("account-version", 0, versionHelp)
+	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+		change := client.AccountChange{Account: args[0], RequestID: requestID(), Status: status, AccountVersion: *version}
+		if status == client.AccountOpen && change.AccountVersion == 0 {
+			return fmt.Errorf("a reopen needs --account-version, or it could end an exclusion that you have not seen: give the version "+
+				"that homeward account read %s shows, or for a repeat the one that the first attempt named", change.Account)
+		}
+		receipt, err := c.SetAccountStatus(ctx, change)
+		if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
+			return fmt.Errorf("the change is in doubt, and may still take effect (%v): to learn its fate, run the same command with --request-id %s", doubt.Cause, change.RequestID)
+		}
+		if err != nil {
+			return err
+		}
+		if receipt.Position == 1 && receipt.Outcome == client.Accepted { // A misspelt name must not pass for a customer's exclusion.
+			cmd.PrintErrf("%s did not exist until this request: check its name\n", change.Account)
+		}
+		return f.printAcceptedEntry(w, receipt, fmt.Sprintf("%s did not change: homeward account read %[1]s shows its status", change.Account))
+	})
+	return cmd
+}
+
+func newAccountResolve(f *requestFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "resolve ACCOUNT REQUEST_ID",
+		Short: "End the doubt about a deposit or a withdrawal: find its entry, or abort it for good",
+		Long: `End the doubt about a deposit, a withdrawal or a change of status. If it was decided, print its
+entry. If not, record its key as aborted, so that it cannot get in even if it is still on its way.`,
+		Example: "  homeward account resolve north.ana bank-207",
+		Args:    wantArgs(2, 2),
+		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+			receipt, err := c.ResolveEntry(ctx, client.Key{Account: args[0], RequestID: args[1], Kind: client.KindEntry})
+			if err != nil {
+				return err
+			}
+			return f.printEntry(w, receipt)
+		}),
+	}
+}

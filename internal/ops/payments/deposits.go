@@ -1,0 +1,55 @@
+package payments
+
+import (
+	"context"
+	"io"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// Deposits is a file of deposits to funded accounts.
+type Deposits struct{ file }
+
+// Deposited counts the deposits of a file that are made, by this run or by an earlier one.
+type Deposited struct {
+	Deposits int   `json:"deposits"`
+	Amount   int64 `json:"amount,string"` // The sum of those.
+	Opened   int   `json:"opened"`        // Those that were their account's first entry, as one to a misspelt name is.
+}
+
+// ReadDeposits reads a file as a spreadsheet saves it. An error names its line.
+func ReadDeposits(from io.Reader) (*Deposits, error) {
+	f, err := readFile(from, "deposit", func(r row) error {
+		request := ledger.Request{Op: ledger.Deposit, Amount: r.amount}
+		request.Key = ledger.Key{Account: r.account, RequestID: r.requestID, Tagged: ledger.Deposit.Tag()}
+		return request.Validate()
+	})
+	return &Deposits{f}, err
+}
+
+// Make sends every deposit, since one that an earlier run made is only answered again. It stops at
+// the first that is not accepted. It calls report very often, on the caller's goroutine.
+func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progress)) (d Deposited, err error) {
+	all := func(yield func(client.Request) bool) {
+		for _, r := range f.rows {
+			if !yield(client.Deposit{Account: r.account, RequestID: r.requestID, Amount: r.amount}) {
+				return
+			}
+		}
+	}
+	err = c.SendAll(ctx, all, func(request client.Request, result client.Result) error {
+		deposit := request.(client.Deposit)
+		if err := f.whyNotPaid(key{deposit.Account, deposit.RequestID}, result.Entry, result.Err); err != nil {
+			return err
+		}
+		d.Deposits++
+		d.Amount += deposit.Amount
+		if result.Entry.Position == 1 {
+			d.Opened++
+		}
+		report(Progress{Done: d.Deposits, Total: len(f.rows)})
+		return nil
+	})
+	return d, f.unfinished(err, d.Deposits)
+}

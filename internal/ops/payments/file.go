@@ -1,0 +1,107 @@
+// Package payments makes the payouts or the deposits that a file lists.
+//
+// Neither is ever undone. So the whole file is checked before anything is sent.
+// It is held in memory meanwhile, at about 450 bytes a line.
+package payments
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/input"
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// Header names a file's columns.
+const Header = "account,request_id,amount"
+
+// file is the valid lines of a file, no two of which have the same key.
+type file struct {
+	noun  string // What each line is.
+	rows  []row
+	byKey map[key]int // Places in rows.
+}
+
+type key struct{ account, requestID string }
+
+type row struct {
+	key
+	amount int64
+	line   int
+	paid   bool // By an earlier run.
+}
+
+// readFile reads a file as a spreadsheet saves it. An error names its line.
+func readFile(from io.Reader, noun string, validate func(row) error) (file, error) {
+	f, total := file{noun: noun, byKey: map[key]int{}}, int64(0)
+	err := input.EachTableRow(from, strings.Split(Header, ","), func(line int, fields []string) (err error) {
+		r := row{key: key{fields[0], fields[1]}, line: line}
+		if r.amount, err = ParseAmount(fields[2]); err != nil {
+			return err
+		}
+		if err := validate(r); err != nil {
+			return err
+		}
+		// The cluster would take the second for a retry of the first, and the account would be paid too little.
+		if first, repeated := f.byKey[r.key]; repeated {
+			return fmt.Errorf("it has the account and request id of line %d: give each its own request id", f.rows[first].line)
+		}
+		if r.amount > math.MaxInt64-total {
+			return errors.New("the amounts up to here are more than any ledger can hold")
+		}
+		total += r.amount
+		f.byKey[r.key], f.rows = len(f.rows), append(f.rows, r)
+		return nil
+	})
+	if err == nil && len(f.rows) == 0 {
+		err = fmt.Errorf("it has no %s below its header", noun)
+	}
+	return f, err
+}
+
+// ParseAmount reads a positive amount of minor units. It takes only digits: 12.00 and 1,250 may each be meant in two ways.
+func ParseAmount(text string) (int64, error) {
+	amount, err := strconv.ParseUint(text, 10, 63)
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("amount %.40q is not valid: give whole minor units, in digits only, such as 125000 for 1,250.00", text)
+	case amount == 0:
+		return 0, errors.New("amount is 0: leave out a payment of nothing")
+	}
+	return int64(amount), nil
+}
+
+// decision is a payout's record, or a deposit's entry.
+type decision interface {
+	GetOutcome() pb.Outcome
+	GetReason() pb.Reason
+}
+
+// whyNotPaid takes the result of the request that has a line's key. It returns nil if that was accepted.
+func (f *file) whyNotPaid(k key, d decision, err error) error {
+	if err == nil && d.GetOutcome() == client.Accepted {
+		return nil
+	}
+	line := f.rows[f.byKey[k]].line
+	if err != nil {
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	fate := "aborted by a resolve"
+	if d.GetOutcome() == client.Rejected {
+		fate = "rejected with " + d.GetReason().String()
+	}
+	return fmt.Errorf("line %d: the %s %s to %s was %s, which is final: to try again, give it a new request id", line, f.noun, k.requestID, k.account, fate)
+}
+
+// unfinished adds to the error of a run how far it got.
+func (f *file) unfinished(err error, made int) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nat least %d of the %d %ss are made, and it is safe to run this again", err, made, len(f.rows), f.noun)
+}

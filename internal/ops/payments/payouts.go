@@ -1,0 +1,71 @@
+package payments
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// Payouts is a file of payouts from one market's escrow.
+type Payouts struct {
+	file
+	market string
+}
+
+// ReadPayouts reads a file as a spreadsheet saves it. An error names its line.
+func ReadPayouts(from io.Reader, market string) (*Payouts, error) {
+	if err := (&ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}}).Validate(); err != nil {
+		return nil, err
+	}
+	f, err := readFile(from, "payout", func(r row) error {
+		request := ledger.Request{Op: ledger.PayOut, Amount: r.amount}
+		request.Key = ledger.Key{Market: market, Account: r.account, RequestID: r.requestID, Tagged: ledger.KindPayout}
+		return request.Validate()
+	})
+	return &Payouts{f, market}, err
+}
+
+// Tally counts a file's payouts.
+type Tally struct {
+	Paid       int   `json:"paid"`
+	Amount     int64 `json:"amount,string"` // The sum of those.
+	PaidBefore int   `json:"paidBefore"`    // By an earlier run.
+}
+
+// Progress counts the market's records while it is being checked, and then the payments.
+type Progress struct {
+	Checking    bool
+	Done, Total int
+}
+
+// Pay makes the payouts that no earlier run has made. It stops at the first that is not accepted.
+// It calls report very often, on the caller's goroutine.
+func (f *Payouts) Pay(ctx context.Context, c *client.Client, report func(Progress)) (t Tally, err error) {
+	if err := f.check(ctx, c, report); err != nil {
+		return t, fmt.Errorf("nothing was sent: %w", err)
+	}
+	report(Progress{Total: len(f.rows)})
+	unpaid := func(yield func(client.Request) bool) {
+		for _, r := range f.rows {
+			if r.paid {
+				t.PaidBefore++
+			} else if !yield(client.Payout{Market: f.market, Account: r.account, RequestID: r.requestID, Amount: r.amount}) {
+				return
+			}
+		}
+	}
+	err = c.SendAll(ctx, unpaid, func(request client.Request, result client.Result) error {
+		payout := request.(client.Payout)
+		if err := f.whyNotPaid(key{payout.Account, payout.RequestID}, result.Receipt, result.Err); err != nil {
+			return err
+		}
+		t.Paid++
+		t.Amount += result.Receipt.Amount
+		report(Progress{Done: t.Paid + t.PaidBefore, Total: len(f.rows)})
+		return nil
+	})
+	return t, f.unfinished(err, t.Paid+t.PaidBefore)
+}

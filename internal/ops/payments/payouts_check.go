@@ -1,0 +1,150 @@
+package payments
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// check reads the market, marks the rows that have been paid, and refuses a file that could not be paid in full.
+func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progress)) error {
+	head, err := c.ReadMarket(ctx, client.Read{Market: f.market})
+	if err != nil {
+		return err
+	}
+	bettors, strangers := numberedAccounts{}, f.fundedAccounts()
+	for r, err := range c.RecordsBackward(ctx, f.market, head.Position) {
+		switch {
+		case err != nil:
+			return err
+		case r.Kind == client.KindPayout:
+			if err := f.markPaid(r); err != nil {
+				return err
+			}
+		case r.Outcome != client.Accepted:
+		case r.Kind == client.KindBet:
+			bettors.add(r.Account)
+			delete(strangers, r.Account) // It has paid for a bet, so it exists.
+		case r.WholeMarket:
+			return fmt.Errorf("%s has been voided, and so pays nothing out", f.market)
+		}
+		report(Progress{Checking: true, Done: int(head.Position - r.Position + 1), Total: int(head.Position)})
+	}
+	for r := range f.unpaid {
+		if meant := bettors.mangledInto(r.account); meant != "" {
+			return fmt.Errorf("line %d: account %s has no bet on this market, but %s has, and a spreadsheet saves that as %[2]s: format the column as text",
+				r.line, r.account, meant)
+		}
+	}
+	if err := f.checkEscrow(head); err != nil {
+		return err
+	}
+	return checkAccounts(ctx, c, strangers)
+}
+
+func (f *Payouts) unpaid(yield func(row) bool) {
+	for _, r := range f.rows {
+		if !r.paid && !yield(r) {
+			return
+		}
+	}
+}
+
+// checkEscrow counts funded and plain accounts apart, since each kind is paid only from its own stakes.
+func (f *Payouts) checkEscrow(head *client.Reading) error {
+	type share struct {
+		kind        string
+		escrow, due int64
+	}
+	funded, plain := share{kind: "funded", escrow: head.FundedEscrow}, share{kind: "plain", escrow: head.Escrow - head.FundedEscrow}
+	for r := range f.unpaid {
+		s := &plain
+		if client.Funded(r.account) {
+			s = &funded
+		}
+		switch s.due += r.amount; {
+		case s.due <= s.escrow:
+		case s.escrow == head.Escrow:
+			return fmt.Errorf("line %d: the unpaid amounts up to here come to %d, and the escrow of %s is only %d", r.line, s.due, f.market, s.escrow)
+		default:
+			return fmt.Errorf("line %d: %s is a %s account, and the unpaid amounts for those come to %d, but only %d of the escrow of %s came from %[3]s accounts",
+				r.line, r.account, s.kind, s.due, s.escrow, f.market)
+		}
+	}
+	return nil
+}
+
+// fundedAccounts returns a line for each funded account in the file.
+func (f *Payouts) fundedAccounts() map[string]int {
+	lines := map[string]int{}
+	for _, r := range f.rows {
+		if client.Funded(r.account) {
+			lines[r.account] = r.line
+		}
+	}
+	return lines
+}
+
+// checkAccounts finds a funded account that was never opened, whose payout would be rejected part of the way through.
+func checkAccounts(ctx context.Context, c *client.Client, lines map[string]int) error {
+	reads := func(yield func(client.Request) bool) {
+		for account := range lines {
+			if !yield(client.AccountRead{Account: account}) {
+				return
+			}
+		}
+	}
+	return c.SendAll(ctx, reads, func(request client.Request, result client.Result) error {
+		if !errors.Is(result.Err, client.ErrNotFound) {
+			return result.Err
+		}
+		account := request.(client.AccountRead).Account
+		return fmt.Errorf("line %d: there is no account %s, and a payout opens none: check its name, or open it with a deposit", lines[account], account)
+	})
+}
+
+func (f *Payouts) markPaid(payout *client.Record) error {
+	i, inFile := f.byKey[key{payout.Account, payout.RequestId}]
+	if !inFile {
+		return nil
+	}
+	r := &f.rows[i]
+	if err := f.whyNotPaid(r.key, payout, nil); err != nil {
+		return err
+	}
+	if payout.Amount != r.amount {
+		return fmt.Errorf("line %d: %s has been paid %d under the request id %s, and not %d: pay any difference under a new one",
+			r.line, r.account, payout.Amount, r.requestID, r.amount)
+	}
+	r.paid = true
+	return nil
+}
+
+// numberedAccounts holds the accounts that are all digits, by what a spreadsheet makes of each. It takes
+// them for numbers, so it drops their leading zeros and keeps 15 digits. The result may be somebody else's account.
+type numberedAccounts map[string]string
+
+func (n numberedAccounts) add(account string) {
+	const kept = 15
+	if strings.Trim(account, "0123456789") != "" {
+		return
+	}
+	saved := strings.TrimLeft(account, "0")
+	if len(saved) > kept {
+		saved = saved[:kept] + strings.Repeat("0", len(saved)-kept)
+	}
+	if n[saved] != saved { // An account that has a bet under that very name is not in doubt.
+		n[saved] = account
+	}
+}
+
+// mangledInto returns the other account that a spreadsheet would save as this one, or "".
+func (n numberedAccounts) mangledInto(account string) string {
+	if n[account] == account {
+		return ""
+	}
+	return n[account]
+}
