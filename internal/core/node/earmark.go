@@ -6,14 +6,14 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// A full disk must have room to stop every market, so its reserve grows with them. A full replica
+// A full disk must have room to stop every market and account, so its reserve grows with them. A full replica
 // counts its own. A witness has no ledger, so owners tell it. They do so in health too,
 // or a witness that is too small would show that only when a region died.
 
 // fewMarkets in each shard fit into any reserve, and are not worth telling of.
 const fewMarkets = 32
 
-// marketCount is how many markets of a shard are open or suspended.
+// marketCount is a shard's Books.Stoppable.
 type marketCount struct {
 	shard   topology.ShardID
 	markets int
@@ -32,7 +32,7 @@ func (n *Node) liveMarkets() (total int) {
 		case n.now.Mono < r.told.until:
 			total += r.told.markets
 		case r.awake:
-			total += r.Books().LiveMarkets()
+			total += r.Books().Stoppable()
 		}
 	}
 	return total
@@ -41,12 +41,12 @@ func (n *Node) liveMarkets() (total int) {
 func (n *Node) tellWitnessesOfMarkets() {
 	for _, r := range n.replicas {
 		st := r.status
-		if st == nil || st.Role != shard.Owning || r.Books().LiveMarkets() <= fewMarkets {
+		if st == nil || st.Role != shard.Owning || r.Books().Stoppable() <= fewMarkets {
 			continue
 		}
 		for _, voter := range st.Members.Voters {
 			if voter.Site() == topology.Witness && n.roster.talksTo(voter) {
-				n.out.Outbox.addMarketCount(voter, marketCount{r.ID(), r.Books().LiveMarkets()})
+				n.out.Outbox.addMarketCount(voter, marketCount{r.ID(), r.Books().Stoppable()})
 			}
 		}
 	}

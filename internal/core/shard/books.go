@@ -13,12 +13,17 @@ type Books struct {
 // Books returns the replica's.
 func (s *Shard) Books() Books { return Books{s.release, s.saver} }
 
-// LiveMarkets counts the markets that are open or suspended. A witness knows of none.
-func (b Books) LiveMarkets() int {
+// accountsPerMarket is how many accounts can be frozen in the room that it takes to stop one market.
+const accountsPerMarket = 4
+
+// Stoppable counts, in markets, what a full disk must still have room for: to stop each market that is open
+// or suspended, to freeze each funded account, and to close each transfer. A witness knows of none.
+func (b Books) Stoppable() int {
 	if b.ledger == nil {
 		return 0
 	}
-	return b.ledger.LiveMarkets()
+	funds := &b.ledger.Funds
+	return b.ledger.LiveMarkets() + (funds.CountAccounts()+funds.CountTransfers())/accountsPerMarket
 }
 
 // CheckpointPast is for an entry that has rotted, and may have no copy anywhere. A restart must not have to replay it.

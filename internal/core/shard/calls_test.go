@@ -57,6 +57,10 @@ func (r *callsRig) revoked(*ledger.Request) bool                  { return false
 func (r *callsRig) needsClockCheck(*ledger.Request) bool          { return false }
 func (r *callsRig) clockCheckedAfter() (lease.Instant, bool)      { return 0, false }
 func (r *callsRig) awake() lease.Instant                          { return r.now }
+func (r *callsRig) stamp() ledger.Stamp                           { return ledger.Stamp{} }
+func (r *callsRig) shardOf(string) topology.ShardID               { return 0 }
+func (r *callsRig) mustWait(*ledger.Request) bool                 { return false }
+func (r *callsRig) whyFull() *Refusal                             { return nil }
 func (r *callsRig) whyWaiting() string                            { return "waiting" }
 func (r *callsRig) send(_ topology.NodeID, body Body)             { r.sent = append(r.sent, body) }
 func (r *callsRig) decide(req *ledger.Request, _ topology.NodeID) *Refusal {

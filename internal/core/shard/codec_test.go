@@ -19,7 +19,7 @@ var (
 	someKey     = ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
 	someCursors = Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
 	someBodies  = []Body{
-		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, Vouch{3, 4, at(2, 1)}, &TrimPoint{at(5, 6), someMembers, someGrant, 3}},
+		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, true, Vouch{3, 4, at(2, 1)}, &TrimPoint{at(5, 6), someMembers, someGrant, 3}},
 		&Renewal{},
 		&Append{Prev: Point{1, 2}, PrevHash: Hash{7}, Entries: []Entry{}},
 		&Notice{Cursors: someCursors},

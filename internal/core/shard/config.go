@@ -26,9 +26,9 @@ type Config struct {
 	Settle time.Duration
 	// SkipFrom is the least number of entries that an empty replica skips, instead of replaying them. Zero means never.
 	SkipFrom uint64
-	// MaxLiveMarkets bounds the markets that are open or suspended, since each is in every
-	// replica's memory. Zero means no bound.
-	MaxLiveMarkets int
+	// MaxLiveMarkets bounds the markets that are open or suspended, or hold funded money, since each is
+	// in every replica's memory. MaxAccounts does the same for funded accounts. Zero means no bound.
+	MaxLiveMarkets, MaxAccounts int
 	// Revoked reports whether the node takes a request's bearer to be revoked. Nil means no.
 	Revoked func(bearer uint64) bool
 	// TokensLapsed reports whether the node's lease on its tokens has run out, so that it may have missed a revocation. Nil means no.

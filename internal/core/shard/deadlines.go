@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -16,9 +15,11 @@ import (
 // A bet that looks late does not wait, since a freeze cannot have made the clock fast. Nor does one whose sentAt agrees
 // with the owner's clock. That is a reading too, and shows that any freeze began after the bet was sent. Nobody could
 // tell such an owner from one that froze just after deciding. The sender's clock never judges: if it is wrong, the bet waits.
+//
+// A debit only keeps its bet's notAfter. It is judged once, where the bet is placed.
 
 func (sv *service) needsClockCheck(req *ledger.Request) bool {
-	if req.NotAfter == 0 || sv.now.Wall > req.NotAfter {
+	if req.NotAfter == 0 || req.Op != ledger.Place || sv.now.Wall > req.NotAfter {
 		return false
 	}
 	if sv.intakeNow().agreed {
@@ -71,9 +72,6 @@ func (c *calls) decideTimedBets() (more bool) {
 	}
 	return false
 }
-
-// dropTimedBets is for an owner that steps down. Their calls go on waiting, for the next owner.
-func (c *calls) dropTimedBets() { c.timedBets = fifo.Queue[timedBet]{} }
 
 // clockCheckedAfter returns the latest moment, by Time.Awake, such that readings taken after it
 // make a majority that agrees with this node's wall clock. agreed is clockAgreedLately.

@@ -21,7 +21,9 @@ func (s *Shard) Answered(now Time, tag uint64, a *Answer) {
 		do := *then
 		s.service.asked.finish(tag)
 		do(a)
+		return
 	}
+	s.service.calls.payments.onAnswer(&s.service.calls, tag, a)
 }
 
 // errands holds a T for each errand that is still to be answered.
@@ -51,6 +53,7 @@ const (
 // The kinds of table. None is zero, so no tag is.
 const (
 	askedErrands = iota + 1
+	paymentErrands
 )
 
 func slotOf(tag uint64) uint32 { return uint32(tag % (1 << slotBits)) }
@@ -86,5 +89,14 @@ func (e *errands[T]) finish(tag uint64) {
 	e.free = append(e.free, slotOf(tag))
 	if e.open() == 0 && len(e.slots) > idleSlots {
 		e.slots, e.free = nil, nil
+	}
+}
+
+// giveUp forgets the open errands for which over returns true. Their answers will match nothing.
+func (e *errands[T]) giveUp(over func(*T) bool) {
+	for i := 0; i < len(e.slots); i++ {
+		if slot := &e.slots[i]; slot.tag != 0 && over(&slot.item) {
+			e.finish(slot.tag)
+		}
 	}
 }

@@ -29,6 +29,7 @@ type following struct {
 	owner         topology.NodeID // Zero unless this replica is under a promise to it.
 	source        topology.NodeID // Whose appends or renewals it has taken.
 	open, serving bool            // See Renewal.
+	ownerFull     bool            // Likewise.
 	renewedAt     lease.Instant   // By Time.Awake.
 	near          near
 	handoverEnd   Point // If this replica was named heir, the end of the old owner's log.
@@ -48,7 +49,7 @@ func (f *following) hearsOwner() bool {
 
 func (f *following) watch() { f.watchedUntil = f.now.Mono.Add(watchedFor) }
 
-func (f *following) loseOwner() { f.owner, f.open, f.serving = 0, false, false }
+func (f *following) loseOwner() { f.owner, f.open, f.serving, f.ownerFull = 0, false, false, false }
 
 func (f *following) leaveEpoch() {
 	f.loseOwner()
@@ -94,7 +95,7 @@ func (f *following) accept(owner *peer, m *Renewal) {
 	f.mustHaveOneSource(owner.node)
 	f.promise = f.promise.Extend(owner.node, owner.boot, f.raft.epoch, f.now.Mono.Add(m.Length))
 	f.owner = owner.node
-	f.open, f.serving = m.Open, m.Serving
+	f.open, f.serving, f.ownerFull = m.Open, m.Serving, m.Full
 	f.renewedAt = f.now.Awake
 	f.learn(owner, m.Cursors)
 	f.onTrimPoint(owner, m.Trim)

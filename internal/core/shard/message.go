@@ -35,6 +35,7 @@ type Renewal struct {
 	Cursors Cursors
 	Open    bool       // The owner takes requests.
 	Serving bool       // Its grant is released too, so its decisions can be answered.
+	Full    bool       // It refuses bets for lack of disk, so none should be debited.
 	Vouch   Vouch      // Zero unless the receiver is waiting to be vouched for.
 	Trim    *TrimPoint // For the witness, and with Vouch for an empty replica. See rebuild.go.
 }

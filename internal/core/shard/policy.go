@@ -37,6 +37,9 @@ const (
 	resolving
 	// unmetered calls need no credit, and are otherwise ordinary.
 	unmetered
+	// transferring calls are those by which a shard closes its transfers. It bounds them itself, and they
+	// have a queue of their own for the disk: they must neither wait behind clients, nor hold up a suspension.
+	transferring
 	// vital calls are the operator's means to stop a flood, so no flood keeps them out. A resolve
 	// is not one, since any bettor can send millions.
 	vital
@@ -44,27 +47,39 @@ const (
 
 var policies = [ledger.Ops]policy{
 	ledger.Place:     {yields: true, allowed: clockIsAgreed, whileClosed: refuseBet},
-	ledger.Resolve:   {urgent: true, flow: resolving, allowed: notBetsTurn, whileClosed: paceResolve},
+	ledger.Resolve:   {urgent: true, flow: resolving, allowed: both(notBetsTurn, hasRoomForAccount), whileClosed: paceResolve},
 	ledger.Create:    {flow: unmetered, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
 	ledger.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},
 	ledger.Amend:     {urgent: true, flow: vital, whileClosed: refuseIfFull},
 	// There can be as many of these as of bets, so they stop when bets do, and leave the disk's reserve alone.
 	// Nor are they urgent: a cancel that overtook its own bet would abort it.
 	ledger.Cancel:  {yields: true, whileClosed: refuseBet},
-	ledger.Release: {yields: true, allowed: notHalted, whileClosed: refuseBet},
-	ledger.PayOut:  {yields: true, allowed: notHalted, whileClosed: refuseBet},
+	ledger.Release: {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
+	ledger.PayOut:  {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
 	// A halt needs no ration. There are at most MaxHalts, and one more for each resume.
 	ledger.Halt:      {urgent: true, flow: vital, allowed: hasRoomForHalt},
 	ledger.AbortHalt: {urgent: true, flow: vital, whileClosed: rationOther},
 	ledger.Resume:    {urgent: true, flow: vital, allowed: haltIsInForce, whileClosed: rationOther},
+
+	ledger.Deposit:          {yields: true, allowed: hasRoomForAccount, whileOpen: paceOpening, whileClosed: refuseBet},
+	ledger.Withdraw:         {yields: true, allowed: both(mayWithdraw, hasRoomForAccount), whileClosed: refuseBet},
+	ledger.SetAccountStatus: {urgent: true, flow: vital, allowed: hasRoomForAccount, whileClosed: rationAccountChange},
+	// A debit has its bet's credit.
+	ledger.Debit: {flow: unmetered, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
+	// A credit's money has left its market, so it goes on after bets have stopped. But another shard
+	// may send any number, so it stops short of the room for freezes, and is sent again.
+	ledger.Credit: {flow: transferring, whileClosed: paceResolve},
 }
 
 // registryPolicy refuses nothing, since the token at fault is revoked through the registry.
 var registryPolicy = policy{urgent: true, flow: vital}
 
 func policyOf(req *ledger.Request) *policy {
-	if req.Market == registry.Market {
+	switch {
+	case req.Market == registry.Market:
 		return &registryPolicy
+	case sweeps(req):
+		return &sweepPolicy
 	}
 	return &policies[req.Op]
 }
@@ -112,9 +127,9 @@ var (
 	betsTurn       = &Refusal{Code: Overloaded, Detail: "the only path to a majority is narrow, and a bet has the next turn on it"}
 	tooManyMarkets = &Refusal{
 		Code:   Overloaded,
-		Detail: "this market's shard has as many open and suspended markets as it may: close those that are over (see `homeward market list`), and send this again",
+		Detail: "this market's shard has as many open and suspended markets as it may: close those that are over (see `homeward market list`), pay out any that hold funded money, and send this again",
 	}
-	tooManyCreations = &Refusal{Code: Overloaded, Detail: "markets are being created too quickly for the room that is left on the disk: send this again"}
+	tooManyCreations = &Refusal{Code: Overloaded, Detail: "markets or accounts are being created too quickly for the room that is left on the disk: send this again"}
 	tooManyHalts     = &Refusal{Code: Overloaded, Detail: "this shard is halted, by as many halts as it may have: end some (see `homeward market reopen --all`), and send this again"}
 	halted           = &Refusal{Code: Unavailable, Detail: "this market's shard is halted, so no money leaves it: end the halt (see `homeward market reopen --all`), and send this again"}
 	noSuchHalt       = &Refusal{Code: Unavailable, Detail: "this shard's owner has no such halt in force: send this again"}
@@ -126,6 +141,15 @@ func unless(well bool, why *Refusal) *Refusal {
 		return nil
 	}
 	return why
+}
+
+func both(first, second rule) rule {
+	return func(sv *service, req *ledger.Request) *Refusal {
+		if why := first(sv, req); why != nil {
+			return why
+		}
+		return second(sv, req)
+	}
 }
 
 func refuseAll(sv *service, _ *ledger.Request) *Refusal {
@@ -159,7 +183,7 @@ func paceResolve(sv *service, req *ledger.Request) *Refusal {
 
 func hasRoomForMarket(sv *service, _ *ledger.Request) *Refusal {
 	most := sv.cfg.MaxLiveMarkets
-	return unless(most <= 0 || sv.draft.LiveMarkets() < most, tooManyMarkets)
+	return unless(most <= 0 || sv.draft.LiveMarkets()+sv.ledger.UnpaidMarkets() < most, tooManyMarkets)
 }
 
 func paceCreation(sv *service, _ *ledger.Request) *Refusal {

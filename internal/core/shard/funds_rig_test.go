@@ -1,0 +1,171 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// fundsRig is the owner of North's only shard, with the part of its node played by the test. Errands
+// for North come back to it. South's shard has stopped, and its errands gather until the test answers them.
+// It starts with the market north.m, and 100 in the account north.ana.
+type fundsRig struct {
+	*replicaRig
+	forSouth []Call
+	errands  []ledger.Op // All that it has sent.
+	told     map[string]string
+	reported func(topology.NodeID, *said)
+}
+
+// caller names a client's call.
+type caller string
+
+func (caller) Answer(uint64, *Answer) {}
+
+const ana = "north.ana"
+
+func newFundsRig(t *testing.T) *fundsRig {
+	r := &fundsRig{replicaRig: newOwnerRig(t), told: map[string]string{}}
+	r.cfg.Shard = topology.Shard(topology.North, 0)
+	r.call(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.m"}, Rules: ledger.Rules{Selections: 1, MaxStake: 90}})
+	r.want("the first deposit", r.call(cashier(ledger.Deposit, ana, "first", 100)), "accepted")
+	return r
+}
+
+func cashier(op ledger.Op, account, id string, amount int64) ledger.Request {
+	return ledger.Request{Op: op, Key: ledger.Key{Account: account, RequestID: id, Tagged: ledger.KindCashier}, Amount: amount}
+}
+
+func freeze(account, id string) ledger.Request {
+	req := cashier(ledger.SetAccountStatus, account, id, 0)
+	req.Status = ledger.Frozen
+	return req
+}
+
+func fundedBet(id string, stake int64) ledger.Request {
+	req := bet(id)
+	req.Account, req.Bet.Stake = ana, stake
+	return req
+}
+
+func payout(account, id string, amount int64) ledger.Request {
+	return ledger.Request{Op: ledger.PayOut, Key: ledger.Key{Market: "north.m", Account: account, RequestID: id, Tagged: ledger.KindPayout}, Amount: amount}
+}
+
+var southShard = topology.Shard(topology.South, 0)
+
+// southDebit is what a replica of South's shard sends for a bet.
+func southDebit(id string, stake int64) ledger.Request {
+	req := fundedBet(id, stake)
+	req.Market = "south.m"
+	return req.DebitRequest(ledger.Stamp{Shard: southShard})
+}
+
+func settle(debit ledger.Request, outcome ledger.Outcome) ledger.Request {
+	return ledger.Request{Op: ledger.Settle, Key: debit.Key, Heard: ledger.Verdict{Outcome: outcome, Stamp: ledger.Stamp{Shard: southShard, Epoch: 1, Serial: 1}}}
+}
+
+// call returns the answer that a request gets before any time has passed.
+func (r *fundsRig) call(req ledger.Request) string {
+	r.offer(req)
+	r.work()
+	return r.told[req.RequestID]
+}
+
+func (r *fundsRig) offer(req ledger.Request) {
+	if req.Op != ledger.Settle {
+		r.told[req.RequestID] = "waits"
+	}
+	r.Submit(r.now, &Call{Request: req, Ticket: Ticket{Caller: caller(req.RequestID)}})
+}
+
+func (r *fundsRig) work() {
+	for r.turn() {
+	}
+}
+
+// turn reports whether another is needed.
+func (r *fundsRig) turn() bool {
+	r.TakeCalls(r.now)
+	r.Seal(r.now)
+	r.sync()
+	r.acks(r.others()...)
+	e := r.effects
+	r.effects = Effects{}
+	for _, read := range e.Reads {
+		read.Run()
+		r.Finish(r.now, read)
+	}
+	for _, reply := range e.Replies {
+		if name, ok := reply.Caller.(caller); ok {
+			r.told[string(name)] = describeAnswer(&reply.Answer)
+		} else {
+			r.Answered(r.now, reply.Tag, &reply.Answer)
+		}
+	}
+	for _, call := range e.Calls {
+		if err := call.Request.ValidateFromNode(); err != nil {
+			r.Fatalf("no other node would take %+v: %v", call.Request, err)
+		}
+		if r.errands = append(r.errands, call.Request.Op); strings.HasPrefix(call.Request.Book(), "south.") {
+			r.forSouth = append(r.forSouth, call)
+		} else {
+			r.Submit(r.now, &call)
+		}
+	}
+	return len(e.Reads)+len(e.Replies)+len(e.Calls) > 0 || r.HasCalls() || r.service.unsealed()
+}
+
+func describeAnswer(a *Answer) string {
+	reasons := map[ledger.Reason]string{
+		ledger.InsufficientFunds: "short", ledger.AccountFrozen: "frozen", ledger.UnknownAccount: "no account", ledger.AboveMaxStake: "too large",
+	}
+	switch {
+	case a.Code.Undecided():
+		return "undecided"
+	case a.Code == Conflict:
+		return "conflict"
+	case a.Record.Outcome == ledger.Accepted:
+		return "accepted"
+	case a.Record.Outcome == ledger.Aborted:
+		return "aborted"
+	}
+	return reasons[a.Record.Reason]
+}
+
+// southSays answers the errands that have gathered.
+func (r *fundsRig) southSays(a Answer) {
+	calls := r.forSouth
+	r.forSouth, a.Stamp = nil, ledger.Stamp{Shard: southShard, Epoch: 1, Serial: 1}
+	for _, call := range calls {
+		a.Record.Bet = call.Request.Bet
+		r.Answered(r.now, call.Tag, &a)
+	}
+	r.work()
+}
+
+func recorded(outcome ledger.Outcome) Answer { return Answer{Record: ledger.Record{Outcome: outcome}} }
+
+func (r *fundsRig) wait(d time.Duration) {
+	for range d / RenewEvery {
+		r.runWith(RenewEvery, r.reported)
+		r.work()
+	}
+}
+
+// fillDisks leaves the others no room even for resolves.
+func (r *fundsRig) fillDisks() {
+	r.reported = only(full, r.others()...)
+	r.wait(RenewEvery)
+	r.want("a resolve", r.call(as(ledger.Resolve, "plain")), "undecided")
+}
+
+func (r *fundsRig) wantMoney(balance, held int64) {
+	r.Helper()
+	v := r.service.ledger.Funds.Account(ana)
+	r.want("balance and held", fmt.Sprint(v.Balance, v.Held), fmt.Sprint(balance, held))
+}

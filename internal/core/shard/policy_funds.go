@@ -1,0 +1,63 @@
+package shard
+
+import "github.com/kestrel-odds/homeward/internal/core/ledger"
+
+// This file has the rules that the table in policy.go needs for funded accounts.
+
+var (
+	tooManyAccounts = &Refusal{Code: Overloaded, Detail: "this account's shard has as many funded accounts as it may"}
+	marketBehind    = &Refusal{Code: Unavailable, Detail: "the market's shard has yet to decide earlier bets that were paid for: see `homeward status`, and send this again"}
+	accountBehind   = &Refusal{Code: Unavailable, Detail: "the account's shard has yet to credit earlier releases and payouts: see `homeward status`, and send this again"}
+	haltedAccount   = &Refusal{Code: Unavailable, Detail: "this account's shard is halted, so nothing is withdrawn: end the halt (see `homeward market reopen --all`), and send this again"}
+	ownerIsFull     = &Refusal{Code: Overloaded, Detail: "the market's owner takes no bets, because a disk is full or a witness has spent its budget: see `homeward status`"}
+)
+
+// sweepPolicy is for the resolve of a bet that has been paid for. No disk is too full for it, or its
+// money would stay held. There are few, since no bet is debited for a shard that is known to be full.
+var sweepPolicy = policy{urgent: true, flow: transferring, whileClosed: refuseIfBehind}
+
+// whyFull returns the refusal that a bet would get for lack of disk, as far as this replica knows.
+func (sv *service) whyFull() *Refusal {
+	if sv.draft != nil && sv.intakeNow().full {
+		return refuseAll(sv, nil)
+	}
+	return unless(!sv.following.ownerFull, ownerIsFull)
+}
+
+func hasRoomForAccount(sv *service, req *ledger.Request) *Refusal {
+	most := sv.cfg.MaxAccounts
+	return unless(most <= 0 || sv.draft.Accounts() < most || !sv.draft.AddsAccount(req), tooManyAccounts)
+}
+
+// paceOpening counts a new account as a market, since the reserve must have room to freeze it.
+func paceOpening(sv *service, req *ledger.Request) *Refusal {
+	return unless(!sv.draft.AddsAccount(req) || sv.creations.take(sv.now.Awake), tooManyCreations)
+}
+
+func mayWithdraw(sv *service, _ *ledger.Request) *Refusal {
+	return unless(sv.draft.MayDraw(), haltedAccount)
+}
+
+func marketKeepsUp(sv *service, req *ledger.Request) *Refusal {
+	return unless(sv.sweeper.keepsUp(req.Market), marketBehind)
+}
+
+func accountKeepsUp(sv *service, req *ledger.Request) *Refusal {
+	return unless(!req.MovesFunds() || sv.sweeper.keepsUp(req.Account), accountBehind)
+}
+
+// rationAccountChange always lets an account be frozen or excluded. The reserve has room for that, if the account has a statement.
+func rationAccountChange(sv *service, req *ledger.Request) *Refusal {
+	if sv.draft.Restricts(req) && !sv.draft.AddsAccount(req) {
+		return nil
+	}
+	return rationOther(sv, req)
+}
+
+// refuseIfBehind is paceResolve, but for the disks.
+func refuseIfBehind(sv *service, req *ledger.Request) *Refusal {
+	if sv.tenure.whyBehindForResolves() != "" {
+		return refuseAll(sv, req)
+	}
+	return nil
+}
