@@ -3,6 +3,7 @@
 //
 //	supply.go     how many credits the node has
 //	pool.go       each token's allowance of those
+//	need.go       what a write that waits for two shards needs
 //	statement.go  each stream's grant, out of its token's allowance
 //
 // Package admission then shares an allowance or a grant among markets and shards.
@@ -26,6 +27,7 @@ const reviewEvery = 4 * time.Millisecond
 // Pool holds one node's credits.
 type Pool struct {
 	supply supply
+	trips  trips
 	// accounts are by the hash of the token. One that holds nothing is dropped at the next review.
 	accounts   map[uint16]*admission.Account
 	held       int // By all of them.
@@ -86,8 +88,11 @@ func (p *Pool) Repay(l Loan, final bool) {
 	}
 }
 
-// SetPath says how long a write would take if it met no queue. Zero means that nobody can tell, and changes nothing.
-func (p *Pool) SetPath(path time.Duration) { p.supply.setPath(cmp.Or(path, p.supply.path)) }
+// SetPath says how long one trip would take if it met no queue. Zero means that nobody can tell, and changes nothing.
+func (p *Pool) SetPath(path time.Duration) {
+	p.trips.one = cmp.Or(path, p.trips.one)
+	p.supply.setPath(p.trips.path())
+}
 
 // SetSilent lists the shards that have no owner. It keeps the slice.
 func (p *Pool) SetSilent(shards []uint32) {
@@ -126,6 +131,8 @@ func (p *Pool) Tick(now time.Duration) {
 	}
 	p.reviewedAt = now
 	if now >= p.roundEnds {
+		p.trips.endRound()
+		p.supply.setPath(p.trips.path())
 		p.roundEnds = now + p.supply.horizon()
 		lead := 0
 		p.eachAccount(func(a *admission.Account) { lead += a.EndRound(p.supply.credits()) })

@@ -26,6 +26,18 @@ type payments struct {
 	ownedAt   lease.Instant // When the shard was last known to have an owner.
 }
 
+// Trips returns how many entries must be released, one after the other, before a new write is answered.
+func Trips(req *ledger.Request) int {
+	switch {
+	case !req.MovesFunds():
+	case req.Op == ledger.Place:
+		return 2
+	case req.Op == ledger.Release, req.Op == ledger.PayOut:
+		return 3 // Its record, its credit, and the settlement.
+	}
+	return 1
+}
+
 // needsAccount reports whether a request must hear from its account's shard before it can be decided.
 func needsAccount(req *ledger.Request) bool { return req.NeedsDebit() || req.NeedsAccount() }
 

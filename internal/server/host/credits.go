@@ -41,8 +41,9 @@ func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []ref
 	var why *shard.Answer
 	for i := range calls {
 		call, ok := &calls[i], true
-		flow, needed := c.config.FlowOf(&call.Request)
-		if needed {
+		var flow admission.Flow
+		if need, needed := c.config.NeedOf(&call.Request); needed {
+			flow = c.pool.Offer(need)
 			call.Loan, ok = c.pool.Lend(call.Token, flow)
 		}
 		if !ok {
