@@ -101,9 +101,6 @@ func (sv *service) whyNot(req *ledger.Request) *Refusal {
 	if sv.revoked(req) {
 		return revokedBearer
 	}
-	if ledger.Funded(req.Account) {
-		return &Refusal{Code: Unavailable, Detail: "this build serves no funded accounts"}
-	}
 	p := policyOf(req)
 	load := p.whileOpen
 	if sv.intake.closed != "" {
