@@ -16,7 +16,9 @@ func (s *storm) disaster() {
 	site := pick(s.dice, topology.North, topology.South)
 	lost, behind := s.site(site), s.site(site.Other())
 	s.runFor(s.upTo(time.Second))
-	if s.oneIn(2) {
+	if s.funds && !s.oneIn(3) {
+		s.withhold(site, behind)
+	} else if s.oneIn(2) {
 		s.sever(s.allBut(behind), behind, s.oneIn(2), forever)
 	} else {
 		for _, n := range behind {
@@ -28,6 +30,7 @@ func (s *storm) disaster() {
 	for _, n := range lost {
 		s.kill(n)
 	}
+	s.network.intercept = nil
 	for _, n := range s.site(topology.Witness) {
 		s.damage(n)
 	}
@@ -66,6 +69,20 @@ func (s *storm) disaster() {
 	s.runFor(time.Second)
 	s.calm()
 	s.operator.obey()
+}
+
+// withhold keeps the log of one of a region's shards from some nodes. Its tail is then lost, and the other
+// shards' records that depend on it are not. A cut or a stall would seldom part a bet from its debit.
+func (s *storm) withhold(home topology.Site, from []*machine) {
+	id := s.shards[slices.IndexFunc(s.shards, func(id topology.ShardID) bool { return id.Home() == home })]
+	s.logf("%v gets no more of the log of %v", ids(from), id)
+	s.network.intercept = func(p *packet) *packet {
+		return p.sift(func(item *packet) bool {
+			f, to, err := item.open()
+			appends := err == nil && len(f.Messages) > 0 && f.Messages[0].Shard == id && kindOf(f.Messages[0].Body) == "Append"
+			return !appends || !slices.Contains(from, to)
+		})
+	}
 }
 
 // missingOwner is empty once a replica has an owner that has vouched for every voter that is up.

@@ -8,8 +8,8 @@
 //
 //	cluster.go, shape.go, agenda.go   the world, its settings, and its queue of things to do
 //	machine.go, process.go            starting and stopping a node, and the loop of one boot
-//	clock.go, network.go, disk.go     what a node runs on
-//	client.go, workload.go            calls, their retries, and who makes them
+//	clock.go, network.go, disk.go     what a node runs on; items.go looks inside a packet
+//	client.go, workload*.go           calls, their retries, and who makes them
 //	operator*.go, obey.go             changes, found, recover and salvage, and doing as status says
 //	storm.go, faults*.go              many short faults at once
 //	grey.go, exodus.go                the other plots within the fault model
@@ -32,6 +32,9 @@
 // events can accuse it, but never shows that anything is safe. The one exception is a
 // disk whose newest segment has rotted: see lookAtDisk. Nor does it believe a shard that asks
 // for an operator: see referee_majority.go.
+//
+// Funded money is judged as each entry is written. The referee adds every statement up by rules of its own, and holds
+// each half of a transfer against the other shard's disks. It borrows the ledger's decoder and its names for keys.
 //
 // Each generation has its own referees, and no promise is ever waived. A salvage's plan is
 // held against the disks of its signers, and its generation then starts from what that keeps.

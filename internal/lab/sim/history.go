@@ -46,9 +46,9 @@ func (h *history) signedBy(id topology.NodeID) bool {
 	return h.plan != nil && slices.ContainsFunc(h.plan.Signers, func(s generation.Signer) bool { return s.Node == id })
 }
 
-// refereeOf returns the referee of a market's shard.
-func (h *history) refereeOf(market string) *referee {
-	id, _ := topology.ShardOf(market, h.world.shardsPerRegion)
+// refereeOf returns the referee of a market's shard, or a funded account's.
+func (h *history) refereeOf(book string) *referee {
+	id, _ := topology.ShardOf(book, h.world.shardsPerRegion)
 	return h.referees[h.world.slot(id)]
 }
 
@@ -83,6 +83,7 @@ func (ref *referee) inherit(parent *referee, plan generation.ShardPlan) {
 	ref.entries[opening.Point] = written{data: opening.Data, prev: plan.End.Point, members: ref.members}
 	ref.noteRecords(opening)
 	ref.opening, ref.shown = opening.Point, []shown{{Point: opening.Point}}
+	ref.followMoney(opening.Point)
 	ref.inheritKnowledge(parent)
 }
 
@@ -103,9 +104,12 @@ func (ref *referee) inheritKnowledge(parent *referee) {
 		}
 		m.views = slices.DeleteFunc(slices.Clone(earlier.views), func(v seenView) bool { return v.Position > m.newest })
 	}
+	for account, position := range parent.accounts {
+		ref.accounts[account] = min(position, uint64(len(ref.money.statements[account].entries())))
+	}
 	ref.keys = maps.Clone(parent.keys)
 	for id, earlier := range ref.keys {
-		key := &keyStory{sent: slices.Clone(earlier.sent), floor: min(earlier.floor, ref.market(id.Market).newest), sentAt: earlier.sentAt}
+		key := &keyStory{sent: slices.Clone(earlier.sent), floor: min(earlier.floor, ref.newestIn(id)), sentAt: earlier.sentAt}
 		if earlier.record != nil && isKept(earlier.record) {
 			key.record = earlier.record
 		}

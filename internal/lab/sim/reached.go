@@ -68,6 +68,13 @@ const (
 	FoundersLeftAlone      State = "replaced founders ran without their heirs"
 	ReleasedByTwoOwners    State = "a bet met releases in two epochs"
 	ReleasedAcrossASalvage State = "a bet met releases in two generations"
+	MoneyDropped           State = "a failover dropped a money record"
+	Refunded               State = "a debit was refunded"
+	DebitSwept             State = "a sweep aborted a debit's bet"
+	BetWithoutAnAccount    State = "a bet named an unopened account"
+	PayoutToNobody         State = "a payout named an unopened account"
+	FrozenOut              State = "a frozen or excluded account tried to spend"
+	ClosedMarketPaid       State = "a closed market paid a funded account"
 )
 
 // States lists them all.
@@ -82,6 +89,7 @@ var States = []State{
 	GivenUpAndEmptied, Salvaged, SalvageFinished, CommandDisturbed, TailCutOff, BetMetASalvage, JoinedAGeneration, GenerationsMet, VotedByItsFloor,
 	DecidedWithTheGrant, BetMetAHalt, HaltCameLate, ReleasedByTwoOwners, ReleasedAcrossASalvage,
 	HistoryCopied, ReplicaFreed,
+	MoneyDropped, Refunded, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid,
 }
 
 // Reached counts the runs that reached each state.

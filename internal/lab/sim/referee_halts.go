@@ -51,7 +51,7 @@ func (ref *referee) loggedHalts(market string) (halts []loggedHalt) {
 		e := shard.Entry{Point: log.point(index)}
 		e.Data = ref.entries[e.Point].data
 		err := ledger.Scan(e.Epoch, e.Batch(), func(rec *ledger.Record) {
-			if rec.Market == market {
+			if bookOf(rec.Key) == marketKey(market) {
 				position = rec.Position
 			} else if rec.IsOfHalt() && rec.Outcome == ledger.Accepted {
 				halts = append(halts, loggedHalt{*rec, e.Point, position})
@@ -108,7 +108,7 @@ func (ref *referee) checkView(market string, v seenView, moments []book) {
 		want := b.shown()
 		underHalts := v.Status == want.Status && v.Halted == want.Halted && v.Version == want.Version && !precedes(b.newestHalt, v.newestHalt)
 		underLostHalts := haltsMayBeLost && (v.Halted && b.Status == ledger.Open || !v.Halted && v.Status == b.Status)
-		return v.Escrow == want.Escrow && v.Rules == want.Rules && (underHalts || underLostHalts)
+		return v.Escrow == want.Escrow && v.FundedEscrow == want.FundedEscrow && v.Rules == want.Rules && (underHalts || underLostHalts)
 	}
 	if !slices.ContainsFunc(moments, fits) {
 		ref.fail("the books balance", "%s was shown as %+v, and its records and halts add up to one of %+v", market, v.View, moments)

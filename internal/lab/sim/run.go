@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -41,10 +42,14 @@ func (v *Violation) Error() string {
 	return fmt.Sprintf("%q failed at %.6f s: %s", v.Check, v.At.Seconds(), v.Detail)
 }
 
-// Run plays one seed. Unless trace is nil, it gets a line for every step.
-func Run(seed uint64, trace io.Writer) Result {
+// Run plays one seed. Three in four have funded accounts beside their plain ones. Unless trace is nil, it gets a line for every step.
+func Run(seed uint64, trace io.Writer) Result { return playSeed(seed, seed%4 != 0, trace) }
+
+func playSeed(seed uint64, funds bool, trace io.Writer) Result {
 	d := newDice(seed)
-	return play(seed, newEmptyCluster(drawShape(d), d, trace))
+	s := drawShape(d)
+	s.funds = funds && s.plot != disaster && s.plot != ruin && s.plot != schism // Shards do not yet reconcile after a salvage.
+	return play(seed, newEmptyCluster(s, d, trace))
 }
 
 func play(seed uint64, c *cluster) Result {
@@ -143,6 +148,11 @@ func (c *cluster) unfinished() string {
 	if c.client.undecided > 0 {
 		return fmt.Sprintf("%d requests are undecided", c.client.undecided)
 	}
+	for _, ref := range c.referees {
+		if what := ref.unsettled(); what != "" {
+			return what
+		}
+	}
 	return ""
 }
 
@@ -213,34 +223,61 @@ func (ref *referee) unfinished() string {
 	return ""
 }
 
-// audit reads every market whole, from the owner and from every other full
+// audit reads every market and statement whole, from the owner and from every other full
 // replica. The referee holds what they show against all that clients were told.
 func (c *cluster) audit(markets []string) {
-	for _, market := range markets {
-		ref := c.refereeOf(market)
-		for i, id := range ref.rank[:2*c.copies] {
-			r := c.node(id).replica(ref.shard)
-			c.readWhole(r, r.epoch, ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}, Limit: ledger.MaxPage, Local: i > 0})
+	for moved := true; moved && c.violation == nil; { // A request whose client has gone may still land.
+		before := c.countPostings()
+		for _, book := range c.books(markets) {
+			ref := c.keeperOf(book)
+			for i, id := range ref.rank[:2*c.copies] {
+				r := c.node(id).replica(ref.shard)
+				c.readWhole(r, r.epoch, ledger.Request{Op: ledger.Read, Key: book, Limit: ledger.MaxPage, Local: i > 0})
+			}
 		}
+		c.requireRest()
+		moved = c.countPostings() != before
 	}
-	c.requireRest()
 	for _, market := range markets {
 		c.refereeOf(market).checkBooks(market)
+	}
+	if c.funds {
+		c.checkConservation()
 	}
 	c.requireNoLeaks()
 }
 
-// readWhole reads a market from a replica that was at rest in epoch. A fault's last
+// books returns the keys of some markets, and of every account that has a statement.
+func (c *cluster) books(markets []string) (books []ledger.Key) {
+	for _, market := range markets {
+		books = append(books, marketKey(market))
+	}
+	for _, ref := range c.referees {
+		for _, account := range slices.Sorted(maps.Keys(ref.money.statements)) {
+			books = append(books, accountKey(account))
+		}
+	}
+	return books
+}
+
+func (c *cluster) countPostings() (count int) {
+	for _, ref := range c.referees {
+		count += len(ref.money.postings)
+	}
+	return count
+}
+
+// readWhole reads a book from a replica that was at rest in epoch. A fault's last
 // messages can still cost the owner that epoch. Nothing else excuses an Unavailable.
 func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request) {
-	newest := r.referee.market(req.Market).newest
+	newest := r.referee.newestIn(req.Key)
 	c.client.undecided++
 	c.client.call(r.machine, req, func(a *shard.Answer) {
 		c.client.undecided--
 		switch {
 		case a.Code == shard.NotFound && newest == 0:
 		case a.Code == shard.Unavailable && (req.Local || r.leads && r.epoch == epoch):
-			c.fail("progress once faults end", "%v cannot read %s: %s", r, req.Market, a.Detail)
+			c.fail("progress once faults end", "%v cannot read %s: %s", r, req.Book(), a.Detail)
 		case a.Code == shard.Unavailable:
 			c.client.undecided++
 			c.after(50*ms, func() {
@@ -248,10 +285,12 @@ func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request
 				c.readWhole(r, epoch, req)
 			})
 		case a.Code != shard.OK || a.Reading.Position < newest:
-			c.fail("nothing acknowledged is lost", "%v shows %s as %s, and a client saw position %d", r.id, req.Market, outcome(a), newest)
+			c.fail("nothing acknowledged is lost", "%v shows %s as %s, and a client saw position %d", r.id, req.Book(), outcome(a), newest)
 		case a.Reading.Position > req.After+ledger.MaxPage:
 			req.After += ledger.MaxPage
 			c.readWhole(r, epoch, req)
+		case !req.Local:
+			r.referee.audited[req.Key] = a.Reading.View
 		}
 	})
 }

@@ -16,14 +16,17 @@ var (
 
 // TestScripts plays each story in testdata. A story is a series of paragraphs:
 // commands, a line of four dashes, and the outcomes that they print. The referee
-// watches throughout. The commands are in story_test.go.
+// watches throughout. The commands are in story_test.go and story_funds_test.go.
 func TestScripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no scripts: %v", err)
 	}
 	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) { playScript(t, path) })
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
+			t.Parallel()
+			playScript(t, path)
+		})
 	}
 }
 

@@ -28,8 +28,9 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// mustHold plays a seed with plain accounts only, as it was when it told its story.
 func mustHold(t *testing.T, seed uint64) {
-	for _, r := range (Search{From: seed, Count: 1, Workers: 1, MaxFailures: 1}).Run(t.Context()).Failures {
+	if r := playSeed(seed, false, nil); r.Violation != nil {
 		t.Error(r.Violation)
 	}
 }

@@ -65,20 +65,49 @@ func describe(body shard.Body) string {
 func kindOf(body shard.Body) string { return strings.TrimPrefix(fmt.Sprintf("%T", body), "*shard.") }
 
 var (
-	opNames = [...]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read",
+	opNames = [ledger.Ops]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read",
 		ledger.Halt: "halt", ledger.AbortHalt: "abort-halt", ledger.Resume: "resume",
-		ledger.Cancel: "cancel", ledger.Release: "release", ledger.PayOut: "pay-out", ledger.Amend: "amend"}
+		ledger.Cancel: "cancel", ledger.Release: "release", ledger.PayOut: "pay-out", ledger.Amend: "amend",
+		ledger.Deposit: "deposit", ledger.Withdraw: "withdraw", ledger.SetAccountStatus: "set-account-status", ledger.Debit: "post", ledger.Credit: "post", ledger.Settle: "settle"}
+	kindNames = map[ledger.Kind]string{
+		ledger.KindRelease: "release ", ledger.KindPayout: "payout ", ledger.KindDebit: "debit ", ledger.KindRefund: "refund ",
+		ledger.KindReleaseCredit: "release-credit ", ledger.KindPayoutCredit: "credit ",
+	}
+	// reasonNames has those that concern funds.
+	reasonNames = map[ledger.Reason]string{
+		ledger.InsufficientFunds: " (insufficient funds)", ledger.AccountFrozen: " (account frozen)", ledger.UnknownAccount: " (unknown account)",
+		ledger.InsufficientEscrow: " (insufficient escrow)", ledger.TooMuchMoney: " (too much money)", ledger.OverRelease: " (over release)",
+	}
 	outcomeNames = [...]string{ledger.Accepted: "accepted", ledger.Rejected: "rejected", ledger.Aborted: "aborted"}
 	codeNames    = [...]string{shard.NotFound: "not found", shard.Conflict: "conflict", shard.Unavailable: "unavailable", shard.Overloaded: "overloaded"}
 )
+
+func nameOf(key ledger.Key) string {
+	return fmt.Sprintf("%s%s/%.16s/%.8s", kindNames[key.Kind()], key.Market, key.Account, key.RequestID)
+}
 
 // outcome says in a few words what a client was told.
 func outcome(a *shard.Answer) string {
 	switch {
 	case a.Code != shard.OK:
 		return codeNames[a.Code]
+	case a.Reading != nil && a.Reading.Debt > 0:
+		return fmt.Sprintf("position=%d debt=%d held=%d", a.Reading.Position, a.Reading.Debt, a.Reading.Held)
+	case a.Reading != nil && a.Reading.Opened:
+		return fmt.Sprintf("position=%d balance=%d held=%d", a.Reading.Position, a.Reading.Balance, a.Reading.Held)
 	case a.Reading != nil:
 		return fmt.Sprintf("position=%d escrow=%d", a.Reading.Position, a.Reading.Escrow)
 	}
-	return fmt.Sprintf("%s position=%d durable=%v", outcomeNames[a.Record.Outcome], a.Record.Position, a.DurableIn)
+	return fmt.Sprintf("%s durable=%v", describeRecord(&a.Record), a.DurableIn)
+}
+
+func describeRecord(rec *ledger.Record) string {
+	line := fmt.Sprintf("%s%s position=%d", outcomeNames[rec.Outcome], reasonNames[rec.Reason], rec.Position)
+	if rec.Amount != 0 {
+		line += fmt.Sprintf(" amount=%d", rec.Amount)
+	}
+	if rec.OnStatement() {
+		line += fmt.Sprintf(" balance=%d", rec.Balance)
+	}
+	return line
 }

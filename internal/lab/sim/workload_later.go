@@ -79,7 +79,7 @@ func (w *workload) newRelease(bet ledger.Key) ledger.Request {
 
 func (w *workload) newAmendment(market string) ledger.Request {
 	req := ledger.Request{Op: ledger.Amend, Key: ledger.Key{Market: market, RequestID: w.newID()}}
-	req.MarketVersion = max(1, w.refereeOf(market).market(market).version)
+	req.MarketVersion = w.newestVersion(market)
 	if w.oneIn(3) {
 		req.Amends, req.Rules.Removed = ledger.RuleRemoved, ledger.SelectionsOf(3)
 	} else {
@@ -102,7 +102,7 @@ func (w *workload) tryThenResolve(req ledger.Request, tries int) {
 		return
 	}
 	w.client.undecided++
-	w.client.call(w.client.entranceFor(req.Market), req, func(a *shard.Answer) {
+	w.client.call(w.client.entranceFor(req.Book()), req, func(a *shard.Answer) {
 		if !a.Code.Undecided() {
 			w.client.undecided--
 			return

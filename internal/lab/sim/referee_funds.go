@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// The referee judges each record of funded money as soon as it is written, and not when a client sees it. One shard writes
+// a debit, a refund or a credit on another's word. A mistake there may do harm only if a failover then drops the very tail
+// that was spoken of, which few seeds would bring about.
+//
+// This file follows the logs. referee_transfers.go holds one shard's records against another's, and referee_statements.go
+// has the rules of one account.
+
+// moneyLog is the funded money in the log of a shard's newest leader. That log has every released entry,
+// and its tail may yet be dropped.
+type moneyLog struct {
+	tip        shard.Point
+	postings   []*posting              // By serial, from 1.
+	byKey      map[ledger.Key]*posting // The newest.
+	open       map[uint64]*posting     // By serial: debits, and what is still to be credited.
+	statements map[string]*statement
+	// gains has what each transfer has added to this shard's balances, under the key of its bet, release or payout.
+	gains map[ledger.Key]int64
+	halts int    // In force.
+	leaps uint64 // Of all the halts so far.
+}
+
+// posting is an entry on a statement, or a funded account's bet, release or payout.
+type posting struct {
+	ledger.Record
+	entry  shard.Point
+	serial uint64
+}
+
+func newMoneyLog() moneyLog {
+	return moneyLog{
+		byKey: map[ledger.Key]*posting{}, open: map[uint64]*posting{},
+		statements: map[string]*statement{}, gains: map[ledger.Key]int64{},
+	}
+}
+
+func funded(account string) bool { return strings.Contains(account, ".") }
+
+func movesFunds(key ledger.Key) bool { return funded(key.Account) && key.Kind() != ledger.KindCancel }
+
+// marketKey and accountKey name a whole book, as in a read.
+func marketKey(market string) ledger.Key { return ledger.Key{Market: market} }
+
+func accountKey(account string) ledger.Key {
+	return ledger.Key{Tagged: ledger.KindCashier, Account: account}
+}
+
+func bookOf(key ledger.Key) ledger.Key {
+	if key.OnStatement() {
+		return accountKey(key.Account)
+	}
+	return marketKey(key.Market)
+}
+
+// keeperOf returns the referee of the shard that keeps a key's record.
+func (h *history) keeperOf(key ledger.Key) *referee { return h.refereeOf(key.Book()) }
+
+// logged returns a key's record, which need not be released, or nil.
+func (h *history) logged(key ledger.Key) *posting { return h.keeperOf(key).money.byKey[key] }
+
+// released returns a key's record if the disks would let it be released, or nil.
+func (h *history) released(key ledger.Key) *posting {
+	keeper := h.keeperOf(key)
+	if p := keeper.money.byKey[key]; p != nil && keeper.onEnoughDisks(p.entry) {
+		return p
+	}
+	return nil
+}
+
+func (ref *referee) onEnoughDisks(p shard.Point) bool {
+	anywhere := func(*replica) bool { return true }
+	return ref.inherited[p] || ref.sitesThatHeld(p).Len() >= 2 && ref.copiesOf(p, anywhere) > len(ref.founders)/2
+}
+
+// followMoney takes in the log that ends at an entry. If that does not follow on from the
+// last one, a tail was dropped, and it reads the whole log again.
+func (ref *referee) followMoney(newest shard.Point) {
+	var unread []shard.Point
+	p := newest
+	for ; p.Index > 0 && p != ref.money.tip; p = ref.entries[p].prev {
+		if _, seen := ref.entries[p]; !seen {
+			return // The newest was sent before it was written, and this one has not left.
+		}
+		unread = append(unread, p)
+	}
+	if p != ref.money.tip {
+		if last := len(ref.money.postings) - 1; last >= 0 && !slices.Contains(unread, ref.money.postings[last].entry) {
+			ref.reach(MoneyDropped)
+		}
+		ref.money = newMoneyLog()
+	}
+	for _, p := range slices.Backward(unread) {
+		ref.readMoney(p)
+	}
+	ref.money.tip = newest
+}
+
+// readMoney adds an entry to the money log. It judges only one that is new, since the other shards have moved on.
+func (ref *referee) readMoney(entry shard.Point) {
+	data := ref.entries[entry].data
+	if kindOfEntry(data) != batchEntry {
+		return
+	}
+	isNew := !ref.inherited[entry] && !ref.judged[entry]
+	ref.judged[entry] = true
+
+	m, items := &ref.money, itemsOf(data)
+	settle := func() {
+		for ; len(items) > 0 && isSettlement(items[0]); items = items[1:] {
+			r := wire.NewReader(items[0][1:])
+			serial := r.Uint()
+			if isNew {
+				ref.checkSettlement(serial, ledger.ReadStamp(&r))
+			}
+			m.settle(serial)
+		}
+	}
+	err := ledger.Scan(entry.Epoch, data[entryHeader:], func(rec *ledger.Record) {
+		settle()
+		items = items[1:]
+		if rec.IsOfHalt() {
+			m.noteHalt(rec)
+		} else if movesFunds(rec.Key) {
+			p := &posting{Record: *rec, entry: entry, serial: uint64(len(m.postings) + 1)}
+			if isNew {
+				ref.checkPosting(p)
+			}
+			m.post(p)
+		}
+	})
+	settle()
+	if err != nil {
+		ref.fail("disks hold only what was written", "entry %v of %v: %v", entry, ref.shard, err)
+	}
+}
+
+func (m *moneyLog) noteHalt(rec *ledger.Record) {
+	switch {
+	case rec.Outcome != ledger.Accepted:
+	case rec.Kind() == ledger.KindHalt:
+		m.halts++
+		m.leaps += rec.Leap
+	default:
+		m.halts--
+	}
+}
+
+func (m *moneyLog) post(p *posting) {
+	m.postings = append(m.postings, p)
+	m.byKey[p.Key] = p
+	var held int64
+	switch kind := p.Kind(); {
+	case kind == ledger.KindDebit:
+		m.open[p.serial], held = p, -p.gain()
+	case kind == ledger.KindRefund:
+		if debit := m.byKey[p.As(ledger.KindDebit)]; m.isOpen(debit) {
+			delete(m.open, debit.serial)
+			held = debit.gain()
+		}
+	case drawsOnEscrow(p.Key) && p.Outcome == ledger.Accepted:
+		m.open[p.serial] = p
+	}
+	if !p.OnStatement() {
+		return
+	}
+	m.enter(p, held)
+	if p.Kind() != ledger.KindCashier {
+		m.gains[p.Mirror()] += p.gain()
+	}
+}
+
+func (m *moneyLog) isOpen(p *posting) bool { return p != nil && m.open[p.serial] != nil }
+
+// settle closes a debit that needs no refund, or a release or payout that has been credited.
+func (m *moneyLog) settle(serial uint64) {
+	if p := m.open[serial]; p != nil && p.Kind() == ledger.KindDebit && p.Outcome == ledger.Accepted {
+		m.statements[p.Account].settle(p.Amount)
+	}
+	delete(m.open, serial)
+}
+
+func drawsOnEscrow(key ledger.Key) bool {
+	return key.Kind() == ledger.KindRelease || key.Kind() == ledger.KindPayout
+}
+
+// gain returns what a record adds to its own book's balance or escrow.
+func (p *posting) gain() int64 {
+	switch {
+	case p == nil || p.Outcome != ledger.Accepted:
+		return 0
+	case p.Kind() == ledger.KindBet:
+		return liability(p.Bet)
+	case p.Kind() == ledger.KindDebit, p.Op == ledger.Withdraw, drawsOnEscrow(p.Key):
+		return -p.Amount
+	}
+	return p.Amount
+}
+
+func liability(bet ledger.Bet) int64 {
+	if bet.Side == ledger.Lay {
+		return (bet.Stake*int64(bet.Price-100) + 99) / 100
+	}
+	return bet.Stake
+}
+
+// unsettled is empty once the shard has no transfer open.
+func (ref *referee) unsettled() string {
+	if open := ref.money.open; len(open) > 0 {
+		return fmt.Sprintf("%v is open", open[slices.Min(slices.Collect(maps.Keys(open)))])
+	}
+	return ""
+}
+
+func (p *posting) String() string {
+	if p == nil {
+		return "none"
+	}
+	return fmt.Sprintf("[%s %+v in entry %v: %s]", nameOf(p.Key), p.Bet, p.entry, describeRecord(&p.Record))
+}

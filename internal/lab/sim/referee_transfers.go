@@ -1,0 +1,216 @@
+package sim
+
+import "github.com/kestrel-odds/homeward/internal/core/ledger"
+
+// This file has what the referee checks of money as it passes between an account and a market.
+
+// Promises that several checks hold the cluster to.
+const (
+	conserved      = "no money is made or lost"
+	movesOnce      = "a key moves money once"
+	onlyReleased   = "a shard passes on only what is released"
+	firstTerms     = "the first terms win"
+	kindsApart     = "funded and plain money never mix"
+	opensNoAccount = "a payout opens no account"
+)
+
+// soonestSweep is less than the three seconds after which a debit's owner may abort its bet, by an honest clock.
+const soonestSweep = 2500 * ms
+
+// checkPosting judges the log's next money record.
+func (ref *referee) checkPosting(p *posting) {
+	ref.checkOnce(p)
+	switch kind := p.Kind(); {
+	case kind == ledger.KindBet && p.Outcome == ledger.Aborted:
+		ref.checkAbort(p)
+	case kind == ledger.KindBet:
+		ref.checkPaidFor(p)
+	case kind == ledger.KindPayout:
+		ref.checkPayee(p)
+	case kind == ledger.KindRefund:
+		ref.checkRefund(p)
+	case p.IsCredit():
+		ref.checkCredit(p)
+	}
+	if p.OnStatement() {
+		ref.checkEntry(p)
+	}
+}
+
+// checkOnce allows a key a second entry only after a salvage, which may have lost the market's record
+// of the first. Even then, what the first one moved must have been moved back.
+func (ref *referee) checkOnce(p *posting) {
+	first := ref.money.byKey[p.Key]
+	if first == nil {
+		return
+	}
+	ofTransfer := p.OnStatement() && p.Kind() != ledger.KindCashier
+	if !ofTransfer || !ref.inherits() {
+		ref.fail(movesOnce, "%v has %v, and then %v", ref.shard, first, p)
+	} else if moved := ref.money.gains[p.Mirror()]; moved != 0 && moved+p.gain() != 0 {
+		ref.fail("no retry moves money twice", "%v has %v, and then %v", ref.shard, first, p)
+	}
+}
+
+// requireReleased returns the record in another shard that something depends on, or fails and returns nil. The stamp
+// that it names must cover that record and nothing unreleased, or a backup could not be trimmed by it.
+func (ref *referee) requireReleased(key ledger.Key, needs ledger.Stamp, dependent any) *posting {
+	p, keeper := ref.released(key), ref.keeperOf(key)
+	switch all := keeper.money.postings; {
+	case p == nil:
+		ref.fail(onlyReleased, "%v has %v, and %v has released no %s", ref.shard, dependent, keeper.shard, nameOf(key))
+	case needs.Shard != keeper.shard || needs.Serial < p.serial || needs.Epoch < p.Epoch:
+		ref.fail("records name what they depend on", "%v names %+v, which is before %v", dependent, needs, p)
+	case needs.Serial > uint64(len(all)) || !keeper.onEnoughDisks(all[needs.Serial-1].entry):
+		ref.fail(onlyReleased, "%v names %+v", dependent, needs)
+	}
+	return p
+}
+
+func (ref *referee) checkPaidFor(bet *posting) {
+	debit := ref.requireReleased(bet.Mirror(), bet.Needs, bet)
+	accountsReason := bet.Reason == ledger.InsufficientFunds || bet.Reason == ledger.AccountFrozen
+	switch {
+	case debit == nil:
+	case !sameBet(bet, debit):
+		ref.fail(firstTerms, "%+v follows from %+v", bet.Record, debit.Record)
+	case debit.Outcome != ledger.Accepted && bet.Outcome == ledger.Accepted:
+		ref.fail(noOverdraft, "%v follows from %v", bet, debit)
+	case bet.Reason != debit.Reason && (accountsReason || debit.Outcome != ledger.Accepted):
+		ref.fail(rejectionsAreTrue, "%v follows from %v", bet, debit)
+	case bet.Outcome == ledger.Accepted && bet.Liability != -ref.keeperOf(debit.Key).money.gains[bet.Key]:
+		ref.fail(conserved, "%v follows from %v, which has another amount or was refunded", bet, debit)
+	}
+}
+
+func sameBet(a, b *posting) bool {
+	return a.Bet == b.Bet && a.Ref == b.Ref && a.NotAfter == b.NotAfter && a.MarketVersion == b.MarketVersion
+}
+
+// checkAbort lets a funded bet be aborted only for a client, or for a debit that has long been open.
+func (ref *referee) checkAbort(p *posting) {
+	if ref.keys[p.Key].has(ledger.Resolve) {
+		return
+	}
+	ref.reach(DebitSwept)
+	debit := ref.released(p.Mirror())
+	if debit == nil {
+		ref.fail("answers fit their calls", "%v has %v, which nobody asked for", ref.shard, p)
+		return
+	}
+	age := ref.entries[p.entry].at - ref.keeperOf(debit.Key).entries[debit.entry].at
+	misled := func(n *machine) bool { return n.clock.worstSkew > 100*ms || n.clockLiedWithin(forever) }
+	if age < soonestSweep && !ref.keeperOf(debit.Key).inherited[debit.entry] && len(ref.where(misled)) == 0 {
+		ref.fail("a bettor has time to retry", "%v comes %v after its debit", p, age)
+	}
+}
+
+// checkPayee lets a payout go only to an account that has had a deposit. It may be rejected for
+// lack of one unless a client knew of one before the payout was first sent.
+func (ref *referee) checkPayee(p *posting) {
+	keeper := ref.refereeOf(p.Account)
+	opening := keeper.money.statements[p.Account].openedBy()
+	switch key := keeper.keys[p.Mirror()]; {
+	case p.Outcome == ledger.Accepted && (opening == nil || !keeper.onEnoughDisks(opening.entry)):
+		ref.fail(opensNoAccount, "%v has %v, and the account's first deposit is %v", ref.shard, p, opening)
+	case p.Reason != ledger.UnknownAccount:
+	case opening != nil && key != nil && opening.Position <= key.floor:
+		ref.fail(opensNoAccount, "%v was first sent after a client saw %v", p, opening)
+	default:
+		ref.reach(PayoutToNobody)
+	}
+}
+
+func (ref *referee) checkRefund(p *posting) {
+	ref.reach(Refunded)
+	if taken := -ref.money.gains[p.Mirror()]; p.Outcome != ledger.Accepted || p.Amount != taken {
+		ref.fail(conserved, "%v has %v, and %d was taken under that key", ref.shard, p, taken)
+	}
+	if bet := ref.requireReleased(p.Mirror(), p.Needs, p); bet.gain() == p.Amount {
+		ref.fail(conserved, "%v returns the money for %v", p, bet)
+	}
+}
+
+func (ref *referee) checkCredit(p *posting) {
+	source := ref.requireReleased(p.Mirror(), p.Needs, p)
+	if source != nil && (p.Outcome != ledger.Accepted || source.gain() != -p.Amount || !sameRelease(p, source)) {
+		ref.fail(conserved, "%+v follows from %+v", p.Record, source.Record)
+	}
+}
+
+func sameRelease(a, b *posting) bool {
+	return a.BetRequestID == b.BetRequestID && a.ReleaseTerms == b.ReleaseTerms && a.AllLeft == b.AllLeft
+}
+
+func (ref *referee) checkSettlement(serial uint64, needs ledger.Stamp) {
+	p := ref.money.open[serial]
+	if p == nil {
+		ref.fail(movesOnce, "%v settles its money record %d, which is not open", ref.shard, serial)
+		return
+	}
+	other := ref.requireReleased(p.Mirror(), needs, settlementOf{p})
+	if p.gain() != 0 && other.gain() == 0 {
+		ref.fail(conserved, "%v is settled, and its other half is %v", p, other)
+	}
+}
+
+type settlementOf struct{ *posting }
+
+func (s settlementOf) String() string { return "the settlement of " + s.posting.String() }
+
+// sawTransferAnswered is for a client that has been told what became of its funded bet, release or payout.
+// The account must from now on be seen to have the debit or the credit.
+func (ref *referee) sawTransferAnswered(rec *ledger.Record) {
+	if rec.Outcome == ledger.Aborted || drawsOnEscrow(rec.Key) && rec.Outcome == ledger.Rejected {
+		return
+	}
+	if entry := ref.released(rec.Mirror()); entry == nil {
+		ref.fail("money can be spent once it is answered", "a client has the answer to %s, and there is no %s", nameOf(rec.Key), nameOf(rec.Mirror()))
+	} else {
+		ref.keeperOf(entry.Key).sawStatementUpTo(entry.Account, entry.Position)
+	}
+}
+
+// unmatched is empty if each transfer has given to one book what it took from the other.
+func (h *history) unmatched() string {
+	for _, ref := range h.referees {
+		for _, p := range ref.money.postings {
+			key := p.Key
+			if key.Kind() == ledger.KindCashier {
+				continue
+			} else if key.OnStatement() {
+				key = key.Mirror()
+			}
+			if h.logged(key).gain()+h.refereeOf(key.Account).money.gains[key] != 0 {
+				return p.String() + " does not match " + h.logged(p.Mirror()).String()
+			}
+		}
+	}
+	return ""
+}
+
+// checkConservation is for a cluster at rest, whose books have all just been read.
+func (c *cluster) checkConservation() {
+	if what := c.unmatched(); what != "" {
+		c.fail(conserved, "%s", what)
+	}
+	var paidIn, shown, held int64
+	for _, ref := range c.referees {
+		if owner := c.node(ref.rank[0]).replica(ref.shard); !owner.synced.holds(ref.money.tip) {
+			c.fail("nothing acknowledged is lost", "%v is at rest without entry %v", owner, ref.money.tip)
+		}
+		for _, s := range ref.money.statements {
+			paidIn += s.deposited
+		}
+		for _, v := range ref.audited {
+			shown += v.Balance - v.Debt + v.FundedEscrow
+			held += v.Held
+		}
+	}
+	if held != 0 {
+		c.fail("nothing is held at rest", "accounts show %d as held", held)
+	}
+	if paidIn != shown {
+		c.fail(conserved, "deposits less withdrawals are %d, and balances plus escrows less debts are %d", paidIn, shown)
+	}
+}

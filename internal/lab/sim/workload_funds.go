@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// customers are a workload's funded accounts. They make some of its ordinary bets, and so meet all of its
+// retries, resolves, cancels, releases and payouts. This file has what only they do.
+type customers struct {
+	*workload
+	accounts []string
+	stranger string           // It has no deposit, or only a late one.
+	final    string           // A market that takes only funded bets, and may be closed.
+	entries  []ledger.Request // The deposits, withdrawals and changes of status so far.
+}
+
+// A stake is under 100, so a modest account is soon empty, and its bets contend for what is left.
+const (
+	modestFunds = 200
+	ampleFunds  = 100_000
+)
+
+func newCustomers(w *workload) *customers {
+	cs := &customers{workload: w, stranger: pick(w.dice, "north", "south") + ".stranger", final: pick(w.dice, w.referees...).marketNamed("final")}
+	w.markets = append(w.markets, cs.final)
+	w.write(ledger.Request{Op: ledger.Create, Key: marketKey(cs.final), Rules: ledger.Rules{Selections: 3, FundedOnly: true}})
+
+	// One account has the name of a market, and so its shard too.
+	longest := strings.Repeat("x", min(len(w.padding), ledger.MaxNameLength-len("Ana")))
+	cs.accounts = []string{"south.Ana" + longest, "north.Bo" + longest, w.markets[0], "south.Cy"}
+	w.Shuffle(len(cs.accounts), func(i, j int) { cs.accounts[i], cs.accounts[j] = cs.accounts[j], cs.accounts[i] })
+	cs.accounts = cs.accounts[:1+w.IntN(len(cs.accounts))]
+	for _, account := range cs.accounts {
+		w.write(cs.cashier(ledger.Request{Op: ledger.Deposit, Amount: pick[int64](w.dice, modestFunds, modestFunds, ampleFunds)}, account))
+	}
+	return cs
+}
+
+func (cs *customers) anyAccount() string {
+	if cs.oneIn(16) {
+		return cs.stranger
+	}
+	return pick(cs.dice, cs.accounts...)
+}
+
+func (cs *customers) request() {
+	switch account, roll := cs.anyAccount(), cs.IntN(24); {
+	case roll < 2: // More at once than the account may have.
+		for range 2 + cs.IntN(3) {
+			cs.write(cs.betFrom(account))
+		}
+	case roll < 4: // Its client dies, and leaves it to the sweep if it is cut short.
+		cs.client.call(cs.client.entrance(), cs.betFrom(account), nil)
+	case roll < 5: // Two sets of terms race for a key.
+		bet := cs.betFrom(account)
+		cs.write(bet)
+		cs.writeLater(100*ms, cs.otherTerms(bet))
+	case roll < 6: // A resolve races its bet.
+		bet := cs.betFrom(account)
+		cs.writeLater(100*ms, about(ledger.Resolve, &bet))
+		cs.writeLater(100*ms, bet)
+	case roll < 11:
+		cs.thenSpend(cs.cashier(ledger.Request{Op: ledger.Deposit, Amount: 1 + cs.Int64N(2*modestFunds)}, account))
+	case roll < 13:
+		cs.withdraw(account, 1+cs.Int64N(modestFunds))
+	case roll < 14:
+		cs.restrict(account)
+	case roll < 17:
+		cs.payOut(account)
+	default:
+		cs.revisit(cs.lately(cs.entries))
+	}
+}
+
+func (cs *customers) revisit(req ledger.Request) {
+	switch cs.IntN(6) {
+	case 0:
+		cs.write(req)
+	case 1:
+		cs.write(cs.otherTerms(req))
+	case 2:
+		cs.write(about(ledger.Resolve, &req))
+	default:
+		cs.read(cs.client.entrance(), req.Key, cs.oneIn(2))
+	}
+}
+
+// writeLater keeps the run from resting until then.
+func (cs *customers) writeLater(within time.Duration, req ledger.Request) {
+	cs.client.undecided++
+	cs.after(cs.between(ms, within), func() {
+		cs.client.undecided--
+		cs.write(req)
+	})
+}
+
+// thenSpend sends a request that brings money in, and may spend just that much as soon as it is answered.
+func (cs *customers) thenSpend(req ledger.Request) {
+	cs.writeThen(req, func(*shard.Answer) {
+		if cs.left > 0 && cs.oneIn(6) {
+			cs.withdraw(req.Account, req.Amount)
+		}
+	})
+}
+
+func (cs *customers) withdraw(account string, amount int64) {
+	cs.tryThenResolve(cs.cashier(ledger.Request{Op: ledger.Withdraw, Amount: amount}, account), followUpTries)
+}
+
+func (cs *customers) betFrom(account string) ledger.Request {
+	return cs.newBetFrom(account, pick(cs.dice, cs.markets...))
+}
+
+// payOut pays some winners at once, and now and then closes the final first.
+func (cs *customers) payOut(account string) {
+	market := pick(cs.dice, cs.final, pick(cs.dice, cs.markets...))
+	if market == cs.final && cs.oneIn(6) {
+		cs.write(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: cs.newID()}, Status: ledger.Closed})
+	}
+	for range pick(cs.dice, 1, 1, 3) {
+		payout := cs.newFollowUp(ledger.PayOut, ledger.Key{Market: market, Account: account})
+		payout.Amount = 1 + cs.Int64N(pick[int64](cs.dice, 20, 100))
+		cs.followUps = append(cs.followUps, payout)
+		cs.thenSpend(payout)
+		account = cs.anyAccount()
+	}
+}
+
+// cashier gives a request about an account a new key.
+func (cs *customers) cashier(req ledger.Request, account string) ledger.Request {
+	req.Key = accountKey(account)
+	req.RequestID, req.AskedBy = cs.newID(), "cashier"
+	cs.entries = append(cs.entries, req)
+	return req
+}
+
+// restrict freezes or excludes an account, and at once tries to get past that. The reopen may
+// be late, and so meet a later restriction, which it must not end.
+func (cs *customers) restrict(account string) {
+	change := ledger.Request{Op: ledger.SetAccountStatus, Status: pick(cs.dice, ledger.Frozen, ledger.Excluded)}
+	cs.writeThen(cs.cashier(change, account), func(a *shard.Answer) {
+		if cs.left == 0 {
+			return
+		}
+		cs.write(cs.betFrom(account))
+		cs.withdraw(account, 1)
+		change.Status, change.MarketVersion = ledger.Open, max(1, a.Record.Version)
+		cs.writeLater(500*ms, cs.cashier(change, account))
+		if cs.oneIn(4) {
+			cs.restrict(account)
+		}
+	})
+}
+
+// otherTerms returns a request for the same key that must not get the same record.
+func (cs *customers) otherTerms(req ledger.Request) ledger.Request {
+	switch {
+	case req.Op == ledger.Place && cs.oneIn(4):
+		req.Ref += "x"
+	case req.Op == ledger.Place:
+		req.Bet.Stake += 50
+		req.NotAfter, req.SentAt, req.MarketVersion = 0, 0, 0
+	case req.Op == ledger.Withdraw:
+		req.Op = ledger.Deposit
+	case req.Op == ledger.SetAccountStatus:
+		req.MarketVersion++
+	default:
+		req.Amount++
+	}
+	return req
+}
