@@ -1,6 +1,9 @@
 package main
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // bug replaces one piece of text in one file under internal.
 type bug struct{ name, file, old, new string }
@@ -87,7 +90,9 @@ var caughtBy = map[string]tests{
 	"Wait for a node of another generation to come back":    loss("the region that was given up is needed"),
 }
 
-var bugs = []bug{
+var bugs = slices.Concat(plainBugs, fundsBugs)
+
+var plainBugs = []bug{
 	{
 		"Drop every frame that changes path", "core/peers/sequence.go",
 		"e.Via != a.via && e.Stamp <= a.newest",

@@ -1,0 +1,229 @@
+package main
+
+// fundsBugs are those in the path of funded money. To plant only them: go run ./internal/lab/mutants -only ^Funds
+var fundsBugs = []bug{
+	// The debit.
+	{
+		"Funds: place a retry's stake on the first debit", "core/ledger/request_funds.go",
+		"= debit.Bet, debit.Ref, debit.MarketVersion,",
+		"= r.Bet, debit.Ref, debit.MarketVersion,",
+	},
+	{
+		"Funds: place a bet under its retry's deadline and version", "core/ledger/request_funds.go",
+		"debit.MarketVersion, debit.NotAfter",
+		"r.MarketVersion, r.NotAfter",
+	},
+	{
+		"Funds: give a retry with another ref the first one's record", "core/ledger/request_funds.go",
+		" || r.Ref != debit.Ref",
+		"",
+	},
+	{
+		"Funds: accept a bet that its account could not pay for", "core/ledger/market.go",
+		"case req.Heard.Outcome == Rejected:",
+		"case req.Heard.Reason == AccountFrozen:",
+	},
+	{
+		"Funds: name no debit in a bet's record", "core/ledger/market.go",
+		"req.Ref, req.Heard.Stamp",
+		"req.Ref, Stamp{Shard: req.Heard.Stamp.Shard, Epoch: req.Heard.Stamp.Epoch}",
+	},
+	{
+		"Funds: let a bet begin a statement", "core/ledger/account.go",
+		"rec.Position = 0 //",
+		"_ = rec //",
+	},
+	{
+		"Funds: wait by the applied balance, and not the draft's", "core/ledger/draft_funds.go",
+		"\ta := d.account(req.Account)\n\treturn a.mustWait",
+		"\ta := d.ledger.Funds.accounts.get(req.Account)\n\treturn a.mustWait",
+	},
+	{
+		"Funds: reject what open debits could pay for exactly", "core/ledger/account.go",
+		"amount-a.balance <= a.held",
+		"amount-a.balance < a.held",
+	},
+	{
+		"Funds: park no withdrawal", "core/ledger/request_funds.go",
+		"return r.Op == Withdraw || r.Op == Debit",
+		"return r.Op == Debit",
+	},
+	{
+		"Funds: decide a parked request without finding its key again", "core/shard/parked.go",
+		"c.start(&leaving[i])",
+		"c.decide(&leaving[i].Request, leaving[i].from)",
+	},
+	{
+		"Funds: keep an earlier epoch's parked requests", "core/shard/calls.go",
+		"fifo.Queue[timedBet]{}, parked{}",
+		"fifo.Queue[timedBet]{}, c.parked",
+	},
+
+	// Statuses, deposits and withdrawals.
+	{
+		"Funds: let a withdrawal pass a freeze", "core/ledger/account.go",
+		"case a.frozen(), a.status",
+		"case a.frozen() && op == Debit, a.status",
+	},
+	{
+		"Funds: let a bet pass a self-exclusion", "core/ledger/account.go",
+		", a.status == Excluded && op == Debit:",
+		":",
+	},
+	{
+		"Funds: keep an excluded customer's money", "core/ledger/account.go",
+		"a.status == Excluded && op == Debit:",
+		"a.status == Excluded:",
+	},
+	{
+		"Funds: let a late reopen end a later exclusion", "core/ledger/account.go",
+		"req.MarketVersion != a.version(h)",
+		"req.MarketVersion > a.version(h)",
+	},
+	{
+		"Funds: let a withdrawal pass a halt", "core/shard/policy.go",
+		"both(mayWithdraw, hasRoomForAccount)",
+		"hasRoomForAccount",
+	},
+	{
+		"Funds: let a withdrawal's retry meet a deposit", "core/ledger/validate.go",
+		"return rec.Op != r.Op || rec.Amount != r.Amount",
+		"return rec.Amount != r.Amount",
+	},
+	{
+		"Funds: bound each account's deposits, and not the shard's", "core/ledger/draft_funds.go",
+		"d.roomFor(req.Amount)",
+		"d.roomFor(req.Amount)+d.deposited-a.balance",
+	},
+	{
+		"Funds: lose an account's status in a checkpoint", "core/ledger/checkpoint_funds.go",
+		"wire.Uint(b, a.status)",
+		"wire.Uint(b, Open)",
+	},
+
+	// Stamps.
+	{
+		"Funds: take a request older than the forgotten debits", "core/ledger/statements.go",
+		"if stamp.Before(ts.forgottenUpTo",
+		"if false && stamp.Before(ts.forgottenUpTo",
+	},
+	{
+		"Funds: keep the last forgotten stamp, and not the newest", "core/ledger/transfers.go",
+		"ts.forgottenUpTo.raise(oldest.by)",
+		"ts.forgottenUpTo[oldest.by.Shard] = oldest.by",
+	},
+	{
+		"Funds: forget the forgotten stamps in a restart", "core/ledger/checkpoint_funds.go",
+		"maps.Clone(ts.closedUpTo)",
+		"maps.Clone(stamps{})",
+	},
+	{
+		"Funds: forget the credited stamps in a restart", "core/ledger/checkpoint_funds.go",
+		"ts.creditedUpTo = readStamps(&r)",
+		"readStamps(&r)",
+	},
+	{
+		"Funds: stamp with the newest entry's epoch, applied or not", "core/shard/service.go",
+		"Shard: sv.cfg.Shard, Epoch: sv.log.point(sv.release.applied()).Epoch",
+		"Shard: sv.cfg.Shard, Epoch: sv.log.point(sv.log.last).Epoch",
+	},
+
+	// Refunds and the sweep.
+	{
+		"Funds: refund no aborted bet", "core/ledger/draft_funds.go",
+		"heard.Outcome == Accepted {",
+		"heard.Outcome != Rejected {",
+	},
+	{
+		"Funds: refund a debit because a lookup found no bet", "core/shard/sweeper.go",
+		"if a.Code == OK && s.owner",
+		"if !a.Code.Undecided() && s.owner",
+	},
+	{
+		"Funds: close a transfer on an undecided answer", "core/shard/sweeper.go",
+		"if a.Code == OK && s.owner",
+		"if a.Code != NotFound && s.owner",
+	},
+	{
+		"Funds: close a transfer whose closing is in flight", "core/ledger/draft_funds.go",
+		"if t == nil || !d.IsOpen(t) {",
+		"if t == nil {",
+	},
+	{
+		"Funds: inherit a refund, and leave its debit open", "core/ledger/draft_funds.go",
+		"\t\tdebit.closingIn = d.number\n",
+		"",
+	},
+	{
+		"Funds: leave an earlier owner's transfers unswept", "core/shard/sweeper.go",
+		"range owner.ledger.Funds.Transfers() {",
+		"range owner.ledger.Funds.Transfers()[:0] {",
+	},
+	{
+		"Funds: start a debit's three seconds again under each owner", "core/shard/sweeper.go",
+		"Mono.Add(-age)",
+		"Mono.Add(0 * age)",
+	},
+	{
+		"Funds: resolve an open debit at the first sweep", "core/shard/sweeper.go",
+		"Since(c.since) >= resolveAfter",
+		"Since(c.since) >= sweepEvery/2",
+	},
+	{
+		"Funds: start a bet's two seconds again after its debit", "core/shard/calls.go",
+		"if q.deadline == 0 {",
+		"if true {",
+	},
+	{
+		"Funds: go on debiting for a market that has stopped", "core/shard/sweeper.go",
+		"l.overdue < maxOverdue && ",
+		"",
+	},
+
+	// Credits.
+	{
+		"Funds: take the newest credit for a new one", "core/ledger/statements.go",
+		"ts.creditedUpTo[stamp.Shard].Before(stamp)",
+		"!stamp.Before(ts.creditedUpTo[stamp.Shard])",
+	},
+	{
+		"Funds: send a credit with its sender's newest stamp", "core/shard/sweeper.go",
+		"req = c.CreditRequest(here)",
+		"req = c.CreditRequest(here)\n\t\treq.Heard.Stamp = s.owner.stamp()",
+	},
+	{
+		"Funds: answer a release before it is credited", "core/shard/payments.go",
+		"record.Tagged == ledger.KindRelease || ",
+		"",
+	},
+	{
+		"Funds: answer a payout's resolve before it is credited", "core/shard/payments.go",
+		"draws && !req.Local",
+		"draws && req.Op != ledger.Resolve && !req.Local",
+	},
+	{
+		"Funds: say where a payout's settlement is durable", "core/shard/payments.go",
+		"&t.Record, t.Entry)",
+		"&t.Record, c.ledger.Applied())",
+	},
+	{
+		"Funds: pay an account that has a statement and no deposit", "core/ledger/account.go",
+		"Opened: a.opened",
+		"Opened: true",
+	},
+	{
+		"Funds: believe any replica that an account is unknown", "core/shard/payments.go",
+		"case !call.askedOwner:",
+		"case !call.askedOwner && a.Code.Undecided():",
+	},
+	{
+		"Funds: pay a funded account from plain escrow", "core/ledger/settle.go",
+		"case req.Amount > escrow:",
+		"case req.Amount > m.escrow+m.funded:",
+	},
+	{
+		"Funds: take a plain bet on a funded-only market", "core/ledger/market.go",
+		"case m.rules.FundedOnly &&",
+		"case false &&",
+	},
+}
