@@ -125,8 +125,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Judge a deadline by readings from before the bet", "core/shard/calls.go",
-		"if c.replica.needsClockCheck(req) {",
-		"if false {",
+		"case c.replica.needsClockCheck(req):",
+		"case false:",
 	},
 	{
 		"Answer before sync: acknowledge unsynced entries", "core/shard/follower.go",
@@ -270,13 +270,13 @@ var plainBugs = []bug{
 	},
 	{
 		"Forget the liability of an inherited bet", "core/ledger/draft.go",
-		"d.add(m, &rec, br.raw, d.ledger.hashKey(key))",
-		"if rec.statesTotal { rec.Account += \"x\" }; d.add(m, &rec, br.raw, d.ledger.hashKey(key))",
+		"d.add(m, rec, raw, hash)",
+		"if rec.statesTotal { rec.Account += \"x\" }; d.add(m, rec, raw, hash)",
 	},
 	{
 		"Overlook a release that is in flight", "core/ledger/grounds.go",
-		"if r := d.newest(&t, l.hashTally(&t)); r.stated {",
-		"if r := d.newest(&t, l.hashTally(&t)); false {",
+		"if r := d.newest(&t, l.hasher.hashTally(&t)); r.stated {",
+		"if r := d.newest(&t, l.hasher.hashTally(&t)); false {",
 	},
 	{
 		"Overlook a release that is only on the disk", "core/ledger/search.go",
@@ -349,8 +349,8 @@ var plainBugs = []bug{
 		"",
 	},
 	{
-		"Lose the reads of an owner that steps down", "core/shard/service.go",
-		"\tsv.calls.failReads()\n",
+		"Lose the reads of an owner that steps down", "core/shard/calls.go",
+		"\tc.failReads()\n",
 		"",
 	},
 	{
@@ -575,7 +575,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Answer a lookup again after it has expired", "core/shard/lookups.go",
-		"\t\t\t\tbatch.calls = nil\n",
+		"\t\t\tbatch.calls = nil\n",
 		"",
 	},
 	{
