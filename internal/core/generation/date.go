@@ -34,7 +34,7 @@ func NewestRecord(current *Plan, req Request, read func(index uint64) (shard.Ent
 }
 
 func isAcceptedBet(r *ledger.Record) bool {
-	return r.Kind() == ledger.KindBet && r.Outcome == ledger.Accepted
+	return r.Kind() == ledger.KindBet && r.Outcome == ledger.Accepted && !r.Rebuilt
 }
 
 // lookBack returns the newest time among the records that it reads, which it does until it has found one that it seeks.

@@ -24,6 +24,7 @@ const (
 	hasMarketVersion
 	hasNotAfter
 	hasTotal
+	isRebuilt // It has no field.
 
 	knownExtras = 1<<iota - 1
 )
@@ -130,7 +131,7 @@ func (s *stored) readRelease(r *wire.Reader) {
 
 func (s *stored) extras() uint8 {
 	return flag(s.Ref != "", hasRef) | flag(s.MarketVersion != 0, hasMarketVersion) |
-		flag(s.NotAfter != 0, hasNotAfter) | flag(s.statesTotal, hasTotal)
+		flag(s.NotAfter != 0, hasNotAfter) | flag(s.statesTotal, hasTotal) | flag(s.Rebuilt, isRebuilt)
 }
 
 func (s *stored) appendExtras(b []byte) []byte {
@@ -156,6 +157,7 @@ func (s *stored) appendExtras(b []byte) []byte {
 
 func (s *stored) readExtras(r *wire.Reader) {
 	flags := r.UintUpTo(knownExtras)
+	s.Rebuilt = flags&isRebuilt != 0
 	if flags&hasRef != 0 {
 		s.Ref = readID(r)
 	}

@@ -35,18 +35,23 @@ func (r *Record) IsHalf() bool {
 // Add takes in a record that IsHalf.
 func (f *Flows) Add(rec *Record) {
 	one := FlowOf(rec)
-	switch rec.Kind() {
-	case KindBet:
-		f.Stakes.add(one)
-	case KindDebit:
-		f.Debits.add(one)
-	case KindRefund:
-		f.Debits.add(Flow{-one.Count, -one.Sum, -one.Hash})
-	case KindRelease, KindPayout:
-		f.Draws.add(one)
-	case KindReleaseCredit, KindPayoutCredit:
-		f.Credits.add(one)
+	if rec.Undoes() {
+		one = Flow{-one.Count, -one.Sum, -one.Hash}
 	}
+	f.Of(rec.Kind()).add(one)
+}
+
+// Of returns the flow in which a half of some kind counts.
+func (f *Flows) Of(kind Kind) *Flow {
+	switch kind {
+	case KindBet:
+		return &f.Stakes
+	case KindDebit, KindRefund:
+		return &f.Debits
+	case KindRelease, KindPayout:
+		return &f.Draws
+	}
+	return &f.Credits
 }
 
 // FlowOf returns the flow of one transfer, which is the same for either half. Checkpoints depend on its hash.
@@ -81,10 +86,7 @@ func (fs flows) with(shard topology.ShardID) *Flows {
 func appendFlows(b []byte, fs flows) []byte {
 	b = wire.Uint(b, len(fs))
 	for _, shard := range slices.Sorted(maps.Keys(fs)) {
-		b = wire.Uint(b, shard)
-		for _, f := range fs[shard].each() {
-			b = wire.Uint(wire.Uint(wire.Uint(b, f.Count), f.Sum), f.Hash)
-		}
+		b = fs[shard].append(wire.Uint(b, shard))
 	}
 	return b
 }
@@ -92,9 +94,20 @@ func appendFlows(b []byte, fs flows) []byte {
 func readFlows(r *wire.Reader) flows {
 	fs := flows{}
 	for range r.Count() {
-		for _, f := range fs.with(readShard(r)).each() {
-			*f = Flow{r.Uint(), r.Uint(), r.Uint()}
-		}
+		fs.with(readShard(r)).read(r)
 	}
 	return fs
+}
+
+func (f *Flows) append(b []byte) []byte {
+	for _, one := range f.each() {
+		b = wire.Uint(wire.Uint(wire.Uint(b, one.Count), one.Sum), one.Hash)
+	}
+	return b
+}
+
+func (f *Flows) read(r *wire.Reader) {
+	for _, one := range f.each() {
+		*one = Flow{r.Uint(), r.Uint(), r.Uint()}
+	}
 }

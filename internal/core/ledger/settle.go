@@ -27,9 +27,9 @@ func (m *market) rejectCancel(bet standing) Reason {
 
 func (m *market) decideRelease(req *Request, g grounds, rec *stored) {
 	rec.BetRequestID, rec.ReleaseTerms = req.BetRequestID, req.ReleaseTerms
-	rec.Amount, rec.AllLeft, rec.Remaining = req.Amount, req.Amount == 0, g.bet.remaining
+	rec.Amount, rec.AllLeft, rec.Remaining = req.Amount, req.Amount == 0 || req.AllLeft, g.bet.remaining
 	amount, escrow := req.Amount, *m.escrowFor(req.Account)
-	if rec.AllLeft {
+	if amount == 0 {
 		amount = g.bet.remaining
 	}
 	switch {

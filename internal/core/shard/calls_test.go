@@ -14,6 +14,7 @@ import (
 // callsRig is a replica's calls, on a real ledger whose log is never in memory. Its
 // replica is an owner, unless the test gives it one.
 type callsRig struct {
+	neverReconciles
 	*testing.T
 	calls
 	effects   Effects

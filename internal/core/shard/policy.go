@@ -78,6 +78,8 @@ func policyOf(req *ledger.Request) *policy {
 	switch {
 	case req.Market == registry.Market:
 		return &registryPolicy
+	case req.Rebuilt:
+		return &repairPolicy
 	case sweeps(req):
 		return &sweepPolicy
 	}
@@ -100,6 +102,8 @@ func essential(req *ledger.Request) bool { return policyOf(req).flow == vital }
 func (sv *service) whyNot(req *ledger.Request) *Refusal {
 	if sv.revoked(req) {
 		return revokedBearer
+	} else if sv.heldBack(req) {
+		return reconciling
 	}
 	p := policyOf(req)
 	load := p.whileOpen

@@ -30,6 +30,7 @@ func (m *entryMessage) encode(r *ledger.Record) *pb.Entry {
 		BetRequestId: r.BetRequestID,
 		Cause:        pb.ReleaseCause(r.ReleaseCause),
 		Ref:          r.Ref,
+		Rebuilt:      r.Rebuilt,
 	}
 	e := &m.entry
 	e.Bet, e.DecidedAt, e.NotAfter = m.fill(r)
@@ -51,10 +52,12 @@ var (
 		ledger.Resolve:          pb.EntryKind_ENTRY_KIND_RESOLVE,
 	}
 	transferKinds = [...]pb.EntryKind{
-		ledger.KindDebit:         pb.EntryKind_ENTRY_KIND_DEBIT,
-		ledger.KindRefund:        pb.EntryKind_ENTRY_KIND_REFUND,
-		ledger.KindReleaseCredit: pb.EntryKind_ENTRY_KIND_CREDIT,
-		ledger.KindPayoutCredit:  pb.EntryKind_ENTRY_KIND_CREDIT,
+		ledger.KindDebit:           pb.EntryKind_ENTRY_KIND_DEBIT,
+		ledger.KindRefund:          pb.EntryKind_ENTRY_KIND_REFUND,
+		ledger.KindReleaseCredit:   pb.EntryKind_ENTRY_KIND_CREDIT,
+		ledger.KindPayoutCredit:    pb.EntryKind_ENTRY_KIND_CREDIT,
+		ledger.KindReleaseReversal: pb.EntryKind_ENTRY_KIND_REVERSAL,
+		ledger.KindPayoutReversal:  pb.EntryKind_ENTRY_KIND_REVERSAL,
 	}
 )
 

@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"math"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+// A salvage, or a restore from a store, cuts each shard's log at a place of its own. So some transfers are left with
+// one half. From its Opening, a shard is reconciling until its Flows with every shard mirror that shard's. Meanwhile its
+// owner offers each of its newest halves to the shard that should have the other. The market's record is the authority:
+//
+//	A half on a statement   becomes a Rebuilt bet, release or payout, if its key has no record. If the market
+//	                        cannot take it, or has decided otherwise, that verdict goes back as an Agree.
+//	A half on a market      becomes an Agree, which makes the statement's newest entry for the transfer match it.
+//
+// Either may be repeated, lost or late. Each record that they make is Rebuilt, and opens no transfer, since its other
+// half exists. An account may be left in debt, but an escrow never is. model/reconcile.pml checks this.
+
+// Reconciling reports whether the shard may hold or lack half of a transfer, as applied.
+func (f *Funds) Reconciling() bool { return f.reconciling }
+
+// OpenedAt returns the entry of the newest Opening. No later half can be without its other.
+func (f *Funds) OpenedAt() uint64 { return f.openedAt }
+
+func (f *Funds) beginGeneration(entry uint64) {
+	f.openedAt, f.reconciling = entry, true
+	f.transfers.forgetClosed()
+}
+
+// settlesAll is the serial in the settlement that ends a shard's reconciling.
+const settlesAll = math.MaxUint64
+
+// EndReconciling is for an owner that has seen its flows agree with every shard's. It is safe to repeat.
+func (d *Draft) EndReconciling(now Micros) { d.writeSettlement(settlesAll, Stamp{}, now) }
+
+// CompareRequest asks a shard's owner for its Standing with another.
+func CompareRequest(from, to topology.ShardID) Request {
+	return Request{Op: Compare, Key: Key{Market: HaltsMarket(to)}, Heard: Verdict{Stamp: Stamp{Shard: from}}}
+}
+
+// Standing is a shard's answer to another's Compare.
+type Standing struct {
+	Flows Flows // With the shard that asked.
+	// HasStakes means that its markets have all the bets that they will ever get back, and so can judge a release or a payout.
+	HasStakes bool
+	// Reconciled means that it has seen every pair of flows agree. They may differ again, by new transfers.
+	Reconciled bool
+}
+
+// Undoes reports whether an entry takes back a debit or a credit.
+func (k *Key) Undoes() bool { return k.Tagged == KindRefund || k.IsReversal() }
+
+var undoneBy = [lastKind + 1]Kind{KindDebit: KindRefund, KindReleaseCredit: KindReleaseReversal, KindPayoutCredit: KindPayoutReversal}
+
+// Offer returns the request that gives a transfer its other half, from a half that stands or from any record of its market.
+func (r *Record) Offer(at Stamp) Request {
+	req := Request{
+		Key: r.Mirror(), Rebuilt: true, Heard: r.Verdict(at),
+		Bet: r.Bet, Ref: r.Ref, MarketVersion: r.MarketVersion, NotAfter: r.NotAfter,
+		Amount: r.Amount + r.Liability, BetRequestID: r.BetRequestID, ReleaseTerms: r.ReleaseTerms, AllLeft: r.AllLeft,
+	}
+	switch req.Kind() {
+	case KindBet:
+		req.Op = Place
+	case KindRelease:
+		req.Op = Release
+	case KindPayout:
+		req.Op = PayOut
+	default:
+		req.Op = Agree
+	}
+	return req
+}
+
+// Agree takes a statement one entry towards its market's record. newest is what a Search has just concluded, or a zero
+// record. An entry for another amount is only undone, and the next offer does the rest. It asks allowed only if it would write.
+func (d *Draft) Agree(req *Request, newest *Record, now Micros, allowed func() bool) {
+	undoing := req.As(undoneBy[req.Tagged])
+	if d.Has(&req.Key) || d.Has(&undoing) || d.ledger.Funds.IsOpen(&req.Key) { // An open debit is the sweep's to close.
+		return
+	}
+	stands, wanted := newest.Tagged == req.Tagged && newest.Outcome == Accepted, req.Heard.Outcome == Accepted
+	if stands == wanted && (!stands || newest.Amount == req.Amount) || !allowed() {
+		return
+	}
+	a := d.change(req.Account)
+	rec := stored{Record: a.next(undoing, newest.Amount, now)}
+	if !stands {
+		rec.Record = a.next(req.Key, req.Amount, now)
+		rec.takeTerms(req)
+	}
+	rec.Rebuilt = true
+	d.writeConsequence(a, &rec, req.Heard.Stamp, now)
+}
+
+func appendStanding(b []byte, s *Standing) []byte {
+	return wire.Bool(wire.Bool(s.Flows.append(b), s.HasStakes), s.Reconciled)
+}
+
+func readStanding(r *wire.Reader) *Standing {
+	s := new(Standing)
+	s.Flows.read(r)
+	s.HasStakes, s.Reconciled = r.Bool(), r.Bool()
+	return s
+}

@@ -1,0 +1,207 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// lossesRig is the owners of a cluster's two shards. Their errands are late, lost and repeated, and each log can be cut
+// anywhere. A seed of the simulator seldom loses half of a transfer, and hardly ever loses its repair too.
+type lossesRig struct {
+	*testing.T
+	dice    *rand.Rand
+	owners  [2]*keptOwner
+	epoch   topology.Epoch
+	errands []errandOnItsWay
+}
+
+// keptOwner is an owner and its disk.
+type keptOwner struct {
+	*replicaRig
+	fakeLog
+	kept []Entry
+}
+
+func (o *keptOwner) Entries(lo, hi uint64, _ int) ([]Entry, error) { return o.kept[lo-1 : hi-1], nil }
+
+// Answer makes an owner the Caller of its errands.
+func (o *keptOwner) Answer(tag uint64, a *Answer) { o.Answered(o.now, tag, a) }
+
+type errandOnItsWay struct {
+	ticket  Ticket
+	request []byte
+}
+
+func newLossesRig(t *testing.T, seed uint64) *lossesRig {
+	r := &lossesRig{T: t, dice: rand.New(rand.NewPCG(seed, 0))}
+	for i, id := range topology.Shards(1) {
+		r.owners[i] = r.elect(id, nil)
+	}
+	return r
+}
+
+// elect starts an owner, in a new generation unless there has been none.
+func (r *lossesRig) elect(id topology.ShardID, log []Entry) *keptOwner {
+	o := &keptOwner{replicaRig: newReplicaRig(r.T, north)}
+	o.cfg.Shard, o.cfg.Shards, o.log.disk = id, 2, o
+	if r.epoch > 0 {
+		o.cfg.Start = Start{End: log[len(log)-1].Place(), Epoch: r.epoch}
+		log = append(slices.Clip(log), Link(o.cfg.Start.End, r.epoch, ledger.Opening(id, ledger.HaltID(fmt.Sprint(r.epoch)), 1<<32, 1)))
+		o.hearIn(r.epoch, south, o.renewal(Cursors{}))
+		o.hear(south, &Append{Entries: log})
+		o.sync()
+		o.pass(time.Duration(r.epoch) * time.Minute)
+	}
+	o.stand(lease.Majority)
+	o.sync()
+	for _, n := range o.others() {
+		o.hear(n, &Vote{For: o.cfg.Boot, Trust: lease.Vouched})
+	}
+	o.sync()
+	o.reports(nil, o.others()...)
+	o.acks(o.others()...)
+	r.turn(o)
+	return o
+}
+
+// lose begins a generation without so many of each log's last entries.
+func (r *lossesRig) lose(entries [2]int) {
+	r.errands, r.epoch = nil, r.epoch+10
+	for i, o := range r.owners {
+		r.owners[i] = r.elect(o.cfg.Shard, o.kept[:max(2, len(o.kept)-entries[i])])
+	}
+}
+
+func (r *lossesRig) ownerOf(key *ledger.Key) *keptOwner {
+	id, _ := topology.ShardOf(key.Book(), 1)
+	return r.owners[slices.Index(topology.Shards(1), id)]
+}
+
+func (r *lossesRig) send(req ledger.Request) {
+	o := r.ownerOf(&req.Key)
+	o.Submit(o.now, &Call{Request: req, Ticket: Ticket{Caller: caller("")}})
+}
+
+func (r *lossesRig) turn(o *keptOwner) {
+	o.run(RenewEvery)
+	for o.TakeCalls(o.now); o.HasCalls(); {
+		o.TakeCalls(o.now)
+	}
+	o.Seal(o.now)
+	o.sync()
+	o.acks(o.others()...)
+	e := o.effects
+	o.effects = Effects{}
+	for _, w := range e.Writes {
+		for _, entry := range w.Entries {
+			o.kept = append(o.kept[:entry.Index-1], Entry{entry.Point, slices.Clone(entry.Data)})
+		}
+	}
+	for _, read := range e.Reads {
+		read.Run()
+		o.Finish(o.now, read)
+	}
+	for _, reply := range e.Replies {
+		reply.Caller.Answer(reply.Tag, &reply.Answer)
+	}
+	for _, call := range e.Calls {
+		r.errands = append(r.errands, errandOnItsWay{Ticket{Caller: o, Tag: call.Tag}, ledger.AppendRequest(nil, &call.Request)})
+	}
+}
+
+// step moves the errands on, and gives each owner a turn.
+func (r *lossesRig) step() {
+	r.errands = slices.DeleteFunc(r.errands, func(e errandOnItsWay) (gone bool) {
+		luck := r.dice.IntN(20)
+		if luck < 2 {
+			e.ticket.Caller.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+			return luck == 0
+		} else if luck < 8 {
+			return false
+		}
+		call, reader := Call{Ticket: e.ticket}, wire.NewReader(e.request)
+		if ledger.ReadRequest(&reader, &call.Request); reader.Close() != nil {
+			r.Fatalf("no other node would take %+v", call.Request)
+		}
+		o := r.ownerOf(&call.Request.Key)
+		o.Submit(o.now, &call)
+		return luck > 9
+	})
+	for _, o := range r.owners {
+		r.turn(o)
+	}
+}
+
+// reopen ends every halt, as an operator might before the shards have reconciled.
+func (r *lossesRig) reopen() {
+	for _, o := range r.owners {
+		for _, halt := range o.service.ledger.Halts() {
+			r.send(ledger.HaltRequest(ledger.Resume, o.cfg.Shard, halt.ID))
+		}
+	}
+}
+
+func (r *lossesRig) comeToRest() {
+	r.Helper()
+	busy := func(o *keptOwner) bool {
+		funds := &o.service.ledger.Funds
+		return o.service.beforeOpening() || funds.Reconciling() || funds.CountTransfers() > 0 || !o.service.calls.idle()
+	}
+	for range 2000 {
+		if r.step(); len(r.errands) == 0 && !slices.ContainsFunc(r.owners[:], busy) {
+			return
+		}
+	}
+	r.Fatalf("the shards never came to rest:\n%+v\n%+v", r.owners[0].service.ledger.Books(), r.owners[1].service.ledger.Books())
+}
+
+func (r *lossesRig) records() (all []ledger.Record) {
+	for _, o := range r.owners {
+		for _, e := range o.kept {
+			if err := ledger.Scan(e.Epoch, e.Batch(), func(rec *ledger.Record) { all = append(all, *rec) }); err != nil {
+				r.Fatal(err)
+			}
+		}
+	}
+	return all
+}
+
+// audit reads the logs, and relies on no flow.
+func (r *lossesRig) audit() {
+	r.Helper()
+	made := map[ledger.Key]int64{}
+	for _, rec := range r.records() {
+		switch kind := rec.Kind(); {
+		case !rec.IsHalf():
+		case kind == ledger.KindBet:
+			made[rec.Key] += rec.Liability
+		case !rec.OnStatement():
+			made[rec.Key] -= rec.Amount
+		case kind == ledger.KindDebit || rec.IsReversal():
+			made[rec.Mirror()] -= rec.Amount
+		default:
+			made[rec.Mirror()] += rec.Amount
+		}
+	}
+	for key, money := range made {
+		if money != 0 {
+			r.Fatalf("the halves of %+v differ by %d", key, money)
+		}
+	}
+	var unexplained int64
+	for _, o := range r.owners {
+		b := o.service.ledger.Books()
+		unexplained += int64(b.Deposited-b.Withdrawn) - b.Balances - b.Escrow
+	}
+	if unexplained != 0 {
+		r.Fatalf("the books are out by %d", unexplained)
+	}
+}

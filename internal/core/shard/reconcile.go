@@ -1,0 +1,249 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+const (
+	// compareEvery is the rest between two questions to one shard, and the least between two passes.
+	compareEvery = 200 * time.Millisecond
+	// firstDepth is how many entries the first pass goes back. It is about two seconds of a busy shard.
+	firstDepth = 256
+	// A pass reads no more while maxOffers are unanswered. One read takes up to passEntries, or replayBytes.
+	maxOffers, passEntries = 1 << 10, 256
+)
+
+// reconciler is an owner's work to make its books agree with every shard's, after a loss. ledger/repair.go has the rules.
+//
+// No stamp says how much the other shard has lost, since it may have lost the repairs of an earlier loss. So the owner goes
+// back through its log in passes, each twice as deep as the last, until the flows agree. Those alone say when it is done,
+// so no offer needs an answer, and a new owner simply starts again. The work follows what was lost, and not the history.
+type reconciler struct {
+	owner *service
+	pairs []pair // In the order of topology.Shards.
+
+	depth   uint64
+	nextAt  lease.Instant // When another pass may begin.
+	pass    *pass         // Nil between two.
+	reading bool
+	offers  int // Unanswered.
+}
+
+// pair is what the owner knows of its books with one shard.
+type pair struct {
+	with   topology.ShardID
+	askAt  lease.Instant
+	asking bool
+	theirs *ledger.Standing // Nil unless it has answered the last question.
+	// Once flows have agreed, neither shard has a half without its other, and no repair can give it one.
+	stakesAgreed, agreed bool
+}
+
+// pass is one walk back through the log.
+type pass struct {
+	next, last uint64
+	undone     map[ledger.Key]bool // The transfers whose refunds or reversals it has met, and not yet what those undo. By the market's key.
+}
+
+func newReconciler(owner *service) *reconciler {
+	r := &reconciler{owner: owner, depth: firstDepth}
+	for _, id := range topology.Shards(max(1, owner.cfg.Shards/2)) {
+		r.pairs = append(r.pairs, pair{with: id})
+	}
+	return r
+}
+
+// beforeOpening reports whether the ledger has yet to learn that a generation has begun. It may remember
+// a debit whose market has lost its verdict, or lack a bet that is about to be rebuilt.
+func (sv *service) beforeOpening() bool {
+	return sv.cfg.Start.Epoch != 0 && sv.ledger.Applied() <= sv.cfg.Start.End.Index
+}
+
+// heldBack reports whether a request could move money twice or wrongly, if it were decided before the shard had reconciled.
+// A resolve or a cancel is too: it would abort a bet that can be rebuilt.
+func (sv *service) heldBack(req *ledger.Request) bool {
+	if !ledger.Funded(req.Account) || !sv.ledger.Funds.Reconciling() && !sv.beforeOpening() {
+		return false
+	}
+	if req.Tagged == ledger.KindCashier {
+		return req.Op == ledger.Withdraw
+	}
+	return !req.Rebuilt && !sweeps(req) && req.Op != ledger.Credit
+}
+
+// reconcile does what is due. The owner must be deciding.
+func (sv *service) reconcile() {
+	switch {
+	case !sv.ledger.Funds.Reconciling() || sv.beforeOpening():
+		sv.reconciler = nil
+	case sv.reconciler == nil:
+		sv.reconciler = newReconciler(sv)
+	case !sv.reconciler.done():
+		sv.reconciler.step()
+	}
+}
+
+func (r *reconciler) done() bool {
+	return !slices.ContainsFunc(r.pairs, func(p pair) bool { return !p.agreed })
+}
+
+func (r *reconciler) hasStakes() bool {
+	return r != nil && !slices.ContainsFunc(r.pairs, func(p pair) bool { return !p.stakesAgreed })
+}
+
+// standing answers another shard's Compare.
+func (sv *service) standing(with topology.ShardID) *ledger.Standing {
+	funds := &sv.ledger.Funds
+	return &ledger.Standing{Flows: funds.Flows(with), HasStakes: sv.reconciler.hasStakes(), Reconciled: !funds.Reconciling()}
+}
+
+func (r *reconciler) step() {
+	sv, owesAny := r.owner, false
+	for i := range r.pairs {
+		p := &r.pairs[i]
+		r.compare(p)
+		owesAny = owesAny || slices.ContainsFunc(halves, func(kind ledger.Kind) bool { return r.owes(p, kind) })
+	}
+	switch {
+	case r.done():
+		sv.draft.EndReconciling(sv.intakeNow().now)
+		sv.seal()
+	case !owesAny:
+		r.pass = nil
+	case r.pass == nil && sv.now.Mono >= r.nextAt:
+		top := sv.ledger.Funds.OpenedAt()
+		r.pass = &pass{next: top, last: top - min(r.depth, top-1), undone: map[ledger.Key]bool{}}
+		r.depth, r.nextAt = min(2*r.depth, top), sv.now.Mono.Add(compareEvery)
+	}
+	r.readOn()
+}
+
+// compare judges a pair by the last answer, and asks again.
+func (r *reconciler) compare(p *pair) {
+	sv := r.owner
+	if p.theirs != nil {
+		ours, mirror := sv.ledger.Funds.Flows(p.with), p.theirs.Flows.Mirror()
+		p.agreed = p.agreed || p.theirs.Reconciled || ours == mirror
+		p.stakesAgreed = p.stakesAgreed || p.agreed || ours.Stakes == mirror.Stakes
+	}
+	if p.agreed || p.asking || sv.now.Mono < p.askAt {
+		return
+	}
+	p.asking = true
+	sv.ask(ledger.CompareRequest(sv.cfg.Shard, p.with), func(a *Answer) {
+		p.asking, p.askAt, p.theirs = false, sv.now.Mono.Add(compareEvery), nil
+		if a.Code == OK {
+			p.theirs = a.Reading.Standing
+		}
+	})
+}
+
+// halves has one kind of record for each of a pair's flows.
+var halves = []ledger.Kind{ledger.KindBet, ledger.KindDebit, ledger.KindPayout, ledger.KindPayoutCredit}
+
+// owes reports whether to offer a shard the halves of one kind. The side with fewer waits, since the other must have some to offer.
+func (r *reconciler) owes(p *pair, kind ledger.Kind) bool {
+	if p.agreed || p.theirs == nil || (&ledger.Key{Tagged: kind}).IsCredit() && !p.theirs.HasStakes {
+		return false
+	}
+	all, mirror := r.owner.ledger.Funds.Flows(p.with), p.theirs.Flows.Mirror()
+	ours, theirs := *all.Of(kind), *mirror.Of(kind)
+	return ours != theirs && int64(ours.Count-theirs.Count) >= 0
+}
+
+// readOn reads the pass's next entries, if there is room for their offers.
+func (r *reconciler) readOn() {
+	p, sv := r.pass, r.owner
+	if p == nil || r.reading || r.offers >= maxOffers || sv.reconciler != r {
+		return
+	}
+	r.reading = true
+	var found []ledger.Record
+	next := p.next
+	sv.out.Reads = append(sv.out.Reads, &Read{
+		Kind: ReadReplay,
+		Run:  func() { found, next = readHalves(sv.log, next, p.last) },
+		then: func() {
+			if r.reading = false; sv.reconciler != r || r.pass != p {
+				return
+			}
+			if p.next = next; next < p.last {
+				r.pass = nil
+			}
+			for i := range found {
+				r.consider(p, &found[i])
+			}
+		},
+	})
+}
+
+// readHalves returns the halves in some entries from next back to last, newest first, and where to go on from.
+// It passes over an entry that cannot be read, as the next pass will try it again.
+func readHalves(log ledger.Batches, next, last uint64) (found []ledger.Record, _ uint64) {
+	for size, stop := 0, max(last, next-min(next, passEntries)); next >= stop && size < replayBytes; next-- {
+		epoch, batch, err := log.Read(next)
+		if errors.Is(err, ErrReadLater) {
+			break
+		}
+		from := len(found)
+		_ = ledger.Scan(epoch, batch, func(rec *ledger.Record) { // It has been applied, so it decodes.
+			if rec.IsHalf() {
+				found = append(found, *rec)
+			}
+		})
+		slices.Reverse(found[from:])
+		size += len(batch)
+	}
+	return found, next
+}
+
+// consider offers a half, if it stands and may be wanted. One that is open is the sweep's: its bet may never have been accepted.
+func (r *reconciler) consider(p *pass, half *ledger.Record) {
+	sv := r.owner
+	i := slices.IndexFunc(r.pairs, func(p pair) bool { return p.with == half.Needs.Shard })
+	if half.Undoes() {
+		p.undone[half.Mirror()] = true
+	} else if p.undone[half.Mirror()] {
+		delete(p.undone, half.Mirror())
+	} else if r.owes(&r.pairs[i], half.Kind()) && !sv.ledger.Funds.IsOpen(&half.Key) {
+		r.offer(half, sv.stamp())
+	}
+}
+
+func (r *reconciler) offer(half *ledger.Record, at ledger.Stamp) {
+	r.offers++
+	req, flow := half.Offer(at), ledger.FlowOf(half)
+	r.owner.ask(req, func(a *Answer) {
+		r.offers--
+		if decided := a.Code == OK && req.Op != ledger.Agree; decided && (a.Record.Outcome != ledger.Accepted || ledger.FlowOf(&a.Record) != flow) {
+			r.offer(&a.Record, a.Stamp)
+		}
+	})
+}
+
+// agree decides an Agree, given the statement's newest entry for its transfer.
+func (sv *service) agree(req *ledger.Request, newest *ledger.Record) {
+	if sv.deciding() {
+		sv.draft.Agree(req, newest, sv.intakeNow().now, func() bool { return sv.whyNot(req) == nil })
+		sv.afterWriting(&req.Key)
+	}
+}
+
+var (
+	repairPolicy = policy{flow: transferring, allowed: mayRepair, whileClosed: paceResolve}
+
+	reconciling = &Refusal{Code: Unavailable, Detail: "the shards are making their books agree after a salvage or a restore, which needs an owner for each: send this again"}
+	noRepair    = &Refusal{Code: Unavailable, Detail: "the shard is not ready for that repair"}
+)
+
+// mayRepair holds a release or a payout until the stakes are in. It might otherwise find too little escrow, and be reversed for nothing.
+func mayRepair(sv *service, req *ledger.Request) *Refusal {
+	draws := req.Op == ledger.Release || req.Op == ledger.PayOut
+	return unless(sv.reconciler != nil && (!draws || sv.reconciler.hasStakes()), noRepair)
+}
