@@ -76,6 +76,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
 - [Volumes](volumes.md): old entries in compressed columns, boundaries that need no entry, and backups that are verified in one pass.
 - [Stores](stores.md): an archive in a folder or in S3 that needs no lock and no entry in the log, and says through what time it is whole.
+- [Evicting volumes](evicting-volumes.md): stubs in place of old volumes, and reads of stores that no new bet waits for.
 - [Memory and history](memory-and-history.md): a filter for each open market, and reads that run beside the ledger.
 - [Tallies](tallies.md): the newest record states what is left of a bet, or an account's total. They replaced [rows in the index](capped-markets.md).
 - [Real storage on a simulated disk](simulated-disk.md): one file interface, one task runner, and no Pebble.

@@ -37,18 +37,12 @@ The first claim stands, in one file that every round reads. A claim for each reg
 
 ## How it was checked
 - Each file of a small store is changed, lost, emptied and lengthened in turn. A reader notices, and one round repairs it.
-- `TestStoresThatHangForgetAndLie` plays the simulator's seeds with the real archiver on each node. A round there is one event, so it shows nothing of timing, and the referee stands in for the feed. `homeward sim` runs no store.
+- `TestStoresThatHangForgetAndLie` plays the simulator's seeds with the real archiver on each node. A round there is one event, so it shows nothing of timing, and the referee stands in for the feed.
 - `test/integration/archive` freezes a real MinIO under bets, changes a bit in it, and restores from it alone.
 
 What archiving costs a bet has not been timed on an idle machine. Amazon's own S3, and NFS, have not been tried.
 
-## What deleting local volumes needs
-- `holding.survey` knows which volumes this boot's listing has. That is not enough to delete by: a replica that did not upload a file has never read it. `fetch` it in full first, and read the identity again.
-- `Store.Read` takes a range, so it can back an `io.ReaderAt` for `volume.Open`. A folder serves one call at a time, so searches need a `Store` of their own. Its errors must not reach `Shelf.explain`.
-- The survey goes by the node's own volumes, and their spans. A deleted volume must leave its span behind, in the shelf's chain. Otherwise nothing notices that the store has lost it.
-- Repair reads only the node's disk. It will need the other region's store, whose URL is in the configuration, though a folder there is out of reach.
-- A rebuild copies from a donor's disk, and "every copy" knows nothing of stores.
-- `restore` refuses a store that lacks any needed file. It cannot yet take that file from the other store, or stop short of it.
+What came next is in [evicting volumes](evicting-volumes.md).
 
 Decide again if requests cost too much: an idle replica makes three in each round, beside the scrub's.
 

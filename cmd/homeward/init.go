@@ -63,7 +63,7 @@ so that one more failure, restart or slow disk holds up the bets.`,
 	flags.IntVar(&plan.Seats, "seats", 0, "voters of a shard at the witness: 1 or 3 (default 3, given three hosts and two copies)")
 	flags.DurationVar(&plan.Lease, "lease", config.DefaultLease, "how long a silent owner keeps its shards")
 	flags.StringVar(&plan.StandInAfter, "stand-in-after", config.FormatStandIn(config.DefaultStandInAfter), `lag at which the witness stands in for a region, or "never"`)
-	addHistoryFlags(flags, &plan.VolumeBytes, &plan.Archive)
+	addHistoryFlags(flags, &plan.VolumeBytes, &plan.Archive, &plan.KeepLocal)
 	return cmd
 }
 
@@ -109,7 +109,8 @@ To bear a region and one more node, use three witness nodes and two copies.
 	}
 }
 
-func addHistoryFlags(flags *pflag.FlagSet, size, stores *string) {
+func addHistoryFlags(flags *pflag.FlagSet, size, stores, keep *string) {
+	flags.StringVar(keep, "keep-local", "", "the `time` for which a volume stays on the nodes' disks, once both regions have a store, or forever (default 30d)")
 	flags.StringVar(stores, "archive", "", "each region's store, as `north=URL,south=URL`, with file:///FOLDER or s3://BUCKET/FOLDER")
 	flags.StringVar(size, "volume-bytes", "", fmt.Sprintf("the `size` of a shard's entries at which a volume ends (default %dMiB)", volume.DefaultBytes>>20))
 }

@@ -24,6 +24,8 @@ type Disk interface {
 	Stored(topology.ShardID) shard.Stored
 	// Entries reads whatever the log has of a range, with shard.Log's limit on bytes.
 	Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error)
+	// Fetch is Entries, and may wait for a store. Only jobs of storeLane call it.
+	Fetch(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error)
 	// Registry returns what SaveRegistry had last saved when the node started, or nil.
 	Registry() []byte
 	SaveRegistry([]byte) error
@@ -62,6 +64,9 @@ type DiskState struct {
 	LastingHoles bool
 	// StaleCommits are entries that cannot move to a volume, because the state on disk does not know them to be committed.
 	StaleCommits []Hole
+	// Unindexed are entries that cannot be left to a store until the index has a checkpoint past them.
+	Unindexed []Hole
+	Unstored  []topology.ShardID // In order. See shard.Upkeep.SetUnstored.
 }
 
 // Hole is a range of one shard's entries that cannot be read.
@@ -119,12 +124,14 @@ func (n *Node) watchDisk() {
 		r.Upkeep().SetExhausted(d.state.Exhausted)
 		r.Upkeep().SetSpare(d.state.Spare, len(n.replicas))
 	}
+	n.markUnstored()
 	d.saveMarks(&n.neighbors, n.now.Mono)
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {
 		return
 	}
 	n.getByWithoutCopies()
 	n.saveStaleCommits()
+	n.checkpointUnindexed()
 	// A restart costs the node its vote until it is vouched for, so never during an outage.
 	if d.state.Postponed != nil && n.everyNodeIsSound() {
 		invariant.Must(d.state.Postponed)
@@ -158,6 +165,21 @@ func (n *Node) saveStaleCommits() {
 		if slot, ok := n.cfg.slot(h.Shard); ok && n.replicas[slot].Upkeep().SaveCommit(h.First) {
 			n.wake(n.replicas[slot])
 		}
+	}
+}
+
+func (n *Node) checkpointUnindexed() {
+	for _, h := range n.disk.state.Unindexed {
+		if slot, ok := n.cfg.slot(h.Shard); ok {
+			n.replicas[slot].Books().CheckpointPast(h.Last)
+		}
+	}
+}
+
+func (n *Node) markUnstored() {
+	for _, r := range n.replicas {
+		_, unstored := slices.BinarySearch(n.disk.state.Unstored, r.ID())
+		r.Upkeep().SetUnstored(unstored)
 	}
 }
 
@@ -282,21 +304,28 @@ func (d *diskWatch) reclaim(now lease.Instant) {
 // receive takes a frame's requests for copies, and its copies.
 func (d *diskWatch) receive(f *Frame) {
 	for _, h := range f.holes {
-		c := copies{shard: h.Shard}
-		// The entry after the hole lets the asker compare the two logs.
-		d.copyJob(func() { c.entries, _ = d.disk.Entries(h.Shard, h.First, h.Last+1, maxCopyBytes) }, func() {
-			if len(c.entries) > 0 {
-				d.out.Outbox.addCopies(f.From.Node, c)
-			}
-		})
+		d.sendCopies(f.From.Node, h, copyLane, d.disk.Entries)
 	}
 	for _, c := range f.copies {
 		d.fill(c)
 	}
 }
 
+func (d *diskWatch) sendCopies(to topology.NodeID, h Hole, lane Lane, read func(topology.ShardID, uint64, uint64, int) ([]shard.Entry, error)) {
+	c := copies{shard: h.Shard}
+	var err error
+	// The entry after the hole lets the asker compare the two logs.
+	d.copyJob(lane, func() { c.entries, err = read(h.Shard, h.First, h.Last+1, maxCopyBytes) }, func() {
+		if errors.Is(err, shard.ErrArchived) {
+			d.sendCopies(to, h, storeLane, d.disk.Fetch)
+		} else if len(c.entries) > 0 {
+			d.out.Outbox.addCopies(to, c)
+		}
+	})
+}
+
 func (d *diskWatch) fill(c copies) {
-	d.copyJob(func() {
+	d.copyJob(copyLane, func() {
 		if fitsChain(d.disk, c) {
 			d.disk.Fill(c.shard, c.entries)
 		}
@@ -326,12 +355,12 @@ func fitsChain(disk Disk, c copies) bool {
 	return !ok || after.Point != last.Point || after == last
 }
 
-func (d *diskWatch) copyJob(run, then func()) {
+func (d *diskWatch) copyJob(lane Lane, run, then func()) {
 	if d.copyJobs == maxCopyJobs {
 		return
 	}
 	d.copyJobs++
-	d.jobs.start(copyLane, run, func() {
+	d.jobs.start(lane, run, func() {
 		d.copyJobs--
 		then()
 	})

@@ -35,13 +35,19 @@ const (
 	donorLane                                   // Reading files for peers that are rebuilding.
 	rebuildLane                                 // Writing those of this node's own rebuilds.
 	Lanes
+
+	storeLane = Lane(shard.ReadStoredLog) // The node's own reads of entries that may be in a store.
 )
 
 // Width returns how many of the lane's jobs may run at once.
 func (l Lane) Width() int {
 	switch shard.ReadKind(l) {
+	case shard.ReadStoredKey:
+		return 32
 	case shard.ReadKey, shard.ReadColdKey:
 		return 16
+	case shard.ReadStoredPage, shard.ReadStoredLog:
+		return 8
 	case shard.ReadPage, shard.ReadReplay, shard.ReadCatchUp, shard.ReadKind(donorLane), shard.ReadKind(rebuildLane):
 		return 4
 	}
@@ -49,7 +55,10 @@ func (l Lane) Width() int {
 }
 
 // holdsUpCalls reports whether calls, or other replicas, wait for the lane's jobs. Those of the rest may be long.
-func (l Lane) holdsUpCalls() bool { return l < Lane(shard.ReadKinds) || l == identityLane }
+// A wait for a store does not count: any node that took this one's place would meet the same store.
+func (l Lane) holdsUpCalls() bool {
+	return l < Lane(shard.ReadKinds) && !shard.ReadKind(l).WaitsForStore() || l == identityLane
+}
 
 const (
 	defaultCatchUpBytesPerSecond = 32 << 20

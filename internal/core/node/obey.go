@@ -66,7 +66,7 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 		return
 	case req.Step == generation.Date:
 		plan := n.lineage.Current
-		n.jobs.start(copyLane, func() { reply.Newest, err = newestRecord(n.disk.disk, plan, req) }, func() { done(reply, err) })
+		n.jobs.start(storeLane, func() { reply.Newest, err = newestRecord(n.disk.disk, plan, req) }, func() { done(reply, err) })
 		return
 	case req.Step == generation.Apply && req.Generation != 0 && req.Generation == n.lineage.Current.Name():
 	case req.Step == generation.Stop && req.Run != 0:
@@ -77,8 +77,8 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 		f.run, n.reporter.stale = 0, true
 		n.out.log(Info, "the command that stopped this node has freed it")
 	case req.Step == generation.Read:
-		n.jobs.start(copyLane, func() {
-			if reply.Entries, err = n.disk.disk.Entries(req.Shard, req.First, req.Last, generation.MaxReadBytes); shard.Rotted(err) {
+		n.jobs.start(storeLane, func() {
+			if reply.Entries, err = n.disk.disk.Fetch(req.Shard, req.First, req.Last, generation.MaxReadBytes); shard.Rotted(err) {
 				reply.Damaged, err = true, nil
 			}
 		}, func() { done(reply, err) })
@@ -195,7 +195,7 @@ func (f *fence) applyPlan(req generation.Request) error {
 // newestRecord goes by the disk. After a restart, the ledger has yet to apply the end of the log.
 func newestRecord(disk Disk, plan *generation.Plan, req generation.Request) (ledger.Micros, error) {
 	return generation.NewestRecord(plan, req, func(index uint64) (shard.Entry, error) {
-		entries, err := disk.Entries(req.Shard, index, index, generation.MaxReadBytes)
+		entries, err := disk.Fetch(req.Shard, index, index, generation.MaxReadBytes)
 		if shard.Rotted(err) {
 			return shard.Entry{}, nil // It dates nothing.
 		}

@@ -19,15 +19,12 @@ func (h *hashFinder) find(log *replicaLog, out *Effects, index uint64) (p Place,
 		return p, false
 	}
 	h.reading = true
-	disk, read := log.disk, p
-	out.Reads = append(out.Reads, &Read{
-		Kind: ReadReplay,
-		Run: func() {
-			if entries, err := disk.Entries(index, index+1, 0); err == nil { // The log reports its own damage.
-				read = entries[0].Place()
-			}
-		},
-		then: func() { h.found, h.reading = read, false },
+	unread := p
+	out.readEntries(ReadReplay, log.disk, index, index+1, 0, func(entries []Entry, err error) bool {
+		if h.found, h.reading = unread, false; err == nil { // The log reports its own damage.
+			h.found = entries[0].Place()
+		}
+		return false
 	})
 	return p, false
 }

@@ -94,27 +94,18 @@ func (h *history) load(kind ReadKind, lo uint64) {
 		newer = h.log.fromTail(hi, h.log.last+1, catchUpBytes)
 	}
 	maxBytes = max(maxBytes, h.wanted)
-	var entries []Entry
-	var err error
-	read := &Read{Kind: kind}
-	read.Run = func() {
-		entries, err = disk.Entries(lo, hi, maxBytes)
-		for _, e := range entries {
-			read.Bytes += len(e.Data)
-		}
-	}
-	read.then = func() {
+	h.out.readEntries(kind, disk, lo, hi, maxBytes, func(entries []Entry, err error) bool {
 		c.loading, c.usedAt = false, h.now
 		if c.cuts != h.log.cuts || lo <= h.log.base.Index {
-			return // The entries were overwritten or trimmed during the read, so ignore even an error.
+			return false // The entries were overwritten or trimmed during the read, so ignore even an error.
 		}
 		// A damaged entry that is committed has a copy on a peer, so wait for it to be healed. Any
 		// lasting error stops the node.
 		if lo <= *h.committed && mending(err) {
-			return
+			return false
 		}
 		if errors.Is(err, ErrReadLater) {
-			return
+			return false
 		}
 		invariant.Must(err)
 		h.log.mustHold(lo, entries)
@@ -124,9 +115,8 @@ func (h *history) load(kind ReadKind, lo uint64) {
 			}
 		}
 		c.entries = entries
-		read.gotEntries = true
-	}
-	h.out.Reads = append(h.out.Reads, read)
+		return true
+	})
 }
 
 // tick frees the chunks that are no longer used. One that was damaged will then be read again.

@@ -76,9 +76,18 @@ func (p *progress) held() uint64 {
 	return p.match
 }
 
+// isCopy reports whether a replica's own region has every entry of its log, on the replica's disk or in the store.
+func (f *followers) isCopy(node topology.NodeID) bool {
+	p := f.of(node)
+	if p == f.own {
+		return p.whole && !f.release.unstored
+	}
+	return p.whole && !p.standing.Unstored
+}
+
 // complete reports whether a replica is healthy, and has all that one in its site should.
 func (t *tenure) complete(node topology.NodeID) bool {
-	return t.followers.healthy(node) && (t.followers.of(node).whole || !node.Site().IsRegion())
+	return t.followers.healthy(node) && (t.followers.isCopy(node) || !node.Site().IsRegion())
 }
 
 // skipIfEmpty takes up an owner's offer. Only an empty replica does: any other may hold a last copy.
@@ -102,6 +111,8 @@ func (r *release) setLedger(books *ledger.Ledger) {
 	}
 	r.ledger = books
 }
+
+func (r *release) setUnstored(unstored bool) { r.unstored = unstored }
 
 func (sv *service) setLedger(books *ledger.Ledger) {
 	sv.ledger = books

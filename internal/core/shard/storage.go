@@ -45,3 +45,25 @@ type Log interface {
 	// is the first, returns an error that wraps ledger.ErrMending.
 	Entries(lo, hi uint64, maxBytes int) ([]Entry, error)
 }
+
+// A Log never waits for a store, so one that hangs holds up only the reads that have asked for it, in lanes of their own.
+var (
+	// ErrArchived is a Log's error for an entry that the disk has left to a store. Read it again through WithStores.
+	ErrArchived error = storeError("the entry is only in the archive")
+	// ErrNoStore is wrapped by the error of that second read, if no store gives the entry.
+	ErrNoStore error = storeError("no store of the archive can be read")
+)
+
+// storeError is an ErrReadLater that does not speak of the disk.
+type storeError string
+
+func (e storeError) Error() string { return string(e) }
+func (storeError) Unwrap() error   { return ErrReadLater }
+
+// WithStores returns the same log, reading from the stores what its disk has left to them. That may take seconds.
+func WithStores(log Log) Log {
+	if evicts, ok := log.(interface{ WithStores() Log }); ok {
+		return evicts.WithStores()
+	}
+	return log
+}

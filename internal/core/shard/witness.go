@@ -31,7 +31,12 @@ func (f *followers) trimIndex() uint64 { return f.trimPlace().Index }
 //
 // A witness that skips there needs the entry's hash, to go on with the chain. While that is being read, an earlier place will do.
 func (f *followers) trimPlace() Place {
-	held := quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 { return f.of(n).held() })
+	held := quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 {
+		if f.isCopy(n) {
+			return f.match(n)
+		}
+		return 0
+	})
 	if f.trimWaits() {
 		held = 0
 	}

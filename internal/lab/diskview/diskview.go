@@ -8,12 +8,15 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // View follows the log in one node's data directory.
 type View struct {
 	// Saw is that of segment.Contents. Set it before the first Look.
 	Saw func(topology.ShardID, shard.Entry)
+	// Stored returns the entries of a stub's volume, if a store was seen to hold them when it was evicted.
+	Stored func(volume.Summary) []shard.Entry
 
 	log      segment.Options
 	contents *segment.Contents

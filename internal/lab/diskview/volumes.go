@@ -1,8 +1,10 @@
 package diskview
 
 import (
+	"io"
 	"math"
 	"path/filepath"
+	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -36,11 +38,16 @@ func (v *View) lookAtVolumes(disk *memfs.FS, id topology.ShardID, afresh bool) {
 	}
 	for _, change := range changed {
 		if delete(vs.entries, change.Name); change.File != nil {
-			vs.entries[change.Name] = readable(change)
+			vs.entries[change.Name] = v.readable(change)
 		}
 	}
 	found := make([]shard.Entry, packed+1)
 	for _, file := range now {
+		if stem, isStub := strings.CutSuffix(file.Name, ".stub"); isStub {
+			if _, both := vs.entries[stem+".volume"]; both {
+				continue // A boot would keep the volume.
+			}
+		}
 		for _, e := range vs.entries[file.Name] {
 			if e.Index <= packed {
 				found[e.Index] = e
@@ -58,10 +65,17 @@ func (v *View) lookAtVolumes(disk *memfs.FS, id topology.ShardID, afresh bool) {
 }
 
 // readable returns the entries of a file, but for those that are damaged.
-func readable(file segment.Change) (entries []shard.Entry) {
+func (v *View) readable(file segment.Change) (entries []shard.Entry) {
 	name, ok := volume.ParseName(file.Name)
 	if !ok {
 		return nil
+	} else if name.Stub {
+		content, _ := io.ReadAll(io.NewSectionReader(file.File, 0, file.Size))
+		stub, err := volume.DecodeStub(content)
+		if err != nil {
+			return nil
+		}
+		return v.Stored(stub.Summary)
 	}
 	r, err := volume.Open(file.File, file.Size)
 	if err != nil || r.Name() != name {

@@ -61,6 +61,7 @@ var caughtBy = map[string]tests{
 	"Wait for a command's caller that has given up":  {"server/driver", "TestACommandCanEndAfter"},
 	"Time leases by the wall clock":                  {"server/driver", "TestLeasesAreTimedBy"},
 	"Go on reading a damaged file that was replaced": {"storage/store", "TestReadsMoveToTheFile"},
+	"Count a store that has not been listed":         {"lab/sim", "TestAStoreCountsOnlyOnce"},
 	"Count only the last of the queued writes":       {"storage/store", "TestSmallWritesAddUp"},
 	"End the lease with one voter's promise":         {"core/lease", "TestALeaseEndsWith"},
 	"Forget the liability of an inherited bet":       {"core/ledger", "TestAnInheritedBet"},
@@ -557,6 +558,26 @@ var plainBugs = []bug{
 		"Count a spoiled file as archived", "storage/archive/holding.go",
 		"if len(h.spoiled) == 0 {",
 		"if true {",
+	},
+	{
+		"Evict a volume on the word of a listing", "storage/archive/evict.go",
+		"err := h.checkInFull(ctx, held[v.span], v); {",
+		"err := error(nil); {",
+	},
+	{
+		"Take an evicted key for absent", "core/ledger/search.go",
+		"if failed = err; found {",
+		"if failed = err; err != nil && err.Error() == \"the entry is only in the archive\" {\nfailed = nil\n} else if found {",
+	},
+	{
+		"Wait for a store in the lanes of new bets", "core/shard/lookups.go",
+		"if kind.WaitsForStore() {",
+		"if true {",
+	},
+	{
+		"Count a store that has not been listed", "storage/shelf/evict.go",
+		"s.evicted[id] <= s.listed[id]",
+		"true",
 	},
 	{
 		"Never unpin a run", "storage/index/read.go",

@@ -30,6 +30,7 @@ type Options struct {
 	StandInAfter                     string // A duration, or "never".
 	VolumeBytes                      string // A size.
 	Archive                          string // As in north=URL,south=URL. A folder that is missing is made.
+	KeepLocal                        string // Such as 30d.
 
 	// Port is the first client port. Zero means the ports of the cluster in
 	// Dir, or else free ones.
@@ -100,6 +101,7 @@ func (o Options) devArgs() []string {
 	args = appendFlag(args, "--shards", o.Shards)
 	args = appendFlag(args, "--lease", o.Lease)
 	args = appendFlag(args, "--volume-bytes", o.VolumeBytes)
+	args = appendFlag(args, "--keep-local", o.KeepLocal)
 	args = appendFlag(args, "--archive", o.Archive)
 	return appendFlag(args, "--stand-in-after", o.StandInAfter)
 }

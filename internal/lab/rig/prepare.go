@@ -38,6 +38,7 @@ func (s *supervisor) create() (*config.Config, error) {
 		Lease:        cmp.Or(o.Lease, max(defaults.Lease, 4*max(o.RTT, o.WitnessRTT))),
 		StandInAfter: o.StandInAfter,
 		VolumeBytes:  o.VolumeBytes,
+		KeepLocal:    o.KeepLocal,
 	}
 	c, err := plan.Config()
 	if err == nil {
@@ -107,7 +108,7 @@ func (s *supervisor) reuse() (*config.Config, error) {
 			return nil, err
 		}
 	}
-	if err := o.addArchive(c); err != nil {
+	if err := cmp.Or(c.SetKeepLocal(o.KeepLocal), o.addArchive(c)); err != nil {
 		return nil, err
 	}
 	if o.StandInAfter != "" {

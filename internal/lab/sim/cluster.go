@@ -41,6 +41,7 @@ type cluster struct {
 	network   network
 	client    client
 	operator  operator
+	stores    *stores // Nil if there is no archive.
 
 	*history     // The one that the operator means to go on with.
 	histories    map[topology.Generation]*history
@@ -67,6 +68,7 @@ func newCluster(s shape, d dice, trace io.Writer) *cluster {
 // newEmptyCluster starts every founder on an empty disk.
 func newEmptyCluster(s shape, d dice, trace io.Writer) *cluster {
 	c := &cluster{shape: s, dice: d, trace: trace, reached: Reached{}, shards: topology.Shards(s.shardsPerRegion)}
+	c.stores = newStores(s.storeSeed)
 	c.founding = placement.Layout{Copies: s.copies, Seats: s.seats}
 	var all []topology.NodeID
 	for site, count := range []int{topology.North: s.copies + s.extra, topology.South: s.copies + s.extra, topology.Witness: s.seats} {

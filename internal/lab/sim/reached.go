@@ -55,6 +55,10 @@ const (
 	VolumeMade             State = "a volume was made"
 	VolumeMended           State = "a rotten volume was mended"
 	DiedWhilePacking       State = "a node died while it wrote a volume"
+	VolumeEvicted          State = "a volume was evicted"
+	VolumeRecalled         State = "an evicted volume was recalled"
+	ReadFromAStore         State = "entries were read back from a store"
+	StoreDamaged           State = "a store lost or spoiled a volume"
 	IndexRebuilt           State = "a rotten index was rebuilt in use"
 	RestartedToRepair      State = "a node restarted to repair its storage"
 	ReplicaFreed           State = "a former replica freed its history"
@@ -88,7 +92,7 @@ var States = []State{
 	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
 	GivenUpAndEmptied, Salvaged, SalvageFinished, CommandDisturbed, TailCutOff, BetMetASalvage, JoinedAGeneration, GenerationsMet, VotedByItsFloor,
 	DecidedWithTheGrant, BetMetAHalt, HaltCameLate, ReleasedByTwoOwners, ReleasedAcrossASalvage,
-	HistoryCopied, ReplicaFreed,
+	HistoryCopied, ReplicaFreed, VolumeEvicted, VolumeRecalled, ReadFromAStore, StoreDamaged,
 	MoneyDropped, Refunded, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid,
 }
 

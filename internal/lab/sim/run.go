@@ -42,12 +42,16 @@ func (v *Violation) Error() string {
 	return fmt.Sprintf("%q failed at %.6f s: %s", v.Check, v.At.Seconds(), v.Detail)
 }
 
-// Run plays one seed. Three in four have funded accounts beside their plain ones. Unless trace is nil, it gets a line for every step.
-func Run(seed uint64, trace io.Writer) Result { return playSeed(seed, seed%4 != 0, trace) }
+// Run plays one seed. Three in four have funded accounts beside their plain ones, and two in three have stores.
+// Unless trace is nil, it gets a line for every step.
+func Run(seed uint64, trace io.Writer) Result { return playSeed(seed, seed%4 != 0, seed%3 != 0, trace) }
 
-func playSeed(seed uint64, funds bool, trace io.Writer) Result {
+func playSeed(seed uint64, funds, stores bool, trace io.Writer) Result {
 	d := newDice(seed)
 	s := drawShape(d)
+	if stores {
+		s.storeSeed = seed
+	}
 	s.funds = funds && s.plot != disaster && s.plot != ruin && s.plot != schism // Shards do not yet reconcile after a salvage.
 	return play(seed, newEmptyCluster(s, d, trace))
 }
@@ -81,6 +85,7 @@ func (c *cluster) play() {
 		c.requireRest()
 	}
 	w.run()
+	s.troubleStores()
 	switch c.plot {
 	case storms:
 		if w.gap <= 5*ms && c.oneIn(2) {

@@ -30,7 +30,7 @@ func TestSeeds(t *testing.T) {
 
 // mustHold plays a seed with plain accounts only, as it was when it told its story.
 func mustHold(t *testing.T, seed uint64) {
-	if r := playSeed(seed, false, nil); r.Violation != nil {
+	if r := playSeed(seed, false, false, nil); r.Violation != nil {
 		t.Error(r.Violation)
 	}
 }

@@ -2,9 +2,7 @@ package sim
 
 import (
 	"bytes"
-	"context"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,7 +11,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/server/host"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
 )
@@ -77,35 +74,10 @@ func (a *archives) tick() {
 
 func (a *archives) archiverOf(p *process) *archive.Archiver {
 	if a.archivers[p] == nil {
-		a.archivers[p] = archive.New(archive.Options{
-			Cluster: clusterName, Shards: p.shardsPerRegion, Self: p.id,
-			Store: a.stores[p.id.Site()-topology.North], Node: archivingNode{p.host, p}, Disk: p.host.Disk.Shelf(),
-			Now: func() time.Time { return a.now }, Sleep: func(context.Context, time.Duration) error { return nil },
-			Rand: a.rand, Log: slog.New(slog.DiscardHandler),
-		})
+		store, now := a.stores[p.id.Site()-topology.North], func() time.Time { return a.now }
+		a.archivers[p] = p.newArchiver(store, archive.NewLibrary(a.Context(), clusterName, now, store), archive.Forever, now, a.rand)
 	}
 	return a.archivers[p]
-}
-
-type archivingNode struct {
-	*host.Host
-	p *process
-}
-
-// Confirm stands in for the feed, which the simulator does not run. It gives the least that an owner could.
-func (n archivingNode) Confirm(_ context.Context, ids []topology.ShardID) map[topology.ShardID]uint64 {
-	ends := map[topology.ShardID]uint64{}
-	for _, id := range ids {
-		ends[id] = lastShown(n.p.replica(id).referee).Index
-	}
-	return ends
-}
-
-func lastShown(ref *referee) shard.Point {
-	if len(ref.shown) == 0 {
-		return shard.Point{}
-	}
-	return ref.shown[len(ref.shown)-1].Point
 }
 
 func (a *archives) harm(s *archivetest.Store) {

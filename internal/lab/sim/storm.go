@@ -177,5 +177,5 @@ const everySite topology.Site = 255
 // mayDamage keeps to the fault model: bad disks in one site at a time.
 func (s *storm) mayDamage(site topology.Site) bool {
 	return (s.abandoned == 0 || s.abandoned == site) &&
-		len(s.where(func(n *machine) bool { return n.id.Site() != site && n.hasBadDisk() })) == 0
+		len(s.where(func(n *machine) bool { return n.id.Site() != site && (n.hasBadDisk() || n.storeHasFailed()) })) == 0
 }

@@ -25,12 +25,26 @@ func At(place string) (Source, error) {
 	if !strings.Contains(place, "://") {
 		return In(place), nil
 	}
-	address, err := archive.ParseAddress(place)
+	store, err := openStore(place)
+	return Store{Store: store}, err
+}
+
+// AtEither returns the store at a URL, with the other region's to make up for its losses.
+func AtEither(url, otherURL string) (Source, error) {
+	store, err := openStore(url)
 	if err != nil {
 		return nil, err
 	}
-	store, err := address.Open("")
-	return Store{store}, err
+	other, err := openStore(otherURL)
+	return Store{store, other}, err
+}
+
+func openStore(url string) (archive.Store, error) {
+	address, err := archive.ParseAddress(url)
+	if err != nil {
+		return nil, err
+	}
+	return address.Open("")
 }
 
 // ledgerCopy is what a source says that it holds, and how to read that.
@@ -79,7 +93,10 @@ func (f Folder) open(context.Context) (*ledgerCopy, error) {
 }
 
 // Store is one region's archive.
-type Store struct{ archive.Store }
+type Store struct {
+	archive.Store
+	other archive.Store // It may be nil.
+}
 
 // Noun implements Source.
 func (Store) Noun() string { return "store" }
@@ -88,6 +105,11 @@ func (s Store) open(ctx context.Context) (*ledgerCopy, error) {
 	found, err := archive.Inspect(ctx, s.Store)
 	if err != nil {
 		return nil, adviseOnStore(err)
+	}
+	if s.other != nil {
+		if err := found.Borrow(ctx, s.other); err != nil {
+			return nil, fmt.Errorf("the second store: %w", err)
+		}
 	}
 	first := found.Receipts[0]
 	c := &ledgerCopy{cluster: first.Cluster, shardsPerHome: first.Shards, lineage: first.Lineage, through: found.Through(), keysInMemory: defaultKeysInMemory}
@@ -104,7 +126,7 @@ func (s Store) open(ctx context.Context) (*ledgerCopy, error) {
 
 func adviseOnStore(err error) error {
 	if errors.Is(err, archive.ErrDamaged) {
-		return fmt.Errorf("%w; running nodes repair that, within an hour once the file is gone; otherwise use the other region's store", err)
+		return fmt.Errorf("%w; running nodes repair that, within an hour once the file is gone; otherwise use the other region's store, or give restore both", err)
 	}
 	return err
 }

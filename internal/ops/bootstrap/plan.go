@@ -29,6 +29,7 @@ type Plan struct {
 	StandInAfter          string // A duration, or "never".
 	VolumeBytes           string // A size.
 	Archive               string // As in north=URL,south=URL.
+	KeepLocal             string // Such as 30d.
 }
 
 // The ports of a host's first node.
@@ -53,6 +54,9 @@ func (p Plan) Config() (*config.Config, error) {
 	}
 	c.Seats = cmp.Or(p.Seats, config.DefaultSeats(c.Copies, len(p.Witness)))
 	if c.VolumeBytes, err = config.ParseVolumeBytes(p.VolumeBytes); err != nil {
+		return nil, err
+	}
+	if err = c.SetKeepLocal(p.KeepLocal); err != nil {
 		return nil, err
 	}
 	if c.Archive, err = config.ParseArchive(p.Archive); err != nil {

@@ -1,9 +1,12 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
+	"time"
 
 	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -45,4 +48,38 @@ func parseStores(urls map[string]string) (Archive, error) {
 		return nil, errors.New("archive gives both regions one store, whose loss would take both copies: give each its own")
 	}
 	return stores, nil
+}
+
+// SetKeepLocal takes a value of keep_local. An empty one changes nothing.
+func (c *Config) SetKeepLocal(text string) error {
+	c.KeepLocal = cmp.Or(strings.ReplaceAll(input.Word(text), " ", ""), c.KeepLocal)
+	if _, ok := parseKeepLocal(c.KeepLocal); !ok {
+		return fmt.Errorf(`keep_local is %q: use days, such as "30d", a shorter time, such as "12h", or "forever"`, text)
+	}
+	return nil
+}
+
+// Keeps returns how long a volume stays on a node's disk. That is for ever unless both regions have a store: a rebuilt
+// node gets only stubs of what its donor has evicted, and a region with no store could never make a copy of those.
+func (c *Config) Keeps() time.Duration {
+	if d, ok := parseKeepLocal(c.KeepLocal); ok && len(c.Archive) == 2 {
+		return d
+	}
+	return archive.Forever
+}
+
+var wholeDays = regexp.MustCompile(`^(\d{1,5})d(ays?)?$`)
+
+func parseKeepLocal(text string) (_ time.Duration, ok bool) {
+	switch match := wholeDays.FindStringSubmatch(text); {
+	case text == "":
+		return archive.DefaultKeepLocal, true
+	case text == "forever":
+		return archive.Forever, true
+	case match != nil:
+		hours, err := time.ParseDuration(match[1] + "h")
+		return 24 * hours, err == nil
+	}
+	d, err := time.ParseDuration(text)
+	return d, err == nil && d >= 0
 }

@@ -46,7 +46,8 @@ type Config struct {
 	VolumeBytes   int64         // The size of the entries at which a volume ends. Zero means volume.DefaultBytes.
 	// Archive gains a copy of the ledger that outlives the nodes, and is seconds behind them. It is off unless a store is named,
 	// since only an operator can provide one. Turn it on in any cluster that holds real bets (journal/stores.md).
-	Archive Archive
+	Archive   Archive
+	KeepLocal string // As the operator wrote it. See Keeps.
 
 	TokenHashes []string // SHA-256, in hex, of the admin tokens that are not in the registry.
 	// Nodes says where the nodes are. Which of them are members is up to the registry.

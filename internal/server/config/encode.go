@@ -53,6 +53,11 @@ witness_budget = {{value (budget .WitnessBudget)}}
 # The size of a shard's entries at which a volume ends, unless the day ends first.
 volume_bytes = {{value (size .VolumeBytes)}}
 {{- end}}
+{{- if .KeepLocal}}
+
+# How long a volume stays on the nodes' disks, once both regions have a store.
+keep_local = {{value .KeepLocal}}
+{{- end}}
 {{- if .Archive}}
 
 # The store to which each region's nodes copy the ledger.

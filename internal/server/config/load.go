@@ -32,6 +32,7 @@ type file struct {
 	WitnessBudget string            `toml:"witness_budget"`
 	VolumeBytes   string            `toml:"volume_bytes"`
 	Archive       map[string]string `toml:"archive"`
+	KeepLocal     string            `toml:"keep_local"`
 	TokenHashes   []string          `toml:"token_hashes"`
 	Nodes         []fileNode        `toml:"node"`
 }
@@ -112,6 +113,9 @@ func (f *file) config(dir string) (c *Config, err error) {
 		return nil, fmt.Errorf("witness_budget: %w", err)
 	}
 	if c.VolumeBytes, err = ParseVolumeBytes(f.VolumeBytes); err != nil {
+		return nil, err
+	}
+	if err = c.SetKeepLocal(f.KeepLocal); err != nil {
 		return nil, err
 	}
 	if c.Archive, err = parseStores(f.Archive); err != nil {

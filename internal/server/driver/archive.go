@@ -12,19 +12,34 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 )
 
-// openStore returns nil if the node's site has none.
-func openStore(o Options) (archive.Store, error) {
-	address, ok := o.Config.Archive[o.Self.Site()]
+// openStores returns the site's own store, and a library of that and the other region's. Both are nil if the site has none.
+func openStores(ctx context.Context, o Options) (archive.Store, *archive.Library, error) {
+	own, ok := o.Config.Archive[o.Self.Site()]
 	if !ok {
-		return nil, nil
+		return nil, nil, nil
 	}
-	return address.Open(o.Self.String())
+	addresses := []archive.Address{own}
+	for _, other := range o.Config.Archive {
+		if other != own { // One path that is two shares leads only to this region's.
+			addresses = append(addresses, other)
+		}
+	}
+	var readers []archive.Store
+	for _, address := range addresses {
+		reader, err := address.OpenToRead()
+		if err != nil {
+			return nil, nil, err
+		}
+		readers = append(readers, reader)
+	}
+	store, err := own.Open(o.Self.String())
+	return store, archive.NewLibrary(ctx, o.Config.Cluster, time.Now, readers...), err
 }
 
-func (d *Driver) newArchiver(store archive.Store) *archive.Archiver {
+func (d *Driver) newArchiver(store archive.Store, library *archive.Library) *archive.Archiver {
 	return archive.New(archive.Options{
-		Cluster: d.Config.Cluster, Shards: d.Config.Shards, Self: d.Self,
-		Store: store, Node: archiveNode{d.host, d.Feed}, Disk: d.host.Disk.Shelf(),
+		Cluster: d.Config.Cluster, Shards: d.Config.Shards, Self: d.Self, KeepLocal: d.Config.Keeps(),
+		Store: store, Library: library, Node: archiveNode{d.host, d.Feed}, Disk: d.host.Disk.Shelf(),
 		Now: time.Now, Sleep: pause.For, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: d.Log,
 	})
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -30,6 +31,12 @@ type Excerpt struct {
 	Problem string
 	// Lost means that the shard has released another entry at the index of Want.After.
 	Lost bool
+
+	archived bool // The Problem is shard.ErrArchived.
+}
+
+func unread(err error) Excerpt {
+	return Excerpt{Problem: err.Error(), archived: errors.Is(err, shard.ErrArchived)}
 }
 
 // Read answers a Want from a replica's disk, with about maxBytes of entries at most.
@@ -49,7 +56,7 @@ func Read(replica *shard.Status, log shard.Log, w Want, maxBytes int) Excerpt {
 	if after > 0 {
 		at, err := log.Entries(after, after+1, 0)
 		if err != nil {
-			return Excerpt{Problem: err.Error()}
+			return unread(err)
 		}
 		if PlaceOf(at[0]) != w.After {
 			return Excerpt{Lost: true}
@@ -60,7 +67,7 @@ func Read(replica *shard.Status, log shard.Log, w Want, maxBytes int) Excerpt {
 	}
 	entries, err := log.Entries(after+1, horizon.Index+1, maxBytes)
 	if err != nil {
-		return Excerpt{Problem: err.Error()}
+		return unread(err)
 	}
 	return Excerpt{Entries: entries, Horizon: horizon}
 }

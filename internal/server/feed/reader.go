@@ -3,9 +3,11 @@ package feed
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -27,11 +29,16 @@ const (
 // are read from the disk.
 type reader struct {
 	node Node
-	turn chan time.Time // Lets one fetch read at a time. It holds when the rest that is owed ends.
+	// Reads of a store take turns apart, so that one which hangs holds up no reader of recent records.
+	turn, storeTurn turn
 }
 
+// turn lets one fetch read at a time. It holds when the rest that is owed ends.
+type turn chan time.Time
+
 func newReader(n Node) *reader {
-	r := &reader{node: n, turn: make(chan time.Time, 1)}
+	r := &reader{node: n, turn: make(turn, 1), storeTurn: make(turn, 1)}
+	r.storeTurn <- time.Now()
 	r.turn <- time.Now()
 	return r
 }
@@ -41,7 +48,8 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 	if slices.ContainsFunc(wants, func(w Want) bool { return w.Generation != status.Plan.Name() }) {
 		return unanswered(len(wants), status.Node.String()+" is not of this generation")
 	}
-	excerpts := r.ends(ctx, wants)
+	ends := r.ends(ctx, wants)
+	excerpts := slices.Clone(ends)
 	replicas, sharers := make([]*shard.Status, len(wants)), 0
 	for i, w := range wants {
 		if w.End {
@@ -53,18 +61,33 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 			sharers++
 		}
 	}
-	err := r.inTurn(ctx, func() {
-		for i, st := range replicas {
-			if st != nil {
-				excerpts[i] = Read(st, r.node.Log(st.Shard), wants[i], maxExcerptBytes/max(sharers, 1))
-			} else if wants[i].Placed && excerpts[i].Horizon.Index > 0 {
-				excerpts[i] = placed(r.node.Log(wants[i].Shard), excerpts[i].Horizon)
+	answer := func(i int, logOf func(topology.ShardID) shard.Log) {
+		if st := replicas[i]; st != nil {
+			excerpts[i] = Read(st, logOf(st.Shard), wants[i], maxExcerptBytes/max(sharers, 1))
+		} else if wants[i].Placed && ends[i].Horizon.Index > 0 {
+			excerpts[i] = placed(logOf(wants[i].Shard), ends[i].Horizon)
+		}
+	}
+	var archived []int
+	err := r.turn.take(ctx, func() {
+		for i := range wants {
+			if answer(i, r.node.Log); excerpts[i].archived {
+				archived = append(archived, i)
 			}
 		}
 	})
 	if err != nil {
 		return unanswered(len(wants), status.Node.String()+" is busy with other readers")
+	} else if len(archived) == 0 {
+		return excerpts
 	}
+	_ = r.storeTurn.take(ctx, func() { // If its turn never comes, each keeps its Problem.
+		var reads sync.WaitGroup
+		for _, i := range archived {
+			reads.Go(func() { answer(i, func(id topology.ShardID) shard.Log { return shard.WithStores(r.node.Log(id)) }) })
+		}
+		reads.Wait()
+	})
 	return excerpts
 }
 
@@ -73,7 +96,7 @@ func placed(log shard.Log, horizon shard.Point) Excerpt {
 	for index := horizon.Index; index > 0; index-- {
 		at, err := log.Entries(index, index+1, 0)
 		if err != nil {
-			return Excerpt{Problem: err.Error()}
+			return unread(err)
 		} else if len(at[0].Batch()) > 0 || !at[0].Chained() {
 			return Excerpt{Horizon: horizon, Place: PlaceOf(at[0])}
 		}
@@ -115,15 +138,15 @@ type horizon struct {
 // Answer implements shard.Caller.
 func (h horizons) Answer(tag uint64, a *shard.Answer) { h <- horizon{tag, a.Reading} }
 
-// inTurn runs read once the reads before it, and the rest that they owe, are over.
-func (r *reader) inTurn(ctx context.Context, read func()) error {
+// take runs read once the reads before it, and the rest that they owe, are over.
+func (t turn) take(ctx context.Context, read func()) error {
 	var restedAt time.Time
 	select {
-	case restedAt = <-r.turn:
+	case restedAt = <-t:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	defer func() { r.turn <- restedAt }()
+	defer func() { t <- restedAt }()
 	if err := pause.For(ctx, time.Until(restedAt)-restCredit); err != nil {
 		return err
 	}

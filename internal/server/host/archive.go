@@ -1,11 +1,14 @@
 package host
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
 
 // Replicas is archive.Node's. A region's voters take turns, by the shard's number, to be the first to upload.
@@ -24,4 +27,30 @@ func (h *Host) Replicas() (list []archive.Replica, _ []generation.Summary) {
 }
 
 // Shelf returns the node's logs, for an archiver to read.
-func (s *Storage) Shelf() archive.Disk { return s.disk.Shelf() }
+func (s *Storage) Shelf() archive.Disk { return archiveDisk{s.disk.Shelf(), s} }
+
+type archiveDisk struct {
+	*shelf.Shelf
+	storage *Storage
+}
+
+func (d archiveDisk) Indexed(id topology.ShardID, wanted uint64) (uint64, error) {
+	s := d.storage
+	s.mu.Lock()
+	s.unindexed[id] = wanted
+	s.mu.Unlock()
+	return s.indexes.Secure(id)
+}
+
+func (s *Storage) awaitedCheckpoints() (list []node.Hole) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(s.unindexed)) {
+		if saved, wanted := s.indexes.SoundUpTo(id), s.unindexed[id]; saved < wanted && s.Stored(id).Base.Index == 0 {
+			list = append(list, node.Hole{Shard: id, First: saved + 1, Last: wanted})
+		} else {
+			delete(s.unindexed, id)
+		}
+	}
+	return list
+}

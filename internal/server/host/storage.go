@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -28,6 +29,8 @@ type StorageOptions struct {
 	WitnessBudget int64
 	// Volumes says at what size a volume ends. Only tests and the simulator set the rest of it.
 	Volumes shelf.Tuning
+	// Stores is nil if the node's site has no store.
+	Stores shelf.Stores
 
 	FS     files.FS
 	Runner background.Runner // Also runs the node's jobs.
@@ -55,13 +58,22 @@ type Storage struct {
 
 	spentFor int   // Inspections in a row that have found the budget spent, up to inFlightInspections.
 	spentTo  int64 // What the log kept at the last of those.
+
+	mu        sync.Mutex
+	unindexed map[topology.ShardID]uint64 // The checkpoints that the archiver waits for.
 }
+
+const archiveRemoved = `%s has left old volumes to a store, and the configuration names none: put archive.%v back. ` +
+	`To do without an archive, first run with keep_local = "forever" until no node has a .stub file`
 
 func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	so := o.Storage
-	s := &Storage{dir: so.Dir, options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning, Volumes: so.Volumes}}
+	s := &Storage{dir: so.Dir, options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning, Volumes: so.Volumes, Stores: so.Stores}}
 	if s.disk, err = store.Open(so.Dir, so.Charter, o.Node.Self, s.options); err != nil {
 		return nil, err
+	}
+	if so.Stores == nil && len(s.disk.Shelf().Evicted()) > 0 {
+		return nil, errors.Join(fmt.Errorf(archiveRemoved, so.Dir, o.Node.Self.Site()), s.disk.Close())
 	}
 	if found := s.disk.Found(); found != store.Intact {
 		o.Log.Warn("unless the cluster is new, this node will rebuild itself from its peers before it votes or answers", "disk", found.String())
@@ -76,6 +88,7 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.disk.Close())
 	}
+	s.unindexed = map[topology.ShardID]uint64{}
 	var scrub func()
 	scrub = func() { tasks.Run(s.indexes.Scrub(), scrub) }
 	tasks.Run(0, scrub)
@@ -106,6 +119,12 @@ func (s *Storage) Reader(id topology.ShardID) shard.Log {
 func (s *Storage) Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error) {
 	stored, log := s.disk.Replica(id)
 	return log.Entries(first, min(last, stored.Last)+1, maxBytes)
+}
+
+// Fetch implements node.Disk.
+func (s *Storage) Fetch(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error) {
+	stored, log := s.disk.Replica(id)
+	return shard.WithStores(log).Entries(first, min(last, stored.Last)+1, maxBytes)
 }
 
 // Registry implements node.Disk.
@@ -172,6 +191,7 @@ func (s *Storage) Inspect() node.DiskState {
 		state.StaleCommits = append(state.StaleCommits, node.Hole(h))
 	}
 	if s.indexes != nil {
+		state.Unstored, state.Unindexed = s.disk.Shelf().Unstored(), s.awaitedCheckpoints()
 		state.Failure = cmp.Or(state.Failure, s.indexes.Err())
 		if state.DamagedRuns = s.indexes.DamagedRuns(); s.indexes.NeedsRoom() && !slices.ContainsFunc(state.Holes, s.wouldReplay) {
 			state.Postponed = fmt.Errorf("the disk has no room to mend it while the node runs: %w", index.ErrDamaged)

@@ -107,16 +107,18 @@ func (r *region) wantWhole() {
 // node implements archive.Node and archive.Disk.
 type node struct {
 	*archive.Archiver
-	region     *region
-	perVolume  uint64
-	rotten     bool
-	ownersDown bool
+	archive.Disk // Nil, since it evicts nothing.
+	region       *region
+	perVolume    uint64
+	rotten       bool
+	ownersDown   bool
 }
 
 func (r *region) boot(id topology.NodeID) *node {
 	n := &node{region: r, perVolume: 10}
 	n.Archiver = archive.New(archive.Options{
-		Cluster: "c", Shards: 1, Self: id, Store: r.store, Node: n, Disk: n, Log: slog.New(slog.DiscardHandler),
+		Cluster: "c", Shards: 1, Self: id, Store: r.store, Node: n, Disk: n, KeepLocal: archive.Forever,
+		Library: archive.NewLibrary(r.Context(), "c", time.Now, r.store), Log: slog.New(slog.DiscardHandler),
 		Now: func() time.Time { return r.now }, Sleep: func(context.Context, time.Duration) error { return nil }, Rand: rand.New(rand.NewPCG(uint64(id), 0)),
 	})
 	return n
@@ -163,6 +165,16 @@ func (n *node) OpenVolume(id topology.ShardID, name volume.Name) (files.File, *v
 	r, err := volume.Open(f, f.content.Size())
 	return f, r, err
 }
+
+func (n *node) Describe(id topology.ShardID, name volume.Name) (volume.Summary, int64, error) {
+	f, r, err := n.OpenVolume(id, name)
+	must(n.region.T, err)
+	size, err := f.Size()
+	return r.Summary, size, err
+}
+
+func (*node) Evicted() map[topology.ShardID]uint64 { return nil }
+func (*node) Listed(topology.ShardID, uint64)      {}
 
 func (n *node) Entries(id topology.ShardID, lo, hi uint64, _ int) ([]shard.Entry, error) {
 	return n.region.logs[id].Entries[lo-1 : hi-1], nil

@@ -30,9 +30,13 @@ type Options struct {
 	Shards  int // For each home.
 	Self    topology.NodeID
 
-	Store Store
-	Node  Node
-	Disk  Disk
+	// KeepLocal is how long a volume stays on the disk after its last record was decided.
+	KeepLocal time.Duration
+
+	Store   Store
+	Library *Library // The Disk reads through it. Its first store is the same as Store.
+	Node    Node
+	Disk    Disk
 
 	Now   func() time.Time
 	Sleep func(context.Context, time.Duration) error
@@ -56,12 +60,20 @@ type Replica struct {
 	First bool
 }
 
-// Disk is a node's logs.
+// Disk is a node's logs. Package shelf describes its methods.
 type Disk interface {
-	// Volumes lists a shard's volumes from the start of its log. It fails if any is missing.
 	Volumes(topology.ShardID) ([]volume.Name, error)
+	Describe(topology.ShardID, volume.Name) (_ volume.Summary, size int64, _ error)
 	OpenVolume(topology.ShardID, volume.Name) (files.File, *volume.Reader, error)
 	Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error)
+
+	Evict(topology.ShardID, volume.Name) error
+	Recall(id topology.ShardID, name volume.Name, pace func(bytes int) error) error
+	AskPeers(id topology.ShardID, name volume.Name, why error)
+	Evicted() map[topology.ShardID]uint64
+	Listed(id topology.ShardID, through uint64)
+	// Indexed returns the entry after which a boot would replay a log. If that is before wanted, it asks for a checkpoint.
+	Indexed(id topology.ShardID, wanted uint64) (uint64, error)
 }
 
 // Archiver keeps a region's store supplied from one node, for one boot. Status may be called from any goroutine.
@@ -110,21 +122,38 @@ func (a *Archiver) Status() *Status { return a.status.Load() }
 func (a *Archiver) publish() {
 	st := &Status{Trouble: a.trouble, Counts: a.counts}
 	for _, id := range slices.Sorted(maps.Keys(a.shards)) {
-		h := a.shards[id]
-		st.Shards = append(st.Shards, ShardStatus{id, h.reach.Index, h.receipt.Through, h.bytes, h.lackingBytes})
+		if h := a.shards[id]; h.votes {
+			st.Shards = append(st.Shards, ShardStatus{id, h.reach.Index, h.receipt.Through, h.bytes, h.lackingBytes})
+		}
 	}
 	a.status.Store(st)
 }
 
 // Run does rounds until ctx ends. The first few come sooner, since a node that has just started may have no replica ready.
 func (a *Archiver) Run(ctx context.Context) {
-	for rest := time.Second; a.Sleep(ctx, rest) == nil; rest = min(2*rest, Interval) {
+	for rest := time.Second; a.rest(ctx, rest) == nil; rest = min(2*rest, Interval) {
 		for a.Round(ctx) {
 		}
 	}
 }
 
-// Round uploads some of what the store lacks, and checks some of what it has. It reports whether there is more to do at once.
+// rest ends early for a replica that has just been rebuilt with stubs, since it is no copy until the store has been listed.
+func (a *Archiver) rest(ctx context.Context, left time.Duration) error {
+	for ; left > 0; left -= time.Second {
+		if err := a.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		for id := range a.Disk.Evicted() {
+			if a.shards[id] == nil && a.trouble == "" {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// Round uploads some of what the store lacks, checks some of what it has, and evicts some of that.
+// It reports whether there is more to do at once.
 func (a *Archiver) Round(ctx context.Context) (more bool) {
 	more, err := a.round(ctx)
 	if ctx.Err() != nil {
@@ -152,7 +181,8 @@ func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
 	for _, r := range replicas {
 		ids = append(ids, r.Shard)
 	}
-	maps.DeleteFunc(a.shards, func(id topology.ShardID, _ *holding) bool { return !slices.Contains(ids, id) })
+	evicted := a.Disk.Evicted()
+	maps.DeleteFunc(a.shards, func(id topology.ShardID, _ *holding) bool { return !slices.Contains(ids, id) && evicted[id] == 0 })
 	failure = a.scrub(ctx) // It goes first, so that what it finds is repaired in this round.
 
 	asked := a.Now()
@@ -162,19 +192,17 @@ func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
 		return false, err
 	}
 	replicas, lineage := a.Node.Replicas()
-	for _, r := range replicas {
+	for i, r := range withEvicted(replicas, evicted) {
 		h := a.shards[r.Shard]
 		if h == nil {
 			h = newHolding(a, r.Shard)
 			a.shards[r.Shard] = h
 		}
+		h.votes = i < len(replicas)
 		if index, ok := confirmed[r.Shard]; ok {
 			h.aimAt(goal{index, asked})
 		}
-		unfinished, err := h.supply(ctx, r)
-		if err == nil {
-			err = h.acknowledge(ctx, lineage)
-		}
+		unfinished, err := h.attend(ctx, r, lineage)
 		if more = more || unfinished; err != nil {
 			failure = cmp.Or(failure, fmt.Errorf("shard %v: %w", r.Shard, err))
 		}
@@ -183,6 +211,19 @@ func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
 		}
 	}
 	return more, failure
+}
+
+// withEvicted appends the replicas that have stubs and no vote, or no horizon yet. Whatever has been evicted had been released.
+func withEvicted(voters []Replica, evicted map[topology.ShardID]uint64) []Replica {
+	all := slices.Clone(voters)
+	for _, id := range slices.Sorted(maps.Keys(evicted)) {
+		if i := slices.IndexFunc(all, func(r Replica) bool { return r.Shard == id }); i >= 0 {
+			all[i].Horizon = max(all[i].Horizon, evicted[id])
+		} else {
+			all = append(all, Replica{Shard: id, Horizon: evicted[id]})
+		}
+	}
+	return all
 }
 
 // identify claims a store that is nobody's, and refuses the other region's. If both counted one store as their own, its
@@ -211,6 +252,9 @@ func (a *Archiver) identify(ctx context.Context) error {
 // meet forgets whatever was known of another store than this one.
 func (a *Archiver) meet(id string) {
 	if id != a.storeID {
+		for id := range a.shards {
+			a.Disk.Listed(id, 0)
+		}
 		clear(a.shards)
 		a.storeID, a.scrubber = id, scrubber{}
 	}

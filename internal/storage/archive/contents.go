@@ -28,6 +28,7 @@ type Contents struct {
 	folder  string           // The cluster's.
 	fetched map[string]error // By path.
 	flaws   []error          // Of the identity and the receipts.
+	lender  *Contents        // See Borrow.
 }
 
 // Inspect reads the receipts of the one cluster in a store. The store may also be a cluster's own folder.
@@ -159,10 +160,12 @@ func (c *Contents) shards() []topology.ShardID { return topology.Shards(len(c.Re
 func (c *Contents) EachEntry(ctx context.Context, visit func(slot int, e shard.Entry) error) error {
 	for slot, id := range c.shards() {
 		r := c.Receipts[slot]
-		onward, gapEnd, err := c.routes(ctx, id, r)
+		all, err := c.list(ctx, id, r)
 		if err != nil {
 			return err
-		} else if gapEnd > 0 {
+		}
+		onward, gapEnd := routes(all, r)
+		if gapEnd > 0 {
 			return damaged("the file with entry %d of shard %v is missing", gapEnd, id)
 		}
 		for at := headOf(shard.Root); at != headOf(r.End); {
@@ -182,21 +185,14 @@ func (c *Contents) EachEntry(ctx context.Context, visit func(slot int, e shard.E
 
 // routes works back from a receipt's end, and returns the files that lead towards it from each place. So those of
 // any other history are left out. Unless they go back to the start of the log, it also returns where they stop.
-func (c *Contents) routes(ctx context.Context, id topology.ShardID, r Receipt) (onward map[head][]file, gapEnd uint64, _ error) {
-	volumes, err := listFiles(ctx, c.store, volumesFolder(c.folder, id), 0)
-	if err != nil {
-		return nil, 0, err
-	}
-	pieces, err := listFiles(ctx, c.store, piecesFolder(c.folder, id, r.Boundary), 0)
-	all := slices.Concat(pieces, volumes)
-	slices.SortStableFunc(all, byStart)
+func routes(all []file, r Receipt) (onward map[head][]file, gapEnd uint64) {
 	onward, gapEnd = map[head][]file{}, r.End.Index
 	for _, f := range slices.Backward(all) {
 		if f.end == headOf(r.End) || onward[f.end] != nil {
 			onward[f.prev], gapEnd = append(onward[f.prev], f), f.prev.index
 		}
 	}
-	return onward, gapEnd, err
+	return onward, gapEnd
 }
 
 // waysOn yields the files that begin at a place, and then those that pass over it. Two replicas may have cut their
@@ -223,16 +219,15 @@ func (c *Contents) readOneOf(ctx context.Context, id topology.ShardID, choices i
 	err := damaged("the files of shard %v do not begin where a log does", id)
 	for f := range choices {
 		content := make([]byte, 0, min(f.size, volume.DefaultBytes))
-		err = fetch(ctx, c.store, f, func(part []byte) { content = append(content, part...) })
+		err = fetch(ctx, c.storeOf(f), f, func(part []byte) { content = append(content, part...) })
 		if c.fetched[f.path()] = err; errors.Is(err, ErrDamaged) {
 			continue
 		} else if err != nil {
 			break
 		}
-		r, err := volume.Open(bytes.NewReader(content), int64(len(content)))
-		if err == nil && (r.Shard != id || spanOf(r.Summary) != f.span) {
-			return head{}, damaged("%s holds other entries than its name says", f.path())
-		} else if err == nil {
+		f.size = int64(len(content))
+		r, err := openVolume(bytes.NewReader(content), id, f)
+		if err == nil {
 			err = r.Prove(visit).Run()
 		}
 		if errors.Is(err, volume.ErrCorrupt) {

@@ -16,6 +16,9 @@
 //
 // Nothing in a node waits for an Archiver, and the log says nothing of stores.
 //
+// A node evicts a volume from its own disk only after it has read all of it from its own region's store (evict.go).
+// From then on it reads that volume through a Library, from either region's.
+//
 // # Assumptions
 //
 // A store may hang, fail, lose files and return wrong bytes. Once it stops, the replicas make it whole again.

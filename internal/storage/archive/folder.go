@@ -18,7 +18,7 @@ type folder struct {
 	fs      files.FS
 	root    string
 	scratch string        // The name of the file that is being written.
-	busy    chan struct{} // Full while a call is in the file system.
+	busy    chan struct{} // Has an item for each call that is in the file system.
 }
 
 // NewFolder returns the store at root, which it never creates: a share that is not mounted must not pass for an empty store.
@@ -27,7 +27,7 @@ func NewFolder(fsys files.FS, root, writer string) Store {
 }
 
 // call leaves work behind if it outlasts ctx, since nothing can interrupt a call to a dead file server.
-// Later calls wait for it, so that such a server holds one thread, and not one more for each try.
+// Later calls wait for it, so that such a server holds a bounded number of threads, and not one more for each try.
 func call[T any](ctx context.Context, f *folder, work func() (T, error)) (none T, _ error) {
 	select {
 	case f.busy <- struct{}{}:

@@ -3,12 +3,15 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -26,7 +29,8 @@ const (
 // holding is what a store has of one shard, set against the node's own replica.
 type holding struct {
 	*Archiver
-	id topology.ShardID
+	id    topology.ShardID
+	votes bool // Otherwise the replica only looks after the volumes of its stubs.
 
 	own             map[volume.Name]ownVolume // Each footer is read once.
 	volumes, pieces listing
@@ -46,8 +50,9 @@ type holding struct {
 type ownVolume struct {
 	name volume.Name
 	span
-	last shard.Place
-	size int64
+	last   shard.Place
+	size   int64
+	newest ledger.Micros
 }
 
 // goal says that a store which has the log up to an entry is whole through a time.
@@ -72,6 +77,18 @@ func newHolding(a *Archiver, id topology.ShardID) *holding {
 
 // aimAt keeps the oldest goals, so that a store which is always somewhat behind still reaches some.
 func (h *holding) aimAt(g goal) { h.goals = append(h.goals[:min(len(h.goals), maxGoals-1)], g) }
+
+// attend is one shard's part of a round.
+func (h *holding) attend(ctx context.Context, r Replica, lineage []generation.Summary) (more bool, err error) {
+	if more, err = h.supply(ctx, r); err == nil && h.votes {
+		err = h.acknowledge(ctx, lineage)
+	}
+	if err != nil && !errors.Is(err, errNotRecalled) {
+		return false, err
+	}
+	untidy, failure := h.tidy(ctx, r.Horizon)
+	return more || untidy, cmp.Or(err, failure)
+}
 
 // supply uploads the oldest of what the store lacks, if that is this replica's job.
 func (h *holding) supply(ctx context.Context, r Replica) (more bool, err error) {
@@ -108,11 +125,8 @@ func (e extent) beyond(other extent) bool {
 // uploadSome sends volumes, and once none is lacking, a piece.
 func (h *holding) uploadSome(ctx context.Context, horizon uint64) error {
 	if len(h.lacking) > 0 {
-		for i, sent := 0, int64(0); i < len(h.lacking) && sent < turnBytes; i++ {
-			if err := h.uploadVolume(ctx, h.lacking[i]); err != nil {
-				return err
-			}
-			sent += max(h.lacking[i].size, leastBytes)
+		if err := h.uploadLacking(ctx); err != nil {
+			return err
 		}
 		if err := h.survey(ctx, horizon); err != nil || len(h.lacking) > 0 || h.has(horizon) {
 			return err
@@ -134,19 +148,16 @@ func (h *holding) survey(ctx context.Context, horizon uint64) error {
 	if err != nil {
 		return err
 	}
-	sizes := map[span]int64{}
-	for _, f := range h.sound(h.volumes) {
-		sizes[f.span] = f.size
-	}
-	reach, bytes := shard.Root, int64(0)
+	held, reach, bytes := h.heldVolumes(), shard.Root, int64(0)
 	h.lacking, h.lackingBytes = nil, 0
 	for _, v := range own {
-		if size, held := sizes[v.span]; !held {
+		if f, ok := held[v.span]; !ok {
 			h.lacking, h.lackingBytes = append(h.lacking, v), h.lackingBytes+v.size
 		} else if len(h.lacking) == 0 {
-			reach, bytes = v.last, bytes+size
+			reach, bytes = v.last, bytes+f.size
 		}
 	}
+	h.reportListing(own)
 	boundary, inPieces := reach.Index, int64(0)
 	if reach, inPieces, err = h.followPieces(ctx, reach, horizon); err != nil {
 		return err
@@ -156,6 +167,14 @@ func (h *holding) survey(ctx context.Context, horizon uint64) error {
 		h.receipt = Receipt{}
 	}
 	return nil
+}
+
+func (h *holding) heldVolumes() map[span]file {
+	held := map[span]file{}
+	for _, f := range h.sound(h.volumes) {
+		held[f.span] = f
+	}
+	return held
 }
 
 // followPieces returns the furthest place of this replica's log to which pieces lead from a boundary, and their size.
@@ -176,7 +195,9 @@ func (h *holding) followPieces(ctx context.Context, boundary shard.Place, horizo
 	slices.SortStableFunc(ends, func(a, b head) int { return cmp.Compare(b.index, a.index) })
 	for _, end := range ends {
 		entries, err := h.Disk.Entries(h.id, end.index, end.index+1, 0)
-		if err != nil {
+		if errors.Is(err, shard.ErrArchived) {
+			continue // The store has lost the volume that took the place of these pieces.
+		} else if err != nil {
 			return boundary, 0, err
 		} else if place := entries[0].Place(); headOf(place) == end {
 			return place, bytesTo[end], nil
@@ -236,18 +257,17 @@ func (h *holding) ownVolumes(horizon uint64) (list []ownVolume, _ error) {
 		if name.Last > horizon {
 			break
 		}
-		if _, known := h.own[name]; !known {
-			handle, r, err := h.Disk.OpenVolume(h.id, name)
+		v, known := h.own[name.AsStub(false)]
+		if !known {
+			summary, size, err := h.Disk.Describe(h.id, name)
 			if err != nil {
-				return nil, err
+				return nil, fmt.Errorf("the node's own %v: %w", name, err)
 			}
-			size, err := handle.Size()
-			if err = cmp.Or(err, handle.Close()); err != nil {
-				return nil, err
-			}
-			h.own[name] = ownVolume{name, spanOf(r.Summary), r.End, size}
+			v = ownVolume{span: spanOf(summary), last: summary.End, size: size, newest: summary.Newest}
+			h.own[name.AsStub(false)] = v
 		}
-		list = append(list, h.own[name])
+		v.name = name
+		list = append(list, v)
 	}
 	return list, err
 }

@@ -73,10 +73,11 @@ func (r *Remains) inspect(ctx context.Context, g topology.Generation) (ends []sh
 // read returns some entries, from the first file that can supply any.
 func (r *Remains) read(ctx context.Context, id topology.ShardID, receipt Receipt, first, last uint64) (entries []shard.Entry, err error) {
 	if r.files[id] == nil {
-		onward, _, err := r.contents.routes(ctx, id, receipt)
+		all, err := r.contents.list(ctx, id, receipt)
 		if err != nil {
 			return nil, err
 		}
+		onward, _ := routes(all, receipt)
 		for _, from := range slices.SortedFunc(maps.Keys(onward), func(a, b head) int { return cmp.Compare(a.index, b.index) }) {
 			r.files[id] = append(r.files[id], onward[from]...)
 		}

@@ -33,13 +33,17 @@ type target struct {
 
 // suspect has a file read ahead of its turn.
 func (s *scrubber) suspect(id topology.ShardID, f file) {
-	if len(s.suspects) < maxSuspects {
+	if len(s.suspects) < maxSuspects && !slices.Contains(s.suspects, target{id, f}) {
 		s.suspects = append(s.suspects, target{id, f})
 	}
 }
 
 func (a *Archiver) scrub(ctx context.Context) error {
 	s := &a.scrubber
+	for len(a.Library.suspects) > 0 {
+		met := <-a.Library.suspects
+		s.suspect(met.shard, met.file)
+	}
 	if a.Now().Sub(s.ranAt) < Interval {
 		return nil
 	}

@@ -67,6 +67,15 @@ func (a Address) Open(writer string) (Store, error) {
 	return timed{bucket}, err
 }
 
+// OpenToRead is for a Library, which makes many calls at once and limits their time itself.
+func (a Address) OpenToRead() (Store, error) {
+	if a.url.Scheme == "file" {
+		const threads = 64 // That a dead file server can hold.
+		return &folder{fs: files.OS, root: a.url.Path, busy: make(chan struct{}, threads)}, nil
+	}
+	return openS3(&a.url)
+}
+
 // Folder returns the store's path, if it is a folder.
 func (a Address) Folder() (string, bool) { return a.url.Path, a.url.Scheme == "file" }
 

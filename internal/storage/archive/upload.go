@@ -21,8 +21,8 @@ const (
 )
 
 // uploadVolume checks the node's file after it has hashed it. Rot that came earlier would otherwise get a name that vouched for it.
-func (h *holding) uploadVolume(ctx context.Context, v ownVolume) error {
-	handle, r, err := h.Disk.OpenVolume(h.id, v.name)
+func (h *holding) uploadVolume(ctx context.Context, name volume.Name) error {
+	handle, r, err := h.Disk.OpenVolume(h.id, name)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (h *holding) uploadVolume(ctx context.Context, v ownVolume) error {
 		var read int64
 		read, done = check.Step(stepBytes)
 		if err := errors.Join(check.Err, h.pace(ctx, int(read), 4*copyBytesPerSecond)); err != nil {
-			return fmt.Errorf("the node's own %v: %w", v.name, err)
+			return fmt.Errorf("the node's own %v: %w", name, err)
 		}
 	}
 	return h.upload(ctx, f, io.NewSectionReader(handle, 0, f.size))
@@ -68,7 +68,8 @@ func (h *holding) uploadPiece(ctx context.Context, horizon uint64) error {
 	if err := w.Close(); err != nil {
 		return err
 	}
-	return h.upload(ctx, file{h.pieces.folder, spanOf(w.Summary), sha256.Sum256(content.Bytes()), "piece", int64(content.Len())}, &content)
+	f := file{folder: h.pieces.folder, span: spanOf(w.Summary), sum: sha256.Sum256(content.Bytes()), kind: "piece", size: int64(content.Len())}
+	return h.upload(ctx, f, &content)
 }
 
 // upload counts a file as spoiled until it has read it back. Even a write that fails may leave one, which the scrub then reads first.
@@ -80,12 +81,16 @@ func (h *holding) upload(ctx context.Context, f file, content io.Reader) error {
 	}
 	h.counts.UploadedBytes += f.size
 	h.spoiled[f.path()] = true
-	// If ctx has ended, the next read says so.
-	if err := fetch(ctx, h.Store, f, func(part []byte) { _ = h.pace(ctx, len(part), copyBytesPerSecond) }); err != nil {
+	if err := h.readBack(ctx, f); err != nil {
 		return err
 	}
 	delete(h.spoiled, f.path())
 	return nil
+}
+
+func (h *holding) readBack(ctx context.Context, f file) error {
+	// If ctx has ended, the next read says so.
+	return fetch(ctx, h.Store, f, func(part []byte) { _ = h.pace(ctx, len(part), copyBytesPerSecond) })
 }
 
 // faithful withholds the end of a file unless all of it has the hash in its name. So a sound file in a store is never replaced by a bad one.

@@ -33,6 +33,12 @@ func (s *Store) Offer(id topology.ShardID) (list []RunFile) {
 	return list
 }
 
+// Secure is SoundUpTo, and makes that hold after a power cut too. A new run's name is not synced otherwise, since its loss costs only a short replay.
+func (s *Store) Secure(id topology.ShardID) (entry uint64, _ error) {
+	entry = s.SoundUpTo(id)
+	return entry, errors.Join(s.FS.SyncDir(s.folder(id)), s.FS.SyncDir(s.dir), s.FS.SyncDir(filepath.Dir(s.dir)))
+}
+
 // Path returns where a run of some name belongs. ok is false if that is no run's name.
 func (s *Store) Path(id topology.ShardID, name string) (path string, ok bool) {
 	covers, ok := parseFileName(name)

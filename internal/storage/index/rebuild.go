@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
@@ -94,7 +95,7 @@ func (b *rebuild) replay() error {
 		b.failure = errNoRoom
 		return nil
 	}
-	entries, err := b.index.source.log.Entries(b.ledger.Applied()+1, b.old.last+1, replayStepBytes)
+	entries, err := shard.WithStores(b.index.source.log).Entries(b.ledger.Applied()+1, b.old.last+1, replayStepBytes)
 	if errors.Is(err, ledger.ErrMending) {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
@@ -44,7 +45,10 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 			return ledger.Restored{}, err
 		}
 	}
-	if len(x.runs) == 0 {
+	if err := x.dropUnproved(); err != nil {
+		return ledger.Restored{}, fmt.Errorf("restoring the index: %w", err)
+	}
+	if states = states[:len(x.runs)]; len(x.runs) == 0 {
 		x.salt = x.store.Random()
 	}
 	x.startMerges()
@@ -85,8 +89,33 @@ func (x *shardIndex) checkNext(r *run, s span) error {
 	if r.shard != x.id || r.span != s || (n > 0 && (r.salt != x.salt || r.tier > x.runs[n-1].tier)) {
 		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
 	}
-	if made, err := x.source.produced(r); made || err != nil {
+	made, err := x.source.produced(r)
+	if errors.Is(err, shard.ErrArchived) { // dropUnproved has the last word.
+		made, err = r.epoch == 0 || r.epoch == x.source.epochOf(r.last), nil
+	}
+	if made || err != nil {
 		return err
 	}
 	return fmt.Errorf("%w: it is ahead of the log, was made from another, or cannot be checked against it", errUnsound)
+}
+
+// dropUnproved makes sure that the chain's last run is of this log. That vouches for those before it which end in
+// evicted volumes, since they have its salt and the log's epochs. No volume is evicted until a run goes as far, so a store
+// is asked only after the loss of newer runs, or in the middle of a replay.
+func (x *shardIndex) dropUnproved() error {
+	withStores := source{shard.WithStores(x.source.log), x.source.atBoot}
+	for i, r := range slices.Backward(x.runs) {
+		if made, err := withStores.produced(r); made && err == nil {
+			return nil
+		} else if err != nil && !errors.Is(err, shard.ErrNoStore) {
+			return err
+		}
+		x.store.Log.Warn("dropping an index run that cannot be checked against the archive, to rebuild it from the log", "file", r.path)
+		r.release()
+		x.runs, x.saved = x.runs[:i], r.after
+		if err := x.store.FS.RemoveAll(r.path); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -84,6 +84,16 @@ func (l *Log) Packed(id topology.ShardID) uint64 {
 	return 0
 }
 
+// Base returns the entry after which a replica's log starts.
+func (l *Log) Base(id topology.ShardID) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r := l.replicas[id]; r != nil {
+		return r.Base.Index
+	}
+	return 0
+}
+
 // Holds reports whether a point lies on a replica's log, packed or not.
 func (l *Log) Holds(id topology.ShardID, p shard.Point) bool {
 	l.mu.Lock()

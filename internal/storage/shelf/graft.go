@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -15,6 +16,7 @@ import (
 
 // A replica that has skipped has a log with a base, and copies the files up to there from a donor. They join its
 // chain one by one, but nothing reads them until Trace has shown that they lead to the base, and the log has recorded it.
+// Where the donor has only a stub, so has the replica. If its region's store lacks that volume, the archive sees to it afterwards.
 
 // maxOffer bounds the files in one offer.
 const maxOffer = 256
@@ -65,6 +67,9 @@ func (s *Shelf) Rewind(id topology.ShardID, last uint64) error {
 	} else if s.log.Packed(id) > 0 {
 		return fmt.Errorf("the log of shard %v relies on its files", id)
 	}
+	s.Listed(id, 0)
+	s.swapping.Lock()
+	defer s.swapping.Unlock()
 	return s.remove(s.replace(id, volume.Range{First: last + 1, Last: math.MaxUint64}))
 }
 
@@ -73,6 +78,8 @@ func (s *Shelf) Receive(id topology.ShardID, offered Offered) (*durable.Incoming
 	f := &file{Name: offered.Name, shard: id, size: offered.Size}
 	if f.After != s.Copied(id) {
 		return nil, fmt.Errorf("%v does not follow the files of shard %v", f.Name, id)
+	} else if f.Stub && s.Stores == nil {
+		return nil, errors.New("the donor has left old volumes to the archive, and this node has no store: give it the same configuration")
 	}
 	in, err := durable.Receive(s.FS, s.path(f))
 	in.Installed = func() {
@@ -80,14 +87,22 @@ func (s *Shelf) Receive(id topology.ShardID, offered Offered) (*durable.Incoming
 		s.scrubber.job.Schedule(passPause)
 	}
 	in.Check = func(handle files.File) error {
-		r, err := s.readFooter(f, handle)
-		if err != nil {
-			return err
-		}
 		// An earlier try may have made the folders and failed to sync them.
-		return errors.Join(r.Scrub().Run(), s.FS.SyncDir(s.Dir), s.FS.SyncDir(filepath.Dir(s.Dir)))
+		return errors.Join(s.checkCopy(f, handle), s.FS.SyncDir(s.Dir), s.FS.SyncDir(filepath.Dir(s.Dir)))
 	}
 	return in, err
+}
+
+func (s *Shelf) checkCopy(f *file, handle files.File) error {
+	if f.Stub {
+		_, err := s.readStub(f, handle)
+		return err
+	}
+	r, err := s.readFooter(f, handle)
+	if err != nil {
+		return err
+	}
+	return r.Scrub().Run()
 }
 
 // Trace follows the hashes of the copied files from the start of the log to a place, and returns the first
@@ -98,22 +113,17 @@ func (s *Shelf) Trace(id topology.ShardID, to shard.Place) (epochs []shard.Point
 		if at.Index == to.Index {
 			break
 		}
-		foreign := false
-		err := s.use(f, func(r *volume.Reader) (err error) {
-			foreign = r.Prev != at
-			if at = r.End; at.Index > to.Index {
-				at, err = placeIn(r, to.Index)
-			}
-			if err == nil {
-				epochs, err = appendEpochs(epochs, r, r.Prev.Point, at.Point)
-			}
-			return err
-		})
+		trace := s.traceFile
+		if f.Stub {
+			trace = s.traceStub
+		}
+		next, err := trace(f, to)
 		if err != nil {
 			return nil, f.After, err
-		} else if foreign {
+		} else if next.prev != at {
 			return nil, 0, fmt.Errorf("%s does not follow the file before it", s.path(f))
 		}
+		at, epochs = next.end, append(epochs, next.epochs...)
 	}
 	if at != to {
 		return nil, 0, fmt.Errorf("the files of shard %v lead to %v, and not to %v", id, at, to)
@@ -121,34 +131,46 @@ func (s *Shelf) Trace(id topology.ShardID, to shard.Place) (epochs []shard.Point
 	return epochs, to.Index, nil
 }
 
-func placeIn(r *volume.Reader, index uint64) (shard.Place, error) {
-	entries, err := r.Entries(index, index+1, 0)
-	if err != nil {
-		return shard.Place{}, err
-	}
-	return entries[0].Place(), nil
+// stretch is the part of one file that Trace needs.
+type stretch struct {
+	prev, end shard.Place
+	epochs    []shard.Point
 }
 
-// appendEpochs finds, by bisection, the epochs that begin after one entry and no later than another.
-func appendEpochs(epochs []shard.Point, r *volume.Reader, after, last shard.Point) ([]shard.Point, error) {
+func (s *Shelf) traceFile(f *file, to shard.Place) (part stretch, err error) {
+	err = s.use(f, func(r *volume.Reader) (err error) {
+		if part.prev, part.end = r.Prev, r.End; f.Last > to.Index {
+			part.end, err = r.Place(to.Index)
+		}
+		if err == nil {
+			part.epochs, err = r.Epochs(part.end.Point)
+		}
+		return err
+	})
+	return part, err
+}
+
+// traceStub needs no store. If the log goes on from within the volume and has the same last entry, they agree on all before it.
+func (s *Shelf) traceStub(f *file, to shard.Place) (stretch, error) {
+	stub, err := s.stub(f)
 	switch {
-	case after.Epoch == last.Epoch:
-		return epochs, nil
-	case after.Index+1 == last.Index:
-		return append(epochs, last), nil
+	case err != nil:
+		return stretch{}, err
+	case f.Last <= to.Index:
+		return stretch{stub.Prev, stub.End, stub.Epochs}, nil
+	case !s.inSegments(f.shard, stub.End):
+		return stretch{}, fmt.Errorf("the log has yet to reach the end of %s", s.path(f))
 	}
-	middle, err := placeIn(r, (after.Index+last.Index)/2)
-	if err == nil {
-		epochs, err = appendEpochs(epochs, r, after, middle.Point)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return appendEpochs(epochs, r, middle.Point, last)
+	return stretch{stub.Prev, to, slices.DeleteFunc(slices.Clone(stub.Epochs), func(first shard.Point) bool { return first.Index > to.Index })}, nil
+}
+
+func (s *Shelf) inSegments(id topology.ShardID, p shard.Place) bool {
+	entries, err := s.log.Entries(id, p.Index, p.Index+1, 0)
+	return err == nil && entries[0].Place() == p
 }
 
 // reach returns the entry through which a shard's files are needed: by its log, or by its rebuild.
 func (s *Shelf) reach(id topology.ShardID) uint64 {
-	base := s.log.Stored(id).Base.Index // It is read first, since a graft moves it to Packed.
+	base := s.log.Base(id) // It is read first, since a graft moves it to Packed.
 	return max(base, s.log.Packed(id))
 }

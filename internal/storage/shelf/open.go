@@ -31,7 +31,15 @@ func Open(log *segment.Log, o Options) (*Shelf, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Shelf{Options: o, log: log, footers: footers, tasks: background.NewGroup(o.Runner), chains: map[topology.ShardID]chain{}, wanted: map[topology.ShardID]uint64{}}
+	stubs, err := lru.New[*file, *volume.Stub](cachedStubs)
+	if err != nil {
+		return nil, err
+	}
+	s := &Shelf{
+		Options: o, log: log, footers: footers, stubs: stubs, tasks: background.NewGroup(o.Runner), chains: map[topology.ShardID]chain{},
+		wanted: map[topology.ShardID]uint64{}, evicted: map[topology.ShardID]uint64{}, listed: map[topology.ShardID]uint64{},
+		strays: map[topology.ShardID]volume.Name{},
+	}
 	s.worker.init(s)
 	s.scrubber.init(s)
 	aside := sync.OnceValues(o.NewAside)
@@ -140,7 +148,7 @@ func newGap(id topology.ShardID, name volume.Name, d *damage) *file {
 
 func (s *Shelf) removeLeftovers(id topology.ShardID, names []volume.Name) (err error) {
 	folder := s.folder(id)
-	for _, scratch := range []string{scratchName, durable.IncomingName} {
+	for _, scratch := range []string{scratchName, archiveScratchName, durable.IncomingName} {
 		if _, missing := s.FS.Stat(filepath.Join(folder, scratch)); missing == nil {
 			err = errors.Join(err, s.FS.Remove(filepath.Join(folder, scratch)))
 		}

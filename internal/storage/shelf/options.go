@@ -26,6 +26,8 @@ type Options struct {
 	Packs bool
 	// Record has the log take note that a replica is packed through an entry, and calls done once that is synced or has failed.
 	Record func(id topology.ShardID, through shard.Point, done func(error))
+	// Stores is nil if the node's site has no store.
+	Stores Stores
 	// NewAside makes a folder for files that may be last copies, and that the log has no place for.
 	NewAside func() (string, error)
 }

@@ -3,6 +3,7 @@ package shelf
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -22,15 +23,24 @@ func (w *worker) plan() *task {
 		if wanted := w.wantedThrough(b.Shard); wanted > b.Packed {
 			backlogs[i].Old = cmp.Or(b.Old, wanted)
 		}
+		if f := w.overhangingStub(b); f != nil {
+			backlogs[i].Old = max(backlogs[i].Old, f.Last)
+		}
 	}
 	w.review(backlogs)
 	if t := w.planMending(); t != nil {
+		return t
+	}
+	if t := w.planJoining(); t != nil {
 		return t
 	}
 	for _, b := range backlogs {
 		what := subject{shard: b.Shard}
 		if w.failed[what] || b.Committed <= b.Packed {
 			continue
+		}
+		if w.adoptStub(b) {
+			return nil
 		}
 		if t, err := w.planPacking(b); err != nil {
 			w.fail(what, err)
@@ -39,6 +49,30 @@ func (w *worker) plan() *task {
 		}
 	}
 	return nil
+}
+
+// overhangingStub returns a stub on only a part of which the log relies, or nil. A replica gets one by
+// skipping to an entry that its donor has evicted, or from a repair. Until that is settled it is no copy.
+func (w *worker) overhangingStub(b segment.Backlog) *file {
+	if f := w.find(b.Shard, b.Packed); f != nil && f.Stub && f.Last > b.Packed {
+		return f
+	}
+	return nil
+}
+
+// adoptStub has the log rely on all of such a stub, if it has committed the same entries. That needs no store.
+// Otherwise packing replaces the stub with a piece, and reads the part that is relied on from a store.
+func (w *worker) adoptStub(b segment.Backlog) bool {
+	f := w.overhangingStub(b)
+	if f == nil || f.Last > b.Committed {
+		return false
+	}
+	stub, err := w.stub(f)
+	if err != nil || !w.inSegments(b.Shard, stub.End) {
+		return false
+	}
+	w.record(b.Shard, stub.End.Point)
+	return true
 }
 
 // review takes from the backlogs what holds for the whole node.
@@ -58,6 +92,8 @@ func (w *worker) review(backlogs []segment.Backlog) {
 
 // dropEmptied sets aside the files beyond a log that a salvage has reset. They may be last copies.
 func (w *worker) dropEmptied() {
+	w.swapping.Lock()
+	defer w.swapping.Unlock()
 	for _, id := range w.shards() {
 		c, packed := w.chain(id), w.reach(id)
 		if len(c) == 0 || c[len(c)-1].After < packed {
@@ -112,6 +148,18 @@ func (w *worker) planPacking(b segment.Backlog) (*task, error) {
 	t := w.newTask(subject{shard: b.Shard}, volume.Name{After: kept.end(), Last: through})
 	t.scout = w.newScout(t.name.After, pieces, b.Packed)
 	return t, nil
+}
+
+// planJoining makes stray pieces into their volume. Until then the archive can neither upload nor count the later ones.
+func (w *worker) planJoining() *task {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(w.strays)) {
+		if what, name := (subject{shard: id}), w.strays[id]; !w.failed[what] && name.Last <= w.log.Packed(id) {
+			return w.newTask(what, name)
+		}
+	}
+	return nil
 }
 
 func (w *worker) planMending() *task {

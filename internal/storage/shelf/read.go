@@ -12,17 +12,35 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
-// Entries is shard.Log's method, for any replica, wherever its entries are. It stops short of a
-// damaged entry. If that is the first, the error wraps segment.ErrDamaged and ledger.ErrMending.
+// View reads one replica's log, wherever its entries are.
+type View struct {
+	*Shelf
+	id    topology.ShardID
+	waits bool // For a store. Otherwise what has been evicted is shard.ErrArchived.
+}
+
+// View returns one that reads only the disk.
+func (s *Shelf) View(id topology.ShardID) View { return View{Shelf: s, id: id} }
+
+// WithStores returns one that reads the stores too.
+func (v View) WithStores() View { return View{v.Shelf, v.id, true} }
+
+// Entries reads only the disk.
 func (s *Shelf) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
-	all, goesOn, err := s.readOnePlace(id, lo, hi, maxBytes)
+	return s.View(id).Entries(lo, hi, maxBytes)
+}
+
+// Entries implements shard.Log. It stops short of a
+// damaged entry. If that is the first, the error wraps segment.ErrDamaged and ledger.ErrMending.
+func (v View) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+	all, goesOn, err := v.readOnePlace(lo, hi, maxBytes)
 	for counted := 0; goesOn && lo+uint64(len(all)) < hi; {
 		for _, e := range all[counted:] {
 			maxBytes -= len(e.Data)
 		}
 		counted = len(all)
 		var more []shard.Entry
-		if more, goesOn, _ = s.readOnePlace(id, lo+uint64(counted), hi, maxBytes); len(more) == 0 || len(more[0].Data) > maxBytes {
+		if more, goesOn, _ = v.readOnePlace(lo+uint64(counted), hi, maxBytes); len(more) == 0 || len(more[0].Data) > maxBytes {
 			break // A failure is for the call that starts there.
 		}
 		all = append(all, more...)
@@ -32,7 +50,8 @@ func (s *Shelf) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]sha
 
 // readOnePlace reads from the segments, or from one file. goesOn means that it stopped at that file's end.
 // Entries may move at any moment, so after a failure it looks whether they have.
-func (s *Shelf) readOnePlace(id topology.ShardID, lo, hi uint64, maxBytes int) (_ []shard.Entry, goesOn bool, _ error) {
+func (v View) readOnePlace(lo, hi uint64, maxBytes int) (_ []shard.Entry, goesOn bool, _ error) {
+	s, id := v.Shelf, v.id
 	for {
 		packed := s.log.Packed(id)
 		if lo > packed {
@@ -47,7 +66,7 @@ func (s *Shelf) readOnePlace(id topology.ShardID, lo, hi uint64, maxBytes int) (
 			return nil, false, fmt.Errorf("shard %v has no entries [%d, %d)", id, lo, hi)
 		}
 		end := min(f.Last, packed) + 1
-		entries, err := s.readFile(f, lo, min(hi, end), maxBytes)
+		entries, err := v.readFile(f, lo, min(hi, end), maxBytes)
 		if err == nil {
 			return entries, lo+uint64(len(entries)) == end, nil
 		} else if s.lists(f) {
@@ -58,19 +77,23 @@ func (s *Shelf) readOnePlace(id topology.ShardID, lo, hi uint64, maxBytes int) (
 
 var errAwaitsCopy = errors.New("the entry waits for a copy from a peer")
 
-func (s *Shelf) readFile(f *file, lo, hi uint64, maxBytes int) (entries []shard.Entry, err error) {
+func (v View) readFile(f *file, lo, hi uint64, maxBytes int) (entries []shard.Entry, err error) {
+	sound := hi
 	if d := f.damage.Load(); d != nil {
-		s.mu.Lock()
-		entries, hi = d.copiesFrom(lo, hi, maxBytes), d.soundUpTo(lo, hi)
-		s.mu.Unlock()
-		if len(entries) > 0 {
-			return entries, nil
-		} else if hi == lo {
-			return nil, errAwaitsCopy // A disk can take seconds to fail each read of a bad sector.
-		}
+		v.mu.Lock()
+		entries, sound = d.copiesFrom(lo, hi, maxBytes), d.soundUpTo(lo, hi)
+		v.mu.Unlock()
 	}
-	err = s.use(f, func(r *volume.Reader) error {
-		entries, err = r.Entries(lo, hi, maxBytes)
+	switch {
+	case len(entries) > 0:
+		return entries, nil
+	case sound == lo && !f.unstored.Load():
+		return nil, errAwaitsCopy // A disk can take seconds to fail each read of a bad sector.
+	case f.Stub:
+		return v.readEvicted(f, lo, hi, maxBytes)
+	}
+	err = v.use(f, func(r *volume.Reader) error {
+		entries, err = r.Entries(lo, sound, maxBytes)
 		return err
 	})
 	return entries, err
@@ -93,7 +116,6 @@ func (s *Shelf) use(f *file, read func(*volume.Reader) error) error {
 	return read(r.On(handle))
 }
 
-// readFooter refuses a sound file that is not the one which its name promises.
 func (s *Shelf) readFooter(f *file, handle files.File) (*volume.Reader, error) {
 	size, err := handle.Size()
 	if err != nil {
@@ -103,17 +125,24 @@ func (s *Shelf) readFooter(f *file, handle files.File) (*volume.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	return r, s.checkSummary(f, &r.Summary)
+}
+
+// checkSummary refuses a sound file that is not the one which its name promises.
+func (s *Shelf) checkSummary(f *file, r *volume.Summary) error {
 	ofAnotherLog := f.Last <= s.log.Packed(f.shard) && !s.log.Holds(f.shard, r.End.Point)
-	if r.Shard != f.shard || r.Name() != f.Name || ofAnotherLog {
-		return nil, fmt.Errorf("it is %v of shard %v, and ends in epoch %d", r.Name(), r.Shard, r.End.Epoch)
+	if r.Shard != f.shard || r.Name() != f.AsStub(false) || ofAnotherLog {
+		return fmt.Errorf("it is %v of shard %v, and ends in epoch %d", r.Name(), r.Shard, r.End.Epoch)
 	}
-	return r, nil
+	return nil
 }
 
 // explain starts to heal a file whose read has failed, if that is damage, and returns the error for a replica.
 func (s *Shelf) explain(f *file, cause error) error {
 	err := segment.Classify(fmt.Errorf("%s: %w", s.path(f), cause))
 	switch {
+	case errors.Is(cause, shard.ErrReadLater):
+		return cause
 	case files.OutOfDescriptors(err):
 		return fmt.Errorf("%w: %w", shard.ErrReadLater, err)
 	case !errors.Is(err, segment.ErrDamaged):

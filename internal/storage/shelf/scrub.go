@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
@@ -29,8 +30,8 @@ type scrubber struct {
 
 	file   *file // The one being read, if any.
 	handle files.File
-	reader *volume.Reader
-	check  *volume.Check
+	end    shard.Place
+	check  *volume.Check // Nil for a stub, which is checked as it is opened.
 
 	// The shelf's mutex guards these.
 	progress segment.Verification
@@ -130,6 +131,9 @@ func (sc *scrubber) readOn() (read int64, _ error) {
 			return 0, err
 		}
 	}
+	if f.Stub {
+		return f.size, sc.conclude(sc.checkChain(), f.Range())
+	}
 	read, done := sc.check.Step(4 * sc.Tuning.StepBytes)
 	switch {
 	case !done:
@@ -144,11 +148,18 @@ func (sc *scrubber) open() (err error) {
 	if sc.handle, err = sc.FS.OpenUncached(sc.path(sc.file)); err != nil {
 		return err
 	}
-	if sc.reader, err = sc.readFooter(sc.file, sc.handle); err != nil {
+	if sc.file.Stub {
+		stub, err := sc.readStub(sc.file, sc.handle)
+		if err == nil {
+			sc.end = stub.End
+		}
 		return err
 	}
-	sc.check = sc.reader.Scrub()
-	return nil
+	r, err := sc.readFooter(sc.file, sc.handle)
+	if err == nil {
+		sc.end, sc.check = r.End, r.Scrub()
+	}
+	return err
 }
 
 // syncCopy is for the first pass. An operator may just have copied the directory here, and cp does not sync.
@@ -169,7 +180,7 @@ func (sc *scrubber) checkChain() error {
 	if f.Last > sc.log.Packed(f.shard) {
 		return nil
 	}
-	if next, err := sc.Entries(f.shard, f.Last+1, f.Last+2, 0); err == nil && !next[0].Follows(sc.reader.End.Hash) {
+	if next, err := sc.Entries(f.shard, f.Last+1, f.Last+2, 0); err == nil && !next[0].Follows(sc.end.Hash) {
 		return errors.New("it is of another ledger")
 	}
 	return nil
@@ -199,5 +210,5 @@ func (sc *scrubber) closeFile() {
 	if sc.handle != nil {
 		_ = sc.handle.Close() // It was only read.
 	}
-	sc.handle, sc.reader, sc.check = nil, nil, nil
+	sc.handle, sc.check = nil, nil
 }

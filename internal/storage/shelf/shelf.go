@@ -21,30 +21,38 @@ type Shelf struct {
 	Options
 	log     *segment.Log
 	footers *lru.Cache[*file, *volume.Reader]
+	stubs   *lru.Cache[*file, *volume.Stub]
 
 	tasks    *background.Group
 	worker   worker
 	scrubber scrubber
 	closing  sync.Once
 
+	// swapping is held while some files take the place of others, on the disk and in a chain. No read waits for it.
+	swapping sync.Mutex
+
 	mu sync.Mutex // Never held across I/O. It is taken before the log's.
 	// chains has each shard's files, in order from the log's beginning, with no gap or overlap.
-	// Only the worker and a rebuild change it. They replace a slice and never change one, so readers may keep it.
+	// A slice is replaced and never changed, so readers may keep it.
 	chains  map[topology.ShardID]chain
-	wanted  map[topology.ShardID]uint64 // A peer waits to copy the entries up to here.
-	bytes   int64                       // Of all the files.
-	damaged []*file                     // In the order in which that was found.
+	wanted  map[topology.ShardID]uint64      // A peer waits to copy the entries up to here.
+	evicted map[topology.ShardID]uint64      // Where the last stub ends.
+	strays  map[topology.ShardID]volume.Name // See chain.strayPieces.
+	listed  map[topology.ShardID]uint64      // See Listed.
+	bytes   int64                            // Of all the files.
+	damaged []*file                          // In the order in which that was found.
 }
 
-// file is a volume or a piece, or the gap that one or more lost files have left.
+// file is a volume, a piece or a stub, or the gap that one or more lost files have left.
 type file struct {
 	volume.Name
-	shard   topology.ShardID
-	size    int64
-	missing bool
-	mended  bool                   // In this boot.
-	summary *volume.Summary        // Of a piece, once the worker has read it.
-	damage  atomic.Pointer[damage] // Nil for one that is not known to be damaged.
+	shard    topology.ShardID
+	size     int64
+	missing  bool
+	mended   bool                   // In this boot.
+	summary  *volume.Summary        // Of a piece, once the worker has read it.
+	damage   atomic.Pointer[damage] // Nil for one that is not known to be damaged.
+	unstored atomic.Bool            // Its damage is only that no store in reach has its volume.
 }
 
 type chain []*file
@@ -62,6 +70,16 @@ func (c chain) through(index uint64) chain {
 	return c[:sort.Search(len(c), func(i int) bool { return c[i].Last > index })]
 }
 
+// evicted returns the last entry of the last stub, or zero.
+func (c chain) evicted() uint64 {
+	for _, f := range slices.Backward(c) {
+		if f.Stub {
+			return f.Last
+		}
+	}
+	return 0
+}
+
 // pieces returns the files after the last volume.
 func (c chain) pieces() chain {
 	first := len(c)
@@ -69,6 +87,20 @@ func (c chain) pieces() chain {
 		first--
 	}
 	return c[first:]
+}
+
+// strayPieces names the first volume that is still in pieces although a later one is whole, if there is one.
+// A rebuild leaves such pieces if its donor joins them just after they were copied.
+func (c chain) strayPieces() volume.Name {
+	for i, f := range c {
+		if !f.Whole {
+			continue
+		}
+		if before := c[:i].pieces(); len(before) > 0 && !slices.ContainsFunc(before, func(piece *file) bool { return piece.missing }) {
+			return volume.Name{After: before[0].After, Last: f.After, Whole: true}
+		}
+	}
+	return volume.Name{}
 }
 
 func (s *Shelf) chain(id topology.ShardID) chain {
@@ -106,11 +138,16 @@ func (s *Shelf) replace(id topology.ShardID, entries volume.Range, with ...*file
 	for _, f := range old {
 		s.bytes -= f.size
 		s.footers.Remove(f)
+		s.stubs.Remove(f)
 	}
 	for _, f := range with {
 		if s.bytes += f.size; f.missing {
 			s.damaged = append(s.damaged, f)
 		}
+	}
+	s.evicted[id] = s.chains[id].evicted()
+	if s.strays[id] = s.chains[id].strayPieces(); !s.strays[id].Whole {
+		delete(s.strays, id)
 	}
 	return old
 }

@@ -22,12 +22,16 @@ var (
 )
 
 // task copies a range of a replica's log, from wherever it is, into one file. That is how a piece is packed, how pieces
-// become a volume, and how a damaged file is mended. Its steps are: begin, copy, finish, prove, install.
+// become a volume, and how a damaged file is mended or an evicted one recalled.
+// Its steps are: begin, copy, finish, prove, install.
 type task struct {
 	shelf *Shelf
 	subject
 	name  volume.Name
 	scout *scout // Nil once the file's range is certain.
+
+	scratchName string
+	recalls     *volume.Stub // That of the volume, if it is being recalled.
 
 	handle files.File // Of the scratch file: first to write it, and then to read it back.
 	out    *bufio.Writer
@@ -46,7 +50,7 @@ type scout struct {
 }
 
 func (s *Shelf) newTask(what subject, name volume.Name) *task {
-	return &task{shelf: s, subject: what, name: name}
+	return &task{shelf: s, subject: what, name: name, scratchName: scratchName}
 }
 
 // newScout starts after an entry, before which there are some pieces.
@@ -69,7 +73,7 @@ func (sc *scout) findsBoundaryBefore(e shard.Entry) bool {
 	return found
 }
 
-func (t *task) scratch() string { return filepath.Join(t.shelf.folder(t.shard), scratchName) }
+func (t *task) scratch() string { return filepath.Join(t.shelf.folder(t.shard), t.scratchName) }
 
 // step does a bounded part of the work. After an error the task must be discarded.
 func (t *task) step() (done bool, err error) {
@@ -130,7 +134,7 @@ func (t *task) copy() error {
 	if err := t.needRoom(int64(s.Tuning.StepBytes)); err != nil {
 		return err
 	}
-	entries, err := s.Entries(t.shard, t.writer.End.Index+1, t.name.Last+1, s.Tuning.StepBytes)
+	entries, err := s.View(t.shard).WithStores().Entries(t.writer.End.Index+1, t.name.Last+1, s.Tuning.StepBytes)
 	for _, e := range entries {
 		t.stepBytes += int64(len(e.Data))
 		if t.scout.findsBoundaryBefore(e) {
@@ -198,6 +202,11 @@ func (t *task) install() error {
 	s, f := t.shelf, &file{Name: t.name, shard: t.shard, size: t.writer.Size(), mended: t.damaged != nil}
 	if !f.Whole {
 		f.summary = new(t.writer.Summary)
+	}
+	s.swapping.Lock()
+	defer s.swapping.Unlock()
+	if err := t.checkRecall(); err != nil {
+		return err
 	}
 	if err := errors.Join(t.close(), s.FS.Rename(t.scratch(), s.path(f))); err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
-// Volumes lists the volumes on which a shard's log relies, from its start. It fails while a lost one is being made again.
+// Volumes lists the volumes and stubs on which a shard's log relies, from its start. It fails while a lost one is being made again.
 func (s *Shelf) Volumes(id topology.ShardID) (names []volume.Name, _ error) {
 	c := s.chain(id).through(s.log.Packed(id))
 	for _, f := range c[:len(c)-len(c.pieces())] {
@@ -21,7 +21,26 @@ func (s *Shelf) Volumes(id topology.ShardID) (names []volume.Name, _ error) {
 	return names, nil
 }
 
-// OpenVolume opens one of those, to be read once from end to end. The caller must close the file.
+// Describe returns the summary of one of those, and the size of its volume.
+func (s *Shelf) Describe(id topology.ShardID, name volume.Name) (summary volume.Summary, size int64, _ error) {
+	f, err := s.named(id, name)
+	if err != nil {
+		return summary, 0, err
+	} else if !f.Stub {
+		err = s.use(f, func(r *volume.Reader) error {
+			summary = r.Summary
+			return nil
+		})
+		return summary, f.size, err
+	}
+	stub, err := s.stub(f)
+	if err != nil {
+		return summary, 0, s.explain(f, err)
+	}
+	return stub.Summary, stub.Size, nil
+}
+
+// OpenVolume opens one that is no stub, to be read once from end to end. The caller must close the file.
 func (s *Shelf) OpenVolume(id topology.ShardID, name volume.Name) (files.File, *volume.Reader, error) {
 	f := &file{Name: name, shard: id}
 	handle, err := s.FS.Open(s.path(f))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
@@ -136,8 +137,12 @@ func (w *worker) finish(t *task) {
 		w.Log.Info("mended a damaged volume", "shard", t.shard, "file", t.writer.Name().String())
 		return
 	}
+	w.record(t.shard, t.writer.End.Point)
+}
+
+func (w *worker) record(id topology.ShardID, through shard.Point) {
 	w.recording.Store(true)
-	w.Record(t.shard, t.writer.End.Point, func(err error) {
+	w.Record(id, through, func(err error) {
 		pause := time.Duration(0)
 		if err != nil {
 			pause = retryPause // Only the work is lost: the file will be written again.

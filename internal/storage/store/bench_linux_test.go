@@ -131,7 +131,7 @@ func BenchmarkStored(b *testing.B) {
 		for range b.N * reads {
 			id := 1 + rand.IntN(len(tr.last)-1)
 			index := 1 + rand.Uint64N(tr.last[id])
-			_, err := replicaLog{d, topology.ShardID(id)}.Entries(index, index+1, 0)
+			_, err := replicaLog{d, d.shelf.View(topology.ShardID(id))}.Entries(index, index+1, 0)
 			must(b, err)
 		}
 		b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*reads), "µs/read")

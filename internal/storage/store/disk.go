@@ -72,7 +72,7 @@ func (c Condition) String() string {
 
 // Replica returns what is stored for a shard, and a reader of its entries.
 func (d *Disk) Replica(id topology.ShardID) (shard.Stored, shard.Log) {
-	return d.log.Stored(id), replicaLog{d, id}
+	return d.log.Stored(id), replicaLog{d, d.shelf.View(id)}
 }
 
 // Write queues ws, which it now owns, and returns at once. When they are synced,
@@ -220,8 +220,11 @@ func (d *Disk) Close() error {
 
 type replicaLog struct {
 	disk *Disk
-	id   topology.ShardID
+	view shelf.View
 }
+
+// WithStores is for shard.WithStores.
+func (r replicaLog) WithStores() shard.Log { return replicaLog{r.disk, r.view.WithStores()} }
 
 func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
 	d := r.disk
@@ -230,5 +233,5 @@ func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) 
 	if d.closed {
 		return nil, ErrClosed
 	}
-	return d.shelf.Entries(r.id, lo, hi, maxBytes)
+	return r.view.Entries(lo, hi, maxBytes)
 }

@@ -23,6 +23,7 @@ type Options struct {
 	Log     *slog.Logger // Nil discards.
 	Tuning  Tuning
 	Volumes shelf.Tuning
+	Stores  shelf.Stores // Nil if the node's site has no store.
 }
 
 // Tuning lets tests and the simulator use small files.
@@ -40,7 +41,7 @@ func (o Options) at(path string) directory {
 		o.Random = rand.Uint64
 	}
 	return directory{
-		fs: o.FS, path: path, runner: o.Runner, random: o.Random, tuning: o.Tuning, volumes: o.Volumes,
+		fs: o.FS, path: path, runner: o.Runner, random: o.Random, tuning: o.Tuning, volumes: o.Volumes, stores: o.Stores,
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 	}
 }

@@ -14,7 +14,7 @@ func VolumesDir(dir string) string { return directory{path: dir}.join(volumesNam
 func (d *Disk) openShelf() (err error) {
 	dir := d.dir
 	d.shelf, err = shelf.Open(d.log, shelf.Options{
-		FS: dir.fs, Runner: dir.runner, Log: dir.logger, Tuning: dir.volumes, Dir: dir.join(volumesName),
+		FS: dir.fs, Runner: dir.runner, Log: dir.logger, Tuning: dir.volumes, Dir: dir.join(volumesName), Stores: dir.stores,
 		Space: d.Space, Packs: d.identity.Load().Node.Site().IsRegion(), Record: d.recordPacked, NewAside: dir.newAside,
 	})
 	if err != nil {

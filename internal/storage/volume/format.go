@@ -85,9 +85,7 @@ type footer struct {
 
 // encode returns the footer and the trailer.
 func (f *footer) encode() []byte {
-	b := wire.Bool(appendPlace(appendPlace(wire.Uint(nil, f.Shard), f.Prev), f.End), f.Whole)
-	b = wire.Uint(wire.Uint(wire.Uint(b, f.Bytes), f.Oldest), f.Newest)
-	b = wire.Uint(wire.Uint(b, f.widths.hash), f.widths.block)
+	b := wire.Uint(wire.Uint(appendSummary(nil, &f.Summary), f.widths.hash), f.widths.block)
 	b = wire.Bytes(wire.Bytes(b, f.blocks), f.keyPages)
 	b = binary.LittleEndian.AppendUint32(b, uint32(len(b)))
 	b = append(binary.LittleEndian.AppendUint32(b, formatVersion), magic...)
@@ -105,12 +103,9 @@ func decodeFooter(b []byte) (*footer, error) {
 	}
 	r := wire.NewReader(b[:len(b)-trailerBytes])
 	f := &footer{
-		Summary: Summary{
-			Shard: topology.ShardID(r.UintUpTo(1<<16 - 1)), Prev: readPlace(&r), End: readPlace(&r), Whole: r.Bool(),
-			Bytes: int64(r.Uint()), Oldest: ledger.Micros(r.Uint()), Newest: ledger.Micros(r.Uint()),
-		},
-		widths: keyWidths{hash: int(r.UintUpTo(maxHashBits)), block: int(r.UintUpTo(maxBlockBits))},
-		blocks: r.Bytes(), keyPages: r.Bytes(),
+		Summary: readSummary(&r),
+		widths:  keyWidths{hash: int(r.UintUpTo(maxHashBits)), block: int(r.UintUpTo(maxBlockBits))},
+		blocks:  r.Bytes(), keyPages: r.Bytes(),
 	}
 	if r.Close() != nil || f.End.Index <= f.Prev.Index || !f.blocks.endAt(f.End.Index) || len(f.keyPages)%refBytes != 0 {
 		return nil, corrupt("its footer is malformed")
@@ -118,12 +113,30 @@ func decodeFooter(b []byte) (*footer, error) {
 	return f, nil
 }
 
+func appendSummary(b []byte, s *Summary) []byte {
+	b = wire.Bool(appendPlace(appendPlace(wire.Uint(b, s.Shard), s.Prev), s.End), s.Whole)
+	return wire.Uint(wire.Uint(wire.Uint(b, s.Bytes), s.Oldest), s.Newest)
+}
+
+func readSummary(r *wire.Reader) Summary {
+	return Summary{
+		Shard: topology.ShardID(r.UintUpTo(1<<16 - 1)), Prev: readPlace(r), End: readPlace(r), Whole: r.Bool(),
+		Bytes: int64(r.Uint()), Oldest: ledger.Micros(r.Uint()), Newest: ledger.Micros(r.Uint()),
+	}
+}
+
+func appendPoint(b []byte, p shard.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
+
+func readPoint(r *wire.Reader) shard.Point {
+	return shard.Point{Index: r.UintUpTo(1 << 62), Epoch: topology.Epoch(r.Uint())}
+}
+
 func appendPlace(b []byte, p shard.Place) []byte {
-	return wire.Bytes(wire.Uint(wire.Uint(b, p.Index), p.Epoch), p.Hash[:])
+	return wire.Bytes(appendPoint(b, p.Point), p.Hash[:])
 }
 
 func readPlace(r *wire.Reader) shard.Place {
-	p := shard.Place{Point: shard.Point{Index: r.UintUpTo(1 << 62), Epoch: topology.Epoch(r.Uint())}}
+	p := shard.Place{Point: readPoint(r)}
 	if copy(p.Hash[:], r.Bytes()) != len(p.Hash) {
 		r.Fail()
 	}

@@ -11,10 +11,14 @@ import (
 type Name struct {
 	After, Last uint64
 	Whole       bool // It is a volume, and not a piece.
+	Stub        bool // Of such a volume, it has only the Stub.
 }
 
 // Name returns the name of the file that s describes.
-func (s *Summary) Name() Name { return Name{s.Prev.Index, s.End.Index, s.Whole} }
+func (s *Summary) Name() Name { return Name{After: s.Prev.Index, Last: s.End.Index, Whole: s.Whole} }
+
+// AsStub returns the name of a volume's stub, or with false that of the volume itself.
+func (n Name) AsStub(stub bool) Name { return Name{n.After, n.Last, n.Whole, stub} }
 
 // Range returns the entries that the file holds.
 func (n Name) Range() Range { return Range{n.After + 1, n.Last} }
@@ -23,7 +27,9 @@ const rangeFormat = "%013d-%013d."
 
 // String sorts as the entries do.
 func (n Name) String() string {
-	if n.Whole {
+	if n.Stub {
+		return fmt.Sprintf(rangeFormat+"stub", n.After, n.Last)
+	} else if n.Whole {
 		return fmt.Sprintf(rangeFormat+"volume", n.After, n.Last)
 	}
 	return fmt.Sprintf(rangeFormat+"piece", n.After, n.Last)
@@ -32,7 +38,8 @@ func (n Name) String() string {
 // ParseName is the inverse of Name.String.
 func ParseName(text string) (n Name, ok bool) {
 	_, err := fmt.Sscanf(text, rangeFormat, &n.After, &n.Last)
-	n.Whole = strings.HasSuffix(text, ".volume")
+	n.Stub = strings.HasSuffix(text, ".stub")
+	n.Whole = n.Stub || strings.HasSuffix(text, ".volume")
 	return n, err == nil && n.After < n.Last && n.String() == text
 }
 

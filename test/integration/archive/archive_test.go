@@ -112,7 +112,7 @@ func succeeds(t *testing.T, args ...string) string {
 	return harness.Run(t, exec.Command(harness.Binary(t), args...))
 }
 
-func restore(t *testing.T, store string) *harness.Cluster {
+func restore(t *testing.T, stores ...string) *harness.Cluster {
 	dir := t.TempDir()
 	file := filepath.Join(dir, bootstrap.ConfigFile)
 	succeeds(t, "init", "--dir", dir, "--shards", "2", "--north", "127.0.0.1,127.0.0.1", "--south", "127.0.0.1,127.0.0.1", "--witness", "127.0.0.1")
@@ -123,7 +123,7 @@ func restore(t *testing.T, store string) *harness.Cluster {
 	}
 	harness.Must(t, bootstrap.SaveConfig(dir, cfg))
 	harness.Must(t, os.Rename(filepath.Join(dir, bootstrap.ClientFile), filepath.Join(dir, devdir.StoredFile)))
-	harness.Must(t, harness.Mentions(succeeds(t, "restore", store, "--config", file), "verified through", "starts halted"))
+	harness.Must(t, harness.Mentions(succeeds(t, append([]string{"restore", "--config", file}, stores...)...), "verified through", "starts halted"))
 	return harness.Start(t, rig.Options{Dir: dir})
 }
 

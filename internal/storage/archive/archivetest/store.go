@@ -6,7 +6,6 @@ import (
 	"context"
 	"io"
 	"io/fs"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -24,6 +23,8 @@ type Store struct {
 	Forgets float64 // A write is reported as done, and leaves nothing.
 	Spoils  float64 // A write leaves one wrong bit.
 	Lies    float64 // A read has one wrong bit, or a listing leaves a file out.
+	// SparesFiles keeps a spoiled write from replacing a file. The store then never loses what it has held.
+	SparesFiles bool
 
 	rand *rand.Rand
 	late []func()
@@ -48,8 +49,14 @@ func (s *Store) hangs() bool {
 func (s *Store) Calm() { s.Hangs, s.Forgets, s.Spoils, s.Lies, s.late = 0, 0, 0, 0, nil }
 
 // Names lists, in order, the files whose names hold a text.
-func (s *Store) Names(with string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Files)), func(name string) bool { return !strings.Contains(name, with) })
+func (s *Store) Names(with string) (names []string) {
+	for name := range s.Files {
+		if strings.Contains(name, with) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // Rot changes one bit of a file.
@@ -105,15 +112,21 @@ func (s *Store) Write(_ context.Context, name string, from io.Reader, _ int64) e
 	if err != nil {
 		return err
 	}
-	if s.Written[name]++; s.meets(s.Spoils) {
+	spoiled := s.meets(s.Spoils)
+	if s.Written[name]++; spoiled {
 		s.flip(content)
 	}
+	land := func() {
+		if spared := spoiled && s.SparesFiles && s.Files[name] != nil; !spared {
+			s.Files[name] = content
+		}
+	}
 	if s.hangs() {
-		s.late = append(s.late, func() { s.Files[name] = content })
+		s.late = append(s.late, land)
 		return context.DeadlineExceeded
 	}
 	if !s.meets(s.Forgets) {
-		s.Files[name] = content
+		land()
 	}
 	return nil
 }

@@ -1,0 +1,148 @@
+package archive_test
+
+import (
+	"context"
+	"maps"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/archive"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
+	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
+)
+
+var firstShard = topology.Shards(1)[0]
+
+// readEvicted reads an entry as a node would that has a stub for every ten.
+func readEvicted(t *testing.T, l *archive.Library, log *volumetest.Log, index uint64) error {
+	own := func(index uint64) (shard.Place, bool) { return log.Entries[index-1].Place(), index%10 == 0 }
+	return l.Use(log.Shard, index, own, func(r *volume.Reader) error {
+		entries, err := r.Entries(index, index+1, 0)
+		if err == nil && !volumetest.Same(entries, log.Entries[index-1:index]) {
+			t.Errorf("entry %d is another log's", index)
+		}
+		return err
+	})
+}
+
+func TestAVolumeOfAHistoryThatWasGivenUpIsNeverRead(t *testing.T) {
+	givenUp, kept := newRegion(t), newRegion(t)
+	log := volumetest.NewLog(firstShard, 99)
+	log.Grow(35)
+	kept.logs[firstShard] = log
+	givenUp.rounds(1)
+	kept.rounds(1)
+	read := func(stores ...archive.Store) error {
+		return readEvicted(t, archive.NewLibrary(t.Context(), "c", time.Now, stores...), log, 5)
+	}
+	mustSay(t, read(givenUp.store), "no sound volume")
+	must(t, read(givenUp.store, kept.store))
+
+	name := kept.store.Names(".volume")[0]
+	givenUp.store.Files[name] = givenUp.store.Files[givenUp.store.Names(".volume")[0]]
+	mustSay(t, read(givenUp.store), "other entries than its name says")
+	maps.Copy(givenUp.store.Files, kept.store.Files)
+	must(t, read(givenUp.store))
+}
+
+func TestVolumesThatWereCutElsewhereAreRead(t *testing.T) {
+	r := newRegion(t)
+	for _, n := range r.nodes {
+		n.perVolume = 6
+	}
+	r.rounds(1)
+	l := archive.NewLibrary(t.Context(), "c", time.Now, r.store)
+	for index := range uint64(30) {
+		must(t, readEvicted(t, l, r.logs[firstShard], index+1))
+	}
+}
+
+func TestALieIsNotCached(t *testing.T) {
+	r := newRegion(t)
+	r.rounds(1)
+	for index := range uint64(30) {
+		l := archive.NewLibrary(t.Context(), "c", func() time.Time { return r.now }, r.store)
+		r.store.Lies = 1
+		_ = readEvicted(t, l, r.logs[firstShard], index+1) // The wrong bit may be in a part that is not needed.
+		r.store.Calm()
+		r.now = r.now.Add(time.Second)
+		must(t, readEvicted(t, l, r.logs[firstShard], index+1))
+	}
+}
+
+type hungStore struct {
+	archive.Store
+	calls atomic.Int64
+}
+
+func (s *hungStore) List(ctx context.Context, _, _ string) ([]archive.Object, error) {
+	s.calls.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAStoreThatHangsCostsFewReadsItsTimeOut(t *testing.T) {
+	r := newRegion(t)
+	r.rounds(1)
+	synctest.Test(t, func(t *testing.T) {
+		hung := new(hungStore)
+		l := archive.NewLibrary(t.Context(), "c", time.Now, hung, r.store)
+		began := time.Now()
+		if must(t, readEvicted(t, l, r.logs[firstShard], 5)); time.Since(began) >= shard.MaxWait {
+			t.Errorf("the first read took %v, so its call expired", time.Since(began))
+		}
+		var reads sync.WaitGroup
+		for range 1000 {
+			reads.Go(func() {
+				if err := readEvicted(t, l, r.logs[firstShard], 5); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if reads.Wait(); hung.calls.Load() != 3 {
+			t.Errorf("%d reads waited for it in 10 s", hung.calls.Load())
+		}
+	})
+}
+
+func TestARestoreTakesWhatOneStoreLacksFromTheOther(t *testing.T) {
+	north, south := newRegion(t), newRegion(t)
+	for range 4 { // North cuts four pieces, and South one.
+		north.grow(1)
+		north.rounds(1)
+		south.grow(1)
+	}
+	south.rounds(1)
+	for _, name := range append(north.store.Names(".volume"), north.store.Names(".piece")...) {
+		content := north.store.Files[name]
+		for _, harm := range []string{"spoiled", "lost"} {
+			if north.store.Files[name] = content[1:]; harm == "lost" {
+				delete(north.store.Files, name)
+			}
+			if _, err := north.read(); err == nil || !strings.Contains(err.Error(), "damaged") {
+				t.Fatalf("with %s %s, North alone gives %v", name, harm, err)
+			}
+			c, err := archive.Inspect(t.Context(), north.store)
+			must(t, err)
+			must(t, c.Borrow(t.Context(), south.store))
+			count := 0
+			must(t, c.EachEntry(t.Context(), func(slot int, e shard.Entry) error {
+				if e.Place() == north.logs[topology.Shards(1)[slot]].Entries[e.Index-1].Place() {
+					count++
+				}
+				return nil
+			}))
+			if count != 2*39 {
+				t.Errorf("with %s %s, it has %d entries", name, harm, count)
+			}
+		}
+		north.store.Files[name] = content
+	}
+}

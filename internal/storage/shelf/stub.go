@@ -1,0 +1,127 @@
+package shelf
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
+)
+
+// Stores has the volumes of which the shelf has only stubs.
+type Stores interface {
+	// Use shows read a volume that holds an entry of this very log, and tries another store's if that fails.
+	// own gives the log's place at an index, if the disk can tell.
+	Use(id topology.ShardID, entry uint64, own func(index uint64) (shard.Place, bool), read func(*volume.Reader) error) error
+}
+
+// cachedStubs are a few KiB each.
+const cachedStubs = 512
+
+// readEvicted reads from a volume of which the disk has only the stub.
+func (v View) readEvicted(f *file, lo, hi uint64, maxBytes int) (entries []shard.Entry, _ error) {
+	stub, err := v.stub(f)
+	if err != nil {
+		return nil, err
+	} else if e, kept := stub.Entry(lo); kept {
+		return []shard.Entry{e}, nil
+	}
+	err = v.useStored(lo, func(r *volume.Reader) (err error) {
+		entries, err = r.Entries(lo, min(hi, r.End.Index+1), maxBytes) // The other region may have cut its volumes elsewhere.
+		return err
+	})
+	return entries, err
+}
+
+// useStored hides the cause of a failure from errors.Is. A store's fault must never pass for this disk's.
+func (v View) useStored(entry uint64, read func(*volume.Reader) error) error {
+	if !v.waits {
+		return shard.ErrArchived
+	} else if v.Stores == nil {
+		return shard.ErrNoStore
+	}
+	if err := v.Stores.Use(v.id, entry, v.ownPlace, read); err != nil {
+		return fmt.Errorf("%w: entry %d of shard %v: %v", shard.ErrNoStore, entry, v.id, err)
+	}
+	return nil
+}
+
+// ownPlace asks a stub itself, since the log may rely on only a part of it.
+func (v View) ownPlace(index uint64) (shard.Place, bool) {
+	if f := v.find(v.id, index); f != nil && f.Stub && index == f.Last {
+		if stub, err := v.stub(f); err == nil {
+			return stub.End, true
+		}
+	}
+	place, err := v.place(v.id, index)
+	return place, err == nil
+}
+
+func (s *Shelf) stub(f *file) (*volume.Stub, error) {
+	if stub, cached := s.stubs.Get(f); cached {
+		return stub, nil
+	}
+	handle, err := s.FS.Open(s.path(f))
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Close()
+	stub, err := s.readStub(f, handle)
+	if err == nil {
+		s.stubs.Add(f, stub)
+	}
+	return stub, err
+}
+
+func (s *Shelf) readStub(f *file, handle files.File) (*volume.Stub, error) {
+	size, err := handle.Size()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, size)
+	if _, err := io.ReadFull(io.NewSectionReader(handle, 0, size), content); err != nil {
+		return nil, err
+	}
+	stub, err := volume.DecodeStub(content)
+	if err != nil {
+		return nil, err
+	}
+	return stub, s.checkSummary(f, &stub.Summary)
+}
+
+// Find is volume.Reader's method, for any entries that are in volumes. There is no record with the key in the rest of them.
+func (v View) Find(within volume.Range, k volume.Key) (found []volume.Range, _ error) {
+	search := func(r *volume.Reader) error {
+		ranges, err := r.Find(k)
+		if err == volume.ErrNoKeys {
+			ranges = []volume.Range{r.Name().Range()}
+		} else if err != nil {
+			return err
+		}
+		for _, some := range ranges {
+			if some.First <= within.Last && some.Last >= within.First {
+				found = append(found, volume.Range{First: max(some.First, within.First), Last: min(some.Last, within.Last)})
+			}
+		}
+		within.First = r.End.Index + 1
+		return nil
+	}
+	for within.First <= within.Last {
+		var err error
+		f := v.find(v.id, within.First)
+		switch {
+		case f == nil || f.missing || f.Last > v.log.Packed(v.id):
+			return append(found, within), nil // No table of keys speaks for these.
+		case f.Stub:
+			err = v.useStored(within.First, search)
+		default:
+			err = v.use(f, search)
+		}
+		if err != nil && v.lists(f) {
+			return nil, v.explain(f, err)
+		}
+	}
+	return found, nil
+}

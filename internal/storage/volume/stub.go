@@ -1,0 +1,148 @@
+package volume
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Stub is what a disk keeps of a volume that it has left to a store. It is all that a node needs of that volume to
+// start, to be rebuilt and to take new bets, so none of those waits for a store. It names no store and no file:
+// whichever file leads by its hashes to the last entry here holds the rest.
+type Stub struct {
+	Summary
+	Size   int64         // Of the volume's file.
+	Epochs []shard.Point // The first entry of each epoch that begins in it.
+	// Kept has, in order, the first and last entries, which join the volume to its neighbours, and those of the registry and of halts.
+	Kept []shard.Entry
+}
+
+// stubMagic begins a stub's file. Its fields follow in order, and then the XXH3 of all that.
+const stubMagic = "HOMEWARD STUB 1\n"
+
+// Stub makes the stub of a volume whose file has some size.
+func (r *Reader) Stub(size int64) (_ *Stub, err error) {
+	s := &Stub{Summary: r.Summary, Size: size}
+	if s.Epochs, err = r.Epochs(r.End.Point); err != nil {
+		return nil, err
+	}
+	all, markets := r.Name().Range(), []string{ledger.NotesMarket, ledger.HaltsMarket(r.Shard)}
+	ranges := []Range{{all.First, all.First}, {all.Last, all.Last}}
+	for _, market := range markets {
+		found, err := r.Find(MarketKey(market))
+		if errors.Is(err, ErrNoKeys) {
+			found = []Range{all}
+		} else if err != nil {
+			return nil, err
+		}
+		ranges = append(ranges, found...)
+	}
+	for _, some := range ranges {
+		for next := some.First; next <= some.Last; {
+			entries, err := r.Entries(next, some.Last+1, DefaultBlockBytes)
+			if err != nil {
+				return nil, err
+			}
+			for _, e := range entries {
+				if next++; e.Index == all.First || e.Index == all.Last || hasRecordOf(e, markets) {
+					s.Kept = append(s.Kept, e)
+				}
+			}
+		}
+	}
+	slices.SortFunc(s.Kept, func(a, b shard.Entry) int { return cmp.Compare(a.Index, b.Index) })
+	s.Kept = slices.CompactFunc(s.Kept, func(a, b shard.Entry) bool { return a.Index == b.Index })
+	return s, nil
+}
+
+func hasRecordOf(e shard.Entry, markets []string) (has bool) {
+	if len(e.Batch()) > 0 { // A batch that cannot be decoded is of no use to a read.
+		_ = ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { has = has || slices.Contains(markets, r.Market) })
+	}
+	return has
+}
+
+// Name returns the name of the stub's own file.
+func (s *Stub) Name() Name { return s.Summary.Name().AsStub(true) }
+
+// Entry returns a copy of an entry, if it is kept.
+func (s *Stub) Entry(index uint64) (shard.Entry, bool) {
+	i, ok := slices.BinarySearchFunc(s.Kept, index, func(e shard.Entry, index uint64) int { return cmp.Compare(e.Index, index) })
+	if !ok {
+		return shard.Entry{}, false
+	}
+	return shard.Entry{Point: s.Kept[i].Point, Data: bytes.Clone(s.Kept[i].Data)}, true
+}
+
+// Encode returns the content of the stub's file.
+func (s *Stub) Encode() []byte {
+	b := wire.Uint(wire.Uint(appendSummary([]byte(stubMagic), &s.Summary), s.Size), len(s.Epochs))
+	for _, first := range s.Epochs {
+		b = appendPoint(b, first)
+	}
+	b = wire.Uint(b, len(s.Kept))
+	for _, e := range s.Kept {
+		b = wire.Bytes(appendPoint(b, e.Point), e.Data)
+	}
+	return wire.Word(b, xxh3.Hash(b))
+}
+
+// DecodeStub is the inverse of Encode. The result keeps b.
+func DecodeStub(b []byte) (*Stub, error) {
+	end := len(b) - checksumBytes
+	if end < len(stubMagic) || xxh3.Hash(b[:end]) != binary.LittleEndian.Uint64(b[end:]) {
+		return nil, corrupt("its stub fails its checksum")
+	}
+	r := wire.NewReader(b[len(stubMagic):end])
+	s := &Stub{Summary: readSummary(&r), Size: int64(r.Uint())}
+	for range r.Count() {
+		s.Epochs = append(s.Epochs, readPoint(&r))
+	}
+	for range r.Count() {
+		s.Kept = append(s.Kept, shard.Entry{Point: readPoint(&r), Data: r.Bytes()})
+	}
+	if r.Close() != nil || !bytes.HasPrefix(b, []byte(stubMagic)) {
+		return nil, corrupt("its stub is malformed")
+	}
+	return s, nil
+}
+
+// Place reads the place of an entry.
+func (r *Reader) Place(index uint64) (shard.Place, error) {
+	entries, err := r.Entries(index, index+1, 0)
+	if err != nil {
+		return shard.Place{}, err
+	}
+	return entries[0].Place(), nil
+}
+
+// Epochs returns the first entry of each epoch that begins in the file, no later than one of its entries.
+func (r *Reader) Epochs(last shard.Point) ([]shard.Point, error) {
+	return r.appendEpochs(nil, r.Prev.Point, last)
+}
+
+// appendEpochs finds, by bisection, the epochs that begin after one entry and no later than another.
+func (r *Reader) appendEpochs(epochs []shard.Point, after, last shard.Point) ([]shard.Point, error) {
+	switch {
+	case after.Epoch == last.Epoch:
+		return epochs, nil
+	case after.Index+1 == last.Index:
+		return append(epochs, last), nil
+	}
+	middle, err := r.Place((after.Index + last.Index) / 2)
+	if err == nil {
+		epochs, err = r.appendEpochs(epochs, after, middle.Point)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.appendEpochs(epochs, middle.Point, last)
+}
