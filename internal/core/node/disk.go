@@ -123,15 +123,20 @@ func (n *Node) watchDisk() {
 	for _, r := range n.replicas {
 		r.Upkeep().SetExhausted(d.state.Exhausted)
 		r.Upkeep().SetSpare(d.state.Spare, len(n.replicas))
+		_, unstored := slices.BinarySearch(d.state.Unstored, r.ID())
+		r.Upkeep().SetUnstored(unstored)
 	}
-	n.markUnstored()
 	d.saveMarks(&n.neighbors, n.now.Mono)
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {
 		return
 	}
 	n.getByWithoutCopies()
 	n.saveStaleCommits()
-	n.checkpointUnindexed()
+	for _, h := range d.state.Unindexed {
+		if slot, ok := n.cfg.slot(h.Shard); ok {
+			n.replicas[slot].Books().CheckpointPast(h.Last)
+		}
+	}
 	// A restart costs the node its vote until it is vouched for, so never during an outage.
 	if d.state.Postponed != nil && n.everyNodeIsSound() {
 		invariant.Must(d.state.Postponed)
@@ -165,21 +170,6 @@ func (n *Node) saveStaleCommits() {
 		if slot, ok := n.cfg.slot(h.Shard); ok && n.replicas[slot].Upkeep().SaveCommit(h.First) {
 			n.wake(n.replicas[slot])
 		}
-	}
-}
-
-func (n *Node) checkpointUnindexed() {
-	for _, h := range n.disk.state.Unindexed {
-		if slot, ok := n.cfg.slot(h.Shard); ok {
-			n.replicas[slot].Books().CheckpointPast(h.Last)
-		}
-	}
-}
-
-func (n *Node) markUnstored() {
-	for _, r := range n.replicas {
-		_, unstored := slices.BinarySearch(n.disk.state.Unstored, r.ID())
-		r.Upkeep().SetUnstored(unstored)
 	}
 }
 

@@ -372,3 +372,13 @@ func TestALongListingIsReadFromItsEndAndWholeOnceAnHour(t *testing.T) {
 	r.rounds(1)
 	r.wantWhole()
 }
+
+func TestAnEmptiedStoreCountsAsDamage(t *testing.T) {
+	r := newRegion(t)
+	r.rounds(1)
+	clear(r.store.Files)
+	r.rounds(1)
+	if r.nodes[0].Status().DamagedFiles+r.nodes[1].Status().DamagedFiles == 0 {
+		t.Error("it was filled again in silence")
+	}
+}

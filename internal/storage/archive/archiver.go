@@ -232,6 +232,10 @@ func (a *Archiver) identify(ctx context.Context) error {
 	ours := identity{Format: formatVersion, Cluster: a.Cluster, Shards: a.Shards, Region: a.Self.Site().String()}
 	found, err := readIdentity(ctx, a.Store, a.Cluster)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		if a.storeID != "" {
+			a.counts.DamagedFiles++
+			a.Log.Warn("the store has lost its identity, and may have been emptied; whatever it lacks will be uploaded again", "err", err)
+		}
 		a.meet("")
 		ours.ID = fmt.Sprintf("%016x", a.Rand.Uint64())
 		if err = writeNote(ctx, a.Store, path.Join(a.Cluster, identityName), ours); err == nil {

@@ -7,6 +7,9 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
@@ -17,13 +20,17 @@ import (
 type folder struct {
 	fs      files.FS
 	root    string
-	scratch string        // The name of the file that is being written.
-	busy    chan struct{} // Has an item for each call that is in the file system.
+	writer  string
+	busy    chan struct{} // Has an item for each call that is in the file system,
+	givenUp atomic.Int64  // but for so many, since the node started.
 }
+
+// A call that a file server has lost may never return, although the server is back. So after giveUpAfter it holds up no other.
+const giveUpAfter, maxGivenUp = 2 * time.Minute, 1024
 
 // NewFolder returns the store at root, which it never creates: a share that is not mounted must not pass for an empty store.
 func NewFolder(fsys files.FS, root, writer string) Store {
-	return &folder{fsys, root, "incoming." + writer + ".tmp", make(chan struct{}, 1)}
+	return &folder{fs: fsys, root: root, writer: writer, busy: make(chan struct{}, 1)}
 }
 
 // call leaves work behind if it outlasts ctx, since nothing can interrupt a call to a dead file server.
@@ -36,14 +43,20 @@ func call[T any](ctx context.Context, f *folder, work func() (T, error)) (none T
 	}
 	var result T
 	done := make(chan error, 1)
+	release := sync.OnceFunc(func() { <-f.busy })
 	go func() {
+		defer time.AfterFunc(giveUpAfter, func() {
+			if f.givenUp.Add(1) <= maxGivenUp {
+				release()
+			}
+		}).Stop()
 		_, err := f.fs.Stat(f.root)
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("there is no folder %s: mount it, or make it", f.root)
 		} else if err == nil {
 			result, err = work()
 		}
-		<-f.busy
+		release()
 		done <- err
 	}()
 	select {
@@ -97,6 +110,7 @@ func (f *folder) Write(ctx context.Context, name string, content io.Reader, size
 }
 
 func (f *folder) write(path string, content io.Reader, size int64) error {
+	scratchName := fmt.Sprintf("incoming.%s.%d.tmp", f.writer, f.givenUp.Load()) // A write that was given up may yet go on.
 	// If the store shared a node's disk and filled it, bets would stop.
 	room := space.Of(f.fs, f.root)
 	if room.Free -= size; room.Size != 0 && room.NearlyFull() {
@@ -106,7 +120,7 @@ func (f *folder) write(path string, content io.Reader, size int64) error {
 	if err := durable.MakeDir(f.fs, dir); err != nil {
 		return err
 	}
-	scratch := filepath.Join(dir, f.scratch)
+	scratch := filepath.Join(dir, scratchName)
 	file, err := f.fs.Create(scratch)
 	if err != nil {
 		return err

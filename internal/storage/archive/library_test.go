@@ -90,6 +90,7 @@ func (s *hungStore) List(ctx context.Context, _, _ string) ([]archive.Object, er
 func TestAStoreThatHangsCostsFewReadsItsTimeOut(t *testing.T) {
 	r := newRegion(t)
 	r.rounds(1)
+	r.wantWhole() // The shared zstd decoder is made at its first use, which must not be in the bubble.
 	synctest.Test(t, func(t *testing.T) {
 		hung := new(hungStore)
 		l := archive.NewLibrary(t.Context(), "c", time.Now, hung, r.store)

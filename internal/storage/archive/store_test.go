@@ -102,6 +102,22 @@ func TestADeadFileServerHoldsOneCallAndNoCaller(t *testing.T) {
 	})
 }
 
+func TestACallThatNeverReturnsIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &deadServer{back: make(chan struct{})}
+		defer close(server.back)
+		s := archive.NewFolder(server, "/share", "north-1")
+		for range 5 {
+			ctx, cancel := context.WithTimeout(t.Context(), 31*time.Second)
+			_, _ = s.List(ctx, "", "")
+			cancel()
+		}
+		if calls := server.calls.Load(); calls != 2 {
+			t.Errorf("%d calls reached the server", calls)
+		}
+	})
+}
+
 func TestKeysComeOnlyFromTheFileOrTheEnvironment(t *testing.T) {
 	var signed atomic.Value
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
