@@ -26,7 +26,6 @@ type lossesRig struct {
 // keptOwner is an owner and its disk.
 type keptOwner struct {
 	*replicaRig
-	fakeLog
 	kept []Entry
 }
 
@@ -58,7 +57,7 @@ func (r *lossesRig) elect(id topology.ShardID, log []Entry) *keptOwner {
 		o.hearIn(r.epoch, south, o.renewal(Cursors{}))
 		o.hear(south, &Append{Entries: log})
 		o.sync()
-		o.pass(time.Duration(r.epoch) * time.Minute)
+		o.pass(time.Second)
 	}
 	o.stand(lease.Majority)
 	o.sync()

@@ -21,7 +21,6 @@ func creation(market string) ledger.Request {
 
 // In each story North has the account, and South the market.
 func TestWhatALossLeavesOfATransfer(t *testing.T) {
-	onSouth := func(req ledger.Request) ledger.Request { req.Market = "south.m"; return req }
 	release := ledger.Request{Op: ledger.Release, Key: ledger.Key{Market: "south.m", Account: ana, RequestID: "r", Tagged: ledger.KindRelease}, BetRequestID: "b"}
 	release.ReleaseCause = ledger.Cancelled
 	story := []ledger.Request{
@@ -40,16 +39,10 @@ func TestWhatALossLeavesOfATransfer(t *testing.T) {
 		r := newLossesRig(t, 1)
 		var lengths [][2]int
 		measure := func() { lengths = append(lengths, [2]int{len(r.owners[0].kept), len(r.owners[1].kept)}) }
-		play := func(steps []ledger.Request) {
-			for _, req := range steps {
-				measure()
-				for range 5 { // Some errands are lost.
-					r.send(req)
-					r.comeToRest()
-				}
-			}
+		for _, req := range story {
+			measure()
+			r.settle(req)
 		}
-		play(story)
 		measure()
 		for range 3 * firstDepth { // The halves that survive are not the newest entries.
 			for _, market := range []string{"north.other", "south.other"} {
@@ -66,7 +59,7 @@ func TestWhatALossLeavesOfATransfer(t *testing.T) {
 		r.lose(lost)
 		r.comeToRest()
 		r.reopen()
-		play(story[2:]) // No retry moves any money.
+		r.settle(story[2:]...) // No retry moves any money.
 		r.audit()
 
 		repairs := 0
@@ -142,5 +135,134 @@ func TestNoLossesMakeOrDestroyMoney(t *testing.T) {
 	}
 	if t.Log(repairs); !testing.Short() && len(repairs) != 9 {
 		t.Errorf("only these kinds of half were repaired: %v", repairs)
+	}
+}
+
+// settle repeats some requests until no lost errand can have left them undecided.
+func (r *lossesRig) settle(requests ...ledger.Request) {
+	for _, req := range requests {
+		for range 5 {
+			r.send(req)
+			r.comeToRest()
+		}
+	}
+}
+
+func onSouth(req ledger.Request) ledger.Request {
+	req.Market = "south.m"
+	return req
+}
+
+// newLosingRig has an account in North, and a market in South with one bet. It also returns how long South's log is.
+func newLosingRig(t *testing.T) (r *lossesRig, sound int) {
+	r = newLossesRig(t, 1)
+	r.settle(creation("south.m"), cashier(ledger.Deposit, ana, "d", 1000), onSouth(fundedBet("first", 50)))
+	return r, len(r.owners[1].kept)
+}
+
+func (r *lossesRig) cutSouthTo(length int) { r.lose([2]int{0, len(r.owners[1].kept) - length}) }
+
+func (r *lossesRig) wantBalance(want int64) {
+	r.Helper()
+	r.audit()
+	r.owners[0].want("the balance", r.owners[0].service.ledger.Funds.Account(ana).Balance, want)
+}
+
+func TestALossRebuildsOnlyTheBetsThatWereAccepted(t *testing.T) {
+	r, sound := newLosingRig(t)
+	r.settle(onSouth(fundedBet("accepted", 7)), onSouth(fundedBet("too-large", 100)))
+	undecided := onSouth(fundedBet("undecided", 20))
+	r.send(undecided.DebitRequest(r.owners[1].service.stamp()))
+	r.turn(r.owners[0])
+	r.turn(r.owners[0])
+	r.cutSouthTo(sound)
+	r.comeToRest()
+	r.wantBalance(1000 - 50 - 7)
+}
+
+func TestAfterALossNothingIsDebitedUntilTheMarketHasReconciled(t *testing.T) {
+	r, sound := newLosingRig(t)
+	r.cutSouthTo(sound)
+	market := r.owners[1]
+	for range 3 {
+		r.errands = nil
+		r.send(onSouth(fundedBet("retry", 7)))
+		r.turn(market)
+	}
+	market.want("debits asked for", market.service.calls.payments.asking.open(), 0)
+}
+
+func TestAReplicaThatHasYetToLearnOfALossShowsNoDebit(t *testing.T) {
+	r := newFundsRig(t)
+	debit := southDebit("b", 10)
+	r.want("before the loss", r.call(debit), "accepted")
+	r.cfg.Start = Start{Epoch: 9, End: r.log.place(r.log.last)}
+	r.want("after it", r.call(debit), "undecided")
+}
+
+// A second loss takes the rejection that had a credit reversed. The payout's retry is accepted, and its credit is overtaken.
+func TestACreditThatALossReversedCanBeMadeAgain(t *testing.T) {
+	r := newFundsRig(t)
+	credit := func(id string, epoch topology.Epoch, serial uint64) ledger.Request {
+		paid := ledger.Record{Key: onSouth(payout(ana, id, 5)).Key, Outcome: ledger.Accepted, Amount: 5, Epoch: epoch}
+		return (&ledger.Transfer{Record: paid, Serial: serial}).CreditRequest(southShard)
+	}
+	r.call(credit("p", 1, 1))
+	books, first := r.service.ledger, credit("p", 1, 1)
+	newest, _, _, _ := books.Find(first.Key)
+	rejection := (&ledger.Record{Key: first.Mirror(), Outcome: ledger.Rejected}).Offer(ledger.Stamp{Shard: southShard, Epoch: 2})
+	r.service.draft.Agree(&rejection, &newest, 1, func() bool { return true })
+	r.work()
+	r.call(credit("q", 3, 2))
+	r.wantMoney(105, 0)
+
+	r.open()
+	again := credit("p", 3, 1)
+	_, p, _ := books.FindPosting(&again, new(ledger.Record))
+	r.want("memory's word on it", p, ledger.Unknown)
+}
+
+// open shows the ledger an Opening at this very moment. The replica is of no use afterwards.
+func (r *fundsRig) open() {
+	books := r.service.ledger
+	books.DropDraft()
+	if err := books.Apply(books.Applied()+1, 3, ledger.Opening(r.cfg.Shard, "again", 1<<32, r.now.Wall), nil); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func TestALossLeavesNoRefundedDebitToPayForARetry(t *testing.T) {
+	r, debit := newFundsRig(t), southDebit("b", 10)
+	r.call(debit)
+	r.call(settle(debit, ledger.Rejected))
+	r.open()
+	debit.Heard.Stamp.Epoch = 3
+	_, p, _ := r.service.ledger.FindPosting(&debit, new(ledger.Record))
+	r.want("the retry's debit", p, ledger.Absent)
+}
+
+func TestAfterALossNothingIsWithdrawnOrAbortedUntilTheBooksAgree(t *testing.T) {
+	for name, c := range map[string]struct {
+		loser int
+		early ledger.Request
+	}{
+		"the debit is lost": {0, cashier(ledger.Withdraw, ana, "all", 950)},
+		"the bet is lost":   {1, ledger.Request{Op: ledger.Resolve, Key: onSouth(fundedBet("second", 7)).Key}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, _ := newLosingRig(t)
+			before := len(r.owners[c.loser].kept)
+			r.settle(onSouth(fundedBet("second", 7)))
+			var lost [2]int
+			lost[c.loser] = len(r.owners[c.loser].kept) - before
+			r.lose(lost)
+			for range 5 { // No errand is delivered.
+				r.reopen()
+				r.send(c.early)
+				r.turn(r.owners[c.loser])
+			}
+			r.comeToRest()
+			r.wantBalance(1000 - 50 - 7)
+		})
 	}
 }

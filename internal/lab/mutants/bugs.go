@@ -91,7 +91,7 @@ var caughtBy = map[string]tests{
 	"Wait for a node of another generation to come back":    loss("the region that was given up is needed"),
 }
 
-var bugs = slices.Concat(plainBugs, fundsBugs)
+var bugs = slices.Concat(plainBugs, fundsBugs, repairBugs)
 
 var plainBugs = []bug{
 	{

@@ -1,0 +1,71 @@
+package main
+
+// repairBugs are those in the repair of a loss. To plant only them: go run ./internal/lab/mutants -only ^Repair
+var repairBugs = []bug{
+	{
+		"Repair: debit a retry before its market has reconciled", "core/shard/calls.go",
+		"case needsAccount(req) && c.replica.heldBack(req):",
+		"case false:",
+	},
+	{
+		"Repair: decide funded requests while reconciling", "core/shard/policy.go",
+		"} else if sv.heldBack(req) {",
+		"} else if false {",
+	},
+	{
+		"Repair: answer for funds before the opening is applied", "core/shard/service.go",
+		"case sv.beforeOpening() &&",
+		"case false &&",
+	},
+	{
+		"Repair: remember closed debits through a loss", "core/ledger/repair.go",
+		"\tf.transfers.forgetClosed()\n",
+		"",
+	},
+	{
+		"Repair: judge a payout before the stakes are in", "core/shard/reconcile.go",
+		"{ return !p.stakesAgreed }",
+		"{ return false }",
+	},
+	{
+		"Repair: go no deeper in each pass", "core/shard/reconcile.go",
+		"min(2*r.depth, top)",
+		"r.depth",
+	},
+	{
+		"Repair: rebuild a bet whose debit was refunded", "core/shard/reconcile.go",
+		"p.undone[half.Mirror()] = true",
+		"_ = p",
+	},
+	{
+		"Repair: rebuild a bet whose debit is still open", "core/shard/reconcile.go",
+		" && !sv.ledger.Funds.IsOpen(&half.Key)",
+		"",
+	},
+	{
+		"Repair: agree twice while the first entry is in flight", "core/ledger/repair.go",
+		"d.Has(&req.Key) || d.Has(&undoing) || ",
+		"",
+	},
+	{
+		"Repair: take a half of another amount for the same", "core/ledger/repair.go",
+		" && (!stands || newest.Amount == req.Amount)",
+		"",
+	},
+	{
+		"Repair: credit a rebuilt payout again", "core/ledger/transfers.go",
+		"!rec.Rebuilt && (rec.Tagged == KindDebit ||",
+		"(!rec.Rebuilt && rec.Tagged == KindDebit ||",
+	},
+	{
+		"Repair: take a reversed credit for one that stands", "core/ledger/statements.go",
+		"p == Present && entry < l.Funds.openedAt",
+		"false",
+	},
+}
+
+func init() {
+	for _, b := range repairBugs {
+		caughtBy[b.name] = tests{"core/shard", "Loss"}
+	}
+}

@@ -1,0 +1,44 @@
+# Reconciling: whole transfers from logs that were cut at different places
+
+2027-01-08. This stands.
+
+- **Decision:** after a salvage or a restore, each shard compares sums of its transfers with every other's, and offers its newest halves until they agree. The market's record is the authority.
+- **The number:** the work follows what was lost. With nothing lost it is one question to each shard, and one entry.
+- **Price:** funded bets wait until every shard has had an owner. A rebuilt record has a new position and time.
+
+## The problem
+A funded bet is in two logs. A salvage keeps a prefix of each, and so does a store. An account may keep a debit for a bet that its market has lost, or the market a bet that nobody has paid for.
+Our first design for funds left that to the operator, and a plain retry then moved the money twice.
+
+## Options
+Only the last was built. The others fell to a schedule on paper.
+
+| Option | Why not |
+| --- | --- |
+| Cut every log back to a closed cut | All shards trade with each other, so all would lose as much as the worst one. That gives up bets which disks still hold |
+| A command that reads the feed and sends repairs | It must be run, and finish, before any retry arrives, after a restore as well. The shards would need a gate for that anyway |
+| Find the halves whose stamps lie beyond the other's cut | A second loss can take the repairs of the first, and the record of where it cut. Each shard would keep every other's list of cuts for ever |
+| Refund whatever the market lacks, and rebuild nothing | It is simpler, but aborts bets that were answered as accepted, and takes back winnings |
+| Compare counts and sums | After two losses each side can lack a different transfer of the same size. The model finds that: `NO_HASH` |
+| **Compare sums of hashes, and offer halves in passes that double** | Built |
+
+Since only the comparison says when the work is done, an offer may be lost, repeated or refused, and a new owner needs nothing from the last. That is what kept it to two short files.
+
+## Rules that were not obvious
+The [model](../model/reconcile.pml) was written first, and found the first four.
+
+- The opening must make an account forget its closed debits. A retry could otherwise be placed on one that had been refunded, and the flows would still agree.
+- A rebuilt payout opens no transfer, and a rebuilt credit raises the stamp up to which credits are known.
+- A credit that was reversed must count as absent. A later loss can take the rejection, and the retry be accepted.
+- A shard that has reconciled starts new transfers, so another might never see equal flows. Its word that it has reconciled therefore counts for both.
+- A market's replica must ask for no debit until it has reconciled. The request says that the market lacks the key, and could arrive after that bet was rebuilt. The model takes both in one step, and so missed it. We found it by reading.
+- A resolve or a cancel waits too, or it would abort a bet that can be rebuilt.
+- An open debit is never offered. Its bet may have been rejected, so the sweep aborts it. **So a bet that was answered in the last moment before its account's cut is refunded, and not rebuilt.**
+- A rebuilt bet is not judged again, since the amendment that allowed it may be lost.
+
+## How it was checked
+A seed of the simulator seldom loses half of a transfer. So `TestNoLossesMakeOrDestroyMoney` joins two real owners by errands that are late, lost and repeated, and cuts their logs six times a run, half of them before they have come to rest.
+Its first 1,500 runs ended with 6,729 repairs in their logs, of all nine kinds, and no money made or lost. `make mutants` plants twelve bugs in these rules.
+
+## Decide again if
+Clusters are often salvaged with a shard that stays stopped. Requests could be held for each pair of shards, but a withdrawal would still have to wait for all.
