@@ -105,6 +105,17 @@ func TestBetsAreInDoubtBesideLostDataAndOneSilentNode(t *testing.T) {
 	}
 }
 
+func TestBetsAreInDoubtWheneverTheLastResortMayGiveSomeUp(t *testing.T) {
+	d := diagnose(stop, func(w *world) {
+		w.Kill("north")
+		w.Restarted = []string{"south-1", "south-2"}
+		w.Trimmed = 9
+	})
+	if d.LastResort().Action != Salvage || d.Bets.Short != "Not certain" {
+		t.Errorf("Are bets safe? %v\nTo do: %v", d.Bets, d.Do)
+	}
+}
+
 func TestRecoveryIsNeitherAdvisedNorRunWhileBetsWaitForBothRegions(t *testing.T) {
 	s := Of(statusesOf(stop, func(w *world) {
 		w.NeverStandsIn = true
