@@ -2643,6 +2643,10 @@ definitions:
         format: int64
         description: What the account has spent of money that a salvage or a restore
           lost. Money that comes in pays it first.
+      opened:
+        type: boolean
+        description: 'It has had a deposit, and so can be paid. A name may have a
+          statement before that: it may have been excluded, or misspelt in a withdrawal.'
   ReadAccountsRequest:
     type: object
     properties:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
@@ -160,6 +161,10 @@ func newAccountChange(f *requestFlags, status client.AccountStatus, short string
 		}
 		if receipt.Position == 1 && receipt.Outcome == client.Accepted { // A misspelt name must not pass for a customer's exclusion.
 			cmd.PrintErrf("%s did not exist until this request: check its name\n", change.Account)
+		}
+		if receipt.Reason == pb.Reason_REASON_ACCOUNT_FROZEN {
+			return f.printAcceptedEntry(w, receipt, fmt.Sprintf("%s is frozen, and to exclude it would let it withdraw: "+
+				"when the freeze is over, end it with homeward account exclude %[1]s --account-version %d, and not with a reopen", change.Account, receipt.Version))
 		}
 		return f.printAcceptedEntry(w, receipt, fmt.Sprintf("%s did not change: homeward account read %[1]s shows its status", change.Account))
 	})

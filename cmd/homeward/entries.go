@@ -50,6 +50,9 @@ func (f *requestFlags) printAccount(w io.Writer, name string, a *client.Account)
 	}
 	fmt.Fprintf(w, "%s is %s, at version %d\n", name, enumWords(a.Status, "ACCOUNT_STATUS_"), a.Version)
 	fmt.Fprintf(w, "balance %d and held %d %s\n", a.Balance, a.Held, describeSource(a))
+	if !a.Opened {
+		fmt.Fprintln(w, "it has had no deposit, so a payout to it is rejected")
+	}
 	if a.Debt > 0 {
 		fmt.Fprintf(w, "it owes %d, and is frozen until that is paid\n", a.Debt)
 	}

@@ -511,7 +511,9 @@ type ReadAccountResponse struct {
 	Authoritative bool     `protobuf:"varint,8,opt,name=authoritative,proto3" json:"authoritative,omitempty"`
 	Entries       []*Entry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	// What the account has spent of money that a salvage or a restore lost. Money that comes in pays it first.
-	Debt          int64 `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
+	Debt int64 `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
+	// It has had a deposit, and so can be paid. A name may have a statement before that: it may have been excluded, or misspelt in a withdrawal.
+	Opened        bool `protobuf:"varint,11,opt,name=opened,proto3" json:"opened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +616,13 @@ func (x *ReadAccountResponse) GetDebt() int64 {
 		return x.Debt
 	}
 	return 0
+}
+
+func (x *ReadAccountResponse) GetOpened() bool {
+	if x != nil {
+		return x.Opened
+	}
+	return false
 }
 
 type ReadAccountsRequest struct {
@@ -884,7 +893,7 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xc8\x02\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xe0\x02\n" +
 	"\x13ReadAccountResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x03R\abalance\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x03R\x04held\x122\n" +
@@ -896,7 +905,8 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\rauthoritative\x18\b \x01(\bR\rauthoritative\x12,\n" +
 	"\aentries\x18\t \x03(\v2\x12.homeward.v1.EntryR\aentries\x12\x12\n" +
 	"\x04debt\x18\n" +
-	" \x01(\x03R\x04debt\"I\n" +
+	" \x01(\x03R\x04debt\x12\x16\n" +
+	"\x06opened\x18\v \x01(\bR\x06opened\"I\n" +
 	"\x13ReadAccountsRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.homeward.v1.ReadAccountItemR\x05items\"\xa5\x01\n" +
 	"\x0fReadAccountItem\x12\x18\n" +

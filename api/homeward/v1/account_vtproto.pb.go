@@ -453,6 +453,16 @@ func (m *ReadAccountResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Opened {
+		i--
+		if m.Opened {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Debt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Debt))
 		i--
@@ -926,6 +936,9 @@ func (m *ReadAccountResponse) SizeVT() (n int) {
 	}
 	if m.Debt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Debt))
+	}
+	if m.Opened {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2255,6 +2268,26 @@ func (m *ReadAccountResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Opened", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Opened = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,7 +98,10 @@ func checkAccounts(ctx context.Context, c *client.Client, lines map[string]int) 
 		}
 	}
 	return c.SendAll(ctx, reads, func(request client.Request, result client.Result) error {
-		if !errors.Is(result.Err, client.ErrNotFound) {
+		if result.Account.GetOpened() {
+			return nil
+		}
+		if result.Err != nil && !errors.Is(result.Err, client.ErrNotFound) {
 			return result.Err
 		}
 		account := request.(client.AccountRead).Account

@@ -77,6 +77,7 @@ func encodeAccount(r *shard.Reading) *pb.ReadAccountResponse {
 		Balance:       r.Balance,
 		Held:          r.Held,
 		Debt:          r.Debt,
+		Opened:        r.Opened,
 		Status:        pb.AccountStatus(r.Status),
 		Version:       r.Version,
 		Epoch:         uint64(r.Epoch),
