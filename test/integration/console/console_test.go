@@ -98,6 +98,13 @@ func TestARegionIsLostAndReturns(t *testing.T) {
 	b.submit("#request-id", "b1")
 	b.await("a bet that North took", says{"#record": {"Bet accepted", "back selection 2 at 2.50", "9,007,199,254,740,993"}})
 	b.await("its release", says{"#record": {"Release accepted", "lapsed", "9,007,199,254,740,991"}})
+	b.submit("#funded-account", "north.ana")
+	b.await("an account that was never opened", says{"#statement": {"No such account"}})
+	homeward(t, c, "account", "deposit", "north.ana", "9007199254740993")
+	homeward(t, c, "bet", "place", "north.hot", "north.ana", "--selection", "1", "--price", "200", "--stake", "2")
+	homeward(t, c, "account", "exclude", "north.ana")
+	b.submit("#funded-account", "north.ana")
+	b.await("its statement", says{"#statement": {"north.ana is excluded", "9,007,199,254,740,991 minor units", "+9,007,199,254,740,993", "debit", "−2"}})
 	b.look("2-lost")
 
 	c.Fault("start", "north")

@@ -6,6 +6,7 @@ import { showCharts, showMarkets } from "./charts.js";
 import { showShards, showWitness } from "./shards.js";
 import { showSites, showTimeline } from "./sites.js";
 import { showNoAnswer, showVerdict } from "./verdict.js";
+import "./account.js";
 import "./search.js";
 
 const everyMs = 1000;
@@ -64,8 +65,9 @@ function reveal(signedIn) {
 function askForToken(refusal) {
   signOut();
   last = undefined;
-  for (const id of ["source", "verdict", "summary", "sites", "timeline", "rate", "latency", "markets", "shards", "witness", "keeping", "record"]) fill($(id));
+  for (const id of ["source", "verdict", "summary", "sites", "timeline", "rate", "latency", "markets", "shards", "witness", "keeping", "record", "statement"]) fill($(id));
   $("search").reset();
+  $("account-search").reset();
   document.title = "Homeward";
   fill($("refusal"), refusal);
   reveal(false);
