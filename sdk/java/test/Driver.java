@@ -7,14 +7,19 @@ import com.kestrelodds.homeward.InDoubtException;
 import com.kestrelodds.homeward.Key;
 import com.kestrelodds.homeward.Options;
 import com.kestrelodds.homeward.Region;
+import com.kestrelodds.homeward.v1.AccountStatus;
 import com.kestrelodds.homeward.v1.AmendMarketRequest;
 import com.kestrelodds.homeward.v1.Bet;
 import com.kestrelodds.homeward.v1.CancelBetRequest;
 import com.kestrelodds.homeward.v1.CreateMarketsRequest;
+import com.kestrelodds.homeward.v1.DepositRequest;
+import com.kestrelodds.homeward.v1.Entry;
+import com.kestrelodds.homeward.v1.EntryReceipt;
 import com.kestrelodds.homeward.v1.Market;
 import com.kestrelodds.homeward.v1.MarketServiceGrpc;
 import com.kestrelodds.homeward.v1.PayOutRequest;
 import com.kestrelodds.homeward.v1.PlaceBetRequest;
+import com.kestrelodds.homeward.v1.ReadAccountRequest;
 import com.kestrelodds.homeward.v1.ReadFeedRequest;
 import com.kestrelodds.homeward.v1.ReadFeedResponse;
 import com.kestrelodds.homeward.v1.ReadMarketRequest;
@@ -22,7 +27,9 @@ import com.kestrelodds.homeward.v1.Receipt;
 import com.kestrelodds.homeward.v1.Record;
 import com.kestrelodds.homeward.v1.ReleaseBetRequest;
 import com.kestrelodds.homeward.v1.ReleaseCause;
+import com.kestrelodds.homeward.v1.SetAccountStatusRequest;
 import com.kestrelodds.homeward.v1.Side;
+import com.kestrelodds.homeward.v1.WithdrawRequest;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -102,12 +109,20 @@ public final class Driver {
         return describe(writeLater(words[1], patient(words), key(words), Long.parseLong(words[6])).getRecord());
       case "settle":
         return describe(patient(words).resolveBet(DOUBTS.get(key(words).requestId())).getRecord());
+      case "deposit":
+      case "withdraw":
+      case "exclude":
+      case "settle-entry":
+        return describe(writeEntry(words[1], patient(words), key(words), Long.parseLong(words[6])).getEntry());
+      case "balance":
+        return "balance " + patient(words).readAccount(ReadAccountRequest.newBuilder().setAccount(words[4]).build()).getBalance();
       case "create":
         patient(words).write(MarketServiceGrpc.getCreateMarketsMethod(),
             CreateMarketsRequest.newBuilder().addMarkets(Market.newBuilder().setId(key(words).market()).setSelections(2)).build());
         return "created";
       case "read":
       case "follow":
+      case "follow-all":
         return readFeed(words);
       case "close":
         homeward.close();
@@ -136,6 +151,21 @@ public final class Driver {
     }
   }
 
+  private static EntryReceipt writeEntry(String verb, Homeward client, Key key, long amount) throws InDoubtException, HomewardException {
+    String id = key.requestId();
+    switch (verb) {
+      case "deposit":
+        return client.deposit(DepositRequest.newBuilder().setAccount(key.account()).setRequestId(id).setAmount(amount).build());
+      case "withdraw":
+        return client.withdraw(WithdrawRequest.newBuilder().setAccount(key.account()).setRequestId(id).setAmount(amount).build());
+      case "exclude":
+        return client.setAccountStatus(SetAccountStatusRequest.newBuilder().setAccount(key.account()).setRequestId(id)
+            .setStatus(AccountStatus.ACCOUNT_STATUS_EXCLUDED).build());
+      default:
+        return client.resolveEntry(DOUBTS.get(id));
+    }
+  }
+
   private Homeward patient(String[] words) {
     return homeward.withPatience(Duration.ofMillis(Long.parseLong(words[2])));
   }
@@ -145,10 +175,13 @@ public final class Driver {
   }
 
   private String readFeed(String[] words) throws HomewardException, InterruptedException {
-    ReadFeedRequest request = ReadFeedRequest.newBuilder().setAfter(words[2]).setFollow(words[1].equals("follow")).build();
+    boolean all = words[1].equals("follow-all");
+    ReadFeedRequest request =
+        ReadFeedRequest.newBuilder().setAfter(words[2]).setFollow(!words[1].equals("read")).setAllKinds(all).setEntries(all).build();
     try (FeedReader feed = homeward.readFeed(request)) {
       for (Optional<ReadFeedResponse> page = feed.next(); page.isPresent(); page = feed.next()) {
         page.get().getRecordsList().forEach(record -> say(words[0], describe(record)));
+        page.get().getEntriesList().forEach(entry -> say(words[0], describe(entry)));
         say(words[0], "cursor " + page.get().getCursor());
       }
     }
@@ -158,6 +191,11 @@ public final class Driver {
   private static String describe(Record record) {
     String outcome = record.getOutcome().name().substring("OUTCOME_".length());
     return "record " + Key.of(record) + " " + outcome + " " + record.getPosition() + " " + record.getLiability();
+  }
+
+  private static String describe(Entry entry) {
+    String outcome = entry.getOutcome().name().substring("OUTCOME_".length());
+    return "entry " + Key.of(entry) + " " + outcome + " " + entry.getPosition() + " " + entry.getBalance();
   }
 
   private static String describeError(Throwable error) {

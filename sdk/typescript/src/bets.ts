@@ -32,7 +32,7 @@ export class BetStream {
   /** A request that is too large could break a whole message, and other people's bets with it. */
   static carries({ kind }: Write, request: object): boolean {
     const isSmall = Object.values(request).every((value) => typeof value !== "string" || value.length <= maxTextLength);
-    return kind !== RecordKind.CHANGE && isSmall;
+    return kind !== RecordKind.CHANGE && kind !== RecordKind.ENTRY && isSmall;
   }
 
   constructor(

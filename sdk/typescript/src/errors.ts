@@ -1,7 +1,7 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { RecordKind } from "./gen/homeward/v1/record_pb.js";
 
-/** Names one decision for ever. A change to a market has no account. */
+/** Names one decision for ever. A change to a market has no account, and a key of `RecordKind.ENTRY` no market. */
 export interface Key {
   market: string;
   account: string;
@@ -17,7 +17,7 @@ export type Failure =
   | "invalid"
   /** The cluster does not accept the token for this call. */
   | "denied"
-  /** There is no such record or market yet. A bet may still be on its way: only a resolve settles that. */
+  /** There is no such record, market or account yet. A bet may still be on its way: only a resolve settles that. */
   | "not-found"
   /** The feed cannot go on from this cursor. */
   | "cursor-refused"

@@ -41,7 +41,7 @@ export async function* readFeed(plan: FeedPlan, start: ReadFeedRequest): AsyncGe
   let yieldedAt = Number.NEGATIVE_INFINITY;
   try {
     for (let page = await tour.next(); page !== undefined; page = await tour.next()) {
-      const heartbeat = request.follow && page.records.length + page.halts.length === 0;
+      const heartbeat = request.follow && page.records.length + page.halts.length + page.entries.length === 0;
       if (heartbeat && performance.now() - yieldedAt < emptyPageEveryMs) continue;
       const moved = page.cursor !== request.after;
       request.after = page.cursor;

@@ -15,11 +15,20 @@ import { type Cluster, type Region, validated } from "./cluster.js";
 import { HomewardError, InDoubtError, type Key } from "./errors.js";
 import { readFeed } from "./feed.js";
 import {
+  AccountService,
+  type DepositRequestSchema,
+  type ReadAccountRequestSchema,
+  type ReadAccountResponse,
+  type SetAccountStatusRequestSchema,
+  type WithdrawRequestSchema,
+} from "./gen/homeward/v1/account_pb.js";
+import {
   BetService,
   type CancelBetRequestSchema,
   type PlaceBetRequestSchema,
   type ReleaseBetRequestSchema,
 } from "./gen/homeward/v1/bet_pb.js";
+import type { Entry } from "./gen/homeward/v1/entry_pb.js";
 import { ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
 import { type AmendMarketRequestSchema, MarketService, type PayOutRequestSchema } from "./gen/homeward/v1/market_pb.js";
 import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
@@ -35,7 +44,7 @@ interface Timing {
 }
 
 export interface Options extends Timing {
-  /** Where this program runs, and so where its requests enter. By default each enters at its market's home. */
+  /** Where this program runs, and so where its requests enter. By default each enters at its market's or its funded account's home. */
   region?: Region;
   /** Bounds the calls that have no result yet. Beyond it a call fails at once, as `busy`. Default 50,000. */
   maxInFlight?: number;
@@ -49,6 +58,12 @@ export interface CallOptions extends Timing {
 /** A decision, and the two or more sites that have synced it. */
 export interface Receipt {
   record: Record;
+  durableIn: string[];
+}
+
+/** A line of a funded account's statement, and the two or more sites that have synced it. */
+export interface EntryReceipt {
+  entry: Entry;
   durableIn: string[];
 }
 
@@ -116,7 +131,7 @@ export class Homeward {
     return receipt(await this.write(MarketService.method.amendMarket, request, options), keyOf(request, RecordKind.CHANGE));
   }
 
-  /** Ends doubt about a key of any kind. Returns its record, or else aborts it, so that a request still on its way cannot get in. */
+  /** Ends doubt about any market's key. Returns its record, or else aborts it, so that a request still on its way cannot get in. */
   async resolveBet(key: Key, options?: CallOptions): Promise<Receipt> {
     const resolver = resolvers.get(key.kind ?? RecordKind.BET);
     if (resolver !== undefined) return receipt(await this.write(resolver, keyOf(key), options), key);
@@ -128,6 +143,36 @@ export class Homeward {
     const { record } = await this.read(BetService.method.getBet, keyOf(key, key.kind), options);
     if (record === undefined) throw new HomewardError("unanswered", "the answer has no record");
     return record;
+  }
+
+  /** Adds to a funded account, and opens it if need be. Like a release, it needs the role funds and a request id. */
+  async deposit(deposit: MessageInitShape<typeof DepositRequestSchema>, options?: CallOptions): Promise<EntryReceipt> {
+    requireBigint("amount", deposit.amount);
+    return entryReceipt(await this.write(AccountService.method.deposit, deposit, options), deposit);
+  }
+
+  /** Takes from a funded account. A rejection is no error, so hand the money over only if the entry's outcome is accepted. */
+  async withdraw(withdrawal: MessageInitShape<typeof WithdrawRequestSchema>, options?: CallOptions): Promise<EntryReceipt> {
+    requireBigint("amount", withdrawal.amount);
+    return entryReceipt(await this.write(AccountService.method.withdraw, withdrawal, options), withdrawal);
+  }
+
+  /** Excludes, freezes or reopens a funded account. A reopen needs `accountVersion`. A change with no request id is given one. */
+  async setAccountStatus(change: MessageInitShape<typeof SetAccountStatusRequestSchema>, options?: CallOptions): Promise<EntryReceipt> {
+    const request = { ...change, requestId: change.requestId || randomUUID() };
+    return entryReceipt(await this.write(AccountService.method.setAccountStatus, request, options), request);
+  }
+
+  /** Is `resolveBet` for the key of a deposit, a withdrawal or a change of an account's status. */
+  async resolveEntry(key: Omit<Key, "market"> & Partial<Key>, options?: CallOptions): Promise<EntryReceipt> {
+    if (key.market) throw new HomewardError("invalid", "an entry's key has no market: use resolveBet");
+    const { account, requestId } = key;
+    return entryReceipt(await this.write(AccountService.method.resolveEntry, { account, requestId }, options), key);
+  }
+
+  /** Returns a funded account and one page of its statement, or fails as `not-found`. */
+  readAccount(read: MessageInitShape<typeof ReadAccountRequestSchema>, options?: CallOptions): Promise<ReadAccountResponse> {
+    return this.read(AccountService.method.readAccount, read, options);
   }
 
   /**
@@ -193,7 +238,7 @@ export class Homeward {
     const call = new Call(this.router, this.hedges, this.pacer, {
       attempt: (endpoint, timeoutMs) => endpoint.call(method, request, timeoutMs),
       key,
-      first: this.options.region ?? (keyOf(request).market.startsWith("south.") ? "south" : "north"),
+      first: this.options.region ?? homeOf(key ?? keyOf(request)),
       hedgeAfterMs,
       patienceMs,
     });
@@ -246,6 +291,17 @@ function requireBigint(name: string, money: unknown): void {
 function keyOf(request: object, kind = RecordKind.BET): Key {
   const { market = "", account = "", requestId = "" } = request as Partial<Key>;
   return kind === RecordKind.BET ? { market, account, requestId } : { market, account, requestId, kind };
+}
+
+/** Where a request is answered soonest. A funded bet is debited before it is placed, so that is where its account lives. */
+function homeOf({ market, account, kind = RecordKind.BET }: Key): Region {
+  const startsAtAccount = (kind === RecordKind.BET || kind === RecordKind.ENTRY) && /^(north|south)\./.test(account);
+  return (startsAtAccount ? account : market).startsWith("south.") ? "south" : "north";
+}
+
+function entryReceipt({ entry, durableIn }: Partial<EntryReceipt>, request: object): EntryReceipt {
+  if (entry === undefined) throw new InDoubtError(keyOf(request, RecordKind.ENTRY), "the answer has no entry");
+  return { entry, durableIn: durableIn ?? [] };
 }
 
 function receipt({ record, durableIn }: Partial<Receipt>, key: Key): Receipt {

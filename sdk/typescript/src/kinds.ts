@@ -1,4 +1,5 @@
 import type { DescMethod } from "@bufbuild/protobuf";
+import { AccountService } from "./gen/homeward/v1/account_pb.js";
 import { BetService } from "./gen/homeward/v1/bet_pb.js";
 import { MarketService } from "./gen/homeward/v1/market_pb.js";
 import { RecordKind } from "./gen/homeward/v1/record_pb.js";
@@ -21,9 +22,13 @@ const writes = new Map<string, Write>([
   [MarketService.method.setMarketStatus.name, { kind: RecordKind.CHANGE, resolve: false }],
   [MarketService.method.amendMarket.name, { kind: RecordKind.CHANGE, resolve: false }],
   [MarketService.method.resolveAmendment.name, { kind: RecordKind.CHANGE, resolve: true }],
+  [AccountService.method.deposit.name, { kind: RecordKind.ENTRY, resolve: false }],
+  [AccountService.method.withdraw.name, { kind: RecordKind.ENTRY, resolve: false }],
+  [AccountService.method.setAccountStatus.name, { kind: RecordKind.ENTRY, resolve: false }],
+  [AccountService.method.resolveEntry.name, { kind: RecordKind.ENTRY, resolve: true }],
 ]);
 
-/** Returns nothing for a method that does not end in one record. */
+/** Returns nothing for a method that does not end in one record or entry. */
 export function writeOf(method: Pick<DescMethod, "name">): Write | undefined {
   return writes.get(method.name);
 }

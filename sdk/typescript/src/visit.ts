@@ -62,11 +62,12 @@ export class Visit {
 }
 
 function join(first: ReadFeedResponse, next: ReadFeedResponse): boolean {
-  if (first.records.length + first.halts.length >= maxJoinedRecords) return false;
+  if (first.records.length + first.halts.length + first.entries.length >= maxJoinedRecords) return false;
   for (const halt of next.halts) halt.afterRecords += first.records.length;
   first.records.push(...next.records);
   first.shards.push(...next.shards);
   first.halts.push(...next.halts);
+  first.entries.push(...next.entries);
   first.cursor = next.cursor;
   return true;
 }

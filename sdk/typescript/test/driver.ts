@@ -1,6 +1,8 @@
 // Lets the scenarios in test/integration/sdks, which describe its commands, drive this SDK.
 import { createInterface } from "node:readline";
 import {
+  AccountStatus,
+  type Entry,
   Homeward,
   HomewardError,
   InDoubtError,
@@ -31,6 +33,7 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
   const [patience, market = "", account = "", requestId = "", stake = "0"] = words;
   const key = { market, account, requestId };
   const options = { patienceMs: Number(patience) };
+  const all = verb === "follow-all";
   switch (verb) {
     case "place":
     case "timed": {
@@ -53,6 +56,15 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
       return describe((await homeward.amendMarket({ market, requestId, marketVersion: 1n, maxStake: BigInt(stake) }, options)).record);
     case "settle":
       return describe((await homeward.resolveBet(doubts.get(requestId) ?? key, options)).record);
+    case "deposit":
+    case "withdraw":
+      return describeEntry((await homeward[verb]({ account, requestId, amount: BigInt(stake) }, options)).entry);
+    case "exclude":
+      return describeEntry((await homeward.setAccountStatus({ account, requestId, status: AccountStatus.EXCLUDED }, options)).entry);
+    case "settle-entry":
+      return describeEntry((await homeward.resolveEntry(doubts.get(requestId) ?? key, options)).entry);
+    case "balance":
+      return `balance ${(await homeward.readAccount({ account }, options)).balance}`;
     case "get":
       return describe(await homeward.getBet(key, options));
     case "create":
@@ -62,8 +74,10 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
       return `escrow ${(await homeward.read(MarketService.method.readMarket, { market }, options)).escrow}`;
     case "read":
     case "follow":
-      for await (const page of homeward.readFeed({ after: words[0], follow: verb === "follow" })) {
+    case "follow-all":
+      for await (const page of homeward.readFeed({ after: words[0], follow: verb !== "read", allKinds: all, entries: all })) {
         for (const record of page.records) say(describe(record));
+        for (const entry of page.entries) say(describeEntry(entry));
         say(`cursor ${page.cursor}`);
       }
       return "end";
@@ -76,6 +90,10 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
 
 function describe(r: Record): string {
   return `record ${r.market}/${r.account}/${r.requestId} ${Outcome[r.outcome]} ${r.position} ${r.liability}`;
+}
+
+function describeEntry(e: Entry): string {
+  return `entry ${e.market}/${e.account}/${e.requestId} ${Outcome[e.outcome]} ${e.position} ${e.balance}`;
 }
 
 function describeError(error: unknown): string {

@@ -61,7 +61,7 @@ final class Call<Q extends Message, R> {
     patience = options.patience;
     hedgeAfter = options.hedgeAfter.toNanos();
     deadline = loop.now() + patience.toNanos();
-    next = options.firstFor(Key.of(request).market());
+    next = options.firstFor(Key.of(method, request).startsAt());
   }
 
   void start() {

@@ -5,21 +5,30 @@ import com.google.protobuf.DescriptorProtos.MethodOptions.IdempotencyLevel;
 import com.google.protobuf.Message;
 import com.kestrelodds.homeward.Call.Effect;
 import com.kestrelodds.homeward.HomewardException.Failure;
+import com.kestrelodds.homeward.v1.AccountServiceGrpc;
 import com.kestrelodds.homeward.v1.AmendMarketRequest;
 import com.kestrelodds.homeward.v1.BetServiceGrpc;
 import com.kestrelodds.homeward.v1.CancelBetRequest;
+import com.kestrelodds.homeward.v1.DepositRequest;
+import com.kestrelodds.homeward.v1.EntryReceipt;
 import com.kestrelodds.homeward.v1.GetBetRequest;
 import com.kestrelodds.homeward.v1.GetBetResponse;
 import com.kestrelodds.homeward.v1.MarketServiceGrpc;
 import com.kestrelodds.homeward.v1.PayOutRequest;
 import com.kestrelodds.homeward.v1.PlaceBetRequest;
 import com.kestrelodds.homeward.v1.PlaceBetResponse;
+import com.kestrelodds.homeward.v1.ReadAccountRequest;
+import com.kestrelodds.homeward.v1.ReadAccountResponse;
 import com.kestrelodds.homeward.v1.ReadFeedRequest;
 import com.kestrelodds.homeward.v1.Receipt;
+import com.kestrelodds.homeward.v1.RecordKind;
 import com.kestrelodds.homeward.v1.ReleaseBetRequest;
 import com.kestrelodds.homeward.v1.ResolveBetRequest;
 import com.kestrelodds.homeward.v1.ResolveBetResponse;
+import com.kestrelodds.homeward.v1.ResolveEntryRequest;
 import com.kestrelodds.homeward.v1.ResolveRequest;
+import com.kestrelodds.homeward.v1.SetAccountStatusRequest;
+import com.kestrelodds.homeward.v1.WithdrawRequest;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import java.time.Duration;
@@ -117,7 +126,7 @@ public final class Homeward implements AutoCloseable {
     return writeAsync(MarketServiceGrpc.getAmendMarketMethod(), named);
   }
 
-  /** Ends doubt about a key of any kind. Returns its record, or else aborts it, so that a request still on its way cannot get in. */
+  /** Ends doubt about any market's key. Returns its record, or else aborts it, so that a request still on its way cannot get in. */
   public ResolveBetResponse resolveBet(Key key) throws InDoubtException, HomewardException {
     return awaitWrite(resolveBetAsync(key));
   }
@@ -138,6 +147,52 @@ public final class Homeward implements AutoCloseable {
     return read(BetServiceGrpc.getGetBetMethod(),
         GetBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId())
             .setKind(key.kind()).build());
+  }
+
+  /** Adds to a funded account, and opens it if need be. Like a release, it needs the role funds and a request id. */
+  public EntryReceipt deposit(DepositRequest request) throws InDoubtException, HomewardException {
+    return awaitWrite(depositAsync(request));
+  }
+
+  public CompletableFuture<EntryReceipt> depositAsync(DepositRequest request) {
+    return writeAsync(AccountServiceGrpc.getDepositMethod(), request);
+  }
+
+  /** Takes from a funded account. A rejection is no exception, so hand the money over only if the entry's outcome is accepted. */
+  public EntryReceipt withdraw(WithdrawRequest request) throws InDoubtException, HomewardException {
+    return awaitWrite(withdrawAsync(request));
+  }
+
+  public CompletableFuture<EntryReceipt> withdrawAsync(WithdrawRequest request) {
+    return writeAsync(AccountServiceGrpc.getWithdrawMethod(), request);
+  }
+
+  /** Excludes, freezes or reopens a funded account. A reopen names the version that it ends. A change with no request id is given one. */
+  public EntryReceipt setAccountStatus(SetAccountStatusRequest request) throws InDoubtException, HomewardException {
+    return awaitWrite(setAccountStatusAsync(request));
+  }
+
+  public CompletableFuture<EntryReceipt> setAccountStatusAsync(SetAccountStatusRequest request) {
+    SetAccountStatusRequest named = request.getRequestId().isEmpty() ? request.toBuilder().setRequestId(newRequestId()).build() : request;
+    return writeAsync(AccountServiceGrpc.getSetAccountStatusMethod(), named);
+  }
+
+  /** Is {@link #resolveBet} for a key of {@code RECORD_KIND_ENTRY}: a deposit's, a withdrawal's or a change of an account's status. */
+  public EntryReceipt resolveEntry(Key key) throws InDoubtException, HomewardException {
+    return awaitWrite(resolveEntryAsync(key));
+  }
+
+  public CompletableFuture<EntryReceipt> resolveEntryAsync(Key key) {
+    if (key.kind() != RecordKind.RECORD_KIND_ENTRY) {
+      return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, "the key is not of RECORD_KIND_ENTRY: use resolveBet"));
+    }
+    return writeAsync(AccountServiceGrpc.getResolveEntryMethod(),
+        ResolveEntryRequest.newBuilder().setAccount(key.account()).setRequestId(key.requestId()).build());
+  }
+
+  /** Returns a funded account and one page of its statement, or fails as {@code NOT_FOUND}. */
+  public ReadAccountResponse readAccount(ReadAccountRequest request) throws HomewardException {
+    return read(AccountServiceGrpc.getReadAccountMethod(), request);
   }
 
   /** Calls any method that records something and is safe to repeat, such as {@code MarketServiceGrpc.getSetMarketStatusMethod()}. */

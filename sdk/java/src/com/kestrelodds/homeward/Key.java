@@ -3,12 +3,13 @@ package com.kestrelodds.homeward;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.kestrelodds.homeward.v1.Entry;
 import com.kestrelodds.homeward.v1.RecordKind;
 import io.grpc.MethodDescriptor;
 import java.io.Serializable;
 import java.util.Objects;
 
-/** Names one decision for ever. Each kind has its own keys. A change to a market has no account. */
+/** Names one decision for ever. Each kind has its own keys. A change to a market has no account, and an entry no market. */
 public final class Key implements Serializable {
   private static final long serialVersionUID = 1;
 
@@ -47,6 +48,10 @@ public final class Key implements Serializable {
   }
 
   private static RecordKind kindOf(Message message) {
+    if (message instanceof Entry) { // One that has a market is half of a transfer, and has the key of the record there.
+      Entry entry = (Entry) message;
+      return entry.getMarket().isEmpty() ? RecordKind.RECORD_KIND_ENTRY : entry.getRecordKind();
+    }
     FieldDescriptor field = message.getDescriptorForType().findFieldByName("kind");
     if (field != null && message.getField(field) instanceof EnumValueDescriptor) {
       return RecordKind.valueOf((EnumValueDescriptor) message.getField(field));
@@ -57,6 +62,12 @@ public final class Key implements Serializable {
   private static String text(Message message, String name) {
     FieldDescriptor field = message.getDescriptorForType().findFieldByName(name);
     return field == null ? "" : message.getField(field).toString();
+  }
+
+  /** Returns the market or the funded account where the key's request is decided first. A funded bet is debited before it is placed. */
+  String startsAt() {
+    boolean funded = account.startsWith("north.") || account.startsWith("south.");
+    return funded && (kind == null || kind == RecordKind.RECORD_KIND_ENTRY) ? account : market;
   }
 
   public String market() {

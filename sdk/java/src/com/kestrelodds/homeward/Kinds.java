@@ -23,7 +23,12 @@ final class Kinds {
       "ReleaseBetRequest", RecordKind.RECORD_KIND_RELEASE,
       "PayOutRequest", RecordKind.RECORD_KIND_PAYOUT,
       "AmendMarketRequest", RecordKind.RECORD_KIND_CHANGE,
-      "SetMarketStatusRequest", RecordKind.RECORD_KIND_CHANGE);
+      "SetMarketStatusRequest", RecordKind.RECORD_KIND_CHANGE,
+      "DepositRequest", RecordKind.RECORD_KIND_ENTRY,
+      "WithdrawRequest", RecordKind.RECORD_KIND_ENTRY,
+      "SetAccountStatusRequest", RecordKind.RECORD_KIND_ENTRY,
+      "ResolveEntryRequest", RecordKind.RECORD_KIND_ENTRY,
+      "GetEntryRequest", RecordKind.RECORD_KIND_ENTRY);
 
   private Kinds() {}
 }

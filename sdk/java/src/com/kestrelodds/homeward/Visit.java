@@ -74,9 +74,10 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
       for (HaltRecord halt : page.getHaltsList()) {
         waiting.addHalts(halt.toBuilder().setAfterRecords(waiting.getRecordsCount() + halt.getAfterRecords()));
       }
+      waiting.addAllEntries(page.getEntriesList());
       waiting.addAllRecords(page.getRecordsList()).addAllShards(page.getShardsList()).setCursor(page.getCursor());
     }
-    full = !follows || waiting.getRecordsCount() + waiting.getHaltsCount() >= MAX_JOINED_RECORDS;
+    full = !follows || waiting.getRecordsCount() + waiting.getHaltsCount() + waiting.getEntriesCount() >= MAX_JOINED_RECORDS;
     if (!full) {
       call.request(1);
     }
