@@ -15,7 +15,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -54,6 +56,29 @@ func Start(t *testing.T, o rig.Options) *Cluster {
 func (c *Cluster) Restart() {
 	c.t.Helper()
 	Must(c.t, c.rig.Close())
+	c.startAgain()
+}
+
+// Reconfigure is Restart, with a change to the configuration while the nodes are stopped.
+func (c *Cluster) Reconfigure(edit func(*config.Config)) {
+	c.t.Helper()
+	Must(c.t, c.rig.Close())
+	cfg, err := config.Load(filepath.Join(c.Dir, bootstrap.ConfigFile))
+	Must(c.t, err)
+	edit(cfg)
+	Must(c.t, bootstrap.SaveConfig(c.Dir, cfg))
+	c.startAgain()
+}
+
+// Reload takes up the token that a salvage has left.
+func (c *Cluster) Reload() {
+	c.t.Helper()
+	Must(c.t, c.rig.Reload())
+	c.Cluster = c.rig.Cluster()
+}
+
+func (c *Cluster) startAgain() {
+	c.t.Helper()
 	r, err := rig.Start(c.t.Context(), c.options)
 	Must(c.t, err)
 	c.rig = r

@@ -1,5 +1,5 @@
 // Package integration tries Homeward beside the real programs that it is meant
-// to work with, one folder for each. Run it with `make test-integration`.
+// to work with, one folder for each, and has the stories of funds. Run it with `make test-integration`.
 //
 // It is a module of its own, so that `make test` needs only Go, and the server's
 // go.mod lists no browser driver. Each test starts the programs that it needs, and

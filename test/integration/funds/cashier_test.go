@@ -1,0 +1,78 @@
+package funds
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+func (b *bank) file(text string) string {
+	path := filepath.Join(b.t.TempDir(), "payments.csv")
+	harness.Must(b.t, os.WriteFile(path, []byte("\ufeffAccount;Request ID;Amount\r\n"+text), 0o600))
+	return path
+}
+
+func TestACashiersDay(t *testing.T) {
+	b := open(t, rig.Options{})
+	b.command(succeeds, "market create north.final --funded-only", "funded accounts only")
+	b.command(fails, "account read north.ana", "there is no account north.ana")
+	b.command(fails, "account deposit --file "+b.file("north.ana;old;1000\r\nbo;old;500\r\n"), "nothing was sent", "line 3", "north.NAME")
+	for range 2 {
+		b.command(succeeds, "account deposit --file "+b.file("north.ana;old;1000\r\nsouth.bo;old;500\r\n"), "1500 in 2 deposits", "opened 2 accounts")
+		b.command(succeeds, "account deposit south.bo 100 --request-id card", "accepted: deposit of 100", "600")
+	}
+	b.command(fails, "account deposit --file "+b.file("north.ana;old;1001\r\n"), "line 2", "already exists")
+	b.command(fails, "account withdraw south.bo 601", "insufficient funds")
+	b.command(succeeds, "account resolve south.bo late", "aborted")
+	b.command(fails, "account deposit south.bo 5 --request-id late", "aborted")
+
+	b.want("FUNDED_ONLY", bet("north.final", "ana", "b", 1))
+	b.accept(bet("north.final", "north.ana", "b", 400), bet("north.final", "south.bo", "b", 600))
+	b.command(fails, "market payout north.final --file "+b.file("south.bo;win;900\r\nnorth.anna;win;100\r\n"), "nothing was sent", "line 3", "no account north.anna")
+	b.command(fails, "market payout north.final --file "+b.file("bo;win;900\r\n"), "nothing was sent", "bo is a plain account")
+	b.command(succeeds, "market payout north.final --file "+b.file("south.bo;win;900\r\n"), "paid 900")
+	b.command(succeeds, "account read south.bo", "balance 900", "debit to back selection 1", "-600", "credit of a payout", "+900", "(601)")
+	b.command(succeeds, "market read north.final", "100 of that is from funded accounts")
+
+	b.create("south.derby")
+	b.accept(bet("south.derby", "north.ana", "b", 600), bet("south.derby", "plain", "b", 7))
+	b.command(succeeds, "account freeze north.ana")
+	b.command(succeeds, "market void south.derby", "released 607 to 2 bets")
+	b.command(fails, "account withdraw north.ana 600", "account frozen")
+	b.command(fails, "account exclude north.ana", "account exclude north.ana --account-version 2")
+	b.command(fails, "account reopen north.ana", "needs --account-version")
+	b.command(succeeds, "account reopen north.ana --account-version 2")
+	b.command(succeeds, "account withdraw north.ana 600")
+	b.command(succeeds, "account exclude north.anna", "did not exist until this request")
+	b.command(fails, "market payout north.final --file "+b.file("north.anna;win;100\r\n"), "nothing was sent", "no account north.anna")
+}
+
+func TestMoneyComesBackOnlyOnceAndOnlyToItsOwner(t *testing.T) {
+	const market, ana, bo = "north.final", "south.ana", "north.bo"
+	b := open(t, rig.Options{})
+	b.create(market)
+	b.accept(client.Deposit{Account: ana, RequestID: "d", Amount: 100}, client.Deposit{Account: bo, RequestID: "d", Amount: 100})
+	b.accept(bet(market, ana, "b", 100), bet(market, bo, "b", 100), bet(market, "plain", "b", 1000))
+
+	// An order that is paid back under two ids takes nothing of another customer's stake.
+	release := client.Release{Market: market, Account: ana, RequestID: "first", BetRequestID: "b", Cause: client.Cancelled, Amount: 100}
+	b.accept(release)
+	release.RequestID = "second"
+	b.want("OVER_RELEASE", release)
+
+	// A misspelt account swallows no payout, and a plain bet mints no funds.
+	b.want("UNKNOWN_ACCOUNT", client.Payout{Market: market, Account: "north.boo", RequestID: "win", Amount: 100})
+	b.want("INSUFFICIENT_ESCROW", client.Payout{Market: market, Account: bo, RequestID: "mint", Amount: 101})
+
+	// A customer who has excluded themselves gets their winnings, and may take them out.
+	b.accept(client.AccountChange{Account: bo, Status: client.AccountExcluded})
+	b.accept(client.Payout{Market: market, Account: bo, RequestID: "win", Amount: 100})
+	b.want("ACCOUNT_FROZEN", bet(market, bo, "again", 1))
+	b.accept(client.Withdrawal{Account: bo, RequestID: "w", Amount: 100})
+	b.awaitBalance(ana, 100)
+	b.awaitBalance(bo, 0)
+}
