@@ -27,6 +27,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.
 - [A halt](a-halt.md): one record in each shard's log stops every market. It replaced [a list and ordinary suspensions](suspending-everything.md).
 - [The interfaces of cancels, releases and payouts](the-interfaces-of-settling.md): a stream for each role, and a void that needs no state.
+- [Funds in the API](funds-in-the-api.md): more kinds on one stream, and entries that no reader can take for bets.
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Upgrades with no stop](upgrades.md): one version in the registry, raised once every node speaks it, and a lease that nodes need not agree on.
