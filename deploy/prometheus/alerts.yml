@@ -314,3 +314,26 @@ groups:
         annotations:
           summary: "Nodes run {{ $value }} different builds."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardmixedversions
+
+      - alert: HomewardMoneyHeldUp
+        expr: max(homeward_oldest_transfer_seconds) > 60
+        labels: {severity: page}
+        annotations:
+          summary: "Customers' money has been on its way between two shards for {{ $value | humanizeDuration }}."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardmoneyheldup
+
+      - alert: HomewardAccountsInDebt
+        expr: sum(homeward_accounts_in_debt) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} funded accounts owe money, and are frozen."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardaccountsindebt
+
+      - alert: HomewardShardFillingUp
+        expr: max by (of) (homeward_shard_fullest_ratio) > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A shard has {{ $value | humanizePercentage }} of the {{ $labels.of }} that it may."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardshardfillingup
