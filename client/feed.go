@@ -38,6 +38,10 @@ type Feed struct {
 	AllKinds bool
 	// Entries asks for the entries of funded accounts' statements too. They come in each page's Entries.
 	Entries bool
+	// Books goes with FromNow. The first page then sums up each shard's funded money until then, and lists
+	// some of the debts of the accounts whose names follow DebtsAfter.
+	Books      bool
+	DebtsAfter string
 
 	// Prefix keeps to the markets whose ids begin with it, and Part to one of Parts, counting
 	// from 0. A market is always in the same part. A cursor is refused under any other filter.
@@ -80,6 +84,7 @@ func feedPages(feed Feed) pageKind[FeedPage] {
 		return service.ReadFeed(ctx, connect.NewRequest(&v1.ReadFeedRequest{
 			After: after, End: end, Follow: feed.Follow, FromNow: feed.FromNow, AllKinds: feed.AllKinds, Entries: feed.Entries,
 			Prefix: feed.Prefix, Part: feed.Part, Parts: feed.Parts, Linger: durationpb.New(feed.Linger),
+			Books: feed.Books, DebtsAfter: feed.DebtsAfter,
 		}))
 	}}
 	if feed.Follow {
@@ -91,7 +96,7 @@ func feedPages(feed Feed) pageKind[FeedPage] {
 	return kind
 }
 
-func sizeOf(p *FeedPage) int { return len(p.Records) + len(p.Halts) + len(p.Entries) }
+func sizeOf(p *FeedPage) int { return len(p.Records) + len(p.Halts) + len(p.Entries) + len(p.Books) }
 
 func joinPages(first, next *FeedPage, limit int) (joined bool) {
 	if sizeOf(first) >= limit {

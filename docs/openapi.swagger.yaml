@@ -1538,6 +1538,16 @@ definitions:
        - CURE_UNSPECIFIED: Nothing, or only that the silent nodes are started.
        - CURE_RECOVER: homeward recover, without the voters that have lost their data.
        - CURE_SALVAGE: homeward salvage: there is no way on that is sure to lose nothing.
+  Debt:
+    type: object
+    properties:
+      account:
+        type: string
+      amount:
+        type: string
+        format: int64
+    description: Debt is what an account has spent of money that a salvage or a restore
+      lost.
   DepositRequest:
     type: object
     properties:
@@ -1786,6 +1796,41 @@ definitions:
        - ERROR_CODE_RESOURCE_EXHAUSTED: Undecided: a queue was full.
        - ERROR_CODE_FAILED_PRECONDITION: Only for a read: its page has a kind of record that needs all_kinds.
        - ERROR_CODE_UNAVAILABLE: Undecided: no owner could be reached in time.
+  Flow:
+    type: object
+    properties:
+      count:
+        type: string
+        format: uint64
+      sum:
+        type: string
+        format: uint64
+      hash:
+        type: string
+        format: uint64
+        description: The sum of a hash of each one's key and amount.
+    description: Flow sums up some transfers. Each number wraps around at 2^64.
+  Flows:
+    type: object
+    properties:
+      shard:
+        type: string
+        description: The other shard.
+      stakes:
+        $ref: '#/definitions/Flow'
+        description: Bets accepted from its accounts.
+      debits:
+        $ref: '#/definitions/Flow'
+        description: Debits for its markets, less refunds.
+      draws:
+        $ref: '#/definitions/Flow'
+        description: Releases and payouts accepted for its accounts.
+      credits:
+        $ref: '#/definitions/Flow'
+        description: Credits from its markets, less reversals.
+    description: |-
+      Flows sums up one shard's halves of its transfers with another. When none is open,
+      the stakes of each equal the debits of the other, and its draws the other's credits.
   Follower:
     type: object
     properties:
@@ -2725,8 +2770,17 @@ definitions:
           least every 50 ms. The default is zero if any of the five fields above is set, and otherwise 0.25 s.
       entries:
         type: boolean
-        description: Give the entries of funded accounts' statements too. Without
-          this the cursor passes over them.
+        description: |-
+          Give the entries of funded accounts' statements too. Without this the cursor passes over them.
+          Prefix, part and parts then apply to each entry's account, as they do to a record's market.
+      books:
+        type: boolean
+        description: 'With from_now and no cursor: the first message sums up the funded
+          money that the stream leaves out.'
+      debtsAfter:
+        type: string
+        description: 'With books: list the debts of only those accounts whose names
+          follow this.'
   ReadFeedResponse:
     type: object
     properties:
@@ -2765,6 +2819,13 @@ definitions:
         description: |-
           Only if the request asked for them. Each account's come in order of position, with no
           gap or repeat. They have no order against records. The cursor stands for these too.
+      books:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/ShardBooks'
+        description: 'Only if the request asked for them: the books of each shard
+          that the stream reads, exactly as they stood before its first record.'
   ReadItem:
     type: object
     properties:
@@ -3557,6 +3618,58 @@ definitions:
           type: object
           $ref: '#/definitions/Answer'
         description: One for each change, in the same order. Their tags are not used.
+  ShardBooks:
+    type: object
+    properties:
+      shard:
+        type: string
+        description: Such as north/7.
+      accounts:
+        type: string
+        format: uint64
+        description: How many funded accounts have a statement.
+      openTransfers:
+        type: string
+        format: uint64
+        description: The debits, releases and payouts that the shard does not yet
+          know to have arrived.
+      deposited:
+        type: string
+        format: uint64
+        description: All that was ever deposited, and withdrawn. Both wrap around
+          at 2^64.
+      withdrawn:
+        type: string
+        format: uint64
+      balances:
+        type: string
+        format: int64
+        description: The sum of its accounts' balances, less their debts.
+      escrow:
+        type: string
+        format: int64
+        description: The sum of its markets' funded escrows.
+      flows:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Flows'
+        description: One for each shard with which it has had a transfer, itself included.
+      debts:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Debt'
+        description: The accounts that have a debt, in order of name, from after ReadFeedRequest.debts_after.
+      moreDebts:
+        type: boolean
+        description: More of those follow than one message has room for.
+      reconciling:
+        type: boolean
+        description: 'After a salvage or a restore: it has yet to agree with every
+          other shard.'
+    description: ShardBooks sums up the funded money of one shard, at one place in
+      its log.
   Side:
     type: string
     enum:

@@ -42,6 +42,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
 - [A pushed feed](a-pushed-feed.md): a cache of each shard's newest entries, parts that follow shards, and a hedged stream.
+- [Checking the books](checking-the-books.md): sums at a cursor, the lone halves that follow them, and a backup's closed cut.
 - [Cursors on the chain](cursors-on-the-chain.md): an index and a hash, moved only by what a reader is shown, and backups that keep every entry.
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
 - [Three SDKs](three-sdks.md), one set of scenarios, and installs that need no tag.

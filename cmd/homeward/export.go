@@ -22,6 +22,7 @@ const syncedLinger = 250 * time.Millisecond
 type exportFlags struct {
 	format, out, after string
 	postgres, schema   string
+	entries            bool
 }
 
 func newExport() *cobra.Command {
@@ -36,7 +37,8 @@ killed, so each record arrives exactly once. Otherwise it writes to standard
 output, and prints the cursor to give to --after next time on standard error,
 twice a second and at the end.
 
-Look at each record's kind: cancels, releases and payouts have an account too.`,
+Look at each record's kind: cancels, releases and payouts have an account too.
+The statements of funded accounts go into a table of their own, or FILE.entries.`,
 		Example: `  homeward export | jq .liability
   homeward export --format csv --out records.csv
   homeward export --follow --postgres postgres://ledger@db.example/reports`,
@@ -49,14 +51,15 @@ Look at each record's kind: cancels, releases and payouts have an account too.`,
 	flags.StringVar(&f.after, "after", "", "for standard output or a new file: the `cursor` to start after")
 	flags.StringVar(&f.postgres, "postgres", "", "the `URL` of a database; the password may be in $PGPASSWORD or ~/.pgpass")
 	flags.StringVar(&f.schema, "schema", "homeward", "the `name` of the schema to use there")
+	flags.BoolVar(&f.entries, "entries", false, "for standard output: write the entries of statements, in place of the records")
 	wanted := client.Feed{AllKinds: true, Interrupted: printInterruption(cmd)}
 	flags.BoolVar(&wanted.Follow, "follow", false, "go on until interrupted")
 	flags.BoolVar(&wanted.FromNow, "from-now", false, "with no cursor, leave out what has been acknowledged so far")
-	flags.StringVar(&wanted.Prefix, "prefix", "", "only the markets whose ids begin with this `text`, such as north.final")
+	flags.StringVar(&wanted.Prefix, "prefix", "", "only the markets and statements whose ids begin with this `text`, such as north.final")
 	flags.Uint32Var(&wanted.Part, "part", 0, "only this one of --parts, counting from 0")
 	flags.Uint32Var(&wanted.Parts, "parts", 0, "how many parts to split the markets into")
 	region := flags.String("via", "", "the `region` to read from first (default north)")
-	cmd.MarkFlagsMutuallyExclusive("out", "postgres")
+	cmd.MarkFlagsMutuallyExclusive("out", "postgres", "entries")
 	cmd.MarkFlagsMutuallyExclusive("after", "postgres")
 	cmd.MarkFlagsMutuallyExclusive("from-now", "postgres") // Its trial balance needs each market whole.
 	cmd.MarkFlagsMutuallyExclusive("format", "postgres")
@@ -71,6 +74,7 @@ Look at each record's kind: cancels, releases and payouts have an account too.`,
 		if err != nil {
 			return err
 		}
+		wanted.Entries = f.entries || !f.toPipe()
 		if wanted.After = sink.Cursor(); f.toPipe() {
 			wanted.MaxJoined = export.MaxWrite(sink)
 		} else {
@@ -80,7 +84,7 @@ Look at each record's kind: cancels, releases and payouts have an account too.`,
 		if wanted.Follow && errors.Is(err, context.Canceled) {
 			err = nil // That is how following ends.
 		}
-		if err == nil || written > 0 {
+		if err == nil || written != (export.Written{}) {
 			f.printEnd(cmd, written, sink.Cursor())
 		}
 		return errors.Join(err, sink.Close())
@@ -107,14 +111,24 @@ func (f *exportFlags) open(cmd *cobra.Command) (export.Sink, error) {
 		return export.ToFile(f.out, format, f.after)
 	default:
 		tell := func(cursor string) { cmd.PrintErrf("Carry on with --after %s\n", cursor) }
-		return export.ToPipe(cmd.Context(), cmd.OutOrStdout(), format, f.after, tell), nil
+		toPipe := export.ToPipe
+		if f.entries {
+			toPipe = export.EntriesToPipe
+		}
+		return toPipe(cmd.Context(), cmd.OutOrStdout(), format, f.after, tell), nil
 	}
 }
 
-func (f *exportFlags) printEnd(cmd *cobra.Command, written int64, cursor string) {
-	if records := words.Count(int(written), "record"); f.toPipe() {
-		cmd.PrintErrf("Exported %s. Carry on with --after %s\n", records, cursor)
+func (f *exportFlags) printEnd(cmd *cobra.Command, written export.Written, cursor string) {
+	what, lines := words.Count(written.Records, "record"), words.Count(written.Entries, "line")+" of statements"
+	if f.entries {
+		what = lines
+	} else if written.Entries > 0 {
+		what += " and " + lines
+	}
+	if f.toPipe() {
+		cmd.PrintErrf("Exported %s. Carry on with --after %s\n", what, cursor)
 	} else {
-		cmd.PrintErrf("Exported %s.\n", records)
+		cmd.PrintErrf("Exported %s.\n", what)
 	}
 }

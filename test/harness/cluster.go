@@ -150,11 +150,13 @@ func (c *Cluster) Client() *client.Client {
 	return sdk
 }
 
-// Load creates a workload's markets, and sends it in the background until its
-// duration or the test is over. wait returns once every request is final.
+// Load creates a workload's markets, funds its accounts if it asks for that, and sends it in the background
+// until its duration or the test is over. wait returns once every request is final.
 func (c *Cluster) Load(w load.Workload) (wait func() *history.History) {
 	c.t.Helper()
 	l, err := load.Prepare(c.t.Context(), load.Options{Cluster: c.Cluster, Source: w})
+	Must(c.t, err)
+	_, err = load.LayGroundwork(c.t.Context(), load.Options{Cluster: c.Cluster, Source: w}, func(string) {})
 	Must(c.t, err)
 	h, done := history.New(), make(chan struct{})
 	go func() {

@@ -50,7 +50,12 @@ type ReadFeedRequest struct {
 	// least every 50 ms. The default is zero if any of the five fields above is set, and otherwise 0.25 s.
 	Linger *durationpb.Duration `protobuf:"bytes,9,opt,name=linger,proto3" json:"linger,omitempty"`
 	// Give the entries of funded accounts' statements too. Without this the cursor passes over them.
-	Entries       bool `protobuf:"varint,10,opt,name=entries,proto3" json:"entries,omitempty"`
+	// Prefix, part and parts then apply to each entry's account, as they do to a record's market.
+	Entries bool `protobuf:"varint,10,opt,name=entries,proto3" json:"entries,omitempty"`
+	// With from_now and no cursor: the first message sums up the funded money that the stream leaves out.
+	Books bool `protobuf:"varint,11,opt,name=books,proto3" json:"books,omitempty"`
+	// With books: list the debts of only those accounts whose names follow this.
+	DebtsAfter    string `protobuf:"bytes,12,opt,name=debts_after,json=debtsAfter,proto3" json:"debts_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +160,20 @@ func (x *ReadFeedRequest) GetEntries() bool {
 	return false
 }
 
+func (x *ReadFeedRequest) GetBooks() bool {
+	if x != nil {
+		return x.Books
+	}
+	return false
+}
+
+func (x *ReadFeedRequest) GetDebtsAfter() string {
+	if x != nil {
+		return x.DebtsAfter
+	}
+	return ""
+}
+
 type ReadFeedResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -169,7 +188,9 @@ type ReadFeedResponse struct {
 	Shards []string `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Only if the request asked for them. Each account's come in order of position, with no
 	// gap or repeat. They have no order against records. The cursor stands for these too.
-	Entries       []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Only if the request asked for them: the books of each shard that the stream reads, exactly as they stood before its first record.
+	Books         []*ShardBooks `protobuf:"bytes,7,rep,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +263,13 @@ func (x *ReadFeedResponse) GetShards() []string {
 func (x *ReadFeedResponse) GetEntries() []*Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadFeedResponse) GetBooks() []*ShardBooks {
+	if x != nil {
+		return x.Books
 	}
 	return nil
 }
@@ -457,7 +485,7 @@ var File_homeward_v1_feed_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17homeward/v1/entry.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"\x98\x02\n" +
+	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17homeward/v1/books.proto\x1a\x17homeward/v1/entry.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"\xcf\x02\n" +
 	"\x0fReadFeedRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
@@ -469,14 +497,18 @@ const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\tall_kinds\x18\b \x01(\bR\ballKinds\x121\n" +
 	"\x06linger\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06linger\x12\x18\n" +
 	"\aentries\x18\n" +
-	" \x01(\bR\aentries\"\xe0\x01\n" +
+	" \x01(\bR\aentries\x12\x14\n" +
+	"\x05books\x18\v \x01(\bR\x05books\x12\x1f\n" +
+	"\vdebts_after\x18\f \x01(\tR\n" +
+	"debtsAfter\"\x8f\x02\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.homeward.v1.RecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\tR\x03end\x12-\n" +
 	"\x05halts\x18\x04 \x03(\v2\x17.homeward.v1.HaltRecordR\x05halts\x12\x16\n" +
 	"\x06shards\x18\x05 \x03(\tR\x06shards\x12,\n" +
-	"\aentries\x18\x06 \x03(\v2\x12.homeward.v1.EntryR\aentries\"]\n" +
+	"\aentries\x18\x06 \x03(\v2\x12.homeward.v1.EntryR\aentries\x12-\n" +
+	"\x05books\x18\a \x03(\v2\x17.homeward.v1.ShardBooksR\x05books\"]\n" +
 	"\x0eReadLogRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\tR\x03endJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05R\ffingerprintsR\tfallbacks\"\xaf\x01\n" +
@@ -519,22 +551,24 @@ var file_homeward_v1_feed_proto_goTypes = []any{
 	(*Record)(nil),              // 6: homeward.v1.Record
 	(*HaltRecord)(nil),          // 7: homeward.v1.HaltRecord
 	(*Entry)(nil),               // 8: homeward.v1.Entry
+	(*ShardBooks)(nil),          // 9: homeward.v1.ShardBooks
 }
 var file_homeward_v1_feed_proto_depIdxs = []int32{
 	5, // 0: homeward.v1.ReadFeedRequest.linger:type_name -> google.protobuf.Duration
 	6, // 1: homeward.v1.ReadFeedResponse.records:type_name -> homeward.v1.Record
 	7, // 2: homeward.v1.ReadFeedResponse.halts:type_name -> homeward.v1.HaltRecord
 	8, // 3: homeward.v1.ReadFeedResponse.entries:type_name -> homeward.v1.Entry
-	4, // 4: homeward.v1.ReadLogResponse.entries:type_name -> homeward.v1.LogEntry
-	0, // 5: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
-	2, // 6: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
-	1, // 7: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
-	3, // 8: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 4: homeward.v1.ReadFeedResponse.books:type_name -> homeward.v1.ShardBooks
+	4, // 5: homeward.v1.ReadLogResponse.entries:type_name -> homeward.v1.LogEntry
+	0, // 6: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
+	2, // 7: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
+	1, // 8: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
+	3, // 9: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_feed_proto_init() }
@@ -542,6 +576,7 @@ func file_homeward_v1_feed_proto_init() {
 	if File_homeward_v1_feed_proto != nil {
 		return
 	}
+	file_homeward_v1_books_proto_init()
 	file_homeward_v1_entry_proto_init()
 	file_homeward_v1_halt_proto_init()
 	file_homeward_v1_record_proto_init()

@@ -8,8 +8,8 @@
 // # Promises
 //
 // A backup holds a prefix of every shard's log, entry for entry, and every record that was
-// acknowledged before its CompleteBefore. Shards share nothing, so any such
-// prefixes together are a consistent ledger. The entries carry their hash chain, whose ends
+// acknowledged before its CompleteBefore. Funded money moves between shards, so a restore takes only the
+// largest closed [Cut], which has all of those records too. The entries carry their hash chain, whose ends
 // are in the manifest's cursor. See bare.go for the folders of releases before the chain.
 //
 // A part is synced before the manifest names it, and never changes afterwards.

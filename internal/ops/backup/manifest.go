@@ -113,11 +113,12 @@ type Folder struct {
 	partBytes int64 // The size at which a part is full.
 	// keysInMemory is how many keys Verify sorts at a time.
 	keysInMemory int
+	trailSteps   int // See trail.
 }
 
 // In returns the backup in a folder of the real file system, which need not exist yet.
 func In(path string) Folder {
-	return Folder{fs: files.OS, path: path, partBytes: 256 << 20, keysInMemory: defaultKeysInMemory}
+	return Folder{fs: files.OS, path: path, partBytes: 256 << 20, keysInMemory: defaultKeysInMemory, trailSteps: defaultTrailSteps}
 }
 
 func (f Folder) join(name string) string { return filepath.Join(f.path, name) }

@@ -55,6 +55,8 @@ type ledgerCopy struct {
 	through       time.Time    // It has every record that was acknowledged before this.
 	ends          []feed.Place // Where the chains must end. Nil if eachEntry sees to that.
 	keysInMemory  int
+	trailSteps    int
+	ragged        bool // A restore takes all of it, and not only a closed cut.
 
 	eachEntry func(context.Context, visitor) error
 	// checkRest looks at what a restore could do without, and a copy that is to be kept could not.
@@ -79,6 +81,7 @@ func (f Folder) open(context.Context) (*ledgerCopy, error) {
 		return nil, err
 	}
 	c := &ledgerCopy{cluster: m.Cluster, shardsPerHome: ends.ShardsPerHome(), lineage: m.lineage(), through: m.CompleteBefore, keysInMemory: f.keysInMemory}
+	c.trailSteps = f.trailSteps
 	if m.Format >= chainedFormat {
 		c.ends = ends.Places
 	}
@@ -113,6 +116,7 @@ func (s Store) open(ctx context.Context) (*ledgerCopy, error) {
 	}
 	first := found.Receipts[0]
 	c := &ledgerCopy{cluster: first.Cluster, shardsPerHome: first.Shards, lineage: first.Lineage, through: found.Through(), keysInMemory: defaultKeysInMemory}
+	c.trailSteps, c.ragged = defaultTrailSteps, true
 	c.eachEntry = func(ctx context.Context, visit visitor) error { return adviseOnStore(found.EachEntry(ctx, visit)) }
 	c.checkRest = func(ctx context.Context) error {
 		flaws, err := found.Flaws(ctx)

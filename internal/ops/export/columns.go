@@ -19,6 +19,7 @@ var columns = []string{
 	"selections", "min_stake", "max_stake", "max_liability",
 	"market_version", "asked_by", "blanket",
 	"kind", "ref", "not_after", "bet_request_id", "cause", "amount", "remaining", "whole_market", "amendment",
+	"funded_only", "rebuilt",
 }
 
 // firstColumns is how many columns the CSV of the earliest builds had, and columnsBeforeKind how many the last without kind had.
@@ -29,11 +30,7 @@ const firstColumns, columnsBeforeKind = 19, 22
 func appendRow(row []any, r *client.Record) []any {
 	row = append(row, r.Market, int64(r.Position), int64(r.Epoch), unlessZero(r.Account), unlessZero(r.RequestId),
 		word(r.Outcome, "OUTCOME_"), word(r.Reason, "REASON_"), r.Liability, r.DecidedAt.AsTime())
-	if b := r.Bet; b != nil {
-		row = append(row, int64(b.Selection), word(b.Side, "SIDE_"), int64(b.Price), b.Stake)
-	} else {
-		row = append(row, nil, nil, nil, nil)
-	}
+	row = appendBet(row, r.Bet)
 	if r.Status != 0 {
 		row = append(row, word(r.Status, "MARKET_STATUS_"), int64(r.Version))
 	} else {
@@ -47,7 +44,14 @@ func appendRow(row []any, r *client.Record) []any {
 	return append(row, unlessZero(namedVersion(r.MarketVersion)), unlessZero(r.AskedBy), unlessZero(r.Blanket),
 		word(r.Kind, "RECORD_KIND_"), unlessZero(r.Ref), onlyIf(r.NotAfter != nil, r.NotAfter.AsTime()),
 		unlessZero(r.BetRequestId), word(r.Cause, "RELEASE_CAUSE_"), unlessZero(r.Amount), onlyIf(r.Cause != 0, r.Remaining), unlessZero(r.WholeMarket),
-		onlyIf(r.Amendment != nil, terms(r.Amendment)))
+		onlyIf(r.Amendment != nil, terms(r.Amendment)), unlessZero(r.Rules.GetFundedOnly()), unlessZero(r.Rebuilt))
+}
+
+func appendBet(row []any, b *pb.Bet) []any {
+	if b == nil {
+		return append(row, nil, nil, nil, nil)
+	}
+	return append(row, int64(b.Selection), word(b.Side, "SIDE_"), int64(b.Price), b.Stake)
 }
 
 // list has no comma, so that CSV need quote nothing.

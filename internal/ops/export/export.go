@@ -20,12 +20,12 @@ const sinkTimeout = time.Minute
 type Sink interface {
 	// Cursor returns where the sink has got to. Empty is the beginning.
 	Cursor() string
-	// Write saves records, any halts and resumes among them, and the cursor that follows them all.
-	Write(ctx context.Context, records []*client.Record, cursor string, halts ...*client.HaltRecord) error
+	// Write saves a page's records, halts and entries, and the cursor that follows them all.
+	Write(ctx context.Context, page *client.FeedPage) error
 	Close() error
 }
 
-// MaxWrite returns the number of records at which no more pages are joined, while a sink is busy. A sync
+// MaxWrite returns the number of records and entries at which no more pages are joined, while a sink is busy. A sync
 // pays for a large write. A pipe gains nothing by one, and a slow reader would hold its cursor back meanwhile.
 func MaxWrite(sink Sink) int {
 	if _, isPipe := sink.(*pipe); isPipe {
@@ -34,9 +34,11 @@ func MaxWrite(sink Sink) int {
 	return 100_000
 }
 
+// Written counts what an export was given.
+type Written struct{ Records, Entries int }
+
 // Run copies pages, which must start at the sink's cursor, until they or ctx end.
-// It returns how many records it wrote.
-func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.FeedPage, error], sink Sink) (written int64, err error) {
+func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.FeedPage, error], sink Sink) (written Written, err error) {
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
 	queue, ended := make(chan *client.FeedPage, 1), make(chan error, 1)
@@ -48,10 +50,11 @@ func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.Feed
 		if page.Cursor == sink.Cursor() {
 			continue
 		}
-		if err := write(ctx, sink, page.Records, page.Halts, page.Cursor); err != nil {
+		if err := write(ctx, sink, page); err != nil {
 			return written, err
 		}
-		written += int64(len(page.Records))
+		written.Records += len(page.Records)
+		written.Entries += len(page.Entries)
 	}
 	return written, <-ended
 }
@@ -64,8 +67,11 @@ func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue c
 		}
 		select {
 		case waiting := <-queue:
-			if len(waiting.Records) < limit {
-				page = &client.FeedPage{Records: append(waiting.Records, page.Records...), Halts: append(waiting.Halts, page.Halts...), Cursor: page.Cursor}
+			if len(waiting.Records)+len(waiting.Entries) < limit {
+				page = &client.FeedPage{
+					Records: append(waiting.Records, page.Records...), Halts: append(waiting.Halts, page.Halts...),
+					Entries: append(waiting.Entries, page.Entries...), Cursor: page.Cursor,
+				}
 			} else {
 				queue <- waiting // Nothing else sends, so there is room.
 			}
@@ -81,8 +87,8 @@ func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue c
 }
 
 // write ignores the end of ctx, so that an export which is asked to stop finishes its last write.
-func write(ctx context.Context, sink Sink, records []*client.Record, halts []*client.HaltRecord, cursor string) error {
+func write(ctx context.Context, sink Sink, page *client.FeedPage) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sinkTimeout)
 	defer cancel()
-	return sink.Write(ctx, records, cursor, halts...)
+	return sink.Write(ctx, page)
 }

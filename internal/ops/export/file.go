@@ -2,8 +2,6 @@ package export
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,12 +14,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// file is a sink that keeps a bookmark beside its output. A write is announced in the bookmark, appended
+// file is a sink that keeps a bookmark beside its outputs. A write is announced in the bookmark, appended
 // and synced, and only then does the bookmark move. So the next run knows what a crash may have left
 // half written, and cuts off nothing else.
-//
-// The lock keeps out only other exports. Any other program may rotate, replace or add to the output at any
-// moment, so it is opened by name for each write, and held to the bookmark both before and after.
+// The lock keeps out only other exports.
 type file struct {
 	path     string
 	lock     io.Closer
@@ -30,21 +26,15 @@ type file struct {
 
 type bookmark struct {
 	Format Format `json:"format"`
-	Bytes  int64  `json:"bytes"`
+	extent        // Of the records.
 	Cursor string `json:"cursor"`
 	// Columns is how many a CSV file was begun with. It cannot gain any.
 	Columns int `json:"columns"`
-	// Ending is the SHA-256 of the endingBytes before Bytes. The bookmarks of earlier releases have none.
-	Ending string `json:"ending"`
-	// Writing is the length of a write that may have begun at Bytes.
-	Writing int64 `json:"writing,omitempty"`
+	// Entries is zero until the first entry, since a ledger with no funds needs no file for them.
+	Entries extent `json:"entries,omitzero"`
 	// HaltBytes is how much of the file of halts comes before the cursor.
 	HaltBytes int `json:"halt_bytes,omitempty"`
 }
-
-// endingBytes covers several records, whose times tell this file from any other.
-// A hash of the whole would have every run read all that was ever exported.
-const endingBytes = 4096
 
 // ToFile returns a sink that carries on where the last export to path stopped. Only an empty file may begin after a cursor.
 func ToFile(path string, format Format, after string) (Sink, error) {
@@ -61,6 +51,12 @@ func ToFile(path string, format Format, after string) (Sink, error) {
 
 func (f *file) bookmarkPath() string { return f.path + ".cursor" }
 
+func (f *file) records() output { return output{f.path, f.bookmarkPath(), f.bookmark.Bytes} }
+
+func (f *file) entries() output {
+	return output{f.path + ".entries", f.bookmarkPath(), f.bookmark.Entries.Bytes}
+}
+
 func (f *file) resume(format Format, after string) error {
 	text, err := os.ReadFile(f.bookmarkPath())
 	switch {
@@ -68,125 +64,94 @@ func (f *file) resume(format Format, after string) error {
 		return f.begin(after)
 	case err != nil:
 		return err
-	case json.Unmarshal(text, &f.bookmark) != nil || f.bookmark.Bytes < 0:
+	case json.Unmarshal(text, &f.bookmark) != nil || min(f.bookmark.Bytes, f.bookmark.Entries.Bytes) < 0:
 		return fmt.Errorf("%s is damaged: export again, to another file", f.bookmarkPath())
 	case f.bookmark.Format != format:
 		return fmt.Errorf("%s was begun with --format %s: keep to that, or choose another file", f.path, f.bookmark.Format)
 	case f.bookmark.Columns < firstColumns || f.bookmark.Columns > len(columns):
 		return fmt.Errorf("%s was begun by a newer homeward: run that, or choose another file", f.path)
-	case after != "" && f.bookmark.Bytes+int64(f.bookmark.HaltBytes) > 0:
+	case after != "" && f.bookmark.Bytes+f.bookmark.Entries.Bytes+int64(f.bookmark.HaltBytes) > 0:
 		return fmt.Errorf("%s has begun, and keeps its own cursor: leave out --after", f.path)
 	case after != "": // The one that it was first given may have been refused.
 		f.bookmark.Cursor = after
 	}
-	out, err := f.open(f.bookmark)
-	if err != nil {
+	next := f.bookmark
+	if next.extent, err = f.records().cutBack(next.extent); err != nil {
 		return err
 	}
-	defer out.Close()
-	if err := errors.Join(out.Truncate(f.bookmark.Bytes), out.Sync()); err != nil {
-		return err
+	if next.Entries != (extent{}) {
+		if next.Entries, err = f.entries().cutBack(next.Entries); err != nil {
+			return err
+		}
 	}
-	return f.settle(out, f.bookmark)
+	return f.save(next)
 }
 
 // begin starts an export in a file that is new or empty.
 func (f *file) begin(after string) error {
-	out, err := os.OpenFile(f.path, os.O_RDWR|os.O_CREATE, 0o600)
+	empty, err := f.records().create()
 	if err != nil {
 		return err
 	}
-	defer out.Close()
-	switch info, err := out.Stat(); {
-	case err != nil:
-		return err
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("%s is not a plain file: leave out --out to write to standard output", f.path)
-	case info.Size() > 0:
-		return fmt.Errorf("%s is not empty, and has no %s to say how far it reaches: choose another file", f.path, f.bookmarkPath())
+	for _, beside := range []string{f.haltsPath(), f.entries().path} {
+		if _, err := os.Lstat(beside); err == nil {
+			return fmt.Errorf("%s is left from an earlier export: move it away too", beside)
+		}
 	}
-	if _, err := os.Lstat(f.haltsPath()); err == nil {
-		return fmt.Errorf("%s is left from an earlier export: move it away too", f.haltsPath())
-	}
-	return f.settle(out, bookmark{Format: f.bookmark.Format, Cursor: after, Columns: len(columns)})
-}
-
-// open returns the output if it is as b describes it. It is open for appending, so that a write leaves
-// no hole in a file that has just been truncated, and covers nothing that has just been added.
-func (f *file) open(b bookmark) (*os.File, error) {
-	out, err := os.OpenFile(f.path, os.O_RDWR|os.O_APPEND, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, f.disturbed("has been moved or removed")
-	} else if err != nil {
-		return nil, err
-	}
-	if err := f.compare(out, b); err != nil {
-		return nil, errors.Join(err, out.Close())
-	}
-	return out, nil
-}
-
-func (f *file) compare(out *os.File, b bookmark) error {
-	info, err := out.Stat()
-	if err != nil {
-		return err
-	}
-	if info.Size() < b.Bytes {
-		return f.disturbed("is shorter than the last export left it")
-	}
-	if b.Ending == "" {
-		return nil // An earlier release announced no write, so whatever follows Bytes counts as half of one.
-	}
-	switch ending, err := endingOf(out, b.Bytes); {
-	case err != nil:
-		return err
-	case ending != b.Ending:
-		return f.disturbed("has been changed or replaced since the export wrote it")
-	case info.Size() > b.Bytes+b.Writing:
-		return fmt.Errorf("another program has added to %s: take out what follows its first %d bytes, and export again", f.path, f.bookmark.Bytes)
-	}
-	return nil
-}
-
-func (f *file) disturbed(how string) error {
-	return fmt.Errorf("%s %s: put it back, or move it and %s away to begin again", f.path, how, f.bookmarkPath())
-}
-
-func endingOf(out *os.File, size int64) (string, error) {
-	sum, length := sha256.New(), min(size, endingBytes)
-	_, err := io.Copy(sum, io.NewSectionReader(out, size-length, length))
-	return hex.EncodeToString(sum.Sum(nil)), err
+	return f.save(bookmark{Format: f.bookmark.Format, extent: empty, Cursor: after, Columns: len(columns)})
 }
 
 func (f *file) Cursor() string { return f.bookmark.Cursor }
 
-func (f *file) Write(_ context.Context, records []*client.Record, cursor string, halts ...*client.HaltRecord) error {
+func (f *file) Write(_ context.Context, page *client.FeedPage) error {
 	at := f.bookmark
-	if err := f.canTellApart(records); err != nil {
+	if err := f.canTellApart(page.Records); err != nil {
 		return err
 	}
-	text, err := at.Format.lines(records, at.Bytes == 0, at.Columns)
+	records, err := at.Format.lines(page.Records, at.Bytes == 0, at.Columns)
 	if err != nil {
 		return err
 	}
-	out, err := f.open(at)
+	entries, err := at.Format.entryLines(page.Entries, at.Entries.Bytes == 0 && len(page.Entries) > 0)
 	if err != nil {
 		return err
 	}
-	defer out.Close() // Sync has reported whatever this could.
-	at.Writing = int64(len(text))
-	if err := f.save(at); err != nil {
+	if len(entries) > 0 && at.Entries == (extent{}) {
+		if at.Entries, err = f.entries().create(); err != nil {
+			return err
+		}
+	}
+	if err := f.announce(at, len(records), len(entries)); err != nil {
 		return err
 	}
-	_, err = out.Write(text)
-	if err := errors.Join(err, out.Sync()); err != nil {
+	if at.extent, err = f.records().add(at.extent, records); err != nil {
 		return err
 	}
-	at.Bytes, at.Cursor = at.Bytes+at.Writing, cursor
-	if at.HaltBytes, err = f.addHalts(halts); err != nil {
+	if len(entries) > 0 {
+		if at.Entries, err = f.entries().add(at.Entries, entries); err != nil {
+			return err
+		}
+	}
+	if at.HaltBytes, err = f.addHalts(page.Halts); err != nil {
 		return err
 	}
-	return f.settle(out, at)
+	at.Cursor = page.Cursor
+	return f.save(at)
+}
+
+// announce saves the lengths that are about to be appended. It looks at the outputs first, or
+// the next run would take what another program had added for half of this write, and cut it off.
+func (f *file) announce(at bookmark, records, entries int) error {
+	if err := f.records().check(at.extent); err != nil {
+		return err
+	}
+	if entries > 0 {
+		if err := f.entries().check(at.Entries); err != nil {
+			return err
+		}
+	}
+	at.Writing, at.Entries.Writing = int64(records), int64(entries)
+	return f.save(at)
 }
 
 // canTellApart refuses a record that would look like a bet, in a CSV file that was begun with no column for its kind.
@@ -201,19 +166,6 @@ func (f *file) canTellApart(records []*client.Record) error {
 		}
 	}
 	return nil
-}
-
-// settle saves b with no write under way, if the file of that name is still out and ends at b.Bytes.
-func (f *file) settle(out *os.File, b bookmark) (err error) {
-	b.Writing = 0
-	if b.Ending, err = endingOf(out, b.Bytes); err != nil {
-		return err
-	}
-	named, err := f.open(b)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.save(b), named.Close())
 }
 
 func (f *file) save(b bookmark) error {

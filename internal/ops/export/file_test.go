@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/client"
 )
 
 // fileWith returns an open export that has the first n records.
@@ -54,7 +56,7 @@ func TestAWriteThatCouldNotBeAnnouncedIsNotMade(t *testing.T) {
 	f := fileWith(t, path, 0)
 	defer f.Close()
 	must(t, os.Mkdir(path+".cursor.tmp", 0o700))
-	err := f.Write(t.Context(), records, "5")
+	err := f.Write(t.Context(), &client.FeedPage{Records: records, Cursor: "5"})
 	if text, _ := os.ReadFile(path); err == nil || len(text) > 0 {
 		t.Errorf("got %v and %q", err, text)
 	}
@@ -89,7 +91,7 @@ func TestAFileThatAnotherProgramHasTouchedIsLeftAsItIsUntilItIsPutBack(t *testin
 			must(t, errors.Join(err, d.do(path)))
 			disturbed, _ := os.ReadFile(path)
 
-			running := f.Write(t.Context(), records[2:3], "3")
+			running := f.Write(t.Context(), &client.FeedPage{Records: records[2:3], Cursor: "3"})
 			must(t, f.Close())
 			_, next := ToFile(path, CSV, "")
 			for _, err := range []error{running, next} {
@@ -113,13 +115,11 @@ func TestTheCursorStaysIfAFileIsTouchedDuringAWrite(t *testing.T) {
 		}
 		path := filepath.Join(t.TempDir(), "records.csv")
 		f := fileWith(t, path, 2)
-		out, err := f.open(f.bookmark)
+		out, err := f.records().open(f.bookmark.extent)
 		must(t, errors.Join(err, d.do(path)))
 		n, err := out.WriteString("a row\n")
 		must(t, err)
-		next := f.bookmark
-		next.Bytes, next.Cursor = next.Bytes+int64(n), "3"
-		err = f.settle(out, next)
+		_, err = f.records().measure(out, f.bookmark.Bytes+int64(n))
 		if text, _ := os.ReadFile(path); err == nil || f.Cursor() != "2" || strings.Contains(string(text), "\x00") {
 			t.Errorf("%s: got %v, the cursor %s, and %q", name, err, f.Cursor(), text)
 		}
@@ -168,8 +168,8 @@ func TestACSVFileWithNoColumnForKindsStopsAtACancelAndANewOneCarriesOn(t *testin
 	f := fileWith(t, old, 0)
 	defer f.Close()
 	f.bookmark.Columns = columnsBeforeKind
-	must(t, f.Write(t.Context(), records[:6], "6"))
-	if err := f.Write(t.Context(), records[6:7], "7"); !strings.HasSuffix(fmt.Sprint(err), "--after 6") || f.Cursor() != "6" {
+	must(t, f.Write(t.Context(), &client.FeedPage{Records: records[:6], Cursor: "6"}))
+	if err := f.Write(t.Context(), &client.FeedPage{Records: records[6:7], Cursor: "7"}); !strings.HasSuffix(fmt.Sprint(err), "--after 6") || f.Cursor() != "6" {
 		t.Fatalf("it got %v, and is at %s", err, f.Cursor())
 	}
 	sink, err := ToFile(next, CSV, "mistyped")

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/codec"
 )
@@ -35,15 +37,19 @@ func ParseFormat(name string) (Format, error) {
 
 // lines returns records as text. Those at the beginning of the feed follow a header.
 // CSV has the first width columns.
-func (f Format) lines(records []*client.Record, beginning bool, width int) (text []byte, err error) {
+func (f Format) lines(records []*client.Record, beginning bool, width int) ([]byte, error) {
+	return linesOf(f, records, beginning, columns[:width], appendRow)
+}
+
+func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []string, appendRow func([]any, M) []any) (text []byte, err error) {
 	if f == CSV && beginning {
-		text = append(text, strings.Join(columns[:width], ",")+"\n"...)
+		text = append(text, strings.Join(columns, ",")+"\n"...)
 	}
 	var row []any
-	for _, r := range records {
+	for _, r := range messages {
 		if f == CSV {
 			row = appendRow(row[:0], r)
-			text = appendCSV(text, row[:width])
+			text = appendCSV(text, row[:len(columns)])
 		} else if text, err = codec.AppendJSON(text, r); err != nil {
 			return nil, err
 		}
@@ -78,10 +84,11 @@ func appendCSV(text []byte, row []any) []byte {
 
 // pipe is a sink that leaves it to its user to keep the cursor.
 type pipe struct {
-	stop   <-chan struct{}
-	w      io.Writer
-	format Format
-	cursor string
+	stop    <-chan struct{}
+	w       io.Writer
+	format  Format
+	cursor  string
+	entries bool // It writes those, and no records.
 
 	untold  atomic.Pointer[string] // The newest cursor, until it has been told.
 	closing chan struct{}
@@ -97,6 +104,13 @@ const tellEvery = 500 * time.Millisecond
 func ToPipe(ctx context.Context, w io.Writer, format Format, after string, tell func(cursor string)) Sink {
 	p := &pipe{stop: ctx.Done(), w: w, format: format, cursor: after, closing: make(chan struct{})}
 	p.telling.Go(func() { p.keepTelling(tell) })
+	return p
+}
+
+// EntriesToPipe is ToPipe for the entries of statements, in place of the records.
+func EntriesToPipe(ctx context.Context, w io.Writer, format Format, after string, tell func(cursor string)) Sink {
+	p := ToPipe(ctx, w, format, after, tell).(*pipe)
+	p.entries = true
 	return p
 }
 
@@ -122,9 +136,10 @@ func (p *pipe) Close() error {
 	return nil
 }
 
-// Write leaves the halts out, since a reader takes every line for a record.
-func (p *pipe) Write(_ context.Context, records []*client.Record, cursor string, _ ...*client.HaltRecord) error {
-	text, err := p.format.lines(records, p.cursor == "", len(columns))
+// Write gives one kind of line, since a reader takes them all for the same thing.
+func (p *pipe) Write(_ context.Context, page *client.FeedPage) error {
+	cursor := page.Cursor
+	text, err := p.lines(page)
 	if err != nil {
 		return err
 	}
@@ -134,6 +149,13 @@ func (p *pipe) Write(_ context.Context, records []*client.Record, cursor string,
 	p.cursor = cursor
 	p.untold.Store(&cursor)
 	return nil
+}
+
+func (p *pipe) lines(page *client.FeedPage) ([]byte, error) {
+	if p.entries {
+		return p.format.entryLines(page.Entries, p.cursor == "")
+	}
+	return p.format.lines(page.Records, p.cursor == "", len(columns))
 }
 
 // pipeGrace is how long a write may take after the export was asked to stop.

@@ -81,7 +81,7 @@ func (e endpoint) horizon(id topology.ShardID) shard.Point {
 
 func (e endpoint) Log(id topology.ShardID) shard.Log { return e.logs[id] }
 
-func (e endpoint) AskHorizon(id topology.ShardID, ticket shard.Ticket) {
+func (e endpoint) AskHorizon(id topology.ShardID, books bool, ticket shard.Ticket) {
 	ticket.Caller.Answer(ticket.Tag, &shard.Answer{Reading: &shard.Reading{Horizon: e.horizon(id)}})
 }
 
@@ -162,8 +162,8 @@ func (e farEndpoint) Status() *node.Status {
 	return status
 }
 
-func (e farEndpoint) AskHorizon(id topology.ShardID, ticket shard.Ticket) {
-	time.AfterFunc(farRoundTrip, func() { e.endpoint.AskHorizon(id, ticket) })
+func (e farEndpoint) AskHorizon(id topology.ShardID, books bool, ticket shard.Ticket) {
+	time.AfterFunc(farRoundTrip, func() { e.endpoint.AskHorizon(id, books, ticket) })
 }
 
 func (e farEndpoint) Send(to topology.NodeID, payload []byte) {

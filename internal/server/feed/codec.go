@@ -15,6 +15,7 @@ func appendWants(b []byte, wants []Want) []byte {
 	for _, w := range wants {
 		b = wire.Uint(wire.Word(b, uint64(w.Generation)), w.Shard)
 		b = wire.Bool(wire.Bool(wire.Bool(appendPlace(b, w.After), w.Proven), w.End), w.Placed)
+		b = wire.Bytes(wire.Uint(b, w.Books.MaxDebts), w.Books.DebtsAfter)
 	}
 	return b
 }
@@ -26,6 +27,7 @@ func readWants(r *wire.Reader) []Want {
 		wants[i] = Want{
 			Generation: topology.Generation(r.Word()), Shard: readShard(r),
 			After: readPlace(r), Proven: r.Bool(), End: r.Bool(), Placed: r.Bool(),
+			Books: WantBooks{MaxDebts: int(r.UintUpTo(maxDebts)), DebtsAfter: r.String()},
 		}
 	}
 	return wants
@@ -37,6 +39,7 @@ func appendExcerpts(b []byte, excerpts []Excerpt) []byte {
 	for _, x := range excerpts {
 		b = wire.Bytes(appendPlace(appendPoint(b, x.Horizon), x.Place), x.Problem)
 		b = appendEntries(wire.Bool(b, x.Lost), x.Entries)
+		b = wire.Bytes(b, x.Books)
 	}
 	return b
 }
@@ -46,6 +49,9 @@ func readExcerpts(r *wire.Reader) []Excerpt {
 	excerpts := make([]Excerpt, r.Count())
 	for i := range excerpts {
 		excerpts[i] = Excerpt{Horizon: readPoint(r), Place: readPlace(r), Problem: r.String(), Lost: r.Bool(), Entries: readEntries(r)}
+		if books := r.Bytes(); len(books) > 0 {
+			excerpts[i].Books = books
+		}
 	}
 	return excerpts
 }

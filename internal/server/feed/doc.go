@@ -21,6 +21,7 @@
 //	filter.go   which markets a reader is shown, and so which shards it reads
 //	excerpt.go  one replica's answer to "what comes after this place?"
 //	reader.go   a node's answers, from its own disk
+//	books.go    a shard's funded money, at the place where a stream begins
 //	fetcher.go  asking whichever node has the shard
 //	publisher.go, tail.go   new entries, pushed to the nodes whose readers follow them
 //	codec.go    all of those messages between nodes

@@ -20,6 +20,8 @@ type Want struct {
 	End bool
 	// Placed goes with End, and asks for the horizon's place too, which costs a read.
 	Placed bool
+	// Books goes with Placed.
+	Books WantBooks
 }
 
 // Excerpt answers a Want.
@@ -27,6 +29,7 @@ type Excerpt struct {
 	Entries []shard.Entry // They follow on from Want.After.
 	Horizon shard.Point   // How far the replica could have gone.
 	Place   Place         // That of the last records up to the horizon, for a Want that is Placed.
+	Books   []byte        // A homeward.v1.ShardBooks as at Place, if it was wanted.
 	// Problem says why there is no answer just now. Another replica may have one.
 	Problem string
 	// Lost means that the shard has released another entry at the index of Want.After.

@@ -32,7 +32,7 @@ const (
 type Node interface {
 	Status() *node.Status
 	Log(topology.ShardID) shard.Log
-	AskHorizon(topology.ShardID, shard.Ticket)
+	AskHorizon(id topology.ShardID, books bool, t shard.Ticket)
 	// Send takes a message to another node's Fetcher.Receive. It may be lost.
 	Send(to topology.NodeID, payload []byte)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// Filter says which markets a reader is shown. The zero Filter shows all.
+// Filter says which markets, and which funded accounts, a reader is shown. The zero Filter shows all.
 //
 // Parts follow shards, so that a reader of one part fetches and decodes little else. Lay a home's shards end to
 // end, and cut that line into equal lengths: each is a part. A shard that a cut goes through shares its markets
@@ -51,12 +51,12 @@ func (f Filter) String() string {
 	return text
 }
 
-// Shows reports whether a market passes the filter, given the shard that keeps it.
-func (f Filter) Shows(market string, in topology.ShardID, shardsPerHome int) bool {
-	if !strings.HasPrefix(market, f.Prefix) {
+// Shows reports whether a market or an account passes the filter, given the shard that keeps it.
+func (f Filter) Shows(book string, in topology.ShardID, shardsPerHome int) bool {
+	if !strings.HasPrefix(book, f.Prefix) {
 		return false
 	}
-	return f.Parts == 0 || f.partOf(in, shardsPerHome, uint32(xxh3.HashString(market))%f.Parts) == f.Part
+	return f.Parts == 0 || f.partOf(in, shardsPerHome, uint32(xxh3.HashString(book))%f.Parts) == f.Part
 }
 
 // reads reports whether any market of a shard could pass.

@@ -65,7 +65,7 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 		if st := replicas[i]; st != nil {
 			excerpts[i] = Read(st, logOf(st.Shard), wants[i], maxExcerptBytes/max(sharers, 1))
 		} else if wants[i].Placed && ends[i].Horizon.Index > 0 {
-			excerpts[i] = placed(logOf(wants[i].Shard), ends[i].Horizon)
+			excerpts[i] = placed(logOf(wants[i].Shard), ends[i])
 		}
 	}
 	var archived []int
@@ -92,16 +92,17 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 }
 
 // placed goes back over the entries that a stream would withhold, so that any later backup has the place.
-func placed(log shard.Log, horizon shard.Point) Excerpt {
-	for index := horizon.Index; index > 0; index-- {
+func placed(log shard.Log, end Excerpt) Excerpt {
+	for index := end.Horizon.Index; index > 0; index-- {
 		at, err := log.Entries(index, index+1, 0)
 		if err != nil {
 			return unread(err)
 		} else if len(at[0].Batch()) > 0 || !at[0].Chained() {
-			return Excerpt{Horizon: horizon, Place: PlaceOf(at[0])}
+			end.Place = PlaceOf(at[0])
+			break
 		}
 	}
-	return Excerpt{Horizon: horizon}
+	return end
 }
 
 // ends answers the wants of an end, each with the horizon of an owner read.
@@ -110,15 +111,19 @@ func (r *reader) ends(ctx context.Context, wants []Want) []Excerpt {
 	for i, w := range wants {
 		if w.End {
 			excerpts[i].Problem = r.node.Status().Node.String() + " could not confirm that it is the owner"
-			r.node.AskHorizon(w.Shard, shard.Ticket{Caller: answers, Tag: uint64(i)})
+			r.node.AskHorizon(w.Shard, w.Books != WantBooks{}, shard.Ticket{Caller: answers, Tag: uint64(i)})
 			asked++
 		}
 	}
 	for range asked {
 		select {
 		case a := <-answers:
-			if a.reading != nil {
+			switch w := wants[a.want]; {
+			case a.reading == nil:
+			case w.Books == WantBooks{}:
 				excerpts[a.want] = Excerpt{Horizon: a.reading.Horizon}
+			case a.reading.Books != nil:
+				excerpts[a.want] = Excerpt{Horizon: a.reading.Horizon, Books: encodeBooks(w.Shard, a.reading.Books, w.Books)}
 			}
 		case <-ctx.Done():
 			return excerpts

@@ -38,6 +38,8 @@ type Stream struct {
 	Cursor     Cursor              // It moves as the stream runs.
 	// FromNow first moves the cursor past all that has been acknowledged. No page is sent until it has.
 	FromNow bool
+	// Books goes with FromNow. See TellBooks.
+	Books WantBooks
 	// Follow never ends. Otherwise the stream ends once it has sent all that was
 	// acknowledged before it began.
 	Follow bool
@@ -72,6 +74,7 @@ type progress struct {
 	withheldBytes int
 
 	end       shard.Point // Zero until the owner has said.
+	books     []byte      // Until they have been told.
 	inherited bool        // The end is an earlier stream's.
 	done      bool
 
@@ -114,7 +117,7 @@ func (s *Stream) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	s.FromNow = false
+	s.FromNow, s.Books = false, WantBooks{}
 	if !crosses {
 		return nil
 	}
@@ -189,7 +192,7 @@ func (s *Stream) ask(ctx context.Context, answers []answer, open []*progress, en
 	var wants []Want
 	now := time.Now()
 	for _, p := range open {
-		want := Want{Generation: s.Generation, Shard: p.id, After: p.at, Proven: p.proven, End: end, Placed: s.FromNow}
+		want := Want{Generation: s.Generation, Shard: p.id, After: p.at, Proven: p.proven, End: end, Placed: s.FromNow, Books: s.Books}
 		if s.wake != nil {
 			if x, ok := s.Tail.answer(want, now); ok {
 				answers = append(answers, answer{p, x})
@@ -250,6 +253,7 @@ func (s *Stream) takeEnd(p *progress, x Excerpt) (more bool, err error) {
 	p.end = x.Horizon
 	if s.FromNow {
 		s.Cursor.Places[p.slot], p.at, p.proven = x.Place, x.Place, true
+		p.books = x.Books
 	}
 	if len(s.EarlierEnd.Places) != len(s.Cursor.Places) || s.EarlierEnd.Generation != s.Generation {
 		return true, nil

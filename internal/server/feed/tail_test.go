@@ -102,7 +102,7 @@ func (n liveNode) Status() *node.Status {
 
 func (n liveNode) Log(topology.ShardID) shard.Log { return n }
 
-func (n liveNode) AskHorizon(_ topology.ShardID, ticket shard.Ticket) {
+func (n liveNode) AskHorizon(_ topology.ShardID, books bool, ticket shard.Ticket) {
 	horizon, _ := n.Newest(0, 0)
 	ticket.Caller.Answer(ticket.Tag, &shard.Answer{Reading: &shard.Reading{Horizon: horizon}})
 }
@@ -276,7 +276,7 @@ func TestThePresentIsPlacedAtTheLastRecords(t *testing.T) {
 	log := logOf(1, 1)
 	want := PlaceOf(log[len(log)-1])
 	log = append(log, shard.Link(log[len(log)-1].Place(), 2, nil))
-	if got := placed(log, log[len(log)-1].Point); got.Place != want {
+	if got := placed(log, Excerpt{Horizon: log[len(log)-1].Point}); got.Place != want {
 		t.Errorf("it is placed at %v, and not at %v", got.Place, want)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
@@ -56,15 +57,19 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 	if err != nil {
 		return invalid(err)
 	}
+	books, err := s.booksOf(req.Msg)
+	if err != nil {
+		return invalid(err)
+	}
 	reader := exchangeOf(ctx).account
 	if !reader.feeds.take(1, forFeeds) {
 		return tooManyFeeds.err()
 	}
 	defer reader.feeds.release(1)
-	page := newRecordPage(filter, req.Msg.AllKinds, s.config.Shards)
+	page := newRecordPage(filter, req.Msg, s.config.Shards)
 	stream := &feed.Stream{
 		Tail: s.tail, Cursor: feed.Cursor{Filter: filter}, Shows: page.shows,
-		Follow: req.Msg.Follow, FromNow: req.Msg.FromNow && req.Msg.After == "", Linger: linger,
+		Follow: req.Msg.Follow, FromNow: req.Msg.FromNow && req.Msg.After == "", Linger: linger, Books: books,
 	}
 	return s.run(ctx, reader.feedTurns, s.backend.Status().Plan, req.Msg, stream, func(entries []feed.Entry, cursor, end string) error {
 		cost, err := page.fill(entries)
@@ -78,8 +83,26 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 		if err := reader.feedTurns.pay(ctx, limiter, min(cost, feedBurst)); err != nil {
 			return err
 		}
-		return out.Send(&pb.ReadFeedResponse{Records: page.records, Shards: page.shards, Halts: page.halts, Cursor: cursor, End: end})
+		message := &pb.ReadFeedResponse{Records: page.records, Shards: page.shards, Halts: page.halts, Entries: page.entries, Cursor: cursor, End: end}
+		if message.Books, err = stream.TellBooks(); err != nil {
+			return err
+		}
+		return out.Send(message)
 	})
+}
+
+func (s feedService) booksOf(req *pb.ReadFeedRequest) (want feed.WantBooks, err error) {
+	switch {
+	case !req.Books:
+		return want, nil
+	case !req.FromNow:
+		return want, errors.New("books go with fromNow: at the beginning of the feed there is no money")
+	case len(req.DebtsAfter) > ledger.MaxIDLength:
+		return want, errors.New("debtsAfter is longer than any account's name")
+	case req.After != "": // The stream carries on for one that has told them.
+		return want, nil
+	}
+	return feed.BooksFrom(req.DebtsAfter, s.config.Shards), nil
 }
 
 func lingerOf(req *pb.ReadFeedRequest) (time.Duration, error) {

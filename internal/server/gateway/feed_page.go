@@ -14,26 +14,32 @@ const skipsPerRecord = 8
 
 // recordPage is what one message of the feed shows of some batches. It reuses its records' messages for every page.
 type recordPage struct {
-	filter   feed.Filter
-	allKinds bool
-	ids      []topology.ShardID // By slot,
-	names    []string           // as are these.
+	filter     feed.Filter
+	allKinds   bool
+	statements bool
+	ids        []topology.ShardID // By slot,
+	names      []string           // as are these.
 
 	messages []*recordMessage
 	records  []*pb.Record
 	shards   []string // Of each of the records.
 	halts    []*pb.HaltRecord
+	entries  []*pb.Entry
 	skipped  int // Records that were passed over, and have yet to be paid for.
 }
 
-func newRecordPage(filter feed.Filter, allKinds bool, shardsPerHome int) *recordPage {
+func newRecordPage(filter feed.Filter, req *pb.ReadFeedRequest, shardsPerHome int) *recordPage {
 	ids := topology.Shards(shardsPerHome)
-	return &recordPage{filter: filter, allKinds: allKinds, ids: ids, names: each(ids, topology.ShardID.String)}
+	return &recordPage{filter: filter, allKinds: req.AllKinds, statements: req.Entries, ids: ids, names: each(ids, topology.ShardID.String)}
 }
 
 // passes reports whether the reader is shown a record. A halt covers every market of its shard, so it passes any filter.
 func (p *recordPage) passes(r *ledger.Record, slot int) bool {
-	return !r.IsHidden() && (r.IsOfHalt() || p.filter.Shows(r.Market, p.ids[slot], len(p.ids)/2))
+	// A debit with no position was refused by an account that has no statement. Its bet's record says that.
+	if r.OnStatement() && (!p.statements || r.Position == 0) {
+		return false
+	}
+	return !r.IsHidden() && (r.IsOfHalt() || p.filter.Shows(r.Book(), p.ids[slot], len(p.ids)/2))
 }
 
 // shows implements feed.Stream.Shows.
@@ -46,7 +52,7 @@ func (p *recordPage) shows(e feed.Entry) (shows bool, err error) {
 			p.skipped++
 		case p.allKinds:
 			return true, nil
-		case r.Kind() > ledger.KindResume:
+		case r.Kind() > ledger.KindResume && !r.OnStatement():
 			return false, fmt.Errorf("record %d of %s is a %v: %w", r.Position, r.Market, pb.RecordKind(r.Kind()), errUnaskedKind)
 		default:
 			shows = true
@@ -57,13 +63,13 @@ func (p *recordPage) shows(e feed.Entry) (shows bool, err error) {
 
 // fill makes the page of some entries, and returns its cost, in records.
 func (p *recordPage) fill(entries []feed.Entry) (cost int, err error) {
-	p.records, p.shards, p.halts = p.records[:0], p.shards[:0], nil
+	p.records, p.shards, p.halts, p.entries = p.records[:0], p.shards[:0], nil, p.entries[:0]
 	for _, e := range entries {
 		if err := ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { p.add(r, e.Slot) }); err != nil {
 			return 0, err
 		}
 	}
-	cost, p.skipped = len(p.records)+p.skipped/skipsPerRecord, 0
+	cost, p.skipped = len(p.records)+len(p.entries)+p.skipped/skipsPerRecord, 0
 	return cost, nil
 }
 
@@ -71,6 +77,8 @@ func (p *recordPage) add(r *ledger.Record, slot int) {
 	switch {
 	case !p.passes(r, slot):
 		p.skipped++
+	case r.OnStatement():
+		p.entries = append(p.entries, encodeEntry(r))
 	case r.IsOfHalt():
 		p.halts = append(p.halts, &pb.HaltRecord{
 			Shard: p.names[slot], Halt: r.RequestID, Resume: r.Kind() == ledger.KindResume, AfterRecords: uint32(len(p.records)),

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -59,7 +60,7 @@ func TestTheFeedShowsEachHaltInItsPlaceAndNoMark(t *testing.T) {
 	} {
 		draft.Decide(&req, 1)
 	}
-	page := newRecordPage(feed.Filter{}, false, 24)
+	page := newRecordPage(feed.Filter{}, new(pb.ReadFeedRequest), 24)
 	_, err = page.fill([]feed.Entry{{Slot: id.Number(), Entry: shard.Link(shard.Root, 1, draft.Seal(nil))}})
 	must(t, err)
 	if len(page.records) != 2 || !slices.Equal(page.shards, []string{"north/3", "north/3"}) || len(page.halts) != 2 {

@@ -177,6 +177,7 @@ type row struct {
 	NotAfter                         *time.Time
 	Amount, Remaining                *int64
 	WholeMarket                      *bool
+	FundedOnly, Rebuilt              *bool
 	Amendment                        *string
 }
 
@@ -208,7 +209,7 @@ func (r row) record() *pb.Record {
 		m.Bet = &pb.Bet{Selection: *r.Selection, Side: pb.Side(enum(pb.Side_value, "SIDE_", r.Side)), Price: *r.Price, Stake: *r.Stake}
 	}
 	if r.Selections != nil {
-		m.Rules = &pb.Rules{Selections: *r.Selections, MinStake: *r.MinStake, MaxStake: *r.MaxStake, MaxLiability: *r.MaxLiability}
+		m.Rules = &pb.Rules{Selections: *r.Selections, MinStake: *r.MinStake, MaxStake: *r.MaxStake, MaxLiability: *r.MaxLiability, FundedOnly: r.FundedOnly != nil}
 	}
 	return m
 }
@@ -260,8 +261,8 @@ func TestHaltsAreStoredWithTheirCursorOrNotAtAll(t *testing.T) {
 	halt := &client.HaltRecord{Shard: "north/0", Halt: "h", DecidedAt: timestamppb.Now(), AskedBy: "risk", Leap: 1 << 40}
 	resume := &client.HaltRecord{Shard: "north/0", Halt: "h", Resume: true, DecidedAt: timestamppb.Now()}
 	first, overtaken := open(), open()
-	harness.Must(t, first.Write(t.Context(), nil, "1", halt))
-	if overtaken.Write(t.Context(), nil, "2", resume) == nil {
+	harness.Must(t, first.Write(t.Context(), &client.FeedPage{Cursor: "1", Halts: []*client.HaltRecord{halt}}))
+	if overtaken.Write(t.Context(), &client.FeedPage{Cursor: "2", Halts: []*client.HaltRecord{resume}}) == nil {
 		t.Error("an export that was overtaken went on")
 	}
 	if db.number("SELECT count(*) FROM homeward.halts") != 1 || db.number("SELECT leap FROM homeward.halts WHERE asked_by = 'risk' AND NOT resume") != 1<<40 {
@@ -276,7 +277,7 @@ func TestAHugeMarketVersionIsStoredAsItWasNamed(t *testing.T) {
 		harness.Must(t, err)
 		defer sink.Close()
 		rejected := &client.Record{Market: "north.a", Position: position, Kind: client.KindBet, Outcome: client.Rejected, DecidedAt: timestamppb.Now(), MarketVersion: math.MaxUint64}
-		harness.Must(t, sink.Write(t.Context(), []*client.Record{rejected}, fmt.Sprint(position)))
+		harness.Must(t, sink.Write(t.Context(), &client.FeedPage{Records: []*client.Record{rejected}, Cursor: fmt.Sprint(position)}))
 	}
 	write(1)
 	if db.number("SELECT count(*) FROM homeward.records WHERE market_version = 18446744073709551615") != 1 {

@@ -58,7 +58,7 @@ func TestThroughAPoolAnExportNeitherLeavesNorNeedsAnythingInItsSession(t *testin
 		position++
 		for schema, sink := range sinks {
 			record := &client.Record{Market: "north." + schema, Position: position, Kind: client.KindBet, Outcome: client.Aborted, DecidedAt: timestamppb.Now()}
-			harness.Must(t, sink.Write(t.Context(), []*client.Record{record}, fmt.Sprint(position)))
+			harness.Must(t, sink.Write(t.Context(), &client.FeedPage{Records: []*client.Record{record}, Cursor: fmt.Sprint(position)}))
 			if n := db.number("SELECT count(*) FROM "+schema+".records WHERE market = $1", record.Market); n != int64(position) {
 				t.Fatalf("the schema %s has %d of its %d rows", schema, n, position)
 			}

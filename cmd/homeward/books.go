@@ -1,0 +1,72 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/ops/backup"
+	"github.com/kestrel-odds/homeward/internal/ops/books"
+)
+
+func newBooks() *cobra.Command {
+	cmd := newNoun("books", "Check that no funded money has been made or lost", `  homeward books check`)
+	cmd.AddCommand(newBooksCheck())
+	return cmd
+}
+
+func newBooksCheck() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check [FOLDER_OR_URL]",
+		Short: "Balance the books of a running cluster, a backup or a store",
+		Long: `Check that deposits less withdrawals equal the balances and the funded escrows, and that
+what each shard has sent to another has arrived. It exits 1 if money was made or lost,
+and names each account with a debt, and each pair of shards that disagree.
+
+A running cluster is checked under any load, without reading its history. That needs a
+token with the role read. A backup or a store is read whole, and needs no cluster.`,
+		Example: `  homeward books check
+  homeward books check /mnt/backups/homeward --json`,
+		Args: wantArgs(0, 1),
+	}
+	target := addClusterFlags(cmd)
+	asJSON := cmd.Flags().Bool("json", false, "print the findings as JSON")
+	check := func(args []string) (*books.Report, error) {
+		if len(args) > 0 {
+			return checkCopy(cmd, args[0])
+		}
+		sdk, err := target.connect("")
+		if err != nil {
+			return nil, err
+		}
+		defer sdk.Close()
+		return books.Check(cmd.Context(), sdk, printInterruption(cmd))
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		report, err := check(args)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(report), report.Err())
+		}
+		return errors.Join(report.Print(cmd.OutOrStdout()), report.Err())
+	}
+	return cmd
+}
+
+func checkCopy(cmd *cobra.Command, place string) (*books.Report, error) {
+	source, err := backup.At(place)
+	if err != nil {
+		return nil, err
+	}
+	cut, err := backup.CutOf(cmd.Context(), source)
+	if err != nil {
+		return nil, err
+	}
+	if cut.LeftOut > 0 {
+		cmd.PrintErrf("The %s has some shards up to a later moment than others, so this leaves out the last %d of their logs' entries.\n", source.Noun(), cut.LeftOut)
+	}
+	return books.CheckLogs(cmd.Context(), cut)
+}

@@ -1,0 +1,183 @@
+package books
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// busy is a cluster that never rests. Its accounts are in north/0, and its market in south/0.
+type busy struct {
+	luck    *rand.Rand
+	logs    [2][]ledger.Record // North's and South's.
+	read    [2]int             // How far the one reader has got.
+	open    []ledger.Record    // The second halves that are yet to be written.
+	keys    int
+	debtors []string
+	over    int64 // What North's balances have beyond the truth.
+}
+
+func (b *busy) write(rec ledger.Record) {
+	if rec.OnStatement() {
+		b.logs[0] = append(b.logs[0], rec)
+	} else {
+		b.logs[1] = append(b.logs[1], rec)
+	}
+}
+
+func (b *busy) run(steps int) {
+	halves := [][2]ledger.Kind{
+		{ledger.KindDebit, ledger.KindBet}, {ledger.KindDebit, ledger.KindRefund},
+		{ledger.KindRelease, ledger.KindReleaseCredit}, {ledger.KindPayout, ledger.KindPayoutCredit},
+	}
+	for range steps {
+		if i := b.luck.IntN(20); i < len(b.open) {
+			b.write(b.open[i])
+			b.open = slices.Delete(b.open, i, i+1)
+			continue
+		}
+		b.keys++
+		kinds, amount := halves[b.luck.IntN(len(halves))], 1+b.luck.Int64N(100)
+		b.write(record(kinds[0], fmt.Sprint(b.keys), amount))
+		b.open = append(b.open, record(kinds[1], fmt.Sprint(b.keys), amount))
+	}
+}
+
+func record(kind ledger.Kind, id string, amount int64) ledger.Record {
+	return ledger.Record{Key: ledger.Key{Market: "south.final", Account: "north.ana", RequestID: id}.As(kind), Amount: amount}
+}
+
+// ReadFeed gives the sums, or one pass. Either way the cluster runs on between the two shards.
+func (b *busy) ReadFeed(_ context.Context, feed client.Feed) iter.Seq2[*client.FeedPage, error] {
+	page := new(client.FeedPage)
+	for _, slot := range b.luck.Perm(2) {
+		b.run(b.luck.IntN(30))
+		if feed.Books {
+			page.Books = append(page.Books, b.sums(slot, feed.DebtsAfter))
+		} else {
+			show(page, b.logs[slot][b.read[slot]:])
+		}
+		if feed.DebtsAfter == "" {
+			b.read[slot] = len(b.logs[slot])
+		}
+	}
+	if feed.Books && feed.DebtsAfter == "" { // The message that has the sums may have the first records too.
+		b.run(b.luck.IntN(5))
+		for slot, log := range b.logs {
+			show(page, log[b.read[slot]:])
+			b.read[slot] = len(log)
+		}
+	}
+	return func(yield func(*client.FeedPage, error) bool) { yield(page, nil) }
+}
+
+func show(page *client.FeedPage, records []ledger.Record) {
+	kinds := map[ledger.Kind]pb.EntryKind{
+		ledger.KindDebit: pb.EntryKind_ENTRY_KIND_DEBIT, ledger.KindRefund: pb.EntryKind_ENTRY_KIND_REFUND,
+		ledger.KindReleaseCredit: pb.EntryKind_ENTRY_KIND_CREDIT, ledger.KindPayoutCredit: pb.EntryKind_ENTRY_KIND_CREDIT,
+	}
+	for _, r := range records {
+		if r.OnStatement() {
+			page.Entries = append(page.Entries, &pb.Entry{
+				Kind: kinds[r.Kind()], RecordKind: pb.RecordKind(new(r.Mirror()).Kind()),
+				Market: r.Market, Account: r.Account, RequestId: r.RequestID, Outcome: client.Accepted, Amount: r.Amount,
+			})
+			continue
+		}
+		m := &pb.Record{Kind: pb.RecordKind(r.Kind()), Market: r.Market, Account: r.Account, RequestId: r.RequestID, Outcome: client.Accepted, Amount: r.Amount}
+		if m.Kind == client.KindBet {
+			m.Liability, m.Amount = r.Amount, 0
+		}
+		page.Records = append(page.Records, m)
+	}
+}
+
+func (b *busy) sums(slot int, debtsAfter string) *pb.ShardBooks {
+	var f ledger.Flows
+	for i := range b.logs[slot] {
+		f.Add(&b.logs[slot][i])
+	}
+	flow := func(f ledger.Flow) *pb.Flow { return &pb.Flow{Count: f.Count, Sum: f.Sum, Hash: f.Hash} }
+	if slot == 1 {
+		flows := &pb.Flows{Shard: "north/0", Stakes: flow(f.Stakes), Draws: flow(f.Draws)}
+		return &pb.ShardBooks{Shard: "south/0", Escrow: int64(f.Stakes.Sum - f.Draws.Sum), Flows: []*pb.Flows{flows}}
+	}
+	flows := &pb.Flows{Shard: "south/0", Debits: flow(f.Debits), Credits: flow(f.Credits)}
+	m := &pb.ShardBooks{Shard: "north/0", Deposited: 1e6, Balances: 1e6 + b.over + int64(f.Credits.Sum-f.Debits.Sum), Flows: []*pb.Flows{flows}}
+	for _, account := range b.debtors {
+		if m.MoreDebts = len(m.Debts) == 2; account > debtsAfter && !m.MoreDebts {
+			m.Debts = append(m.Debts, &pb.Debt{Account: account, Amount: 5})
+		}
+	}
+	return m
+}
+
+func check(t *testing.T, seed uint64, plant func(*busy)) (report *Report) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &busy{luck: rand.New(rand.NewPCG(seed, 0))}
+		plant(b)
+		b.run(100)
+		var err error
+		if report, err = Check(t.Context(), b, nil); err != nil {
+			t.Fatal(err)
+		}
+	})
+	return report
+}
+
+func TestSoundBooksBalanceThoughNoTwoShardsAreReadAtOnce(t *testing.T) {
+	for seed := range uint64(300) {
+		r := check(t, seed, func(*busy) {})
+		if r.Err() != nil || int64(r.Deposited) != r.Balances+r.Escrow+r.InTransit {
+			t.Fatalf("seed %d: %+v", seed, r)
+		}
+	}
+}
+
+func TestOnePennyIsFoundUnderLoad(t *testing.T) {
+	stakes := func(n, amount int64) Gap { return Gap{"stakes", "north/0", "south/0", n, amount} }
+	payouts := func(n, amount int64) Gap { return Gap{"payouts", "south/0", "north/0", n, amount} }
+	for name, c := range map[string]struct {
+		planted []ledger.Record
+		want    Gap
+	}{
+		"a bet without its debit":     {[]ledger.Record{record(ledger.KindBet, "x", 1)}, stakes(-1, -1)},
+		"a debit without its bet":     {[]ledger.Record{record(ledger.KindDebit, "x", 1)}, stakes(1, 1)},
+		"a payout without its credit": {[]ledger.Record{record(ledger.KindPayout, "x", 1)}, payouts(1, 1)},
+		"a credit without its payout": {[]ledger.Record{record(ledger.KindPayoutCredit, "x", 1)}, payouts(-1, -1)},
+		"two errors that cancel out":  {[]ledger.Record{record(ledger.KindBet, "x", 1), record(ledger.KindDebit, "y", 1)}, stakes(0, 0)},
+	} {
+		for seed := range uint64(4) {
+			r := check(t, seed, func(b *busy) {
+				for _, rec := range c.planted {
+					b.write(rec)
+				}
+			})
+			if r.Err() == nil || !slices.Equal(r.Gaps, []Gap{c.want}) {
+				t.Errorf("%s, seed %d: %+v", name, seed, r)
+			}
+		}
+	}
+}
+
+func TestEveryDebtAndImbalanceIsNamed(t *testing.T) {
+	for want, plant := range map[string]func(*busy){
+		"north.d has a debt of 5.\nnorth.e has a debt of 5.": func(b *busy) { b.debtors = strings.Fields("north.a north.b north.c north.d north.e") },
+		"The balances of north/0 differ by +1":               func(b *busy) { b.over = 1 },
+	} {
+		var text strings.Builder
+		r := check(t, 1, plant)
+		if err := r.Print(&text); err != nil || r.Err() == nil || !strings.Contains(text.String(), want) {
+			t.Errorf("got %v and\n%s", r.Err(), &text)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package books
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// Logs is a beginning of every shard's log, which has no transfer's second half without its first. A *backup.Cut is one.
+type Logs interface {
+	ShardsPerHome() int
+	// EachBatch visits each shard's batches in order.
+	EachBatch(context.Context, func(topology.ShardID, topology.Epoch, []byte) error) error
+}
+
+// CheckLogs checks a copy of the logs. A transfer is on its way only if its sender has it open, since only
+// then would a restored cluster finish it. If any is, a second reading sees whether it has arrived. The
+// shards may come one after another, so to do that in the first would take memory for every transfer.
+func CheckLogs(ctx context.Context, logs Logs) (*Report, error) {
+	replays, shards := map[topology.ShardID]*replay{}, map[topology.ShardID]*ledger.Books{}
+	for _, id := range topology.Shards(logs.ShardsPerHome()) {
+		replays[id] = newReplay()
+	}
+	err := logs.EachBatch(ctx, func(id topology.ShardID, epoch topology.Epoch, batch []byte) error {
+		return cmp.Or(ledger.Scan(epoch, batch, replays[id].add), ledger.ScanSettlements(epoch, batch, replays[id].settle))
+	})
+	if err != nil {
+		return nil, err
+	}
+	open := map[uint64]bool{}
+	for id, r := range replays {
+		shards[id] = r.finish()
+		for name := range r.serials {
+			open[name] = true
+		}
+	}
+	left := gapsBetween(shards)
+	if len(open) > 0 {
+		err = leaveOut(ctx, logs, open, left)
+	}
+	return newReport(shards, left), err
+}
+
+// leaveOut takes out of the gaps those of some open transfers that have been sent once, and not received.
+func leaveOut(ctx context.Context, logs Logs, open map[uint64]bool, g gaps) error {
+	sums := map[uint64]half{}
+	err := logs.EachBatch(ctx, func(_ topology.ShardID, epoch topology.Epoch, batch []byte) error {
+		return ledger.Scan(epoch, batch, func(rec *ledger.Record) {
+			if !rec.IsHalf() || !open[ledger.FlowOf(rec).Hash] {
+				return
+			}
+			var f ledger.Flows
+			f.Add(rec)
+			key := rec.Key
+			if key.OnStatement() {
+				key = key.Mirror()
+			}
+			h := halfOf(key, rec.Amount+rec.Liability, int64(f.Debits.Count+f.Draws.Count-f.Stakes.Count-f.Credits.Count), logs.ShardsPerHome())
+			h.sent += sums[h.flow.Hash].sent
+			sums[h.flow.Hash] = h
+		})
+	})
+	for _, h := range sums {
+		if h.sent == 1 {
+			g.add(h.route, h.flow, -1)
+		}
+	}
+	return err
+}
+
+// replay works out one shard's books from its records.
+type replay struct {
+	ledger.Books
+	balances map[string]*int64 // As each account's newest entry states it.
+	serial   uint64            // Of the last money record.
+	// The open transfers that moved money: each one's serial by its hash, and the other way round.
+	serials, hashes map[uint64]uint64
+}
+
+func newReplay() *replay {
+	return &replay{
+		Books:    ledger.Books{Flows: map[topology.ShardID]ledger.Flows{}, Debts: map[string]int64{}},
+		balances: map[string]*int64{}, serials: map[uint64]uint64{}, hashes: map[uint64]uint64{},
+	}
+}
+
+func (r *replay) add(rec *ledger.Record) {
+	if !rec.MovesFunds() {
+		return
+	}
+	r.serial++
+	r.Deposited += uint64(max(rec.Deposited(), 0))
+	r.Withdrawn += uint64(max(-rec.Deposited(), 0))
+	if rec.OnStatement() && rec.Position > 0 {
+		if balance := r.balances[rec.Account]; balance != nil {
+			*balance = rec.Balance
+		} else {
+			r.balances[strings.Clone(rec.Account)] = new(rec.Balance)
+		}
+	}
+	if rec.IsHalf() {
+		r.addHalf(rec)
+	}
+}
+
+func (r *replay) addHalf(rec *ledger.Record) {
+	flows := r.Flows[rec.Needs.Shard]
+	flows.Add(rec)
+	r.Flows[rec.Needs.Shard] = flows
+	if !rec.OnStatement() {
+		r.Escrow += rec.Liability - rec.Amount
+	}
+	switch rec.Kind() {
+	case ledger.KindDebit, ledger.KindRelease, ledger.KindPayout:
+		if rec.Rebuilt {
+			return // Its other half came first.
+		}
+		hash := ledger.FlowOf(rec).Hash
+		r.serials[hash], r.hashes[r.serial] = r.serial, hash
+	case ledger.KindRefund:
+		r.settle(r.serials[ledger.FlowOf(rec).Hash])
+	}
+}
+
+func (r *replay) settle(serial uint64) {
+	delete(r.serials, r.hashes[serial])
+	delete(r.hashes, serial)
+}
+
+func (r *replay) finish() *ledger.Books {
+	r.Accounts, r.OpenTransfers = len(r.balances), len(r.serials)
+	for account, balance := range r.balances {
+		if r.Balances += *balance; *balance < 0 {
+			r.Debts[account] = -*balance
+		}
+	}
+	return &r.Books
+}

@@ -1,0 +1,155 @@
+package books
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// Report is what a check has found. Amounts are in minor units, and are strings in JSON, as the API's are.
+type Report struct {
+	Accounts      int    `json:"accounts"`
+	OpenTransfers int    `json:"open_transfers"`
+	Deposited     uint64 `json:"deposited,string"`
+	Withdrawn     uint64 `json:"withdrawn,string"`
+	Balances      int64  `json:"balances,string"` // Less debts.
+	Escrow        int64  `json:"escrow,string"`
+	// InTransit is in neither a balance nor an escrow. It is negative for money that was counted in both.
+	InTransit int64 `json:"in_transit,string"`
+	// Reconciling counts the shards that have yet to agree with the others, after a salvage or a restore.
+	Reconciling int `json:"reconciling"`
+
+	Debts      []Debt      `json:"debts"`
+	Gaps       []Gap       `json:"gaps"`
+	Imbalances []Imbalance `json:"imbalances"`
+}
+
+// Debt is money that an account has spent, and that a salvage or a restore lost.
+type Debt struct {
+	Account string `json:"account"`
+	Amount  int64  `json:"amount,string"`
+}
+
+// Gap is a difference between what one shard has sent and another has received. Both numbers are sent less received.
+type Gap struct {
+	Of        string `json:"of"` // stakes, or payouts, which includes releases.
+	From      string `json:"from"`
+	To        string `json:"to"`
+	Transfers int64  `json:"transfers"`
+	Amount    int64  `json:"amount,string"`
+}
+
+// Imbalance is how much more a shard holds than its own deposits, withdrawals and transfers explain.
+type Imbalance struct {
+	Shard  string `json:"shard"`
+	In     string `json:"in"` // balances or escrows.
+	Amount int64  `json:"amount,string"`
+}
+
+func newReport(shards map[topology.ShardID]*ledger.Books, left gaps) *Report {
+	r := &Report{Debts: []Debt{}, Gaps: []Gap{}, Imbalances: []Imbalance{}}
+	for _, id := range slices.Sorted(maps.Keys(shards)) {
+		r.add(id, shards[id])
+	}
+	for _, f := range gapsBetween(shards) {
+		r.InTransit += int64(f.Sum)
+	}
+	for route, f := range left {
+		gap := Gap{"stakes", route.accounts.String(), route.markets.String(), int64(f.Count), int64(f.Sum)}
+		if route.back {
+			gap.Of, gap.From, gap.To = "payouts", gap.To, gap.From
+		}
+		r.Gaps = append(r.Gaps, gap)
+		r.InTransit -= gap.Amount
+	}
+	slices.SortFunc(r.Debts, func(a, b Debt) int { return cmp.Compare(a.Account, b.Account) })
+	slices.SortFunc(r.Gaps, func(a, b Gap) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Of, b.Of))
+	})
+	return r
+}
+
+func (r *Report) add(id topology.ShardID, b *ledger.Books) {
+	r.Accounts += b.Accounts
+	r.OpenTransfers += b.OpenTransfers
+	r.Deposited += b.Deposited
+	r.Withdrawn += b.Withdrawn
+	r.Balances += b.Balances
+	r.Escrow += b.Escrow
+	if b.Reconciling {
+		r.Reconciling++
+	}
+	for account, amount := range b.Debts {
+		r.Debts = append(r.Debts, Debt{account, amount})
+	}
+	balances, escrow := b.Deposited-b.Withdrawn, uint64(0)
+	for _, f := range b.Flows {
+		balances += f.Credits.Sum - f.Debits.Sum
+		escrow += f.Stakes.Sum - f.Draws.Sum
+	}
+	if over := b.Balances - int64(balances); over != 0 {
+		r.Imbalances = append(r.Imbalances, Imbalance{id.String(), "balances", over})
+	}
+	if over := b.Escrow - int64(escrow); over != 0 {
+		r.Imbalances = append(r.Imbalances, Imbalance{id.String(), "escrows", over})
+	}
+}
+
+// Err returns nil if no money was made or lost.
+func (r *Report) Err() error {
+	var reasons []string
+	if n := len(r.Gaps) + len(r.Imbalances); n > 0 {
+		reasons = append(reasons, "the books do not balance in "+words.Count(n, "place"))
+	}
+	if n := len(r.Debts); n > 0 {
+		reasons = append(reasons, "money that was lost had been spent by "+words.Count(n, "account")+": a deposit pays such a debt")
+	}
+	if len(reasons) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(reasons, "; "))
+}
+
+// Print writes the totals, and a line for each shortfall.
+func (r *Report) Print(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Deposited\t%d\nWithdrawn\t%d\n", r.Deposited, r.Withdrawn)
+	fmt.Fprintf(table, "Balances\t%d, in %s\n", r.Balances, words.Count(r.Accounts, "account"))
+	fmt.Fprintf(table, "Escrows\t%d\n", r.Escrow)
+	fmt.Fprintf(table, "In transit\t%d, with %s\n\n", r.InTransit, words.Count(r.OpenTransfers, "open transfer"))
+	for _, d := range r.Debts {
+		fmt.Fprintf(table, "%s has a debt of %d.\n", d.Account, d.Amount)
+	}
+	for _, g := range r.Gaps {
+		fmt.Fprintf(table, "The %s that %s sent are not those that %s received: %s.\n", g.Of, g.From, g.To, g.outcome())
+	}
+	for _, i := range r.Imbalances {
+		fmt.Fprintf(table, "The %s of %s differ by %+d from what went in and out of them.\n", i.In, i.Shard, i.Amount)
+	}
+	if r.Reconciling > 0 {
+		fmt.Fprintf(table, "Reconciling after a salvage or a restore has yet to end in %s: check again when it has.\n", words.Count(r.Reconciling, "shard"))
+	}
+	if r.Err() == nil {
+		fmt.Fprintln(table, "The books balance: no money was made or lost.")
+	}
+	return table.Flush()
+}
+
+func (g Gap) outcome() string {
+	switch {
+	case g.Amount > 0:
+		return fmt.Sprintf("%d has not arrived", g.Amount)
+	case g.Amount < 0:
+		return fmt.Sprintf("%d arrived and was never sent", -g.Amount)
+	}
+	return "the sums agree, and the transfers do not"
+}

@@ -1,0 +1,56 @@
+package export
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
+)
+
+var entries = []*pb.Entry{
+	{Account: "north.ana", Position: 1, Epoch: 1, Kind: pb.EntryKind_ENTRY_KIND_DEPOSIT, RequestId: "d", Outcome: client.Accepted, Amount: 50, Balance: 50, DecidedAt: noon, AskedBy: "till"},
+	{Account: "north.ana", Position: 2, Epoch: 1, Kind: pb.EntryKind_ENTRY_KIND_DEBIT, RequestId: "b", Outcome: client.Accepted, Amount: 60, Debt: 10, DecidedAt: noon,
+		Market: "north.a", RecordKind: client.KindBet, Bet: &pb.Bet{Selection: 1, Side: client.Back, Price: 200, Stake: 60}, Rebuilt: true},
+}
+
+const entriesAsCSV = `account,position,epoch,kind,request_id,outcome,reason,amount,balance,debt,decided_at,market,record_kind,selection,side,price,stake,ref,market_version,not_after,bet_request_id,cause,status,version,account_version,asked_by,rebuilt
+north.ana,1,1,deposit,d,accepted,,50,50,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,,till,
+north.ana,2,1,debit,b,accepted,,60,0,10,2030-06-01T12:00:00.000250Z,north.a,bet,1,back,200,60,,,,,,,,,,true
+`
+
+func TestEntriesHaveAFileOfTheirOwnThatOutlivesACrash(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	f := fileWith(t, path, 2)
+	if _, err := os.Stat(path + ".entries"); err == nil {
+		t.Error("a ledger with no funds got a file of entries")
+	}
+	must(t, f.Write(t.Context(), &client.FeedPage{Records: records[2:3], Entries: entries[:1], Cursor: "3"}))
+	must(t, errors.Join(f.announce(f.bookmark, 0, 100), appendTo(path+".entries", "north.ana,2,"), f.Close()))
+
+	f = fileWith(t, path, 4)
+	must(t, errors.Join(f.Write(t.Context(), &client.FeedPage{Records: records[4:5], Entries: entries[1:], Cursor: "5"}), f.Close()))
+	mustFinish(t, path)
+	if text, err := os.ReadFile(path + ".entries"); string(text) != entriesAsCSV {
+		t.Errorf("got %v and:\n%s", err, text)
+	}
+
+	must(t, os.Remove(path+".entries"))
+	if _, err := ToFile(path, CSV, ""); !strings.Contains(fmt.Sprint(err), "records.csv.entries has been moved or removed") {
+		t.Errorf("without its entries, the export got %v", err)
+	}
+}
+
+func TestAPipeHasEitherEntriesOrRecords(t *testing.T) {
+	var ofRecords, ofEntries strings.Builder
+	for _, sink := range []Sink{ToPipe(t.Context(), &ofRecords, CSV, "", func(string) {}), EntriesToPipe(t.Context(), &ofEntries, CSV, "", func(string) {})} {
+		must(t, errors.Join(sink.Write(t.Context(), &client.FeedPage{Records: records, Entries: entries, Cursor: "1"}), sink.Close()))
+	}
+	if ofRecords.String() != asCSV || ofEntries.String() != entriesAsCSV {
+		t.Errorf("got\n%s\nand\n%s", &ofRecords, &ofEntries)
+	}
+}

@@ -1,0 +1,141 @@
+package export
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+)
+
+// output is a file that an export appends to. Any other program may rotate, replace or add to it at any
+// moment, so it is opened by name for each write, and held to the bookmark both before and after.
+type output struct {
+	path, bookmarkPath string
+	settled            int64 // Its length in the bookmark that was last saved.
+}
+
+// extent is what a bookmark says of an output.
+type extent struct {
+	Bytes int64 `json:"bytes"`
+	// Ending is the SHA-256 of the endingBytes before Bytes. The bookmarks of earlier releases have none.
+	Ending string `json:"ending"`
+	// Writing is the length of a write that may have begun at Bytes.
+	Writing int64 `json:"writing,omitempty"`
+}
+
+// endingBytes covers several records, whose times tell this file from any other.
+// A hash of the whole would have every run read all that was ever exported.
+const endingBytes = 4096
+
+// create takes a file that is new or empty.
+func (o output) create() (extent, error) {
+	out, err := os.OpenFile(o.path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return extent{}, err
+	}
+	defer out.Close()
+	switch info, err := out.Stat(); {
+	case err != nil:
+		return extent{}, err
+	case !info.Mode().IsRegular():
+		return extent{}, fmt.Errorf("%s is not a plain file: leave out --out to write to standard output", o.path)
+	case info.Size() > 0:
+		return extent{}, fmt.Errorf("%s is not empty, and no %s says how far it reaches: choose another file", o.path, o.bookmarkPath)
+	}
+	return o.measure(out, 0)
+}
+
+// cutBack drops what a crash may have left half written.
+func (o output) cutBack(to extent) (extent, error) {
+	out, err := o.open(to)
+	if err != nil {
+		return to, err
+	}
+	defer out.Close()
+	if err := errors.Join(out.Truncate(to.Bytes), out.Sync()); err != nil {
+		return to, err
+	}
+	return o.measure(out, to.Bytes)
+}
+
+// check fails unless the output is as at describes it.
+func (o output) check(at extent) error {
+	out, err := o.open(at)
+	if err != nil {
+		return err
+	}
+	return out.Close()
+}
+
+// add appends text to an output that ends at an extent, and syncs it.
+func (o output) add(at extent, text []byte) (extent, error) {
+	out, err := o.open(at)
+	if err != nil {
+		return at, err
+	}
+	defer out.Close() // Sync has reported whatever this could.
+	_, err = out.Write(text)
+	if err := errors.Join(err, out.Sync()); err != nil {
+		return at, err
+	}
+	return o.measure(out, at.Bytes+int64(len(text)))
+}
+
+// measure returns an extent with no write under way, if the file of that name is still out and has this size.
+func (o output) measure(out *os.File, size int64) (at extent, err error) {
+	at.Bytes = size
+	if at.Ending, err = endingOf(out, size); err != nil {
+		return at, err
+	}
+	return at, o.check(at)
+}
+
+// open returns the output if it is as b describes it. It is open for appending, so that a write leaves
+// no hole in a file that has just been truncated, and covers nothing that has just been added.
+func (o output) open(b extent) (*os.File, error) {
+	out, err := os.OpenFile(o.path, os.O_RDWR|os.O_APPEND, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, o.disturbed("has been moved or removed")
+	} else if err != nil {
+		return nil, err
+	}
+	if err := o.compare(out, b); err != nil {
+		return nil, errors.Join(err, out.Close())
+	}
+	return out, nil
+}
+
+func (o output) compare(out *os.File, b extent) error {
+	info, err := out.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() < b.Bytes {
+		return o.disturbed("is shorter than the last export left it")
+	}
+	if b.Ending == "" {
+		return nil // An earlier release announced no write, so whatever follows Bytes counts as half of one.
+	}
+	switch ending, err := endingOf(out, b.Bytes); {
+	case err != nil:
+		return err
+	case ending != b.Ending:
+		return o.disturbed("has been changed or replaced since the export wrote it")
+	case info.Size() > b.Bytes+b.Writing:
+		return fmt.Errorf("another program has added to %s: take out what follows its first %d bytes, and export again", o.path, o.settled)
+	}
+	return nil
+}
+
+func (o output) disturbed(how string) error {
+	return fmt.Errorf("%s %s: put it back, or move it and %s away to begin again", o.path, how, o.bookmarkPath)
+}
+
+func endingOf(out *os.File, size int64) (string, error) {
+	sum, length := sha256.New(), min(size, endingBytes)
+	_, err := io.Copy(sum, io.NewSectionReader(out, size-length, length))
+	return hex.EncodeToString(sum.Sum(nil)), err
+}

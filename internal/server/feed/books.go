@@ -1,0 +1,63 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// maxDebts is shared evenly by the shards. It keeps the debts in one message under 1 MiB.
+const maxDebts = 1 << 13
+
+// WantBooks asks an owner for its shard's funded money. The zero value does not.
+type WantBooks struct {
+	MaxDebts   int
+	DebtsAfter string
+}
+
+// BooksFrom asks for the books of each of a cluster's shards, with the debts of the accounts that follow a name.
+func BooksFrom(debtsAfter string, shardsPerHome int) WantBooks {
+	return WantBooks{MaxDebts: max(maxDebts/(2*shardsPerHome), 1), DebtsAfter: debtsAfter}
+}
+
+// encodeBooks returns a homeward.v1.ShardBooks, which is how the books travel between nodes too.
+func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
+	m := &pb.ShardBooks{
+		Shard: id.String(), Accounts: uint64(b.Accounts), OpenTransfers: uint64(b.OpenTransfers),
+		Deposited: b.Deposited, Withdrawn: b.Withdrawn, Balances: b.Balances, Escrow: b.Escrow, Reconciling: b.Reconciling,
+	}
+	for _, with := range slices.Sorted(maps.Keys(b.Flows)) {
+		f := b.Flows[with]
+		m.Flows = append(m.Flows, &pb.Flows{
+			Shard: with.String(), Stakes: encodeFlow(f.Stakes), Debits: encodeFlow(f.Debits), Draws: encodeFlow(f.Draws), Credits: encodeFlow(f.Credits),
+		})
+	}
+	debtors := slices.DeleteFunc(slices.Sorted(maps.Keys(b.Debts)), func(account string) bool { return account <= want.DebtsAfter })
+	m.MoreDebts = len(debtors) > want.MaxDebts
+	for _, account := range debtors[:min(len(debtors), want.MaxDebts)] {
+		m.Debts = append(m.Debts, &pb.Debt{Account: account, Amount: b.Debts[account]})
+	}
+	encoded, _ := m.MarshalVT() // It has nothing that could fail.
+	return encoded
+}
+
+func encodeFlow(f ledger.Flow) *pb.Flow { return &pb.Flow{Count: f.Count, Sum: f.Sum, Hash: f.Hash} }
+
+// TellBooks is for Send. The first time, it returns the books that were asked for, as they stood where the stream began.
+func (s *Stream) TellBooks() (all []*pb.ShardBooks, err error) {
+	for i := range s.shards {
+		p := &s.shards[i]
+		if p.books == nil {
+			break
+		}
+		books := new(pb.ShardBooks)
+		if err := books.UnmarshalVT(p.books); err != nil {
+			return nil, err
+		}
+		all, p.books = append(all, books), nil
+	}
+	return all, nil
+}
