@@ -49,6 +49,9 @@ type pair struct {
 type pass struct {
 	next, last uint64
 	undone     map[ledger.Key]bool // The transfers whose refunds or reversals it has met, and not yet what those undo. By the market's key.
+
+	inArchive  bool          // It has come to entries that the disk has left to the stores.
+	restsUntil lease.Instant // None of those gave the next.
 }
 
 func newReconciler(owner *service) *reconciler {
@@ -160,18 +163,25 @@ func (r *reconciler) owes(p *pair, kind ledger.Kind) bool {
 // readOn reads the pass's next entries, if there is room for their offers.
 func (r *reconciler) readOn() {
 	p, sv := r.pass, r.owner
-	if p == nil || r.reading || r.offers >= maxOffers || sv.reconciler != r {
+	if p == nil || r.reading || r.offers >= maxOffers || sv.reconciler != r || sv.now.Mono < p.restsUntil {
 		return
 	}
 	r.reading = true
 	var found []ledger.Record
-	next := p.next
+	var unread error
+	next, kind, log := p.next, ReadReplay, ledger.Batches(sv.log)
+	if p.inArchive {
+		kind, log = ReadStoredLog, sv.calls.stored
+	}
 	sv.out.Reads = append(sv.out.Reads, &Read{
-		Kind: ReadReplay,
-		Run:  func() { found, next = readHalves(sv.log, next, p.last) },
+		Kind: kind,
+		Run:  func() { found, next, unread = readHalves(log, next, p.last) },
 		then: func() {
 			if r.reading = false; sv.reconciler != r || r.pass != p {
 				return
+			}
+			if p.inArchive = p.inArchive || errors.Is(unread, ErrArchived); errors.Is(unread, ErrNoStore) {
+				p.restsUntil = sv.now.Mono.Add(compareEvery)
 			}
 			if p.next = next; next < p.last {
 				r.pass = nil
@@ -185,11 +195,11 @@ func (r *reconciler) readOn() {
 
 // readHalves returns the halves in some entries from next back to last, newest first, and where to go on from.
 // It passes over an entry that cannot be read, as the next pass will try it again.
-func readHalves(log ledger.Batches, next, last uint64) (found []ledger.Record, _ uint64) {
+func readHalves(log ledger.Batches, next, last uint64) (found []ledger.Record, _ uint64, unread error) {
 	for size, stop := 0, max(last, next-min(next, passEntries)); next >= stop && size < replayBytes; next-- {
 		epoch, batch, err := log.Read(next)
 		if errors.Is(err, ErrReadLater) {
-			break
+			return found, next, err
 		}
 		from := len(found)
 		_ = ledger.Scan(epoch, batch, func(rec *ledger.Record) { // It has been applied, so it decodes.
@@ -200,7 +210,7 @@ func readHalves(log ledger.Batches, next, last uint64) (found []ledger.Record, _
 		slices.Reverse(found[from:])
 		size += len(batch)
 	}
-	return found, next
+	return found, next, nil
 }
 
 // consider offers a half, if it stands and may be wanted. One that is open is the sweep's: its bet may never have been accepted.

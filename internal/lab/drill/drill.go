@@ -41,6 +41,9 @@ type Options struct {
 // its data, logs and history are kept, and the error or the report says where.
 func Run(ctx context.Context, o Options) (*Report, error) {
 	fmt.Fprintf(o.Out, "Drill %s.\n", o.Scenario.Title)
+	if o.Scenario.season != nil {
+		return conduct(ctx, o, (*run).playSeason)
+	}
 	return conduct(ctx, o, (*run).play)
 }
 

@@ -28,6 +28,9 @@ func (r *run) preload(ctx context.Context) error {
 		return errors.New("a history goes with a scenario, not with a trace")
 	}
 	r.say("Placing %d bets of history.", s.History)
+	if s.season != nil {
+		return r.placeSeason(ctx)
+	}
 	options, clock := load.Options{Cluster: r.rig.Cluster(), Protocol: load.Stream}, history.New()
 	place := r.placeOnOpenMarkets
 	if s.Cold {

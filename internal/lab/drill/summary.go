@@ -14,6 +14,9 @@ func (r *Report) Print(out io.Writer) {
 	if r.Day != nil {
 		r.Day.print(out)
 	}
+	if r.Season != nil {
+		r.printSeason(out)
+	}
 	if r.Feed != nil {
 		r.Feed.print(out)
 	}

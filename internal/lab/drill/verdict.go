@@ -52,6 +52,9 @@ func (r *Report) misses() (misses []miss) {
 			misses = append(misses, miss{text, r.Strict})
 		}
 	}
+	for _, text := range r.Season.misses() {
+		misses = append(misses, miss{text, r.Strict})
+	}
 	if r.Feed != nil {
 		for _, text := range r.Feed.misses() {
 			misses = append(misses, miss{text, r.Strict})

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -16,6 +17,7 @@ type metrics struct {
 	syncs    prometheus.Histogram
 	events   *prometheus.CounterVec
 	handover prometheus.Counter
+	bulk     [topology.Witness + 1]prometheus.Counter // By the sender's site.
 }
 
 func (m *metrics) init(d *Driver) {
@@ -34,6 +36,12 @@ func (m *metrics) init(d *Driver) {
 	m.handover = with.NewCounter(prometheus.CounterOpts{
 		Name: "homeward_handover_messages_total", Help: "Bids, votes and requests for a report that this node has received.",
 	})
+	bulk := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "homeward_bulk_received_bytes_total", Help: "Bytes of catch-up, and of files for rebuilds, that this node has received from each site.",
+	}, []string{"from"})
+	for site := topology.North; site <= topology.Witness; site++ {
+		m.bulk[site] = bulk.WithLabelValues(site.String())
+	}
 	d.Metrics.MustRegister(gauges{d})
 }
 

@@ -1,0 +1,34 @@
+package shard
+
+import "testing"
+
+// evictedLog has left all of its entries up to one to a store.
+type evictedLog struct {
+	stored  Log
+	through uint64
+}
+
+func (l evictedLog) WithStores() Log { return l.stored }
+
+func (l evictedLog) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
+	if lo <= l.through {
+		return nil, ErrArchived
+	}
+	return l.stored.Entries(lo, hi, maxBytes)
+}
+
+func TestReconcilingReadsHalvesThatHaveBeenEvicted(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newLossesRig(t, seed)
+		for range 70 {
+			r.send(r.anyRequest())
+			r.step()
+		}
+		r.lose([2]int{0, 30})
+		for _, o := range r.owners {
+			o.log.disk, o.service.calls.stored = evictedLog{o, o.cfg.Start.End.Index}, &replicaLog{disk: o}
+		}
+		r.comeToRest()
+		r.audit()
+	}
+}
