@@ -65,11 +65,15 @@ type Index interface {
 }
 
 // IndexReader is the part of an Index that any goroutine may call, at any time.
-// All but Saved may read the disk. A visitor returns false to stop early, and must
+// All but Saved and Horizon may read the disk. A visitor returns false to stop early, and must
 // not keep the bytes that it is given.
 type IndexReader interface {
 	// Saved returns the entry of the newest checkpoint that Tags and Rows can see.
 	Saved() uint64
+
+	// Horizon returns nil if no part of the index is thin. The pointer changes whenever that part does. The
+	// other methods show only what a [Thinning] has kept of it.
+	Horizon() *Horizon
 
 	// Links visits the published links under tag that point into a span, in any order. Unless
 	// the visitor stops it, it has visited them all or returns an error.
@@ -93,9 +97,8 @@ const (
 	tagKeyBits = 40
 	tagKeyMask = 1<<tagKeyBits - 1
 
-	// cashierTags is where the tags of deposits, withdrawals and changes of accounts begin. Nothing else
-	// can tell whether such a key is new, so they stand apart from the rest of their statements.
-	cashierTags Tag = 0xff << 56
+	// lastingTags is where the tags begin that a thin index keeps for ever. One market in 256 has its tags there too.
+	lastingTags Tag = 0xff << 56
 )
 
 // Market returns the smallest tag that a key of the same market could have.

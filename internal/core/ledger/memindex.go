@@ -96,6 +96,9 @@ func (x *MemIndex) Checkpoint(c Checkpoint) error {
 // Saved implements IndexReader.
 func (x *MemIndex) Saved() uint64 { return x.saved.Applied }
 
+// Horizon implements IndexReader.
+func (x *MemIndex) Horizon() *Horizon { return nil }
+
 // Links implements IndexReader.
 func (x *MemIndex) Links(tag Tag, within Span, visit func(Link) bool) error {
 	for _, link := range x.links[tag] {

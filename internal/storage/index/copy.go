@@ -41,8 +41,10 @@ func (s *Store) Secure(id topology.ShardID) (entry uint64, _ error) {
 
 // Path returns where a run of some name belongs. ok is false if that is no run's name.
 func (s *Store) Path(id topology.ShardID, name string) (path string, ok bool) {
-	covers, ok := parseFileName(name)
-	return filepath.Join(s.folder(id), covers.fileName()), ok
+	if _, ok := parseFileName(name); !ok {
+		return "", false
+	}
+	return filepath.Join(s.folder(id), name), true
 }
 
 // Select is for a shard that has no ledger. It removes the files that are not among a peer's runs, and returns the runs that are lacking.

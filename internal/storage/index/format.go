@@ -53,6 +53,8 @@ const (
 
 	// topTier's runs, of up to 270 million links, are never merged.
 	topTier = 6
+	// thinTier has the runs that are thin, whatever their size: see thin.go.
+	thinTier = topTier + 1
 
 	maxPages     = 1 << 31 // In each tree, so that a page's number fits in childSize.
 	maxStateSize = 1 << 40
@@ -119,13 +121,25 @@ func (s span) overlaps(t ledger.Span) bool {
 	return !t.Intersect(ledger.Span{First: s.after + 1, Last: s.last}).Empty()
 }
 
-const runName = "%013d-%013d.run"
+// A thin run has a name of its own, so that a peer which is copying the run that it replaces gets no part of it.
+const runName, wholeSuffix, thinSuffix = "%013d-%013d.", "run", "thin"
 
-func (s span) fileName() string { return fmt.Sprintf(runName, s.after, s.last) }
+func (s span) fileName() string { return fmt.Sprintf(runName, s.after, s.last) + wholeSuffix }
+
+func (s span) thinName() string { return fmt.Sprintf(runName, s.after, s.last) + thinSuffix }
+
+func (f *footer) isThin() bool { return f.tier == thinTier }
+
+func (f *footer) fileName() string {
+	if f.isThin() {
+		return f.thinName()
+	}
+	return f.span.fileName()
+}
 
 func parseFileName(name string) (s span, ok bool) {
 	_, err := fmt.Sscanf(name, runName, &s.after, &s.last)
-	return s, err == nil && s.after < s.last && name == s.fileName()
+	return s, err == nil && s.after < s.last && (name == s.fileName() || name == s.thinName())
 }
 
 // tree is a range of a run's pages: from first up to, but not including, end.
@@ -183,7 +197,7 @@ func decodeFooter(b *[footerSize]byte) (footer, error) {
 		return footer{}, fmt.Errorf("%w in the footer, or an older format", errChecksum)
 	case f.version < oldestFormatVersion || f.version > formatVersion:
 		return footer{}, fmt.Errorf("it has format %d, and this build reads format %d", f.version, formatVersion)
-	case f.tier > topTier || f.pageSize < minPageBytes || f.pageSize > maxPageBytes ||
+	case f.tier > thinTier || f.pageSize < minPageBytes || f.pageSize > maxPageBytes ||
 		f.linkPages > maxPages || f.rowPages > maxPages || f.stateSize > maxStateSize:
 		return footer{}, errors.New("its footer is out of range")
 	}

@@ -72,21 +72,13 @@ func (b *rebuild) begin() (err error) {
 	store.Log.Error("an index run is damaged, and will be rebuilt from the log", "file", b.old.path)
 	b.scratch = &scratchIndex{shardIndex: newShardIndex(store, x.id, filepath.Join(x.dir, fmt.Sprint("rebuild-", b.old.after)), x.source)}
 	b.scratch.salt, b.scratch.saved, b.scratch.recent.after = x.salt, b.old.after, b.old.after
-	for _, earlier := range x.chain() {
-		if earlier.last > b.old.after {
-			break
-		}
-		state, err := earlier.readState()
-		if err != nil {
-			return earlier.markDamaged(err)
-		}
-		b.scratch.states = append(b.scratch.states, state)
+	if b.scratch.before, err = x.statesThrough(b.old.after); err != nil {
+		return err
 	}
 	if err := store.FS.MkdirAll(b.scratch.dir); err != nil {
 		return err
 	}
 	b.ledger, err = ledger.Load(b.scratch, nil) // Applying reads no earlier batch.
-	b.scratch.states = nil
 	return err
 }
 
@@ -94,6 +86,9 @@ func (b *rebuild) replay() error {
 	if !b.index.store.room.Load().Fits(0) { // Something else has taken the room that it began with.
 		b.failure = errNoRoom
 		return nil
+	}
+	if b.old.isThin() { // Its links might never fit on the disk.
+		b.scratch.startThinning(b.old.last)
 	}
 	entries, err := shard.WithStores(b.index.source.log).Entries(b.ledger.Applied()+1, b.old.last+1, replayStepBytes)
 	if errors.Is(err, ledger.ErrMending) {
@@ -131,14 +126,13 @@ func (b *rebuild) cleanUp() {
 // scratchIndex is an index that starts in the middle of a log, for a ledger that only applies.
 type scratchIndex struct {
 	*shardIndex
-	states [][]byte // Of the runs before it.
-	atEnd  bool     // The entry being applied is its last.
+	atEnd bool // The entry being applied is its last.
 }
 
 // Restore implements ledger.Index. Nothing is looked up, so the markets' filters need never grow.
 func (x *scratchIndex) Restore() (ledger.Restored, error) {
 	tuning := ledger.Tuning{KeysPerBlock: math.MaxInt32, IgnoredHashBits: x.store.Tuning.IgnoredHashBits}
-	return ledger.Restored{Salt: x.salt, Applied: x.saved, States: x.states, Tuning: tuning}, nil
+	return ledger.Restored{Salt: x.salt, Applied: x.saved, States: x.before, Tuning: tuning}, nil
 }
 
 // MayHaveRow implements ledger.Index. Any market may be in the runs before this index.

@@ -25,7 +25,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	slices.SortFunc(names, func(a, b string) int {
 		first, _ := parseFileName(a)
 		second, _ := parseFileName(b)
-		return cmp.Or(cmp.Compare(first.after, second.after), cmp.Compare(second.last, first.last))
+		return cmp.Or(cmp.Compare(first.after, second.after), cmp.Compare(second.last, first.last), cmp.Compare(b, a)) // A thin one first.
 	})
 
 	var states [][]byte
@@ -51,6 +51,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	if states = states[:len(x.runs)]; len(x.runs) == 0 {
 		x.salt = x.store.Random()
 	}
+	x.moveHorizon()
 	x.startMerges()
 	x.recent.after, x.previous.after = x.saved, x.saved
 	t := x.store.Tuning

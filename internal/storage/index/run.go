@@ -12,9 +12,10 @@ import (
 // run is an immutable file with the links, rows and state of one span of the log.
 type run struct {
 	footer
-	store *Store
-	file  files.File
-	path  string
+	store   *Store
+	file    files.File
+	path    string
+	horizon ledger.Horizon // At its end, if it is thin.
 	// users counts the shard's chain and each reader. The last to leave closes the
 	// file, so a search can go on reading a run that has been merged and deleted.
 	users atomic.Int32
@@ -43,6 +44,9 @@ func openRun(store *Store, path string) (_ *run, state []byte, err error) {
 	}
 	if err == nil && r.version < formatWithoutEpoch {
 		err = ledger.CheckState(state)
+	}
+	if err == nil {
+		err = r.noteHorizon(state)
 	}
 	if err != nil {
 		r.release()

@@ -31,6 +31,7 @@ type scrubber struct {
 	buf     []byte
 	pending []*check // What is left of this pass.
 	passes  int      // How many have begun.
+	thinned int      // The place among the shards of the last to be thinned.
 	idle    int      // Steps since the last one ended.
 
 	// There is a rebuild for each damaged run. The first that can go on does, so one that waits
@@ -53,6 +54,7 @@ func (s *Store) Scrub() (pause time.Duration) {
 	for _, x := range shards {
 		sc.planRebuilds(x, x.maintain())
 	}
+	s.thinNext(shards)
 	if i := slices.IndexFunc(sc.rebuilds, func(b *rebuild) bool { return b.restsUntil <= sc.clock }); i >= 0 {
 		s.rebuildStep(sc.rebuilds[i])
 		pause = quickPause

@@ -30,7 +30,7 @@ type Store struct {
 	pages *lru.Cache[pageID, []byte] // Inner pages.
 
 	tasks  *background.Group
-	queues [topTier + 1]runQueue
+	queues [thinTier + 1]runQueue
 	sorter sorter // Only the first queue uses it.
 
 	room     atomic.Pointer[space.Space] // As of the last Scrub.

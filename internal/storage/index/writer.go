@@ -160,6 +160,9 @@ func (w *writer) write(b []byte) {
 
 // finish completes the run and gives it its name.
 func (w *writer) finish(state []byte) (*run, error) {
+	if err := w.noteHorizon(state); err != nil {
+		return nil, err
+	}
 	w.endTree()
 	w.rowPages, w.stateSize = w.ended-w.linkPages, uint64(len(state))
 	w.write(w.chunk)

@@ -31,7 +31,7 @@ type Key uint64
 // MarketKey finds all of a market's records, or of an account's entries.
 func MarketKey(market string) Key { return Key(xxh3.HashString(market)) }
 
-// RequestKey finds a request's record, of any kind.
+// RequestKey finds a request's record, of any kind, and a bet's releases.
 func RequestKey(k *ledger.Key) Key { return MarketKey(k.Market).with(k.Account).with(k.RequestID) }
 
 func (k Key) with(part string) Key { return Key(xxh3.HashStringSeed(part, uint64(k))) }
@@ -64,6 +64,10 @@ func (b *blockKeys) add(e shard.Entry, w keyWidths, block int) {
 	}
 	err := ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) {
 		b.numbers = append(b.numbers, w.pack(MarketKey(r.Book()), block), w.pack(RequestKey(&r.Key), block))
+		if r.Tagged == ledger.KindRelease { // It says what is left of its bet.
+			bet := ledger.Key{Market: r.Market, Account: r.Account, RequestID: r.BetRequestID}
+			b.numbers = append(b.numbers, w.pack(RequestKey(&bet), block))
+		}
 	})
 	b.incomplete = b.incomplete || err != nil
 }

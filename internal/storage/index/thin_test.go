@@ -1,0 +1,362 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// thinningDisk thins all that it has, every few steps.
+type thinningDisk struct {
+	*disk
+	every int
+}
+
+func (d thinningDisk) Step() bool {
+	if d.luck.IntN(d.every) == 0 {
+		d.store.shards[0].startThinning(math.MaxUint64)
+	}
+	return d.disk.Step()
+}
+
+func newThinningDisk(t *testing.T, seed, ignoredHashBits uint64) ledgertest.Disk {
+	return thinningDisk{newTinyDisk(t, seed, ignoredHashBits).(*disk), []int{10, 600, 100}[seed%3]}
+}
+
+func FuzzThinning(f *testing.F) {
+	for seed := range uint64(6) {
+		f.Add(seed, uint8(1+3*seed), uint8(seed%3*20))
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, maxBatch, maxJobs uint8) {
+		s := ledgertest.Scenario{Seed: seed, Requests: 1000, MaxBatch: 1 + int(maxBatch%20), MaxJobs: int(maxJobs), Funds: seed%2 == 1}
+		if seed%5 >= 3 {
+			s.IgnoredHashBits = ^uint64(3<<62 | 7<<37)
+		}
+		s.Run(t, newThinningDisk)
+	})
+}
+
+// thinOwner is a ledger whose volumes are in a store that may be down.
+type thinOwner struct {
+	*disk
+	ledgertest.Log
+	ledger *ledger.Ledger
+	draft  *ledger.Draft
+	now    ledger.Micros
+
+	down     ledger.Span // These entries cannot be searched or read.
+	searched uint64      // How many entries' tables of keys have been asked.
+	reads    int         // Of blocks.
+}
+
+var errDown = fmt.Errorf("%w: the store is down", ledger.ErrMending)
+
+func newThinOwner(t *testing.T, tune func(*Tuning)) *thinOwner {
+	o := &thinOwner{disk: newDisk(t, 1), now: 1e15}
+	if o.tuning.MarketCacheBytes = 1; tune != nil {
+		tune(&o.tuning)
+	}
+	o.restart()
+	return o
+}
+
+func (o *thinOwner) restart() {
+	x := o.open()
+	x.source.log = o
+	var err error
+	o.ledger, err = ledger.Load(x, o)
+	must(o.t, err)
+	for entry := o.ledger.Applied(); int(entry) < len(o.Log); entry++ {
+		must(o.t, o.ledger.Apply(entry+1, ledgertest.Epoch, o.Log[entry], nil))
+		o.rest()
+	}
+	o.draft = o.ledger.BeginDraft(2)
+}
+
+func (o *thinOwner) Entries(lo, _ uint64, _ int) ([]shard.Entry, error) {
+	return []shard.Entry{shard.Unchained(shard.Point{Index: lo, Epoch: ledgertest.Epoch}, o.Log[lo-1])}, nil
+}
+
+func (o *thinOwner) Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span, error) {
+	if o.searched += within.Last - within.First + 1; !within.Intersect(o.down).Empty() {
+		return nil, errDown
+	}
+	return o.Log.Locate(what, within)
+}
+
+func (o *thinOwner) ReadSpan(span ledger.Span, visit func(uint64, topology.Epoch, []byte) error) error {
+	o.reads++
+	return o.Log.ReadSpan(span, visit)
+}
+
+func (o *thinOwner) rest() {
+	for o.Step() {
+	}
+}
+
+func (o *thinOwner) commit() {
+	o.Log = append(o.Log, o.draft.Seal(nil))
+	must(o.t, o.ledger.Apply(uint64(len(o.Log)), ledgertest.Epoch, o.Log[len(o.Log)-1], nil))
+	o.rest()
+}
+
+// try returns a request's record, and decides it first if it has none.
+func (o *thinOwner) try(req ledger.Request) (rec ledger.Record, isNew bool, err error) {
+	found, err := ledgertest.Prepare(o.ledger, &req)
+	if err != nil {
+		return rec, false, err
+	} else if !found {
+		o.draft.Decide(&req, o.now)
+		o.commit()
+	}
+	rec, _, _, err = ledgertest.Find(o.ledger, req.Key)
+	return rec, !found, err
+}
+
+func (o *thinOwner) send(requests ...ledger.Request) (last ledger.Record) {
+	o.t.Helper()
+	for _, req := range requests {
+		rec, isNew, err := o.try(req)
+		if last = rec; err != nil || !isNew {
+			o.t.Fatalf("%+v was not decided: %v", req.Key, err)
+		}
+	}
+	return last
+}
+
+func (o *thinOwner) retry(req ledger.Request, first ledger.Record) {
+	o.t.Helper()
+	if rec, isNew, err := o.try(req); err != nil || isNew || rec != first {
+		o.t.Fatalf("a retry got %+v, with error %v\nand the first record was %+v", rec, err, first)
+	}
+}
+
+func (o *thinOwner) undecided(req ledger.Request) {
+	o.t.Helper()
+	if rec, _, err := o.try(req); !errors.Is(err, errDown) {
+		o.t.Fatalf("with the store down, got %+v and error %v", rec, err)
+	}
+}
+
+// thin thins everything so far.
+func (o *thinOwner) thin() {
+	o.t.Helper()
+	o.commit()
+	must(o.t, o.ledger.CheckpointPast(o.ledger.Applied()))
+	o.rest()
+	if !o.store.shards[0].startThinning(math.MaxUint64) {
+		o.t.Fatal("nothing was thinned")
+	}
+	o.rest()
+}
+
+// age leaves nothing in memory, and nothing in the index that it can do without.
+func (o *thinOwner) age() {
+	o.thin()
+	o.restart()
+}
+
+func opening(market string) ledger.Request {
+	return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north." + market}, Rules: ledger.Rules{Selections: 1}}
+}
+
+func closing(market string) ledger.Request {
+	return ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north." + market, RequestID: "close"}, Status: ledger.Closed}
+}
+
+func betOn(market string, id int) ledger.Request {
+	key := ledger.Key{Market: "north." + market, Account: "ana", RequestID: fmt.Sprint("bet", id)}
+	return ledger.Request{Op: ledger.Place, Key: key, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 10}}
+}
+
+func releaseOf(bet ledger.Request, id string, amount int64) ledger.Request {
+	req := ledger.Request{Op: ledger.Release, Key: bet.As(ledger.KindRelease), BetRequestID: bet.RequestID, Amount: amount}
+	req.RequestID, req.ReleaseCause = id, ledger.Lapsed
+	return req
+}
+
+func deposit(id int) ledger.Request {
+	key := ledger.Key{Tagged: ledger.KindCashier, Account: "north.ana", RequestID: fmt.Sprint(id)}
+	return ledger.Request{Op: ledger.Deposit, Key: key, Amount: 1}
+}
+
+func credit(serial uint64) ledger.Request {
+	key := ledger.Key{Tagged: ledger.KindPayoutCredit, Market: "south.m", Account: "north.ana", RequestID: fmt.Sprint(serial)}
+	return ledger.Request{Op: ledger.Credit, Key: key, Amount: 1, Heard: ledger.Verdict{Stamp: ledger.Stamp{Shard: 1, Epoch: 1, Serial: serial}}}
+}
+
+func TestWhatIsNewNeedsNoVolume(t *testing.T) {
+	o := newThinOwner(t, nil)
+	o.send(opening("old"), betOn("old", 0), closing("old"), opening("live"), credit(1))
+	firstBet, firstDeposit := o.send(betOn("live", 0)), o.send(deposit(0))
+	o.age()
+	o.down = allEntries
+	for i := 1; i < 200; i++ {
+		o.send(opening(fmt.Sprint("new", i)), betOn("live", i), deposit(i), credit(uint64(1000-i)))
+	}
+	o.retry(betOn("live", 0), firstBet)
+	o.retry(deposit(0), firstDeposit)
+	o.send(releaseOf(betOn("live", 0), "r", 1))
+	if o.searched != 0 {
+		t.Errorf("volumes were searched for %d entries", o.searched)
+	}
+}
+
+func TestAFailedReadNeverMeansAbsent(t *testing.T) {
+	for _, bets := range []int{1, 60} { // Only the larger market keeps its row.
+		o := newThinOwner(t, nil)
+		requests := []ledger.Request{opening("m"), credit(5)}
+		for i := range bets {
+			requests = append(requests, betOn("m", i))
+		}
+		requests = append(requests, closing("m"), releaseOf(betOn("m", 0), "r", 1))
+		var records []ledger.Record
+		for _, req := range requests {
+			records = append(records, o.send(req))
+		}
+		o.age()
+		for i, req := range requests {
+			o.restart()
+			o.down = allEntries
+			o.undecided(req)
+			o.undecided(betOn("m", -1))
+			o.down, o.reads = ledger.Span{}, 0
+			if o.retry(req, records[i]); o.reads > 8 {
+				t.Errorf("two searches for one key read %d blocks", o.reads)
+			}
+		}
+		if late := o.send(betOn("m", -1)); late.Reason != ledger.MarketClosed || late.Position != uint64(bets+4) {
+			t.Errorf("a late bet got %+v", late)
+		}
+	}
+}
+
+func TestAReleaseMeetsEveryEarlierOne(t *testing.T) {
+	o, bet := newThinOwner(t, nil), betOn("m", 0)
+	o.send(opening("m"), bet, betOn("m", 1), releaseOf(bet, "first", 4))
+	o.age() // Its link is kept, and says that 6 are left.
+	o.send(closing("m"), releaseOf(bet, "second", 4))
+	second := o.ledger.Applied()
+	o.age()
+	o.down = ledger.Span{First: second, Last: second}
+	o.undecided(releaseOf(bet, "third", 4))
+	o.down = ledger.Span{}
+	if third := o.send(releaseOf(bet, "third", 4)); third.Reason != ledger.OverRelease || third.Remaining != 2 {
+		t.Errorf("got %+v", third)
+	}
+}
+
+func TestALiveMarketKeepsTheLinksThatShareAClosedOnesTag(t *testing.T) {
+	o := newThinOwner(t, func(t *Tuning) { t.IgnoredHashBits = uint64(ledger.Tag(math.MaxUint64).Market()) })
+	first := o.send(opening("closed"), closing("closed"), opening("live"), betOn("live", 0))
+	o.age()
+	o.down = allEntries
+	o.retry(betOn("live", 0), first)
+}
+
+func TestABetFromLongBeforeItsMarketKeepsItsRejection(t *testing.T) {
+	o := newThinOwner(t, nil)
+	first := o.send(betOn("m", 0))
+	o.age()
+	o.send(opening("m"))
+	o.age()
+	o.send(betOn("m", 1))
+	o.retry(betOn("m", 0), first)
+	o.down = allEntries // The market's filter is now whole.
+	o.send(betOn("m", 2))
+}
+
+func TestASearchOutlivesItsMarketsLinks(t *testing.T) {
+	o, bet := newThinOwner(t, nil), betOn("m", 0)
+	first := o.send(opening("m"), bet)
+	s := o.ledger.Search(&bet)
+	o.send(closing("m"))
+	o.thin()
+	s.Run()
+	if rec, _, p, err := o.ledger.Conclude(s); rec != first || p != ledger.Present || err != nil {
+		t.Errorf("got %+v, presence %d and error %v", rec, p, err)
+	}
+}
+
+func TestAStatementsPageSearchesNoDayBetweenItsEntries(t *testing.T) {
+	const days = 6
+	o := newThinOwner(t, nil)
+	var want []ledger.Record
+	for day := range uint64(days) {
+		want = append(want, o.send(credit(1+day)))
+		o.now += 86_400e6
+	}
+	o.age()
+	o.searched = 0
+	q := o.ledger.Statement("north.ana", 0, days)
+	q.Run()
+	if view, err := o.ledger.ConcludeQuery(q); err != nil || !slices.Equal(view.Records, want) || o.searched > 0 {
+		t.Errorf("got %+v and error %v, from a search of %d entries", view.Records, err, o.searched)
+	}
+}
+
+func TestADamagedThinRunIsRebuiltThin(t *testing.T) {
+	o := newThinOwner(t, nil)
+	var records []ledger.Record
+	for i := range 100 {
+		market := fmt.Sprint("m", i)
+		records = append(records, o.send(opening(market), betOn(market, 0)))
+		o.send(closing(market))
+	}
+	o.age()
+	x := o.store.shards[0]
+	old := x.chain()[0]
+	_ = old.markDamaged(errChecksum)
+	for o.store.DamagedRuns() > 0 {
+		o.store.Scrub()
+		o.rest()
+		must(t, o.store.Err())
+	}
+	if r := x.chain()[0]; !r.isThin() || r.linkPages > old.linkPages {
+		t.Errorf("%s with %d pages of links became %s with %d", old.path, old.linkPages, r.path, r.linkPages)
+	}
+	o.restart()
+	for i, first := range records {
+		o.retry(betOn(fmt.Sprint("m", i), 0), first)
+	}
+}
+
+// The day that Homeward is sized for has fifteen bets to a market.
+func TestAThinIndexGrowsByUnderThreeBytesABet(t *testing.T) {
+	const betsToAMarket, live, marketsADay = 15, 50, 1000
+	o := newThinOwner(t, func(t *Tuning) { *t = Tuning{CheckpointWork: 1 << 13} })
+	market := 0
+	sizeAfter := func(days int) int64 {
+		for range days {
+			for range marketsADay {
+				market++
+				requests := []ledger.Request{opening(fmt.Sprint(market)), closing(fmt.Sprint(market - live))}
+				for i := range betsToAMarket {
+					requests = append(requests, betOn(fmt.Sprint(market-3*i), i))
+				}
+				for i := range requests {
+					_, err := ledgertest.Prepare(o.ledger, &requests[i])
+					must(t, err)
+					o.draft.Decide(&requests[i], o.now)
+				}
+				o.commit()
+			}
+			o.thin()
+		}
+		return sizeOf(o.store.shards[0].chain())
+	}
+	const days = 12
+	early := sizeAfter(2)
+	perBet := float64(sizeAfter(days)-early) / (days * marketsADay * betsToAMarket)
+	runs := len(o.store.shards[0].chain())
+	if t.Logf("%.2f bytes a bet, in %d runs", perBet, runs); perBet >= 3 || runs > 4 {
+		t.Fail()
+	}
+}
