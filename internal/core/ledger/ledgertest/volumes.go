@@ -1,9 +1,11 @@
 package ledgertest
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
@@ -16,9 +18,16 @@ func (l *Log) Locate(what ledger.Sought, within ledger.Span) (blocks []ledger.Sp
 		}
 		return r.Book() == what.Book
 	}
+	name := wire.Bytes(nil, what.Book) // Only to save time.
+	if what.Key != nil {
+		name = wire.Bytes(nil, what.Key.RequestID)
+	}
 	for first := within.First / 3 * 3; first <= within.Last; first += 3 {
 		block, found := within.Intersect(ledger.Span{First: first, Last: first + 2}), first%23 == 0
 		err := l.ReadSpan(block, func(_ uint64, epoch topology.Epoch, batch []byte) error {
+			if !bytes.Contains(batch, name) {
+				return nil
+			}
 			return ledger.Scan(epoch, batch, func(r *ledger.Record) { found = found || isSought(r) })
 		})
 		if err != nil {
