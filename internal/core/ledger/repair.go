@@ -24,8 +24,11 @@ func (f *Funds) Reconciling() bool { return f.reconciling }
 // OpenedAt returns the entry of the newest Opening. No later half can be without its other.
 func (f *Funds) OpenedAt() uint64 { return f.openedAt }
 
+// OpenedSerial returns how many money records come before that entry.
+func (f *Funds) OpenedSerial() uint64 { return f.openedSerial }
+
 func (f *Funds) beginGeneration(entry uint64) {
-	f.openedAt, f.reconciling = entry, true
+	f.openedAt, f.openedSerial, f.reconciling = entry, f.serial, true
 	f.transfers.forgetClosed()
 }
 

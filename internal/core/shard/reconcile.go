@@ -48,6 +48,7 @@ type pair struct {
 // pass is one walk back through the log.
 type pass struct {
 	next, last uint64
+	serial     uint64              // No more than the money records up to next.
 	undone     map[ledger.Key]bool // The transfers whose refunds or reversals it has met, and not yet what those undo. By the market's key.
 
 	inArchive  bool          // It has come to entries that the disk has left to the stores.
@@ -167,15 +168,15 @@ func (r *reconciler) readOn() {
 		return
 	}
 	r.reading = true
-	var found []ledger.Record
+	var found []foundHalf
 	var unread error
-	next, kind, log := p.next, ReadReplay, ledger.Batches(sv.log)
+	next, serial, kind, log := p.next, p.serial, ReadReplay, ledger.Batches(sv.log)
 	if p.inArchive {
 		kind, log = ReadStoredLog, sv.calls.stored
 	}
 	sv.out.Reads = append(sv.out.Reads, &Read{
 		Kind: kind,
-		Run:  func() { found, next, unread = readHalves(log, next, p.last) },
+		Run:  func() { found, next, unread = readHalves(log, next, p.last, &serial) },
 		then: func() {
 			if r.reading = false; sv.reconciler != r || r.pass != p {
 				return
@@ -183,7 +184,7 @@ func (r *reconciler) readOn() {
 			if p.inArchive = p.inArchive || errors.Is(unread, ErrArchived); errors.Is(unread, ErrNoStore) {
 				p.restsUntil = sv.now.Mono.Add(compareEvery)
 			}
-			if p.next = next; next < p.last {
+			if p.next, p.serial = next, serial; next < p.last {
 				r.pass = nil
 			}
 			for i := range found {
@@ -193,20 +194,36 @@ func (r *reconciler) readOn() {
 	})
 }
 
+type foundHalf struct {
+	ledger.Record
+	// after is a serial up to which the log has never had its key. It spares an account a search of its oldest entries.
+	after uint64
+}
+
 // readHalves returns the halves in some entries from next back to last, newest first, and where to go on from.
-// It passes over an entry that cannot be read, as the next pass will try it again.
-func readHalves(log ledger.Batches, next, last uint64) (found []ledger.Record, _ uint64, unread error) {
+// It passes over an entry that cannot be read, as the next pass will try it again. It takes their money records off serial.
+func readHalves(log ledger.Batches, next, last uint64, serial *uint64) (found []foundHalf, _ uint64, unread error) {
 	for size, stop := 0, max(last, next-min(next, passEntries)); next >= stop && size < replayBytes; next-- {
 		epoch, batch, err := log.Read(next)
 		if errors.Is(err, ErrReadLater) {
 			return found, next, err
+		} else if err != nil {
+			*serial = 0
 		}
 		from := len(found)
 		_ = ledger.Scan(epoch, batch, func(rec *ledger.Record) { // It has been applied, so it decodes.
+			if rec.MovesFunds() && *serial > 0 {
+				*serial--
+			}
 			if rec.IsHalf() {
-				found = append(found, *rec)
+				found = append(found, foundHalf{Record: *rec})
 			}
 		})
+		for i := from; i < len(found); i++ {
+			if !found[i].Rebuilt { // One that is rebuilt is younger than its other half.
+				found[i].after = *serial
+			}
+		}
 		slices.Reverse(found[from:])
 		size += len(batch)
 	}
@@ -214,7 +231,7 @@ func readHalves(log ledger.Batches, next, last uint64) (found []ledger.Record, _
 }
 
 // consider offers a half, if it stands and may be wanted. One that is open is the sweep's: its bet may never have been accepted.
-func (r *reconciler) consider(p *pass, half *ledger.Record) {
+func (r *reconciler) consider(p *pass, half *foundHalf) {
 	sv := r.owner
 	i := slices.IndexFunc(r.pairs, func(p pair) bool { return p.with == half.Needs.Shard })
 	if half.Undoes() {
@@ -226,13 +243,14 @@ func (r *reconciler) consider(p *pass, half *ledger.Record) {
 	}
 }
 
-func (r *reconciler) offer(half *ledger.Record, at ledger.Stamp) {
+func (r *reconciler) offer(half *foundHalf, at ledger.Stamp) {
 	r.offers++
-	req, flow := half.Offer(at), ledger.FlowOf(half)
+	req, flow := half.Offer(at), ledger.FlowOf(&half.Record)
+	req.After = half.after
 	r.owner.ask(req, func(a *Answer) {
 		r.offers--
 		if decided := a.Code == OK && req.Op != ledger.Agree; decided && (a.Record.Outcome != ledger.Accepted || ledger.FlowOf(&a.Record) != flow) {
-			r.offer(&a.Record, a.Stamp)
+			r.offer(&foundHalf{Record: a.Record}, a.Stamp)
 		}
 	})
 }

@@ -238,6 +238,32 @@ func TestAFailedReadNeverMeansAbsent(t *testing.T) {
 	}
 }
 
+func TestAHalfThatWasLostIsSoughtInNoVolume(t *testing.T) {
+	o := newThinOwner(t, nil)
+	at := func(serial uint64) ledger.Stamp { return ledger.Stamp{Shard: 1, Epoch: 1, Serial: serial} }
+	debit := func(id int) ledger.Request {
+		bet := betOn("m", id)
+		bet.Account, bet.Bet.Stake = "north.ana", 1
+		return bet.DebitRequest(at(0))
+	}
+	agree := func(id int, after uint64) ledger.Request {
+		req := debit(id)
+		req.Op, req.After = ledger.Agree, after
+		return req
+	}
+	settled, open := o.send(deposit(0), deposit(1), debit(0)), o.send(debit(1))
+	o.draft.Close(&settled.Key, settled.Verdict(at(5)), o.now)
+	o.age()
+	o.draft.Close(&open.Key, open.Verdict(at(9)), o.now)
+	o.commit()
+	o.retry(agree(0, 4), settled)
+	o.retry(agree(1, 8), open)
+	o.down = allEntries
+	if found, err := ledgertest.Prepare(o.ledger, new(agree(2, 5))); found || err != nil {
+		t.Errorf("found is %t, with error %v", found, err)
+	}
+}
+
 func TestAReleaseMeetsEveryEarlierOne(t *testing.T) {
 	o, bet := newThinOwner(t, nil), betOn("m", 0)
 	o.send(opening("m"), bet, betOn("m", 1), releaseOf(bet, "first", 4))
