@@ -276,6 +276,26 @@ func (l *replicaLog) Read(index uint64) (topology.Epoch, []byte, error) {
 	return entries[0].Epoch, entries[0].Batch(), nil
 }
 
+// Locate implements ledger.Volumes, on any goroutine.
+func (l *replicaLog) Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span, error) {
+	return l.disk.(Locator).Locate(what, within)
+}
+
+// ReadSpan implements ledger.Volumes, on any goroutine.
+func (l *replicaLog) ReadSpan(span ledger.Span, visit func(uint64, topology.Epoch, []byte) error) error {
+	for !span.Empty() {
+		entries, err := l.disk.Entries(span.First, span.Last+1, replayBytes)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = visit(entries[i].Index, entries[i].Epoch, entries[i].Batch())
+		}
+		if err != nil {
+			return err
+		}
+		span.First += uint64(len(entries))
+	}
+	return nil
+}
+
 // meanEntryBytes is of the newest entries.
 func (l *replicaLog) meanEntryBytes() int { return l.tailBytes / max(l.tail.Len(), 1) }
 

@@ -122,7 +122,7 @@ func (r *reconciler) step() {
 		r.pass = nil
 	case r.pass == nil && sv.now.Mono >= r.nextAt:
 		top := sv.ledger.Funds.OpenedAt()
-		r.pass = &pass{next: top, last: top - min(r.depth, top-1), undone: map[ledger.Key]bool{}}
+		r.pass = &pass{next: top, last: top - min(r.depth, top-1), serial: sv.ledger.Funds.OpenedSerial(), undone: map[ledger.Key]bool{}}
 		r.depth, r.nextAt = min(2*r.depth, top), sv.now.Mono.Add(compareEvery)
 	}
 	r.readOn()

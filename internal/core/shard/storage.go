@@ -1,6 +1,7 @@
 package shard
 
 import "github.com/kestrel-odds/homeward/internal/base/topology"
+import "github.com/kestrel-odds/homeward/internal/core/ledger"
 
 // Write is a change to one replica's storage. Its parts take effect in the
 // order of the fields. After a crash a replica's storage must hold some prefix
@@ -66,4 +67,9 @@ func WithStores(log Log) Log {
 		return evicts.WithStores()
 	}
 	return log
+}
+
+// Locator is what a Log must also be, if its ledger's index is ever thinned. See ledger.Volumes.
+type Locator interface {
+	Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span, error)
 }

@@ -91,7 +91,7 @@ func (x *shardIndex) checkNext(r *run, s span) error {
 		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
 	}
 	made, err := x.source.produced(r)
-	if errors.Is(err, shard.ErrArchived) { // dropUnproved has the last word.
+	if errors.Is(err, shard.ErrArchived) || err == errNoLinks { // dropUnproved has the last word.
 		made, err = r.epoch == 0 || r.epoch == x.source.epochOf(r.last), nil
 	}
 	if made || err != nil {
@@ -108,7 +108,7 @@ func (x *shardIndex) dropUnproved() error {
 	for i, r := range slices.Backward(x.runs) {
 		if made, err := withStores.produced(r); made && err == nil {
 			return nil
-		} else if err != nil && !errors.Is(err, shard.ErrNoStore) {
+		} else if err != nil && err != errNoLinks && !errors.Is(err, shard.ErrNoStore) {
 			return err
 		}
 		x.store.Log.Warn("dropping an index run that cannot be checked against the archive, to rebuild it from the log", "file", r.path)

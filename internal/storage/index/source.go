@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -67,6 +68,9 @@ func (s source) produced(r *run) (bool, error) {
 	return fingerprint == r.fingerprint, err
 }
 
+// errNoLinks means that only a later run can vouch for a thin one.
+var errNoLinks = errors.New("the run has no links to check against the log")
+
 // matchesNearHole stands in for the fingerprint of a run that ends in a rotten entry. To drop that
 // run would be to replay the entry, which may have no copy anywhere.
 //
@@ -77,6 +81,9 @@ func (s source) produced(r *run) (bool, error) {
 func (s source) matchesNearHole(r *run) (bool, error) {
 	if r.last > s.atBoot.Committed() || r.epoch != 0 && r.epoch != s.epochOf(r.last) {
 		return false, nil
+	}
+	if r.isThin() {
+		return false, errNoLinks
 	}
 	empty := map[uint64]bool{}
 	for index := r.last; index > r.after; index-- {

@@ -15,9 +15,6 @@ import (
 
 // thinNext starts at most one thinning, and the shards take turns.
 func (s *Store) thinNext(shards []*shardIndex) {
-	if s.ThinThrough == nil {
-		return
-	}
 	for range shards {
 		s.scrubber.thinned = (s.scrubber.thinned + 1) % len(shards)
 		if x := shards[s.scrubber.thinned]; x.startThinning(s.ThinThrough(x.id)) {
@@ -33,8 +30,8 @@ func (x *shardIndex) startThinning(through uint64) (started bool) {
 	defer x.mu.Unlock()
 	isFree := func(r *run) bool { return !r.merging && !isDamaged(r) }
 	_, thin := x.tier(thinTier)
-	end := 0
-	for end < len(x.runs) && isFree(x.runs[end]) && (end < thin || x.runs[end].last <= through) {
+	end := 0 // The newest run stays whole, since it may have to prove at boot that the chain is of this log.
+	for end < len(x.runs)-1 && isFree(x.runs[end]) && (end < thin || x.runs[end].last <= through) {
 		end++
 	}
 	queue := &x.store.queues[thinTier]

@@ -148,13 +148,14 @@ func (o *thinOwner) undecided(req ledger.Request) {
 // thin thins everything so far.
 func (o *thinOwner) thin() {
 	o.t.Helper()
-	o.commit()
-	must(o.t, o.ledger.CheckpointPast(o.ledger.Applied()))
-	o.rest()
-	if !o.store.shards[0].startThinning(math.MaxUint64) {
-		o.t.Fatal("nothing was thinned")
+	x, through := o.store.shards[0], o.ledger.Applied()
+	for !slices.ContainsFunc(x.chain(), func(r *run) bool { return r.isThin() && r.last >= through }) {
+		o.commit()
+		must(o.t, o.ledger.CheckpointPast(o.ledger.Applied()))
+		o.rest()
+		x.startThinning(math.MaxUint64)
+		o.rest()
 	}
-	o.rest()
 }
 
 // age leaves nothing in memory, and nothing in the index that it can do without.

@@ -10,11 +10,13 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 var (
@@ -234,4 +236,19 @@ func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) 
 		return nil, ErrClosed
 	}
 	return r.view.Entries(lo, hi, maxBytes)
+}
+
+// Locate implements shard.Locator.
+func (r replicaLog) Locate(what ledger.Sought, within ledger.Span) (found []ledger.Span, _ error) {
+	d := r.disk
+	d.closeMu.RLock()
+	defer d.closeMu.RUnlock()
+	if d.closed {
+		return nil, ErrClosed
+	}
+	ranges, err := r.view.Find(volume.Range(within), volume.KeyOf(what))
+	for _, some := range ranges {
+		found = append(found, ledger.Span(some))
+	}
+	return found, err
 }

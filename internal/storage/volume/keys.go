@@ -34,6 +34,14 @@ func MarketKey(market string) Key { return Key(xxh3.HashString(market)) }
 // RequestKey finds a request's record, of any kind, and a bet's releases.
 func RequestKey(k *ledger.Key) Key { return MarketKey(k.Market).with(k.Account).with(k.RequestID) }
 
+// KeyOf returns one of those two.
+func KeyOf(what ledger.Sought) Key {
+	if what.Key == nil {
+		return MarketKey(what.Book)
+	}
+	return RequestKey(what.Key)
+}
+
 func (k Key) with(part string) Key { return Key(xxh3.HashStringSeed(part, uint64(k))) }
 
 // keyWidths says how many bits of a stored number are of the key, and how many of the block.
