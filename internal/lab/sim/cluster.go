@@ -41,7 +41,8 @@ type cluster struct {
 	network   network
 	client    client
 	operator  operator
-	stores    *stores // Nil if there is no archive.
+	stores    *stores    // Nil if there is no archive.
+	customers *customers // Nil unless a workload has funded accounts.
 
 	*history     // The one that the operator means to go on with.
 	histories    map[topology.Generation]*history

@@ -16,21 +16,15 @@ func (s *storm) disaster() {
 	site := pick(s.dice, topology.North, topology.South)
 	lost, behind := s.site(site), s.site(site.Other())
 	s.runFor(s.upTo(time.Second))
-	if s.funds && !s.oneIn(3) {
-		s.withhold(site, behind)
-	} else if s.oneIn(2) {
-		s.sever(s.allBut(behind), behind, s.oneIn(2), forever)
+	if s.customers != nil && !s.oneIn(3) {
+		s.withhold(site)
 	} else {
-		for _, n := range behind {
-			n.stallDisk(true)
-		}
+		s.holdBack(behind)
 	}
-	s.runFor(s.upTo(3 * time.Second))
 
 	for _, n := range lost {
 		s.kill(n)
 	}
-	s.network.intercept = nil
 	for _, n := range s.site(topology.Witness) {
 		s.damage(n)
 	}
@@ -71,10 +65,26 @@ func (s *storm) disaster() {
 	s.operator.obey()
 }
 
-// withhold keeps the log of one of a region's shards from some nodes. Its tail is then lost, and the other
-// shards' records that depend on it are not. A cut or a stall would seldom part a bet from its debit.
-func (s *storm) withhold(home topology.Site, from []*machine) {
-	id := s.shards[slices.IndexFunc(s.shards, func(id topology.ShardID) bool { return id.Home() == home })]
+// holdBack has some nodes fall behind, for good.
+func (s *storm) holdBack(behind []*machine) {
+	if s.oneIn(2) {
+		s.sever(s.allBut(behind), behind, s.oneIn(2), forever)
+	} else {
+		for _, n := range behind {
+			n.stallDisk(true)
+		}
+	}
+	s.runFor(s.upTo(3 * time.Second))
+}
+
+// withhold keeps the log of one of a region's shards from the other region during a rush of money, and then empties the witness.
+// If that region is lost now, so is the shard's tail, but not the other shards' records that depend on it. A cut or a stall
+// would seldom part a bet from its debit.
+func (s *storm) withhold(home topology.Site) {
+	from := s.site(home.Other())
+	id := pick(s.dice, slices.DeleteFunc(slices.Clone(s.shards), func(id topology.ShardID) bool { return id.Home() != home })...)
+	markets := s.customers.openMarkets()
+	s.runFor(pick(s.dice, 0, 200*ms, 200*ms)) // Or their creation is lost too.
 	s.logf("%v gets no more of the log of %v", ids(from), id)
 	s.network.intercept = func(p *packet) *packet {
 		return p.sift(func(item *packet) bool {
@@ -82,6 +92,13 @@ func (s *storm) withhold(home topology.Site, from []*machine) {
 			appends := err == nil && len(f.Messages) > 0 && f.Messages[0].Shard == id && kindOf(f.Messages[0].Body) == "Append"
 			return !appends || !slices.Contains(from, to)
 		})
+	}
+	s.client.nearby = s.site(home) // The other region's replicas would never see their requests decided.
+	s.customers.rush(markets)
+	s.client.nearby, s.network.intercept = nil, nil
+	for _, n := range s.site(topology.Witness) {
+		s.restart(n)
+		n.wipe()
 	}
 }
 

@@ -83,7 +83,9 @@ func (ref *referee) inherit(parent *referee, plan generation.ShardPlan) {
 	ref.entries[opening.Point] = written{data: opening.Data, prev: plan.End.Point, members: ref.members}
 	ref.noteRecords(opening)
 	ref.opening, ref.shown = opening.Point, []shown{{Point: opening.Point}}
-	ref.followMoney(opening.Point)
+	if ref.funds {
+		ref.followMoney(opening.Point)
+	}
 	ref.inheritKnowledge(parent)
 }
 

@@ -144,6 +144,9 @@ func (o *operator) salvage(reached []*machine, without []topology.NodeID) error 
 	if slices.ContainsFunc(o.referees, func(ref *referee) bool { return ref.givesUp }) {
 		o.reach(RecordGivenUp)
 	}
+	if o.customers != nil {
+		o.customers.retryRush()
+	}
 	if plan.Seed != r.Seed {
 		o.reach(SalvageFinished)
 	}

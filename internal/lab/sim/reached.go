@@ -79,6 +79,8 @@ const (
 	PayoutToNobody         State = "a payout named an unopened account"
 	FrozenOut              State = "a frozen or excluded account tried to spend"
 	ClosedMarketPaid       State = "a closed market paid a funded account"
+	RecordRebuilt          State = "a market got back a record that a salvage had lost"
+	EntryRebuilt           State = "a statement got back an entry that a salvage had lost"
 )
 
 // States lists them all.
@@ -93,7 +95,7 @@ var States = []State{
 	GivenUpAndEmptied, Salvaged, SalvageFinished, CommandDisturbed, TailCutOff, BetMetASalvage, JoinedAGeneration, GenerationsMet, VotedByItsFloor,
 	DecidedWithTheGrant, BetMetAHalt, HaltCameLate, ReleasedByTwoOwners, ReleasedAcrossASalvage,
 	HistoryCopied, ReplicaFreed, VolumeEvicted, VolumeRecalled, ReadFromAStore, StoreDamaged,
-	MoneyDropped, Refunded, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid,
+	MoneyDropped, Refunded, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid, RecordRebuilt, EntryRebuilt,
 }
 
 // Reached counts the runs that reached each state.

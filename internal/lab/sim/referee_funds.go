@@ -30,6 +30,8 @@ type moneyLog struct {
 	gains map[ledger.Key]int64
 	halts int    // In force.
 	leaps uint64 // Of all the halts so far.
+
+	reconciling bool
 }
 
 // posting is an entry on a statement, or a funded account's bet, release or payout.
@@ -152,6 +154,7 @@ func (m *moneyLog) noteHalt(rec *ledger.Record) {
 	case rec.Kind() == ledger.KindHalt:
 		m.halts++
 		m.leaps += rec.Leap
+		m.reconciling = m.reconciling || rec.Leap > 0
 	default:
 		m.halts--
 	}
@@ -162,6 +165,7 @@ func (m *moneyLog) post(p *posting) {
 	m.byKey[p.Key] = p
 	var held int64
 	switch kind := p.Kind(); {
+	case p.Rebuilt: // Its other half exists.
 	case kind == ledger.KindDebit:
 		m.open[p.serial], held = p, -p.gain()
 	case kind == ledger.KindRefund:
@@ -189,6 +193,7 @@ func (m *moneyLog) settle(serial uint64) {
 		m.statements[p.Account].settle(p.Amount)
 	}
 	delete(m.open, serial)
+	m.reconciling = m.reconciling && serial != settlesAll
 }
 
 func drawsOnEscrow(key ledger.Key) bool {
@@ -202,7 +207,7 @@ func (p *posting) gain() int64 {
 		return 0
 	case p.Kind() == ledger.KindBet:
 		return liability(p.Bet)
-	case p.Kind() == ledger.KindDebit, p.Op == ledger.Withdraw, drawsOnEscrow(p.Key):
+	case p.Kind() == ledger.KindDebit, p.Op == ledger.Withdraw, p.IsReversal(), drawsOnEscrow(p.Key):
 		return -p.Amount
 	}
 	return p.Amount
@@ -215,8 +220,11 @@ func liability(bet ledger.Bet) int64 {
 	return bet.Stake
 }
 
-// unsettled is empty once the shard has no transfer open.
+// unsettled is empty once the shard has reconciled, and has no transfer open.
 func (ref *referee) unsettled() string {
+	if ref.money.reconciling {
+		return fmt.Sprintf("%v has not reconciled", ref.shard)
+	}
 	if open := ref.money.open; len(open) > 0 {
 		return fmt.Sprintf("%v is open", open[slices.Min(slices.Collect(maps.Keys(open)))])
 	}

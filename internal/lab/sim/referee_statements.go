@@ -17,7 +17,7 @@ const (
 // statement is an account's entries, added up by the referee's own rules. Nil has none.
 type statement struct {
 	lines     []standing // By position, from 1.
-	opening   *posting   // The first entry that brought money in.
+	opening   *posting   // The first entry that brought money in, or shows that a lost one did.
 	deposited int64      // Less withdrawals.
 }
 
@@ -83,7 +83,7 @@ func (m *moneyLog) enter(p *posting, held int64) {
 		line.changes++
 	}
 	s.lines = append(s.lines, line)
-	if s.opening == nil && p.gain() > 0 {
+	if s.opening == nil && (p.gain() > 0 || p.Rebuilt) {
 		s.opening = p
 	}
 	if p.Kind() == ledger.KindCashier {
@@ -95,26 +95,33 @@ func (m *moneyLog) enter(p *posting, held int64) {
 func (ref *referee) checkEntry(p *posting) {
 	before := ref.money.statements[p.Account].newest()
 	position := before.Position + 1
-	if p.Kind() == ledger.KindDebit && before.Position == 0 {
+	if p.Kind() == ledger.KindDebit && before.Position == 0 && !p.Rebuilt {
 		position = 0 // A bet begins no statement.
 		ref.reach(BetWithoutAnAccount)
 	}
+	if !p.Rebuilt {
+		ref.checkAskedFor(p, before)
+		ref.checkVerdict(p, before)
+	}
+	switch want := before.balance + p.gain(); {
+	case p.Position != position:
+		ref.fail("statements have no gaps", "%v follows position %d", p, before.Position)
+	case p.DecidedAt < before.DecidedAt:
+		ref.fail("decidedAt never decreases", "%v follows %v", p, before.posting)
+	case p.Balance != want:
+		ref.fail(statementsAddUp, "%v should leave %d", p, want)
+	}
+}
+
+func (ref *referee) checkAskedFor(p *posting, before standing) {
 	switch key := ref.keys[p.Key]; {
 	case key == nil || !slices.ContainsFunc(key.sent, func(req ledger.Request) bool { return askedForEntry(&req, &p.Record) }):
 		ref.fail("answers fit their calls", "%v has %+v, which nobody asked for", ref.shard, p.Record)
-	case p.Position != position:
-		ref.fail("statements have no gaps", "%v follows position %d", p, before.Position)
 	case key.floor > before.Position:
 		// With checkVerdict, this lets no bet pass an answered freeze, or miss an answered deposit, release or payout.
 		ref.fail("records follow what was acknowledged before them", "%v was first sent after a client saw position %d", p, key.floor)
-	case p.DecidedAt < before.DecidedAt:
-		ref.fail("decidedAt never decreases", "%v follows %v", p, before.posting)
 	case p.Op == ledger.Withdraw && p.Outcome == ledger.Accepted && ref.money.halts > 0:
 		ref.fail("no money leaves during a halt", "%v", p)
-	}
-	ref.checkVerdict(p, before)
-	if want := before.balance + p.gain(); p.Balance != want {
-		ref.fail(statementsAddUp, "%v should leave %d", p, want)
 	}
 }
 

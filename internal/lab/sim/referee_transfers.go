@@ -1,6 +1,10 @@
 package sim
 
-import "github.com/kestrel-odds/homeward/internal/core/ledger"
+import (
+	"iter"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
 
 // This file has what the referee checks of money as it passes between an account and a market.
 
@@ -20,6 +24,19 @@ const soonestSweep = 2500 * ms
 // checkPosting judges the log's next money record.
 func (ref *referee) checkPosting(p *posting) {
 	ref.checkOnce(p)
+	if p.Rebuilt {
+		ref.checkRepair(p)
+	} else {
+		ref.checkNotARetryTooSoon(p)
+		ref.checkFollows(p)
+	}
+	if p.OnStatement() {
+		ref.checkEntry(p)
+	}
+}
+
+// checkFollows holds a record against the one in another shard that it follows from.
+func (ref *referee) checkFollows(p *posting) {
 	switch kind := p.Kind(); {
 	case kind == ledger.KindBet && p.Outcome == ledger.Aborted:
 		ref.checkAbort(p)
@@ -31,9 +48,6 @@ func (ref *referee) checkPosting(p *posting) {
 		ref.checkRefund(p)
 	case p.IsCredit():
 		ref.checkCredit(p)
-	}
-	if p.OnStatement() {
-		ref.checkEntry(p)
 	}
 }
 
@@ -143,6 +157,10 @@ func sameRelease(a, b *posting) bool {
 }
 
 func (ref *referee) checkSettlement(serial uint64, needs ledger.Stamp) {
+	if serial == settlesAll {
+		ref.checkReconciled()
+		return
+	}
 	p := ref.money.open[serial]
 	if p == nil {
 		ref.fail(movesOnce, "%v settles its money record %d, which is not open", ref.shard, serial)
@@ -164,6 +182,9 @@ func (ref *referee) sawTransferAnswered(rec *ledger.Record) {
 	if rec.Outcome == ledger.Aborted || drawsOnEscrow(rec.Key) && rec.Outcome == ledger.Rejected {
 		return
 	}
+	if p := ref.money.byKey[rec.Key]; p != nil && ref.inherited[p.entry] && !ref.money.isOpen(p) {
+		return // A salvage may have lost the entry. Nothing is spent until it is back: see checkNotARetryTooSoon.
+	}
 	if entry := ref.released(rec.Mirror()); entry == nil {
 		ref.fail("money can be spent once it is answered", "a client has the answer to %s, and there is no %s", nameOf(rec.Key), nameOf(rec.Mirror()))
 	} else {
@@ -171,28 +192,34 @@ func (ref *referee) sawTransferAnswered(rec *ledger.Record) {
 	}
 }
 
-// unmatched is empty if each transfer has given to one book what it took from the other.
-func (h *history) unmatched() string {
-	for _, ref := range h.referees {
-		for _, p := range ref.money.postings {
-			key := p.Key
-			if key.Kind() == ledger.KindCashier {
-				continue
-			} else if key.OnStatement() {
-				key = key.Mirror()
-			}
-			if h.logged(key).gain()+h.refereeOf(key.Account).money.gains[key] != 0 {
-				return p.String() + " does not match " + h.logged(p.Mirror()).String()
+// transfers yields the key of the bet, release or payout that each money record belongs to.
+func (h *history) transfers() iter.Seq[ledger.Key] {
+	return func(yield func(ledger.Key) bool) {
+		for _, ref := range h.referees {
+			for _, p := range ref.money.postings {
+				key := p.Key
+				if key.OnStatement() {
+					key = key.Mirror()
+				}
+				if p.Kind() != ledger.KindCashier && !yield(key) {
+					return
+				}
 			}
 		}
 	}
-	return ""
+}
+
+// made returns what a transfer has given to one book, less what it has taken from the other.
+func (h *history) made(key ledger.Key) int64 {
+	return h.logged(key).gain() + h.refereeOf(key.Account).money.gains[key]
 }
 
 // checkConservation is for a cluster at rest, whose books have all just been read.
 func (c *cluster) checkConservation() {
-	if what := c.unmatched(); what != "" {
-		c.fail(conserved, "%s", what)
+	for key := range c.transfers() {
+		if c.made(key) != 0 {
+			c.fail(conserved, "%v does not match %v", c.logged(key), c.logged(key.Mirror()))
+		}
 	}
 	var paidIn, shown, held int64
 	for _, ref := range c.referees {

@@ -52,7 +52,7 @@ func playSeed(seed uint64, funds, stores bool, trace io.Writer) Result {
 	if stores {
 		s.storeSeed = seed
 	}
-	s.funds = funds && s.plot != disaster && s.plot != ruin && s.plot != schism // Shards do not yet reconcile after a salvage.
+	s.funds = funds
 	return play(seed, newEmptyCluster(s, d, trace))
 }
 

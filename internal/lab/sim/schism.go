@@ -29,7 +29,13 @@ func (s *storm) schism() {
 	s.disturbCommands()
 	for range 1 + s.IntN(3) {
 		reached := s.anySide()
-		if s.oneIn(2) {
+		if s.customers != nil && s.standInAfter > 0 && s.oneIn(2) {
+			lost := pick(s.dice, topology.North, topology.South)
+			s.withhold(lost)
+			reached = s.allBut(s.site(lost))
+			s.sever(reached, s.site(lost), false, 2*time.Second)
+			s.runFor(200 * ms)
+		} else if s.oneIn(2) {
 			s.sever(reached, s.allBut(reached), false, s.awhile()+s.upTo(3*time.Second))
 			s.runFor(s.upTo(time.Second))
 		}

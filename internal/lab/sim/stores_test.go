@@ -18,7 +18,8 @@ import (
 // Each seed is played as usual, while the nodes supply stores that hang, forget and lie. Whatever can be read
 // from a store must be the ledger's. Once its faults end, it must come to hold every record that a client saw.
 func TestStoresThatHangForgetAndLie(t *testing.T) {
-	seeds := uint64(40)
+	const plainSeeds = 40 // The rest have funds.
+	seeds := uint64(plainSeeds + 10)
 	if testing.Short() {
 		seeds = 2
 	}
@@ -35,6 +36,7 @@ func TestStoresThatHangForgetAndLie(t *testing.T) {
 				s.Hangs, s.Forgets, s.Spoils, s.Lies = 0.02, 0.05, 0.05, 0.02
 				a.stores[i] = s
 			}
+			a.c.funds = seed > plainSeeds
 			a.tick()
 			a.c.play()
 			if a.c.violation != nil {

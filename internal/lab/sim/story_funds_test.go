@@ -39,10 +39,10 @@ func (s *story) doMoney(verb string, args []string) bool {
 		return true
 	}
 	switch verb {
-	case "statement": // at NODE. It is an owner read.
-		s.sayStatement(s.nodes(args[1])[0], ledger.MaxPage)
-	case "balance": // at NODE
-		s.sayStatement(s.nodes(args[1])[0], 0)
+	case "statement": // [for ACCOUNT] at NODE. It is an owner read.
+		s.sayStatement(args, ledger.MaxPage)
+	case "balance": // The same, with no entries.
+		s.sayStatement(args, 0)
 	case "stakes": // COUNT of AMOUNT at NODES. They are sent at once, each through all of those nodes.
 		s.stakes(int(s.number(args[0])), s.number(args[2]), s.nodes(args[4]))
 	case "payouts": // COUNT of AMOUNT at NODE. They are sent at once, and nobody waits for them.
@@ -121,11 +121,15 @@ func (s *story) askMoney(verb string, args []string) {
 	s.send(verb+" "+req.RequestID, req, at, len(args) == 0)
 }
 
-func (s *story) sayStatement(at *machine, limit uint32) {
+func (s *story) sayStatement(args []string, limit uint32) {
+	account, at := storyAccount, s.nodes(args[len(args)-1])[0]
+	if args[0] == "for" {
+		account = args[1]
+	}
 	done := false
-	s.c.client.call(at, ledger.Request{Op: ledger.Read, Key: accountKey(storyAccount), Limit: limit}, func(a *shard.Answer) {
+	s.c.client.call(at, ledger.Request{Op: ledger.Read, Key: accountKey(account), Limit: limit}, func(a *shard.Answer) {
 		done = true
-		s.say("%s: %s", storyAccount, outcome(a))
+		s.say("%s: %s", account, outcome(a))
 		if a.Reading == nil {
 			return
 		}

@@ -68,10 +68,11 @@ var (
 	opNames = [ledger.Ops]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read",
 		ledger.Halt: "halt", ledger.AbortHalt: "abort-halt", ledger.Resume: "resume",
 		ledger.Cancel: "cancel", ledger.Release: "release", ledger.PayOut: "pay-out", ledger.Amend: "amend",
-		ledger.Deposit: "deposit", ledger.Withdraw: "withdraw", ledger.SetAccountStatus: "set-account-status", ledger.Debit: "post", ledger.Credit: "post", ledger.Settle: "settle"}
+		ledger.Deposit: "deposit", ledger.Withdraw: "withdraw", ledger.SetAccountStatus: "set-account-status", ledger.Debit: "post", ledger.Credit: "post", ledger.Settle: "settle",
+		ledger.Agree: "agree", ledger.Compare: "compare"}
 	kindNames = map[ledger.Kind]string{
 		ledger.KindRelease: "release ", ledger.KindPayout: "payout ", ledger.KindDebit: "debit ", ledger.KindRefund: "refund ",
-		ledger.KindReleaseCredit: "release-credit ", ledger.KindPayoutCredit: "credit ",
+		ledger.KindReleaseCredit: "release-credit ", ledger.KindPayoutCredit: "credit ", ledger.KindReleaseReversal: "release-reversal ", ledger.KindPayoutReversal: "reversal ",
 	}
 	// reasonNames has those that concern funds.
 	reasonNames = map[ledger.Reason]string{
@@ -108,6 +109,9 @@ func describeRecord(rec *ledger.Record) string {
 	}
 	if rec.OnStatement() {
 		line += fmt.Sprintf(" balance=%d", rec.Balance)
+	}
+	if rec.Rebuilt {
+		line += " rebuilt"
 	}
 	return line
 }

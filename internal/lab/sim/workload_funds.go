@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,6 +18,7 @@ type customers struct {
 	stranger string           // It has no deposit, or only a late one.
 	final    string           // A market that takes only funded bets, and may be closed.
 	entries  []ledger.Request // The deposits, withdrawals and changes of status so far.
+	rushed   []ledger.Request // See rush.
 }
 
 // A stake is under 100, so a modest account is soon empty, and its bets contend for what is left.
@@ -70,7 +73,7 @@ func (cs *customers) request() {
 	case roll < 14:
 		cs.restrict(account)
 	case roll < 17:
-		cs.payOut(account)
+		cs.payOut(account, pick(cs.dice, cs.final, pick(cs.dice, cs.markets...)))
 	default:
 		cs.revisit(cs.lately(cs.entries))
 	}
@@ -79,7 +82,7 @@ func (cs *customers) request() {
 func (cs *customers) revisit(req ledger.Request) {
 	switch cs.IntN(6) {
 	case 0:
-		cs.write(req)
+		cs.thenSpend(req)
 	case 1:
 		cs.write(cs.otherTerms(req))
 	case 2:
@@ -98,17 +101,17 @@ func (cs *customers) writeLater(within time.Duration, req ledger.Request) {
 	})
 }
 
-// thenSpend sends a request that brings money in, and may spend just that much as soon as it is answered.
+// thenSpend sends a request, and may withdraw just its amount as soon as it is answered.
 func (cs *customers) thenSpend(req ledger.Request) {
-	cs.writeThen(req, func(*shard.Answer) {
-		if cs.left > 0 && cs.oneIn(6) {
+	cs.tryThenResolve(req, followUpTries, func() {
+		if cs.left > 0 && req.Amount > 0 && cs.oneIn(6) {
 			cs.withdraw(req.Account, req.Amount)
 		}
 	})
 }
 
 func (cs *customers) withdraw(account string, amount int64) {
-	cs.tryThenResolve(cs.cashier(ledger.Request{Op: ledger.Withdraw, Amount: amount}, account), followUpTries)
+	cs.tryThenResolve(cs.cashier(ledger.Request{Op: ledger.Withdraw, Amount: amount}, account), followUpTries, func() {})
 }
 
 func (cs *customers) betFrom(account string) ledger.Request {
@@ -116,8 +119,7 @@ func (cs *customers) betFrom(account string) ledger.Request {
 }
 
 // payOut pays some winners at once, and now and then closes the final first.
-func (cs *customers) payOut(account string) {
-	market := pick(cs.dice, cs.final, pick(cs.dice, cs.markets...))
+func (cs *customers) payOut(account, market string) {
 	if market == cs.final && cs.oneIn(6) {
 		cs.write(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: cs.newID()}, Status: ledger.Closed})
 	}
@@ -154,6 +156,53 @@ func (cs *customers) restrict(account string) {
 			cs.restrict(account)
 		}
 	})
+}
+
+// openMarkets creates one on each shard.
+func (cs *customers) openMarkets() (markets []string) {
+	for _, ref := range cs.referees {
+		market := ref.marketNamed("late" + strconv.Itoa(len(cs.markets)))
+		markets, cs.markets = append(markets, market), append(cs.markets, market)
+		cs.write(ledger.Request{Op: ledger.Create, Key: marketKey(market), Rules: ledger.Rules{Selections: 3}})
+	}
+	return markets
+}
+
+// rush moves much money in the moments before a salvage, and spends it again, so that what is lost leaves debts.
+func (cs *customers) rush(markets []string) {
+	bets, followUps := len(cs.sent), len(cs.followUps)
+	for range 2 + cs.IntN(8) {
+		account := cs.anyAccount()
+		if cs.oneIn(2) { // It has nothing but a deposit that may be lost.
+			account = pick(cs.dice, "north", "south") + ".new" + strconv.Itoa(cs.serial)
+		}
+		cs.thenSpend(cs.cashier(ledger.Request{Op: ledger.Deposit, Amount: modestFunds}, account))
+		cs.runFor(cs.upTo(100 * ms))
+		bet := cs.newBetFrom(account, pick(cs.dice, markets...))
+		cs.write(bet)
+		cs.runFor(cs.upTo(300 * ms))
+		if cs.oneIn(2) {
+			cs.sendFollowUp(cs.newRelease(bet.Key))
+		} else {
+			cs.payOut(account, bet.Market)
+		}
+	}
+	cs.rushed = slices.Concat(cs.rushed, cs.sent[bets:], cs.followUps[followUps:])
+}
+
+// retryRush sends much of that again, while the shards reconcile and soon after.
+func (cs *customers) retryRush() {
+	for _, req := range cs.rushed {
+		switch roll := cs.IntN(8); {
+		case roll < 2 || !movesFunds(req.Key):
+			continue
+		case roll < 3:
+			req = about(ledger.Resolve, &req)
+		case roll < 4:
+			req = cs.otherTerms(req)
+		}
+		cs.tryThenResolve(req, 8*followUpTries, func() {})
+	}
 }
 
 // otherTerms returns a request for the same key that must not get the same record.

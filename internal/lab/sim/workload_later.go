@@ -48,7 +48,7 @@ func (w *workload) repeat(req ledger.Request) {
 		}
 		fallthrough
 	default:
-		w.tryThenResolve(req, followUpTries)
+		w.tryThenResolve(req, followUpTries, func() {})
 	}
 }
 
@@ -93,10 +93,11 @@ const followUpTries = 4
 
 func (w *workload) sendFollowUp(req ledger.Request) {
 	w.followUps = append(w.followUps, req)
-	w.tryThenResolve(req, followUpTries)
+	w.tryThenResolve(req, followUpTries, func() {})
 }
 
-func (w *workload) tryThenResolve(req ledger.Request, tries int) {
+// tryThenResolve calls answered unless it gives up.
+func (w *workload) tryThenResolve(req ledger.Request, tries int, answered func()) {
 	if tries == 0 {
 		w.write(about(ledger.Resolve, &req))
 		return
@@ -105,11 +106,12 @@ func (w *workload) tryThenResolve(req ledger.Request, tries int) {
 	w.client.call(w.client.entranceFor(req.Book()), req, func(a *shard.Answer) {
 		if !a.Code.Undecided() {
 			w.client.undecided--
+			answered()
 			return
 		}
 		w.after(w.between(50*ms, 400*ms), func() {
 			w.client.undecided--
-			w.tryThenResolve(req, tries-1)
+			w.tryThenResolve(req, tries-1, answered)
 		})
 	})
 }
