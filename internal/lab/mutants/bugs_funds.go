@@ -226,4 +226,56 @@ var fundsBugs = []bug{
 		"case m.rules.FundedOnly &&",
 		"case false &&",
 	},
+
+	// Reconciling.
+	{
+		"Funds: hold no withdrawal while reconciling", "core/shard/reconcile.go",
+		"return req.Op == ledger.Withdraw",
+		"return false",
+	},
+	{
+		"Funds: hold no resolve while reconciling", "core/shard/reconcile.go",
+		"!req.Rebuilt && !sweeps(req)",
+		"!req.Rebuilt && req.Op != ledger.Resolve",
+	},
+	{
+		"Funds: end reconciling once the stakes agree", "core/shard/reconcile.go",
+		"|| ours == mirror",
+		"|| ours.Stakes == mirror.Stakes",
+	},
+	{
+		"Funds: rebuild a bet from a debit that is open", "core/shard/reconcile.go",
+		" && !sv.ledger.Funds.IsOpen(&half.Key)",
+		"",
+	},
+	{
+		"Funds: rebuild a bet from a debit that was refunded", "core/shard/reconcile.go",
+		"p.undone[half.Mirror()] = true",
+		"p.undone[half.Mirror()] = false",
+	},
+	{
+		"Funds: reject a rebuilt bet for the salvage's halt", "core/ledger/market.go",
+		"case req.Rebuilt && ",
+		"case false && ",
+	},
+	{
+		"Funds: credit a rebuilt payout again", "core/ledger/transfers.go",
+		"return !rec.Rebuilt && (",
+		"return !(rec.Rebuilt && rec.OnStatement()) && (",
+	},
+	{
+		"Funds: repair an entry whose repair is in flight", "core/ledger/repair.go",
+		"d.Has(&req.Key) || d.Has(&undoing) || ",
+		"",
+	},
+	{
+		"Funds: remember closed debits across a salvage", "core/ledger/repair.go",
+		"\tf.transfers.forgetClosed()\n",
+		"",
+	},
+	{
+		"Funds: give an account's versions again after a salvage", "core/ledger/account.go",
+		"1 + a.changes + h.leaps",
+		"1 + a.changes",
+	},
 }
