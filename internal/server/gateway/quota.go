@@ -3,6 +3,7 @@ package gateway
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 )
 
 // requestsPerCore is about ten milliseconds of work.
@@ -16,11 +17,11 @@ const requestsPerCore = 64
 // until everything else that has arrived has had its turn. With cores to spare, that takes
 // microseconds. This is Mogul and Ramakrishnan's cure for receive livelock.
 type quota struct {
-	// turn is held by the request that is being counted. It is not a mutex, whose waiters cost
+	// turn is held by a request that found the quota spent. It is not a mutex, whose waiters cost
 	// the garbage collector time that grows with the square of their number.
 	turn chan struct{}
 	once sync.Once
-	used int
+	used atomic.Int64
 }
 
 // awaitTurn is called before a request, a stream's message or a few of HTTP/2's other frames
@@ -34,13 +35,15 @@ func (s *Server) awaitTurn(a *account) {
 }
 
 func (s *Server) spend(q *quota) {
+	if q.used.Add(1) < int64(s.limits.quota) || s.yield == nil {
+		return
+	}
 	q.once.Do(func() { q.turn = make(chan struct{}, 1) })
 	q.turn <- struct{}{}
 	defer func() { <-q.turn }()
-	q.used++
-	if q.used >= s.limits.quota && s.yield != nil {
-		q.used = 0
+	if q.used.Add(1) >= int64(s.limits.quota) { // Or another has yielded meanwhile, and this counts against the new quota.
 		s.yield()
+		q.used.Store(0)
 	}
 }
 
