@@ -226,7 +226,7 @@ func (c *conn) receiveSettings(f *http2.SettingsFrame) error {
 func (c *conn) set(s http2.Setting) error {
 	switch s.ID {
 	case http2.SettingHeaderTableSize:
-		c.encoder.SetMaxDynamicTableSize(s.Val)
+		c.encoder.setTableSize(s.Val)
 	case http2.SettingInitialWindowSize:
 		c.initialWindow = int64(s.Val)
 	case http2.SettingNoRFC7540Priorities:

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 )
@@ -38,8 +37,7 @@ type output struct {
 	readyMu sync.Mutex
 	ready   list.List // Calls that have an answer.
 
-	encoder    *hpack.Encoder
-	encoded    bytes.Buffer
+	encoder    fieldEncoder
 	date       string
 	dateSecond int64
 
@@ -53,7 +51,7 @@ var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 func (c *conn) initOutput() {
 	c.wake, c.drained.L = make(chan struct{}, 1), &c.mu
 	c.window, c.initialWindow = defaultWindow, defaultWindow
-	c.encoder = hpack.NewEncoder(&c.encoded)
+	c.encoder.init()
 	c.pongTimer = time.AfterFunc(pongWithin, c.wakeWriter)
 	c.pongTimer.Stop()
 }
@@ -238,17 +236,17 @@ func (o *output) writeData(id uint32, data []byte, flags http2.Flags) {
 }
 
 func (st *stream) sendFields(fields []Field, end bool) {
-	c := st.conn
+	c, encoded := st.conn, &st.conn.encoder.encoded
 	for _, field := range fields {
-		c.sent(c.encoder.WriteField(field))
+		c.sent(c.encoder.write(field))
 	}
-	first := c.encoded.Next(defaultFrameBytes)
-	c.sent(c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: st.id, BlockFragment: first, EndStream: end, EndHeaders: c.encoded.Len() == 0}))
-	for c.encoded.Len() > 0 {
-		next := c.encoded.Next(defaultFrameBytes)
-		c.sent(c.framer.WriteContinuation(st.id, c.encoded.Len() == 0, next))
+	first := encoded.Next(defaultFrameBytes)
+	c.sent(c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: st.id, BlockFragment: first, EndStream: end, EndHeaders: encoded.Len() == 0}))
+	for encoded.Len() > 0 {
+		next := encoded.Next(defaultFrameBytes)
+		c.sent(c.framer.WriteContinuation(st.id, encoded.Len() == 0, next))
 	}
-	c.encoded.Reset()
+	encoded.Reset()
 	if end {
 		st.finish()
 	}
