@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
@@ -35,15 +36,25 @@ func appendDense(b []byte, leaf items) []byte {
 	return b
 }
 
+// keyRange includes both of its ends.
+type keyRange struct{ first, last uint64 }
+
+var allKeys = keyRange{0, math.MaxUint64}
+
 // expand is the inverse of appendDense, for the first bytes of the rest of a page. The page's
 // checksum comes after those, so a whole word can be loaded wherever a distance starts.
-func expand(leaf items, rest []byte, size int) items {
+func expand(leaf items, rest []byte, size int, wanted keyRange) items {
 	var key uint64
 	for at := 0; at < size; {
 		valueSize, n := rest[at]>>4, rest[at]&15
 		key += binary.LittleEndian.Uint64(rest[at+1:]) & (1<<(8*n) - 1)
 		at += 1 + int(n)
-		leaf = append(append(wire.Word(leaf, key), valueSize), rest[at:][:valueSize]...)
+		if key > wanted.last {
+			break
+		}
+		if key >= wanted.first {
+			leaf = append(append(wire.Word(leaf, key), valueSize), rest[at:][:valueSize]...)
+		}
 		at += int(valueSize)
 	}
 	return leaf

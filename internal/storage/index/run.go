@@ -148,7 +148,7 @@ func (c *cursor) nextLeaf() error {
 		if err != nil {
 			return c.run.markDamaged(err)
 		}
-		if level, items := parsePage(page, &c.scratch); level == 0 {
+		if level, items := parsePage(page, &c.scratch, allKeys); level == 0 {
 			c.items = items
 		}
 		c.pages = c.pages[size:]

@@ -66,7 +66,7 @@ func (s *seek) inner(number uint64) error {
 		}
 		s.run.store.pages.Add(pageID{s.run, number}, page)
 	}
-	level, children := parsePage(page, nil)
+	level, children := parsePage(page, nil, allKeys)
 	for len(children) > 0 && !s.passed(children.key()) {
 		child := children
 		// Keys can repeat, so a child may end with the key that the next one starts with.
@@ -95,7 +95,8 @@ func (s *seek) leaf(number uint64) error {
 	if page == nil {
 		return err
 	}
-	for _, items := parsePage(page, &buf.scratch); len(items) > 0 && !s.passed(items.key()); items = items.next() {
+	wanted := keyRange{s.starts[0], s.starts[len(s.starts)-1] + s.width}
+	for _, items := parsePage(page, &buf.scratch, wanted); len(items) > 0 && !s.passed(items.key()); items = items.next() {
 		if items.key() >= s.starts[0] {
 			s.stopped = !s.visit(items.key(), items.value())
 		}
