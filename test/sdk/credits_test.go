@@ -125,3 +125,18 @@ func TestARefusedBetGivesItsCreditBack(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogOfReadsIsNotSentToTheOtherRegionAsWell(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		const reads = 10_000
+		c := f.connect(o)
+		f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, shard.MaxWait })
+		for after := range uint64(reads) {
+			send(t, c, client.Call{Request: client.Read{Market: "north.hot", After: after}})
+		}
+		time.Sleep(time.Second)
+		if hedges := len(f.arrivals("south")); hedges == 0 || hedges > reads/4 {
+			t.Errorf("%d of %d reads were hedged", hedges, reads)
+		}
+	})
+}
