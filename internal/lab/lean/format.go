@@ -39,7 +39,7 @@ var (
 
 // answer is what a node sent on one stream.
 type answer struct {
-	status                  string
+	status, pushback        string
 	grpcStatus, grpcMessage string
 	body                    []byte
 }

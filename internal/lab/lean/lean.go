@@ -119,7 +119,7 @@ func (s *stub) outcome(c *call) error {
 	case c.err != nil:
 		return c.err
 	case c.response != nil:
-		return s.Format.decode(&c.answer, c.response)
+		return stock.Pushback(s.Format.decode(&c.answer, c.response), c.pushback)
 	case c.status != statusOK:
 		return errNotReady
 	}

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/kestrel-odds/homeward/internal/lab/stock"
 )
 
 const (
@@ -122,6 +124,8 @@ func (r *reader) takeField(field hpack.HeaderField) {
 		r.filling.status = field.Value
 	case "grpc-status":
 		r.filling.grpcStatus = field.Value
+	case stock.PushbackHeader:
+		r.filling.pushback = field.Value
 	case "grpc-message":
 		r.filling.grpcMessage = field.Value
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"time"
 
@@ -51,12 +52,12 @@ func (c *call) advance() {
 	}
 	r, n := c.choose()
 	if n == nil {
-		c.backOff()
+		c.backOff(0)
 		return
 	}
 	first := c.trying[r.other()]
 	if first != nil && first.silentFor() < silence && !c.client.mayHedge() {
-		c.backOff()
+		c.backOff(0)
 		return
 	}
 	if c.attempts == 0 {
@@ -83,10 +84,30 @@ func (c *call) choose() (region, *node) {
 	return 0, nil
 }
 
-func (c *call) backOff() {
+// backOff waits at least as long as a node has asked.
+func (c *call) backOff(asked time.Duration) {
 	c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
-	c.advanceAfter(c.backoff/2 + rand.N(c.backoff/2))
+	c.advanceAfter(max(asked, c.backoff/2+rand.N(c.backoff/2)))
 }
+
+// PushbackHeader says, in every protocol, after how many milliseconds a refused call should be sent again.
+const PushbackHeader = "grpc-retry-pushback-ms"
+
+// Pushback adds the value of an answer's PushbackHeader, if it has one, to the answer's error.
+func Pushback(err error, header string) error {
+	if err == nil {
+		return nil
+	}
+	ms, _ := strconv.Atoi(header) // Anything but a number asks for no wait.
+	return pushedBack{err, time.Duration(ms) * time.Millisecond}
+}
+
+type pushedBack struct {
+	error
+	wait time.Duration
+}
+
+func (p pushedBack) Unwrap() error { return p.error }
 
 func (c *call) advanceAfter(wait time.Duration) {
 	if c.timer == nil {
@@ -159,7 +180,8 @@ func (c *call) fail(err error) {
 	switch {
 	case c.finished:
 	case !c.client.noResend:
-		c.backOff()
+		asked, _ := errors.AsType[pushedBack](err)
+		c.backOff(asked.wait)
 	case c.trying == [2]*node{}:
 		c.giveUp()
 	}

@@ -65,11 +65,11 @@ func (s jsonStub) Invoke(ctx context.Context, procedure string, request, respons
 	}
 	post.Header.Set("Content-Type", "application/json")
 	post.Header.Set("Authorization", s.authorization)
-	status, body, err := s.do(post)
+	answer, body, err := s.do(post)
 	if err != nil {
 		return err
 	}
-	return DecodeJSON(status, body, response)
+	return Pushback(DecodeJSON(answer.StatusCode, body, response), answer.Header.Get(PushbackHeader))
 }
 
 // DecodeJSON reads an answer. An error that the node sent is a *connect.Error.
@@ -93,18 +93,18 @@ func (s jsonStub) Ready(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	status, _, err := s.do(get)
-	return status == http.StatusOK, err
+	answer, _, err := s.do(get)
+	return err == nil && answer.StatusCode == http.StatusOK, err
 }
 
-func (s jsonStub) do(request *http.Request) (status int, body []byte, err error) {
+func (s jsonStub) do(request *http.Request) (_ *http.Response, body []byte, err error) {
 	response, err := s.http.Do(request)
 	if err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	body, err = io.ReadAll(response.Body)
-	return response.StatusCode, body, err
+	return response, body, err
 }
 
 // Close implements Stub.

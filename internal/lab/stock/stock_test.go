@@ -23,6 +23,7 @@ type fakeNode struct {
 	notReady bool
 	delay    time.Duration
 	refusals int // So many calls are refused first.
+	pushback string
 	calls    int
 }
 
@@ -40,7 +41,7 @@ func (n *fakeNode) Invoke(ctx context.Context, _ string, _, _ proto.Message) (er
 			answer = time.After(n.delay)
 		}
 		if n.calls <= n.refusals {
-			err = connect.NewError(connect.CodeResourceExhausted, errors.New("busy"))
+			err = Pushback(connect.NewError(connect.CodeResourceExhausted, errors.New("busy")), n.pushback)
 		}
 	})
 	select {
@@ -147,4 +148,11 @@ func TestARefusalIsSentAgainUnlessThatIsForbidden(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARefusedCallStaysAwayAsLongAsItIsAsked(t *testing.T) {
+	simulate(t, false, func(t *testing.T, north, _ *fakeNode, send func() <-chan client.Result) {
+		north.set(func() { north.refusals, north.pushback = 1, "900" })
+		want(t, send(), "south", 900*time.Millisecond+2*commit)
+	})
 }
