@@ -4,7 +4,9 @@
 //	supply.go     how many credits the node has
 //	pool.go       each token's allowance of those
 //	need.go       what a write that waits for two shards needs
+//	habit.go      what a token had before a surge
 //	statement.go  each stream's grant, out of its token's allowance
+//	pushback.go   when a refused write should come back
 //
 // Package admission then shares an allowance or a grant among markets and shards.
 //
@@ -28,15 +30,25 @@ const reviewEvery = 4 * time.Millisecond
 type Pool struct {
 	supply supply
 	trips  trips
+	habits habits
 	// accounts are by the hash of the token. One that holds nothing is dropped at the next review.
-	accounts   map[uint16]*admission.Account
+	accounts   map[uint16]*account
 	held       int // By all of them.
 	fairShare  int // What a token may hold, whatever the others do.
 	reviewedAt time.Duration
 	roundEnds  time.Duration // See admission.Account.EndRound.
 
+	turnedAway map[uint16]time.Duration // By token: how long until the last write that was refused is due back.
+
 	silent       []bool   // By shard.
 	silentShards []uint32 // The same as a list, which statements share.
+}
+
+// account is one token's.
+type account struct {
+	*admission.Account
+	answers    int // Since the last review.
+	usualShare int // See habits.
 }
 
 // Loan is what a write holds. The zero Loan is none, and repaying it does nothing.
@@ -47,7 +59,8 @@ type Loan struct {
 
 // NewPool is for a cluster of so many shards.
 func NewPool(shards int) *Pool {
-	p := &Pool{supply: newSupply(), accounts: map[uint16]*admission.Account{}, silent: make([]bool, shards)}
+	p := &Pool{supply: newSupply(), accounts: map[uint16]*account{}, turnedAway: map[uint16]time.Duration{}, silent: make([]bool, shards)}
+	p.habits.byToken = map[uint16]int{}
 	p.fairShare = p.supply.credits()
 	return p
 }
@@ -59,11 +72,11 @@ func NewPool(shards int) *Pool {
 func (p *Pool) Lend(token uint16, f admission.Flow) (Loan, bool) {
 	a := p.accounts[token]
 	if a == nil {
-		a = admission.NewAccount(len(p.silent))
+		a = &account{Account: admission.NewAccount(len(p.silent))}
 		p.accounts[token] = a
 	}
 	before := a.Held()
-	c, ok := a.Take(f, p.allowance(before)*3/2, p.silent[f.Shard])
+	c, ok := a.Take(f, p.allowance(a)*3/2, p.silent[f.Shard])
 	if !ok {
 		return Loan{}, false
 	}
@@ -71,8 +84,14 @@ func (p *Pool) Lend(token uint16, f admission.Flow) (Loan, bool) {
 	return Loan{c, token}, true
 }
 
-// allowance is for a token that holds so much: what the others leave, or else its fair share.
-func (p *Pool) allowance(own int) int { return max(p.supply.credits()-(p.held-own), p.fairShare) }
+// allowance is what the other tokens leave, or else a token's fair share, or its usual one. One that holds nothing may have no account.
+func (p *Pool) allowance(a *account) int {
+	free := p.supply.credits() - p.held
+	if a == nil {
+		return max(free, p.fairShare)
+	}
+	return max(free+a.Held(), p.fairShare, a.usualShare)
+}
 
 // Repay ends a loan. Only a write that got a final answer shows what the node can do.
 func (p *Pool) Repay(l Loan, final bool) {
@@ -85,6 +104,7 @@ func (p *Pool) Repay(l Loan, final bool) {
 	p.held += a.Held()
 	if final {
 		p.supply.earn()
+		a.answers++
 	}
 }
 
@@ -112,16 +132,13 @@ func (p *Pool) SetSilent(shards []uint32) {
 func (p *Pool) eachAccount(change func(*admission.Account)) {
 	p.held = 0
 	for _, a := range p.accounts {
-		change(a)
+		change(a.Account)
 		p.held += a.Held()
 	}
 }
 
 // Silent reports whether a flow's shard has no owner.
 func (p *Pool) Silent(f admission.Flow) bool { return p.silent[f.Shard] }
-
-// Pushback is how long a refused write should stay away: until half of those that got in have been answered.
-func (p *Pool) Pushback() time.Duration { return min(p.supply.horizon()/2, time.Second) }
 
 // Tick lets time pass. It counts from any fixed moment.
 func (p *Pool) Tick(now time.Duration) {
@@ -130,6 +147,7 @@ func (p *Pool) Tick(now time.Duration) {
 		return
 	}
 	p.reviewedAt = now
+	p.callBack(elapsed)
 	if now >= p.roundEnds {
 		p.trips.endRound()
 		p.supply.setPath(p.trips.path())
@@ -143,6 +161,10 @@ func (p *Pool) Tick(now time.Duration) {
 	p.supply.age(elapsed, p.held)
 	holdings := make([]int, 0, 8)
 	for token, a := range p.accounts {
+		if !p.supply.overloaded() {
+			p.habits.note(token, a.answers)
+		}
+		a.answers, a.usualShare = 0, p.habits.share(token, p.supply.credits())
 		if a.Held()+a.Parked() == 0 {
 			delete(p.accounts, token)
 		} else {

@@ -13,7 +13,7 @@ func (p *Pool) Statement(token uint16) Statement {
 	if a := p.accounts[token]; a != nil {
 		s.Held = a.Held()
 	}
-	s.Allowance = p.allowance(s.Held)
+	s.Allowance = p.allowance(p.accounts[token])
 	return s
 }
 

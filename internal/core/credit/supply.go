@@ -52,6 +52,9 @@ func newSupply() supply { return supply{spare: mostSpare * one} }
 
 func (s *supply) credits() int { return leastCredits + (s.earned + s.spare).whole() }
 
+// overloaded reports whether writes have been late for long enough to use up most of the spare credits.
+func (s *supply) overloaded() bool { return s.late || s.spare.whole() < mostSpare/2 }
+
 // horizon is longer than the path by a half, besides the queueing. Or the supply could hardly grow on a long path.
 func (s *supply) horizon() time.Duration { return s.path + s.path/2 + queueing }
 

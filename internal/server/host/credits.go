@@ -47,7 +47,7 @@ func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []ref
 			call.Loan, ok = c.pool.Lend(call.Token, flow)
 		}
 		if !ok {
-			why = c.whyNot(flow, why)
+			why = c.whyNot(call, flow, why)
 			refused = append(slices.Grow(refused, len(calls)-i), refusal{call.Ticket, why})
 		} else if len(refused) > 0 {
 			calls[i-len(refused)] = *call
@@ -58,15 +58,15 @@ func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []ref
 
 // whyNot returns the last refusal's answer again, if that will do. Without an owner the load
 // is not the cause, and to report an overload would send an operator looking for capacity.
-func (c *credits) whyNot(flow admission.Flow, last *shard.Answer) *shard.Answer {
-	code, detail := shard.Overloaded, "this node has no credit left for this market or token: send it again"
-	if c.pool.Silent(flow) {
-		code, detail = shard.Unavailable, shard.WhyNoMoreCanWait
+func (c *credits) whyNot(call *shard.Call, flow admission.Flow, last *shard.Answer) *shard.Answer {
+	code, detail, wait := shard.Unavailable, shard.WhyNoMoreCanWait, c.pool.Pushback()
+	if !c.pool.Silent(flow) {
+		code, detail, wait = shard.Overloaded, "this node has no credit left for this market or token: send it again", c.pool.TurnAway(call.Token, 1+int(call.StandsFor))
 	}
-	if last != nil && last.Code == code {
+	if last != nil && last.Code == code && last.RetryAfter == wait {
 		return last
 	}
-	return &shard.Answer{Code: code, Detail: detail, RetryAfter: c.pool.Pushback()}
+	return &shard.Answer{Code: code, Detail: detail, RetryAfter: wait}
 }
 
 // settle takes in a turn's effects. It comes before the replies go out, so that a client which has its answer finds the credit free.
