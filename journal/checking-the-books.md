@@ -3,7 +3,7 @@
 2027-01-08. It stands.
 
 - **Decision:** each owner sums up its shard at a place in its log. The check then reads the feed from those places, until the halves that stand alone there close every gap between two shards' flows.
-- **The number:** it reads none of the history.
+- **The number:** with 3 million accounts it takes 0.1 s at rest, and 1.3 to 2.1 s beside 60,000 bets a second. It reads none of the history.
 - **Price:** it names the pair of shards that disagree, and not the transfer. An export to PostgreSQL names that.
 
 ## The problem
@@ -43,7 +43,16 @@ Entries come only to a reader that sets `entries`. Under `allKinds`, every match
 A filter goes by the account, so that a statement is never split over two readers.
 
 ## Measured
-Its test finds one planted penny under load.
+All on real processes, on a machine that other work shared, so the times are rough. These are single runs unless they list more.
+
+| Run | Result |
+| --- | --- |
+| `load --funded`, on 16 cores: the deposits of 3 million accounts | 14.9 s |
+| `books check` beside that load, which overloaded those cores. About 11,000 transfers were open | Balanced, in 1.3, 2.1 and 1.6 s. At rest, 0.1 s |
+| Eleven checks around a region's death and return, at 4,800 bets a second on 3 cores | All balanced. With the first node dead each took 10 s, since every pass tries it first |
+| A store in which one shard was 15 s behind the rest, restored | 8,244 records and 3,932 entries were rebuilt. The cluster and its next backup showed the same totals, and the same one debt |
+
+A check that began while that cluster was reconciling named eight gaps which had closed by the time that it printed them. It now waits for reconciling to end.
 
 ## Decide again if
 - Operators need the transfer behind a gap, and have no export. A search of two shards' logs would find it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -84,7 +85,7 @@ func (h *loneHalf) mayPairWithTheSums(ended int) bool {
 }
 
 func (c *liveCheck) readSums(ctx context.Context) error {
-	page, err := c.askForSums(ctx, "")
+	page, err := c.awaitReconciled(ctx)
 	if err != nil {
 		return err
 	}
@@ -113,6 +114,20 @@ func (c *liveCheck) readSums(ctx context.Context) error {
 		}
 		if page, err = c.askForSums(ctx, listedUpTo); err != nil {
 			return err
+		}
+	}
+}
+
+// awaitReconciled returns the sums once no shard is reconciling, or patience has run out. Until
+// then they have gaps that are about to close, and lack the debts which that will make.
+func (c *liveCheck) awaitReconciled(ctx context.Context) (*client.FeedPage, error) {
+	for began := time.Now(); ; {
+		page, err := c.askForSums(ctx, "")
+		if err != nil || time.Since(began) > patience || !slices.ContainsFunc(page.Books, (*pb.ShardBooks).GetReconciling) {
+			return page, err
+		}
+		if err := pause.For(ctx, passPause); err != nil {
+			return nil, err
 		}
 	}
 }

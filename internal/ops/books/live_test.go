@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
@@ -17,13 +18,14 @@ import (
 
 // busy is a cluster that never rests. Its accounts are in north/0, and its market in south/0.
 type busy struct {
-	luck    *rand.Rand
-	logs    [2][]ledger.Record // North's and South's.
-	read    [2]int             // How far the one reader has got.
-	open    []ledger.Record    // The second halves that are yet to be written.
-	keys    int
-	debtors []string
-	over    int64 // What North's balances have beyond the truth.
+	luck         *rand.Rand
+	logs         [2][]ledger.Record // North's and South's.
+	read         [2]int             // How far the one reader has got.
+	open         []ledger.Record    // The second halves that are yet to be written.
+	keys         int
+	debtors      []string
+	reconciledAt time.Time
+	over         int64 // What North's balances have beyond the truth.
 }
 
 func (b *busy) write(rec ledger.Record) {
@@ -113,6 +115,7 @@ func (b *busy) sums(slot int, debtsAfter string) *pb.ShardBooks {
 	}
 	flows := &pb.Flows{Shard: "south/0", Debits: flow(f.Debits), Credits: flow(f.Credits)}
 	m := &pb.ShardBooks{Shard: "north/0", Deposited: 1e6, Balances: 1e6 + b.over + int64(f.Credits.Sum-f.Debits.Sum), Flows: []*pb.Flows{flows}}
+	m.Reconciling = time.Now().Before(b.reconciledAt)
 	for _, account := range b.debtors {
 		if m.MoreDebts = len(m.Debts) == 2; account > debtsAfter && !m.MoreDebts {
 			m.Debts = append(m.Debts, &pb.Debt{Account: account, Amount: 5})
@@ -178,6 +181,14 @@ func TestEveryDebtAndImbalanceIsNamed(t *testing.T) {
 		r := check(t, 1, plant)
 		if err := r.Print(&text); err != nil || r.Err() == nil || !strings.Contains(text.String(), want) {
 			t.Errorf("got %v and\n%s", r.Err(), &text)
+		}
+	}
+}
+
+func TestReconcilingIsWaitedForAndThenFailsTheCheck(t *testing.T) {
+	for takes, passes := range map[time.Duration]bool{patience / 2: true, 2 * patience: false} {
+		if r := check(t, 1, func(b *busy) { b.reconciledAt = time.Now().Add(takes) }); (r.Err() == nil) != passes {
+			t.Errorf("if it takes %v: %+v", takes, r)
 		}
 	}
 }

@@ -113,6 +113,9 @@ func (r *Report) Err() error {
 	if n := len(r.Debts); n > 0 {
 		reasons = append(reasons, "money that was lost had been spent by "+words.Count(n, "account")+": a deposit pays such a debt")
 	}
+	if r.Reconciling > 0 {
+		reasons = append(reasons, "reconciling has not ended")
+	}
 	if len(reasons) == 0 {
 		return nil
 	}
