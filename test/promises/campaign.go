@@ -205,7 +205,7 @@ func (c *Campaign) play(p *Plan, cores []int, more ...string) (dir, output strin
 		status = broke
 	}
 	must(os.WriteFile(filepath.Join(dir, "verdict.txt"), out, 0o644))
-	for _, bulk := range []string{"homeward", "export.json", "backup", "backup-*", "r[0-9]*/hosts", "r[0-9]*/cluster/*-[0-9]*", "restored", "hosts", "cluster/*-[0-9]*", "cluster/snapshots"} {
+	for _, bulk := range []string{"homeward", "export.json", "backup", "backup-*", "r[0-9]*/hosts", "r[0-9]*/cluster/*-[0-9]*", "restored", "hosts", "store-*", "cluster/*-[0-9]*", "cluster/snapshots"} {
 		paths, _ := filepath.Glob(filepath.Join(dir, bulk))
 		for _, path := range paths {
 			if !c.keepAll {

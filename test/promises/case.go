@@ -23,6 +23,7 @@ import (
 
 // cases are stories that a plan's steps cannot tell, since what comes next depends on an answer. A scenario names one with case=.
 var cases = map[string]func(*Case){
+	"archive":                 archive,
 	"bad-input":               badInput,
 	"blind-recoveries":        blindRecoveries,
 	"brief-returns":           briefReturns,
@@ -33,6 +34,9 @@ var cases = map[string]func(*Case){
 	"generations":             generations,
 	"floors":                  floors,
 	"founding":                founding,
+	"funds":                   funds,
+	"funds-restored":          fundsRestored,
+	"funds-salvaged":          fundsSalvaged,
 	"later-lives":             laterLives,
 	"long-cut":                longCut,
 	"health":                  health,

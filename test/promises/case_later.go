@@ -50,7 +50,7 @@ func laterLives(c *Case) {
 
 	for began := time.Now(); time.Since(began) < time.Duration(c.Seconds)*time.Second; l.pause() {
 		follow(&Sieve{ReadFeedRequest: &pb.ReadFeedRequest{FromNow: true, AllKinds: true, Prefix: fmt.Sprintf("%s.match-%d.", sites[rand.IntN(2)], rand.IntN(5))}})
-		l.episode()
+		l.episode(l.cancelInAHalt)
 	}
 	for _, stop := range stops {
 		go stop()
@@ -65,12 +65,19 @@ func laterLives(c *Case) {
 	l.voidAfterARestore(l.books[0].Load().id)
 }
 
-func (l *laterLoad) pause() { time.Sleep(time.Duration(50+l.dice.IntN(2000)) * time.Millisecond) }
+func (l *laterLoad) cancelInAHalt() {
+	cancel := &pb.Record{Kind: kindCancel, Market: l.anyBook().id, Account: "ana", RequestId: l.newID(), BetRequestId: l.newID()}
+	l.timely("cancels-go-on-in-a-halt", func() (bool, string) {
+		return within(10*time.Second, func() bool { return l.attempt(cancel, place).Code == success }), "a cancel was undecided for 10 s"
+	})
+}
+
+func (c *Case) pause() { time.Sleep(time.Duration(50+c.dice.IntN(2000)) * time.Millisecond) }
 
 // episode draws some faults, and mends them. It leaves a bad disk only once the cluster is whole again.
-func (l *laterLoad) episode() {
-	home := l.dice.IntN(2)
-	node := fmt.Sprint(sites[home], "-", 1+l.dice.IntN(l.Setup.Nodes))
+func (c *Case) episode(inAHalt func()) {
+	home := c.dice.IntN(2)
+	node := fmt.Sprint(sites[home], "-", 1+c.dice.IntN(c.Setup.Nodes))
 	episodes := []string{
 		"kill HERE, start HERE",
 		"kill NODE, start NODE",
@@ -84,62 +91,59 @@ func (l *laterLoad) episode() {
 		"whole, rot-index, kill NODE, start NODE, whole",
 		"whole, kill NODE, spoil-volumes, start NODE, read-all, whole",
 	}
-	if !l.Init {
+	if !c.Init {
 		episodes = append(episodes, "cut HERE, heal", "cut north:south, kill NODE, start NODE, heal", "whole, snapshot HERE, cut THERE, rollback HERE, heal, start HERE, whole",
 			"whole, wipe HERE, thin north:south@3, start HERE, pause witness, kill THERE, resume witness, start THERE, heal, recover-if-asked")
 	}
-	names, halt := strings.NewReplacer("THERE", sites[1-home], "HERE", sites[home], "NODE", node), l.newID()
-	for step := range strings.SplitSeq(names.Replace(episodes[l.dice.IntN(len(episodes))]), ", ") {
+	names, halt := strings.NewReplacer("THERE", sites[1-home], "HERE", sites[home], "NODE", node), c.newID()
+	for step := range strings.SplitSeq(names.Replace(episodes[c.dice.IntN(len(episodes))]), ", ") {
 		switch step {
 		case "whole":
-			l.whole()
+			c.whole()
 			continue
 		case "recover-if-asked": // The others may have restarted before any owner had named the empty node. The case floors holds the rest to P87.
-			l.startAll()
+			c.startAll()
 		case "halt":
-			l.do("market suspend --all --halt " + halt)
-			cancel := &pb.Record{Kind: kindCancel, Market: l.anyBook().id, Account: "ana", RequestId: l.newID(), BetRequestId: l.newID()}
-			l.timely("cancels-go-on-in-a-halt", func() (bool, string) {
-				return within(10*time.Second, func() bool { return l.attempt(cancel, place).Code == success }), "a cancel was undecided for 10 s"
-			})
+			c.do("market suspend --all --halt " + halt)
+			inAHalt()
 		case "end-halt":
-			l.do("market reopen --all --halt " + halt)
+			c.do("market reopen --all --halt " + halt)
 		case "power-cut":
-			if l.RealDisks {
-				l.hosts.unplug(l.named("all"))
+			if c.RealDisks {
+				c.hosts.unplug(c.named("all"))
 			}
-			l.faults("kill north", "kill south", "kill witness")
+			c.faults("kill north", "kill south", "kill witness")
 		case "rot-index":
-			l.say("STEP rot-index %s %s", node, l.rotIndex(node, 20))
+			c.say("STEP rot-index %s %s", node, c.rotIndex(node, 20))
 		case "spoil-volumes":
-			l.spoilVolumes(node)
+			c.spoilVolumes(node)
 		case "read-all": // so that the damage is found before another site's disks go bad
-			l.try("backup backup-" + l.newID() + " --via " + sites[home])
+			c.try("backup backup-" + c.newID() + " --via " + sites[home])
 		default:
-			l.faults(step)
+			c.faults(step)
 		}
-		time.Sleep(time.Duration(l.dice.IntN(1+l.dice.IntN(3000))) * time.Millisecond)
+		time.Sleep(time.Duration(c.dice.IntN(1+c.dice.IntN(3000))) * time.Millisecond)
 	}
 }
 
-func (l *laterLoad) volumes(node string) []string {
-	paths, _ := filepath.Glob(filepath.Join(l.home(node), "data/shard-volumes/*/*.volume"))
+func (c *Case) volumes(node string) []string {
+	paths, _ := filepath.Glob(filepath.Join(c.home(node), "data/shard-volumes/*/*.volume"))
 	return paths
 }
 
 // spoilVolumes flips a bit in one of a stopped node's volumes, and deletes another.
-func (l *laterLoad) spoilVolumes(node string) {
-	paths := l.volumes(node)
+func (c *Case) spoilVolumes(node string) {
+	paths := c.volumes(node)
 	if len(paths) < 2 {
 		return
 	}
-	order := l.dice.Perm(len(paths))
+	order := c.dice.Perm(len(paths))
 	rotten, lost := paths[order[0]], paths[order[1]]
-	l.say("STEP rot %s, and delete %s", rotten, lost)
-	l.verdict.Met = append(l.verdict.Met, "spoil-volumes")
+	c.say("STEP rot %s, and delete %s", rotten, lost)
+	c.verdict.Met = append(c.verdict.Met, "spoil-volumes")
 	raw, err := os.ReadFile(rotten)
 	must(err)
-	raw[l.dice.IntN(len(raw))] ^= 1
+	raw[c.dice.IntN(len(raw))] ^= 1
 	must(errors.Join(os.WriteFile(rotten, raw, 0o600), os.Remove(lost)))
 }
 
@@ -178,7 +182,7 @@ func (l *laterLoad) judge() {
 	maps.Copy(l.verdict.Breaches, breaches)
 	l.verdict.Tried = append(l.verdict.Tried, append(tried, "every-key-resolves")...)
 
-	decisions, records, volumes, rebuilds := map[string]int{}, 0, 0, 0
+	decisions, records := map[string]int{}, 0
 	for _, page := range l.Pages {
 		for _, r := range page.Records {
 			decisions[fmt.Sprint(r.Kind, " ", r.Outcome, " ", r.Reason)]++
@@ -188,17 +192,23 @@ func (l *laterLoad) judge() {
 	for _, decision := range slices.Sorted(maps.Keys(decisions)) {
 		l.say("%7d %s", decisions[decision], decision)
 	}
-	for _, node := range l.nodes {
-		volumes = max(volumes, len(l.volumes(node.Name)))
-		rebuilds += strings.Count(l.log(filepath.Join("cluster/logs", node.Name+".log")), "msg=rebuilt ")
+	volumes, rebuilds := l.countStorage()
+	l.verdict.Figures += fmt.Sprintf("records=%d attempts=%d reads=%d readers=%d voids=%d volumes=%d rebuilds=%d ",
+		records, len(l.Exchanges), len(l.Readings), len(l.Sieves), len(l.Voids), volumes, rebuilds)
+}
+
+// countStorage gives the most volumes that a node has, and the rebuilds of all of them.
+func (c *Case) countStorage() (volumes, rebuilds int) {
+	for _, node := range c.nodes {
+		volumes = max(volumes, len(c.volumes(node.Name)))
+		rebuilds += strings.Count(c.log(filepath.Join("cluster/logs", node.Name+".log")), "msg=rebuilt ")
 	}
 	for what, times := range map[string]int{"volumes": volumes, "rebuild": rebuilds} {
 		if times > 0 {
-			l.verdict.Met = append(l.verdict.Met, what)
+			c.verdict.Met = append(c.verdict.Met, what)
 		}
 	}
-	l.verdict.Figures += fmt.Sprintf("records=%d attempts=%d reads=%d readers=%d voids=%d volumes=%d rebuilds=%d ",
-		records, len(l.Exchanges), len(l.Readings), len(l.Sieves), len(l.Voids), volumes, rebuilds)
+	return volumes, rebuilds
 }
 
 // voidAfterARestore has a new cluster give back all that is left of a market, which must bring every bet to exactly nothing.

@@ -59,7 +59,7 @@ func newHosts(r *Rig, s Setup) (*Hosts, error) {
 			}
 		}
 	}
-	if out, err := r.cli(time.Minute, append(args, s.volumeFlags()...)...); err != nil {
+	if out, err := r.cli(time.Minute, append(args, r.storageFlags(s)...)...); err != nil {
 		return nil, errors.New(out)
 	}
 	for _, node := range r.nodes {

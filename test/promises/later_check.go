@@ -68,7 +68,7 @@ func (c *livesChecker) expect(rule string, so bool, format string, args ...any) 
 // repeats says whether a record has the terms and conditions of a request.
 func repeats(r, ask *pb.Record) bool {
 	terms := proto.CloneOf(r)
-	terms.Position, terms.Epoch, terms.DecidedAt, terms.AskedBy = 0, 0, nil, ""
+	terms.Position, terms.Epoch, terms.DecidedAt, terms.AskedBy, terms.Rebuilt = 0, 0, nil, "", false
 	terms.Outcome, terms.Reason, terms.Liability, terms.Remaining, terms.Version = 0, 0, 0, 0, 0
 	if tookTheRest := r.Kind == kindRelease && uint8(r.Outcome) == accepted && r.Remaining == 0; tookTheRest && ask.Amount == 0 {
 		terms.Amount = 0

@@ -25,6 +25,7 @@ const (
 	kindCancel  = pb.RecordKind_RECORD_KIND_CANCEL
 	kindRelease = pb.RecordKind_RECORD_KIND_RELEASE
 	kindPayout  = pb.RecordKind_RECORD_KIND_PAYOUT
+	kindEntry   = pb.RecordKind_RECORD_KIND_ENTRY
 )
 
 // needsAllKinds says whether a reader could take the record for a bet.
@@ -137,7 +138,8 @@ func (l *laterClient) attempt(ask *pb.Record, how Kind) *Exchange {
 		method, in := callOf(ask, how)
 		e.Via, e.Code = "gRPC", codeName(status.Code(l.cluster.call(l.conns[node], 3*time.Second, method, in, out)))
 	default:
-		e.Via, e.Code = "a stream", l.onStream(node, itemOf(ask, how), out)
+		answer, code := l.onStream(node, itemOf(ask, how))
+		e.Via, e.Code, out.Record, out.DurableIn = "a stream", code, answer.GetRecord(), answer.GetDurableIn()
 	}
 	e.At, e.Record, e.DurableIn = l.now(), out.Record, out.DurableIn
 	l.keep(func() { l.Exchanges = append(l.Exchanges, e) })
@@ -152,9 +154,9 @@ func codeName(code codes.Code) string {
 	return strings.ToLower(rpc.Code(code).String())
 }
 
-func (l *laterClient) onStream(node int, it *pb.Item, out *pb.Receipt) string {
+func (l *laterClient) onStream(node int, it *pb.Item) (*pb.Answer, string) {
 	link, answer := l.bets[node], make(chan *pb.Answer, 1)
-	if it.Kind == kindRelease || it.Kind == kindPayout {
+	if it.Kind != kindBet && it.Kind != kindCancel {
 		link = l.funds[node]
 	}
 	it.Tag = l.tags.Add(1)
@@ -163,10 +165,9 @@ func (l *laterClient) onStream(node int, it *pb.Item, out *pb.Receipt) string {
 	link.flush()
 	select {
 	case a := <-answer:
-		out.Record, out.DurableIn = a.Record, a.DurableIn
-		return codeName(codes.Code(a.Error.GetCode()))
+		return a, codeName(codes.Code(a.Error.GetCode()))
 	case <-time.After(anyOf([]time.Duration{120 * time.Millisecond, time.Second, 3 * time.Second})): // It stays on its way, beside the next attempt.
-		return silence
+		return nil, silence
 	}
 }
 

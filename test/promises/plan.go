@@ -25,6 +25,8 @@ type Setup struct {
 	RealDisks            bool // each has an ext4 of its own, which a power cut robs of what was not synced
 	Budget               int  // such a cluster's witness_budget in MiB, if not the default
 	VolumeBytes          int  // the size at which a volume ends, if not the default
+	Archive              bool // each region has a store, in a folder
+	KeepLocal            int  // the seconds for which a volume stays on local disks, if not for ever
 	History              int  // the records that the busiest market of later-lives has before the first fault
 	RTT, WitnessRTT      int  // dev's round trips, if not the defaults
 	TLS                  bool
@@ -68,6 +70,9 @@ func (p *Plan) String() string {
 	if p.VolumeBytes > 0 {
 		text += fmt.Sprint(" volume-bytes=", p.VolumeBytes)
 	}
+	if p.KeepLocal > 0 {
+		text += fmt.Sprint(" keep-local=", p.KeepLocal)
+	}
 	if p.History > 0 {
 		text += fmt.Sprint(" history=", p.History)
 	}
@@ -84,7 +89,7 @@ func (p *Plan) String() string {
 }
 
 func (s *Setup) switches() map[string]*bool {
-	return map[string]*bool{"capped": &s.Capped, "never": &s.Never, "quiet": &s.Quiet, "early": &s.Early,
+	return map[string]*bool{"capped": &s.Capped, "never": &s.Never, "quiet": &s.Quiet, "early": &s.Early, "archive": &s.Archive,
 		"init": &s.Init, "small-disks": &s.SmallDisks, "real-disks": &s.RealDisks, "second-witness": &s.SecondWitness, "lossy": &s.Lossy, "tls": &s.TLS, "upgrade": &s.Upgrade, "planted": &s.Planted}
 }
 
@@ -92,7 +97,7 @@ func secs(t Tick) string { return fmt.Sprintf("%.2f", float64(t)/1e6) }
 
 func parsePlan(name, text string) (*Plan, error) {
 	p := &Plan{Name: name, Setup: Setup{Layout: "2+2+1", Nodes: 2, PerHome: 4, Rate: 6000, Seconds: 30}}
-	numbers := map[string]*int{"nodes": &p.Nodes, "spares": &p.Spares, "shards": &p.PerHome, "rate": &p.Rate, "seconds": &p.Seconds, "cores": &p.Cores, "seed": &p.Seed,
+	numbers := map[string]*int{"nodes": &p.Nodes, "spares": &p.Spares, "shards": &p.PerHome, "rate": &p.Rate, "seconds": &p.Seconds, "cores": &p.Cores, "seed": &p.Seed, "keep-local": &p.KeepLocal,
 		"budget": &p.Budget, "history": &p.History, "volume-bytes": &p.VolumeBytes, "rtt": &p.RTT, "witness-rtt": &p.WitnessRTT}
 	switches := p.switches()
 	for line := range strings.Lines(text) {
@@ -132,14 +137,6 @@ func parsePlan(name, text string) (*Plan, error) {
 }
 
 var layouts = []string{"1+1+1", "2+2+1", "2+2+3"}
-
-// volumeFlags are for dev and for init.
-func (s Setup) volumeFlags() []string {
-	if s.VolumeBytes == 0 {
-		return nil
-	}
-	return []string{"--volume-bytes", strconv.Itoa(s.VolumeBytes)}
-}
 
 func (s Setup) copies() int    { return int(s.Layout[0] - '0') }
 func (s Setup) witnesses() int { return int(s.Layout[4] - '0') }

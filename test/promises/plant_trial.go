@@ -44,6 +44,7 @@ func plantTrial(play func(*Plan, []int, ...string) (dir, output string, status i
 		"planted-salvage":  append(rulesOf(salvageSpoilings), "given-up-node-is-refused", "given-up-disk-is-kept", "decided-once-in-a-generation"),
 		"planted-founding": {"no-ledger-before-found", "found-only-once", "operator-token-cannot-bet"},
 		"planted-lives":    slices.Sorted(maps.Keys(laterSpoilings)),
+		"planted-funds":    slices.Sorted(maps.Keys(fundsSpoilings)),
 		"planted-claims":   {"recover-claims-only-what-it-has"},
 		"planted-floor":    {"floor-needs-no-operator"},
 		"planted-cut":      {"revoke-waits-for-every-node", "cut-off-node-goes-quiet"},

@@ -104,7 +104,7 @@ func startRig(program, work string, s Setup) (*Rig, error) {
 	if s.TLS {
 		args = append(args, "--tls")
 	}
-	r.dev = r.spawn("dev.log", append(args, s.volumeFlags()...)...)
+	r.dev = r.spawn("dev.log", append(args, r.storageFlags(s)...)...)
 	for began := time.Now(); !strings.Contains(r.log("dev.log"), "Ctrl-C"); time.Sleep(50 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			r.stop()
@@ -161,7 +161,11 @@ func (r *Rig) owned(limit time.Duration) bool {
 
 // Report is a part of what `homeward status --json` prints.
 type Report struct {
-	Shards    []ShardReport
+	Shards []ShardReport
+	Stores []struct {
+		Region       string
+		WholeThrough time.Time `json:"whole_through"`
+	}
 	Diagnosis struct {
 		Remedy struct {
 			Action string

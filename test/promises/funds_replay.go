@@ -1,0 +1,193 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"google.golang.org/protobuf/proto"
+)
+
+// Books is all that was seen of one generation.
+type Books struct {
+	Tries []*Try
+	Reads []AccountRead
+	Halts [][2]Tick // spans throughout which a halt was in force
+
+	// Of one that began with a salvage or a restore:
+	Began   time.Time
+	Earlier []*Try // those of every generation before it
+	Owed    []*Try // the answers among those that it must have kept
+
+	// The ledger at rest. Each reading has all of its entries or records.
+	Accounts map[string]*pb.ReadAccountResponse
+	Markets  map[string]*pb.ReadMarketResponse
+}
+
+// booksChecker judges Books. This file has the rules that need only the ledger, and funds_check.go those that need the clients' record.
+type booksChecker struct {
+	*Books
+	expect expecter
+
+	records  map[Key]*pb.Record
+	entries  map[Key][]*pb.Entry // in the statement's order
+	spans    map[Key]span
+	asked    map[Key][]*Try // in any generation
+	standing map[*pb.Entry]standing
+}
+
+// standing is what an account had after an entry.
+type standing struct {
+	money    int64 // below zero, a debt
+	refunded int64 // debited, and refunded later
+	status   pb.AccountStatus
+}
+
+func checkBooks(b *Books, expect expecter) {
+	c := &booksChecker{b, expect, map[Key]*pb.Record{}, map[Key][]*pb.Entry{}, map[Key]span{}, map[Key][]*Try{}, map[*pb.Entry]standing{}}
+	var paidIn, inAccounts, inEscrows int64
+	for _, a := range b.Accounts {
+		paidIn += c.replayAccount(a)
+		inAccounts += a.Balance - a.Debt
+	}
+	for _, m := range b.Markets {
+		c.replayMarket(m)
+		inEscrows += m.FundedEscrow
+	}
+	expect("money-is-conserved", paidIn == inAccounts+inEscrows, "deposits less withdrawals are %d, balances less debts %d, and funded escrows %d", paidIn, inAccounts, inEscrows)
+	c.matchHalves()
+	c.judgeClients()
+}
+
+// gain is what an entry adds to its account's money.
+func gain(e *pb.Entry) int64 {
+	switch {
+	case uint8(e.Outcome) != accepted:
+		return 0
+	case e.Kind == withdrawal, e.Kind == debit, e.Kind == reversal:
+		return -e.Amount
+	}
+	return e.Amount
+}
+
+// bars says whether a status forbids a debit or a withdrawal.
+func bars(status pb.AccountStatus, kind pb.EntryKind) bool {
+	return status == frozen || status == excluded && kind == debit
+}
+
+// replayAccount adds up a statement, and returns its deposits less its withdrawals.
+func (c *booksChecker) replayAccount(a *pb.ReadAccountResponse) (paidIn int64) {
+	for _, e := range a.Entries {
+		c.entries[entryKey(e)] = append(c.entries[entryKey(e)], e)
+	}
+	s := standing{status: accountOpen}
+	var before, lastChange *pb.Entry
+	for i, e := range a.Entries {
+		c.expect("no-gaps", e.Position == uint64(i+1), "{%v} follows {%v}", e, before)
+		c.expect("epochs-rise", e.Epoch >= before.GetEpoch(), "{%v} follows {%v}", e, before)
+		c.expect("exactly-once", e.Market != "" || len(c.entries[entryKey(e)]) == 1, "%v", c.entries[entryKey(e)])
+		if spends := e.Kind == debit || e.Kind == withdrawal; spends && !e.Rebuilt {
+			c.judgeSpending(e, s)
+		}
+		s.money += gain(e)
+		switch {
+		case uint8(e.Outcome) != accepted:
+		case e.Kind == statusChange:
+			c.judgeChange(e, lastChange)
+			s.status, lastChange = e.Status, e
+		case e.Market == "":
+			paidIn += gain(e)
+		case e.Kind == debit && c.isRefunded(e), e.Kind == refund && !e.Rebuilt:
+			s.refunded -= gain(e)
+		}
+		c.expect("no-overdraft", e.Balance >= 0 && (e.Debt == 0 || !c.Began.IsZero()), "{%v}", e)
+		c.expect("statements-add-up", e.Balance == max(s.money, 0) && e.Debt == max(-s.money, 0), "the sum is %d at {%v}", s.money, e)
+		c.standing[e], before = s, e
+	}
+	c.expect("statements-add-up", a.Balance-a.Debt == s.money, "the account has %d and owes %d, after {%v}", a.Balance, a.Debt, before)
+	c.expect("nothing-stays-held", a.Held == 0, "%d is held at rest, after {%v}", a.Held, before)
+	return paidIn
+}
+
+// isRefunded says whether a debit came back in the ordinary way. One that reconciling gave back may once have paid for an accepted bet.
+func (c *booksChecker) isRefunded(e *pb.Entry) bool {
+	all := c.entries[entryKey(e)]
+	next := slices.Index(all, e) + 1
+	return next < len(all) && all[next].Kind == refund && !all[next].Rebuilt
+}
+
+func (c *booksChecker) judgeSpending(e *pb.Entry, before standing) {
+	switch {
+	case uint8(e.Outcome) == accepted:
+		c.expect("no-overdraft", e.Amount <= before.money, "the account had %d before {%v}", before.money, e)
+		c.expect("exclusion-holds", !bars(before.status, e.Kind), "the account was %v before {%v}", before.status, e)
+	case e.Reason == pb.Reason_REASON_INSUFFICIENT_FUNDS && !c.inherited(e):
+		c.expect("held-money-rejects-nothing", e.Amount > before.money+before.refunded, "the account had %d, and %d that was later refunded, before {%v}", before.money, before.refunded, e)
+	case e.Reason == pb.Reason_REASON_ACCOUNT_FROZEN:
+		c.expect("frozen-only-if-so", bars(before.status, e.Kind) || before.money < 0, "the account was %v before {%v}", before.status, e)
+	}
+}
+
+// judgeChange is for an accepted change of status. Between generations a version leaps, so it may name more than the last.
+func (c *booksChecker) judgeChange(e, last *pb.Entry) {
+	named := e.AccountVersion == last.GetVersion() || e.AccountVersion > last.GetVersion() && (last == nil || !c.Began.IsZero())
+	needsNone := e.AccountVersion == 0 && e.Status != accountOpen
+	c.expect("stale-reopen-fails", (named || needsNone) && e.Version > max(last.GetVersion(), e.AccountVersion), "{%v} follows {%v}", e, last)
+}
+
+func (c *booksChecker) replayMarket(m *pb.ReadMarketResponse) {
+	escrows := map[bool]int64{} // by whether the accounts are funded
+	left := map[Key]int64{}
+	for i, r := range m.Records {
+		c.expect("no-gaps", r.Position == uint64(i+1), "record %d is {%v}", i+1, r)
+		c.expect("exactly-once", r.Account == "" || c.records[fullKey(r)] == nil, "{%v} repeats {%v}", r, c.records[fullKey(r)])
+		if c.records[fullKey(r)] = r; uint8(r.Outcome) != accepted {
+			short := r.Reason == pb.Reason_REASON_INSUFFICIENT_ESCROW && r.Amount > 0
+			c.expect("escrows-are-apart", !short || r.Amount > escrows[isFunded(r.Account)], "its escrow was %d before {%v}", escrows[isFunded(r.Account)], r)
+			continue
+		}
+		escrows[isFunded(r.Account)] += r.Liability - r.Amount
+		c.expect("escrow-is-never-negative", escrows[true]+escrows[false] >= 0, "it is %d after {%v}", escrows[true]+escrows[false], r)
+		c.expect("escrows-are-apart", escrows[true] >= 0 && escrows[false] >= 0, "%d is funded and %d plain after {%v}", escrows[true], escrows[false], r)
+		switch r.Kind {
+		case kindBet:
+			left[fullKey(r)] = r.Liability
+			c.expect("funded-only-holds", isFunded(r.Account) || !m.Rules.GetFundedOnly(), "{%v}", r)
+		case kindRelease:
+			left[betKey(r)] -= r.Amount
+			c.expect("no-over-release", left[betKey(r)] >= 0, "%d is left after {%v}", left[betKey(r)], r)
+		}
+	}
+	c.expect("books-balance", m.FundedEscrow == escrows[true] && m.Escrow == escrows[true]+escrows[false],
+		"%s has an escrow of %d, of which %d is funded, and its records come to %v", m.Records[0].Market, m.Escrow, m.FundedEscrow, escrows)
+}
+
+// matchHalves sees that what each key took from an account is what it gave a market, or the other way round, and that it never did so twice.
+func (c *booksChecker) matchHalves() {
+	for key, r := range c.records {
+		if moves := uint8(r.Outcome) == accepted && isFunded(r.Account) && r.Kind != kindCancel; moves {
+			c.expect("halves-match", len(c.entries[key]) > 0, "no statement has {%v}", r)
+		}
+	}
+	for key, entries := range c.entries {
+		if key.Market == "" {
+			continue
+		}
+		var net int64
+		var last *pb.Entry
+		for _, e := range entries {
+			if uint8(e.Outcome) == accepted {
+				undoes := e.Kind == refund || e.Kind == reversal
+				c.expect("money-moves-once", undoes && net+gain(e) == 0 || !undoes && net == 0, "%v", entries)
+				net, last = net+gain(e), e
+			}
+		}
+		r := c.records[key]
+		if uint8(r.GetOutcome()) != accepted {
+			c.expect("halves-match", net == 0, "the statement has %v, and the market {%v}", entries, r)
+			continue
+		}
+		sameTerms := proto.Equal(last.GetBet(), r.Bet) && last.GetRef() == r.Ref && last.GetBetRequestId() == r.BetRequestId
+		c.expect("halves-match", net == r.Amount-r.Liability && sameTerms, "the statement has %v, and the market {%v}", entries, r)
+	}
+}
