@@ -125,6 +125,7 @@ func (s *fundsStory) destroyAndRestore() {
 		region := sites[s.dice.IntN(2)]
 		s.faults("kill "+region+"-1", "start "+region+"-1") // so that its shards are uploaded at other moments than the rest
 		source, safe = "file://"+s.store(region), s.archived(region, time.Now())
+		s.verdict.Met = append(s.verdict.Met, "from-a-store")
 	} else {
 		for range 1 + s.dice.IntN(3) {
 			safe = time.Now()
