@@ -77,6 +77,7 @@ type Case struct {
 	dice            *rand.Rand     // for the story's own choices
 	callsMade       map[string]int // see interrupt
 	interrupted     int
+	mending         sync.RWMutex // see Setup.Patient; held for reading by each attempt
 
 	generations      []*Generation          // the last is the cluster's
 	disks            map[string]*Generation // by site
@@ -198,6 +199,10 @@ func (c *Case) faults(lines ...string) {
 
 // whole waits for every shard to have every copy.
 func (c *Case) whole() {
+	if c.Patient {
+		c.mending.Lock()
+		defer c.mending.Unlock()
+	}
 	var out string
 	ok := within(mendLimit, func() bool {
 		out, _ = c.cli(20*time.Second, "status", "--json")

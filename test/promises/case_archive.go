@@ -1,7 +1,6 @@
 package main
 
 import (
-	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -29,15 +28,13 @@ func archive(c *Case) {
 	remount()
 	c.expectTrueStoreTime(region)
 
-	clusters, _ := filepath.Glob(filepath.Join(c.store(region), "*"))
-	c.say("STEP empty the store of %s", region)
-	must(os.Rename(clusters[0], c.store("emptied")))
+	c.emptyStore(region)
 	c.expectTrueStoreTime(region)
 	stop()
 	c.audit()
 
 	c.faults("kill north", "kill south")
-	volumes, _ := filepath.Glob(filepath.Join(clusters[0], "volumes/*/*.volume"))
+	volumes, _ := filepath.Glob(filepath.Join(c.store(region), "*/volumes/*/*.volume"))
 	spoilt := volumes[c.dice.IntN(len(volumes))]
 	c.say("STEP rot %s", flipBit(spoilt, 0, 1))
 	out, ok := c.try("verify file://" + c.store(region))

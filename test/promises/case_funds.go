@@ -64,8 +64,12 @@ func (s *fundsStory) forItsSeconds(turn func()) {
 	}
 }
 
-// fail plays one episode. With an archive, a store may be away throughout.
+// fail plays one episode. With an archive, a store may be away throughout. Once the stores have the only copies, they have episodes of their own.
 func (s *fundsStory) fail() {
+	if s.KeepLocal > 0 && s.dice.IntN(3) == 0 {
+		s.harmStores()
+		return
+	}
 	if s.Archive && s.dice.IntN(2) == 0 {
 		remount, back := s.unmountStore(sites[s.dice.IntN(2)]), make(chan struct{})
 		time.AfterFunc(time.Duration(1+s.dice.IntN(20))*time.Second, func() {

@@ -199,11 +199,15 @@ func (l *laterLoad) judge() {
 
 // countStorage gives the most volumes that a node has, and the rebuilds of all of them.
 func (c *Case) countStorage() (volumes, rebuilds int) {
+	evicted := 0
 	for _, node := range c.nodes {
-		volumes = max(volumes, len(c.volumes(node.Name)))
+		stubs, _ := filepath.Glob(filepath.Join(c.home(node.Name), "data/shard-volumes/*/*.stub"))
+		evicted = max(evicted, len(stubs))
+		volumes = max(volumes, len(c.volumes(node.Name))+len(stubs))
 		rebuilds += strings.Count(c.log(filepath.Join("cluster/logs", node.Name+".log")), "msg=rebuilt ")
 	}
-	for what, times := range map[string]int{"volumes": volumes, "rebuild": rebuilds} {
+	c.say("a node has up to %d volumes, and has evicted up to %d", volumes, evicted)
+	for what, times := range map[string]int{"volumes": volumes, "eviction": evicted, "rebuild": rebuilds} {
 		if times > 0 {
 			c.verdict.Met = append(c.verdict.Met, what)
 		}

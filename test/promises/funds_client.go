@@ -102,6 +102,8 @@ func (f *fundsClient) settle(ask Ask, how Kind) *Try {
 }
 
 func (f *fundsClient) attempt(ask Ask, how Kind) *Try {
+	f.mending.RLock()
+	defer f.mending.RUnlock()
 	node := f.cluster.anyAnswering(2 + count(chance(5)))
 	t := &Try{Ask: ask, How: how, Node: f.cluster.Nodes[node].Name, Sent: f.now()}
 	if x := rand.IntN(100); x < 30 || how == lookup || ask.Kind == kindChange {

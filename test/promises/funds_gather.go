@@ -29,8 +29,7 @@ func sameMessages[T proto.Message](a, b []T) bool {
 // gather waits for the ledger to come to rest, with no help from a client, and reads it into the books.
 func (f *fundsClient) gather() {
 	time.Sleep(3 * time.Second) // An attempt that was given up is held for up to 2.5 s.
-	// If it does not, the check says what is amiss.
-	within(mendLimit, func() bool {
+	rested := within(mendLimit, func() bool {
 		f.readFeed()
 		still := f.readHeads()
 		checkBooks(f.books, func(rule string, so bool, _ string, _ ...any) bool {
@@ -43,6 +42,7 @@ func (f *fundsClient) gather() {
 		}
 		return still
 	})
+	f.expect("books-come-to-rest", rested, "after %v with no client, the books still move, or a transfer is unfinished", mendLimit)
 	inParallel(32, slices.Collect(maps.Keys(f.books.Accounts)), f.compareRegions)
 }
 

@@ -25,6 +25,7 @@ type Setup struct {
 	RealDisks            bool // each has an ext4 of its own, which a power cut robs of what was not synced
 	Budget               int  // such a cluster's witness_budget in MiB, if not the default
 	VolumeBytes          int  // the size at which a volume ends, if not the default
+	Patient              bool // the load of funded accounts stands still while the cluster is to become whole, so that a slow machine gets there too
 	Archive              bool // each region has a store, in a folder
 	KeepLocal            int  // the seconds for which a volume stays on local disks, if not for ever
 	History              int  // the records that the busiest market of later-lives has before the first fault
@@ -89,7 +90,7 @@ func (p *Plan) String() string {
 }
 
 func (s *Setup) switches() map[string]*bool {
-	return map[string]*bool{"capped": &s.Capped, "never": &s.Never, "quiet": &s.Quiet, "early": &s.Early, "archive": &s.Archive,
+	return map[string]*bool{"capped": &s.Capped, "never": &s.Never, "quiet": &s.Quiet, "early": &s.Early, "archive": &s.Archive, "patient": &s.Patient,
 		"init": &s.Init, "small-disks": &s.SmallDisks, "real-disks": &s.RealDisks, "second-witness": &s.SecondWitness, "lossy": &s.Lossy, "tls": &s.TLS, "upgrade": &s.Upgrade, "planted": &s.Planted}
 }
 

@@ -40,12 +40,37 @@ func (c *Case) unmountStore(region string) (remount func()) {
 	}
 }
 
-var printedThrough = regexp.MustCompile(`through (\S+ \S+) UTC`)
+// harmStores takes both stores away across a restart, or destroys one, perhaps with its region's disks.
+func (c *Case) harmStores() {
+	home := c.dice.IntN(2)
+	region, other := sites[home], sites[1-home]
+	if c.dice.IntN(2) == 0 {
+		defer c.unmountStore(region)()
+		defer c.unmountStore(other)()
+		c.faults("kill "+region, "start "+region)
+		time.Sleep(5 * time.Second)
+		return
+	}
+	c.whole()
+	c.archived(other, time.Now().Add(-15*time.Second))
+	c.emptyStore(region)
+	c.faults([]string{"kill ", "wipe "}[c.dice.IntN(2)]+region, "start "+region)
+	c.archived(region, time.Now())
+	c.whole()
+}
+
+func (c *Case) emptyStore(region string) {
+	c.say("STEP empty the store of %s", region)
+	clusters, _ := filepath.Glob(filepath.Join(c.store(region), "*"))
+	must(os.Rename(clusters[0], c.store("emptied-"+c.newID())))
+}
+
+var printedThrough = regexp.MustCompile(`is good.* through (\S+ \S+) UTC`)
 
 // verified runs verify on a backup or a store, and gives the time through which it calls that whole.
 func (c *Case) verified(source string) (through time.Time, ok bool) {
 	out, ok := c.try("verify " + source)
-	if found := printedThrough.FindStringSubmatch(lastLines(out, 1)); ok && found != nil {
+	if found := printedThrough.FindStringSubmatch(out); ok && found != nil {
 		through, err := time.Parse(time.DateTime, found[1])
 		return through, err == nil
 	}
