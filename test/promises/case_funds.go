@@ -100,7 +100,7 @@ func (s *fundsStory) salvageUnevenly() {
 	for _, n := range s.dice.Perm(s.Setup.Nodes) {
 		s.faults(fmt.Sprint("kill ", survivor, "-", n+1))
 		s.serves(mendLimit)
-		s.pause()
+		together(slices.Repeat([]func(){s.load.relay}, s.Rate/10)...)
 	}
 	s.faults("wipe "+doomed, "wipe witness")
 	s.load.gone.Store(true)
@@ -226,9 +226,6 @@ func (s *fundsStory) summarise(b *Books) {
 	b.each(func(r *pb.Record) { note(r.Kind, r); records++ }, func(e *pb.Entry) { note(e.Kind, e); entries++ })
 	for _, decision := range slices.Sorted(maps.Keys(decisions)) {
 		s.say("%7d %s", decisions[decision], decision)
-	}
-	if s.Archive {
-		s.verdict.Met = append(s.verdict.Met, "archive")
 	}
 	volumes, rebuilds := s.countStorage()
 	s.verdict.Figures = fmt.Sprintf("records=%d entries=%d attempts=%d reads=%d reconciled=%d debtors=%d volumes=%d rebuilds=%d ",

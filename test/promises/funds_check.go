@@ -89,6 +89,10 @@ func (c *booksChecker) fits(a Ask) bool {
 		return uint8(e.Outcome) == aborted || e.Kind == a.EntryKind && e.Amount == a.Amount && e.Status == a.AccountStatus && e.AccountVersion == a.AccountVersion
 	}
 	r := c.records[a.key()]
+	if r.GetRebuilt() && a.Kind == kindRelease && a.Amount == 0 { // All that was left is what its credit says, which halves-match holds it to.
+		a.Record = proto.CloneOf(a.Record)
+		a.Amount = r.Amount
+	}
 	return r != nil && (uint8(r.Outcome) == aborted || repeats(r, a.Record))
 }
 

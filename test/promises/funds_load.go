@@ -145,6 +145,30 @@ func (f *fundsLoad) loner() {
 	}
 }
 
+// relay passes one deposit from account to account, by way of markets that may be new, and the last withdraws it or leaves it at stake.
+// Whichever of those shards then loses its part, somebody has spent money that is gone.
+func (f *fundsLoad) relay() {
+	account := f.newAccount("relay")
+	f.settle(f.move(deposit, account, 2*coin), place)
+	for range 2 {
+		bet, next := f.stake(account, 2*coin), anyOf([]string{f.newAccount("relay"), sharedAccount()})
+		together(func() { f.settle(f.move(deposit, next, 1), place) }, func() {
+			if chance(40) {
+				bet.Market = fmt.Sprint(sites[rand.IntN(2)], ".relay-", f.newID())
+				f.create(&pb.Market{Id: bet.Market, Selections: 2})
+			}
+		})
+		if f.settle(bet, place); chance(20) {
+			return
+		}
+		f.settle(f.release(bet, coin/2), place)
+		f.settle(f.payout(bet.Market, next, 3*coin/2), place)
+		f.settle(f.move(deposit, next, coin/2), place)
+		account = next
+	}
+	f.settle(f.move(withdrawal, account, 2*coin), place)
+}
+
 // officer excludes or freezes a shared account for a moment, with a bet hard on the answer's heels. Two of them get in each other's way.
 func (f *fundsLoad) officer() {
 	account := sharedAccount()
@@ -192,6 +216,10 @@ func (f *fundsLoad) repeater() {
 func (f *fundsLoad) open(slot int) {
 	m := &pb.Market{Id: fmt.Sprint(sites[slot%2], ".brief-", f.newID()), Selections: 2, FundedOnly: chance(50), MaxLiability: anyOf([]int64{0, 3 * coin})}
 	f.brief[slot].Store(&m.Id)
+	f.create(m)
+}
+
+func (f *fundsLoad) create(m *pb.Market) {
 	within(2*mendLimit, func() bool {
 		in := &pb.CreateMarketsRequest{Markets: []*pb.Market{m}}
 		return f.gone.Load() || f.ask(f.cluster.anyAnswering(2), "MarketService/CreateMarkets", in, new(pb.CreateMarketsResponse)) == success
@@ -220,6 +248,7 @@ func (f *fundsLoad) start() (stop func()) {
 		repeatedly(crowd, time.Millisecond, func() { f.rivals(sharedAccount()) }),
 		repeatedly(crowd, time.Millisecond, f.loner),
 		repeatedly(crowd/4, time.Millisecond, f.newcomer),
+		repeatedly(crowd/4, time.Millisecond, f.relay),
 		repeatedly(crowd/4, time.Millisecond, f.repeater),
 		repeatedly(2, 100*time.Millisecond, f.officer),
 		repeatedly(3, 20*time.Millisecond, f.drainer),
