@@ -117,7 +117,7 @@ func playCase(rig *Rig, plan *Plan, docs string) Verdict {
 		words := lastWords.FindString(c.log(filepath.Join("cluster/logs", node.Name+".log")))
 		c.expect("no-node-exits", words == "", "%s: %s", node.Name, words)
 	}
-	rig.stop()
+	c.stop()
 	c.verdict.Figures += fmt.Sprint("answers=", len(c.answers))
 	return c.verdict
 }

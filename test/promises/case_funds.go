@@ -186,14 +186,22 @@ func (s *fundsStory) carryOn(began, safe time.Time) {
 		s.whole()
 		s.faults("kill "+node, "start "+node)
 	}
-	if patient := s.dice.IntN(2) == 0; patient || s.Planted { // The operator looks at the books before anyone can pay a debt.
+	if s.dice.IntN(2) == 0 { // The operator looks at the books before anyone can pay a debt.
 		s.judge()
-		s.endHalts()
+		s.reopen()
 		retry()
 	} else {
-		together(retry, s.endHalts)
+		together(retry, s.reopen)
 	}
 	s.judge()
+}
+
+// reopen ends a generation's first halt, which cannot be listed while no shard has an owner.
+func (s *fundsStory) reopen() {
+	within(mendLimit, func() bool {
+		s.endHalts()
+		return s.serves(5 * time.Second)
+	})
 }
 
 // judge checks the generation so far, once it is at rest.
