@@ -3356,6 +3356,10 @@ definitions:
         format: uint64
         description: 'While it is rebuilding: how many of the entries up to base it
           has copied.'
+      reconciling:
+        type: boolean
+        description: 'From the owner only: since a salvage or a restore, its funds
+          have yet to agree with every other shard''s.'
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object

@@ -61,7 +61,9 @@ Every other node must answer. If it is interrupted, run it again.`,
 
 const afterSalvage = `
 Generation %s has begun, halted. Its token is in %s.
-Give each client a new token, and check the ledger against your own records. Then:
+Give each client a new token, and check the ledger against your own records.
+If you have funded accounts, send the newest deposits, freezes and self-exclusions again:
+see docs/funds.md, also for withdrawals. Then:
 
   homeward market reopen --all --halt %s
 

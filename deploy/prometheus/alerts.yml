@@ -337,3 +337,11 @@ groups:
         annotations:
           summary: "A shard has {{ $value | humanizePercentage }} of the {{ $labels.of }} that it may."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardshardfillingup
+
+      - alert: HomewardReconciling
+        expr: sum(homeward_shards_reconciling) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The funds of {{ $value }} shards have yet to agree, so funded bets and withdrawals are undecided."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardreconciling

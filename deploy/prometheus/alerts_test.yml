@@ -395,11 +395,12 @@ tests:
           - {labels: '{alertname="HomewardArchiveDamaged", node="south-1"}', value: 1}
           - {labels: '{alertname="HomewardBackupOld"}', value: 1}
 
-  - name: A transfer is stuck, an account owes money, and a shard has little room left for more accounts.
+  - name: A transfer is stuck, reconciling does not end, an account owes money, and a shard has little room left for more accounts.
     interval: 1m
     input_series:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x30}
       - {series: 'homeward_oldest_transfer_seconds{node="north-1", site="north"}', values: 0 30 0 30+60x20}
+      - {series: 'homeward_shards_reconciling{node="north-1", site="north"}', values: 2x20}
       - {series: 'homeward_accounts_in_debt{node="north-1", site="north"}', values: 0x3 1x20}
       - {series: 'homeward_shard_fullest_ratio{node="north-1", site="north", of="accounts"}', values: 0.9x20}
       - {series: 'homeward_shard_fullest_ratio{node="north-1", site="north", of="markets"}', values: 0.7x20}
@@ -411,5 +412,6 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="HomewardMoneyHeldUp"}', value: 1}
+          - {labels: '{alertname="HomewardReconciling"}', value: 1}
           - {labels: '{alertname="HomewardAccountsInDebt"}', value: 1}
           - {labels: '{alertname="HomewardShardFillingUp"}', value: 1}

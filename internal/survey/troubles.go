@@ -26,7 +26,7 @@ func (e examination) troubles() []Trouble {
 	if len(found) == 0 {
 		found = e.unexplained()
 	}
-	found = slices.Concat(found, e.halts(), e.storesBehind())
+	found = slices.Concat(found, e.halts(), e.reconciling(), e.storesBehind())
 	for i := range found {
 		found[i].Happened.Short = words.Sentence(found[i].Happened.Short)
 	}

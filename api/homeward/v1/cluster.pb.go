@@ -1150,7 +1150,9 @@ type Replica struct {
 	// It was emptied, and is fetching the log. Until it reaches this entry, it votes only for a log that does.
 	Floor *LogEnd `protobuf:"bytes,32,opt,name=floor,proto3" json:"floor,omitempty"`
 	// While it is rebuilding: how many of the entries up to base it has copied.
-	Copied        uint64 `protobuf:"varint,33,opt,name=copied,proto3" json:"copied,omitempty"`
+	Copied uint64 `protobuf:"varint,33,opt,name=copied,proto3" json:"copied,omitempty"`
+	// From the owner only: since a salvage or a restore, its funds have yet to agree with every other shard's.
+	Reconciling   bool `protobuf:"varint,41,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1395,13 @@ func (x *Replica) GetCopied() uint64 {
 		return x.Copied
 	}
 	return 0
+}
+
+func (x *Replica) GetReconciling() bool {
+	if x != nil {
+		return x.Reconciling
+	}
+	return false
 }
 
 // The last entry of a log. Both fields are zero if it is empty.
@@ -2193,7 +2202,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
 	"\x06placed\x18\x06 \x01(\bR\x06placed\x12\x1b\n" +
-	"\tplaced_in\x18\a \x03(\tR\bplacedIn\"\xd5\a\n" +
+	"\tplaced_in\x18\a \x03(\tR\bplacedIn\"\xf7\a\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -2228,7 +2237,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\texhausted\x18\x1e \x01(\bR\texhausted\x12%\n" +
 	"\x04cure\x18\x1f \x01(\x0e2\x11.homeward.v1.CureR\x04cure\x12)\n" +
 	"\x05floor\x18  \x01(\v2\x13.homeward.v1.LogEndR\x05floor\x12\x16\n" +
-	"\x06copied\x18! \x01(\x04R\x06copiedJ\x04\b\x19\x10\x1d\"2\n" +
+	"\x06copied\x18! \x01(\x04R\x06copied\x12 \n" +
+	"\vreconciling\x18) \x01(\bR\vreconcilingJ\x04\b\x19\x10\x1d\"2\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"K\n" +

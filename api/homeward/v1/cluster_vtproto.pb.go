@@ -826,6 +826,18 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reconciling {
+		i--
+		if m.Reconciling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Halts) > 0 {
 		for iNdEx := len(m.Halts) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Halts[iNdEx])
@@ -2146,6 +2158,9 @@ func (m *Replica) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Reconciling {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5282,6 +5297,26 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Halts = append(m.Halts, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconciling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reconciling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -166,6 +166,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Base:           r.Base,
 		Lag:            r.Lag,
 		ClockDisputed:  r.ClockDisputed,
+		Reconciling:    r.Reconciling,
 		Halts:          each(r.Halts, haltID),
 		Exhausted:      r.Wait.Reason == shard.DiskFull,
 		Cure:           cures[r.Wait.Cure],
