@@ -6,14 +6,16 @@
 //
 //	ID place|timed|resolve|get|create|escrow PATIENCE_MS MARKET ACCOUNT REQUEST_ID STAKE
 //	ID cancel|release|payout|amend|settle PATIENCE_MS MARKET ACCOUNT REQUEST_ID AMOUNT
-//	ID read|follow CURSOR
+//	ID deposit|withdraw|exclude|settle-entry|balance PATIENCE_MS MARKET ACCOUNT REQUEST_ID AMOUNT
+//	ID read|follow|follow-all CURSOR
 //	ID close
 //
 // A timed bet has a notAfter. A cancel or a release names the bet whose id is its own, up to any colon. A release of 0 is of all
-// that is left. amend sets the largest stake, at version 1. settle resolves the key that the SDK gave with the doubt about that request id.
+// that is left. amend sets the largest stake, at version 1. settle resolves the key that the SDK gave with the doubt about that request id,
+// and so does settle-entry. follow-all asks for every kind of record, and for entries.
 //
-// The answers are "record KEY OUTCOME POSITION LIABILITY", "doubt KEY", "error FAILURE", "created",
-// "escrow AMOUNT" and "closed". The feed gives records, "cursor CURSOR" after each page, and then "end" or an error.
+// The answers are "record KEY OUTCOME POSITION LIABILITY", "entry KEY OUTCOME POSITION BALANCE", "doubt KEY", "error FAILURE", "created",
+// "balance AMOUNT", "escrow AMOUNT" and "closed". The feed gives records, "cursor CURSOR" after each page, and then "end" or an error.
 //
 // The scenarios assert no speed. To measure the loss of a region, and hold it to its limits, use a quiet machine:
 //

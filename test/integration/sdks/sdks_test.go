@@ -20,6 +20,7 @@ var scenarios = []struct {
 	{"FinalAnswers", finalAnswers},
 	{"Doubt", doubt},
 	{"LaterLife", laterLife},
+	{"Funds", funds},
 	{"SentAt", sentAt},
 	{"OneNodeIsEnough", oneNodeIsEnough},
 	{"RegionLoss", regionLoss},

@@ -41,8 +41,9 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 	case "close":
 		sdk.Close()
 		return "closed", nil
-	case "read", "follow":
-		return "end", readFeed(sdk, client.Feed{After: words[0], Follow: verb == "follow"}, say)
+	case "read", "follow", "follow-all":
+		all := verb == "follow-all"
+		return "end", readFeed(sdk, client.Feed{After: words[0], Follow: verb != "read", AllKinds: all, Entries: all}, say)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), must(time.ParseDuration(words[0]+"ms")))
 	defer cancel()
@@ -51,6 +52,12 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 	case "get":
 		record, err := sdk.GetBet(ctx, key)
 		return describe(record), err
+	case "deposit", "withdraw", "exclude", "settle-entry":
+		receipt, err := writeEntry(ctx, sdk, verb, key, must(strconv.ParseInt(words[4], 10, 64)))
+		return describeEntry(receipt.Entry), err
+	case "balance":
+		account, err := sdk.ReadAccount(ctx, client.AccountRead{Account: key.Account})
+		return fmt.Sprint("balance ", account.GetBalance()), err
 	case "create":
 		return "created", sdk.CreateMarkets(ctx, &client.Market{Id: key.Market, Selections: 2})
 	case "escrow":
@@ -93,6 +100,19 @@ func write(ctx context.Context, sdk *client.Client, verb string, key client.Key,
 	panic("unknown command " + verb)
 }
 
+func writeEntry(ctx context.Context, sdk *client.Client, verb string, key client.Key, amount int64) (client.EntryReceipt, error) {
+	switch verb {
+	case "deposit":
+		return sdk.Deposit(ctx, client.Deposit{Account: key.Account, RequestID: key.RequestID, Amount: amount})
+	case "withdraw":
+		return sdk.Withdraw(ctx, client.Withdrawal{Account: key.Account, RequestID: key.RequestID, Amount: amount})
+	case "exclude":
+		return sdk.SetAccountStatus(ctx, client.AccountChange{Account: key.Account, RequestID: key.RequestID, Status: client.AccountExcluded})
+	}
+	doubted, _ := doubts.Load(key.RequestID)
+	return sdk.ResolveEntry(ctx, doubted.(client.Key))
+}
+
 func readFeed(sdk *client.Client, feed client.Feed, say func(string)) error {
 	for page, err := range sdk.ReadFeed(context.Background(), feed) {
 		if err != nil {
@@ -100,6 +120,9 @@ func readFeed(sdk *client.Client, feed client.Feed, say func(string)) error {
 		}
 		for _, record := range page.Records {
 			say(describe(record))
+		}
+		for _, entry := range page.Entries {
+			say(describeEntry(entry))
 		}
 		say("cursor " + page.Cursor)
 	}
@@ -109,6 +132,11 @@ func readFeed(sdk *client.Client, feed client.Feed, say func(string)) error {
 func describe(r *client.Record) string {
 	key := client.Key{Market: r.GetMarket(), Account: r.GetAccount(), RequestID: r.GetRequestId()}
 	return fmt.Sprintf("record %v %s %d %d", key, strings.TrimPrefix(r.GetOutcome().String(), "OUTCOME_"), r.GetPosition(), r.GetLiability())
+}
+
+func describeEntry(e *client.Entry) string {
+	outcome := strings.TrimPrefix(e.GetOutcome().String(), "OUTCOME_")
+	return fmt.Sprintf("entry %s/%s/%s %s %d %d", e.GetMarket(), e.GetAccount(), e.GetRequestId(), outcome, e.GetPosition(), e.GetBalance())
 }
 
 var failures = map[string]error{
