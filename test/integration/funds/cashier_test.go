@@ -3,6 +3,7 @@ package funds
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -75,4 +76,36 @@ func TestMoneyComesBackOnlyOnceAndOnlyToItsOwner(t *testing.T) {
 	b.accept(client.Withdrawal{Account: bo, RequestID: "w", Amount: 100})
 	b.awaitBalance(ana, 100)
 	b.awaitBalance(bo, 0)
+}
+
+func TestBetsThatRaceSpendEachUnitOnceAndAreAllOnTheStatement(t *testing.T) {
+	const ana, affordable, bets = "south.ana", 1500, 2100
+	markets := []string{"north.final", "south.derby"}
+	b := open(t, rig.Options{})
+	b.create(markets...)
+	b.accept(client.Deposit{Account: ana, RequestID: "d", Amount: affordable})
+	var spree []client.Request
+	for i := range bets {
+		spree = append(spree, bet(markets[i%2], ana, "", 1))
+	}
+	fates := map[string]int64{}
+	harness.Must(t, b.sdk.SendAll(t.Context(), slices.Values(spree), func(_ client.Request, r client.Result) error {
+		fates[fateOf(r)]++
+		return r.Err
+	}))
+	if short := fates["INSUFFICIENT_FUNDS"] > 0; short && fates["ACCEPTED"] != affordable {
+		t.Errorf("with money for %d bets, their fates were %v", affordable, fates)
+	}
+	b.awaitBalance(ana, affordable-fates["ACCEPTED"]) // On a stalled machine, some may have been aborted.
+
+	var entries uint64
+	for e, err := range b.sdk.Statement(t.Context(), ana, 0) {
+		harness.Must(t, err)
+		if entries++; e.Position != entries {
+			t.Fatalf("entry %d has position %d", entries, e.Position)
+		}
+	}
+	if entries <= bets || entries != b.account(ana).Position {
+		t.Errorf("the statement has %d entries, for a deposit and %d bets", entries, bets)
+	}
 }
