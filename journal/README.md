@@ -103,7 +103,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 
 ## What is still weak or unproven
 
-The bugs that are open are the README's [known issues](../README.md#known-issues). These are the other weaknesses, worst first.
+The bugs that are open are the [known issues](../docs/known-issues.md). These are the other weaknesses, worst first.
 
 1. **[Generations, salvage and the floor](one-history.md) are young.** Most of [the bugs that could lose a bet](bugs/README.md#lost-data-and-wrong-answers) were in what they replace, and both independent attacks found commands that claimed too much.
    Spin leaves out the hash chain, a second salvage, and swaps in a generation's first epochs. Where every disk in reach is old, no node can tell.

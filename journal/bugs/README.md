@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each: how it showed, its cause, the fix, its test, and what the fix cost. The worst are first in each part.
-[A test](../../test/pages/pages_test.go) keeps this list, the pages, the README's [known issues](../../README.md#known-issues) and the tests that are expected to fail in step.
+[A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)

@@ -15,6 +15,9 @@ import (
 const (
 	bugs  = "journal/bugs"
 	index = bugs + "/README.md"
+
+	knownIssues  = "docs/known-issues.md"
+	issueHeading = `(?m)^### \[.+\]\(\.\./` + bugs + `/(.+)\.md\)$`
 )
 
 var project = os.DirFS("../..")
@@ -29,26 +32,31 @@ func TestTheIndexListsEveryBug(t *testing.T) {
 	wantSame(t, "the Mended pages", mended, "the mended bugs in "+index, findAll(entry, mendedPart))
 }
 
-func TestEveryOpenBugHasARowAndATestThatFails(t *testing.T) {
+func TestEveryOpenBugIsAKnownIssueAndHasATestThatFails(t *testing.T) {
 	open, _ := bugPages(t)
-	table, _ := section(t, "README.md", "Known issues")
-	const row = `(?m)^\| \[[^]]+\]\(` + bugs + `/([^)]+)\.md\)`
-	wantSame(t, "the Open pages", open, "the README's known issues", findAll(row, table))
+	page := read(t, knownIssues)
+	wantSame(t, "the Open pages", open, "those in "+knownIssues, findAll(issueHeading, page))
 
 	var tests, marked []string
 	for _, source := range files(t, "_test.go") {
 		tests = append(tests, findAll(`(?m)^func (Test\w+)`, source)...)
 		marked = append(marked, findAll(`knownissue\.StillFails\(t, "([^"]+)"`, source)...)
 	}
-	for _, test := range findAll("`(Test\\w+)`", table) {
+	for _, test := range findAll("`(Test\\w+)`", page) {
 		if !slices.Contains(tests, test) {
-			t.Errorf("the README's known issues name %s, which does not exist", test)
+			t.Errorf("%s names %s, which does not exist", knownIssues, test)
 		}
 	}
-	// A failure that only the matrix can show needs no mark, if its row says so.
-	marked = append(marked, findAll(row+`.*\.ci/known-misses`, table)...)
+	// A failure that only the matrix can show needs no mark, if its section says so.
+	marked = append(marked, findAll(issueHeading+`[^#]*\.ci/known-misses`, page)...)
 	slices.Sort(marked)
 	wantSame(t, "the Open pages", open, "the names given to knownissue.StillFails", slices.Compact(marked))
+}
+
+func TestTheREADMETellsOfEachIssueThatCanLoseMoney(t *testing.T) {
+	costly, _ := section(t, knownIssues, "Can lose money")
+	linked := findAll(bugs+`/([^)]+)\.md\)`, read(t, "README.md"))
+	wantSame(t, "the issues that can lose money", findAll(issueHeading, costly), "the bugs in the README", linked)
 }
 
 func TestEveryRequirementIsStatedAndHasATestThatFails(t *testing.T) {
@@ -65,12 +73,9 @@ func TestEveryRequirementIsStatedAndHasATestThatFails(t *testing.T) {
 
 func TestTheChangelogTellsOfEachBugThatCouldHaveHarmedALedger(t *testing.T) {
 	harmful, _ := section(t, index, "Lost data and wrong answers")
-	changelog, err := fs.ReadFile(project, "CHANGELOG.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	changelog := read(t, "CHANGELOG.md")
 	for _, page := range findAll(`(?m)^- \[.*\]\((.+\.md)\)$`, harmful) {
-		if !strings.Contains(string(changelog), "("+bugs+"/"+page+")") {
+		if !strings.Contains(changelog, "("+bugs+"/"+page+")") {
 			t.Errorf("CHANGELOG.md has no link to %s: say what could happen, and how to find out whether it did", page)
 		}
 	}
@@ -142,13 +147,20 @@ func wantSame(t *testing.T, first string, want []string, second string, got []st
 
 // section returns the text under one heading of a page, and all that follows it.
 func section(t *testing.T, page, heading string) (text, rest string) {
-	whole, err := fs.ReadFile(project, page)
-	_, text, found := strings.Cut(string(whole), "\n## "+heading+"\n")
+	_, text, found := strings.Cut(read(t, page), "\n## "+heading+"\n")
 	if !found {
-		t.Fatalf("%s has no heading %q: %v", page, heading, err)
+		t.Fatalf("%s has no heading %q", page, heading)
 	}
 	text, rest, _ = strings.Cut(text, "\n## ")
 	return text, rest
+}
+
+func read(t *testing.T, page string) string {
+	text, err := fs.ReadFile(project, page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
 }
 
 // files returns the text of each of the project's own files whose name has that end.

@@ -20,7 +20,7 @@ import (
 const Variable = "HOMEWARD_KNOWN_ISSUES"
 
 // StillFails runs the calling test again, and checks that it fails with output that matches symptom, a regular expression.
-// The issue is the bug's name under "Known issues" in the README. Call it first, but after any reason to skip:
+// The issue is the name of the bug's page, which docs/known-issues.md links to. Call it first, but after any reason to skip:
 //
 //	if knownissue.StillFails(t, "late-link", `decided no bet for`) {
 //		return
@@ -71,7 +71,7 @@ func judge(output []byte, ended error, symptom *regexp.Regexp) error {
 	var failed *exec.ExitError
 	switch {
 	case ended == nil:
-		return errors.New("the test no longer fails; if the bug is mended, take away this mark and its line in the README")
+		return errors.New("the test no longer fails; if the bug is mended, take away this mark and its section of docs/known-issues.md")
 	case !errors.As(ended, &failed):
 		return fmt.Errorf("the test could not run: %w", ended)
 	case !symptom.Match(output):
