@@ -11,7 +11,8 @@ Five years of volumes are 33 TB a copy. The [stores](stores.md) had them already
 | --- | --- |
 | One number in the log: evicted through here. Not built | Nothing would say which hashes the store must have. A lost file would go unnoticed, and after a salvage the wrong one could be read |
 | The volume's footer. Not built | It ties the node to one file's bytes, which differ with the version of zstd and with `volume_bytes` |
-| **A stub: the summary, the epochs, and a few entries** | With the first and last entries, every check that joins one file to the next works unchanged, and so does finding a file by its hashes. With the registry's, a node starts with no store |
+| A stub with the volume's first and last entries. Built first | Every check that joins one file to the next worked unchanged. But an entry can be 10 KB: with volumes of 40 KB, 38.6 bytes a bet stayed on the disk |
+| **A stub: the summary, the epochs, and the registry's entries** | The summary's two hashes join it to its neighbours, and find its file. With the registry's entries, a node starts with no store |
 
 ## Rebuilds
 The plan had the rebuilding node list its store, and fetch from the donor what that lacked. That was dropped before it was built. A store that was down for a minute would have made the node fetch

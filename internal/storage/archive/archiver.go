@@ -137,19 +137,36 @@ func (a *Archiver) Run(ctx context.Context) {
 	}
 }
 
-// rest ends early for a replica that has just been rebuilt with stubs, since it is no copy until the store has been listed.
+// rest does not keep a replica that has just started, or been rebuilt, waiting for a round. It is no copy until the store has been listed.
 func (a *Archiver) rest(ctx context.Context, left time.Duration) error {
-	for ; left > 0; left -= time.Second {
-		if err := a.Sleep(ctx, time.Second); err != nil {
+	const lookEvery = 250 * time.Millisecond
+	for failed := a.trouble != ""; left > 0; left -= lookEvery {
+		if err := a.Sleep(ctx, lookEvery); err != nil {
 			return err
 		}
-		for id := range a.Disk.Evicted() {
-			if a.shards[id] == nil && a.trouble == "" {
-				return nil
-			}
+		failed = failed || a.listForNewStubs(ctx) != nil // The next round will meet that too, and report it.
+	}
+	return nil
+}
+
+func (a *Archiver) listForNewStubs(ctx context.Context) error {
+	for id, last := range a.Disk.Evicted() {
+		if h := a.shards[id]; h != nil && h.surveyed >= last {
+			continue
+		} else if err := a.identify(ctx); err != nil {
+			return err
+		} else if err := a.holdingOf(id).survey(ctx, last); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (a *Archiver) holdingOf(id topology.ShardID) *holding {
+	if a.shards[id] == nil {
+		a.shards[id] = newHolding(a, id)
+	}
+	return a.shards[id]
 }
 
 // Round uploads some of what the store lacks, checks some of what it has, and evicts some of that.
@@ -193,11 +210,7 @@ func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
 	}
 	replicas, lineage := a.Node.Replicas()
 	for i, r := range withEvicted(replicas, evicted) {
-		h := a.shards[r.Shard]
-		if h == nil {
-			h = newHolding(a, r.Shard)
-			a.shards[r.Shard] = h
-		}
+		h := a.holdingOf(r.Shard)
 		h.votes = i < len(replicas)
 		if index, ok := confirmed[r.Shard]; ok {
 			h.aimAt(goal{index, asked})

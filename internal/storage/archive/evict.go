@@ -72,14 +72,14 @@ func oneTurnOf(volumes []ownVolume) []ownVolume {
 // identity again: meanwhile the store may have been emptied, or taken by the other region.
 func (h *holding) evictSome(ctx context.Context, due []ownVolume) (more bool, failure error) {
 	// A boot replays the log from the index's last checkpoint, and must need no store for that.
-	indexed, err := h.Disk.Indexed(h.id, due[len(due)-1].name.Last)
+	indexed, err := h.Disk.Indexed(h.id, due[len(due)-1].name.Last+1)
 	if err != nil {
 		return false, err
 	}
 	held := h.heldVolumes()
 	due = slices.DeleteFunc(due, func(v ownVolume) bool {
 		_, ok := held[v.span]
-		return !ok || v.name.Last > indexed
+		return !ok || v.name.Last >= indexed
 	})
 	storeID, some := h.storeID, oneTurnOf(due)
 	var checked []ownVolume

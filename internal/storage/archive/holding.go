@@ -36,7 +36,8 @@ type holding struct {
 	volumes, pieces listing
 	spoiled         map[string]bool // The paths of listed files that do not read back.
 
-	// What the last survey found.
+	// What the last survey found, of the log up to surveyed.
+	surveyed            uint64
 	lacking             []ownVolume
 	boundary            uint64      // The store has every volume up to this entry,
 	reach               shard.Place // and every entry up to here.
@@ -157,6 +158,7 @@ func (h *holding) survey(ctx context.Context, horizon uint64) error {
 			reach, bytes = v.last, bytes+f.size
 		}
 	}
+	h.surveyed = horizon
 	h.reportListing(own)
 	boundary, inPieces := reach.Index, int64(0)
 	if reach, inPieces, err = h.followPieces(ctx, reach, horizon); err != nil {

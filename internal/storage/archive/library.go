@@ -118,7 +118,7 @@ func holders(all []file, entry uint64, own func(uint64) (shard.Place, bool)) (fo
 	return found
 }
 
-// leadsToLog reports whether a head is on a log. A stub has its last entry, so the log itself can nearly always
+// leadsToLog reports whether a head is on a log. A stub has its end, so the log itself can nearly always
 // tell. But replicas that had different sizes of volume cut them differently, for a while.
 func leadsToLog(all []file, from head, own func(uint64) (shard.Place, bool)) bool {
 	seen := map[head]bool{}

@@ -101,7 +101,7 @@ func (x *shardIndex) checkNext(r *run, s span) error {
 }
 
 // dropUnproved makes sure that the chain's last run is of this log. That vouches for those before it which end in
-// evicted volumes, since they have its salt and the log's epochs. No volume is evicted until a run goes as far, so a store
+// evicted volumes, since they have its salt and the log's epochs. No volume is evicted until a run goes further, so a store
 // is asked only after the loss of newer runs, or in the middle of a replay.
 func (x *shardIndex) dropUnproved() error {
 	withStores := source{shard.WithStores(x.source.log), x.source.atBoot}

@@ -161,6 +161,12 @@ func (s *Shelf) explain(f *file, cause error) error {
 func (s *Shelf) place(id topology.ShardID, index uint64) (shard.Place, error) {
 	if index == 0 {
 		return shard.Root, nil
+	} else if f := s.find(id, index); f != nil && f.Stub && f.Last == index {
+		stub, err := s.stub(f)
+		if err != nil {
+			return shard.Place{}, s.explain(f, err)
+		}
+		return stub.End, nil
 	}
 	entries, err := s.Entries(id, index, index+1, 0)
 	if err != nil {

@@ -180,7 +180,8 @@ func (sc *scrubber) checkChain() error {
 	if f.Last > sc.log.Packed(f.shard) {
 		return nil
 	}
-	if next, err := sc.Entries(f.shard, f.Last+1, f.Last+2, 0); err == nil && !next[0].Follows(sc.end.Hash) {
+	next, err := sc.Entries(f.shard, f.Last+1, f.Last+2, 0)
+	if disowned := err == nil && !next[0].Follows(sc.end.Hash); disowned || sc.stubDisowns(f.shard, sc.end) {
 		return errors.New("it is of another ledger")
 	}
 	return nil

@@ -17,8 +17,8 @@ type Stores interface {
 	Use(id topology.ShardID, entry uint64, own func(index uint64) (shard.Place, bool), read func(*volume.Reader) error) error
 }
 
-// cachedStubs are a few KiB each.
-const cachedStubs = 512
+// cachedStubs are about 300 bytes each, but for the few that keep entries.
+const cachedStubs = 8192
 
 // readEvicted reads from a volume of which the disk has only the stub.
 func (v View) readEvicted(f *file, lo, hi uint64, maxBytes int) (entries []shard.Entry, _ error) {
@@ -48,15 +48,19 @@ func (v View) useStored(entry uint64, read func(*volume.Reader) error) error {
 	return nil
 }
 
-// ownPlace asks a stub itself, since the log may rely on only a part of it.
 func (v View) ownPlace(index uint64) (shard.Place, bool) {
-	if f := v.find(v.id, index); f != nil && f.Stub && index == f.Last {
-		if stub, err := v.stub(f); err == nil {
-			return stub.End, true
-		}
-	}
 	place, err := v.place(v.id, index)
 	return place, err == nil
+}
+
+// stubDisowns reports whether the entries after a place are evicted, and do not follow from it.
+func (s *Shelf) stubDisowns(id topology.ShardID, p shard.Place) bool {
+	f := s.find(id, p.Index+1)
+	if f == nil || !f.Stub || f.After != p.Index {
+		return false
+	}
+	stub, err := s.stub(f)
+	return err == nil && stub.Prev != p
 }
 
 func (s *Shelf) stub(f *file) (*volume.Stub, error) {

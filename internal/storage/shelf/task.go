@@ -156,6 +156,8 @@ func (t *task) copy() error {
 // whether peers' copies were of this ledger, and whether a lost file had ended at a boundary.
 func (t *task) joinNext() error {
 	switch next, err := t.shelf.Entries(t.shard, t.name.Last+1, t.name.Last+2, 0); {
+	case t.shelf.stubDisowns(t.shard, t.writer.End):
+		return errBrokenChain
 	case err != nil:
 	case !next[0].Follows(t.writer.End.Hash):
 		return errBrokenChain

@@ -16,12 +16,12 @@ import (
 
 // Stub is what a disk keeps of a volume that it has left to a store. It is all that a node needs of that volume to
 // start, to be rebuilt and to take new bets, so none of those waits for a store. It names no store and no file:
-// whichever file leads by its hashes to the last entry here holds the rest.
+// whichever file leads by its hashes to its End holds the rest.
 type Stub struct {
 	Summary
 	Size   int64         // Of the volume's file.
 	Epochs []shard.Point // The first entry of each epoch that begins in it.
-	// Kept has, in order, the first and last entries, which join the volume to its neighbours, and those of the registry and of halts.
+	// Kept has, in order, the entries of the registry and of halts, and a log's first, where a restore may have left a note.
 	Kept []shard.Entry
 }
 
@@ -35,7 +35,10 @@ func (r *Reader) Stub(size int64) (_ *Stub, err error) {
 		return nil, err
 	}
 	all, markets := r.Name().Range(), []string{ledger.NotesMarket, ledger.HaltsMarket(r.Shard)}
-	ranges := []Range{{all.First, all.First}, {all.Last, all.Last}}
+	var ranges []Range
+	if all.First == 1 {
+		ranges = []Range{{1, 1}}
+	}
 	for _, market := range markets {
 		found, err := r.Find(MarketKey(market))
 		if errors.Is(err, ErrNoKeys) {
@@ -52,7 +55,7 @@ func (r *Reader) Stub(size int64) (_ *Stub, err error) {
 				return nil, err
 			}
 			for _, e := range entries {
-				if next++; e.Index == all.First || e.Index == all.Last || hasRecordOf(e, markets) {
+				if next++; e.Index == 1 || hasRecordOf(e, markets) {
 					s.Kept = append(s.Kept, e)
 				}
 			}
