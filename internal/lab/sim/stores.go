@@ -60,7 +60,7 @@ func (p *process) openStores() shelf.Stores {
 	if p.stores.apart {
 		other = archivetest.New(0)
 	}
-	p.library = archive.NewLibrary(context.Background(), clusterName, func() time.Time { return time.Unix(0, int64(p.now)) }, watchedStore{own, p}, watchedStore{other, p})
+	p.library = archive.NewLibrary(context.Background(), clusterName, watchedStore{own, p}, watchedStore{other, p})
 	keep := time.Duration(0)
 	if p.stores.keepsAll {
 		keep = archive.Forever

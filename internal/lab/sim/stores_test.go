@@ -77,7 +77,7 @@ func (a *archives) tick() {
 func (a *archives) archiverOf(p *process) *archive.Archiver {
 	if a.archivers[p] == nil {
 		store, now := a.stores[p.id.Site()-topology.North], func() time.Time { return a.now }
-		a.archivers[p] = p.newArchiver(store, archive.NewLibrary(a.Context(), clusterName, now, store), archive.Forever, now, a.rand)
+		a.archivers[p] = p.newArchiver(store, archive.NewLibrary(a.Context(), clusterName, store), archive.Forever, now, a.rand)
 	}
 	return a.archivers[p]
 }

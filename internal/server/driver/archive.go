@@ -33,7 +33,7 @@ func openStores(ctx context.Context, o Options) (archive.Store, *archive.Library
 		readers = append(readers, reader)
 	}
 	store, err := own.Open(o.Self.String())
-	return store, archive.NewLibrary(ctx, o.Config.Cluster, time.Now, readers...), err
+	return store, archive.NewLibrary(ctx, o.Config.Cluster, readers...), err
 }
 
 func (d *Driver) newArchiver(store archive.Store, library *archive.Library) *archive.Archiver {

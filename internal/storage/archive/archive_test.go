@@ -118,7 +118,7 @@ func (r *region) boot(id topology.NodeID) *node {
 	n := &node{region: r, perVolume: 10}
 	n.Archiver = archive.New(archive.Options{
 		Cluster: "c", Shards: 1, Self: id, Store: r.store, Node: n, Disk: n, KeepLocal: archive.Forever,
-		Library: archive.NewLibrary(r.Context(), "c", time.Now, r.store), Log: slog.New(slog.DiscardHandler),
+		Library: archive.NewLibrary(r.Context(), "c", r.store), Log: slog.New(slog.DiscardHandler),
 		Now: func() time.Time { return r.now }, Sleep: func(context.Context, time.Duration) error { return nil }, Rand: rand.New(rand.NewPCG(uint64(id), 0)),
 	})
 	return n

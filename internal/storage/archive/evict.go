@@ -158,6 +158,6 @@ func (h *holding) reportListing(own []ownVolume) {
 	} else if len(own) > 0 {
 		through = own[len(own)-1].name.Last
 	}
-	h.Library.sources[0].learn(h.id, slices.Clone(h.sound(h.volumes)))
+	h.Library.sources[0].catalog(h.id).files.Store(new(slices.Clone(h.sound(h.volumes))))
 	h.Disk.Listed(h.id, through)
 }

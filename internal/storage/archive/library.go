@@ -1,14 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -23,8 +24,6 @@ import (
 const (
 	// readTime leaves a call half of its time for the other store. The probe of a store that has failed gets slowTime.
 	readTime, slowTime = shard.MaxWait / 2, 5 * time.Second
-	// restTime is how long a store that has failed is left alone, and how old a listing must be before it is made again.
-	restTime = 500 * time.Millisecond
 )
 
 // Library reads volumes from the regions' stores, for a node that has evicted them. Any goroutine may call it.
@@ -34,7 +33,6 @@ const (
 type Library struct {
 	ctx     context.Context // Its end cuts every read short.
 	cluster string
-	now     func() time.Time
 	sources []*source
 
 	opened   *lru.Cache[openKey, *openFile]
@@ -44,28 +42,29 @@ type Library struct {
 
 // source is one store, behind a circuit breaker. So one that hangs costs its time-out once, and not once for each read.
 type source struct {
-	store Store
+	store   Store
+	failure atomic.Pointer[error] // Of the last call, if the store did not answer it.
+	probing atomic.Bool
 
-	mu         sync.Mutex
-	failure    error // Of the last call, if the store did not answer it.
-	restsUntil time.Time
-	catalogs   map[topology.ShardID]*catalog
+	mu       sync.Mutex
+	catalogs map[topology.ShardID]*catalog
 }
 
-// catalog is the volumes of one shard in one store.
+// catalog is the volumes of one shard in one store. Readers share its listings.
 type catalog struct {
-	listing  sync.Mutex // Held across I/O, so that readers share one listing. It guards listedAt.
-	listedAt time.Time
-	files    []file // The source's mutex guards it. It is replaced, and never changed.
+	files atomic.Pointer[[]file]
+	turn  chan struct{} // Full while a listing is under way.
+	begun atomic.Int64  // Numbers the listings.
+	ended int64         // The number of the last that succeeded. turn guards it.
 }
 
 // NewLibrary tries the stores in order: the region's own, and then the other's.
-func NewLibrary(ctx context.Context, cluster string, now func() time.Time, stores ...Store) *Library {
+func NewLibrary(ctx context.Context, cluster string, stores ...Store) *Library {
 	opened, err := lru.New[openKey, *openFile](cachedFooters)
 	invariant.Must(err)
 	pages, err := lru.New[pageKey, []byte](cachedPages)
 	invariant.Must(err)
-	l := &Library{ctx: ctx, cluster: cluster, now: now, opened: opened, pages: pages, suspects: make(chan target, maxSuspects)}
+	l := &Library{ctx: ctx, cluster: cluster, opened: opened, pages: pages, suspects: make(chan target, maxSuspects)}
 	for _, s := range stores {
 		l.sources = append(l.sources, &source{store: s, catalogs: map[topology.ShardID]*catalog{}})
 	}
@@ -75,31 +74,32 @@ func NewLibrary(ctx context.Context, cluster string, now func() time.Time, store
 // Use implements shelf.Stores.
 func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shard.Place, bool), read func(*volume.Reader) error) error {
 	var failures []string
-	for i, s := range l.sources {
-		choices, err := l.locate(s, id, func(all []file) []file { return holders(all, entry, own) })
-		for _, f := range choices {
-			if err = l.read(s, id, f, read); err == nil {
-				return nil
-			} else if isOfFile(err) {
-				l.doubt(s, id, f)
+	for _, afresh := range []bool{false, true} { // A listing may be long, so none is made while an old one leads to the entry.
+		failures = nil
+		for i, s := range l.sources {
+			all, err := l.volumes(s, id, afresh)
+			for _, f := range holders(all, entry, own) {
+				if err = l.read(s, id, f, read); err == nil {
+					return nil
+				} else if isOfFile(err) {
+					l.doubt(s, id, f)
+				}
 			}
+			failures = append(failures, fmt.Sprintf("%s store: %v", [...]string{"this region's", "the other"}[i], cmp.Or(err, errNoVolume)))
 		}
-		failures = append(failures, fmt.Sprintf("%s store: %v", [...]string{"this region's", "the other"}[i], err))
 	}
 	return errors.New(strings.Join(failures, "; "))
 }
+
+var errNoVolume = errors.New("it has no sound volume with that entry")
 
 // isOfFile reports whether a failure is that of one file, in a store that answers.
 func isOfFile(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, volume.ErrCorrupt) || errors.Is(err, ErrDamaged) || files.Unreadable(err)
 }
 
-// doubt passes a file over until its folder is listed again, which may show one that has taken its place.
+// doubt has the Archiver check a file of its own store ahead of its turn.
 func (l *Library) doubt(s *source, id topology.ShardID, f file) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.catalogs[id]
-	c.files = slices.DeleteFunc(slices.Clone(c.files), func(listed file) bool { return listed == f })
 	if s == l.sources[0] {
 		select {
 		case l.suspects <- target{id, f}:
@@ -139,81 +139,64 @@ func leadsToLog(all []file, from head, own func(uint64) (shard.Place, bool)) boo
 	return false
 }
 
-// locate returns some files, or an error. It lists the shard's volumes again if choose finds none among those that are known.
-func (l *Library) locate(s *source, id topology.ShardID, choose func([]file) []file) ([]file, error) {
-	c, known, err := s.catalog(id, l.now())
-	if err != nil {
-		return nil, err
-	} else if found := choose(known); len(found) > 0 {
-		return found, nil
-	}
-	c.listing.Lock()
-	defer c.listing.Unlock()
-	if l.now().Sub(c.listedAt) >= restTime {
-		err = l.call(s, func(ctx context.Context) (err error) {
-			known, err = listFiles(ctx, s.store, volumesFolder(l.cluster, id), 0)
+// volumes returns a shard's. Afresh means by a listing that begins after this call does.
+func (l *Library) volumes(s *source, id topology.ShardID, afresh bool) ([]file, error) {
+	c := s.catalog(id)
+	if before := c.begun.Load(); afresh || c.files.Load() == nil {
+		err := l.call(s, func(ctx context.Context) error {
+			select {
+			case c.turn <- struct{}{}:
+				defer func() { <-c.turn }()
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if c.ended > before {
+				return nil
+			}
+			number := c.begun.Add(1)
+			listed, err := listFiles(ctx, s.store, volumesFolder(l.cluster, id), 0)
+			if err == nil {
+				c.files.Store(&listed)
+				c.ended = number
+			}
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
-		c.listedAt = l.now()
-		s.learn(id, known)
 	}
-	_, known, _ = s.catalog(id, l.now())
-	if found := choose(known); len(found) > 0 {
-		return found, nil
-	}
-	return nil, errors.New("it has no sound volume with that entry")
+	return *c.files.Load(), nil
 }
 
-// catalog also returns the files as they are now, and an error if the store is resting.
-func (s *source) catalog(id topology.ShardID, now time.Time) (*catalog, []file, error) {
+func (s *source) catalog(id topology.ShardID) *catalog {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.catalogs[id] == nil {
-		s.catalogs[id] = new(catalog)
+		s.catalogs[id] = &catalog{turn: make(chan struct{}, 1)}
 	}
-	return s.catalogs[id], s.catalogs[id].files, s.resting(now)
+	return s.catalogs[id]
 }
 
-// learn takes a listing, which it now owns.
-func (s *source) learn(id topology.ShardID, listed []file) {
-	c, _, _ := s.catalog(id, time.Time{})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c.files = listed
-}
-
-// resting is called with mu held.
-func (s *source) resting(now time.Time) error {
-	if now.Before(s.restsUntil) {
-		return s.failure
-	}
-	return nil
-}
-
-// call fails at once while the store rests. After that one call probes it, and the rest go on failing until that has succeeded.
+// call lets one call at a time probe a store that has failed. The rest fail at once, until one has succeeded.
 func (l *Library) call(s *source, do func(context.Context) error) error {
 	limit := readTime
-	s.mu.Lock()
-	err := s.resting(l.now())
-	if probes := err == nil && s.failure != nil; probes {
-		limit, s.restsUntil = slowTime, l.now().Add(slowTime)
-	}
-	s.mu.Unlock()
-	if err != nil {
-		return err
+	if failure := s.failure.Load(); failure != nil {
+		if s.probing.Swap(true) {
+			return *failure
+		}
+		defer s.probing.Store(false)
+		limit = slowTime
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, limit)
 	defer cancel()
-	if err = do(ctx); errors.Is(err, context.DeadlineExceeded) {
+	err := do(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("it did not answer within %v", limit)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.failure = nil; err != nil && !isOfFile(err) {
-		s.failure, s.restsUntil = err, l.now().Add(restTime)
+	if err != nil && !isOfFile(err) {
+		s.failure.Store(&err)
+	} else {
+		s.failure.Store(nil)
 	}
 	return err
 }

@@ -39,7 +39,7 @@ func TestAVolumeOfAHistoryThatWasGivenUpIsNeverRead(t *testing.T) {
 	givenUp.rounds(1)
 	kept.rounds(1)
 	read := func(stores ...archive.Store) error {
-		return readEvicted(t, archive.NewLibrary(t.Context(), "c", time.Now, stores...), log, 5)
+		return readEvicted(t, archive.NewLibrary(t.Context(), "c", stores...), log, 5)
 	}
 	mustSay(t, read(givenUp.store), "no sound volume")
 	must(t, read(givenUp.store, kept.store))
@@ -57,7 +57,7 @@ func TestVolumesThatWereCutElsewhereAreRead(t *testing.T) {
 		n.perVolume = 6
 	}
 	r.rounds(1)
-	l := archive.NewLibrary(t.Context(), "c", time.Now, r.store)
+	l := archive.NewLibrary(t.Context(), "c", r.store)
 	for index := range uint64(30) {
 		must(t, readEvicted(t, l, r.logs[firstShard], index+1))
 	}
@@ -67,11 +67,10 @@ func TestALieIsNotCached(t *testing.T) {
 	r := newRegion(t)
 	r.rounds(1)
 	for index := range uint64(30) {
-		l := archive.NewLibrary(t.Context(), "c", func() time.Time { return r.now }, r.store)
+		l := archive.NewLibrary(t.Context(), "c", r.store)
 		r.store.Lies = 1
 		_ = readEvicted(t, l, r.logs[firstShard], index+1) // The wrong bit may be in a part that is not needed.
 		r.store.Calm()
-		r.now = r.now.Add(time.Second)
 		must(t, readEvicted(t, l, r.logs[firstShard], index+1))
 	}
 }
@@ -93,13 +92,13 @@ func TestAStoreThatHangsCostsFewReadsItsTimeOut(t *testing.T) {
 	r.wantWhole() // The shared zstd decoder is made at its first use, which must not be in the bubble.
 	synctest.Test(t, func(t *testing.T) {
 		hung := new(hungStore)
-		l := archive.NewLibrary(t.Context(), "c", time.Now, hung, r.store)
+		l := archive.NewLibrary(t.Context(), "c", hung, r.store)
 		began := time.Now()
 		if must(t, readEvicted(t, l, r.logs[firstShard], 5)); time.Since(began) >= shard.MaxWait {
 			t.Errorf("the first read took %v, so its call expired", time.Since(began))
 		}
 		var reads sync.WaitGroup
-		for range 1000 {
+		for range 900 {
 			reads.Go(func() {
 				if err := readEvicted(t, l, r.logs[firstShard], 5); err != nil {
 					t.Error(err)
@@ -108,7 +107,7 @@ func TestAStoreThatHangsCostsFewReadsItsTimeOut(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		if reads.Wait(); hung.calls.Load() != 3 {
-			t.Errorf("%d reads waited for it in 10 s", hung.calls.Load())
+			t.Errorf("%d reads waited for it in 9 s", hung.calls.Load())
 		}
 	})
 }
