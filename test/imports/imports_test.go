@@ -1,5 +1,5 @@
 // Package imports keeps the layers apart. Imports run down the table in
-// docs/architecture.md, and never up. The simulator can stand for the server only
+// docs/code.md, and never up. The simulator can stand for the server only
 // while the core does no I/O, and takes its time and randomness from its driver.
 package imports
 
@@ -17,27 +17,27 @@ import (
 )
 
 const (
-	module       = "github.com/kestrel-odds/homeward/"
-	root         = "../.."
-	architecture = "docs/architecture.md"
+	module = "github.com/kestrel-odds/homeward/"
+	root   = "../.."
+	tour   = "docs/code.md"
 )
 
 func TestImportsRunDownTheTable(t *testing.T) {
 	rows, all := tableRows(t), packages(t)
 	for dir := range rows {
 		if !slices.Contains(all, dir) {
-			t.Errorf("%s lists %s, which is not a package", architecture, dir)
+			t.Errorf("%s lists %s, which is not a package", tour, dir)
 		}
 	}
 	for _, dir := range all {
 		if rows[dir] == 0 {
-			t.Errorf("%s is in no layer: give it a place in the table in %s", dir, architecture)
+			t.Errorf("%s is in no layer: give it a place in the table in %s", dir, tour)
 			continue
 		}
 		for name, file := range parse(t, dir) {
 			for _, path := range importsOf(file) {
 				if other, ours := strings.CutPrefix(path, module); ours && rows[other] != 0 && rows[other] < rows[dir] {
-					t.Errorf("%s imports %s, which is above it in %s", name, other, architecture)
+					t.Errorf("%s imports %s, which is above it in %s", name, other, tour)
 				}
 			}
 		}
@@ -47,7 +47,7 @@ func TestImportsRunDownTheTable(t *testing.T) {
 // tableRows returns the row of each package in the table, counting from 1 at the top.
 func tableRows(t *testing.T) map[string]int {
 	t.Helper()
-	text, err := os.ReadFile(filepath.Join(root, architecture))
+	text, err := os.ReadFile(filepath.Join(root, tour))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,11 +57,11 @@ func tableRows(t *testing.T) map[string]int {
 	for i, line := range strings.Split(table, "\n") {
 		cells := strings.Split(line, "|")
 		if len(cells) != 5 {
-			t.Fatalf("%s: want a layer, packages and what they own, got %q", architecture, line)
+			t.Fatalf("%s: want a layer, packages and what they own, got %q", tour, line)
 		}
 		for _, name := range quoted.FindAllStringSubmatch(cells[2], -1) {
 			if rows[name[1]] != 0 {
-				t.Errorf("%s lists %s twice", architecture, name[1])
+				t.Errorf("%s lists %s twice", tour, name[1])
 			}
 			rows[name[1]] = i
 		}
