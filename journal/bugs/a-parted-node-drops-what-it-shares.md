@@ -22,7 +22,7 @@ We built one: the node copied each such log aside, and cut it back to what the o
 
 Keeping only a part in which both logs have the same landmark might mend the first, and was not built. It would not mend the others.
 
-Until then, bring the other region back, restore a backup, or [put the disk back by hand](../../docs/operating.md#damage-and-set-aside), before you accept a loss beside a node that has just set its disk aside. `recover` now points there. That does not help a shard whose log went aside by itself.
+Until then, bring the other region back, restore a backup, or [put the disk back by hand](../../docs/recovery.md#damaged-disks), before you accept a loss beside a node that has just set its disk aside. `recover` now points there. That does not help a shard whose log went aside by itself.
 
 ## Test
 `TestANodeThatIsOverruledKeepsWhatItSharesWithTheCluster`, which is expected to fail. `TestADiskThatWasSetAsideCanBePutBack` shows the cure by hand.

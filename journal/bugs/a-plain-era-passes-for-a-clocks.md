@@ -29,4 +29,4 @@ or a node that it gave up could outvote it. The second must not. We serve the fi
 
 ## Cost
 
-None. If a node logs that its log has parted, and no recovery gave it up, follow [Two ledgers](../../docs/operating.md#two-ledgers).
+None. If a node logs that its log has parted, and no recovery gave it up, follow [Two ledgers](../../docs/recovery.md#two-ledgers).

@@ -10,7 +10,7 @@ The survey kept a contact point's address for whichever node had answered there.
 
 ## Fix
 A node that was found at a contact point with no name is asked again at its listed address, and is called there if it answers.
-Otherwise the contact point is kept, as for a tunnel. So the commands must still [reach the nodes](../../docs/load-balancer.md#what-is-left-to-the-client), and not only the proxy.
+Otherwise the contact point is kept, as for a tunnel. So the commands must still [reach the nodes](../../docs/load-balancer.md#haproxy), and not only the proxy.
 
 ## Test
 `TestANodeThatWasFoundThroughAProxyIsAskedAtItsOwnAddress`. In the tester's case, none of 20 revocations was then wrong, and the restart ended.

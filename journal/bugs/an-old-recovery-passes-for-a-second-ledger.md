@@ -12,7 +12,7 @@ An epoch [says whether a loss may lie behind it](../../internal/base/topology/ep
 
 ## Fix
 None. To count a step of one era as a loss would not help a node that had missed the first recovery too. To have the first recovery draw an era that allows for loss would blind [the guard](the-guard-has-blind-spots.md) for good, in every cluster that is recovered during its upgrade.
-We keep the error on the safe side. Follow [two ledgers](../../docs/operating.md#two-ledgers), and keep the side that you recovered.
+We keep the error on the safe side. Follow [two ledgers](../../docs/recovery.md#two-ledgers), and keep the side that you recovered.
 
 ## Test
 `TestAReplicaSetsItsLogAsideForAnEarlierReleasesSecondRecovery`, which is expected to fail.

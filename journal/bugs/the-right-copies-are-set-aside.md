@@ -11,7 +11,7 @@ A node took every contradiction of its committed log to mean that a recovery had
 ## Fix
 It sets its log aside only if the owner's epoch is of a later era than its own last committed entry, which takes a recovery. Otherwise it stops, and says which entry the owner lacks.
 It also writes `homeward.hold`, and does not start until an operator removes that. A plain restart would forget up to a second of its commit index, and let those entries be replaced.
-[What the operator does](../../docs/operating.md#two-ledgers).
+[What the operator does](../../docs/recovery.md#two-ledgers).
 
 That was not enough: logs were compared only by index and epoch, and any recovery passed as the reason. [A later fix](ledgers-of-the-same-epochs.md) mends both, but the guard still has [blind spots](the-guard-has-blind-spots.md).
 A witness that is not vouched for makes the same checks before it trims (`trimUnvouched`).

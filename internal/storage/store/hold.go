@@ -66,5 +66,5 @@ func (dir directory) checkNotHeld() error {
 }
 
 func (dir directory) holdAdvice() string {
-	return fmt.Sprintf("the node keeps all its data, and does not start while %s exists: erase nothing, and see \"Two ledgers\" in docs/operating.md", dir.join(holdName))
+	return fmt.Sprintf("the node keeps all its data, and does not start while %s exists: erase nothing, and see \"Two ledgers\" in docs/recovery.md", dir.join(holdName))
 }
