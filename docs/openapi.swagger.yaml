@@ -1546,8 +1546,18 @@ definitions:
       amount:
         type: string
         format: int64
-    description: Debt is what an account has spent of money that a salvage or a restore
-      lost.
+        description: What it owes now, having spent money that was lost.
+      refunded:
+        type: string
+        format: int64
+        description: All that it was ever refunded for accepted bets which could not
+          be rebuilt.
+      reversed:
+        type: string
+        format: int64
+        description: All that was ever taken back from it, of releases and payouts
+          which could not be.
+    description: Debt is what salvages and restores have cost one account.
   DepositRequest:
     type: object
     properties:
@@ -3664,7 +3674,7 @@ definitions:
         items:
           type: object
           $ref: '#/definitions/Debt'
-        description: The accounts that have a debt, in order of name, from after ReadFeedRequest.debts_after.
+        description: The accounts that have a Debt, in order of name, from after ReadFeedRequest.debts_after.
       moreDebts:
         type: boolean
         description: More of those follow than one message has room for.

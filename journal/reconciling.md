@@ -36,6 +36,14 @@ The [model](../model/reconcile.pml) was written first, and found the first four.
 - An open debit is never offered. Its bet may have been rejected, so the sweep aborts it. **So a bet that was answered in the last moment before its account's cut is refunded, and not rebuilt.**
 - A rebuilt bet is not judged again, since the amendment that allowed it may be lost.
 
+## What an independent tester found
+On real processes, 170,000 lost halves were reconciled in 5.7 s, on three cores. No money was made or lost, but:
+
+- **A close that arrived meanwhile cost 80,061 of 109,928 answered bets.** They were rejected as too late, and refunded. Our own pages ask the operator to send lost closes again. A close or a creation now waits for the stakes.
+  A shard with no money records does not wait for one that is silent, since a cluster with only plain accounts would otherwise pay for this.
+- **A payout of 2,000,001 was reversed in silence,** because a bet of 1 had been lost from both logs. The books balanced, and nobody was in debt. `books check` now names every account with a reversal or such a refund.
+  To rebuild part of a payout would have changed a record's terms under its key.
+
 ## How it was checked
 A seed of the simulator seldom loses half of a transfer. So `TestNoLossesMakeOrDestroyMoney` joins two real owners by errands that are late, lost and repeated, and cuts their logs six times a run, half of them before they have come to rest.
 Its first 1,500 runs ended with 6,729 repairs in their logs, of all nine kinds, and no money made or lost. `make mutants` plants twelve bugs in these rules.

@@ -22,7 +22,8 @@ func newBooksCheck() *cobra.Command {
 		Short: "Balance the books of a running cluster, a backup or a store",
 		Long: `Check that deposits less withdrawals equal the balances and the funded escrows, and that
 what each shard has sent to another has arrived. It exits 1 if money was made or lost,
-and names each account with a debt, and each pair of shards that disagree.
+and names each account with a debt, and each pair of shards that disagree. It also names
+each account whose bets or payouts a salvage or a restore could not keep.
 
 A running cluster is checked under any load, without reading its history. That needs a
 token with the role read. A backup or a store is read whole, and needs no cluster.`,

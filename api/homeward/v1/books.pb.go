@@ -39,7 +39,7 @@ type ShardBooks struct {
 	Escrow int64 `protobuf:"varint,7,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// One for each shard with which it has had a transfer, itself included.
 	Flows []*Flows `protobuf:"bytes,8,rep,name=flows,proto3" json:"flows,omitempty"`
-	// The accounts that have a debt, in order of name, from after ReadFeedRequest.debts_after.
+	// The accounts that have a Debt, in order of name, from after ReadFeedRequest.debts_after.
 	Debts []*Debt `protobuf:"bytes,9,rep,name=debts,proto3" json:"debts,omitempty"`
 	// More of those follow than one message has room for.
 	MoreDebts bool `protobuf:"varint,10,opt,name=more_debts,json=moreDebts,proto3" json:"more_debts,omitempty"`
@@ -301,11 +301,16 @@ func (x *Flow) GetHash() uint64 {
 	return 0
 }
 
-// Debt is what an account has spent of money that a salvage or a restore lost.
+// Debt is what salvages and restores have cost one account.
 type Debt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Amount        int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// What it owes now, having spent money that was lost.
+	Amount int64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// All that it was ever refunded for accepted bets which could not be rebuilt.
+	Refunded int64 `protobuf:"varint,3,opt,name=refunded,proto3" json:"refunded,omitempty"`
+	// All that was ever taken back from it, of releases and payouts which could not be.
+	Reversed      int64 `protobuf:"varint,4,opt,name=reversed,proto3" json:"reversed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +359,20 @@ func (x *Debt) GetAmount() int64 {
 	return 0
 }
 
+func (x *Debt) GetRefunded() int64 {
+	if x != nil {
+		return x.Refunded
+	}
+	return 0
+}
+
+func (x *Debt) GetReversed() int64 {
+	if x != nil {
+		return x.Reversed
+	}
+	return 0
+}
+
 var File_homeward_v1_books_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_books_proto_rawDesc = "" +
@@ -383,10 +402,12 @@ const file_homeward_v1_books_proto_rawDesc = "" +
 	"\x04Flow\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x04R\x03sum\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\"8\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"p\n" +
 	"\x04Debt\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x03R\x06amountB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1a\n" +
+	"\brefunded\x18\x03 \x01(\x03R\brefunded\x12\x1a\n" +
+	"\breversed\x18\x04 \x01(\x03R\breversedB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
 
 var (
 	file_homeward_v1_books_proto_rawDescOnce sync.Once

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
@@ -54,6 +55,34 @@ type Standing struct {
 
 // Undoes reports whether an entry takes back a debit or a credit.
 func (k *Key) Undoes() bool { return k.Tagged == KindRefund || k.IsReversal() }
+
+// Undone sums up the halves of one account's that reconciling has ever taken back, because their markets could not rebuild them.
+type Undone struct{ Refunded, Reversed int64 }
+
+// Undoings has an Undone for each account that has had any.
+type Undoings map[string]Undone
+
+// Add takes in any record.
+func (us *Undoings) Add(rec *Record) {
+	if !rec.Rebuilt || !rec.Undoes() {
+		return
+	}
+	u := (*us)[rec.Account]
+	if rec.IsReversal() {
+		u.Reversed += rec.Amount
+	} else {
+		u.Refunded += rec.Amount
+	}
+	us.Set(rec.Account, u)
+}
+
+// Set keeps no part of account.
+func (us *Undoings) Set(account string, u Undone) {
+	if *us == nil {
+		*us = Undoings{}
+	}
+	(*us)[strings.Clone(account)] = u
+}
 
 var undoneBy = [lastKind + 1]Kind{KindDebit: KindRefund, KindReleaseCredit: KindReleaseReversal, KindPayoutCredit: KindPayoutReversal}
 

@@ -72,13 +72,16 @@ func (sv *service) beforeOpening() bool {
 // heldBack reports whether a request could move money twice or wrongly, if it were decided before the shard had reconciled.
 // A resolve or a cancel is too: it would abort a bet that can be rebuilt.
 func (sv *service) heldBack(req *ledger.Request) bool {
-	if !ledger.Funded(req.Account) || !sv.ledger.Funds.Reconciling() && !sv.beforeOpening() {
+	switch {
+	case !sv.ledger.Funds.Reconciling() && !sv.beforeOpening():
 		return false
-	}
-	if req.Tagged == ledger.KindCashier {
+	case req.Tagged == ledger.KindCashier:
 		return req.Op == ledger.Withdraw
+	case req.Op == ledger.Create, req.Op == ledger.SetStatus && req.Status == ledger.Closed:
+		// Either would decide, by when it happened to come, which of its market's bets were rebuilt.
+		return !ledger.IsInternal(req.Market) && sv.reconciler.expectsStakes()
 	}
-	return !req.Rebuilt && !sweeps(req) && req.Op != ledger.Credit
+	return ledger.Funded(req.Account) && !req.Rebuilt && !sweeps(req) && req.Op != ledger.Credit
 }
 
 // reconcile does what is due. The owner must be deciding.
@@ -99,6 +102,15 @@ func (r *reconciler) done() bool {
 
 func (r *reconciler) hasStakes() bool {
 	return r != nil && !slices.ContainsFunc(r.pairs, func(p pair) bool { return !p.stakesAgreed })
+}
+
+// expectsStakes is the opposite of hasStakes, except that a shard with no sign of funds does not wait
+// for one that fails to answer. A cluster with only plain accounts must not lose its other shards to that.
+func (r *reconciler) expectsStakes() bool {
+	return r == nil || slices.ContainsFunc(r.pairs, func(p pair) bool {
+		silent := p.askAt != 0 && p.theirs == nil
+		return !p.stakesAgreed && (!silent || r.owner.ledger.Funds.Serial() > 0)
+	})
 }
 
 // standing answers another shard's Compare.

@@ -34,7 +34,7 @@ func TestWhatALossLeavesOfATransfer(t *testing.T) {
 		"the market gets all of it back":     {6, 1, "balance 65, debt 0, escrow 35, 4 repairs"},
 		"so does the account":                {2, 6, "balance 65, debt 0, escrow 35, 4 repairs"},
 		"a lost deposit leaves a debt":       {0, 6, "balance 0, debt 35, escrow 35, 4 repairs"},
-		"a lost market gives and takes back": {6, 0, "balance 100, debt 0, escrow 0, 8 repairs"},
+		"a lost market gives and takes back": {6, 0, "balance 100, debt 0, escrow 0, 8 repairs, 90 refunded, 55 reversed"},
 	} {
 		r := newLossesRig(t, 1)
 		var lengths [][2]int
@@ -70,6 +70,9 @@ func TestWhatALossLeavesOfATransfer(t *testing.T) {
 		}
 		account := r.owners[0].service.ledger.Funds.Account(ana)
 		got := fmt.Sprintf("balance %d, debt %d, escrow %d, %d repairs", account.Balance, account.Debt, r.owners[1].service.ledger.Books().Escrow, repairs)
+		if u, ok := r.owners[0].service.ledger.Books().Undone[ana]; ok {
+			got += fmt.Sprintf(", %d refunded, %d reversed", u.Refunded, u.Reversed)
+		}
 		if got != c.want || (account.Status == ledger.Frozen) != (account.Debt > 0) {
 			t.Errorf("%s: got %s, and the status %v", name, got, account.Status)
 		}
@@ -241,13 +244,14 @@ func TestALossLeavesNoRefundedDebitToPayForARetry(t *testing.T) {
 	r.want("the retry's debit", p, ledger.Absent)
 }
 
-func TestAfterALossNothingIsWithdrawnOrAbortedUntilTheBooksAgree(t *testing.T) {
+func TestAfterALossNothingIsWithdrawnAbortedOrClosedUntilTheBooksAgree(t *testing.T) {
 	for name, c := range map[string]struct {
 		loser int
 		early ledger.Request
 	}{
-		"the debit is lost": {0, cashier(ledger.Withdraw, ana, "all", 950)},
-		"the bet is lost":   {1, ledger.Request{Op: ledger.Resolve, Key: onSouth(fundedBet("second", 7)).Key}},
+		"the debit is lost":        {0, cashier(ledger.Withdraw, ana, "all", 950)},
+		"the bet is lost":          {1, ledger.Request{Op: ledger.Resolve, Key: onSouth(fundedBet("second", 7)).Key}},
+		"and its market is closed": {1, ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "south.m", RequestID: "close"}, Status: ledger.Closed}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, _ := newLosingRig(t)
@@ -265,4 +269,18 @@ func TestAfterALossNothingIsWithdrawnOrAbortedUntilTheBooksAgree(t *testing.T) {
 			r.wantBalance(1000 - 50 - 7)
 		})
 	}
+}
+
+func TestAfterALossAShardWithoutFundsWaitsForNoOtherToCreateAMarket(t *testing.T) {
+	r := newLossesRig(t, 1)
+	r.lose([2]int{})
+	o := r.owners[1]
+	for range 5 {
+		r.turn(o)
+		for _, e := range r.errands {
+			o.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+		}
+		r.send(creation("south.m"))
+	}
+	o.want("its markets, and whether it still reconciles", []any{o.service.ledger.LiveMarkets(), o.service.ledger.Funds.Reconciling()}, []any{1, true})
 }

@@ -255,8 +255,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: reject a rebuilt bet for the salvage's halt", "core/ledger/market.go",
-		"case req.Rebuilt && ",
-		"case false && ",
+		"case req.Rebuilt && m.live() && fits(",
+		"case false && fits(",
 	},
 	{
 		"Funds: credit a rebuilt payout again", "core/ledger/transfers.go",

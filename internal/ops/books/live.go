@@ -103,7 +103,7 @@ func (c *liveCheck) readSums(ctx context.Context) error {
 		var listedUpTo string // Every debt up to this name has been seen. Empty if all have.
 		for _, m := range page.Books {
 			for _, d := range m.Debts {
-				c.shards[ids[m.Shard]].Debts[d.Account] = d.Amount
+				decodeDebt(c.shards[ids[m.Shard]], d)
 			}
 			if m.MoreDebts && (listedUpTo == "" || m.Debts[len(m.Debts)-1].Account < listedUpTo) {
 				listedUpTo = m.Debts[len(m.Debts)-1].Account
@@ -155,6 +155,15 @@ func decodeBooks(m *pb.ShardBooks, ids map[string]topology.ShardID) *ledger.Book
 		b.Flows[ids[f.Shard]] = ledger.Flows{Stakes: flow(f.Stakes), Debits: flow(f.Debits), Draws: flow(f.Draws), Credits: flow(f.Credits)}
 	}
 	return b
+}
+
+func decodeDebt(b *ledger.Books, d *pb.Debt) {
+	if d.Amount != 0 {
+		b.Debts[d.Account] = d.Amount
+	}
+	if d.Refunded|d.Reversed != 0 {
+		b.Undone.Set(d.Account, ledger.Undone{Refunded: d.Refunded, Reversed: d.Reversed})
+	}
 }
 
 // sentBy says what each kind of entry does to its transfer.

@@ -118,7 +118,7 @@ func (b *busy) sums(slot int, debtsAfter string) *pb.ShardBooks {
 	m.Reconciling = time.Now().Before(b.reconciledAt)
 	for _, account := range b.debtors {
 		if m.MoreDebts = len(m.Debts) == 2; account > debtsAfter && !m.MoreDebts {
-			m.Debts = append(m.Debts, &pb.Debt{Account: account, Amount: 5})
+			m.Debts = append(m.Debts, &pb.Debt{Account: account, Amount: 5, Reversed: 7})
 		}
 	}
 	return m
@@ -174,8 +174,9 @@ func TestOnePennyIsFoundUnderLoad(t *testing.T) {
 
 func TestEveryDebtAndImbalanceIsNamed(t *testing.T) {
 	for want, plant := range map[string]func(*busy){
-		"north.d has a debt of 5.\nnorth.e has a debt of 5.": func(b *busy) { b.debtors = strings.Fields("north.a north.b north.c north.d north.e") },
-		"The balances of north/0 differ by +1":               func(b *busy) { b.over = 1 },
+		"north.d has a debt of 5.\nnorth.e has a debt of 5.":           func(b *busy) { b.debtors = strings.Fields("north.a north.b north.c north.d north.e") },
+		"After a loss, north.a had 7 of releases and payouts reversed": func(b *busy) { b.debtors = []string{"north.a"} },
+		"The balances of north/0 differ by +1":                         func(b *busy) { b.over = 1 },
 	} {
 		var text strings.Builder
 		r := check(t, 1, plant)

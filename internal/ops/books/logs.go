@@ -107,6 +107,7 @@ func (r *replay) add(rec *ledger.Record) {
 }
 
 func (r *replay) addHalf(rec *ledger.Record) {
+	r.Undone.Add(rec)
 	flows := r.Flows[rec.Needs.Shard]
 	flows.Add(rec)
 	r.Flows[rec.Needs.Shard] = flows

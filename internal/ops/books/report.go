@@ -29,6 +29,7 @@ type Report struct {
 	Reconciling int `json:"reconciling"`
 
 	Debts      []Debt      `json:"debts"`
+	Undone     []Undone    `json:"undone"`
 	Gaps       []Gap       `json:"gaps"`
 	Imbalances []Imbalance `json:"imbalances"`
 }
@@ -37,6 +38,14 @@ type Report struct {
 type Debt struct {
 	Account string `json:"account"`
 	Amount  int64  `json:"amount,string"`
+}
+
+// Undone is what an account was answered, and a salvage or a restore could not keep: stakes that were refunded
+// to it, and releases and payouts that were reversed. The books balance without them, so they stay listed and fail no check.
+type Undone struct {
+	Account  string `json:"account"`
+	Refunded int64  `json:"refunded,string"`
+	Reversed int64  `json:"reversed,string"`
 }
 
 // Gap is a difference between what one shard has sent and another has received. Both numbers are sent less received.
@@ -56,7 +65,7 @@ type Imbalance struct {
 }
 
 func newReport(shards map[topology.ShardID]*ledger.Books, left gaps) *Report {
-	r := &Report{Debts: []Debt{}, Gaps: []Gap{}, Imbalances: []Imbalance{}}
+	r := &Report{Debts: []Debt{}, Undone: []Undone{}, Gaps: []Gap{}, Imbalances: []Imbalance{}}
 	for _, id := range slices.Sorted(maps.Keys(shards)) {
 		r.add(id, shards[id])
 	}
@@ -72,6 +81,7 @@ func newReport(shards map[topology.ShardID]*ledger.Books, left gaps) *Report {
 		r.InTransit -= gap.Amount
 	}
 	slices.SortFunc(r.Debts, func(a, b Debt) int { return cmp.Compare(a.Account, b.Account) })
+	slices.SortFunc(r.Undone, func(a, b Undone) int { return cmp.Compare(a.Account, b.Account) })
 	slices.SortFunc(r.Gaps, func(a, b Gap) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Of, b.Of))
 	})
@@ -90,6 +100,9 @@ func (r *Report) add(id topology.ShardID, b *ledger.Books) {
 	}
 	for account, amount := range b.Debts {
 		r.Debts = append(r.Debts, Debt{account, amount})
+	}
+	for account, u := range b.Undone {
+		r.Undone = append(r.Undone, Undone{account, u.Refunded, u.Reversed})
 	}
 	balances, escrow := b.Deposited-b.Withdrawn, uint64(0)
 	for _, f := range b.Flows {
@@ -129,6 +142,9 @@ func (r *Report) Print(w io.Writer) error {
 	fmt.Fprintf(table, "Balances\t%d, in %s\n", r.Balances, words.Count(r.Accounts, "account"))
 	fmt.Fprintf(table, "Escrows\t%d\n", r.Escrow)
 	fmt.Fprintf(table, "In transit\t%d, with %s\n\n", r.InTransit, words.Count(r.OpenTransfers, "open transfer"))
+	for _, u := range r.Undone {
+		fmt.Fprintf(table, "After a loss, %s had %d of releases and payouts reversed, and %d of accepted stakes refunded.\n", u.Account, u.Reversed, u.Refunded)
+	}
 	for _, d := range r.Debts {
 		fmt.Fprintf(table, "%s has a debt of %d.\n", d.Account, d.Amount)
 	}

@@ -35,10 +35,13 @@ func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
 			Shard: with.String(), Stakes: encodeFlow(f.Stakes), Debits: encodeFlow(f.Debits), Draws: encodeFlow(f.Draws), Credits: encodeFlow(f.Credits),
 		})
 	}
-	debtors := slices.DeleteFunc(slices.Sorted(maps.Keys(b.Debts)), func(account string) bool { return account <= want.DebtsAfter })
+	debtors := slices.AppendSeq(slices.Collect(maps.Keys(b.Debts)), maps.Keys(b.Undone))
+	slices.Sort(debtors)
+	debtors = slices.DeleteFunc(slices.Compact(debtors), func(account string) bool { return account <= want.DebtsAfter })
 	m.MoreDebts = len(debtors) > want.MaxDebts
 	for _, account := range debtors[:min(len(debtors), want.MaxDebts)] {
-		m.Debts = append(m.Debts, &pb.Debt{Account: account, Amount: b.Debts[account]})
+		undone := b.Undone[account]
+		m.Debts = append(m.Debts, &pb.Debt{Account: account, Amount: b.Debts[account], Refunded: undone.Refunded, Reversed: undone.Reversed})
 	}
 	encoded, _ := m.MarshalVT() // It has nothing that could fail.
 	return encoded
