@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -15,15 +17,20 @@ import (
 //	                                                                   │
 //	Settle, to the account's owner ◀─ the bet's record is applied ◀─ Place, with the debit's terms and verdict
 //
+// A bet that enters in its account's region, for a market that is owned in the other, takes only one. It is also
+// sent ahead, unpaid, to the market's owner. That asks for the same debit, just as a retry there would, and
+// has it as soon as the entry has crossed. The bet's record then crosses back beside the debit's acknowledgement.
+//
 // A payout first asks whether its account exists. Once accepted, it waits for its credit, and so does a release.
 //
 // Nothing here is durable. If this replica dies half-way, the client's retry finds the same debit. Failing
 // that, the account's owner sweeps it up. The market's owner sends every credit. See sweeper.go.
 type payments struct {
-	asking    errands[Call]
-	expireAt  lease.Instant // No call in asking has an earlier deadline.
-	crediting waiting       // Calls that have their record. They are never dispatched.
-	ownedAt   lease.Instant // When the shard was last known to have an owner.
+	asking    errands[queued]
+	ahead     []ledger.Request // Bets to send ahead with the next forward.
+	expireAt  lease.Instant    // No call in asking has an earlier deadline.
+	crediting waiting          // Calls that have their record. They are never dispatched.
+	ownedAt   lease.Instant    // When the shard was last known to have an owner.
 }
 
 // Trips returns how many entries must be released, one after the other, before a new write is answered.
@@ -41,22 +48,41 @@ func Trips(req *ledger.Request) int {
 // needsAccount reports whether a request must hear from its account's shard before it can be decided.
 func needsAccount(req *ledger.Request) bool { return req.NeedsDebit() || req.NeedsAccount() }
 
-func (p *payments) idle() bool { return p.asking.open()+p.crediting.calls.Len() == 0 }
+func (p *payments) idle() bool { return p.asking.open()+p.crediting.calls.Len()+len(p.ahead) == 0 }
 
 // consult asks the account about a call whose key the ledger lacks just now.
 func (p *payments) consult(c *calls, q *queued) {
 	req := &q.Request
 	switch why := p.whyNoDebit(c); {
+	case c.replica.heldBack(req): // Its debit would say that the market lacks a bet which may yet be rebuilt.
+		c.refuse(q, reconciling.Code, reconciling.Detail)
 	case !hasRoom(req, c.waiting.open+p.asking.open()): // Plain bets do not count these, so no stopped account keeps them out.
 		c.turnAway(q)
 	case req.NeedsAccount():
-		p.readAccount(c, &q.Call, true)
+		p.readAccount(c, q, true)
 	case why != nil:
 		c.refuse(q, why.Code, why.Detail)
 	default:
 		debit := req.DebitRequest(c.replica.stamp())
-		p.ask(c, &q.Call, &debit)
+		p.ask(c, q, &debit)
+		if q.from == 0 && c.replica.ownerIsAcrossFrom(req.Account) {
+			p.ahead = append(p.ahead, *req)
+		}
 	}
+}
+
+// sendAhead sends each bet only once. If it is lost, the bet takes its two round trips.
+func (p *payments) sendAhead(c *calls) {
+	owner := c.replica.forwardTo()
+	if owner != 0 && c.replica.gathering() {
+		return
+	}
+	if owner != 0 {
+		for bets := range slices.Chunk(p.ahead, maxForward) {
+			c.replica.send(owner, &Forward{Requests: bets, Applied: c.ledger.Applied()})
+		}
+	}
+	p.ahead = nil
 }
 
 // whyNoDebit says why a bet could not be placed once it was paid for, if that is known. Its
@@ -68,12 +94,12 @@ func (p *payments) whyNoDebit(c *calls) *Refusal {
 	return c.replica.whyFull()
 }
 
-func (p *payments) ask(c *calls, call *Call, errand *ledger.Request) {
+func (p *payments) ask(c *calls, call *queued, errand *ledger.Request) {
 	*p.asking.send(c.out, errand, call.Token) = *call
 	p.expireAt = min(p.expireAt, call.deadline)
 }
 
-func (p *payments) readAccount(c *calls, call *Call, local bool) {
+func (p *payments) readAccount(c *calls, call *queued, local bool) {
 	p.ask(c, call, &ledger.Request{Op: ledger.Read, Key: ledger.Key{Account: call.Request.Account, Tagged: ledger.KindCashier}, Local: local})
 }
 
@@ -88,6 +114,8 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *Answer) {
 	switch req := &call.Request; {
 	case req.Op == ledger.Place && a.Code == OK:
 		call.otherTerms = req.PaidBy(&a.Record, a.Stamp)
+	case call.from != 0: // It was sent ahead, and the replica that holds its call has asked too.
+		return
 	case req.Op == ledger.Place:
 		c.undecided(call.Ticket, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
 		return
@@ -103,7 +131,7 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *Answer) {
 	default:
 		req.Heard = new(ledger.View).Verdict(ledger.Stamp{Shard: c.replica.shardOf(req.Account)})
 	}
-	c.submit(&call, 0)
+	c.submit(&call.Call, call.from)
 }
 
 // undecidedCode passes a failed errand on to a client. Only the bet's own record can make its answer final.
@@ -168,12 +196,14 @@ func (p *payments) expire(c *calls, now lease.Instant) {
 		return
 	}
 	p.expireAt = c.now.Add(MaxWait)
-	p.asking.giveUp(func(call *Call) bool {
+	p.asking.giveUp(func(call *queued) bool {
 		if call.deadline >= now {
 			p.expireAt = min(p.expireAt, call.deadline)
 			return false
 		}
-		c.undecided(call.Ticket, Unavailable, "the account's shard has not answered in time")
+		if call.from == 0 {
+			c.undecided(call.Ticket, Unavailable, "the account's shard has not answered in time")
+		}
 		return true
 	})
 }
