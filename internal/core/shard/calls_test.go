@@ -62,7 +62,8 @@ func (r *callsRig) stamp() ledger.Stamp                           { return ledge
 func (r *callsRig) shardOf(string) topology.ShardID               { return 0 }
 func (r *callsRig) mustWait(*ledger.Request) bool                 { return false }
 func (r *callsRig) whyFull() *Refusal                             { return nil }
-func (r *callsRig) ownerIsAcrossFrom(string) bool                 { return false }
+func (r *callsRig) worthSendingAhead(string) bool                 { return false }
+func (r *callsRig) staysHere(*ledger.Request) bool                { return false }
 func (r *callsRig) whyWaiting() string                            { return "waiting" }
 func (r *callsRig) send(_ topology.NodeID, body Body)             { r.sent = append(r.sent, body) }
 func (r *callsRig) decide(req *ledger.Request, _ topology.NodeID) *Refusal {

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -17,9 +15,7 @@ import (
 //	                                                                   │
 //	Settle, to the account's owner ◀─ the bet's record is applied ◀─ Place, with the debit's terms and verdict
 //
-// A bet that enters in its account's region, for a market that is owned in the other, takes only one. It is also
-// sent ahead, unpaid, to the market's owner. That asks for the same debit, just as a retry there would, and
-// has it as soon as the entry has crossed. The bet's record then crosses back beside the debit's acknowledgement.
+// Some take only one: see one_trip.go.
 //
 // A payout first asks whether its account exists. Once accepted, it waits for its credit, and so does a release.
 //
@@ -45,8 +41,10 @@ func Trips(req *ledger.Request) int {
 	return 1
 }
 
-// needsAccount reports whether a request must hear from its account's shard before it can be decided.
-func needsAccount(req *ledger.Request) bool { return req.NeedsDebit() || req.NeedsAccount() }
+// needsAccount reports whether a request must hear from another shard before it can be decided.
+func (c *calls) needsAccount(req *ledger.Request) bool {
+	return req.NeedsDebit() && !c.replica.staysHere(req) || req.NeedsAccount()
+}
 
 func (p *payments) idle() bool { return p.asking.open()+p.crediting.calls.Len()+len(p.ahead) == 0 }
 
@@ -65,24 +63,10 @@ func (p *payments) consult(c *calls, q *queued) {
 	default:
 		debit := req.DebitRequest(c.replica.stamp())
 		p.ask(c, q, &debit)
-		if q.from == 0 && c.replica.ownerIsAcrossFrom(req.Account) {
+		if q.from == 0 && c.replica.worthSendingAhead(req.Account) {
 			p.ahead = append(p.ahead, *req)
 		}
 	}
-}
-
-// sendAhead sends each bet only once. If it is lost, the bet takes its two round trips.
-func (p *payments) sendAhead(c *calls) {
-	owner := c.replica.forwardTo()
-	if owner != 0 && c.replica.gathering() {
-		return
-	}
-	if owner != 0 {
-		for bets := range slices.Chunk(p.ahead, maxForward) {
-			c.replica.send(owner, &Forward{Requests: bets, Applied: c.ledger.Applied()})
-		}
-	}
-	p.ahead = nil
 }
 
 // whyNoDebit says why a bet could not be placed once it was paid for, if that is known. Its
@@ -114,10 +98,10 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *Answer) {
 	switch req := &call.Request; {
 	case req.Op == ledger.Place && a.Code == OK:
 		call.otherTerms = req.PaidBy(&a.Record, a.Stamp)
-	case call.from != 0: // It was sent ahead, and the replica that holds its call has asked too.
+	case call.from != 0 && !c.replica.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
 		return
 	case req.Op == ledger.Place:
-		c.undecided(call.Ticket, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
+		c.refuse(&call, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
 		return
 	case a.Code == OK && a.Reading.Opened:
 		req.Heard = a.Reading.Verdict(a.Stamp)
@@ -155,7 +139,7 @@ func (p *payments) answer(c *calls, call *Call, a *Answer) {
 
 	// If this is lost, the debit's owner will ask. A sweep is that very question.
 	resolvesBet := req.Op == ledger.Resolve && record.Tagged == 0 && !sweeps(req)
-	if req.Debited() || resolvesBet {
+	if req.Debited() || c.replica.staysHere(req) || resolvesBet {
 		c.out.Calls = append(c.out.Calls, Call{Request: ledger.Request{Op: ledger.Settle, Key: record.Mirror(), Heard: record.Verdict(a.Stamp)}})
 	}
 }

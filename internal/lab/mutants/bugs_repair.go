@@ -3,8 +3,8 @@ package main
 // repairBugs are those in the repair of a loss. To plant only them: go run ./internal/lab/mutants -only ^Repair
 var repairBugs = []bug{
 	{
-		"Repair: debit a retry before its market has reconciled", "core/shard/calls.go",
-		"case needsAccount(req) && c.replica.heldBack(req):",
+		"Repair: debit a retry before its market has reconciled", "core/shard/payments.go",
+		"case c.replica.heldBack(req):",
 		"case false:",
 	},
 	{
