@@ -81,8 +81,19 @@ func (ref *referee) requireReleased(key ledger.Key, needs ledger.Stamp, dependen
 	return p
 }
 
+// debitOf is requireReleased for a bet. A debit that comes just before it in the same entry
+// of the same log need not be released, since no replica can have the bet without it.
+func (ref *referee) debitOf(bet *posting) *posting {
+	debit := ref.money.byKey[bet.Mirror()]
+	justBefore := debit != nil && debit.serial == bet.serial-1 && debit.entry == bet.entry
+	if justBefore && bet.Needs == (ledger.Stamp{Shard: ref.shard, Epoch: debit.Epoch, Serial: debit.serial}) {
+		return debit
+	}
+	return ref.requireReleased(bet.Mirror(), bet.Needs, bet)
+}
+
 func (ref *referee) checkPaidFor(bet *posting) {
-	debit := ref.requireReleased(bet.Mirror(), bet.Needs, bet)
+	debit := ref.debitOf(bet)
 	accountsReason := bet.Reason == ledger.InsufficientFunds || bet.Reason == ledger.AccountFrozen
 	switch {
 	case debit == nil:
