@@ -18,7 +18,7 @@ A newer cursor passed too if the replica could give neither half.
 or the cluster does not come down from its own. Every ledger that can be started now is chained from where it parts, so none can pass for the first.
 
 Two ledgers that both existed before the upgrade, with the same epochs, stay alike to a cursor of that time. No node can mend that: the two readers' requests are the same to the byte.
-So [the upgrade](../../docs/changes.md#from-protocol-11-or-earlier) has the readers of a ledger that was given up begin again. A backup has its records, and compares them all.
+So [the upgrade](../../CHANGELOG.md#upgrading) has the readers of a ledger that was given up begin again. A backup has its records, and compares them all.
 
 ## Test
 

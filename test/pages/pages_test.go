@@ -16,6 +16,9 @@ const (
 	bugs  = "journal/bugs"
 	index = bugs + "/README.md"
 
+	// earlierBuilds is where the changelog sends an operator who wants to check a ledger.
+	earlierBuilds = "journal/earlier-builds.md"
+
 	knownIssues  = "docs/known-issues.md"
 	issueHeading = `(?m)^### \[.+\]\(\.\./` + bugs + `/(.+)\.md\)$`
 )
@@ -71,12 +74,12 @@ func TestEveryRequirementIsStatedAndHasATestThatFails(t *testing.T) {
 	wantSame(t, "the pages of requirements", requirementPages(t), "the names given to knownissue.BelowRequirement", slices.Compact(marked))
 }
 
-func TestTheChangelogTellsOfEachBugThatCouldHaveHarmedALedger(t *testing.T) {
+func TestOperatorsAreToldOfEachBugThatCouldHaveHarmedALedger(t *testing.T) {
 	harmful, _ := section(t, index, "Lost data and wrong answers")
-	changelog := read(t, "CHANGELOG.md")
+	told := read(t, earlierBuilds)
 	for _, page := range findAll(`(?m)^- \[.*\]\((.+\.md)\)$`, harmful) {
-		if !strings.Contains(changelog, "("+bugs+"/"+page+")") {
-			t.Errorf("CHANGELOG.md has no link to %s: say what could happen, and how to find out whether it did", page)
+		if !strings.Contains(told, "(bugs/"+page+")") {
+			t.Errorf("%s has no link to %s: say what could happen, and how to find out whether it did", earlierBuilds, page)
 		}
 	}
 }

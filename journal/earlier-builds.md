@@ -1,0 +1,230 @@
+# What earlier builds got wrong
+
+A record, and no decision. It is for an operator who has run an earlier build, and wants to know whether a bug touched that ledger. [The changelog](../CHANGELOG.md#check-your-ledger) has the short version.
+Each fix is described as it was made. Much of what they mended, such as `recover --accept-loss`, has [since been removed](one-history.md).
+
+"The parted line" is `this node's log has parted from the cluster's`, in a node's log. "Resolve" means the keys that your wallet holds as accepted: one that comes back aborted was lost.
+
+## Could harm a ledger, up to `ccb1f64`
+
+| What could happen | How to find out whether it did |
+| --- | --- |
+| A second `recover --accept-loss` [went on without bets that a node had set aside](bugs/a-parted-node-drops-what-it-shares.md), or [`status` advised giving up a node that had no room to do that](bugs/no-room-to-set-a-log-aside.md). A node [followed a second ledger](bugs/the-guard-has-blind-spots.md), or [set the true log aside for one](bugs/a-plain-era-passes-for-a-clocks.md) | If you ever accepted loss, or put back old disks in two sites, look for the parted line and for `data/set-aside/`, and resolve |
+| Through a pool by transaction, such as PgBouncer's, [the export wrote into another schema](bugs/export-through-a-pool.md), and changed other clients' `search_path` | Only if two schemas were exported through one pool. `trial_balance` may not show it: export into a new schema, and compare the rows |
+| [An export's file that was rotated](bugs/export-into-a-touched-file.md) gained NUL bytes or missed records, and one that was replaced or added to was cut. The export now stops, and says what to put back | Export into a new file, and compare the two once sorted |
+| After `recover --accept-loss`, a market whose close was given up took bets again, and `status` said that no answered bet was lost. A salvage now starts halted | If you ever accepted loss, compare each market's status with your own records |
+| Founders whose certificates were [renewed from an old copy of the folder](bugs/an-old-folder-forgets-an-add.md) began an empty ledger. `recover` [said that nothing was lost](bugs/an-old-file-recovers-former-voters.md) on former voters with old disks | If you replaced nodes and then used an old folder or `cluster.json`, resolve |
+| An empty node [believed a removed one](bugs/an-old-letter-is-believed.md), or two recoveries [removed a voter that was not drained](bugs/a-merge-removes-a-voter.md) | Compare the nodes in `homeward status` with what you expect |
+| A revoked token [still read from a node that was cut off](bugs/a-revoked-token-still-reads.md). Without TLS, commands run through a tunnel [gave the token to other programs on their host](bugs/a-survey-through-a-tunnel.md) | Nothing records either. Replace any token that was used through a tunnel |
+| [An old cursor](bugs/an-old-cursor-crosses-ledgers.md) went on in a second ledger. A cursor is now a place on the hash chain | If there have been two ledgers, export again and back up into a new folder |
+
+## Could harm a ledger, before `ccb1f64`
+
+| What could happen | How to find out whether it did |
+| --- | --- |
+| [A retry was charged twice](bugs/retry-charged-twice.md), a `maxLiability` passed, or an aborted key accepted. It took a bet or a resolve before its market's creation, and an owner that had booted with a damaged index | Take a backup and run `backup --verify`, which [now names](bugs/duplicates-go-unnoticed.md) any key that is there twice. For caps, compare each account's `sum(liability)` on a market with its `max_liability`, in an [export](../docs/feed.md). Only markets whose first record is not their creation can be affected |
+| `recover --accept-loss` [started a second ledger](bugs/silent-voters-may-be-running.md), beside voters that were only out of reach | If the nodes that you named were running, look for the parted line on them, keep `data/set-aside/`, and resolve |
+| [Founders that were all added again](bugs/node-add-hands-out-first-disk.md) started an empty ledger, and accepted bets were gone | If you ever added a founder's name again, look for the parted line and for `data/set-aside/`, and `bet get` a bet from before |
+| [One old disk, during a swap of voters](bugs/forgotten-vote-for-an-outsider.md), elected an owner that lacked acknowledged bets. The nodes that had them [set their disks aside](bugs/the-right-copies-are-set-aside.md) | Look for the parted line with no `recover` before it. If it is there, keep `data/set-aside/`, and resolve |
+| [Two recoveries used one epoch](bugs/recoveries-share-an-epoch.md), and a node that returned with its disk lost later bets, or spoilt a backup | If you ran `recover --accept-loss` after another recovery, run `backup --verify`, and compare an export from each region |
+| A log that a recovery had given up [won against the later one](bugs/chance-chose-between-two-ledgers.md), or [its first bets](bugs/first-bets-outran-their-era.md), also [through a witness, or beside a node that it had replaced](bugs/nobody-sees-the-rival-ledger.md). `recover` now refuses until one of them is moved aside | If you ran `recover --accept-loss` after another recovery, look for the parted line on a node that you had not given up. Keep its `data/set-aside/`, and resolve |
+| A `recover --accept-loss` that was cut short [won later with no consent](bugs/a-cut-short-recovery-wins-later.md), although a node had returned with the bets that it gave up | If you ran a plain `recover` after one with `--accept-loss` that elected nobody, look for the parted line on the node that had returned. Keep its `data/set-aside/`, and resolve |
+| After a recovery that was cut short, and a replaced node, `recover --accept-loss` [kept less than it said](bugs/a-cut-short-reseating-keeps-less.md), or had no effect. `Replica` has two new fields, `before_recovery` and its epoch | If you ran it twice in one outage, and a node returned in between, look for the parted line on that node. Keep its `data/set-aside/`, and resolve |
+| After a recovery that was cut short, `recover --accept-loss` had a node set its disk aside, [with the only copy of shards that it had not listed](bugs/a-set-aside-disk-takes-other-shards.md). A node now [sets aside only the one log](bugs/a-cut-short-recovery-costs-other-shards.md), unless others hold the rest | If a node wrote the parted line while any shard was stopped, keep its `data/set-aside/`, and resolve the keys of all its shards |
+| `recover --accept-loss` [kept a log that was cut short](bugs/a-cut-short-recovery-costs-other-shards.md), [even an empty one](bugs/a-cut-short-recovery-is-misjudged.md), although a node had returned with more. Under protocol 11 it sets that log aside, if its recovery made no record, and must then be run again. `Replica` has `before_recoveries` and `no_record_since_recovery`, and `RecoverRequest` has `set_aside` | If it said "a recovery that was cut short" and you went on, keep `data/set-aside/` on the node that had returned, and resolve the keys from before the outage |
+| `recover --accept-loss` [gave up shards that it had not listed](bugs/recover-widens-accept-loss.md), if a node lost its data while it waited at its question | If one did, resolve the keys from just before the outage |
+| `recover --accept-loss` [gave up entries that a drained node still had](bugs/the-longest-log-is-no-voters.md), or had no effect | If you ran it after replacing a node, resolve the keys from before it |
+| `recover --accept-loss` [elected an owner among former voters](bugs/old-and-new-voters-both-recover.md), beside one among the present | The logs show two `elected` by `recovery` for one shard, by different nodes |
+| [A snapshot passed for an intact disk](bugs/copy-of-an-earlier-incarnation.md), and `recover` then lost bets | If you recovered beside a restored snapshot, resolve the keys from just before the outage |
+| `recover` [ignored damaged entries](bugs/recover-ignores-damage.md), whose last sound copies were on the nodes that you were then told to erase | `status` still shows `fetching damaged entries` |
+| A second ledger began on replaced nodes: by [`recover --url`](bugs/recover-starts-a-second-ledger.md), or after `status` had [shown every copy too early](bugs/every-copy-before-retiring.md) and one more disk went bad | `status` lists a node that you removed. Stop those nodes |
+| [Two restores at once](bugs/restore-holds-no-lock.md) left a cluster with no records, or one deleted the disks of running nodes. A restore [ignored `HOMEWARD_DIR`](bugs/restore-ignores-homeward-dir.md), and filled another cluster's folder | The restored cluster's `status` lacks "It was restored from a backup", or `export` has fewer records than the restore reported. Restore again, into a new cluster |
+| [A swap onto a node that had just gone silent](bugs/swap-onto-a-silent-newcomer.md) left some bets on one region's voters alone | If every shard has had every copy since, no harm was done |
+| A node [counted as a sound copy](bugs/rot-that-the-scrub-misses.md) with rot under the kernel's cache, after a healing whose sync had failed, or with a rotten `homeward.mark` | The first pass after the upgrade mends any such damage, and logs it |
+| A second `node add` of a member [made two running copies of it](bugs/second-add-moves-a-member.md) | `homeward actions` shows `node added` twice for one name, with two addresses |
+| `status` [said that no bet was lost](bugs/no-bet-lost-with-every-copy-gone.md) while silent nodes had the last copies or [every site was on an old disk](bugs/old-disks-in-every-site.md), or [advised a `recover` that could not help](bugs/recover-advised-under-never.md). Either could lead you to erase a last copy | If you erased a disk during an outage, resolve |
+| [An owner whose machine had been frozen](bugs/frozen-owner-judges-deadlines.md) accepted bets after their `notAfter` | Their `decidedAt` is earlier than the time at which you sent them |
+| [A reopen that was on its way](bugs/late-reopen-undoes-suspend-all.md), or [a `reopen --all` that was still running](bugs/running-reopen-undoes-suspend-all.md), also across a recovery that gave up [its own marks](bugs/a-reopen-loses-its-mark.md) or [the stop's](bugs/a-recovery-gives-up-marks.md) or [an earlier stop's](bugs/an-end-follows-another-mark.md), or [after a slow start or an upgrade](bugs/a-reopen-goes-on-unordered.md), undid `market suspend --all`. | Look in the export for a reopen just after such a run |
+| [A reopen with no version](bugs/reopen-reads-its-version-late.md) ended a suspension that was made meanwhile | In the export, it follows that suspension within seconds, and has another `asked_by` |
+| [A reopen that was meant for the old cluster](bugs/restore-reuses-versions.md) ended a restore's suspension | Look for a reopen that follows a `(restore)` suspension, and was asked by a trading program |
+| [A revoked token placed a bet, or made a new admin token](bugs/revoked-admin-makes-an-heir.md), on a call that it had begun or through a node that was cut off, paused or [frozen](bugs/stopped-clocks-keep-a-token.md), even once owners checked it, if they had [forgotten it](bugs/an-owner-forgets-a-revoked-token.md). Such a node also [took `recover` from it](bugs/revoked-admin-permits-a-recovery.md), as did one [among rivals](bugs/a-rivals-lease-vouches-for-a-frozen-one.md) | Look in `homeward actions` for anything in its name after its revocation, and in the export for bets in the 12 s after it, or as a cut ended |
+| `recover --accept-loss` [brought back a revoked token or a removed node](bugs/recovery-cuts-off-a-voter.md), or lowered the protocol. A change that [outlasted it](bugs/a-change-outlasts-a-recovery.md) left nodes with different registries | After such a recovery, check `token list` and the nodes in `status` |
+| [A copy of a backup](bugs/copied-backup-not-synced.md) was called good before it was on the disk. The way to copy one that its page gave [could ruin the last copy](bugs/interrupted-copy-ruins-offsite-backup.md) | Run `backup --verify` on each copy, and change any script that follows that page |
+| [A log that was set aside](bugs/parted-log-deleted.md) after a `recover` was deleted by later repairs | `data/set-aside/` does not begin at `1`. The node's log of that time says what it held |
+| The wallet in [Integrating](../docs/integrating.md) [took a double click's stake twice](bugs/double-click-charged-twice.md). The ledger itself was right | If yours follows it, change it, and compare what it took from each account with the export's `statement` |
+| [The export](bugs/export-negative-market-version.md) gave a version of 2^63 or more as a negative one | `records` has a `market_version` below zero. Widen the column as that page shows, or export into a new schema |
+| A node that met a second ledger [took its entries](bugs/ledgers-of-the-same-epochs.md), if both had used the same epochs, [committed or not](bugs/uncommitted-entries-pass-the-landmarks.md). Under protocol 9 it now stops | Read a market locally through each of its replicas, and compare the records |
+| A node that met a second ledger [started again by itself](bugs/a-hold-needs-room.md) if its disk was full, or by its service manager if that was read-only. A founder that was added again [could start on its first disk](bugs/a-renewal-forgets-an-add.md) after a renewal. `node add` now leaves a file `NAME.added` for such a node, and a renewal [asks the founders](bugs/an-old-folder-forgets-an-add.md), for up to 2 s | A node's log has `no recovery explains it`. See [two ledgers](../docs/recovery.md#two-ledgers) |
+| A feed reader, an export or a backup [went on in a second ledger](bugs/a-cursor-crosses-ledgers.md). Under protocol 10 it is refused | If there have been two ledgers, export again and back up into a new folder |
+| So did [a backup or an export that an earlier release had begun](bugs/an-old-export-crosses-ledgers.md). Its first run under protocol 10 now reads back what it holds, and compares that with the ledger | The same |
+| A cursor [was refused although a recovery had given up none of its records](bugs/a-cursor-names-a-lost-election.md). Under protocol 11 it goes on, unless it had [passed a recovery that was given up](bugs/a-cursor-names-a-lost-recovery.md) | Export again. If the old file has no rows that the new one lacks, nothing that you had read was lost |
+| A revoked token [read from a node that had been paused or cut off](bugs/a-revoked-token-reads-after-a-pause.md), as that came back | Reads are not recorded. It may have happened if `token revoke` named a node that had not confirmed |
+| A backup or an export [ended well on records that a recovery had given up](bugs/a-backup-ends-on-the-lost-side.md), without those made since | Its next run is refused. Keep it, and begin a new one |
+| `recover` [went ahead on replaced nodes](bugs/recover-starts-a-second-ledger.md) although your cluster file listed their heirs, if none had lost its data | The parted line, on the heirs. Resolve |
+| The loser of two `node add` commands for one name [spoke as that member](bugs/second-add-moves-a-member.md) until it was stopped | The command said that the node is already a member. Resolve |
+| `recover --accept-loss`, as it chose new voters, [gave a shard two ledgers](bugs/old-voters-recover-beside-a-reseating.md) if links failed meanwhile, also [after a repeat or a restart](bugs/a-reseating-is-forgotten.md). Or it [gave up every bet of a shard](bugs/the-voters-outrun-a-reseating.md) whose log a running node had, also [one that was cut off](bugs/recover-counts-a-node-that-is-cut-off.md), or [if a node failed while it ran](bugs/a-recovery-forgets-a-node-that-it-counted.md). Only early builds that speak 9 chose new voters | The logs show two `elected` by `recovery` for one shard, or the command said that the log ends at entry 0. Erase no disk, and resolve |
+| Former voters [began a second ledger](bugs/an-empty-replica-turns-old-unseen.md) with no operator, after two sites' disks had been put back in turn, even [once `status` had shown every copy](bugs/every-copy-before-a-save.md). A witness [could follow a second ledger](bugs/a-witness-misjudges-landmarks.md) | `status` lists a node that you removed, or a node has a `data/homeward.hold`. See [two ledgers](../docs/recovery.md#two-ledgers) |
+| After each region had gone on without the other, a revoked token came back, and could place bets: with [a node that returned](bugs/a-given-up-registry-returns.md) or [its rival copy of the registry](bugs/a-rival-registry-is-believed.md), or after [a restart during the next recovery](bugs/a-restart-loses-a-merge.md), or if that recovery had [a log older than both copies](bugs/a-log-older-than-both-rivals.md) or [512 later revocations](bugs/a-merge-forgets-old-revocations.md). `token revoke` [could succeed too soon](bugs/a-rival-stamp-confirms-a-revocation.md), and that recovery could [remove a node that was in service](bugs/a-merge-removes-a-live-node.md). A node that was given up could [bring its changes back](bugs/a-given-up-node-finishes-its-merge.md) | If you have run `recover --accept-loss` more than once, check `token list`, `homeward actions` and the nodes in `status`. Revoke again whatever is back |
+| A node set its log aside for [a second ledger of a build of protocol 8 or 9](bugs/a-plain-era-passes-for-a-clocks.md), in a cluster that had been recovered or restored before that | The parted line, on a node that no recovery gave up. Keep `data/set-aside/`, and see [two ledgers](../docs/recovery.md#two-ledgers) |
+| A node [believed an index from another history](bugs/an-index-that-differs-in-a-hole.md), [or from a second ledger](bugs/an-index-without-a-telling-epoch.md), and so could decide a key again or misstate a market | Only if you put a data directory together from two. Erase that node's index, take a backup, and run `backup --verify` |
+| `node remove` [told you to erase a member](bugs/node-remove-and-add.md) that had been added at the same moment | `status` still lists that node. If every shard has every copy, no harm was done |
+| `node remove` or `node add` with `--url` [changed the folder of another cluster](bugs/a-url-edits-another-folder.md), if that was at hand | The nodes in `homeward.toml` and `cluster.json` are not those that `status` lists. Correct the files |
+| A bet in malformed JSON [was placed](bugs/small-limits.md): `"stake":30e` was read as 30 | The ledger does not show it. Compare the export's stakes and prices with those of any client that writes its JSON by hand |
+| Behind HAProxy, [an accepted bet was answered `unauthenticated`](bugs/a-proxys-retry-is-refused.md), if its token was revoked during a failover. Install the new `deploy/haproxy.cfg` | With a new token, resolve the keys whose holds were freed on that answer |
+| The same, [if the client's library sent the bet again unasked](bugs/a-library-repeats-what-a-proxy-lost.md) as nodes died. Install the new `haproxy.cfg` | With a good token, resolve the keys that were answered `unauthenticated` |
+| [A node that was removed became a member again](bugs/a-paused-attempt-undoes-a-later-command.md), or a drain or a region's change was undone, when a paused node woke with an old request. So was [an add that had been interrupted](bugs/a-removal-leaves-an-add-alive.md) made after its removal | `homeward actions` shows a change that nobody made then |
+| [A real bad sector was never mended](bugs/a-real-bad-sector-is-never-mended.md), and `status` counted its disk as a copy. Bets were lost if the other copies were then erased | A node's log has `cannot check the log`, with `no data available`. Erase no disk until it runs this release, and `status` shows every copy |
+
+These lost no record: an owner's lease could outlast its successor's election during a swap; after a recovery that gave up a witness, an answer could name a site that did not have its record;
+an owner read [could name the next epoch](bugs/owner-read-names-the-next-epoch.md), if its server stepped down while it read the disk; a local read [could show less than the one before](bugs/local-read-from-a-leaver.md), just after a swap;
+and a node that restarted [could wait for good](bugs/a-restart-replays-a-hole.md) at an entry that had rotted in every copy.
+
+## Other fixes since `ccb1f64`
+
+- A market with `maxLiability` [fell behind on a starved owner](bugs/capped-market-on-a-starved-owner.md). Its accounts' totals now stay in memory, so allow each node [up to 512 MiB more](../docs/architecture.md#memory).
+- Beside two voters whose syncs took 2.5 s or more, a shard whose owner died [elected nobody](bugs/a-slow-vote-looks-free.md).
+- A node [died when its log's reader did](bugs/a-signal-ends-a-node.md), or on an interrupted system call, and [misjudged its descriptors and its inodes](bugs/descriptors-and-volumes.md).
+- [Thousands of clients that connected at once](bugs/a-crowd-evicts-itself.md) got no answer. Behind HAProxy, [calls waited for another client to read](bugs/calls-of-a-kind-wait-behind-the-proxy.md).
+- A wiped replica of a hot shard [barely gained on its bets](catching-up.md), and nor did one whose link had just healed.
+- With any node of a region down, [one full witness of three](bugs/one-full-witness-of-three.md) stopped every shard.
+- `node remove`, `node drain` and `node add` [waited for a move in another site](bugs/a-removal-waits-for-another-site.md) that a dead node held up.
+- With its first name server silent, a cluster that is named by DNS seemed dead to `status`. Nodes, commands and the SDK now wait for a name only once.
+- Files with a byte-order mark or in UTF-16, and tokens, URLs and hosts with spaces, quotes, line ends or capitals, were refused or failed obscurely.
+- A reader of the feed that took over 100 ms a message [fell ever further behind, and a slow one was reset](bugs/slow-readers-of-the-feed.md) as it caught up. It now has 250 ms, and 3 minutes.
+- With round trips of over half a second between the sites, an export, a backup or a feed without `follow` could not find its end.
+- A cursor was refused although only [a recovery](bugs/a-cursor-names-a-lost-recovery.md) had been given up, and none of its records.
+
+## Other fixes up to `ccb1f64`
+
+### Stalls
+- An owner whose disk had stopped answering reads, or taking its index, [kept its shard](bugs/a-stuck-owner-keeps-its-shard.md), while `status` said that all was well. After 3 s it now counts as slow, and steps aside.
+  So does one [whose searches all end too late, or that has no room to mend its index](bugs/an-owner-that-cannot-search-keeps-its-shard.md). Bets on a capped market stayed undecided.
+- A starved owner lengthened its own lease, and so put off its failover. Bets that had been relayed to a starved node waited there for 2.5 s.
+- When a region died, bets with a `notAfter` on markets that stayed could take over 250 ms. So could any bet [as a region returned from a cut](bugs/region-cut-off-twice.md).
+  **That fix is in the SDK,** which now also tries a region that is cut off or has no ready node second, unless a call has a `Via`. Such a call now leaves [a slow region](bugs/slow-region.md) after one hedge.
+  A node that has heard no other site for a second answers a new bet `unavailable` at once, and no longer holds it for 2 s.
+- With a site dead, a link of about 1 Mbit/s between the other two stopped every shard, and a starved replica that a majority needed might never catch up. A path now stays throttled for 5 s after its queue has gone, and a long catch-up starts slowly.
+- With a site dead and a thin link between the other two, a suspension could take 3 s, and a shard that went home could stall for 10 s. Bets are now refused sooner on such a link, and shards stay where they are.
+- A node kept a starved relay beside one that was well. A change of path could flood a thin uplink with waiting bets, so that a catch-up through it did not end.
+- With the regions cut one way, a witness behind a thin uplink dropped the heartbeats between them, and a shard could stall for over 10 s.
+- With one region starved and far behind, and the owner in the other starved too, the waiting bets could be sent to that node all at once, and stop the shard for up to 19 s. That is now rarer.
+- Three one-way cuts in a ring stopped every shard.
+- After two faults of its links had ended, a node could go on calling itself slow until it was restarted. Some pairs of faults moved a shard more often than they had to.
+- The rule for load took a long path for a queue. With a region dead and a slow disk at the witness it refused nearly all bets and resolves, and after a short
+  overload a hot market could stay throttled. **The SDK has the same rule, so upgrade it too.**
+- One token's reads of pages or of old keys could delay another's, or have them refused. Tokens now take turns at a shard's disk.
+- A trading token could [make nodes drop each other's packets](bugs/a-mark-spoils-a-packet.md), and so delay other tokens' bets by seconds.
+- The SDK no longer sends all of a surge to a shard that has stalled. It holds back what is beyond 3 s of that shard's answers, or under `NoResend` returns `ErrBusy`.
+- `market suspend --all` and `reopen --all` did nothing while the region that they asked first was cut off.
+- `node restart` stopped a node for good if its new configuration had an address that it could not listen on, or a `data_dir` that it could not use. `serve --check` now tries the addresses.
+- A change to nodes or tokens that was under way through a whole recovery no longer leaves nodes with different registries.
+- A node that returns after a recovery has given it up can no longer bring back a revoked token with its copy of the registry. A recovery that is left with two such copies keeps the revocations and removals of both, across a restart too. It removes no node that has joined since, nor one whose removal an earlier recovery had lost. That holds however many tokens have been revoked, and however old the log is.
+- A node that `recover --accept-loss` gave up could return with a removal that was lost, and stop shards or never rejoin, or finish an earlier merge. The recovery now writes a note of whom it gave up, which `homeward actions` shows. Until then those nodes cannot change the registry, and [their copies are not taken](bugs/a-copy-outruns-the-note.md). If one returned within a second of a recovery, look in `homeward actions` for changes that were written again.
+- A change to nodes or tokens that was under way during `recover --accept-loss` [could be made without being checked again](bugs/a-removal-outlasts-a-recovery.md). Look in `homeward actions` for a removal with no drain before it.
+- If a node that was given up was back for the next `recover`, [its lost removal cut off a voter](bugs/a-later-recovery-removes-a-voter.md), with no drain. `homeward actions` shows that as a removal by a node.
+- A node that was given up could return with a copy of the registry that had missed a removal, and introduce the removed node to the others again.
+- After bad disks in two sites during a change of witness, a witness that led a shard no longer keeps `recover` from taking effect.
+- With a site dead, the renewals of 48 shards could fill a thin link between the other two, and stop every shard.
+- Open and suspended markets are [bounded](../docs/api.md#bounds), at a million for each home region, and so are their filters. A token could fill every replica's memory with them.
+- Under overload a key could stay in doubt while its shard took bets. Resolves now go ahead of them, and go on while bets wait for a region that lags. A disk that was offered more old keys than it could find answered none.
+- No owner was elected beside a region that could not receive, or over a link that was 600 ms late. Beside a slow disk, a split vote could last over ten seconds.
+- A restart waited for a region that lagged, and one during a cut between the regions could stop shards with every node up.
+- A site that was away while a node was replaced could never take over with the newcomer, if the third site died before it returned.
+- A region that had to catch up over a thin link, or a replica that was far behind a hot shard, might never do so.
+- A thin link or a starved node, beside a second fault, stops bets less often and for less long. A starved node gives up its shards after three stalls, and no longer deposes the owner that has just taken one over.
+- A region that returned by way of the witness could stall the shards that had left it. For 2 s after a pause or a cut, the bets that a node relayed could go unanswered.
+- A shard's return home is put off only by a return that failed, or by a link that was lately cut.
+- A node whose standard error was not being read hung, and `/readyz` went on saying 200.
+- A witness kept the entries of shards that had moved off it, and they counted against its budget for good.
+- The SDK kept sending bets to a node that was cut off from its peers, and never found a region's new nodes if its `cluster.json` was older than they were.
+- In the SDK, retries to a stopped shard held up suspensions and resolves on the others, and an attempt that one region lost was not repeated while the other kept refusing.
+- Calls that wait on an HTTP/2 connection no longer slow the others on it.
+- A node that had missed two replacements in one site [could turn the newest member away](bugs/newcomer-is-turned-away.md) for ever.
+- A link that [flapped many times a second](bugs/a-link-that-flaps-quickly.md) was never left, and could stop a shard that needed both regions. So could one that was cut [for every other heartbeat](bugs/a-link-that-flaps-with-the-beat.md).
+- With the regions over 250 ms apart, [`region empty` and `node add` never ended](bugs/no-handover-over-a-long-path.md), and an owner with a full disk or a wrong clock kept its shards.
+- With the regions over 120 ms apart, `status` [never showed every copy](bugs/a-distant-region-is-no-copy.md) under load, so `node restart` waited. A shard can now have every copy while the witness stands in.
+- With one region over 500 ms from both other sites, a restart of the witness [could stop shards for good](bugs/a-restarted-voter-hides-the-distance.md).
+- Over a late link, [`region return` left shards where they had failed over](bugs/a-region-change-waits-for-a-late-link.md), and `region empty` moved none to a region that was far from both other sites. No node was then ready. It is mended up to a round trip of 1 s.
+- An owner with a full disk [refused bets rather than hand over to a slower region](bugs/a-full-owner-is-never-replaced-by-a-slower.md).
+- Once a small `witness_budget` was spent, [keys could stay in doubt](bugs/bets-in-flight-spend-the-resolves-part.md), and `status` could exit 0 for a moment.
+- Bets with a `notAfter` were refused without end if the owner's clock was [about 0.28 s fast](bugs/a-clock-at-the-edge.md), or was wrong [while the other region was far away or its disks were slow](bugs/an-outvoted-owner-keeps-its-shard.md). Beside a starved region they still are.
+- With any node of a region down, [one exhausted witness of three](bugs/one-full-witness-of-three.md) stopped every shard, as one that is only full still does. So did a full region, [if the other's clocks were wrong](bugs/a-full-owner-wants-a-true-clock.md).
+- After a power cut, or a restart of many nodes, [one voter whose disk had no room for entries](bugs/an-exhausted-voter-blocks-the-election.md) kept its shards from electing an owner, even by `recover`.
+- After a power cut, a shard elected no owner if [an exhausted disk alone had its newest entries](bugs/an-exhausted-voter-has-the-newest-entry.md).
+- [Disks that took over 1.2 s a sync](bugs/slow-disks-elect-for-ever.md) stopped a shard for good, if no quick one could own it.
+- With disks that took about half a second a sync, [keys stayed in doubt](bugs/slow-disks-prolong-the-doubt.md) for up to 16 s after a restart, and [a region needed 15 s to take over](bugs/a-slow-start-on-a-slow-disk.md).
+- After two recoveries, a witness [took witnesses that had missed the second for another ledger](bugs/a-witness-disowns-lagging-witnesses.md). A safe majority elected nobody, and `recover` asked for `--accept-loss`. Mended under protocol 10.
+- A shard could stay away from home long after its faults, because [a path counted as narrow for as long as the node had run](bugs/narrow-for-as-long-as-the-node-had-run.md), or [failovers had doubled its wait](bugs/failovers-doubled-the-wait-to-go-home.md).
+- After [a recovery that came to nothing](bugs/a-failed-recovery-costs-a-vote.md), a shard with a safe majority could ask for an operator.
+- On a starved owner, [the witness could stand in](bugs/a-stand-in-for-the-owners-own-delay.md) for a region that was not late.
+- One node whose links flapped [could move its neighbours' shards](bugs/a-flapping-node-drives-shards-away.md) to the other region.
+- With one region 800 ms away, restarting the other two sites [stopped shards for over 11 s](bugs/everyone-includes-the-far-voter.md).
+- [A shard waited for an operator to empty the witness](bugs/a-witness-passes-for-a-second-ledger.md), after a recovery that was cut short.
+- [Bets with a `notAfter` were never decided](bugs/deadlines-beside-a-stalling-voter.md) while a voter that the majority needed kept stalling for over 200 ms.
+- After a failover, [padding and a needless election](bugs/padding-fills-a-thin-link.md) kept a thin link to the witness full.
+- [A call that was passed on twice](bugs/a-call-waits-twice.md) could be answered after 4.5 s, and not 2.5.
+- [A wall clock that was over 30 days slow](bugs/a-wild-clock-refuses-certificates.md) cut its node off at the next reconnection.
+- A shard whose owner could not answer [held up `market suspend --all`](bugs/a-stuck-shard-holds-up-every-page.md) by 2 s for each 10,000 markets. `ListMarkets` has a new field, `skip`.
+- Behind HAProxy, [a stream could hang](bugs/a-stream-hangs-behind-the-proxy.md) when its node died. Install the new `haproxy.cfg`.
+
+### Security
+- `certificate roll` kept only the old authority if `next-ca.key` was missing at the second step. **If you have rolled, check that `openssl x509 -in ca.crt -noout -subject` has changed.**
+  A power cut could undo `roll switch`, and `roll drop` did not notice that it had been interrupted.
+- A caller with no token could exhaust a node's memory, by hanging up in mid-request or after one malformed frame, and cost it its leases with `OPTIONS *`. Behind a proxy, it could break other clients' streams.
+- Behind HAProxy, a client that read slowly, even with no token, [could stop other clients' bets](bugs/a-slow-reader-stops-bets-behind-the-proxy.md). Install the new `haproxy.cfg`, which has the nodes' addresses once, at its top.
+- Forbidden HTTP/2 requests, nested protobuf groups and a stream's forged trailers can no longer exhaust a node, nor a token's feeds keep a backup out.
+- A token that flooded the registry's shard with pages could not be revoked, and a backlog of changes could hold a revocation up for over ten seconds.
+- A revoked token could [read the latest bets from other nodes](bugs/a-revoked-token-reads-through-a-frozen-node.md), through one that had not heard of the revocation. Reads are not recorded: it could have happened only if `token revoke` named a node.
+- A revoked token's watches of health kept their memory, and its connections their room.
+- A token could fill every replica's memory with markets and their filters. Closed markets, and the accounts on a market with `maxLiability`, no longer stay in memory.
+  A shard that has a capped market rebuilds its index once, at the first start.
+- With the disks full, resolves, or changes of status that changed nothing, could spend the reserve, after which no suspension worked.
+- A burst of resolves or creations could spend the reserve of [a replica whose disk is far smaller](bugs/a-smaller-peer-is-overrun.md) than its owner's.
+- The [last defence](../docs/security.md#the-last-defence) could be made to drop honest tokens again and again, and raised its allowance without limit.
+- The limits on a chunked body, on protobuf groups in short messages, and on the time that headers take in HTTP/2 were not kept.
+- A call whose token was revoked while it ran [could panic](bugs/a-revoked-call-panics.md), and have its connection closed with no answer.
+- Once the record of actions was long, [no token could be revoked](bugs/a-long-record-stops-every-change.md), and no other change made. Each failed with "the nodes have yet to agree on the registry".
+- With `--url` at a tunnel to a cluster without TLS, the SDK [gave its token to whatever listened on its own host](bugs/a-tunnel-leaks-the-token.md).
+
+### Commands and repairs
+- `recover --accept-loss` [could keep less than it had said](bugs/a-recovery-keeps-less-than-it-said.md), if a node failed while it ran, even [beside a deposed owner's tail](bugs/a-deposed-tail-lowers-the-floor.md), which [could also win](bugs/a-deposed-tail-passes-the-floor.md). Such a shard now waits, and the command names the node. `RecoverRequest` has a new field, `kept`, and `Replica` has `last_epoch`.
+- A second recovery [could leave out a removal](bugs/a-given-up-copy-undoes-a-removal.md) that a remaining node knew of. `status` would list that node again.
+- A sync that failed while the log was being mended [was tried again](bugs/a-repair-retries-a-failed-sync.md). It now stops the node, as any other does.
+- A `node add` that was interrupted beside a `node remove` [could not be run again](bugs/an-interrupted-add-stays-unlisted.md), and left a member out of the files.
+- `node add`, `node remove` and `certificate` commands that ran at once [overwrote each other's files](bugs/adds-at-once-overwrite-the-folder.md). A command that waits for a change now gives up after 15 minutes in which nothing has moved.
+- `status --json` gives an epoch of 2^53 or more [as a string](bugs/status-rounds-epochs.md), which jq would otherwise round.
+- `recover --accept-loss` could wait for ever for a voter that had been removed, hang or stop the witness beside a drained node, stop shards that were well, or leave a shard that took no bets for an hour.
+  After bad disks in two sites during a change of witness, it could have no effect.
+- `recover` [could have no effect](bugs/recover-stalls-beside-another-era.md) soon after another recovery. It now goes on under protocol 10, or says why it needs `--accept-loss`. It and `status` [count the entries that only the witness has](bugs/recover-overlooks-the-witness.md).
+- After recoveries that were cut short, `status` [said that the nodes would elect owners by themselves](bugs/status-waits-beside-a-cut-short-recovery.md), where none could win, and `recover --accept-loss` had no effect.
+- With every site on an old disk, elections could go round for ever while `status` said that no bet was lost. It now says that some are, and `recover --accept-loss` goes on.
+- `recover` was asked for when it was not needed: while the shards were about to start by themselves, while founders were added again, or after a late frame had made a sound disk count as old.
+- `region empty` said "may be stopped" when that would have stopped every shard. "One more failure?" counted on voters whose disks were full.
+- `node remove` could say that a node had been removed, if it was added at the same moment. Beside a second dead node it waited without saying what would end that.
+- With hundreds of shards and a founder gone, any change to the registry, even a token, held every node up for longer than the lease.
+- An operator's command ended at the first second in which no node answered.
+- `dev`, `fault` and `init` ignored `HOMEWARD_DIR`, so `fault` could hit the wrong cluster.
+- `backup` and `export` failed during cuts that bets went round. An export that froze during a write kept every other out of its PostgreSQL schema for hours.
+- Two bad bits in a stopped node's log could have it fetch a whole shard's log again beside the old one, and so run out of disk for good. A merge of the index could fill a nearly full disk.
+- A restart to mend the index could take a vote that was needed while another node caught up.
+- One damaged entry with no copy within reach held up the mending of others, and of every shard's index.
+- A moment without a free file descriptor ended a node's process, or had it boot without its saved registry. Rot in a segment's footer could cost it its log from there on.
+- A stand-in that flapped flooded the log.
+- `audit` did not check a suspension's `blanket` mark against its request.
+- After replicas had moved, `status` [could say that a sound node had lost data](bugs/a-retired-voter-is-called-lost.md), and `recover` would give that node up. `Replica` has a new field, `unassigned`.
+- `status` [exited 0 for a shard whose owner did not answer it](bugs/status-speaks-for-a-mute-owner.md), even if that refused every bet. It now exits 1.
+- `region return` [did not end](bugs/a-return-waits-for-the-other-region.md) while the other region was down, [nor while its own was far from both other sites](bugs/a-return-waits-for-a-far-region.md).
+- During a cut, `market suspend --all` and other commands [could refuse a token that was made since](bugs/a-new-token-is-called-revoked.md).
+- With `--url` naming a load balancer, `token revoke` [could leave out a node that still took the token for reads](bugs/a-proxy-passes-for-a-node.md), and `node restart` could hang.
+- The SDK's `CreateMarkets` [reported a failure](bugs/a-creation-is-never-in-doubt.md) where the markets might exist. It now returns an `InDoubtError`.
+- `status` [said that stopped shards may start by themselves](bugs/status-waits-for-no-election.md) when they needed room on a disk, or had only a log from before their voters were replaced. It now gives the cure.
+- With most voters dead, `status` [advised a `recover` that could not work](bugs/a-recovery-without-a-majority.md). Both now say to start one of them, with an empty disk if need be.
+- [A move that waited for a dead node](bugs/a-dead-learner-holds-the-turn.md) held up replacements in the other sites.
+- `certificate roll` [dropped the operator's own authority](bugs/a-roll-drops-the-operators-authority.md) from `cluster.json`.
+- An export or a backup whose reader was slower than the bets [never ended](bugs/a-slow-export-never-ends.md). Nothing was lost or repeated. `ReadFeed` and `ReadLog` have a new field, `end`.
+- [A hung disk](bugs/a-hung-disk-holds-up-a-removal.md) kept `node remove` from ending, and [a restart beside an exhausted witness](bugs/a-restart-beside-an-exhausted-witness.md) stopped shards for up to 18 s.
+- `node restart` let through [a raised `first_protocol`](bugs/one-file-raises-the-protocol.md), which stopped the older nodes, and [stopped a node that carried a cut link's traffic](bugs/a-restart-ignores-a-detour.md).
+- A node [exited if its index folder was lost](bugs/a-lost-index-folder-stops-the-node.md).
+- `region empty` and `status` [counted on a voter whose disk had hung](bugs/status-counts-on-a-hung-disk.md). `Replica` has a new field, `disk_hung`.
+- During an upgrade, [`token revoke` could succeed too soon](bugs/an-older-node-confirms-a-revocation.md), and [two `suspend --all` at once](bugs/two-blankets-make-a-traders-suspension.md) left markets that `reopen --all` would not open.
+- [One item that did not fit its type](bugs/a-bad-json-item-ends-its-stream.md) ended a JSON stream for the good ones too.
