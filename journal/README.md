@@ -3,7 +3,8 @@
 One page for each decision: the problem, what we tried, the numbers, and what we got wrong. Figures are our own
 measurements unless a page says otherwise. The results as they stand are in [docs/performance.md](../docs/performance.md).
 
-[The bugs](bugs/README.md) have a page each too, the open and the mended.
+Start with [the twelve lessons](lessons.md) of [the bugs](bugs/README.md), which have a page each too. [What earlier builds got wrong](earlier-builds.md) lists them for operators.
+A page whose design is gone says so at its top.
 
 **What it promises**
 - [Durable in both regions](durable-in-both-regions.md): while one is dead, the witness holds the second copy.
@@ -65,7 +66,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [A third check](third-check.md), after routing. No answer was wrong; on starved cores, one run missed the 10 s.
 - [A fourth](fourth-check.md), of generations. No bet was lost; no export ends over a 600 ms link, and two limits were missed.
 - [An attack on rebuilds and volumes](attacking-rebuilds.md), with the source. No answer was wrong; three stalls were found and mended.
-- [An attack on the archive](attacking-the-archive.md). No restore was wrong; three faults were mended, and a salvage still reads no store.
+- [An attack on the archive](attacking-the-archive.md). No restore was wrong; three faults were mended. A salvage has since learnt to read the stores.
 - [A fifth](fifth-check.md), of releases, payouts, volumes and rebuilds. No answer was wrong; an old page costs four times the CPU.
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
@@ -114,8 +115,7 @@ The bugs that are open are the [known issues](../docs/known-issues.md). These ar
 5. **Markets that stay have passed 250 ms for a second** on separate machines: [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), and on busy machines whose clients do not route
    (293). One call for each bet needs [two to seven times the CPU](cost-of-a-call.md) of a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
-7. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of full replicas that have
-   left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
+7. **[The archive](stores.md), [eviction](evicting-volumes.md) and [funds](funds.md) are new.** We have run 300 million bets, and not years of them. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
 8. **A market with `maxLiability`** costs its owner twice the CPU a bet, and beyond 6 million accounts [a read of the disk](tallies.md) for each that returns.
 9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. CI's older release is only a stand-in.
 10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours a revoked token of its configuration until it joins. Nothing is limited by address.

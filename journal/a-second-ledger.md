@@ -1,5 +1,7 @@
 # A second ledger, and what `recover` may lose
 
+**Partly replaced.** The rule for an election by everyone stands. `--accept-loss` gave way to [generations and salvage](one-history.md).
+
 2027-01-04
 
 - **Decision.** A replica that is empty, damaged or retired never counts in an election by everyone. The shard waits, and says which

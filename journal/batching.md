@@ -1,6 +1,6 @@
 # Batching: a fixed delay, or an adaptive one
 
-The pace that this page chose has been replaced by that of [Fewer wake-ups](wake-ups.md).
+The pace that this page chose has been replaced by that of [Fewer wake-ups](wake-ups.md), and then by [the beat](the-beat.md).
 
 Measured with `homeward drill peak` on 32-core VMs, in single runs of 6 to 20 s unless said. "Quiet" is a machine that ran
 nothing else. The others shared it with other work, so trust their order more than their digits.

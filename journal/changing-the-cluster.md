@@ -1,5 +1,7 @@
 # Changing the cluster while it runs
 
+**Partly replaced.** The registry and placement stand. A new replica now [copies files](rebuilds.md), and a former one frees its own.
+
 **The problem.** The node list was the configuration file, and every disk was bound to it. A shard could already move a
 replica (learner, joint swap), and the simulator did so, but nothing could tell a running cluster to. Tokens had the same need.
 

@@ -1,6 +1,6 @@
 # A client that does not make a bad moment worse
 
-**Partly overtaken.** The SDK now holds bets back by [one rule for load](overload.md).
+**Partly overtaken.** The SDK now holds bets back by [credits](credits.md), which replaced [one rule for load](overload.md).
 
 The SDK has to hedge within a few milliseconds of 120 ms, tell a dead node from a
 shard that is moving, and send 600,000 bets a second for `homeward load`.

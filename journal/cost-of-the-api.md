@@ -1,5 +1,7 @@
 # What the API costs a bet
 
+**Partly replaced.** A single call now takes [HTTP/2 of our own](cost-of-a-call.md).
+
 ## Problem
 We want 500,000 bets a second at 12 CPU seconds a million, which is 12 µs a bet over all
 nodes. The design notes put one gRPC call at 22 to 64 µs, so a call for each bet cannot get

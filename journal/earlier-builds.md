@@ -10,6 +10,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | What could happen | How to find out whether it did |
 | --- | --- |
 | A second `recover --accept-loss` [went on without bets that a node had set aside](bugs/a-parted-node-drops-what-it-shares.md), or [`status` advised giving up a node that had no room to do that](bugs/no-room-to-set-a-log-aside.md). A node [followed a second ledger](bugs/the-guard-has-blind-spots.md), or [set the true log aside for one](bugs/a-plain-era-passes-for-a-clocks.md) | If you ever accepted loss, or put back old disks in two sites, look for the parted line and for `data/set-aside/`, and resolve |
+| A `reopen --all` that was still running [undid a later stop](bugs/a-reopen-without-marks.md) | Its accepted reopens follow that stop's suspensions in the feed |
 | Through a pool by transaction, such as PgBouncer's, [the export wrote into another schema](bugs/export-through-a-pool.md), and changed other clients' `search_path` | Only if two schemas were exported through one pool. `trial_balance` may not show it: export into a new schema, and compare the rows |
 | [An export's file that was rotated](bugs/export-into-a-touched-file.md) gained NUL bytes or missed records, and one that was replaced or added to was cut. The export now stops, and says what to put back | Export into a new file, and compare the two once sorted |
 | After `recover --accept-loss`, a market whose close was given up took bets again, and `status` said that no answered bet was lost. A salvage now starts halted | If you ever accepted loss, compare each market's status with your own records |

@@ -1,5 +1,7 @@
 # The log: Pebble against segment files
 
+**Partly replaced.** Segments stand, but hold only the newest entries. The rest move to [volumes](volumes.md).
+
 Every bet waits for a sync in each region, so the slowest syncs set the slowest answers. A node appends 10,000 to
 25,000 small entries a second, for dozens of shards, and almost never changes one. That is not what a sorted store is
 for: Pebble writes each entry to its own log, then to a table, then again in compactions, on the disk that the syncs

@@ -1,5 +1,7 @@
 # Two broken promises
 
+**Partly replaced.** The lease across a swap stands. `--accept-loss` gave way to [generations and salvage](one-history.md).
+
 2027-01-05. This stands.
 
 - **Decision.** An owner recounts its lease when a swap begins. An owner believes a witness's acknowledgement only if the witness's base lies on its own log.

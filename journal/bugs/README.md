@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each: how it showed, its cause, the fix, its test, and what the fix cost. The worst are first in each part.
+One page for each: how it showed, its cause, the fix, its test, and what the fix cost. The worst are first in each part. [Twelve lessons](../lessons.md) sums them up.
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open

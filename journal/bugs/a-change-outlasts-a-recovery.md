@@ -2,6 +2,8 @@
 
 **Mended.** Nodes had different members or tokens under the same stamp, so gossip never put them right. A node could stay cut off from a shard's owner.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator's ruin plot. A node had read the registry for a change, whose write then waited through a recovery that gave up the end of what it had read.

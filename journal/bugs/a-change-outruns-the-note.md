@@ -2,6 +2,8 @@
 
 **Mended.** A node that returned just after `recover --accept-loss`, and was asked for a change, could bring back [a removal that was lost](a-lost-removal-returns.md). Shards then stopped. No answer was wrong.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, the registry's log is lost, and the remaining nodes write twenty tokens again before their note. That takes over a second. Meanwhile a node that was given up returns near the owner, and is asked for a change.
 It wrote its own copy into the log, every node cut a voter off, and no majority was left.

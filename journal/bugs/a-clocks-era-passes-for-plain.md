@@ -2,6 +2,8 @@
 
 **Mended.** A node that such a recovery had given up would stop as it returned, and wait for an operator, where it should set its log aside and catch up.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 By reading, and then in a test of the rule, for the eras 1,790,976 and 1,792,000.

@@ -2,6 +2,8 @@
 
 **Mended.** A node that `recover --accept-loss` gave up could be back before the recovery's note. If its copy of the registry was a later form of the others', and had no removal that they lacked, they took it and wrote it into the log.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, South adds witness-2, and dies. North goes on without South, and south-1 starts within 300 ms of the election. Every node then had witness-2 as a member.
 

@@ -2,6 +2,8 @@
 
 **Mended.** Acknowledged bets resolved as aborted, although a node that took part had them. `recover` had listed their shards, and needed `--accept-loss`.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 A tester of recoveries found both forms with real nodes. Each takes a `recover --accept-loss` that is cut short, and a node that it gave up and that then returns with its disk.
 

@@ -2,6 +2,8 @@
 
 **Mended.** Both came with [our fix for a reseating that was cut short](a-cut-short-reseating-keeps-less.md). One gave up a whole ledger that a remaining node had.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 A tester of that fix found both in the simulator.
 

@@ -2,6 +2,8 @@
 
 **Mended.** A plain `recover` dropped acknowledged bets that a remaining node had, after `status` had said "That loses no answered bet".
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 By reading, and then in the simulator. South is on an old log, and wins `recover --accept-loss` without North. The power fails before another node has its grant.

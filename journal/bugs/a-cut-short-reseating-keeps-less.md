@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` said that the log ended at entry 62, and kept 13. In a relative, shards stayed stopped while `status` repeated a command that had no effect.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 A tester of recoveries found both, with real nodes. North-2 has replaced north-1, takes 50 bets, and dies. A recovery goes on from an old log, and is cut short. North-2 then returns with everything.

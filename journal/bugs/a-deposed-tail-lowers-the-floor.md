@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` gave up an answered bet that a remaining node had, where it should have waited for that node. It took one more failure while the command ran.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator, with five voters. North was cut off, and north-1 wrote up to entry 13 of epoch 1, which nobody else saw. South-1 took over, and answered a bet at entry 6 of epoch 2.

@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` gave up an answered bet that a remaining node had, where it should have waited for that node. It took one more failure while the command ran.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 A reviewer of [the fix before](a-deposed-tail-lowers-the-floor.md) found it. North-1 is deposed with a tail up to entry 13. South answers a bet in the next epoch, and after a power cut only the witness has that, at entry 6.

@@ -2,6 +2,8 @@
 
 **Mended.** A recovery could fail to merge the removal of a node, although a remaining node knew of it. It has been seen only in a test of one node.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 By reading. A node has a removal, and has heard of a rival copy from a later era that lacks it. Every node with that copy dies, and `recover` gives them up.
 

@@ -2,6 +2,8 @@
 
 **Mended.** A node that dies in the middle of a `recover` [keeps the copies of the registry that it was to merge](a-restart-loses-a-merge.md). If another recovery gave it up, and it returned with its disk, it merged them into that one's log.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, South goes on without North, and adds witness-2. It dies just after a second `recover`. North then goes on without South. When south-1 returned, every node had witness-2 as a member.
 A merge wrote the copy's removals, revocations and protocol in the same way.

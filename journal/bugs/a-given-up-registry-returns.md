@@ -2,6 +2,8 @@
 
 **Mended.** When such a node returned with its disk, every node took its copy of the registry, and the next change wrote that into the log.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 South went on without North, and changed the registry. South and the witness's disk were then lost, North went on with `--accept-loss`, and a token was revoked. South returned.

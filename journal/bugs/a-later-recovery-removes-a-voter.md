@@ -2,6 +2,8 @@
 
 **Mended.** Even a plain `recover` could remove a voter with no drain. Beside two dead voters the shards then stopped, and no `recover` brought them back. No answer was wrong.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 By reading, and then in the simulator. Only North knows that south-2 was removed. A recovery [loses that](a-lost-removal-returns.md), and south-2 is a voter again.
 The power fails, and North returns with the others. `status` asks for a `recover`, which counts on south-2, and every node then cuts it off.

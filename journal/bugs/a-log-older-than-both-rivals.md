@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` brought back a token that a remaining node knew to be revoked.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the model of the merge (`merge.pml`, in `ccb1f64`), and then in the simulator. The remaining nodes have [two rival copies](a-rival-registry-is-believed.md), and the log that is left is from before both.
 

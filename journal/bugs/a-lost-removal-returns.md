@@ -2,6 +2,8 @@
 
 **Mended.** If only the given-up nodes knew that some node was removed, and the recovery made that node a voter again, their return stopped them or stopped shards. No answer was wrong.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator's ruin plot, in seeds 5374 and 8258. A node is removed while the witness is cut off. One region then dies, and the other loses its disks.
 `recover --accept-loss` goes on from logs and a registry that still have that node. Then the dead region returns.

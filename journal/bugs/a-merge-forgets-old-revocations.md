@@ -2,6 +2,8 @@
 
 **Mended.** A `recover` that was left with [two rival copies of the registry](a-rival-registry-is-believed.md) brought back a token that only the rival had revoked, if the rival had revoked 512 more since.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, each region goes on without the other. South revokes a token, and then creates and revokes 512 others. A last recovery has North's log and South's copy, and every node took the token.
 

@@ -2,6 +2,8 @@
 
 **Mended.** A node that was given up in the middle of an earlier `recover` [drops the copies that it was to merge](a-given-up-node-finishes-its-merge.md) once it reads the new recovery's note. If it was back before the note, it wrote them into the log, and could stop shards with [a removal that was lost](a-lost-removal-returns.md). No answer was wrong.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, south-4 alone is told of a recovery, and dies with a removal that the next recovery loses. That one writes twenty tokens again before its note, and south-4 returns meanwhile. It wrote the removal, and no majority was left.
 

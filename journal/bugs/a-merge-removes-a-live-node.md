@@ -2,6 +2,8 @@
 
 **Mended.** A `recover` that was left with [two rival copies of the registry](a-rival-registry-is-believed.md) could remove a running node, with no drain.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, north-2 is removed. Each region then goes on without the other, and North adds a new north-2, which takes shards.
 A last recovery merges South's copy, and the other nodes stop talking to north-2.

@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` could give up every bet of a shard, just after it had said that they would be kept. No release had reseating.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator, with random faults during a [reseating](the-longest-log-is-no-voters.md). Only north-2 had the log, and it was no voter. The command said that 23 entries remained.

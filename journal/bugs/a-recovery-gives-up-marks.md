@@ -2,6 +2,8 @@
 
 **Mended.** A `market reopen --all` that ran through a `recover --accept-loss` could open markets after a later `suspend --all` had succeeded, even on shards that had lost nothing.
 
+**Since replaced.** `suspend --all` is now [a halt](../a-halt.md), which touches no market and needs no marks.
+
 ## How it showed
 In tests of the SDK, in two ways.
 

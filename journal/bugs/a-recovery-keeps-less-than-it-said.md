@@ -2,6 +2,8 @@
 
 **Mended.** If one more node failed after its survey, `recover --accept-loss` could give up bets that it had said would be kept.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator. Only north-2 had the log, and the command said that 18 entries remained. The empty voters then recovered at entry 0:

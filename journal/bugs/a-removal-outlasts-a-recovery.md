@@ -2,6 +2,8 @@
 
 **Mended.** A change to the registry could be written after `recover --accept-loss`, although it had been checked against a log that the recovery gave up.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 By reading, and then in the simulator. North-2 checks the removal of south-2, which is drained, and is cut off as it writes. A recovery gives it up, and loses the drain.
 North-2 returns, and its write removes south-2, which is in service again.

@@ -2,6 +2,8 @@
 
 **Mended.** If the node's folder had been deleted beside `ca.key`, its next certificate no longer said that it was added.
 
+**Since replaced.** `init` no longer makes disks: [`found`](../found-and-salvage.md) starts a ledger.
+
 ## How it showed
 
 By reading, and then in a test of `certificate renew` and `certificate roll switch`. That mark is what makes such a node [refuse a copy of its first disk](node-add-hands-out-first-disk.md).

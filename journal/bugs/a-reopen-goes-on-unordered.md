@@ -2,6 +2,8 @@
 
 **Mended.** In three ways, markets could open after `suspend --all` had exited 0.
 
+**Since replaced.** `suspend --all` is now [a halt](../a-halt.md), which touches no market and needs no marks.
+
 ## How it showed
 
 By reading, and then in tests.

@@ -2,6 +2,8 @@
 
 **Mended.** A `market reopen --all` that stalled through a `recover --accept-loss` could end the suspensions of a later `suspend --all`.
 
+**Since replaced.** `suspend --all` is now [a halt](../a-halt.md), which touches no market and needs no marks.
+
 ## How it showed
 In a test of the SDK. The recovery gave up the reopen's [mark](running-reopen-undoes-suspend-all.md) in North. A second reopen began and ended, and its marks took that position.
 `suspend --all` found North's marks quiet, and left its own only in South. The first reopen woke, heard from North first, and opened every market that it had yet to list.

@@ -2,6 +2,8 @@
 
 **Mended.** One `recover --accept-loss` could still give a shard two ledgers, if links failed at the wrong moment. No release had reseating.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator, as [before](old-voters-recover-beside-a-reseating.md): the new voters were cut off from most of the old. The old ones elected an owner too, in three ways.

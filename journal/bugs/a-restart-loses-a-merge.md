@@ -2,6 +2,8 @@
 
 **Mended.** The copies of the registry that [a recovery was to merge](a-rival-registry-is-believed.md) were kept only in memory.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, only the witness's copy has a revocation, and north-1 has been sent it. Both lose power just after the election, and the witness loses its disk.
 After one more recovery both take the token.

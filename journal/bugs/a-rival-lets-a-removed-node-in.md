@@ -2,6 +2,8 @@
 
 **Mended.** If a member returned with [a rival copy](a-rival-registry-is-believed.md) that had missed a removal, the others took the removed node's certificate again.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, each region goes on without the other, and only North removes north-2. The witness has South's copy, and the log has no owner. North-2 runs again, and north-1 talked to it.
 

@@ -2,6 +2,8 @@
 
 **Mended.** A node that returned with [a copy of the registry that was given up](a-given-up-registry-returns.md) took the tokens in it, and could write them into the log.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, each region goes on without the other, and a token is revoked in one. It came back in four ways:
 

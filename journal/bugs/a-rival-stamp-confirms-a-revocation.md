@@ -2,6 +2,8 @@
 
 **Mended.** `token revoke` succeeded at once, while a node with [a copy of the registry that was given up](a-given-up-registry-returns.md) still took the token.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, a node takes such a copy from its neighbour, and is then cut off from the other sites. The revocation does not wait for its lease to run out.
 

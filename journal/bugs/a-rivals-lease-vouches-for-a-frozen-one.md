@@ -2,6 +2,8 @@
 
 **Mended.** A node that was [frozen with its clocks](stopped-clocks-keep-a-token.md), and woke among peers with [a rival registry](a-rival-registry-is-believed.md), could take `recover` or `node restart` from a token that they had revoked.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 A node cannot read the log, and all its peers have a rival copy. It reports that its tokens have been renewed, and still holds its own lease from before.
 

@@ -2,6 +2,8 @@
 
 **Mended.** The command now lists those shards too, and so asks for consent to their loss. The loss itself [has since been mended](a-cut-short-recovery-costs-other-shards.md), so under protocol 11 it no longer does.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 A tester of recoveries found it, with real nodes. Only North has the latest bets of four shards. A recovery without it is cut short in the two that south-1 keeps, and North returns.

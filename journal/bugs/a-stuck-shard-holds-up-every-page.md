@@ -2,6 +2,8 @@
 
 **Mended.** Their markets took bets for 20 s longer. Nothing was lost.
 
+**Since replaced.** `suspend --all` is now [a halt](../a-halt.md), which touches no market and needs no marks.
+
 ## How it showed
 
 A tester of the clients killed two of South's three nodes, with `stand_in_after = "never"` and 200,000 markets. A third of the shards kept an owner that could release nothing.

@@ -2,6 +2,8 @@
 
 **Mended.** With three witnesses, a safe majority elected nobody, and `recover` asked for `--accept-loss` although only a minority was dead. No record was lost.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 A tester of the operator's tools found it, in a random run of recoveries that lost nothing. Two witnesses were away during the second recovery. They returned as South and north-2 died,

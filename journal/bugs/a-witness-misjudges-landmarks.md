@@ -2,6 +2,8 @@
 
 **Mended.** It could stop for good beside its own ledger, and could follow a second one. No release had [landmarks](ledgers-of-the-same-epochs.md) yet.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 By reading, and then in three tests.

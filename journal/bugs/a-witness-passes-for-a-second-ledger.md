@@ -2,6 +2,8 @@
 
 **Mended.** A shard stayed stopped with every node up, and `recover` refused until an operator had emptied the witness. Nothing was lost.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 We found it in a search of fresh seeds, as 41000391. The witness won a recovery, and was cut off before its grant had left. North, which had been given up, returned and won an ordinary election.
 Then the four other nodes restarted. They said that the witness held another ledger.

@@ -2,6 +2,8 @@
 
 **Mended.** That `market reopen --all` could then open markets after the next `suspend --all` had succeeded.
 
+**Since replaced.** `suspend --all` is now [a halt](../a-halt.md), which touches no market and needs no marks.
+
 ## How it showed
 In a test of the SDK. A `suspend --all` had left its [mark](running-reopen-undoes-suspend-all.md), and its second sweep was waiting for a shard.
 A `recover --accept-loss` gave that mark up, and a new reopen's took its position. The stop finished, and marked its end just after it. The next stop found the marks quiet, and so stopped no reopen.

@@ -2,6 +2,8 @@
 
 **Mended.** It said that no node takes a bet from the token. A paused node of the older release then took 16.
 
+**Since replaced.** The gates of protocols 6 to 11 went with [one stop](../one-stop.md).
+
 ## How it showed
 A tester of the operator's tools found it with real nodes, halfway through an upgrade from `73b537c` that had begun in South.
 

@@ -2,6 +2,8 @@
 
 **Mended.** A log that a recovery had given up won, and a node that had the later acknowledged bets set them aside. In one case `status` had said "That loses no answered bet".
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator. North recovered alone, twice. South then gave North up, drew a lower era, and took a bet. North returned with its disk, in a power cut.

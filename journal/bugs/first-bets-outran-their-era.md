@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` dropped the first bets after an earlier recovery, in favour of a log that had been given up. A remaining node had them.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 By reading, and then in the simulator. North recovered alone. South, which had only been cut off, then gave North up, and drew a lower era. The power failed

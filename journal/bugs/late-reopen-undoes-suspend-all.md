@@ -2,6 +2,8 @@
 
 **Mended.** Bets got in after `market suspend --all` had exited 0 and the list had shown no open market.
 
+**Since replaced.** `suspend --all` is now [a halt](../a-halt.md), which touches no market and needs no marks.
+
 ## How it showed
 
 A reopen waited in a paused node while `suspend --all` ran. When the node woke, the market opened. The page admitted the race, and the check that it advised could not see it.

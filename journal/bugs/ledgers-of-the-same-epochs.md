@@ -2,6 +2,8 @@
 
 **Mended.** If two ledgers had used the same epochs, a node of one followed the other's owner, and said nothing.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 By reading, and then in a test. Two ledgers were each founded in epoch 1. A replica with 7 entries of the first met the owner of the second, and took its entries 8 to 13.

@@ -2,6 +2,8 @@
 
 **Mended.** During an upgrade from a build that speaks 8, `suspend --all` suspended every market and then failed.
 
+**Since replaced.** `suspend --all` is now [a halt](../a-halt.md), which touches no market and needs no marks.
+
 ## How it showed
 north-1 was new, and the others ran `d509a2d`. The command asked north-1, and ended with `south-1 did not answer in time`. south-1 logged `dropped the rest of a packet`, twice a second.
 

@@ -2,6 +2,8 @@
 
 **Mended.** After both regions had lost their disks, `recover --accept-loss` had no effect, and `status` then said only to wait.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 The simulator's ruin plot, in about one seed of 3,000. Most of a shard's founders had been replaced and removed, and every log that was left was from before that.

@@ -2,6 +2,8 @@
 
 **Mended.** Every shard stayed stopped beside a safe majority, `status` blamed a link, and `recover` did nothing.
 
+**Since replaced.** Letters of introduction went with [generations](../one-history.md).
+
 ## How it showed
 
 South was away while the witness was replaced, and came back as North died. It turned the new witness away from the peer port.

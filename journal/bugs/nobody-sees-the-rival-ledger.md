@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` elected the ledger that was given up, although a node that answered had the later bets. It should have refused.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator, with five voters. North recovered with loss, and replaced north-1. The witness alone then got the grant of one more recovery. South gave all those up, drew a lower era, and took a bet.

@@ -2,6 +2,8 @@
 
 **Mended.** With no fault, a cluster that moved back to its first names lost its accepted bets, and `status` said "All is well".
 
+**Since replaced.** `init` no longer makes disks: [`found`](../found-and-salvage.md) starts a ledger.
+
 ## How it showed
 
 A cluster of 1+1+1 moved to other machines with `node add` and `node remove`, and later back. The operator copied the folders that `node add` named.

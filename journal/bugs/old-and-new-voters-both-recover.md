@@ -2,6 +2,8 @@
 
 **Mended.** One `recover --accept-loss` could elect two owners, or one that lacked bets which a running voter had.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator's ruin plot. Both regions' voters had been replaced, and the old ones did not know. The two sets had only the witness in common, which had lost its disk and so was named.

@@ -2,6 +2,8 @@
 
 **Mended.** One `recover --accept-loss` gave a shard two owners with two ledgers, if links failed at the wrong moment. No release had reseating.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator. All three founders had lost their disks and were named. North-2 had the log, won their votes and chose new voters. It was then cut off with the witness, and the two went on.

@@ -2,6 +2,8 @@
 
 **Mended.** Two later repairs deleted a log that had been set aside after a `recover`, which may be the last trace of bets that were given up.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 docs/operating.md says that such a log is kept, however full the disk. It was gone from a disk that was nearly empty.

@@ -2,6 +2,8 @@
 
 **Mended.** It said that a shard's log would be kept up to its end, and the shard then went on with an empty one. No release had reseating.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 By reading, and then in the simulator. North-2 had the only log, and was no voter. It answered the operator, but heard no other node. The command said that 18 entries remained, and the empty voters kept none.

@@ -2,6 +2,8 @@
 
 **Mended.** A shard stayed stopped until the lost region returned, while `status` went on advising the same command. No record was lost.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 With real processes, when a region returned for a moment after a recovery, the power failed everywhere, and that region was recovered with the witness. In one run the

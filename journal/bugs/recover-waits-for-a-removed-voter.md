@@ -2,6 +2,8 @@
 
 **Mended.** Every node agreed to the recovery, the shards stayed stopped, and the node that they waited for could not be named.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 South-2 was down while north-1 was replaced and removed. North and south-1's disk were then lost, so the log that was left still had north-1 as a voter.

@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` said that nothing would be lost, and then gave up an acknowledged bet.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 The command waited at its question, having listed no shard. One more node lost its disk meanwhile. The operator typed yes, and it exited 0.

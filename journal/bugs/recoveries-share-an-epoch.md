@@ -2,6 +2,8 @@
 
 **Mended.** With every clock right, one epoch got two owners: a bet accepted after the last recovery was lost, a cursor into lost records was accepted, and a good backup was spoilt.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 After an earlier recovery, South went on without North. South and the witness were then lost, and North went on with `--accept-loss`. Both began the same epoch, so when South returned, Raft took the two logs for one.

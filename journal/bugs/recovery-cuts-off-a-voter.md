@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` stopped shards that were taking bets, and could bring back a revoked token or a removed node, or lower the protocol.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 South-3 was down while south-4 was added. North and south-1's disk were then lost. The four shards that `recover` listed started, and the four others

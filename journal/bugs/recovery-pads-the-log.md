@@ -2,6 +2,8 @@
 
 **Mended.** The recovery elected an owner that took no bets for up to an hour, while its status said nothing was wrong.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, when one region was lost for good while the other was rebuilding an empty disk.
 

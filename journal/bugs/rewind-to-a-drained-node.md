@@ -2,6 +2,8 @@
 
 **Mended.** The witness gave up its log and still asked for `--accept-loss`, or stopped on a broken invariant.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 In the simulator, in about half the runs with a stranded witness and a running former voter that had the longest log.
 

@@ -2,6 +2,8 @@
 
 **Mended.** A `market reopen --all` could end the suspensions of a later `suspend --all`, which exited 0 all the same.
 
+**Since replaced.** `suspend --all` is now [a halt](../a-halt.md), which touches no market and needs no marks.
+
 ## How it showed
 
 `reopen --all` waited for a stopped shard, or stalled before or between its pages. `suspend --all` ran, and exited 0. The older command went on, and opened the markets that it had yet to list.

@@ -2,6 +2,8 @@
 
 **Mended.** A shard got two owners and two ledgers, and `status` had advised the command.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 By reading, and then in the simulator. North-2 had replaced north-1, by a swap or by a [reseating](the-longest-log-is-no-voters.md). North-2 and the witness were cut off from the other nodes

@@ -2,6 +2,8 @@
 
 **Mended.** Shards stayed stopped with every node up. Nothing said to run `recover --accept-loss`, and that had no effect either. No bet was lost.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 A tester of recoveries found it, with random stories in the simulator. South's recovery is cut short, and North's takes effect. The witness then wins one beside South, with `--accept-loss`, which is cut short too. Everybody returns.
 

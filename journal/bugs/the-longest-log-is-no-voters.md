@@ -2,6 +2,8 @@
 
 **Mended.** After disks in two sites went bad around a swap, `recover --accept-loss` had no effect, or went on with an empty log, although a running node had the shard's newest entries.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 The simulator's [ruin](../../internal/lab/sim/ruin.go) plot, in about one seed of a hundred. North-2 has just replaced north-1, and loses its disk. So does south-1, or it never heard of the swap.

@@ -2,6 +2,8 @@
 
 **Mended.** When a false owner met the nodes that had the true ledger, they set their whole disks aside.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 As the last step of two other bugs: [a second ledger](node-add-hands-out-first-disk.md), and [a forgotten vote](forgotten-vote-for-an-outsider.md). Each would have been an outage, and became a loss.
 

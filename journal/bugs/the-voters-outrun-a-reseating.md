@@ -2,6 +2,8 @@
 
 **Mended.** `recover --accept-loss` gave up every bet of a shard, although a running node had the log and could have [reseated](the-longest-log-is-no-voters.md) it. It also misreported what was left. No release had reseating.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 In the simulator. North-2 kept a shard for a while and gave it back. The founders then lost their disks, and the witness was dead or empty too. They elected an owner with an empty log within a round trip of the command.

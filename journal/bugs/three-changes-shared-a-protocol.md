@@ -2,6 +2,8 @@
 
 **Mended.** While a cluster of `769c7f7` was upgraded, `export --follow` exited with "that is not a cursor", and the older program called a sound backup damaged. No record was lost or wrong.
 
+**Since replaced.** The gates of protocols 6 to 11 went with [one stop](../one-stop.md).
+
 ## How it showed
 A tester of the operator's tools found it with real nodes. One node was upgraded, gave a reader a cursor with [fallbacks](a-cursor-names-a-lost-election.md), and was restarted. No other node could read that cursor.
 

@@ -2,6 +2,8 @@
 
 **Mended.** The markets stayed shut, and could not be told from those that a trader had suspended.
 
+**Since replaced.** `suspend --all` is now [a halt](../a-halt.md), which touches no market and needs no marks.
+
 ## How it showed
 A tester of the operator's tools found it with real nodes, halfway through an upgrade from `73b537c`. Of 5,000 markets, the 2,500 with an older owner stayed shut.
 

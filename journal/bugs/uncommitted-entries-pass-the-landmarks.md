@@ -2,6 +2,8 @@
 
 **Mended.** A replica could still join [two ledgers of the same epochs](ledgers-of-the-same-epochs.md), if it held the other's landmark and did not know it to be committed. No release had landmarks yet.
 
+**Since replaced.** This page is about `recover --accept-loss`, or the guards that told its histories apart. [Generations, salvage and the hash chain](../one-history.md) took their place.
+
 ## How it showed
 
 When landmarks were modelled (`landmarks.pml`, in `ccb1f64`), and then in three tests. Each way takes a second ledger, whose owner has the very epoch that the first one's has.
