@@ -78,7 +78,7 @@ On loopback only, the load gathers its writes for a millisecond. Before that, an
 - **Gathering the node's writes** for 0.5 ms when a connection has many calls open. Built, and not kept: on the VMs a node used 2.0 cores after the loss with or without it.
 - **Leaving an answer's last flush to `net/http`** saves a frame, and perhaps a tenth of the CPU. Built, and not kept: a client that does not read would then hold memory that nothing is charged for.
 - **HTTP/1.1** (`--protocol json-http1`) is cheaper for a node, and dearer for `net/http`'s client, at 200 µs. On one machine it carried 30,000 a second, after four slow seconds of opening connections, and not 60,000.
-- **Hedging every silent call.** The first stock load did, and woke each waiting call every 120 ms. One stall then doubled its load for good. Hedges are now throttled while the first node still answers, and [the advice](../docs/api.md#without-the-sdk) says so.
+- **Hedging every silent call.** The first stock load did, and woke each waiting call every 120 ms. One stall then doubled its load for good. Hedges are now throttled while the first node still answers, and [the advice](../docs/stock-clients.md) says so.
 
 **Decide again** if users need more than 30,000 calls a second from a node of four cores. The profile is flat: a third is the handler, half of that Connect, and
 the rest is HTTP/2 passing each frame between three goroutines. Only another HTTP/2 server would halve it.

@@ -22,7 +22,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/stock"
 )
 
-// stub is grpc-go with the settings that docs/api.md advises, and no others.
+// stub is grpc-go with the settings that docs/stock-clients.md advises, and no others.
 type stub struct {
 	conn          *grpc.ClientConn
 	authorization string

@@ -1,4 +1,4 @@
-// A match day at an exchange: a crowd, a trading desk, and a matcher in each region. See docs/match-day.md.
+// A match day at an exchange: a crowd, a trading desk, and a matcher in each region. See docs/settling.md.
 //
 //	go run ./examples/matchday -rate 1000 -for 20s .homeward/cluster.json
 package main

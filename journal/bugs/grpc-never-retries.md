@@ -19,7 +19,7 @@ We read gRPC's specifications, and wrote the tests from them.
 | An unknown method got a page with 404 | `UNIMPLEMENTED` |
 | A watch of an unknown service ended | `SERVICE_UNKNOWN` |
 | Every answer named gzip, and none used it | None names it |
-| Our advice on keepalive left Python's limit of two pings | [A page](../../docs/grpc.md) whose code is run as it stands |
+| Our advice on keepalive left Python's limit of two pings | [A page](../../docs/stock-clients.md#grpc) whose code is run as it stands |
 | nginx, and a library that is given several addresses, check one name | Every certificate has `homeward.internal` |
 
 net/http sends Trailers-Only if a handler returns without flushing. We did not use that, since the frame then waits for a deaf client after its charge has been released. It does the same within a flush if the

@@ -1,7 +1,7 @@
 // Package stock sends requests as a program without the SDK would: one call for each, through
 // an unmodified HTTP or gRPC library, to any ready node.
 //
-// It follows the advice of docs/api.md, and knows nothing else. It asks each node's /readyz,
+// It follows the advice of docs/stock-clients.md, and knows nothing else. It asks each node's /readyz,
 // tries the other region after an error or 120 ms of silence, and waits before it sends a
 // refused request again. It does not know where a market lives.
 package stock

@@ -1,4 +1,4 @@
-// Package grpc holds docs/grpc.md and deploy/grpc-service-config.json to what they say, with gRPC's own libraries.
+// Package grpc holds docs/stock-clients.md and deploy/grpc-service-config.json to what they say, with gRPC's own libraries.
 package grpc
 
 import (
@@ -41,7 +41,7 @@ const (
 )
 
 func TestPython(t *testing.T) {
-	_, code, _ := strings.Cut(read(t, "docs/grpc.md"), "```python\n")
+	_, code, _ := strings.Cut(read(t, "docs/stock-clients.md"), "```python\n")
 	code, _, _ = strings.Cut(code, "```")
 	dir := t.TempDir()
 	harness.Must(t, os.WriteFile(filepath.Join(dir, "page.py"), []byte(code), 0o600))

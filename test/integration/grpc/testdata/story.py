@@ -1,4 +1,4 @@
-"""Plays one story with the connect of docs/grpc.md, which the test puts in page.py. It encodes by hand, so it needs no stubs."""
+"""Plays one story with the connect of docs/stock-clients.md, which the test puts in page.py. It needs no stubs."""
 
 import subprocess
 import sys
