@@ -993,7 +993,7 @@ paths:
   /homeward.v1.ClusterService/Obey:
     post:
       summary: |-
-        Obey takes one step of homeward found or homeward salvage. Only those commands should
+        Obey takes one step of homeward found, salvage or mend. Only those commands should
         call it: the steps are private to a release, and one of them stops the node.
       operationId: ClusterService_Obey
       responses:

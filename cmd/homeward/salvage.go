@@ -96,7 +96,7 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 		fmt.Fprintf(w, "  %v: %d to %d on %v; %s\n", cut.Shard, cut.First, cut.Last, cut.Node, why)
 	}
 	for _, h := range found.Unreadable {
-		fmt.Fprintf(w, "\nEntries %d to %d of %v have rotted on every remaining disk. No empty node can catch up past them, so\nthat shard may stay stopped. After this salvage, no disk that it gives up can mend them.\nBring back a node that has them first, or restore a backup instead.\n", h.First, h.Last, h.Shard)
+		fmt.Fprintf(w, "\nEntries %d to %d of %v have rotted on every remaining disk. No empty node can catch up past them, so\nthat shard may stay stopped. After this salvage, no disk that it gives up can mend them.\nFirst bring back a node that has them, or run homeward mend on a backup.\n", h.First, h.Last, h.Shard)
 	}
 	var givenUp []string
 	for _, id := range plan.Without {

@@ -34,6 +34,7 @@ func (s *Survey) beyondSalvage(waiting []Shard) bool {
 func (s *Survey) restoreForRot(waiting []Shard) (Answer, Remedy) {
 	return Answer{"Restore a backup", fmt.Sprintf(
 		"Rotten entries on %v hold up %s, and no node that answers has a sound copy. Another salvage would end the same way. "+
+			"First run homeward mend on the newest backup: if that has them, nothing is lost. "+
 			"A node that was given up can mend them only if it had rejoined since: start any such node first. Until then, leave the other shards running.",
 		s.lastCopiesDamaged(), words.Count(len(waiting), "shard"))}, Remedy{Action: Restore}
 }
@@ -44,5 +45,5 @@ func (s *Survey) ifRotten() string {
 	if len(damaged) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(" A shard whose entries are damaged on %v may stay stopped after a salvage, and then needs the restore.", damaged)
+	return fmt.Sprintf(" A shard whose entries are damaged on %v may stay stopped after a salvage, and then needs the restore. Run homeward mend on the newest backup first.", damaged)
 }

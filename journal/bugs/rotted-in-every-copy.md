@@ -1,6 +1,6 @@
 # An entry that has rotted in every copy ends by stopping its shard
 
-**Open.** If every copy of one old entry rots, no node can catch up past it.
+**Open.** If every copy of one old entry rots, and no store or backup has it, no node can catch up past it.
 
 ## How it showed
 
@@ -22,8 +22,15 @@ A log has no gaps, and a ledger is the sum of all its entries. Nothing can stand
 
 ## Fix
 
-None yet. To skip the entry would forget its keys, so that their retries were charged again, and would leave gaps in its markets' positions. Only an operator can accept that, so it needs a command, and a kind of entry that says what was given up.
-A command that fills the hole from a backup would lose nothing, and should come first. Today the cure is to [restore a backup](../../docs/backup.md).
+In part. A node whose hole has lasted 5 to 10 s reads it from either store, and `homeward mend` supplies it from a backup. Both go through `generation.Mend`.
+
+A peer's copy is taken if it fits whichever neighbours can be read. That is too little for a backup, which may be of a fork that was given up, with the same indexes and epochs. So the copy is read twice.
+The first reading follows its chain through the hole, and the node takes entries only if its own next entry follows from that end. To hold the hole in memory would save a reading, but a hole can be many volumes long.
+`Entry.Follows` alone was not enough either: an entry from before the chain follows anything, and a backup of those releases is chained afresh, under new indexes, when it is read.
+Entries from before the chain are told from another cluster's only by the backup's lineage.
+
+For an entry that nothing has, there is no fix yet. To skip the entry would forget its keys, so that their retries were charged again, and would leave gaps in its markets' positions. Only an operator can accept that, so it needs a command, and a kind of entry that says what was given up.
+Today the cure is to [restore a backup](../../docs/backup.md).
 
 Before the floor, we weighed two other ways to spare the operator that `recover`:
 
@@ -37,7 +44,7 @@ While an owner has a hole, `set-aside/` is not reclaimed. That is on purpose: th
 
 ## Test
 
-`TestAShardOutlivesAnEntryThatHasRottedEverywhere` in `internal/server/host`, which is expected to fail. `TestARestartGoesOnWithoutAnEntryThatHasRottedEverywhere` passes.
+`TestAShardOutlivesAnEntryThatHasRottedEverywhere` in `internal/server/host`, which is expected to fail. `TestARestartGoesOnWithoutAnEntryThatHasRottedEverywhere`, `TestAStoreMendsWhatHasRottedOnEveryDisk`, `TestABackupMendsWhatHasRottedOnEveryDisk` and `TestANodeTakesOnlyCopiesThatItsChainProves` pass.
 
 ## Cost
 

@@ -23,5 +23,7 @@
 // generation. Runs that reach different nodes make different ones, and nothing can prevent that. Nor can a
 // plan know of entries that no remaining disk has heard of, so it says only through what time it keeps each log.
 //
+// Mend uses the same means to give nodes, from a store or a backup, entries that have rotted on every disk.
+//
 // The package does no I/O, and has no goroutine or clock.
 package generation

@@ -62,8 +62,14 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 	case f.applying != nil && (req.Step != generation.Apply || req.Generation != f.applying.Generation):
 		err = errors.New("this node is restarting, to enter a new generation: try again")
 	case req.Step == generation.Peek:
-		done(generation.Reply{Saved: n.lineage.Saved}, nil)
+		done(generation.Reply{Saved: n.lineage.Saved, Holes: n.disk.state.Holes}, nil)
 		return
+	case req.Step == generation.Fill:
+		if _, ok := n.cfg.slot(req.Shard); ok && len(req.Entries) > 0 {
+			n.jobs.start(storeLane, func() { err = fillHole(n.disk.disk, req) }, func() { done(reply, err) })
+			return
+		}
+		err = errors.New("those are no entries of a shard of this cluster")
 	case req.Step == generation.Date:
 		plan := n.lineage.Current
 		n.jobs.start(storeLane, func() { reply.Newest, err = newestRecord(n.disk.disk, plan, req) }, func() { done(reply, err) })
@@ -189,6 +195,35 @@ func (f *fence) applyPlan(req generation.Request) error {
 	n.out.log(Warn, "this node enters a new generation", "generation", plan.Generation.String(), "kind", string(plan.Kind))
 	n.out.Writes = append(n.out.Writes, generation.Saved{Current: plan}.Write())
 	f.onceSynced(func(error) { n.asker.after(answerTime, func() { invariant.Must(ErrNewGeneration) }) })
+	return nil
+}
+
+// fillHole takes copies from outside the cluster, if the entries on both sides prove them.
+func fillHole(disk Disk, req generation.Request) error {
+	own := func(index uint64) (shard.Entry, error) {
+		entries, err := disk.Fetch(req.Shard, index, index, 0)
+		if len(entries) == 0 {
+			return shard.Entry{}, fmt.Errorf("entry %d is needed to check the copies: %w", index, cmp.Or(err, errors.New("this node has none")))
+		}
+		return entries[0], nil
+	}
+	before := shard.Root
+	if first := req.Entries[0].Index; first > 1 {
+		e, err := own(first - 1)
+		if err != nil {
+			return err
+		}
+		before = e.Place()
+	}
+	after, err := own(req.End.Index + 1)
+	if err = cmp.Or(err, generation.CheckFill(req, before, after)); err != nil {
+		return err
+	}
+	last := req.Entries[len(req.Entries)-1].Index
+	disk.Fill(req.Shard, req.Entries)
+	if _, err := own(last); err != nil {
+		return errors.New("it has not taken the copies, perhaps because it is still writing others: try again")
+	}
 	return nil
 }
 

@@ -20,14 +20,14 @@ import (
 func (s clusterService) Obey(ctx context.Context, req *connect.Request[pb.ObeyRequest]) (*connect.Response[pb.ObeyResponse], error) {
 	var step generation.Request
 	if err := json.Unmarshal(req.Msg.Step, &step); err != nil {
-		return nil, invalid(fmt.Errorf("this is no step of homeward found or homeward salvage: use the nodes' own release (%.100s)", err.Error()))
+		return nil, invalid(fmt.Errorf("this is no step of homeward found, salvage or mend: use the nodes' own release (%.100s)", err.Error()))
 	}
 	reply, err := s.backend.Obey(ctx, step)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	if !slices.Contains([]generation.Step{generation.Peek, generation.Date, generation.Inspect, generation.Read}, step.Step) {
-		s.log.Warn("admin action", "by", callerOf(ctx), "kind", "a step toward a new generation", "detail", step.Step)
+		s.log.Warn("admin action", "by", callerOf(ctx), "kind", "a step of found, salvage or mend", "detail", step.Step)
 	}
 	encoded, err := json.Marshal(reply)
 	if err != nil {

@@ -52,7 +52,7 @@ type ClusterServiceClient interface {
 	// their data. The voters do not change, and the named nodes may return later.
 	// A node that refuses answers failed_precondition.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
-	// Obey takes one step of homeward found or homeward salvage. Only those commands should
+	// Obey takes one step of homeward found, salvage or mend. Only those commands should
 	// call it: the steps are private to a release, and one of them stops the node.
 	Obey(context.Context, *connect.Request[v1.ObeyRequest]) (*connect.Response[v1.ObeyResponse], error)
 }
@@ -122,7 +122,7 @@ type ClusterServiceHandler interface {
 	// their data. The voters do not change, and the named nodes may return later.
 	// A node that refuses answers failed_precondition.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
-	// Obey takes one step of homeward found or homeward salvage. Only those commands should
+	// Obey takes one step of homeward found, salvage or mend. Only those commands should
 	// call it: the steps are private to a release, and one of them stops the node.
 	Obey(context.Context, *connect.Request[v1.ObeyRequest]) (*connect.Response[v1.ObeyResponse], error)
 }

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/ops/backup"
+	"github.com/kestrel-odds/homeward/internal/ops/operate"
+)
+
+func newMend() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "mend FOLDER_OR_URL",
+		Short: "Give running nodes, from a backup, the entries that have rotted on every disk",
+		Long: `Give running nodes, from a backup, the entries that have rotted on every disk.
+
+Nodes mend damage by themselves, from their peers and from the regions' stores. This is
+for when homeward status goes on showing damaged entries. It stops nothing and gives up
+nothing, and a node takes only entries that fit its own hash chain. It reads the backup
+twice, as far as the last damaged entry, and exits 1 if any is left.`,
+		Example: `  homeward mend /mnt/backups/homeward`,
+		Args:    wantArgs(1, 1),
+	}
+	f := addSurveyFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		surveyor, err := f.surveyor()
+		if err != nil {
+			return err
+		}
+		source, err := backup.At(args[0])
+		if err != nil {
+			return err
+		}
+		lender, err := backup.Lend(cmd.Context(), source)
+		if err != nil {
+			return err
+		}
+		patches, err := operate.Operator{Surveyor: surveyor}.Mend(cmd.Context(), lender)
+		if err != nil {
+			return err
+		}
+		w := cmd.OutOrStdout()
+		if len(patches) == 0 {
+			fmt.Fprintln(w, "No node that answers has found a damaged entry. Nothing was changed.")
+		}
+		for _, p := range patches {
+			outcome := "mended"
+			if p.Err != nil {
+				outcome, err = "not mended: "+p.Err.Error(), errors.New("some entries are still damaged: try another backup")
+			}
+			fmt.Fprintf(w, "%v, entries %d to %d of %v: %s\n", p.Node, p.First, p.Last, p.Shard, outcome)
+		}
+		return err
+	}
+	return cmd
+}

@@ -1,0 +1,39 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+)
+
+// Mend offers a backup's or a store's entries to every node that answers, and returns what became of each hole.
+func (o Operator) Mend(ctx context.Context, from *generation.Lender) (patches []generation.Patch, _ error) {
+	s, err := o.Take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := newRun(ctx, o, nil, s.Answering())
+	for _, id := range r.Nodes {
+		reply, err := r.call(id, generation.Request{Step: generation.Peek})
+		if err != nil {
+			return nil, fmt.Errorf("%v: %w", id, err)
+		}
+		if reply.Current != nil && !descends(reply.Current, from) {
+			return nil, fmt.Errorf("that is a copy of cluster %s, and this cluster is neither that one nor restored from it", from.Cluster)
+		}
+		patches = append(patches, generation.PatchesFor(id, reply.Holes)...)
+	}
+	generation.Mend(patches, from.Read, r.call)
+	return patches, nil
+}
+
+// descends is all that tells the entries of two clusters apart, if they are from before the hash chain.
+func descends(plan *generation.Plan, from *generation.Lender) bool {
+	if plan.IsFor(from.Cluster) {
+		return true
+	}
+	copied := from.Lineage[len(from.Lineage)-1].Generation
+	return slices.ContainsFunc(plan.Lineage(), func(s generation.Summary) bool { return s.Generation == copied })
+}
