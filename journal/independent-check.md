@@ -46,7 +46,7 @@ its sound entries after a bad one, so rot in the *last* copy of a shard still lo
 wait, and both reach it meanwhile.
 
 **5. Smaller surprises.** There was no `--version`, some messages misled, and no page said that epochs jump to the wall clock
-after `recover`. The flag is there, the messages are reworded, and [the operator's page](../docs/operating.md) explains the jump.
+after `recover`. The flag is there, the messages are reworded, and [the operator's page](../docs/recovery.md#generations) explains the jump.
 
 ## Afterwards
 The checker's scenarios, unchanged, against the fixes for 1 to 3:
