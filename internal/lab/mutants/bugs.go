@@ -774,4 +774,49 @@ var plainBugs = []bug{
 		"case len(foreign) > 0 && (",
 		"case false && (",
 	},
+	{
+		"Thin an index and leave no pointer", "storage/index/thin.go",
+		"if pointer != nil {",
+		"if pointer != nil && !keep {",
+	},
+	{
+		"Thin the links of a live market", "core/ledger/thin.go",
+		"tag >= lastingTags || t.residentTags[tag.Market()]",
+		"tag >= lastingTags || t.residentTags[tag.Market()] && tag%16 != 0",
+	},
+	{
+		"Thin the links of deposits", "core/ledger/hash.go",
+		"if kind == KindCashier {",
+		"if false {",
+	},
+	{
+		"Point only at a closed market's newest links", "core/ledger/thin.go",
+		"if t.wasResident[id] {",
+		"if false {",
+	},
+	{
+		"Forget a market whose row was thinned", "core/ledger/volumes.go",
+		"if isItsOwn {",
+		"if isItsOwn && j.stored.partial() {",
+	},
+	{
+		"Take a volume that cannot be searched for empty", "core/ledger/volumes.go",
+		"some, err := volumes.Locate(what, part)",
+		"some, _ := volumes.Locate(what, part)",
+	},
+	{
+		"Call a filter whole that lacks thinned keys", "core/ledger/load.go",
+		"len(parts) == 0 && err == nil",
+		"len(parts) >= 0 && err == nil",
+	},
+	{
+		"File a release in a volume only under its own key", "storage/volume/keys.go",
+		"if r.Tagged == ledger.KindRelease {",
+		"if false {",
+	},
+	{
+		"Seek no old credit in volumes", "core/ledger/statements.go",
+		"return h.creditedUpTo[e.follows.Shard].Serial > e.follows.Serial",
+		"return false",
+	},
 }

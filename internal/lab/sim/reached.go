@@ -59,6 +59,8 @@ const (
 	VolumeRecalled         State = "an evicted volume was recalled"
 	ReadFromAStore         State = "entries were read back from a store"
 	StoreDamaged           State = "a store lost or spoiled a volume"
+	IndexThinned           State = "an index was thinned"
+	DiedWhileThinning      State = "a node died while it thinned an index"
 	IndexRebuilt           State = "a rotten index was rebuilt in use"
 	RestartedToRepair      State = "a node restarted to repair its storage"
 	ReplicaFreed           State = "a former replica freed its history"
@@ -94,7 +96,7 @@ var States = []State{
 	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
 	GivenUpAndEmptied, Salvaged, SalvageFinished, CommandDisturbed, TailCutOff, BetMetASalvage, JoinedAGeneration, GenerationsMet, VotedByItsFloor,
 	DecidedWithTheGrant, BetMetAHalt, HaltCameLate, ReleasedByTwoOwners, ReleasedAcrossASalvage,
-	HistoryCopied, ReplicaFreed, VolumeEvicted, VolumeRecalled, ReadFromAStore, StoreDamaged,
+	HistoryCopied, ReplicaFreed, VolumeEvicted, VolumeRecalled, ReadFromAStore, StoreDamaged, IndexThinned, DiedWhileThinning,
 	MoneyDropped, Refunded, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid, RecordRebuilt, EntryRebuilt,
 }
 

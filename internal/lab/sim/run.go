@@ -43,6 +43,7 @@ func (v *Violation) Error() string {
 }
 
 // Run plays one seed. Three in four have funded accounts beside their plain ones, and two in three have stores.
+// Those thin their indexes, and half of them do not wait for volumes to be evicted first.
 // Unless trace is nil, it gets a line for every step.
 func Run(seed uint64, trace io.Writer) Result { return playSeed(seed, seed%4 != 0, seed%3 != 0, trace) }
 
@@ -50,7 +51,7 @@ func playSeed(seed uint64, funds, stores bool, trace io.Writer) Result {
 	d := newDice(seed)
 	s := drawShape(d)
 	if stores {
-		s.storeSeed = seed
+		s.storeSeed, s.indexTuning.ThinAtOnce = seed, seed%3 == 2
 	}
 	s.funds = funds
 	return play(seed, newEmptyCluster(s, d, trace))

@@ -84,6 +84,7 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	}
 	s.indexes, err = index.Open(s.disk.IndexDir(), index.Options{
 		FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Shards: 2 * o.Node.ShardsPerRegion, Tuning: so.IndexTuning,
+		ThinThrough: s.disk.Shelf().EvictedThrough,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.disk.Close())

@@ -125,6 +125,13 @@ func (s *Shelf) Evicted() map[topology.ShardID]uint64 {
 	return ends
 }
 
+// EvictedThrough is Evicted for one shard.
+func (s *Shelf) EvictedThrough(id topology.ShardID) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return min(s.evicted[id], s.log.Packed(id))
+}
+
 // Unstored lists the replicas that are no copy, because the region's store has not been seen in this boot to have
 // their stubs' volumes. That includes any that is being rebuilt, which may be given stubs at any moment.
 func (s *Shelf) Unstored() []topology.ShardID {
