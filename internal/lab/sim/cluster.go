@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
 
 const (
@@ -69,7 +70,7 @@ func newCluster(s shape, d dice, trace io.Writer) *cluster {
 // newEmptyCluster starts every founder on an empty disk.
 func newEmptyCluster(s shape, d dice, trace io.Writer) *cluster {
 	c := &cluster{shape: s, dice: d, trace: trace, reached: Reached{}, shards: topology.Shards(s.shardsPerRegion)}
-	c.stores = newStores(s.storeSeed)
+	c.stores, c.volumeTuning.Each = newStores(s.storeSeed), shelf.InTurn
 	c.founding = placement.Layout{Copies: s.copies, Seats: s.seats}
 	var all []topology.NodeID
 	for site, count := range []int{topology.North: s.copies + s.extra, topology.South: s.copies + s.extra, topology.Witness: s.seats} {

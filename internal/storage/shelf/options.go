@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"log/slog"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
@@ -46,6 +49,8 @@ type Tuning struct {
 	BlockBytes int
 	// StepBytes is how much one task reads or writes. It is the most that a sync of the log finds queued ahead of it.
 	StepBytes int
+	// Each does n searches of the stores, and fails if any does. By default they overlap. The simulator gives InTurn.
+	Each func(n int, search func(i int) error) error
 }
 
 func (t Tuning) withDefaults() Tuning {
@@ -53,5 +58,34 @@ func (t Tuning) withDefaults() Tuning {
 	t.PieceBytes = cmp.Or(t.PieceBytes, 256<<10)
 	t.BlockBytes = cmp.Or(t.BlockBytes, volume.DefaultBlockBytes)
 	t.StepBytes = cmp.Or(t.StepBytes, 256<<10)
+	if t.Each == nil {
+		t.Each = sideBySide(maxSearchers)
+	}
 	return t
+}
+
+// maxSearchers is how many goroutines may help a node's calls to search the stores.
+const maxSearchers = 256
+
+// InTurn is a Tuning.Each that starts no goroutine.
+var InTurn = sideBySide(0)
+
+// sideBySide returns a Tuning.Each whose callers share some goroutines. Each does its last search
+// itself, and any other for which there is none free.
+func sideBySide(goroutines int64) func(int, func(int) error) error {
+	free := semaphore.NewWeighted(goroutines)
+	return func(n int, search func(int) error) (err error) {
+		var others errgroup.Group
+		for i := 0; i < n && err == nil; i++ {
+			if i == n-1 || !free.TryAcquire(1) {
+				err = search(i)
+				continue
+			}
+			others.Go(func() error {
+				defer free.Release(1)
+				return search(i)
+			})
+		}
+		return cmp.Or(others.Wait(), err)
+	}
 }

@@ -94,38 +94,3 @@ func (s *Shelf) readStub(f *file, handle files.File) (*volume.Stub, error) {
 	}
 	return stub, s.checkSummary(f, &stub.Summary)
 }
-
-// Find is volume.Reader's method, for any entries that are in volumes. There is no record with the key in the rest of them.
-func (v View) Find(within volume.Range, k volume.Key) (found []volume.Range, _ error) {
-	search := func(r *volume.Reader) error {
-		ranges, err := r.Find(k)
-		if err == volume.ErrNoKeys {
-			ranges = []volume.Range{r.Name().Range()}
-		} else if err != nil {
-			return err
-		}
-		for _, some := range ranges {
-			if some.First <= within.Last && some.Last >= within.First {
-				found = append(found, volume.Range{First: max(some.First, within.First), Last: min(some.Last, within.Last)})
-			}
-		}
-		within.First = r.End.Index + 1
-		return nil
-	}
-	for within.First <= within.Last {
-		var err error
-		f := v.find(v.id, within.First)
-		switch {
-		case f == nil || f.missing || f.Last > v.log.Packed(v.id):
-			return append(found, within), nil // No table of keys speaks for these.
-		case f.Stub:
-			err = v.useStored(within.First, search)
-		default:
-			err = v.use(f, search)
-		}
-		if err != nil && v.lists(f) {
-			return nil, v.explain(f, err)
-		}
-	}
-	return found, nil
-}

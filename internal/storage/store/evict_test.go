@@ -2,10 +2,12 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -76,6 +78,47 @@ func TestAnEvictedVolumeIsSearchedOnlyByThoseWhoMayWait(t *testing.T) {
 	_, readErr := view.WithStores().Entries(e.Index, e.Index+1, math.MaxInt)
 	if !errors.Is(findErr, shard.ErrNoStore) || !errors.Is(readErr, shard.ErrNoStore) || shard.Rotted(readErr) || len(p.Holes()) > 0 {
 		t.Errorf("with no store it gives %v and %v, and has the holes %v", findErr, readErr, p.Holes())
+	}
+}
+
+// meetingStore answers nobody until all whom it expects have asked.
+type meetingStore struct {
+	storedVolumes
+	expected *sync.WaitGroup
+}
+
+func (s meetingStore) Use(id topology.ShardID, entry uint64, own func(uint64) (shard.Place, bool), read func(*volume.Reader) error) error {
+	s.expected.Done()
+	s.expected.Wait()
+	return s.storedVolumes.Use(id, entry, own, read)
+}
+
+func TestEvictedVolumesAreSearchedSideBySide(t *testing.T) {
+	store := meetingStore{storedVolumes{}, new(sync.WaitGroup)}
+	p := newPacker(t, func(o *Options) { o.Stores = store })
+	p.grow(3 * storyRounds)
+	p.settle()
+	maps.Copy(store.storedVolumes, p.volumes())
+	names, err := p.shelf.Volumes(shards[0])
+	if must(t, err); len(names) < 3 {
+		t.Fatalf("there are only the volumes %v", names)
+	}
+	view, all, e := p.shelf.View(shards[0]).WithStores(), volume.Range{First: 1, Last: names[len(names)-1].Last}, p.logs[0].Entries[5]
+	var key volume.Key
+	must(t, ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { key = volume.MarketKey(r.Market) }))
+	want, err := view.Find(all, key)
+	must(t, err)
+	for _, name := range names {
+		must(t, p.shelf.Evict(shards[0], name))
+	}
+	store.expected.Add(len(names))
+	if got, err := view.Find(all, key); err != nil || len(got) == 0 || !slices.Equal(got, want) {
+		t.Errorf("got %v and error %v, want %v", got, err, want)
+	}
+	maps.DeleteFunc(store.storedVolumes, func(path, _ string) bool { return strings.HasSuffix(path, names[1].String()) })
+	store.expected.Add(len(names))
+	if _, err := view.Find(all, key); !errors.Is(err, shard.ErrNoStore) {
+		t.Errorf("with one volume lost it gives %v", err)
 	}
 }
 
