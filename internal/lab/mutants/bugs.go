@@ -23,6 +23,7 @@ func loss(name string) tests {
 var caughtBy = map[string]tests{
 	"Count a spoiled file as archived":                     {"lab/sim", "TestStoresThatHang"},
 	"Overlook a release that came during a long search":    {"core/ledger", "TestASearchDoesNotMiss"},
+	"Call a filter whole that lacks thinned keys":          {"storage/index", "TestABetFromLongBeforeItsMarket"},
 	"Take a vote for a copy":                               script("a-vote-is-no-copy"),
 	"Relay a call again for ever":                          {"core/node", "TestARelayedCallIsAnsweredInTime"},
 	"Release an earlier epoch's entry from the near side":  {"core/shard", "TestTheNearSide"},

@@ -6,13 +6,14 @@
 // are merged into one of the next, which keeps their number logarithmic.
 //
 // A run holds two B-trees. One has the links, sorted by market and then by key. The
-// other has the rows of the markets that were closed or never created, and of accounts'
-// liabilities on capped markets. The ledger
+// other has the rows of the markets that were closed or never created. The ledger
 // keeps a filter of each live market's keys, so a new bet does not come here at all.
+//
+// The runs of entries that have left the disk are thinned: see thin.go.
 //
 // # Promises
 //
-// A lookup returns every link under its tag, or an error: each byte read from disk
+// A lookup returns every link that is kept under its tag, or an error: each byte read from disk
 // is checksummed. No method that the ledger's goroutine calls touches the disk or
 // waits for a task.
 //
