@@ -12,14 +12,14 @@ const (
 // Pushback is the least time that a refused write should stay away: until half of those that got in have been answered.
 func (p *Pool) Pushback() time.Duration { return min(p.supply.horizon()/2, time.Second) }
 
-// TurnAway notes that some of a token's writes found no credit, and returns how long they should stay away.
+// TurnAway notes that one of a token's writes found no credit, and returns how long it should stay away.
 //
 // A refusal costs the node half of what a decision does. If every refused write came back after
 // the same time, a large backlog would take all of the node's time, and so never shrink. So the
 // refused queue up at their clients: each is due back a moment after the one before it.
-func (p *Pool) TurnAway(token uint16, writes int) time.Duration {
+func (p *Pool) TurnAway(token uint16) time.Duration {
 	gap := returnShare * p.supply.horizon() / time.Duration(p.supply.credits())
-	queue := min(p.turnedAway[token]+time.Duration(writes)*gap, longestPushback)
+	queue := min(p.turnedAway[token]+gap, longestPushback)
 	p.turnedAway[token] = queue
 	// It goes up in steps, since a refusal that is the same as the last costs much less to write.
 	wait := p.Pushback()

@@ -12,17 +12,20 @@ func TestABacklogComesBackNoFasterThanItCanBeDecided(t *testing.T) {
 	m.run(2*time.Second, &sender{rate: 3 * capacity})
 	inFirstHalfSecond := 0
 	for range backlog {
-		if m.TurnAway(0, 1) <= 500*ms {
+		if m.TurnAway(0) <= 500*ms {
 			inFirstHalfSecond++
 		}
 	}
 	if inFirstHalfSecond > capacity/2 {
 		t.Errorf("%d are due back within half a second", inFirstHalfSecond)
 	}
-	if wait := m.TurnAway(1, 1); wait != m.Pushback() {
+	if wait := m.TurnAway(1); wait != m.Pushback() {
 		t.Errorf("another token is told to wait %v", wait)
 	}
-	if wait := m.TurnAway(0, 1_000_000); wait != longestPushback {
+	for range 4 * backlog {
+		m.TurnAway(0)
+	}
+	if wait := m.TurnAway(0); wait != longestPushback {
 		t.Errorf("the last of very many is told to wait %v", wait)
 	}
 	if m.run(longestPushback+reviewEvery, new(sender)); len(m.turnedAway) > 0 {

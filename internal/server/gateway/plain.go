@@ -22,6 +22,9 @@ type plainCall struct {
 	headerBytes                int
 }
 
+// cost is what the call is charged.
+func (c *plainCall) cost() int64 { return directCost + int64(c.headerBytes) }
+
 const maxPlainHeaderBytes = 4 << 10
 
 // readPlainCall reports whether a request is a plain call. It is not if it has any header of
@@ -97,7 +100,7 @@ type format struct {
 	// example tells Connect's ErrorWriter the protocol.
 	example *http.Request
 
-	lastRefusal atomic.Pointer[writtenRefusal]
+	lastRefusals [61]atomic.Pointer[writtenRefusal] // By a hash of the pushback.
 }
 
 type messageCodec interface {
@@ -181,13 +184,14 @@ type writtenRefusal struct {
 }
 
 // writeRefusal is writeError for an undecided call, and returns its error. Connect takes longer over an error than the node
-// over a bet, so refusing would deepen an overload. But nearly every refusal is then the same as the last, which is copied.
+// over a bet, so refusing would deepen an overload. But nearly every refusal is then the same as a recent one, which is copied.
 func (f *format) writeRefusal(r *h2.Response, errors *connect.ErrorWriter, why failure) error {
-	last := f.lastRefusal.Load()
+	slot := &f.lastRefusals[why.retryAfter%time.Duration(len(f.lastRefusals))]
+	last := slot.Load()
 	if last == nil || last.why != why {
 		last = &writtenRefusal{why: why, err: why.err()}
 		f.writeError(&last.response, errors, last.err)
-		f.lastRefusal.Store(last)
+		slot.Store(last)
 	}
 	r.Header, r.Body = append(r.Header, last.response.Header...), append(r.Body, last.response.Body...)
 	return last.err

@@ -47,7 +47,7 @@ func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []ref
 			call.Loan, ok = c.pool.Lend(call.Token, flow)
 		}
 		if !ok {
-			why = c.whyNot(call, flow, why)
+			why = c.whyNot(call.Token, flow, why)
 			refused = append(slices.Grow(refused, len(calls)-i), refusal{call.Ticket, why})
 		} else if len(refused) > 0 {
 			calls[i-len(refused)] = *call
@@ -58,10 +58,10 @@ func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []ref
 
 // whyNot returns the last refusal's answer again, if that will do. Without an owner the load
 // is not the cause, and to report an overload would send an operator looking for capacity.
-func (c *credits) whyNot(call *shard.Call, flow admission.Flow, last *shard.Answer) *shard.Answer {
+func (c *credits) whyNot(token uint16, flow admission.Flow, last *shard.Answer) *shard.Answer {
 	code, detail, wait := shard.Unavailable, shard.WhyNoMoreCanWait, c.pool.Pushback()
 	if !c.pool.Silent(flow) {
-		code, detail, wait = shard.Overloaded, "this node has no credit left for this market or token: send it again", c.pool.TurnAway(call.Token, 1+int(call.StandsFor))
+		code, detail, wait = shard.Overloaded, "this node has no credit left for this market or token: send it again", c.pool.TurnAway(token)
 	}
 	if last != nil && last.Code == code && last.RetryAfter == wait {
 		return last
