@@ -23,7 +23,10 @@ type credits struct {
 	account   *admission.Account // Nil until the first write.
 	shards    int                // That the account was made for.
 	roundEnds instant
+	lines     map[lineID][]*pendingCall // See lines.go.
 }
+
+func (c *credits) granted() int { return cmp.Or(c.grant, firstGrant) }
 
 // claim is what an attempt asks of a stream's credits.
 type claim struct {
@@ -44,7 +47,7 @@ func (c *credits) take(want claim) (admission.Credit, bool) {
 	if c.account == nil {
 		c.account, c.shards = admission.NewAccount(want.shards), want.shards
 	}
-	grant := cmp.Or(c.grant, firstGrant)
+	grant := c.granted()
 	if want.spareOnly && 2*c.account.Held() >= grant {
 		return admission.Credit{}, false
 	}

@@ -107,6 +107,7 @@ func (s *session) rerouteAll(cause error) {
 		for _, a := range o.waiting() {
 			a.reroute(cause)
 		}
+		o.credits.serveLines()
 	}
 }
 

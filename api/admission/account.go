@@ -102,11 +102,16 @@ func (a *Account) Take(f Flow, allowance int, silent bool) (Credit, bool) {
 	return c, true
 }
 
+// IsHeavy reports whether a market holds so much that it competes apart from the others.
+func (a *Account) IsHeavy(market uint16, allowance int) bool {
+	return a.markets.estimate(market) > allowance/heavyPart
+}
+
 func (a *Account) classOf(f Flow, allowance int) class {
 	switch {
 	case f.Resolve:
 		return resolving
-	case a.markets.estimate(f.Market) > allowance/heavyPart:
+	case a.IsHeavy(f.Market, allowance):
 		return heavy
 	}
 	return modest

@@ -140,3 +140,17 @@ func TestABacklogOfReadsIsNotSentToTheOtherRegionAsWell(t *testing.T) {
 		}
 	})
 }
+
+func TestHeldBackBetsLeaveInOrderAsSoonAsCreditsComeBack(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		o.HedgeAfter = time.Minute
+		c := f.connectWithFewCredits(o, commit)
+		began := time.Now()
+		for i, result := range surge(t, c, 10*grant) {
+			must(t, (<-result).Err)
+			if rounds := time.Duration(1 + i/grant); time.Since(began) > rounds*(commit+promptly) {
+				t.Fatalf("bet %d took %v", i, time.Since(began))
+			}
+		}
+	})
+}
