@@ -49,7 +49,7 @@ func bigDay(p Plan, w load.Workload) (Scenario, error) {
 		// The witnesses need little, and with a region dead, four nodes must be able to use what eight did.
 		Threads: max(2, runtime.GOMAXPROCS(0)/(2*dayNodes)),
 		// With a thread for every core, the load's collector would keep the nodes off theirs.
-		LoadThreads: max(2, runtime.GOMAXPROCS(0)/3),
+		LoadThreads: max(2, runtime.GOMAXPROCS(0)/2),
 		Faults: func(Layout) []Step {
 			return []Step{
 				{At: killAt, Action: "kill", Target: p.Region},
