@@ -7,11 +7,11 @@ import (
 
 func TestATokenKeepsItsUsualPartOfANodeInAnothersSurge(t *testing.T) {
 	m := newModel(50_000, 45*ms)
-	usual := &sender{rate: 31_000, hot: true, keepsToGrant: true}
+	usual := &sender{rate: 40_000, hot: true, keepsToGrant: true}
 	flood := &sender{rate: 300_000, token: 1, keepsToGrant: true}
 	m.run(5*time.Second, usual)
 	m.run(10*time.Second, flood, usual)
-	if usual.refused > usual.offered/100 || usual.longest > inTime || flood.timely < 150_000 {
+	if usual.refused > usual.offered/100 || usual.longest > inTime || flood.timely < 50_000 {
 		t.Errorf("the usual token has %+v, and the flood %+v", *usual, *flood)
 	}
 }
@@ -27,12 +27,9 @@ func TestTheUsualTokensOwnSurgeLeavesRoomForANewOne(t *testing.T) {
 }
 
 func TestAHabitIsForgotten(t *testing.T) {
-	h := habits{byToken: map[uint16]int{}}
-	h.note(1, 1000)
-	for range 20 {
-		h.note(2, habitAnswers)
-	}
-	if len(h.byToken) != 1 || h.share(2, 100) != 100 {
-		t.Errorf("the habits are %+v", h)
+	m := newModel(50_000, 45*ms)
+	m.run(2*time.Second, &sender{rate: 1000})
+	if m.run(4*habitPeriod, new(sender)); len(m.habits.byToken) > 0 {
+		t.Errorf("the habits are %+v", m.habits)
 	}
 }

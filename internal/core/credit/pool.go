@@ -34,7 +34,8 @@ type Pool struct {
 	// accounts are by the hash of the token. One that holds nothing is dropped at the next review.
 	accounts   map[uint16]*account
 	held       int // By all of them.
-	fairShare  int // What a token may hold, whatever the others do.
+	fairShare  int // What a token may hold, unless the others usually need it.
+	reserved   int // The sum of the accounts'.
 	reviewedAt time.Duration
 	roundEnds  time.Duration // See admission.Account.EndRound.
 
@@ -47,8 +48,8 @@ type Pool struct {
 // account is one token's.
 type account struct {
 	*admission.Account
-	answers    int // Since the last review.
-	usualShare int // See habits.
+	answers              int // Since the last review.
+	usualShare, reserved int // See reviewHabits.
 }
 
 // Loan is what a write holds. The zero Loan is none, and repaying it does nothing.
@@ -60,7 +61,7 @@ type Loan struct {
 // NewPool is for a cluster of so many shards.
 func NewPool(shards int) *Pool {
 	p := &Pool{supply: newSupply(), accounts: map[uint16]*account{}, turnedAway: map[uint16]time.Duration{}, silent: make([]bool, shards)}
-	p.habits.byToken = map[uint16]int{}
+	p.habits.byToken = map[uint16]habit{}
 	p.fairShare = p.supply.credits()
 	return p
 }
@@ -90,7 +91,8 @@ func (p *Pool) allowance(a *account) int {
 	if a == nil {
 		return max(free, p.fairShare)
 	}
-	return max(free+a.Held(), p.fairShare, a.usualShare)
+	unreserved := p.supply.credits() - (p.reserved - a.reserved)
+	return max(free+a.Held(), min(p.fairShare, unreserved), p.fairShare/newcomersPart, a.usualShare)
 }
 
 // Repay ends a loan. Only a write that got a final answer shows what the node can do.
@@ -159,12 +161,9 @@ func (p *Pool) Tick(now time.Duration) {
 		}
 	}
 	p.supply.age(elapsed, p.held)
+	p.reviewHabits(now)
 	holdings := make([]int, 0, 8)
 	for token, a := range p.accounts {
-		if !p.supply.overloaded() {
-			p.habits.note(token, a.answers)
-		}
-		a.answers, a.usualShare = 0, p.habits.share(token, p.supply.credits())
 		if a.Held()+a.Parked() == 0 {
 			delete(p.accounts, token)
 		} else {
