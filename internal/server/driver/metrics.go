@@ -14,6 +14,7 @@ import (
 // metrics are what the loop counts as it goes. The rest are in gauges.go.
 type metrics struct {
 	turns    prometheus.Histogram
+	rest     prometheus.Gauge
 	syncs    prometheus.Histogram
 	events   *prometheus.CounterVec
 	handover prometheus.Counter
@@ -25,6 +26,9 @@ func (m *metrics) init(d *Driver) {
 	m.turns = with.NewHistogram(prometheus.HistogramOpts{
 		Name: "homeward_turn_seconds", Help: "How long each turn of the node's loop took. Near one second a second, the node is at its limit.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 13),
+	})
+	m.rest = with.NewGauge(prometheus.GaugeOpts{
+		Name: "homeward_rest_seconds", Help: "The time that a node which is short of CPU leaves between its turns. Zero while it has cores to spare.",
 	})
 	m.syncs = with.NewHistogram(prometheus.HistogramOpts{
 		Name: "homeward_sync_seconds", Help: "Time from handing a write to the disk until it was synced, the wait for the sync before it included.",

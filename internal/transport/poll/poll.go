@@ -12,6 +12,7 @@ import (
 	"bufio"
 	"io"
 	"net"
+	"time"
 )
 
 // A Consumer reads from arrived until that fails, and returns the error. After ErrDrained it is
@@ -30,6 +31,9 @@ func (drained) Temporary() bool { return true }
 
 // readSize is how much is taken from the kernel at a time.
 const readSize = 128 << 10
+
+// WokeAt returns when the last Wait last stopped sleeping, which is before it read the sockets.
+func (p *Poller) WokeAt() time.Time { return p.wokeAt }
 
 // ReadHere is Poller.Read on the caller's own goroutine, so consume may block. Closing conn ends it.
 func ReadHere(conn net.Conn, consume Consumer) error {

@@ -44,11 +44,11 @@ type Poller struct {
 	lastKey int32 // Descriptors would not do as keys, since a closed one's number is soon used again.
 
 	// These belong to Wait.
-	due, timerAt time.Time
-	failure      error
-	ready        [maxReady]unix.EpollEvent
-	buffer       [readSize]byte
-	arrived      arrived
+	due, timerAt, wokeAt time.Time
+	failure              error
+	ready                [maxReady]unix.EpollEvent
+	buffer               [readSize]byte
+	arrived              arrived
 }
 
 // watch is a socket that the poller reads.
@@ -159,6 +159,7 @@ func (p *Poller) Wait(due time.Time) error {
 
 // poll reports whether the wait is over. If not, Go calls it again when there is a new event.
 func (p *Poller) poll(epoll uintptr) (over bool) {
+	p.wokeAt = time.Now()
 	p.state.CompareAndSwap(asleep, awake)
 	for more := true; more; {
 		more = p.readReady(epoll)
