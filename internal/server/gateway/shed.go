@@ -56,8 +56,8 @@ func (s *spell) sheds(q *socketQueue, now time.Time) (pushback time.Duration, sh
 	}
 	s.lasted.Store(now.UnixNano())
 	// The longer it lasts, the more clients have a bet to send again. The pushback doubles, up to 3.2 s.
-	halfSeconds := now.Sub(time.Unix(0, s.began.Load())).Abs() / (time.Second / 2)
-	return defaultRetryAfter << min(bits.Len(uint(halfSeconds)), 5), true
+	halves := now.Sub(time.Unix(0, s.began.Load())).Abs() / (time.Second / 2)
+	return defaultRetryAfter << min(bits.Len(uint(halves)), 5), true
 }
 
 // shedCall is a bet that is refused unread. It is charged as any other, since its client may leave the refusal unread too.
