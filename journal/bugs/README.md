@@ -322,6 +322,7 @@ These, and all below, are mended.
 - [A removal waited for a move in another site](a-removal-waits-for-another-site.md)
 - [A hung disk kept the removal of a node in another site from ending](a-hung-disk-holds-up-a-removal.md)
 - [A restore that is killed as it puts the disks in place cannot be run again](a-killed-restore-cannot-go-on.md)
+- [Refunds of over 9 × 10¹⁸ wrapped a balance while shards reconciled](huge-refunds-wrap-a-balance.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

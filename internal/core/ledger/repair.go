@@ -57,6 +57,7 @@ type Standing struct {
 func (k *Key) Undoes() bool { return k.Tagged == KindRefund || k.IsReversal() }
 
 // Undone sums up the halves of one account's that reconciling has ever taken back, because their markets could not rebuild them.
+// Each sum stops at the largest int64.
 type Undone struct{ Refunded, Reversed int64 }
 
 // Undoings has an Undone for each account that has had any.
@@ -69,9 +70,9 @@ func (us *Undoings) Add(rec *Record) {
 	}
 	u := (*us)[rec.Account]
 	if rec.IsReversal() {
-		u.Reversed += rec.Amount
+		u.Reversed += min(rec.Amount, math.MaxInt64-u.Reversed)
 	} else {
-		u.Refunded += rec.Amount
+		u.Refunded += min(rec.Amount, math.MaxInt64-u.Refunded)
 	}
 	us.Set(rec.Account, u)
 }
@@ -108,14 +109,17 @@ func (r *Record) Offer(at Stamp) Request {
 
 // Agree takes a statement one entry towards its market's record. newest is what a Search has just concluded, or a zero
 // record. An entry for another amount is only undone, and the next offer does the rest. It asks allowed only if it would write.
-func (d *Draft) Agree(req *Request, newest *Record, now Micros, allowed func() bool) {
+//
+// Halves come back in any order, so a balance can stray far beyond all the money there is. Agree leaves
+// an entry that would overflow it to a later offer, and then reports that the account is full.
+func (d *Draft) Agree(req *Request, newest *Record, now Micros, allowed func() bool) (full bool) {
 	undoing := req.As(undoneBy[req.Tagged])
 	if d.Has(&req.Key) || d.Has(&undoing) || d.ledger.Funds.IsOpen(&req.Key) { // An open debit is the sweep's to close.
-		return
+		return false
 	}
 	stands, wanted := newest.Tagged == req.Tagged && newest.Outcome == Accepted, req.Heard.Outcome == Accepted
 	if stands == wanted && (!stands || newest.Amount == req.Amount) || !allowed() {
-		return
+		return false
 	}
 	a := d.change(req.Account)
 	rec := stored{Record: a.next(undoing, newest.Amount, now)}
@@ -124,7 +128,15 @@ func (d *Draft) Agree(req *Request, newest *Record, now Micros, allowed func() b
 		rec.takeTerms(req)
 	}
 	rec.Rebuilt = true
+	toward := -a.balance
+	if rec.Tagged == KindRefund || rec.IsCredit() {
+		toward = a.balance
+	}
+	if !fits(max(toward, 0), rec.Amount, math.MaxInt64) {
+		return true
+	}
 	d.writeConsequence(a, &rec, req.Heard.Stamp, now)
+	return false
 }
 
 func appendStanding(b []byte, s *Standing) []byte {

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -33,6 +34,8 @@ type reconciler struct {
 	pass    *pass         // Nil between two.
 	reading bool
 	offers  int // Unanswered.
+	// full has the accounts with no room for a refund. The stakes cannot agree without that, so their credits must not wait for the stakes.
+	full map[string]bool
 }
 
 // pair is what the owner knows of its books with one shard.
@@ -56,7 +59,7 @@ type pass struct {
 }
 
 func newReconciler(owner *service) *reconciler {
-	r := &reconciler{owner: owner, depth: firstDepth}
+	r := &reconciler{owner: owner, depth: firstDepth, full: map[string]bool{}}
 	for _, id := range topology.Shards(max(1, owner.cfg.Shards/2)) {
 		r.pairs = append(r.pairs, pair{with: id})
 	}
@@ -250,15 +253,17 @@ func (r *reconciler) consider(p *pass, half *foundHalf) {
 		p.undone[half.Mirror()] = true
 	} else if p.undone[half.Mirror()] {
 		delete(p.undone, half.Mirror())
-	} else if r.owes(&r.pairs[i], half.Kind()) && !sv.ledger.Funds.IsOpen(&half.Key) {
+	} else if (r.owes(&r.pairs[i], half.Kind()) || r.urgent(half)) && !sv.ledger.Funds.IsOpen(&half.Key) {
 		r.offer(half, sv.stamp())
 	}
 }
 
+func (r *reconciler) urgent(half *foundHalf) bool { return half.IsCredit() && r.full[half.Account] }
+
 func (r *reconciler) offer(half *foundHalf, at ledger.Stamp) {
 	r.offers++
 	req, flow := half.Offer(at), ledger.FlowOf(&half.Record)
-	req.After = half.after
+	req.After, req.Urgent = half.after, r.urgent(half)
 	r.owner.ask(req, func(a *Answer) {
 		r.offers--
 		if decided := a.Code == OK && req.Op != ledger.Agree; decided && (a.Record.Outcome != ledger.Accepted || ledger.FlowOf(&a.Record) != flow) {
@@ -270,7 +275,9 @@ func (r *reconciler) offer(half *foundHalf, at ledger.Stamp) {
 // agree decides an Agree, given the statement's newest entry for its transfer.
 func (sv *service) agree(req *ledger.Request, newest *ledger.Record) {
 	if sv.deciding() {
-		sv.draft.Agree(req, newest, sv.intakeNow().now, func() bool { return sv.whyNot(req) == nil })
+		if full := sv.draft.Agree(req, newest, sv.intakeNow().now, func() bool { return sv.whyNot(req) == nil }); full {
+			sv.reconciler.full[strings.Clone(req.Account)] = true
+		}
 		sv.afterWriting(&req.Key)
 	}
 }
@@ -285,5 +292,5 @@ var (
 // mayRepair holds a release or a payout until the stakes are in. It might otherwise find too little escrow, and be reversed for nothing.
 func mayRepair(sv *service, req *ledger.Request) *Refusal {
 	draws := req.Op == ledger.Release || req.Op == ledger.PayOut
-	return unless(sv.reconciler != nil && (!draws || sv.reconciler.hasStakes()), noRepair)
+	return unless(sv.reconciler != nil && (!draws || req.Urgent || sv.reconciler.hasStakes()), noRepair)
 }

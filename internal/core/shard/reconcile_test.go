@@ -284,3 +284,38 @@ func TestAfterALossAShardWithoutFundsWaitsForNoOtherToCreateAMarket(t *testing.T
 	}
 	o.want("its markets, and whether it still reconciles", []any{o.service.ledger.LiveMarkets(), o.service.ledger.Funds.Reconciling()}, []any{1, true})
 }
+
+func TestReconcilingOverflowsNoBalance(t *testing.T) {
+	t.Run("the account loses all", func(t *testing.T) { loseHugeStakes(t, 0) })
+	t.Run("the market does", func(t *testing.T) { loseHugeStakes(t, 1) })
+}
+
+func loseHugeStakes(t *testing.T, loser int) {
+	const huge = 1e17
+	r, market := newLossesRig(t, 1), creation("south.m")
+	market.Rules = ledger.Rules{Selections: 1}
+	r.settle(market, cashier(ledger.Deposit, ana, "d", huge))
+	kept := len(r.owners[loser].kept)
+	for i := range 200 {
+		bet := onSouth(fundedBet(fmt.Sprint(i), huge))
+		release := ledger.Request{Op: ledger.Release, Key: bet.As(ledger.KindRelease), BetRequestID: bet.RequestID}
+		release.ReleaseCause = ledger.Cancelled
+		r.settle(bet)
+		r.settle(release)
+	}
+	var lost [2]int
+	lost[loser] = len(r.owners[loser].kept) - kept
+	r.lose(lost)
+	r.comeToRest()
+	if got := r.owners[0].service.ledger.Funds.Account(ana).Balance; got != huge {
+		t.Fatalf("it ends with %d", got)
+	}
+	var before int64
+	for _, rec := range r.records() {
+		if rose := rec.Balance > before; rec.OnStatement() && rose == (rec.Tagged == ledger.KindDebit || rec.IsReversal()) {
+			t.Fatalf("entry %d, a %v, takes the balance from %d to %d", rec.Position, rec.Tagged, before, rec.Balance)
+		} else if rec.OnStatement() {
+			before = rec.Balance
+		}
+	}
+}
