@@ -35,6 +35,14 @@ typedef Log { byte length, released; Entry at[LONGEST + 1] }
 Log  shard[2];
 byte epoch = 1;
 
+/* If the two share a shard, they are parts of one log. This says which has each of its entries. */
+#ifdef ONE_SHARD
+bit order[2 * LONGEST + 1];
+#define noteOrder(side) order[shard[ACCOUNT].length + shard[MARKET].length] = side
+#else
+#define noteOrder(side) skip
+#endif
+
 #define statement shard[ACCOUNT]
 #define market    shard[MARKET]
 
@@ -60,6 +68,7 @@ inline find(where, side, n, what, id) {
 inline append(side, what, id, sum, how, needed) {
 	serial = SERIAL(shard[side].at[shard[side].length].stamp) + COUNTS(what, how);
 	shard[side].length++;
+	noteOrder(side);
 	s = shard[side].length;
 	shard[side].at[s].kind = what;
 	shard[side].at[s].key = id;
@@ -78,6 +87,7 @@ inline dropLast(side) {
 	shard[side].at[s].outcome = 0;
 	shard[side].at[s].stamp = 0;
 	shard[side].at[s].needs = 0;
+	noteOrder(0);
 	shard[side].length--
 }
 

@@ -8,6 +8,10 @@
  *
  * Clients repeat every key for ever, with either stake. A request that is parked or refused
  * is one whose step cannot be taken yet.
+ *
+ * A bet that is sent ahead has the market's owner ask for the same debit as the replica that took
+ * the call. That is one more takeDebit, with a stamp of its own, and the bet still waits for a
+ * released debit. Only with ONE_SHARD does a bet not wait: see debitAndPlace.
  */
 
 #ifndef EPOCHS
@@ -276,6 +280,31 @@ inline place(id, stake, n, allowed) {
 	fi
 }
 
+#ifdef NO_NEW_DEBIT
+#define NEW_DEBIT true
+#else
+#define NEW_DEBIT (!other || need) /* One that is closed may have been forgotten. */
+#endif
+#ifdef NO_NEW_BET
+#define NEW_BET true
+#else
+#define NEW_BET !found
+#endif
+
+/* The owner of both writes the bet straight after its debit. Either may still be released or lost by itself. */
+inline debitAndPlace(id, stake, allowed) {
+	find(found, MARKET, market.length, bet, id);
+	find(other, ACCOUNT, statement.length, debit, id);
+	findClosing(need, statement.length, id);
+	if
+	:: NEW_BET && NEW_DEBIT ->
+		check(a_key_moves_money_once, !other);
+		spend(debit, id, stake);
+		place(id, stake, statement.length, allowed)
+	:: else
+	fi
+}
+
 /* For a client, or for a sweep. */
 inline resolve(id) {
 	find(found, MARKET, market.length, bet, id);
@@ -314,9 +343,15 @@ inline notePaid(id, n) {
 
 /* ---- The logs ---- */
 
+#if defined(ONE_SHARD) && !defined(NO_ONE_LOG)
+#define HAS_ENTRY(side, n) (order[n] == side)
+#else
+#define HAS_ENTRY(side, n) true
+#endif
+
 inline release(side) {
 	if
-	:: shard[side].released < shard[side].length ->
+	:: shard[side].released < shard[side].length && HAS_ENTRY(side, statement.released + market.released + 1) ->
 		shard[side].released++;
 		printf("shard %d releases %d entries\n", side, shard[side].released)
 	:: else
@@ -325,7 +360,7 @@ inline release(side) {
 
 inline loseTail(side) {
 	if
-	:: shard[side].released < shard[side].length ->
+	:: shard[side].released < shard[side].length && HAS_ENTRY(side, statement.length + market.length) ->
 		printf("shard %d loses entry %d\n", side, shard[side].length);
 		dropLast(side)
 	:: else
@@ -488,6 +523,9 @@ end:
 	choosing(select(seen : ACCOUNT .. MARKET), release(seen))
 	choosing(select(seen : ACCOUNT .. MARKET), loseTail(seen))
 	either(elect())
+#ifdef ONE_SHARD
+	choosing(A_BET; A_STAKE; select(also : 0 .. 1), debitAndPlace(key, stake, also))
+#endif
 #ifdef EXCLUSION
 	either(exclude())
 	either(takeReopen())
