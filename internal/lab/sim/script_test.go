@@ -12,6 +12,7 @@ import (
 var (
 	rewrite = flag.Bool("rewrite", false, "replace the outcomes in testdata with what happens; read the diff")
 	traced  = flag.Bool("trace-scripts", false, "print every step of each script")
+	deal    = flag.Uint64("dice", 1, "the seed of every story's chances; a story should hold with any")
 )
 
 // TestScripts plays each story in testdata. A story is a series of paragraphs:

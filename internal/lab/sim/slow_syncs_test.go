@@ -100,11 +100,19 @@ func TestTwoSlowVotersElectAnOwner(t *testing.T) {
 // The witness's disk is slow, but the owner's is slower.
 func TestAHungOwnerGivesWayToDisksThatAreOnlySlow(t *testing.T) {
 	for sync, limit := range map[time.Duration]time.Duration{0: 2 * time.Second, 1300 * ms: stallLimit} {
-		s := &story{T: t}
-		s.play("cluster 1+1+1 \n bet kept at north-1")
-		s.nodes("witness")[0].disk.slowBy = sync
-		s.play("stall north-1")
-		s.betWithin(limit, "next")
+		for _, entrance := range []string{"south-1", "witness-1", "north-1"} {
+			s := &story{T: t}
+			s.play("cluster 1+1+1 \n bet kept at north-1")
+			s.nodes("witness")[0].disk.slowBy = sync
+			s.play("stall north-1")
+			began := s.c.now
+			if entrance == "north-1" { // It can apply nothing, so it holds the call for two seconds. A client hedges.
+				s.play("bet next at north-1 & \n run 250ms")
+				entrance = "south-1"
+			}
+			s.c.client.nearby = s.nodes(entrance)
+			s.betWithin(limit-(s.c.now-began), "next")
+		}
 	}
 }
 
