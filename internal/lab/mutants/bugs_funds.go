@@ -59,6 +59,33 @@ var fundsBugs = []bug{
 		"fifo.Queue[timedBet]{}, c.parked",
 	},
 
+	// One round trip.
+	{
+		"Funds: let a call keep the verdict of an unreleased debit", "core/shard/one_trip.go",
+		"return sv.decide(&paid, from)",
+		"*bet = paid\n\treturn sv.decide(bet, from)",
+	},
+	{
+		"Funds: park no bet that shares its account's shard", "core/shard/one_trip.go",
+		" || draft.MustWait(&debit)",
+		"",
+	},
+	{
+		"Funds: debit again in the market's own shard", "core/shard/one_trip.go",
+		"presence == ledger.Absent &&",
+		"presence != ledger.Forgotten &&",
+	},
+	{
+		"Funds: overlook a debit in flight in the market's own shard", "core/shard/one_trip.go",
+		" && !draft.Has(&debit.Key)",
+		"",
+	},
+	{
+		"Funds: debit a bet whose record is in flight", "core/shard/one_trip.go",
+		"if draft.Has(&bet.Key) {",
+		"if false {",
+	},
+
 	// Statuses, deposits and withdrawals.
 	{
 		"Funds: let a withdrawal pass a freeze", "core/ledger/account.go",
@@ -237,6 +264,26 @@ var fundsBugs = []bug{
 		"Funds: hold no resolve while reconciling", "core/shard/reconcile.go",
 		"!req.Rebuilt && !sweeps(req)",
 		"!req.Rebuilt && req.Op != ledger.Resolve",
+	},
+	{
+		"Funds: close a market before its bets are back", "core/shard/reconcile.go",
+		", req.Op == ledger.SetStatus && req.Status == ledger.Closed:",
+		":",
+	},
+	{
+		"Funds: create a lost market before its bets are refunded", "core/shard/reconcile.go",
+		"case req.Op == ledger.Create, ",
+		"case ",
+	},
+	{
+		"Funds: count every refund as undone", "core/ledger/repair.go",
+		"if !rec.Rebuilt || !rec.Undoes() {",
+		"if !rec.Undoes() {",
+	},
+	{
+		"Funds: forget what was undone in a restart", "core/ledger/checkpoint_funds.go",
+		"f.undone.Set(id, ",
+		"new(Undoings).Set(id, ",
 	},
 	{
 		"Funds: end reconciling once the stakes agree", "core/shard/reconcile.go",

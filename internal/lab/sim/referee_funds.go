@@ -32,6 +32,8 @@ type moneyLog struct {
 	leaps uint64 // Of all the halts so far.
 
 	reconciling bool
+	// live has the markets that are open or suspended, and salvaged those that were when the generation began.
+	live, salvaged map[string]bool
 }
 
 // posting is an entry on a statement, or a funded account's bet, release or payout.
@@ -44,7 +46,7 @@ type posting struct {
 func newMoneyLog() moneyLog {
 	return moneyLog{
 		byKey: map[ledger.Key]*posting{}, open: map[uint64]*posting{},
-		statements: map[string]*statement{}, gains: map[ledger.Key]int64{},
+		statements: map[string]*statement{}, gains: map[ledger.Key]int64{}, live: map[string]bool{},
 	}
 }
 
@@ -132,9 +134,12 @@ func (ref *referee) readMoney(entry shard.Point) {
 	err := ledger.Scan(entry.Epoch, data[entryHeader:], func(rec *ledger.Record) {
 		settle()
 		items = items[1:]
-		if rec.IsOfHalt() {
+		switch {
+		case rec.IsOfHalt():
 			m.noteHalt(rec)
-		} else if movesFunds(rec.Key) {
+		case rec.Kind() == ledger.KindChange:
+			m.noteChange(rec)
+		case movesFunds(rec.Key):
 			p := &posting{Record: *rec, entry: entry, serial: uint64(len(m.postings) + 1)}
 			if isNew {
 				ref.checkPosting(p)
@@ -154,9 +159,21 @@ func (m *moneyLog) noteHalt(rec *ledger.Record) {
 	case rec.Kind() == ledger.KindHalt:
 		m.halts++
 		m.leaps += rec.Leap
-		m.reconciling = m.reconciling || rec.Leap > 0
+		if rec.Leap > 0 {
+			m.reconciling, m.salvaged = true, maps.Clone(m.live)
+		}
 	default:
 		m.halts--
+	}
+}
+
+func (m *moneyLog) noteChange(rec *ledger.Record) {
+	if rec.Outcome != ledger.Accepted || !rec.IsCreation() && rec.Status != ledger.Closed {
+		return
+	}
+	m.live[rec.Market] = rec.IsCreation()
+	if m.reconciling && len(m.postings) == 0 { // A shard with no sign of funds need not wait for the others, as docs/funds.md says.
+		m.salvaged[rec.Market] = rec.IsCreation()
 	}
 }
 

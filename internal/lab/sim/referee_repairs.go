@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"maps"
 	"math"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // A salvage cuts each log at a place of its own, and so leaves some transfers with one half. This file has what the referee
@@ -12,6 +14,7 @@ import (
 const (
 	onlyRepairs  = "only a lost half is rebuilt"
 	repairsFirst = "no retry comes before the repair"
+	betsComeBack = "a bet comes back if its market survived"
 )
 
 // settlesAll is the serial in the settlement by which a shard says that it has reconciled.
@@ -47,6 +50,11 @@ func (ref *referee) checkRebuiltOnMarket(p *posting) {
 		ref.fail(onlyRepairs, "%v follows from %v", p, half)
 	} else if p.Outcome == ledger.Accepted && p.gain() != -half.gain() {
 		ref.fail(conserved, "%v follows from %v", p, half)
+	}
+	// A refund would balance the books too, but it hands a loser's stake back. So a bet's fate
+	// must follow from what the salvage kept, and not from a close or a creation that came first.
+	if survived := ref.money.salvaged[p.Market]; p.Kind() == ledger.KindBet && survived != (p.Outcome == ledger.Accepted) {
+		ref.fail(betsComeBack, "%v has %v; its market was open or suspended when the generation began: %v", ref.shard, p, survived)
 	}
 }
 
@@ -86,5 +94,33 @@ func (ref *referee) checkReconciled() {
 		if concernsIt && ref.lacksAHalf(key) {
 			ref.fail(repairsFirst, "%v has reconciled, and %s lacks a half", ref.shard, nameOf(key))
 		}
+	}
+}
+
+// sawBooks requires that a shard's books name each debt, and all that reconciling has ever taken back, as of an entry.
+func (ref *referee) sawBooks(r *replica, books *ledger.Books, asOf shard.Point) {
+	debts, undone := map[string]int64{}, ledger.Undoings{}
+	for account, s := range ref.money.statements {
+		var balance int64
+		var u ledger.Undone
+		for _, line := range s.lines {
+			if line.entry.Index > asOf.Index {
+				break
+			}
+			if balance = line.balance; line.IsReversal() {
+				u.Reversed += line.Amount
+			} else if line.Rebuilt && line.Kind() == ledger.KindRefund {
+				u.Refunded += line.Amount
+			}
+		}
+		if balance < 0 {
+			debts[account] = -balance
+		}
+		if u != (ledger.Undone{}) {
+			undone[account] = u
+		}
+	}
+	if !maps.Equal(books.Debts, debts) || !maps.Equal(books.Undone, undone) {
+		ref.fail("the books name every shortfall", "%v shows debts %v and undoings %v, and its log has %v and %v", r, books.Debts, books.Undone, debts, undone)
 	}
 }

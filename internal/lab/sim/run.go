@@ -241,6 +241,9 @@ func (c *cluster) audit(markets []string) {
 				c.readWhole(r, r.epoch, ledger.Request{Op: ledger.Read, Key: book, Limit: ledger.MaxPage, Local: i > 0})
 			}
 		}
+		if c.funds {
+			c.askForBooks()
+		}
 		c.requireRest()
 		moved = c.countPostings() != before
 	}
@@ -251,6 +254,13 @@ func (c *cluster) audit(markets []string) {
 		c.checkConservation()
 	}
 	c.requireNoLeaks()
+}
+
+func (c *cluster) askForBooks() {
+	for _, ref := range c.referees {
+		c.client.undecided++
+		c.client.askHorizon(c.node(ref.rank[0]), ref, func(*shard.Answer) { c.client.undecided-- })
+	}
 }
 
 // books returns the keys of some markets, and of every account that has a statement.

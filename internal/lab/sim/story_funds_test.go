@@ -62,6 +62,12 @@ func (s *story) doMoney(verb string, args []string) bool {
 		s.wait(func() bool { return s.c.logged(storyKey(args[0], args[1])) != nil })
 	case "written": // KIND ID
 		s.say("%s %s is written: %v", args[0], args[1], s.c.logged(storyKey(args[0], args[1])) != nil)
+	case "close", "open": // MARKET &. It is closed or created at the first moment at which it can be.
+		req := ledger.Request{Op: ledger.Create, Key: marketKey(args[0]), Rules: ledger.Rules{Selections: 2}}
+		if verb == "close" {
+			req = ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: args[0], RequestID: verb}, Status: ledger.Closed}
+		}
+		s.pester(verb+" "+args[0], req)
 	case "halt": // ID, of every shard
 		for _, id := range s.c.shards {
 			s.c.client.insist(ledger.HaltRequest(ledger.Halt, id, ledger.HaltID(args[0])), func(*shard.Answer) {})
@@ -164,4 +170,24 @@ func (s *story) stakes(count int, amount int64, entrances []*machine) {
 		}
 		s.say("of %d bets, %d accepted and %d rejected", count, counts[ledger.Accepted], counts[ledger.Rejected])
 	}
+}
+
+// pester sends a request to every leader of its shard, every few milliseconds until it is decided, and does not wait for that.
+func (s *story) pester(name string, req ledger.Request) {
+	decided := false
+	var send func()
+	send = func() {
+		for _, r := range s.c.keeperOf(req.Key).leaders() {
+			s.c.client.call(r.machine, req, func(a *shard.Answer) {
+				if !decided && !a.Code.Undecided() {
+					decided = true
+					s.say("%s: %s", name, outcome(a))
+				}
+			})
+		}
+		if !decided {
+			s.c.after(10*ms, send)
+		}
+	}
+	send()
 }

@@ -19,6 +19,7 @@ type customers struct {
 	final    string           // A market that takes only funded bets, and may be closed.
 	entries  []ledger.Request // The deposits, withdrawals and changes of status so far.
 	rushed   []ledger.Request // See rush.
+	late     []string         // The markets of a rush.
 }
 
 // A stake is under 100, so a modest account is soon empty, and its bets contend for what is left.
@@ -121,7 +122,7 @@ func (cs *customers) betFrom(account string) ledger.Request {
 // payOut pays some winners at once, and now and then closes the final first.
 func (cs *customers) payOut(account, market string) {
 	if market == cs.final && cs.oneIn(6) {
-		cs.write(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: cs.newID()}, Status: ledger.Closed})
+		cs.close(market)
 	}
 	for range pick(cs.dice, 1, 1, 3) {
 		payout := cs.newFollowUp(ledger.PayOut, ledger.Key{Market: market, Account: account})
@@ -163,9 +164,18 @@ func (cs *customers) openMarkets() (markets []string) {
 	for _, ref := range cs.referees {
 		market := ref.marketNamed("late" + strconv.Itoa(len(cs.markets)))
 		markets, cs.markets = append(markets, market), append(cs.markets, market)
-		cs.write(ledger.Request{Op: ledger.Create, Key: marketKey(market), Rules: ledger.Rules{Selections: 3}})
+		cs.create(market)
 	}
+	cs.late = append(cs.late, markets...)
 	return markets
+}
+
+func (cs *customers) create(market string) {
+	cs.write(ledger.Request{Op: ledger.Create, Key: marketKey(market), Rules: ledger.Rules{Selections: 3}})
+}
+
+func (cs *customers) close(market string) {
+	cs.write(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: cs.newID()}, Status: ledger.Closed})
 }
 
 // rush moves much money in the moments before a salvage, and spends it again, so that what is lost leaves debts.
@@ -190,8 +200,16 @@ func (cs *customers) rush(markets []string) {
 	cs.rushed = slices.Concat(cs.rushed, cs.sent[bets:], cs.followUps[followUps:])
 }
 
-// retryRush sends much of that again, while the shards reconcile and soon after.
+// retryRush sends much of that again, while the shards reconcile and soon after. Traders create and close its markets meanwhile.
 func (cs *customers) retryRush() {
+	for _, market := range cs.late {
+		if cs.oneIn(2) {
+			cs.create(market)
+		}
+		if cs.oneIn(3) {
+			cs.close(market)
+		}
+	}
 	for _, req := range cs.rushed {
 		switch roll := cs.IntN(8); {
 		case roll < 2 || !movesFunds(req.Key):
