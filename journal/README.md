@@ -100,6 +100,7 @@ A page whose design is gone says so at its top.
 - [The HTTP shortcut](http-shortcut.md) saved 1 ms, recorded bets that it should have refused, and is gone.
 - [The cost of a call](cost-of-a-call.md): grpc-go against HTTP/2 of our own, and reading sockets at intervals.
 - [The big day](big-day.md): a load that one machine can offer, and what it showed.
+- [The big day on separate machines](big-day-on-separate-machines.md): does it hold when each node has its own?
 - [Rests](rests.md): fewer turns while CPU is short, and what else ended the big day's collapse.
 - [The timer wheel and the protobuf shortcut](timer-wheel-and-protobuf-shortcut.md) gained nothing that a user would notice, and are gone.
 - [Speed on separate machines](speed-on-separate-machines.md).

@@ -11,6 +11,11 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
+const (
+	defaultSkew = 250 * time.Millisecond
+	skewUsage   = "the most by which the clocks of the nodes and the loads may differ"
+)
+
 func newAudit() *cobra.Command {
 	var o audit.Options
 	var reportFile string
@@ -30,7 +35,7 @@ could not be read.`,
 	}
 	target := addClusterFlags(cmd)
 	flags := cmd.Flags()
-	flags.DurationVar(&o.Skew, "skew", 250*time.Millisecond, "the most by which the clocks of the nodes and the loads may differ")
+	flags.DurationVar(&o.Skew, "skew", defaultSkew, skewUsage)
 	// --partial gains an audit of markets that the histories do not wholly explain. It is off because it leaves checks out. Turn it
 	// on if others wrote to them, or after a restore, as in journal/feed-and-backup.md. It has no entry of its own, and no gain was
 	// measured.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kestrel-odds/homeward/internal/lab/drill"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
@@ -15,6 +16,7 @@ import (
 
 type drillFlags struct {
 	rig                      rig.Options
+	rehearsal                rehearsalFlags
 	plan                     drill.Plan
 	rate, hotRate, reads     float64
 	markets, accounts, cores int
@@ -34,7 +36,8 @@ func newDrill() *cobra.Command {
 		Example: `  homeward drill region-loss --scale 0.1
   homeward drill peak --funded --not-after 5s --scale 0.1
   homeward drill chaos --scale 0.5 --duration 10m --seed 7
-  homeward drill --trace trace.csv --faults faults.csv --report report.json`,
+  homeward drill --trace trace.csv --faults faults.csv --report report.json
+  homeward drill big-day --cluster cluster.json --start 2030-06-01T12:00:00Z --faults faults.csv`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: f.run,
 	}
@@ -52,6 +55,9 @@ majority existed, or a node that exited by itself or never caught up. With --str
 does so if p99.9 of the steady bets is over 400 ms, or if after a fault the markets that did
 not move have a p99 of 250 ms, or if big-day or payout misses one of its own limits.
 At --scale 1 it needs a large machine.
+
+With --cluster, big-day is played on your own machines, and the faults are yours to make.
+Its bets stay in the ledger: never aim it at a cluster that handles money.
 
 Scenarios:`)
 	for _, kind := range drill.Kinds {
@@ -74,7 +80,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	// release (journal/checks-that-can-fail.md).
 	flags.BoolVar(&f.strict, "strict", false, "also exit 1 for missing the 400 ms, the 250 ms or a scenario's own limit")
 	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of a scenario")
-	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`")
+	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`; with --cluster: expect them")
 
 	flags.DurationVar(&f.plan.Duration, "duration", 0, "how long the load lasts (default 1m, 45s with one fault, or 2m for big-day)")
 	flags.Float64Var(&f.rate, "rate", 60_000, "bets a second, the hot market's included")
@@ -98,11 +104,20 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 
+	f.rehearsal.add(cmd)
+	suitsAnyCluster := map[string]bool{"dir": true}
+	flags.VisitAll(func(flag *pflag.Flag) { suitsAnyCluster[flag.Name] = flag.Name != "cores" })
+
 	// A drill must not meet the data or the ports of a cluster that is running, so not even HOMEWARD_DIR applies.
 	addRigFlags(cmd, &f.rig)
 	f.rig.Dir, flags.Lookup("dir").DefValue = "", ""
 	f.rig.Port, flags.Lookup("port").DefValue = 0, "0"
 	flags.Lookup("dir").Usage += " (default a temporary one)"
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if !suitsAnyCluster[flag.Name] {
+			cmd.MarkFlagsMutuallyExclusive("cluster", flag.Name)
+		}
+	})
 }
 
 func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
@@ -117,17 +132,28 @@ func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	rehearsal, err := f.rehearsal.rehearsal(cmd)
+	if err != nil {
+		return err
+	}
+	if f.rehearsal.target.file != "" {
+		if scenario, err = scenario.Rehearsed(f.faults); err != nil {
+			return err
+		}
+		f.instructOthers(cmd, scenario.Source.Length())
+	}
 	out := cmd.OutOrStdout()
 	report, err := drill.Run(cmd.Context(), drill.Options{
-		Rig:      givenRigOptions(cmd, f.rig),
-		Scenario: scenario,
-		Protocol: protocol,
-		Cores:    f.cores,
-		Readers:  f.readers,
-		Strict:   f.strict,
-		Outcomes: f.outcomes,
-		Profiles: f.profiles,
-		Out:      out,
+		Rig:       givenRigOptions(cmd, f.rig),
+		Rehearsal: rehearsal,
+		Scenario:  scenario,
+		Protocol:  protocol,
+		Cores:     f.cores,
+		Readers:   f.readers,
+		Strict:    f.strict,
+		Outcomes:  f.outcomes,
+		Profiles:  f.profiles,
+		Out:       out,
 	})
 	if err != nil {
 		return err
@@ -140,8 +166,8 @@ func (f *drillFlags) scenario(cmd *cobra.Command, args []string) (drill.Scenario
 	switch {
 	case (f.trace == "") == (len(args) == 0):
 		return drill.Scenario{}, errors.New("name either a scenario, such as peak or region-loss, or a --trace: `homeward drill --help` lists them")
-	case f.trace == "" && f.faults != "":
-		return drill.Scenario{}, errors.New("--faults goes with --trace: a scenario has its own")
+	case f.faults != "" && f.trace == "" && f.rehearsal.target.file == "":
+		return drill.Scenario{}, errors.New("--faults goes with --trace or --cluster: a scenario has its own")
 	case f.trace != "":
 		if f.plan.Scale != 1 {
 			cmd.PrintErrln("A trace is replayed as it is written, so --scale changes nothing.")
@@ -151,14 +177,14 @@ func (f *drillFlags) scenario(cmd *cobra.Command, args []string) (drill.Scenario
 		}
 		return drill.Replay(f.trace, f.faults)
 	}
-	p := f.plan
+	p := &f.plan
 	p.Rate, p.HotRate = ifGiven(cmd, "rate", &f.rate), ifGiven(cmd, "hot-rate", &f.hotRate)
 	p.Reads, p.Markets = ifGiven(cmd, "reads", &f.reads), ifGiven(cmd, "markets", &f.markets)
 	p.Accounts = ifGiven(cmd, "accounts", &f.accounts)
 	if !cmd.Flags().Changed("seed") {
 		p.Seed = uint64(rand.Uint32())
 	}
-	return drill.Builtin(args[0], p)
+	return drill.Builtin(args[0], *p)
 }
 
 // ifGiven returns a flag's value, or nil if it was not typed.

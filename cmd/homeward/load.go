@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 	notAfterUsage = "give every bet a notAfter that is this long after it is due, such as 5s"
 	protocolUsage = "stream, or one call per bet: grpc or json from a lean client, json-stock or json-http1 from net/http"
 	fundedUsage   = "have the accounts pay for their bets, and fund them all before the clock starts"
+	startUsage    = "start the clock at this `time`: RFC 3339, or seconds since 1970 (default when ready)"
 	atHomeUsage   = "have each funded bet enter in its account's home region"
 
 	traceFundsItself = "In a trace a funded account has only what the trace deposits, so --funded changes nothing."
@@ -30,6 +32,7 @@ const (
 type loadFlags struct {
 	options                             load.Options
 	workload                            load.Workload
+	bigDay                              bool
 	scale                               float64
 	trace, protocol, part, start, saved string
 }
@@ -88,16 +91,24 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.Float64Var(&w.HotAccountRate, "hot-account-rate", 0, "bets a second by one account, on markets other than the hot one")
 	flags.Float64Var(&w.Poor, "poor", 0, "with --funded: the `share` of bets from a few accounts that keep running short")
 	flags.Float64Var(&w.Transfers, "transfers", 0, "with --poor: deposits, withdrawals, payouts and changes of status a second, of those accounts")
-	flags.Uint64Var(&w.Seed, "seed", 0, "fix the traffic, all but its request ids (default random)")
+	flags.Uint64Var(&w.Seed, "seed", 0, "fix the traffic, all but its request ids (default random, or 0 with --big-day)")
 	cmd.Flags().AddFlagSet(flags)
 	cmd.Flags().BoolVar(&w.Funded, "funded", false, fundedUsage)
 	cmd.Flags().StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of generating traffic")
 	flags.VisitAll(func(flag *pflag.Flag) { cmd.MarkFlagsMutuallyExclusive("trace", flag.Name) })
+	cmd.Flags().BoolVar(&f.bigDay, "big-day", false, "send the traffic of homeward drill big-day, or a --part of it")
+	cmd.MarkFlagsMutuallyExclusive("big-day", "trace")
+	cmd.MarkFlagsMutuallyExclusive("big-day", "funded")
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if !slices.Contains([]string{"duration", "scale", "hot-home", "not-after", "seed"}, flag.Name) {
+			cmd.MarkFlagsMutuallyExclusive("big-day", flag.Name)
+		}
+	})
 	cmd.PreRun = func(*cobra.Command, []string) {
 		if !flags.Changed("hot-rate") {
 			w.HotRate = min(w.HotRate, w.Rate*peak.HotRate/peak.Rate)
 		}
-		if !flags.Changed("seed") {
+		if !flags.Changed("seed") && !f.bigDay { // The parts of a day retry each other's bets, and so must agree.
 			w.Seed = rand.Uint64()
 		}
 	}
@@ -114,7 +125,7 @@ func (f *loadFlags) addRunFlags(cmd *cobra.Command) {
 	// has no journal entry. It is off because those requests then get no answer. Turn it on to see how an overload is shed.
 	flags.BoolVar(&o.NoResend, "no-resend", false, "leave refused requests unanswered, for an overload test")
 	flags.StringVar(&f.part, "part", "1/1", "send only part `I/N` of the traffic, as one of N machines")
-	flags.StringVar(&f.start, "start", "", "start the clock at this `time`: RFC 3339, or seconds since 1970 (default when ready)")
+	flags.StringVar(&f.start, "start", "", startUsage)
 	flags.BoolVar(&o.SkipCreate, "skip-create", false, "assume that the markets exist, and that the accounts are funded")
 	flags.StringVar(&f.saved, "history", "load.history", "write the history to this `file`, for homeward audit; empty for none")
 }
@@ -141,11 +152,11 @@ func (f *loadFlags) run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := awaitStartTime(ctx, start); err != nil {
+	h, err := load.Begin(ctx, start)
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "%7s %10s %9s %9s %9s %10s %9s %9s %9s\n", "time", "bets", "p50 ms", "p99 ms", "p99.9 ms", "in flight", "stand-in", "retries", "reads")
-	h := history.New()
 	total, err := l.Run(ctx, h)
 	printLoadProgress(out, "all", total)
 	if err != nil {
@@ -182,6 +193,13 @@ func (f *loadFlags) completeOptions() (err error) {
 	if !(f.scale > 0) {
 		return errors.New("--scale must be positive")
 	}
+	if f.bigDay {
+		if o.Parts > 1 && f.start == "" {
+			return errors.New("the parts of a big day must share a clock: give each the same --start")
+		}
+		o.Source, err = load.NewBigDay(f.workload, f.scale)
+		return err
+	}
 	o.Source = f.workload.Scaled(f.scale)
 	return nil
 }
@@ -209,21 +227,6 @@ func parseStartTime(text string) (time.Time, error) {
 		return start, fmt.Errorf("--start is %q: use a time such as 2030-06-01T12:00:00Z, or seconds since 1970", text)
 	}
 	return start, nil
-}
-
-func awaitStartTime(ctx context.Context, start time.Time) error {
-	if start.IsZero() {
-		return nil
-	}
-	if late := time.Since(start); late > 0 {
-		return fmt.Errorf("the load was ready %v after --start: choose a later time", late.Round(time.Millisecond))
-	}
-	select {
-	case <-time.After(time.Until(start)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func printLoadProgress(out io.Writer, label string, p load.Progress) {

@@ -11,7 +11,7 @@ import (
 const commands = "cmd/homeward"
 
 // labCommands are the files of the commands that run the lab.
-var labCommands = []string{"audit.go", "demo.go", "dev.go", "drill.go", "fault.go", "load.go", "sim.go", "sim_matrix.go"}
+var labCommands = []string{"audit.go", "demo.go", "dev.go", "drill.go", "drill_rehearsal.go", "fault.go", "load.go", "sim.go", "sim_matrix.go"}
 
 func isLabCommand(file string) bool {
 	return path.Dir(file) == commands && slices.Contains(labCommands, path.Base(file))

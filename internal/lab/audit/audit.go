@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
@@ -103,6 +104,10 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 // trip between the regions, so it takes many to keep a machine busy.
 func concurrency() int { return min(256*runtime.GOMAXPROCS(0), 4096) }
 
+// maxInHand bounds the requests of the large markets that are in progress, and so the memory
+// for their records. A long big day has a market of eight million for each half minute.
+const maxInHand = 32 << 20
+
 // auditor is one audit in progress.
 type auditor struct {
 	Options
@@ -143,8 +148,16 @@ func (a *auditor) auditMarkets(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency())
 	halts := a.cluster.readHaltsOnce(ctx)
+	room := semaphore.NewWeighted(maxInHand)
 	for _, id := range a.sent.busiestFirst() {
+		weight := min(int64(len(a.sent.byMarket[id])), maxInHand)
 		group.Go(func() error {
+			if weight > maxInHand/64 { // The many small markets go on beside those that wait.
+				if err := room.Acquire(ctx, weight); err != nil {
+					return err
+				}
+				defer room.Release(weight)
+			}
 			b := a.newBook(history.Book{Name: id}, a.sent.byMarket[id])
 			b.acknowledged = a.Halts
 			if err := a.cluster.fetch(ctx, b); err != nil {

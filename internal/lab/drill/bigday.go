@@ -30,7 +30,7 @@ const (
 // bigDay kills one region between two bursts, and wipes the other in the middle of a burst.
 // Each is the home of the market that is hot when it dies.
 func bigDay(p Plan, w load.Workload) (Scenario, error) {
-	w.HotHome = otherRegion[p.Region]
+	w.HotHome = p.FirstHotHome()
 	day, err := load.NewBigDay(w, p.Scale)
 	if err != nil {
 		return Scenario{}, err
@@ -45,7 +45,7 @@ func bigDay(p Plan, w load.Workload) (Scenario, error) {
 	return Scenario{
 		Title: fmt.Sprintf("%s, seed %d: %.0f bets/s and bursts of %.0f, on %d markets for %s",
 			bigDayName, p.Seed, calm.Rate, calm.Rate*burst.Times, len(day.MarketIDs()), day.Length()),
-		Source: day, Nodes: dayNodes, Witnesses: dayWitnesses,
+		Source: day, History: p.History, past: newPast(p, calm), Nodes: dayNodes, Witnesses: dayWitnesses,
 		// The witnesses need little, and with a region dead, four nodes must be able to use what eight did.
 		Threads: max(2, runtime.GOMAXPROCS(0)/(2*dayNodes)),
 		// With a thread for every core, the load's collector would keep the nodes off theirs.
@@ -62,15 +62,18 @@ func bigDay(p Plan, w load.Workload) (Scenario, error) {
 	}, nil
 }
 
+// FirstHotHome returns the home of a big day's first hot market. The second is at home in p.Region, which dies while that is hot.
+func (p Plan) FirstHotHome() string { return otherRegion[p.Region] }
+
 // fitsBigDay refuses a plan that the big day would have to ignore part of.
 func (p Plan) fitsBigDay() error {
 	if p.Funded || p.AtHome || p.Accounts != nil {
 		return errors.New("big-day has its own accounts, which are plain: leave out --funded, --at-home and --accounts")
 	}
-	setsTraffic := p.Rate != nil || p.HotRate != nil || p.Reads != nil || p.Markets != nil || p.Cancels != 0 || p.History != 0
+	setsTraffic := p.Rate != nil || p.HotRate != nil || p.Reads != nil || p.Markets != nil || p.Cancels != 0
 	if setsFaults := p.FaultAt != 0 || p.Outage != 0; setsTraffic || setsFaults {
 		return errors.New("big-day has its own traffic and faults: change it with --scale and --duration, " +
-			"and not with --rate, --hot-rate, --reads, --markets, --cancels, --history, --fault-at or --outage")
+			"and not with --rate, --hot-rate, --reads, --markets, --cancels, --fault-at or --outage")
 	}
 	return nil
 }
@@ -87,6 +90,9 @@ type DayReport struct {
 	Closes       *Latency `json:"closes"` // From when each was due until it took effect.
 	SlowestClose *Close   `json:"slowest_close"`
 	HotCloses    []Close  `json:"hot_closes"`
+
+	Rebuilds       []float64 `json:"rebuilds_s"`      // From each start with empty disks until the cluster was redundant.
+	HistoryRetries *Latency  `json:"history_retries"` // Of bets from before the day.
 
 	day *load.BigDay
 }
@@ -107,14 +113,17 @@ type Close struct {
 	Answered float64 `json:"answered_ms"`
 }
 
-// dayReport needs the report's figures of the faults, and of the redundancy that followed.
-func (m *meter) dayReport(r *Report) *DayReport {
+func (m *meter) dayReport() *DayReport {
 	d := &DayReport{day: m.day, Created: m.created}
-	rebuild := m.rebuild(r)
+	for _, s := range m.rebuilds {
+		if s.to != never {
+			d.Rebuilds = append(d.Rebuilds, seconds(s.to-s.from))
+		}
+	}
 	for w := range m.windows() {
 		strained := slices.ContainsFunc(w.seconds, func(at int) bool {
 			second := secondsFrom(at, 1)
-			return m.day.InBurst(second.from, second.to) || second.overlaps(rebuild)
+			return m.day.InBurst(second.from, second.to) || slices.ContainsFunc(m.rebuilds, second.overlaps)
 		})
 		worst := &d.WorstCalm
 		if strained {
@@ -130,35 +139,21 @@ func (m *meter) dayReport(r *Report) *DayReport {
 			due.merge(s.due)
 		}
 		if latency := due.summary(); latency != nil {
-			d.Periods = append(d.Periods, Period{At: at, Latency: *latency, Events: m.events(secondsFrom(at, windowSeconds), rebuild)})
+			d.Periods = append(d.Periods, Period{At: at, Latency: *latency, Events: m.events(secondsFrom(at, windowSeconds))})
 		}
 	}
 	m.timeCloses(d)
 	return d
 }
 
-// rebuild returns the time from the start of the wiped region until it held everything again.
-func (m *meter) rebuild(r *Report) span {
-	actions := m.history.Faults()
-	wipe := slices.IndexFunc(actions, func(f history.Fault) bool { return f.Action == "wipe" })
-	if wipe < 0 || wipe == len(actions)-1 {
-		return span{}
-	}
-	rebuild := span{actions[wipe+1].Began, never}
-	if r.Redundancy != nil {
-		rebuild.to = duration(*r.MendedAt + *r.Redundancy)
-	}
-	return rebuild
-}
-
-func (m *meter) events(s span, rebuild span) (events []string) {
+func (m *meter) events(s span) (events []string) {
 	if m.day.InBurst(s.from, min(s.to, m.day.Length())) {
 		events = append(events, "burst")
 	}
 	if slices.ContainsFunc(m.blows, func(b *blow) bool { return s.overlaps(span{b.Began, b.InForce}) }) {
 		events = append(events, "loss")
 	}
-	if s.overlaps(rebuild) {
+	if slices.ContainsFunc(m.rebuilds, s.overlaps) {
 		events = append(events, "rebuild")
 	}
 	return events
@@ -201,8 +196,8 @@ func (d *DayReport) misses(faults []FaultReport) (misses []string) {
 		limit := lossLimit
 		if at := duration(f.At); d.day.InBurst(at, min(at+1, d.day.Length())) {
 			limit = lossInBurstLimit
-		} else if f.Action == "wipe" {
-			misses = append(misses, fmt.Sprintf("%s: %s was not lost in a burst, but at %.1f s, since the other region had yet to catch up", spell(lossInBurstLimit), f.Target, f.At))
+		} else if isRegion := otherRegion[f.Target] != ""; isRegion && f.Action == "wipe" {
+			misses = append(misses, fmt.Sprintf("%s: %s was not lost in a burst, but at %.1f s", spell(lossInBurstLimit), f.Target, f.At))
 		}
 		if f.FaultP999 != nil {
 			check(*f.FaultP999, limit, "around the loss of %s at %.1f s, p99.9 was", f.Target, f.At)
@@ -229,6 +224,12 @@ func (d *DayReport) print(out io.Writer) {
 			name += " " + event
 		}
 		p.Latency.print(out, name)
+	}
+	if d.HistoryRetries != nil {
+		d.HistoryRetries.print(out, "retries of the history, all day")
+	}
+	if len(d.Rebuilds) > 0 {
+		fmt.Fprintf(out, "The rebuilds took %.1f s.\n", d.Rebuilds)
 	}
 	if d.Closes == nil {
 		return

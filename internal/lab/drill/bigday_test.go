@@ -74,7 +74,8 @@ func TestTheBigDaysVerdictNamesEachLimit(t *testing.T) {
 				e.Op, e.Record.DecidedAt = c.op, e.Record.DecidedAt+c.took.Microseconds()
 			}
 		})
-		r := &Report{Strict: true, MendedAt: new(92.5), Redundancy: new(5.0)}
+		s.rebuilds = []span{{92_500 * ms, 97_500 * ms}}
+		r := &Report{Strict: true}
 		measure(s.evidence).fill(r)
 		missed := strings.Join(r.Missed, "\n")
 		if wantsMiss := c.want != ""; len(r.Missed) > 1 || !strings.HasPrefix(missed, c.want) || (r.Err() != nil) != wantsMiss {

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -16,11 +17,21 @@ type ailments map[ailment]bool
 
 // broken reports whether the actions leave a node down or stalled, or a link cut.
 func broken(actions []history.Fault, nodes []string) bool {
+	return len(leftBy(actions, nodes)) > 0
+}
+
+// startsEmpty reports whether an action starts a node that the earlier ones have left wiped.
+func startsEmpty(f history.Fault, earlier []history.Fault, nodes []string) bool {
+	left := leftBy(earlier, nodes)
+	return f.Action == "start" && slices.ContainsFunc(nodes, func(n string) bool { return left[ailment{"wipe", n, n}] && touches(f, n, n) })
+}
+
+func leftBy(actions []history.Fault, nodes []string) ailments {
 	left := ailments{}
 	for _, f := range actions {
 		left.apply(f, nodes)
 	}
-	return len(left) > 0
+	return left
 }
 
 func (left ailments) apply(f history.Fault, nodes []string) {

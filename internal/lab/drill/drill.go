@@ -25,15 +25,17 @@ import (
 type Options struct {
 	// Rig shapes the cluster. If its Dir holds anything, the drill works in a new
 	// folder inside it. If Dir is not set, in a new one among the temporary files.
-	Rig      rig.Options
-	Scenario Scenario
-	Protocol load.Protocol
-	Cores    int       // If set, the nodes share this many until the load is over.
-	Readers  uint32    // In each region, so many follow a part of the feed each.
-	Strict   bool      // Missing a limit of under 10 s fails the drill too.
-	Outcomes string    // If set, this file gets a line for each row of the load.
-	Profiles string    // If set, this folder gets a CPU profile of each node and of the load.
-	Out      io.Writer // Gets live progress.
+	Rig rig.Options
+	// Rehearsal, if it names a cluster, takes the place of all of Rig but its Dir.
+	Rehearsal Rehearsal
+	Scenario  Scenario
+	Protocol  load.Protocol
+	Cores     int       // If set, the nodes share this many until the load is over.
+	Readers   uint32    // In each region, so many follow a part of the feed each.
+	Strict    bool      // Missing a limit of under 10 s fails the drill too.
+	Outcomes  string    // If set, this file gets a line for each row of the load.
+	Profiles  string    // If set, this folder gets a CPU profile of each node and of the load.
+	Out       io.Writer // Gets live progress.
 }
 
 // Run carries out a drill. An error means that it could not be finished, and
@@ -61,7 +63,7 @@ func conduct(ctx context.Context, o Options, script func(*run, context.Context) 
 		return nil, errors.Join(errors.New("the drill was interrupted"), remove())
 	case err == nil && r.report.Err() == nil:
 		return r.report, remove()
-	case err != nil && !devdir.Exists(dir):
+	case err != nil && r.history == nil && !devdir.Exists(dir):
 		return nil, errors.Join(err, remove())
 	}
 	for i, h := range r.preloaded {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -23,11 +24,14 @@ func (r *run) preload(ctx context.Context) error {
 	if s.History == 0 {
 		return nil
 	}
+	r.say("Placing %d bets of history.", s.History)
+	if s.past != nil {
+		return r.placePast(ctx, s.past)
+	}
 	w, generated := s.Source.(load.Workload)
 	if !generated {
 		return errors.New("a history goes with a scenario, not with a trace")
 	}
-	r.say("Placing %d bets of history.", s.History)
 	if s.season != nil {
 		return r.placeSeason(ctx)
 	}
@@ -60,5 +64,5 @@ func (r *run) placeOnOpenMarkets(ctx context.Context, options load.Options, w lo
 
 // histories returns what the audit covers.
 func (r *run) histories() []*history.History {
-	return append([]*history.History{r.history}, r.preloaded...)
+	return slices.Concat([]*history.History{r.history}, r.others, r.preloaded)
 }

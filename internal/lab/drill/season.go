@@ -191,7 +191,18 @@ func (r *run) wipeAndRebuild(ctx context.Context, target string, at time.Duratio
 
 // judgeSeason audits the history in both regions, and adds the season's figures to the report.
 func (r *run) judgeSeason(ctx context.Context, m *meter, usage rig.Usage) error {
-	s, report, clock := r.Scenario.season, r.report, history.New()
+	s := r.Scenario.season
+	if err := r.auditSeason(ctx, s); err != nil {
+		return err
+	}
+	s.addLatencies(m)
+	r.report.Season = &s.report
+	r.report.listMisses()
+	return r.addSizes(ctx, usage)
+}
+
+func (r *run) auditSeason(ctx context.Context, s *season) error {
+	report, clock := r.report, history.New()
 	group, reading := errgroup.WithContext(ctx)
 	for region := range otherRegion {
 		group.Go(func() error {
@@ -213,8 +224,5 @@ func (r *run) judgeSeason(ctx context.Context, m *meter, usage rig.Usage) error 
 	if lost := s.unanswered.Load(); lost > 0 {
 		report.Unanswered, report.Failures = report.Unanswered+lost, append(report.Failures, fmt.Sprint(lost, " retries of old bets got no answer"))
 	}
-	s.addLatencies(m)
-	report.Season = &s.report
-	report.listMisses()
-	return r.addSizes(ctx, usage)
+	return nil
 }

@@ -51,7 +51,11 @@ func scrape(ctx context.Context, web *http.Client, url, metric string) (float64,
 	if err != nil {
 		return 0, err
 	}
-	for line := range strings.Lines(string(text)) {
+	return valueOf(text, metric)
+}
+
+func valueOf(page []byte, metric string) (float64, error) {
+	for line := range strings.Lines(string(page)) {
 		if value, ok := strings.CutPrefix(line, metric+" "); ok {
 			return strconv.ParseFloat(strings.TrimSpace(value), 64)
 		}

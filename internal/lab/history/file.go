@@ -24,7 +24,8 @@ const (
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	errDamaged = errors.New("the history is damaged or cut short: copy it again from the machine that ran the load")
+	// ErrDamaged is also what a file gives while it is still being copied.
+	ErrDamaged = errors.New("the history is damaged or cut short: copy it again from the machine that ran the load")
 )
 
 // Save writes the history to a file.
@@ -81,7 +82,7 @@ func Load(path string) (*History, error) {
 
 func read(from io.Reader) (*History, error) {
 	var first [len(magic)]byte
-	if _, err := io.ReadFull(from, first[:]); err != nil || string(first[:]) != magic {
+	if n, _ := io.ReadFull(from, first[:]); string(first[:n]) != magic[:n] { // If it ends here, the first block is found missing.
 		return nil, errors.New("this is not a history in a format that this version knows: write one with homeward load")
 	}
 	h := new(History)
@@ -102,14 +103,14 @@ func read(from io.Reader) (*History, error) {
 		case blockEnd:
 			h.start = time.Unix(0, int64(r.number()))
 			if r.number() != blocks || r.broken {
-				return nil, errDamaged
+				return nil, ErrDamaged
 			}
 			return h, nil
 		default:
 			r.fail()
 		}
 		if r.broken {
-			return nil, errDamaged
+			return nil, ErrDamaged
 		}
 	}
 }
@@ -117,18 +118,18 @@ func read(from io.Reader) (*History, error) {
 func readBlock(from io.Reader) (kind byte, body []byte, err error) {
 	var head [5]byte
 	if _, err := io.ReadFull(from, head[:]); err != nil {
-		return 0, nil, fmt.Errorf("%w (%w)", errDamaged, err)
+		return 0, nil, fmt.Errorf("%w (%w)", ErrDamaged, err)
 	}
 	size := binary.LittleEndian.Uint32(head[1:])
 	if size > chunkBytes {
-		return 0, nil, errDamaged
+		return 0, nil, ErrDamaged
 	}
 	rest := make([]byte, size+crc32.Size)
 	if _, err := io.ReadFull(from, rest); err != nil {
-		return 0, nil, fmt.Errorf("%w (%w)", errDamaged, err)
+		return 0, nil, fmt.Errorf("%w (%w)", ErrDamaged, err)
 	}
 	if checksum(head[:], rest[:size]) != binary.LittleEndian.Uint32(rest[size:]) {
-		return 0, nil, errDamaged
+		return 0, nil, ErrDamaged
 	}
 	return head[0], rest[:size], nil
 }

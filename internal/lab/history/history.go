@@ -46,6 +46,23 @@ type buffer struct {
 // New returns an empty history whose clock starts now.
 func New() *History { return &History{start: time.Now()} }
 
+// NewAt returns an empty history whose clock starts at a time of day, which should be about now.
+// From then on it runs by the monotonic clock, like any other.
+func NewAt(start time.Time) *History {
+	now := time.Now()
+	return &History{start: now.Add(start.Round(0).Sub(now))}
+}
+
+// With returns a history that has h's clock and faults, and the entries so far of h and of
+// others whose clocks started at the same moment. It copies none of them.
+func (h *History) With(others ...*History) *History {
+	whole := &History{start: h.start, full: h.Chunks(), faults: h.Faults()}
+	for _, other := range others {
+		whole.full = append(whole.full, other.Chunks()...)
+	}
+	return whole
+}
+
 // Start returns the moment from which the history's times are measured.
 func (h *History) Start() time.Time { return h.start }
 

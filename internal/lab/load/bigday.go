@@ -2,7 +2,6 @@ package load
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -47,7 +46,9 @@ type BigDay struct {
 	calm, burst Workload
 	scale       float64
 	hot         []string // The hot market of each round, and the one after the last.
-	salt        uint64   // Makes the request ids new on every run.
+	// salt is when the run started. So the request ids are new on every run, and yet
+	// the same on all the machines that share one, which retry each other's bets.
+	salt uint64
 }
 
 // NewBigDay takes the Duration, Seed, NotAfter and first HotHome from a workload. The hot markets' homes alternate.
@@ -64,7 +65,7 @@ func NewBigDay(from Workload, scale float64) (*BigDay, error) {
 	}
 	burst := calm
 	burst.Rate, burst.HotRate = burstRate, burstHotRate
-	d := &BigDay{calm: calm.Scaled(scale), burst: burst.Scaled(scale), scale: scale, salt: rand.Uint64()}
+	d := &BigDay{calm: calm.Scaled(scale), burst: burst.Scaled(scale), scale: scale}
 	for n, home := 0, history.SiteOf(from.HotHome); n <= d.hotAt(from.Duration); n, home = n+1, otherRegion(home) {
 		d.hot = append(d.hot, fmt.Sprint(home, ".hot", n+1))
 	}

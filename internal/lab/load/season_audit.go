@@ -4,13 +4,15 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
-	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
-// Audit reads the whole feed in one region. The season's markets must have exactly the records that were answered,
+// Audit reads the feed of the season's markets in one region. They must have exactly the records that were answered,
 // each once, with no gap in their positions. It tells progress what share of them it has seen.
 func (s *Season) Audit(ctx context.Context, cluster client.Cluster, region string, progress func(share float64)) error {
 	c, err := client.New(cluster, client.Options{Region: region})
@@ -19,16 +21,26 @@ func (s *Season) Audit(ctx context.Context, cluster client.Cluster, region strin
 	}
 	defer c.Close()
 	a := seasonAudit{Season: s, region: region, positions: map[string]uint64{}}
-	for page, err := range c.ReadFeed(ctx, client.Feed{AllKinds: true}) {
-		if err != nil {
-			return fmt.Errorf("read the feed in %s: %w", region, err)
-		}
-		for _, record := range page.Records {
-			if _, name, _ := strings.Cut(record.Market, "."); strings.HasPrefix(name, seasonPrefix) {
-				a.see(history.RecordOf(record))
+	var seeing sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for _, home := range []history.Sites{history.North, history.South} {
+		group.Go(func() error {
+			for page, err := range c.ReadFeed(ctx, client.Feed{AllKinds: true, Prefix: regionNames[home] + "." + seasonPrefix}) {
+				if err != nil {
+					return fmt.Errorf("read the feed in %s: %w", region, err)
+				}
+				seeing.Lock()
+				for _, record := range page.Records {
+					a.see(history.RecordOf(record))
+				}
+				progress(float64(a.found.count.Load()) / float64(s.answered.count.Load()))
+				seeing.Unlock()
 			}
-		}
-		progress(float64(a.found.count.Load()) / float64(s.answered.count.Load()))
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	a.conclude()
 	return nil

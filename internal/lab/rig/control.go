@@ -57,9 +57,7 @@ func (c *Control) Fault(action, target string) error {
 // Usage returns what the nodes have consumed so far.
 func (c *Control) Usage() (usage Usage, err error) {
 	err = c.call(http.MethodGet, "/usage", &usage)
-	own := liveConsumption(os.Getpid())
-	usage.CallerCPUSeconds, usage.CallerMaxRSSBytes = own.cpu.Seconds(), own.maxRSS
-	return usage, err
+	return usage.WithCaller(), err
 }
 
 // Exits lists the nodes that ended without being told to, oldest first.

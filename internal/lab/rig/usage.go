@@ -25,6 +25,13 @@ type Usage struct {
 	CallerMaxRSSBytes int64
 }
 
+// WithCaller fills in the figures of this process.
+func (u Usage) WithCaller() Usage {
+	own := liveConsumption(os.Getpid())
+	u.CallerCPUSeconds, u.CallerMaxRSSBytes = own.cpu.Seconds(), own.maxRSS
+	return u
+}
+
 func (s *supervisor) usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
