@@ -56,7 +56,7 @@ func TestAClusterIsArchivedAndRestoredFromOneStore(t *testing.T) {
 	harness.Must(t, server.Signal(syscall.SIGSTOP))
 	t.Cleanup(func() { _ = server.Signal(syscall.SIGCONT) })
 	place(100)
-	harness.Must(t, os.WriteFile(heads, []byte(succeeds(t, "heads", "--dir", c.Dir)), 0o600))
+	saveHeads(t, c, heads)
 	awaitGood(south)
 	c.Restart()
 	harness.Must(t, server.Signal(syscall.SIGCONT))
@@ -110,6 +110,16 @@ func bet(id string) client.Bet {
 func succeeds(t *testing.T, args ...string) string {
 	t.Helper()
 	return harness.Run(t, exec.Command(harness.Binary(t), args...))
+}
+
+// saveHeads keeps only the command's standard output, as a shell would. It reports on the other if it has to wait for a node.
+func saveHeads(t *testing.T, c *harness.Cluster, file string) {
+	t.Helper()
+	heads := exec.Command(harness.Binary(t), "heads", "--dir", c.Dir)
+	heads.Stderr = t.Output()
+	table, err := heads.Output()
+	harness.Must(t, err)
+	harness.Must(t, os.WriteFile(file, table, 0o600))
 }
 
 func restore(t *testing.T, stores ...string) *harness.Cluster {

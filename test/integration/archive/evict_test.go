@@ -57,7 +57,7 @@ func TestHistoryThatHasLeftTheDisksIsReadFromTheStores(t *testing.T) {
 	_, err = sdk.PlaceBet(t.Context(), bet(client.NewRequestID()))
 	harness.Must(t, err)
 	heads, backup := filepath.Join(t.TempDir(), "heads"), t.TempDir()
-	harness.Must(t, os.WriteFile(heads, []byte(succeeds(t, "heads", "--dir", c.Dir)), 0o600))
+	saveHeads(t, c, heads)
 	succeeds(t, "backup", backup, "--dir", c.Dir)
 	succeeds(t, "verify", backup, "--heads", heads)
 	harness.Must(t, server.Signal(syscall.SIGCONT))

@@ -76,7 +76,7 @@ func TestAStoreMendsWhatHasRottedOnEveryDisk(t *testing.T) {
 	south := "file://" + t.TempDir()
 	c := startRotting(t, "north=file://"+t.TempDir()+",south="+south, func(*rotting) {})
 	heads := filepath.Join(t.TempDir(), "heads")
-	harness.Must(t, os.WriteFile(heads, []byte(succeeds(t, "heads", "--dir", c.Dir)), 0o600))
+	saveHeads(t, c.Cluster, heads)
 	harness.Await(t, "South's store to have the bet", func() error {
 		_, err := harness.Homeward(t, "verify", south, "--heads", heads)
 		return err

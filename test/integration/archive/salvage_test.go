@@ -36,7 +36,7 @@ func TestASalvageKeepsWhatOnlyAStoreHolds(t *testing.T) {
 	c.Fault("start", "south")
 	place(60)
 	heads := filepath.Join(t.TempDir(), "heads")
-	harness.Must(t, os.WriteFile(heads, []byte(succeeds(t, "heads", "--dir", c.Dir)), 0o600))
+	saveHeads(t, c, heads)
 	harness.Await(t, "South's store to have every bet", func() error {
 		_, err := harness.Homeward(t, "verify", south, "--heads", heads)
 		return err
