@@ -24,6 +24,7 @@ var caughtBy = map[string]tests{
 	"Count a spoiled file as archived":                     {"lab/sim", "TestStoresThatHang"},
 	"Overlook a release that came during a long search":    {"core/ledger", "TestASearchDoesNotMiss"},
 	"Call a filter whole that lacks thinned keys":          {"storage/index", "TestABetFromLongBeforeItsMarket"},
+	"File a release in a volume only under its own key":    {"storage/volume", "TestABetsKeyFindsItsReleases"},
 	"Take a vote for a copy":                               script("a-vote-is-no-copy"),
 	"Relay a call again for ever":                          {"core/node", "TestARelayedCallIsAnsweredInTime"},
 	"Release an earlier epoch's entry from the near side":  {"core/shard", "TestTheNearSide"},

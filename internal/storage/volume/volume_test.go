@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
 )
@@ -227,6 +228,26 @@ func TestEveryRecordIsFoundInFewReads(t *testing.T) {
 	}
 	if inVain > 10 {
 		t.Errorf("%d keys that it lacks were found", inVain)
+	}
+}
+
+// A thin index relies on this. If it missed the release, the bet's stake would be given back twice.
+func TestABetsKeyFindsItsReleases(t *testing.T) {
+	books := ledgertest.NewShards(t, 1)
+	bet := ledger.Key{Market: "north.m", Account: "ana", RequestID: "bet"}
+	release := ledger.Request{Op: ledger.Release, Key: bet.As(ledger.KindRelease), BetRequestID: bet.RequestID, Amount: 4}
+	release.RequestID, release.ReleaseCause = "release", ledger.Lapsed
+	books.Create(bet.Market)
+	books.Decide(ledger.Request{Op: ledger.Place, Key: bet, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 10}})
+	books.Decide(release)
+	batches, _ := books.Log(testShard)
+	var log volumetest.Log
+	for _, b := range batches {
+		log.Entries = append(log.Entries, shard.Link(log.End(), b.Epoch, b.Records))
+	}
+	found, err := open(t, pack(t, log.Entries, 1)).Find(RequestKey(&bet))
+	if last := log.End().Index; err != nil || !slices.Equal(found, []Range{{last - 1, last - 1}, {last, last}}) {
+		t.Errorf("got %v and error %v, in a log of %d entries", found, err, last)
 	}
 }
 
