@@ -68,7 +68,13 @@ func (f *requestFlags) depositFile(cmd *cobra.Command, _ []string, path string, 
 		return fmt.Errorf("nothing was sent: %s: %w", path, err)
 	}
 	return f.runLong(cmd, func(c *client.Client, p *progress) error {
-		made, err := file.Make(cmd.Context(), c, func(now payments.Progress) { p.set("made %d of %d deposits", int64(now.Done), int64(now.Total)) })
+		made, err := file.Make(cmd.Context(), c, func(now payments.Progress) {
+			format := "made %d of %d deposits"
+			if now.Checking {
+				format = "checked %d of %d request ids"
+			}
+			p.set(format, int64(now.Done), int64(now.Total))
+		})
 		p.stop()
 		if err != nil {
 			return err

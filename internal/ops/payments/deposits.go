@@ -2,6 +2,7 @@ package payments
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -31,6 +32,9 @@ func ReadDeposits(from io.Reader) (*Deposits, error) {
 // Make sends every deposit, since one that an earlier run made is only answered again. It stops at
 // the first that is not accepted. It calls report very often, on the caller's goroutine.
 func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progress)) (d Deposited, err error) {
+	if err := f.check(ctx, c, report); err != nil {
+		return d, fmt.Errorf("nothing was sent: %w", err)
+	}
 	all := func(yield func(client.Request) bool) {
 		for _, r := range f.rows {
 			if !yield(client.Deposit{Account: r.account, RequestID: r.requestID, Amount: r.amount}) {

@@ -29,6 +29,8 @@ type file struct {
 
 type key struct{ account, requestID string }
 
+func (k key) asSaved() key { return key{k.account, asSaved(k.requestID)} }
+
 type row struct {
 	key
 	amount int64

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/kestrel-odds/homeward/client"
 )
@@ -16,12 +15,13 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 		return err
 	}
 	bettors, strangers := numberedAccounts{}, f.fundedAccounts()
+	others := map[key]key{} // The payouts that have numbers for request ids and are not in the file, by their keys as saved.
 	for r, err := range c.RecordsBackward(ctx, f.market, head.Position) {
 		switch {
 		case err != nil:
 			return err
 		case r.Kind == client.KindPayout:
-			if err := f.markPaid(r); err != nil {
+			if err := f.notePayout(r, others); err != nil {
 				return err
 			}
 		case r.Outcome != client.Accepted:
@@ -37,6 +37,9 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 		if meant := bettors.mangledInto(r.account); meant != "" {
 			return fmt.Errorf("line %d: account %s has no bet on this market, but %s has, and a spreadsheet saves that as %[2]s: format the column as text",
 				r.line, r.account, meant)
+		}
+		if twin, found := others[r.asSaved()]; found {
+			return f.hasTwin(r, twin)
 		}
 	}
 	if err := f.checkEscrow(head); err != nil {
@@ -109,9 +112,13 @@ func checkAccounts(ctx context.Context, c *client.Client, lines map[string]int) 
 	})
 }
 
-func (f *Payouts) markPaid(payout *client.Record) error {
-	i, inFile := f.byKey[key{payout.Account, payout.RequestId}]
+func (f *Payouts) notePayout(payout *client.Record, others map[key]key) error {
+	k := key{payout.Account, payout.RequestId}
+	i, inFile := f.byKey[k]
 	if !inFile {
+		if isNumber(k.requestID) {
+			others[k.asSaved()] = k
+		}
 		return nil
 	}
 	r := &f.rows[i]
@@ -126,20 +133,14 @@ func (f *Payouts) markPaid(payout *client.Record) error {
 	return nil
 }
 
-// numberedAccounts holds the accounts that are all digits, by what a spreadsheet makes of each. It takes
-// them for numbers, so it drops their leading zeros and keeps 15 digits. The result may be somebody else's account.
+// numberedAccounts holds the accounts that are all digits, by what a spreadsheet makes of each. That may be somebody else's account.
 type numberedAccounts map[string]string
 
 func (n numberedAccounts) add(account string) {
-	const kept = 15
-	if strings.Trim(account, "0123456789") != "" {
+	if !isNumber(account) {
 		return
 	}
-	saved := strings.TrimLeft(account, "0")
-	if len(saved) > kept {
-		saved = saved[:kept] + strings.Repeat("0", len(saved)-kept)
-	}
-	if n[saved] != saved { // An account that has a bet under that very name is not in doubt.
+	if saved := asSaved(account); n[saved] != saved { // An account that has a bet under that very name is not in doubt.
 		n[saved] = account
 	}
 }

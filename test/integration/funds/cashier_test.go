@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -50,6 +51,27 @@ func TestACashiersDay(t *testing.T) {
 	b.command(succeeds, "account withdraw north.ana 600")
 	b.command(succeeds, "account exclude north.anna", "did not exist until this request")
 	b.command(fails, "market payout north.final --file "+b.file("north.anna;win;100\r\n"), "nothing was sent", "no account north.anna")
+}
+
+func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
+	b := open(t, rig.Options{})
+	b.create("north.final")
+	b.command(succeeds, "account deposit north.bo 900")
+	b.accept(bet("north.final", "north.bo", "b", 900))
+	for _, pay := range []string{"account deposit", "market payout north.final"} {
+		file := func(ids ...string) string {
+			return pay + " --file " + b.file("north.ana;"+strings.Join(ids, ";10\r\nnorth.ana;")+";10\r\n")
+		}
+		original := file("007", "8", "1.10", "123456789012345678")
+		b.command(succeeds, original)
+		for _, changed := range []string{"7", "0008", "8.0", "1.1", "123456789012345000"} {
+			b.command(fails, file("new", changed), "nothing was sent", "line 3", changed, "spreadsheet")
+		}
+		b.command(succeeds, file("007", "07", "9"))
+		b.command(succeeds, pay+" north.ana 10 --request-id 7")
+		b.command(succeeds, file("7", "70"))
+	}
+	b.command(succeeds, "account read north.ana", "balance 160")
 }
 
 func TestMoneyComesBackOnlyOnceAndOnlyToItsOwner(t *testing.T) {
