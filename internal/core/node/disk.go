@@ -55,6 +55,8 @@ type DiskState struct {
 	Holes     []Hole
 	Failure   error // The node must stop now.
 	Postponed error // Only a restart can mend this, but it can wait for a good moment.
+	// SlowToMend means that the calls which need a damaged part of the index may fail for hours, so others should own its shards.
+	SlowToMend bool
 	// RoomForResolves means that it may take the records of resolves, even if it is Full.
 	RoomForResolves bool
 	Spare           peers.Spare

@@ -197,6 +197,7 @@ func (s *Storage) Inspect() node.DiskState {
 		if state.DamagedRuns = s.indexes.DamagedRuns(); s.indexes.NeedsRoom() && !slices.ContainsFunc(state.Holes, s.wouldReplay) {
 			state.Postponed = fmt.Errorf("the disk has no room to mend it while the node runs: %w", index.ErrDamaged)
 		}
+		state.SlowToMend = state.Postponed != nil || s.indexes.ThinRunIsDamaged()
 	}
 	s.describeSpace(s.disk.Space(), &state)
 	return state

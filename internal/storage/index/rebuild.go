@@ -141,12 +141,6 @@ func (x *scratchIndex) MayHaveRow(uint64) bool { return true }
 // Due implements ledger.Index.
 func (x *scratchIndex) Due(work int) bool { return x.atEnd || x.shardIndex.Due(work) }
 
-func (x *scratchIndex) failed() bool {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return x.err != nil
-}
-
 // finalMerge merges a scratch index into the run that replaces a damaged one, under the same name.
 type finalMerge struct {
 	merge

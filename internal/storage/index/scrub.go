@@ -126,6 +126,16 @@ func (s *Store) DamagedRuns() (count int) {
 	return count
 }
 
+// ThinRunIsDamaged reports whether a rebuild has to read the archive. It may need years of that, and waits while no store answers.
+func (s *Store) ThinRunIsDamaged() bool {
+	for _, x := range s.all() {
+		if slices.ContainsFunc(x.chain(), func(r *run) bool { return r.isThin() && isDamaged(r) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // Err returns what has made any shard's index fail for good, such as a failed sync.
 func (s *Store) Err() (err error) {
 	for _, x := range s.all() {

@@ -20,7 +20,7 @@ import (
 )
 
 // ErrDamaged reports a run that failed while in use. Scrub rebuilds it. If the store is
-// closed first, the run is deleted, and the shard's next boot starts from before it.
+// closed first, the run is deleted unless it is thin, and the shard's next boot starts from before it.
 var ErrDamaged = errors.New("the index is damaged, and will be rebuilt from the log")
 
 // Store holds the indexes of one node, each shard's in a directory of its own.

@@ -58,7 +58,7 @@ type thinOwner struct {
 
 var errDown = fmt.Errorf("%w: the store is down", ledger.ErrMending)
 
-func newThinOwner(t *testing.T, tune func(*Tuning)) *thinOwner {
+func newThinOwner(t testing.TB, tune func(*Tuning)) *thinOwner {
 	o := &thinOwner{disk: newDisk(t, 1), now: 1e15}
 	if o.tuning.MarketCacheBytes = 1; tune != nil {
 		tune(&o.tuning)
@@ -355,35 +355,20 @@ func TestADamagedThinRunIsRebuiltThin(t *testing.T) {
 	}
 }
 
-// The day that Homeward is sized for has fifteen bets to a market.
-func TestAThinIndexGrowsByUnderThreeBytesABet(t *testing.T) {
-	const betsToAMarket, live, marketsADay = 15, 50, 1000
-	o := newThinOwner(t, func(t *Tuning) { *t = Tuning{CheckpointWork: 1 << 13} })
-	market := 0
-	sizeAfter := func(days int) int64 {
-		for range days {
-			for range marketsADay {
-				market++
-				requests := []ledger.Request{opening(fmt.Sprint(market)), closing(fmt.Sprint(market - live))}
-				for i := range betsToAMarket {
-					requests = append(requests, betOn(fmt.Sprint(market-3*i), i))
-				}
-				for i := range requests {
-					_, err := ledgertest.Prepare(o.ledger, &requests[i])
-					must(t, err)
-					o.draft.Decide(&requests[i], o.now)
-				}
-				o.commit()
-			}
-			o.thin()
+func TestARestartDoesNotReplayTheArchiveForOneBadPage(t *testing.T) {
+	for _, noRoom := range []bool{false, true} {
+		o := newThinOwner(t, nil)
+		o.send(opening("m"), betOn("m", 0), closing("m"))
+		o.age()
+		thin := o.store.shards[0].chain()[0]
+		_ = thin.markDamaged(errChecksum)
+		if !o.store.ThinRunIsDamaged() {
+			t.Error("the node is not told to step aside")
 		}
-		return sizeOf(o.store.shards[0].chain())
-	}
-	const days = 12
-	early := sizeAfter(2)
-	perBet := float64(sizeAfter(days)-early) / (days * marketsADay * betsToAMarket)
-	runs := len(o.store.shards[0].chain())
-	if t.Logf("%.2f bytes a bet, in %d runs", perBet, runs); perBet >= 3 || runs > 4 {
-		t.Fail()
+		o.store.scrubber.noRoom.Store(noRoom)
+		must(t, o.store.Close())
+		if _, err := o.fs.Stat(thin.path); (err != nil) != noRoom {
+			t.Errorf("with noRoom %t, the run's file gives %v", noRoom, err)
+		}
 	}
 }
