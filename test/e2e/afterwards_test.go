@@ -27,6 +27,9 @@ func (c *cluster) tokenFlag(role string) string {
 }
 
 func TestABetsLaterLifeByCommand(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes ten seconds")
+	}
 	c := start(t, rig.Options{})
 	bettor, trader, cashier := c.tokenFlag("bets"), c.tokenFlag("trading"), c.tokenFlag("funds")
 	const odds = " --selection 3 --price 250"

@@ -12,6 +12,9 @@ import (
 )
 
 func TestDevExplainsShardsThatWaitAndCanBeSalvaged(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes ten seconds")
+	}
 	c := start(t, rig.Options{})
 	c.fault("wipe", "north", "witness")
 	must(t, c.rig.Close())

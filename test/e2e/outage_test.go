@@ -116,6 +116,9 @@ func TestRecoverOutlastsOwnersThatHaveLostTheirMajority(t *testing.T) {
 }
 
 func TestSalvageWhenMostDisksAreKnownToBeLost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes ten seconds")
+	}
 	c := start(t, rig.Options{})
 	c.acceptEverywhere("north-1")
 	c.audit("south") // Only what has reached South can outlive this.

@@ -177,6 +177,9 @@ func TestNoReopenThatWasOnItsWayUndoesAHalt(t *testing.T) {
 
 // Shards stop, answers come late, and either command may be the slower by any amount.
 func TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over ten seconds")
+	}
 	for seed := range uint64(40) {
 		withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
 			older, luck := suspendAll(t, c), rand.New(rand.NewPCG(seed, 0))

@@ -7,6 +7,12 @@ import (
 	"testing"
 )
 
+// A simulated cluster keeps little and throws much away, so at the usual setting the collector takes a third of the time.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	m.Run()
+}
+
 func TestSeeds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	search := Search{From: 1, Count: 2000, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}
@@ -75,8 +81,11 @@ func BenchmarkSeeds(b *testing.B) {
 }
 
 func TestASeedReplaysTheSameEvenWhenTraced(t *testing.T) {
-	seeds := map[uint64]uint64{}
-	for seed := range uint64(20) {
+	seeds, count := map[uint64]uint64{}, uint64(20)
+	if testing.Short() {
+		count = 4
+	}
+	for seed := range count {
 		hash := Run(seed, nil).Hash
 		if again := Run(seed, io.Discard).Hash; again != hash {
 			t.Errorf("seed %d gave %x, and then %x", seed, hash, again)

@@ -188,6 +188,9 @@ func itemsOf(t *testing.T, r *run) (links [][2]uint64) {
 }
 
 func TestRotAnywhereInARunIsFoundAndRebuiltWithNoRestart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds of a core")
+	}
 	for name, where := range map[string]func(*run) []uint64{
 		"first page":         func(*run) []uint64 { return []uint64{0} },
 		"root of the links":  func(r *run) []uint64 { return []uint64{r.linkPages*pageSize - 1} },
