@@ -47,6 +47,8 @@ func (s *Survey) AsideForLinks(site string) bool {
 // slowness gives a figure only while that shows the trouble. A node stays aside for a while after it looks well.
 func (n *Node) slowness() string {
 	switch {
+	case n.Slow == slowDisk && n.status.GetDisk().GetDamagedRuns() > 0:
+		return "a file of its index is damaged"
 	case n.Slow == slowDisk && n.SyncMillis >= notableMillis:
 		return fmt.Sprintf("its disk takes %d ms a sync", n.SyncMillis)
 	case n.Slow == slowDisk:
