@@ -25,6 +25,7 @@ var caughtBy = map[string]tests{
 	"Overlook a release that came during a long search":    {"core/ledger", "TestASearchDoesNotMiss"},
 	"Call a filter whole that lacks thinned keys":          {"storage/index", "TestABetFromLongBeforeItsMarket"},
 	"File a release in a volume only under its own key":    {"storage/volume", "TestABetsKeyFindsItsReleases"},
+	"Remove thinned runs before the new name is synced":    {"storage/index", "TestAPowerCutAtAnyStepOfAThinning"},
 	"Take a vote for a copy":                               script("a-vote-is-no-copy"),
 	"Relay a call again for ever":                          {"core/node", "TestARelayedCallIsAnsweredInTime"},
 	"Release an earlier epoch's entry from the near side":  {"core/shard", "TestTheNearSide"},
@@ -815,6 +816,11 @@ var plainBugs = []bug{
 		"File a release in a volume only under its own key", "storage/volume/keys.go",
 		"if r.Tagged == ledger.KindRelease {",
 		"if false {",
+	},
+	{
+		"Remove thinned runs before the new name is synced", "storage/index/merge.go",
+		"err := x.store.FS.SyncDir(x.dir)",
+		"var err error",
 	},
 	{
 		"Seek no old credit in volumes", "core/ledger/statements.go",

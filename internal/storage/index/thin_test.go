@@ -51,6 +51,8 @@ type thinOwner struct {
 	draft  *ledger.Draft
 	now    ledger.Micros
 
+	bootedAt uint64 // The last restart replayed the entries after this one.
+
 	down     ledger.Span // These entries cannot be searched or read.
 	searched uint64      // How many entries' tables of keys have been asked.
 	reads    int         // Of blocks.
@@ -73,7 +75,8 @@ func (o *thinOwner) restart() {
 	var err error
 	o.ledger, err = ledger.Load(x, o)
 	must(o.t, err)
-	for entry := o.ledger.Applied(); int(entry) < len(o.Log); entry++ {
+	o.bootedAt = o.ledger.Applied()
+	for entry := o.bootedAt; int(entry) < len(o.Log); entry++ {
 		must(o.t, o.ledger.Apply(entry+1, ledgertest.Epoch, o.Log[entry], nil))
 		o.rest()
 	}
@@ -326,6 +329,45 @@ func TestAStatementsPageSearchesNoDayBetweenItsEntries(t *testing.T) {
 	q.Run()
 	if view, err := o.ledger.ConcludeQuery(q); err != nil || !slices.Equal(view.Records, want) || o.searched > 0 {
 		t.Errorf("got %+v and error %v, from a search of %d entries", view.Records, err, o.searched)
+	}
+}
+
+// The thinning takes in an earlier thin run, whose live market has since closed.
+func TestAPowerCutAtAnyStepOfAThinningCostsNoKeyAndNoReplay(t *testing.T) {
+	const endsOfACut = 4 // Each keeps other unsynced changes.
+	for try, finished := 0, false; !finished; try++ {
+		o := newThinOwner(t, nil)
+		firsts := map[ledger.Request]ledger.Record{}
+		send := func(requests ...ledger.Request) {
+			for _, req := range requests {
+				firsts[req] = o.send(req)
+			}
+		}
+		send(opening("early"), betOn("early", 0), deposit(0))
+		o.thin()
+		send(closing("early"), opening("live"))
+		for i := range 8 {
+			market := fmt.Sprint("m", i)
+			send(opening(market), betOn(market, 0), closing(market), betOn("live", i))
+		}
+		x := o.store.shards[0]
+		secured, err := o.store.Secure(x.id)
+		if must(t, err); !x.startThinning(math.MaxUint64) || !x.chain()[0].merging {
+			t.Fatal("the earlier run is not being thinned")
+		}
+		o.fs.HaltAfter(try / endsOfACut)
+		o.rest()
+		finished = !o.fs.Halted()
+		for range try {
+			o.luck.Uint64()
+		}
+		o.fs, o.store = o.fs.PowerCut(), nil
+		if o.restart(); o.bootedAt < secured {
+			t.Fatalf("a cut at step %d took the index back from entry %d to %d", try/endsOfACut, secured, o.bootedAt)
+		}
+		for req, first := range firsts {
+			o.retry(req, first)
+		}
 	}
 }
 
