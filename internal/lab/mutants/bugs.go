@@ -323,7 +323,7 @@ var plainBugs = []bug{
 		"return true",
 	},
 	{
-		"Forget the removed selections at a restart", "core/ledger/checkpoint.go",
+		"Forget the removed selections at a restart", "core/ledger/row.go",
 		"m.rules.Removed = readSelections(r)",
 		"readSelections(r)",
 	},

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+// This file encodes a market, for rows and for states. checkpoint.go has the format.
+
+const (
+	blanketBit = 1 << (2 + iota)
+	raisedBit
+	removedBit
+	drawnBit
+	voidedBit
+	fundedBit
+
+	statusMask = blanketBit - 1
+	knownBits  = fundedBit<<1 - 1
+)
+
+func appendMarket(b []byte, m *market) []byte {
+	status := uint8(m.status) | flag(m.blanket, blanketBit) | flag(m.raised != 0, raisedBit) |
+		flag(m.rules.Removed != "", removedBit) | flag(m.drawn, drawnBit) | flag(m.voided, voidedBit) | flag(m.funded != 0, fundedBit)
+	b = wire.Uint(wire.Uint(wire.Uint(appendRules(b, m.rules), status), m.version), m.escrow)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.position), m.entry), m.time), m.first)
+	if m.raised != 0 {
+		b = wire.Uint(b, m.raised)
+	}
+	if m.rules.Removed != "" {
+		b = appendSelections(b, m.rules.Removed)
+	}
+	if m.drawn {
+		b = wire.Uint(b, m.paidOut)
+	}
+	if m.funded != 0 {
+		b = wire.Uint(b, m.funded)
+	}
+	return b
+}
+
+func readMarket(r *wire.Reader) (m market) {
+	m.rules = readRules(r)
+	status := r.UintUpTo(knownBits)
+	m.status = Status(status & statusMask)
+	m.blanket, m.voided = status&blanketBit != 0, status&voidedBit != 0
+	m.version, m.escrow = r.Uint(), readAmount(r)
+	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), Micros(r.Uint()), r.Uint()
+	if status&raisedBit != 0 {
+		m.raised = r.Uint()
+	}
+	if status&removedBit != 0 {
+		m.rules.Removed = readSelections(r)
+	}
+	if m.drawn = status&drawnBit != 0; m.drawn {
+		m.paidOut = readAmount(r)
+	}
+	if status&fundedBit != 0 {
+		m.funded = readAmount(r)
+	}
+	return m
+}
+
+// How many bytes a market usually takes, by itself and with its id.
+const usualRowSize, usualSavedSize = 48, 64
+
+func encodeRow(m *market) []byte { return appendMarket(make([]byte, 0, usualRowSize), m) }
+
+func decodeRow(value []byte) (market, error) {
+	r := wire.NewReader(value)
+	m := readMarket(&r)
+	if err := r.Close(); err != nil {
+		return market{}, fmt.Errorf("reading a market from the index: %w", err)
+	}
+	return m, nil
+}
+
+// FoldRow returns one value that says the same as two consecutive values of a
+// row. It may run on any goroutine.
+func FoldRow(id string, older, newer []byte) ([]byte, error) {
+	if strings.ContainsRune(id, tallySeparator) {
+		return slices.Clone(newer), nil
+	}
+	was, err1 := decodeRow(older)
+	is, err2 := decodeRow(newer)
+	is = is.over(was)
+	return encodeRow(&is), cmp.Or(err1, err2)
+}
