@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -334,7 +335,7 @@ func TestAStatementsPageSearchesNoDayBetweenItsEntries(t *testing.T) {
 
 // The thinning takes in an earlier thin run, whose live market has since closed.
 func TestAPowerCutAtAnyStepOfAThinningCostsNoKeyAndNoReplay(t *testing.T) {
-	const endsOfACut = 4 // Each keeps other unsynced changes.
+	const endsOfACut = 24 // Each keeps other unsynced changes.
 	for try, finished := 0, false; !finished; try++ {
 		o := newThinOwner(t, nil)
 		firsts := map[ledger.Request]ledger.Record{}
@@ -358,9 +359,7 @@ func TestAPowerCutAtAnyStepOfAThinningCostsNoKeyAndNoReplay(t *testing.T) {
 		o.fs.HaltAfter(try / endsOfACut)
 		o.rest()
 		finished = !o.fs.Halted()
-		for range try {
-			o.luck.Uint64()
-		}
+		o.fs.Reseed(rand.New(rand.NewPCG(uint64(try), 0)))
 		o.fs, o.store = o.fs.PowerCut(), nil
 		if o.restart(); o.bootedAt < secured {
 			t.Fatalf("a cut at step %d took the index back from entry %d to %d", try/endsOfACut, secured, o.bootedAt)
