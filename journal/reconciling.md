@@ -40,7 +40,8 @@ The [model](../model/reconcile.pml) was written first, and found the first four.
 On real processes, 170,000 lost halves were reconciled in 5.7 s, on three cores. No money was made or lost, but:
 
 - **A close that arrived meanwhile cost 80,061 of 109,928 answered bets.** They were rejected as too late, and refunded. Our own pages ask the operator to send lost closes again. A close or a creation now waits for the stakes.
-  A shard with no money records does not wait for one that is silent, since a cluster with only plain accounts would otherwise pay for this.
+  A shard with no money records must not wait for good for one that is stopped, since a cluster with only plain accounts would pay for that. At first one unanswered question was enough,
+  and a shard that had lost its only funded bet then let a close overtake it, while the other was still electing. Now it takes five, and the end of the halt.
 - **A payout of 2,000,001 was reversed in silence,** because a bet of 1 had been lost from both logs. The books balanced, and nobody was in debt. `books check` now names every account with a reversal or such a refund.
   To rebuild part of a payout would have changed a record's terms under its key.
 

@@ -14,6 +14,8 @@ import (
 const (
 	// compareEvery is the rest between two questions to one shard, and the least between two passes.
 	compareEvery = 200 * time.Millisecond
+	// stoppedAfter so many questions in a row without an answer, a shard is not merely electing an owner.
+	stoppedAfter = 5
 	// firstDepth is how many entries the first pass goes back. It is about two seconds of a busy shard.
 	firstDepth = 256
 	// A pass reads no more while maxOffers are unanswered. One read takes up to passEntries, or replayBytes.
@@ -40,10 +42,11 @@ type reconciler struct {
 
 // pair is what the owner knows of its books with one shard.
 type pair struct {
-	with   topology.ShardID
-	askAt  lease.Instant
-	asking bool
-	theirs *ledger.Standing // Nil unless it has answered the last question.
+	with       topology.ShardID
+	askAt      lease.Instant
+	asking     bool
+	theirs     *ledger.Standing // Nil unless it has answered the last question.
+	unanswered int              // Questions in a row.
 	// Once flows have agreed, neither shard has a half without its other, and no repair can give it one.
 	stakesAgreed, agreed bool
 }
@@ -107,13 +110,14 @@ func (r *reconciler) hasStakes() bool {
 	return r != nil && !slices.ContainsFunc(r.pairs, func(p pair) bool { return !p.stakesAgreed })
 }
 
-// expectsStakes is the opposite of hasStakes, except that a shard with no sign of funds does not wait
-// for one that fails to answer. A cluster with only plain accounts must not lose its other shards to that.
+// expectsStakes is the opposite of hasStakes, except that a shard with no sign of funds does without a stopped one once the
+// operator has ended the halt. A cluster with only plain accounts must not lose its other shards to that.
 func (r *reconciler) expectsStakes() bool {
-	return r == nil || slices.ContainsFunc(r.pairs, func(p pair) bool {
-		silent := p.askAt != 0 && p.theirs == nil
-		return !p.stakesAgreed && (!silent || r.owner.ledger.Funds.Serial() > 0)
-	})
+	if r == nil {
+		return true
+	}
+	patient := r.owner.ledger.Funds.Serial() > 0 || len(r.owner.ledger.Halts()) > 0
+	return slices.ContainsFunc(r.pairs, func(p pair) bool { return !p.stakesAgreed && (patient || p.unanswered < stoppedAfter) })
 }
 
 // standing answers another shard's Compare.
@@ -157,8 +161,8 @@ func (r *reconciler) compare(p *pair) {
 	p.asking = true
 	sv.ask(ledger.CompareRequest(sv.cfg.Shard, p.with), func(a *Answer) {
 		p.asking, p.askAt, p.theirs = false, sv.now.Mono.Add(compareEvery), nil
-		if a.Code == OK {
-			p.theirs = a.Reading.Standing
+		if p.unanswered++; a.Code == OK {
+			p.theirs, p.unanswered = a.Reading.Standing, 0
 		}
 	})
 }

@@ -271,17 +271,24 @@ func TestAfterALossNothingIsWithdrawnAbortedOrClosedUntilTheBooksAgree(t *testin
 	}
 }
 
-func TestAfterALossAShardWithoutFundsWaitsForNoOtherToCreateAMarket(t *testing.T) {
+func TestAfterALossAShardWithoutFundsWaitsForAStoppedOneOnlyWhileHalted(t *testing.T) {
 	r := newLossesRig(t, 1)
 	r.lose([2]int{})
 	o := r.owners[1]
-	for range 5 {
-		r.turn(o)
-		for _, e := range r.errands {
-			o.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+	createAlone := func() {
+		for range 10 * stoppedAfter {
+			r.turn(o)
+			for _, e := range r.errands {
+				o.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+			}
+			r.errands = nil
+			r.send(creation("south.m"))
 		}
-		r.send(creation("south.m"))
 	}
+	createAlone()
+	o.want("its markets, while it is halted", o.service.ledger.LiveMarkets(), 0)
+	r.reopen()
+	createAlone()
 	o.want("its markets, and whether it still reconciles", []any{o.service.ledger.LiveMarkets(), o.service.ledger.Funds.Reconciling()}, []any{1, true})
 }
 

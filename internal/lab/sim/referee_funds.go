@@ -172,7 +172,7 @@ func (m *moneyLog) noteChange(rec *ledger.Record) {
 		return
 	}
 	m.live[rec.Market] = rec.IsCreation()
-	if m.reconciling && len(m.postings) == 0 { // A shard with no sign of funds need not wait for the others, as docs/funds.md says.
+	if m.reconciling && len(m.postings) == 0 && m.halts == 0 { // A shard with no sign of funds, and no halt, need not wait for the others, as docs/funds.md says.
 		m.salvaged[rec.Market] = rec.IsCreation()
 	}
 }
