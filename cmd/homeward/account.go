@@ -82,7 +82,7 @@ func (f *requestFlags) depositFile(cmd *cobra.Command, _ []string, path string, 
 		if f.json {
 			return printAsJSON(cmd.OutOrStdout(), made)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "each line is made once: %d in %s, which opened %s\n",
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "every line is deposited, by this run or an earlier one: %d in %s, which opened %s\n",
 			made.Amount, words.Count(made.Deposits, "deposit"), words.Count(made.Opened, "account"))
 		return err
 	})

@@ -12,7 +12,7 @@ import (
 )
 
 func newActions() *cobra.Command {
-	cmd := &cobra.Command{Use: "actions", Short: "Show every admin action, and who took it", Example: "  homeward actions", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "actions", Short: "Show every admin action, and who took it", Example: "  homeward actions", Args: wantArgs(0, 0)}
 	cmd.RunE = addSurveyFlags(cmd).withAccess(func(cmd *cobra.Command, access *survey.Access, _ []string) error {
 		table := newColumns(cmd.OutOrStdout())
 		fmt.Fprintln(table, "WHEN\tBY\tWHAT\tDETAIL")

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,7 +32,7 @@ It exits 1 if a promise was broken, a request has no final answer, or a region
 could not be read.`,
 		Example: `  homeward load --scale 0.1 && homeward audit load.history
   homeward audit --cluster cluster.json --skew 20ms --resolve a.history b.history`,
-		Args: cobra.MinimumNArgs(1),
+		Args: wantArgs(1, math.MaxInt),
 	}
 	target := addClusterFlags(cmd)
 	flags := cmd.Flags()

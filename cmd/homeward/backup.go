@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/ops/backup"
 )
+
+// remotePlace matches a URL, and a host and path as scp takes them. Each is also a valid name for a local folder.
+var remotePlace = regexp.MustCompile(`^[^/:]+:/|^[^/:]+@[^/:]+:`)
 
 func newBackup() *cobra.Command {
 	cmd := &cobra.Command{
@@ -29,6 +34,10 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 	verify := cmd.Flags().Bool("verify", false, "check the backup and its hash chain, and say how far it reaches")
 	region := cmd.Flags().String("via", "", "the `region` to read from first (default north)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if remotePlace.MatchString(args[0]) {
+			return errors.New("a backup goes into a folder of this machine, and not to a URL or another host: give a path, such as that of a mounted share. " +
+				"To keep the ledger in S3, turn on the archive (docs/archive.md), and check it with homeward verify")
+		}
 		folder, w := backup.In(args[0]), cmd.OutOrStdout()
 		if *verify {
 			return verifyBackup(cmd, folder, nil)

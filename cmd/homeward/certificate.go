@@ -21,7 +21,7 @@ const day = 24 * time.Hour
 func newCertificate() *cobra.Command {
 	cmd := newNoun("certificate", "Renew the nodes' certificates, or replace their authority", `  homeward certificate renew
   homeward certificate roll add`)
-	dir := cmd.PersistentFlags().String("dir", defaultDir(initDir), "the `folder` that init made, with its ca.key")
+	dir := cmd.PersistentFlags().String("dir", defaultDir(initsFolder()), "the `folder` that init made, with its ca.key")
 	cmd.AddCommand(newCertificateRenew(dir), newCertificateRoll(dir))
 	return cmd
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 )
 
@@ -47,14 +48,27 @@ func (f *clusterFlags) folder() (string, error) {
 	if named := cmp.Or(f.dir, defaultDir("")); named != "" {
 		return named, nil
 	}
-	dev := devdir.Default
-	switch _, missing := os.Stat(initDir); {
-	case missing != nil:
+	dev, made := devdir.Default, initsFolder()
+	switch {
+	case !exists(made):
 		return dev, nil
 	case devdir.Exists(dev):
-		return "", fmt.Errorf("both %s and %s are here: choose one with --dir or HOMEWARD_DIR", dev, initDir)
+		return "", fmt.Errorf("both %s and %s are here: choose one with --dir or HOMEWARD_DIR", dev, made)
 	}
-	return initDir, nil
+	return made, nil
+}
+
+// initsFolder returns the folder that init made, for a command that is run beside it or in it.
+func initsFolder() string {
+	if inside := exists(bootstrap.ConfigFile) && exists(bootstrap.ClientFile); inside && !exists(initDir) {
+		return "."
+	}
+	return initDir
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // load reads the cluster file that the flags name.
@@ -68,7 +82,11 @@ func (f *clusterFlags) load() (client.Cluster, error) {
 	}
 	cluster, err := client.LoadCluster(devdir.ClusterFile(dir))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("no cluster in %s is running: name yours with --dir, --cluster or --url, or start one with `homeward dev`", dir)
+		problem := "no cluster in " + dir + " is running"
+		if dir == devdir.Default && !exists(dir) {
+			problem = "no cluster's folder is here"
+		}
+		err = errors.New(problem + ": name yours with --dir, --cluster or --url, or start one with `homeward dev`")
 	}
 	return cluster, err
 }

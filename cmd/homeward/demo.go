@@ -13,7 +13,7 @@ func newDemo() *cobra.Command {
 		Long: `Start a cluster on this machine, with the load scaled down to fit it. Take bets, kill North,
 watch South take over, retry a bet there, bring North back, and audit both regions.`,
 		Example: "  homeward demo",
-		Args:    cobra.NoArgs,
+		Args:    wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			report, err := drill.Demo(cmd.Context(), cmd.OutOrStdout())
 			if err != nil {

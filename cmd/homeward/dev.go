@@ -25,7 +25,7 @@ func newDev() *cobra.Command {
 the real delays between them, until Ctrl-C. The data in --dir is reused.`,
 		Example: `  homeward dev
   homeward dev --dir /tmp/small --nodes 1 --port 0`,
-		Args: cobra.NoArgs,
+		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if opts.Nodes < 1 || opts.Copies < 1 || opts.Witnesses < 1 || opts.Shards < 1 {
 				return errors.New("--nodes, --copies, --witnesses and --shards must each be 1 or more")

@@ -24,7 +24,5 @@ func TestEveryDirFlagHonoursTheEnvironment(t *testing.T) {
 
 func TestARestoreFillsTheClusterThatTheEnvironmentNames(t *testing.T) {
 	t.Setenv("HOMEWARD_DIR", "elsewhere")
-	if file := newRestore().Flag("config").DefValue; file != "elsewhere/homeward.toml" {
-		t.Errorf("it would use %s", file)
-	}
+	says(t, "restore nowhere", "no configuration: open elsewhere/homeward.toml")
 }

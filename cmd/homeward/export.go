@@ -42,7 +42,7 @@ The statements of funded accounts go into a table of their own, or FILE.entries.
 		Example: `  homeward export | jq .liability
   homeward export --format csv --out records.csv
   homeward export --follow --postgres postgres://ledger@db.example/reports`,
-		Args: cobra.NoArgs,
+		Args: wantArgs(0, 0),
 	}
 	target, flags := addClusterFlags(cmd), cmd.Flags()
 	var f exportFlags

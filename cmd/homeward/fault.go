@@ -21,7 +21,7 @@ func newFault() *cobra.Command {
   homeward fault cut 'south-2>witness'
   homeward fault thin north:south@50
   homeward fault heal`,
-		Args: cobra.RangeArgs(1, 2),
+		Args: wantArgs(1, 2),
 		RunE: func(_ *cobra.Command, args []string) error {
 			control, err := rig.Attach(dir)
 			if err != nil {

@@ -24,7 +24,7 @@ It refuses a cluster that has a ledger. If it is interrupted, run it again.
 Run it by hand, and never from a start-up script: if every disk were lost, it would
 start an empty ledger under the old name.`,
 		Example: "  homeward found --dir homeward-cluster",
-		Args:    cobra.NoArgs,
+		Args:    wantArgs(0, 0),
 	}
 	f := &lostFlags{surveyFlags: addSurveyFlags(cmd)}
 	cmd.Flags().DurationVar(&f.wait, "wait", 15*time.Minute, "how long to wait for the nodes to start")

@@ -17,7 +17,7 @@ func newGrants() *cobra.Command {
 		Long: `Show the witness's table of grants. A grant is the first record of an epoch: it
 names the shard's owner, and the voters who elected it.`,
 		Example: "  homeward grants",
-		Args:    cobra.NoArgs,
+		Args:    wantArgs(0, 0),
 	}
 	f := addSurveyFlags(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")

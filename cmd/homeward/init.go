@@ -36,7 +36,7 @@ so that one more failure, restart or slow disk holds up the bets.`,
 		Example: `  homeward init --north 10.0.1.1,10.0.1.2,10.0.1.3 \
     --south 10.0.2.1,10.0.2.2,10.0.2.3 \
     --witness 10.0.3.1,10.0.3.2,10.0.3.3`,
-		Args: cobra.NoArgs,
+		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := plan.Config()
 			if err != nil {

@@ -53,7 +53,7 @@ The bets are real and stay in the ledger: never aim this at a cluster that handl
   # From two machines, whose clocks agree:
   homeward load --cluster cluster.json --part 1/2 --start 2030-06-01T12:00:00Z --history 1.history
   homeward load --cluster cluster.json --part 2/2 --start 2030-06-01T12:00:00Z --history 2.history --skip-create`,
-		Args: cobra.NoArgs,
+		Args: wantArgs(0, 0),
 	}
 	cluster := addClusterFlags(cmd)
 	f.addTrafficFlags(cmd)

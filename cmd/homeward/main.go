@@ -45,26 +45,19 @@ func newRoot() *cobra.Command {
 	add("use", newMarket(), newBet(), newAccount(), newStatus(), newGrants(), asService(newExport()))
 	add("run", asService(newDev()), newInit(), newFound(), newNode(), newRegion(), newRecover(), newSalvage(), asService(newBackup()), newRestore(), newMend(), newHeads(), newVerify(), newBooks(), newToken(), newCertificate(), newActions(), asService(newServe(), notForANode...))
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
+	root.AddCommand(newVersion())
+	root.SetFlagErrorFunc(withExample)
+	useDecimals(root)
 	return root
 }
 
-// newNoun returns a command that only holds verbs, and refuses one it lacks.
-func newNoun(name, short, example string) *cobra.Command {
+func newVersion() *cobra.Command {
 	return &cobra.Command{
-		Use:     name,
-		Short:   short,
-		Example: example,
-		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-}
-
-// wantArgs is cobra.RangeArgs with an error that shows what to type.
-func wantArgs(least, most int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if len(args) < least || len(args) > most {
-			return fmt.Errorf("usage: %s\nfor example:\n%s", cmd.UseLine(), cmd.Example)
-		}
-		return nil
+		Use:   "version",
+		Short: "Print this program's version",
+		Args:  wantArgs(0, 0),
+		Run: func(cmd *cobra.Command, _ []string) {
+			fmt.Fprintln(cmd.OutOrStdout(), "homeward version", cmd.Root().Version)
+		},
 	}
 }

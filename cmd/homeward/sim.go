@@ -29,7 +29,7 @@ func newSim() *cobra.Command {
   homeward sim --seed 42 --verbose
   homeward sim --matrix --layout 2+2+3 --singles
   homeward sim --matrix --cell 2+2+1/cut@north:south/restarted@witness-1 --verbose`,
-		Args: cobra.NoArgs,
+		Args: wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if matrix.wanted {
 				matrix.Seed = seed

@@ -25,7 +25,7 @@ func newStatus() *cobra.Command {
 and what one more failure would stop. It exits 0 only if every shard takes bets.`,
 		Example: `  homeward status
   homeward status --url https://10.0.1.1:7401 --ca ca.crt --json`,
-		Args: cobra.NoArgs,
+		Args: wantArgs(0, 0),
 	}
 	f := addSurveyFlags(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")

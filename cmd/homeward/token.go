@@ -50,7 +50,7 @@ bets, markets and the cluster's status. Beyond that:
 }
 
 func newTokenList() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "Show each token's name and role", Example: "  homeward token list", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list", Short: "Show each token's name and role", Example: "  homeward token list", Args: wantArgs(0, 0)}
 	cmd.RunE = addSurveyFlags(cmd).withAccess(func(cmd *cobra.Command, access *survey.Access, _ []string) error {
 		listed, err := access.ListTokens(cmd.Context(), connect.NewRequest(&pb.ListTokensRequest{}))
 		if err != nil {

@@ -62,6 +62,9 @@ func (o Operator) awaitFounders(ctx context.Context, patience time.Duration) (*s
 	var reported string
 	for began := time.Now(); ; {
 		s, err := o.Take(ctx)
+		if ctx.Err() != nil { // The nodes that it was asking are not to blame.
+			return nil, ctx.Err()
+		}
 		if err == nil {
 			var absent []string
 			for _, n := range s.Nodes {

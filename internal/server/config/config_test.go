@@ -48,6 +48,7 @@ func TestEachMistakeIsNamed(t *testing.T) {
 		{"lease =", "leese =", `unknown key "leese"`},
 		{`data_dir = "north`, `datadir = "north`, `unknown key "node.datadir"`},
 		{"shards = 24", "shards = 24\nshards = 8", "already been defined"},
+		{`data_dir = "north`, "archive.north = 'file:///a'\ndata_dir = \"north", "archive.north is a setting of the whole cluster: move it above"},
 		{"shards = 24", "shards = 0", "shards is 0"},
 		{"shards = 24", `shards = "24"`, "shards"},
 		{"copies = 1", "copies = 3", "copies is 3"},

@@ -66,7 +66,7 @@ archive.{{$region}} = {{value $store.String}}
 {{- end}}
 {{- end}}
 
-# The SHA-256 of the first admin token. Make others with "homeward token create",
+# The SHA-256 of the operator's token. Make others with "homeward token create",
 # and add one here only if every admin token is lost:
 #   printf %s TOKEN | sha256sum
 token_hashes = {{value .TokenHashes}}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"time"
 
@@ -85,7 +86,7 @@ func parse(text, dir string) (*Config, error) {
 		return nil, fmt.Errorf("version is %d, and this program reads version %d: use a file that its `homeward init` wrote", f.Version, version)
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
-		return nil, fmt.Errorf("unknown key %q: correct its spelling, or remove it", unknown[0].String())
+		return nil, explainUnknown(unknown[0])
 	}
 	c, err := f.config(dir)
 	if err != nil {
@@ -95,6 +96,18 @@ func parse(text, dir string) (*Config, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// explainUnknown allows for a setting that was added at the end of the file, where TOML gives it to the last node.
+func explainUnknown(key toml.Key) error {
+	if len(key) > 1 && key[0] == "node" {
+		for setting := range reflect.TypeFor[file]().Fields() {
+			if setting.Tag.Get("toml") == key[1] {
+				return fmt.Errorf("%s is a setting of the whole cluster: move it above the first [[node]]", key[1:])
+			}
+		}
+	}
+	return fmt.Errorf("unknown key %q: correct its spelling, or remove it", key.String())
 }
 
 func (f *file) config(dir string) (c *Config, err error) {
