@@ -110,7 +110,7 @@ func TestAnOrdinaryUserRunsTheFirstBetFromTheArchiveAlone(t *testing.T) {
 	}
 }
 
-// firstBet returns the README's commands, on free ports, and with the wait that it asks a reader for.
+// firstBet returns the README's commands, on free ports, which stop waiting if the cluster exits.
 func firstBet(t *testing.T, readme string) string {
 	_, section, _ := strings.Cut(readme, "\n## A first bet\n")
 	section, _, _ = strings.Cut(section, "\n## ")
@@ -119,8 +119,8 @@ func firstBet(t *testing.T, readme string) string {
 		commands += block[1]
 	}
 	port := freePorts(t, 7)
-	start := fmt.Sprintf("bin/homeward dev --port %d & until [ -e .homeward/cluster.json ]; do kill -0 $! || exit; sleep 0.1; done", port)
-	return strings.NewReplacer("bin/homeward dev &", start, "7401", fmt.Sprint(port), "7404", fmt.Sprint(port+3)).Replace(commands) + "wait\n"
+	start := fmt.Sprintf("bin/homeward dev --port %d &", port)
+	return strings.NewReplacer("bin/homeward dev &", start, "sleep 1", "kill -0 $! || exit; sleep 1", "7401", fmt.Sprint(port), "7404", fmt.Sprint(port+3)).Replace(commands) + "wait\n"
 }
 
 // freePorts returns the first of a run of them, below those that the kernel gives to outgoing connections.

@@ -47,7 +47,10 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 			return err
 		}
 		defer sdk.Close()
-		m, added, err := folder.Take(cmd.Context(), sdk, printInterruption(cmd))
+		p := progressAtTerminal(cmd)
+		cluster := backup.WatchCluster(sdk, func(entries int64) { p.set("read %[1]d entries", entries, 0) })
+		m, added, err := folder.Take(cmd.Context(), cluster, printInterruption(cmd))
+		p.stop()
 		if err == nil {
 			fmt.Fprintf(w, "Added %s, making %s. It holds every record that cluster %s acknowledged before %s.\n",
 				words.Bytes(added), words.Bytes(m.Bytes()), m.Cluster, m.CompleteBefore.Format(recordTime))

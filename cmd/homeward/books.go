@@ -62,6 +62,8 @@ func checkCopy(cmd *cobra.Command, place string) (*books.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	source, stop := watch(cmd, source)
+	defer stop()
 	cut, err := backup.CutOf(cmd.Context(), source)
 	if err != nil {
 		return nil, err

@@ -46,6 +46,7 @@ type tabletop struct {
 	ledger    *ledger.Ledger
 	draft     *ledger.Draft
 	ownerless bool
+	unfounded bool
 	recovered []string
 	// lease is how long the owner of an ownerless shard goes on saying that all is well, once it is first asked.
 	lease     time.Duration
@@ -150,7 +151,9 @@ func (n tabletopNode) Status() node.Status {
 		n.leaseEnds = time.Now().Add(n.lease)
 	}
 	status := node.Status{Members: n.members, Node: n.id, Ready: !n.ownerless, Disk: node.DiskStatus{Found: "intact", LogBytes: 3 << 20, Verified: true}}
-	status.Plan = &generation.Plan{Summary: generation.Summary{Generation: 1, Kind: generation.KindFounded}}
+	if !n.unfounded {
+		status.Plan = &generation.Plan{Summary: generation.Summary{Generation: 1, Kind: generation.KindFounded}}
+	}
 	if n.id.Site() == topology.Witness {
 		status.Disk.BudgetBytes = 4 << 20
 	}

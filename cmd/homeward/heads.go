@@ -71,7 +71,9 @@ anything differs.`,
 }
 
 func verifyBackup(cmd *cobra.Command, source backup.Source, heads backup.Heads) error {
+	source, stop := watch(cmd, source)
 	proof, err := backup.Prove(cmd.Context(), source, heads)
+	stop()
 	if err != nil {
 		return err
 	}

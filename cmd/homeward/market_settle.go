@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/words"
@@ -89,7 +87,7 @@ It needs the role admin, or funds if a trader has closed the market already.`,
 	yes := cmd.Flags().Bool("yes", false, "go ahead without asking")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		market := args[0]
-		if stdin, ok := cmd.InOrStdin().(*os.File); ok && !*yes && term.IsTerminal(int(stdin.Fd())) {
+		if !*yes && isTerminal(cmd.InOrStdin()) {
 			cmd.PrintErrf("This closes %s for good, and gives every bet back. It cannot be undone.\n", market)
 			if err := askToGoAhead(cmd, cmd.ErrOrStderr()); err != nil {
 				return err

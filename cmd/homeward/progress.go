@@ -3,8 +3,14 @@ package main
 import (
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/kestrel-odds/homeward/internal/ops/backup"
 )
 
 // progress prints a line every second, so that a long command shows how far it is, and also that it is stuck.
@@ -30,6 +36,27 @@ func startProgress(w io.Writer) *progress {
 		}
 	}()
 	return p
+}
+
+// progressAtTerminal is for a command that also runs unattended, where a line a second would bury its result.
+func progressAtTerminal(cmd *cobra.Command) *progress {
+	if isTerminal(cmd.ErrOrStderr()) {
+		return startProgress(cmd.ErrOrStderr())
+	}
+	return startProgress(io.Discard)
+}
+
+func isTerminal(stream any) bool {
+	file, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
+}
+
+// watch shows how far a backup or a store has been read, until stop is called.
+func watch(cmd *cobra.Command, source backup.Source) (_ backup.Source, stop func()) {
+	p := progressAtTerminal(cmd)
+	report := func(reading, entries int64) { p.set("pass %d: read %d entries", reading, entries) }
+	report(1, 0)
+	return backup.Watch(source, report), p.stop
 }
 
 // set takes a format for the two numbers.

@@ -34,10 +34,16 @@ func (f *requestFlags) run(do func(ctx context.Context, c *client.Client, w io.W
 	return f.runAtOnce(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 		// A cluster that is not there is found out now, while nothing is in doubt.
 		// A token is not: a node that is cut off refuses its status to one that it has yet to hear of.
-		if _, err := c.Status(ctx); err != nil && !errors.Is(err, client.ErrDenied) {
+		status, err := c.Status(ctx)
+		if err != nil && !errors.Is(err, client.ErrDenied) {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		return do(ctx, c, w, args)
+		err = do(ctx, c, w, args)
+		// One empty node is no reason not to try, since it may be a replacement in a cluster that is well.
+		if empty := status != nil && status.Generation == nil; empty && err != nil && ctx.Err() != nil {
+			return fmt.Errorf("%w\n%s has no ledger. A new cluster needs homeward found: see homeward status", err, status.Node)
+		}
+		return err
 	})
 }
 

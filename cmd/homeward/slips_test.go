@@ -1,10 +1,17 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/client"
 )
 
 // says runs a command line that needs no running node, and fails unless its output or its error has the phrase.
@@ -83,4 +90,23 @@ func TestARenewalAsksForTheKeyThatWasLockedAway(t *testing.T) {
 		t.Fatal(err)
 	}
 	says(t, "certificate renew", "put it back")
+}
+
+func TestARequestBeforeFoundNamesThatStep(t *testing.T) {
+	c := newTabletop(t)
+	c.mu.Lock()
+	c.unfounded = true
+	c.mu.Unlock()
+	flags := requestFlags{clusterFlags: &clusterFlags{urls: []string{c.url}, token: "secret"}, timeout: time.Minute}
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	cmd := new(cobra.Command)
+	cmd.SetContext(ctx)
+	err := flags.run(func(ctx context.Context, _ *client.Client, _ io.Writer, _ []string) error {
+		giveUp()
+		return ctx.Err()
+	})(cmd, nil)
+	if !strings.Contains(fmt.Sprint(err), "needs homeward found") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -27,7 +27,7 @@ bets, markets and the cluster's status. Beyond that:
 
   bets     places, cancels and resolves bets
   trading  creates, lists and amends markets, and suspends, reopens and closes them
-  funds    releases bets, and pays out
+  funds    deposits and withdraws any amount, excludes and freezes accounts, releases bets and pays out
   read     follows the feed, and opens the console
   admin    does all of that, takes backups, and changes the cluster`,
 		Example: `  homeward token create wallet --role bets

@@ -19,6 +19,9 @@ import (
 // errNotTrusted is why a node was not called.
 var errNotTrusted = errors.New("not asked, since no TLS proves who listens at its URL: give that URL too, or the cluster.json")
 
+// errOutdated is why a node's answer was set aside.
+var errOutdated = errors.New("too old for this program: use that release's, or upgrade as CHANGELOG.md says")
+
 // HTTPClient is how every command calls a node, with the token that the node accepted.
 // It sends nothing to a URL that the cluster does not trust with a token.
 func (s Surveyor) HTTPClient(n *Node) *http.Client {
@@ -74,7 +77,7 @@ func (s Surveyor) ask(ctx context.Context, n *Node) (status *pb.GetStatusRespons
 	})
 	// It would pass for a node with an empty disk, since it names no generation.
 	if status.GetRelease() != "" && status.GetProtocol().GetNewest() < uint32(protocol.Oldest) {
-		return nil, fmt.Errorf("it runs %s, which is too old for this program: use that release's, or upgrade the node", status.Release)
+		return nil, fmt.Errorf("it runs %s, which is %w", status.Release, errOutdated)
 	}
 	return status, err
 }

@@ -100,7 +100,7 @@ func (n *Node) Notes() (notes []string) {
 	}
 	if n.DiskFull {
 		notes = append(notes, "disk is full")
-	} else if disk.GetFreeBytes() < 2*disk.GetReserveBytes() {
+	} else if n.nearlyFull() {
 		notes = append(notes, "disk is nearly full")
 	}
 	if n.diskHung() {

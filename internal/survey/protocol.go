@@ -44,3 +44,17 @@ func (s *Survey) DescribeProtocol() string {
 	}
 	return ""
 }
+
+// nodesOutdated is for an upgrade that takes a stop of the whole cluster, and that has reached only some nodes.
+func (e examination) nodesOutdated() []Trouble {
+	outdated := e.where(func(n *Node) bool { return n.outdated })
+	if len(outdated) == 0 {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Warning,
+		Happened: Answer{"An upgrade is half done", fmt.Sprintf("The release that runs on %v is too old to talk to the other nodes, or to this program.", outdated)},
+		Do:       Answer{"Finish the upgrade", "Install the new release there, and stop and start those nodes with their disks as they are."},
+		Alert:    "HomewardMixedVersions",
+	}}
+}

@@ -91,6 +91,7 @@ type Node struct {
 	status        *pb.GetStatusResponse // Nil if it did not answer.
 	timedOut      bool
 	untrusted     bool           // It was not asked. See errNotTrusted.
+	outdated      bool           // It is running. See errOutdated.
 	spare         int            // Which of the surveyor's tokens it accepted. Zero is the cluster's own.
 	next          *pb.Generation // One that it has saved, and not begun.
 	ownsElsewhere bool           // It is foreign, and owns shards of its own generation.
@@ -247,6 +248,7 @@ func (s Surveyor) askAll(ctx context.Context, nodes []Node) {
 				if n.status, err = s.ask(ctx, n); err != nil {
 					n.Problem = s.explain(err)
 					n.untrusted = errors.Is(err, errNotTrusted)
+					n.outdated = errors.Is(err, errOutdated)
 					n.timedOut = connect.CodeOf(err) == connect.CodeDeadlineExceeded
 				}
 			})

@@ -14,11 +14,16 @@ func (e examination) troubles() []Trouble {
 	if unfinished := e.commandUnfinished(); unfinished != nil {
 		return unfinished // A stopped node's symptoms would only hide it.
 	}
+	outdated := e.nodesOutdated()
+	if outdated != nil && len(e.Waiting()) > 0 {
+		outdated[0].Level = Alarm
+		return outdated // They would pass for lost, and the cures for that give up their disks.
+	}
 	if e.Generation.IsZero() {
 		return e.unfounded()
 	}
 	found := slices.Concat(
-		e.nodesForeign(), e.nodesNotAsked(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
+		outdated, e.nodesForeign(), e.nodesNotAsked(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
 		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
 		e.disksFull(), e.shardsStopped(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
@@ -26,7 +31,7 @@ func (e examination) troubles() []Trouble {
 	if len(found) == 0 {
 		found = e.unexplained()
 	}
-	found = slices.Concat(found, e.halts(), e.reconciling(), e.storesBehind())
+	found = slices.Concat(found, e.halts(), e.reconciling(), e.disksNearlyFull(), e.storesBehind())
 	for i := range found {
 		found[i].Happened.Short = words.Sentence(found[i].Happened.Short)
 	}

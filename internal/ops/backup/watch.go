@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"context"
+	"iter"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Watch returns a source that reports each entry as it is read. Most jobs read a source more
+// than once, so report is told which reading this is, from 1, and how many entries that has had.
+func Watch(source Source, report func(reading, entries int64)) Source {
+	return watchedSource{source, report}
+}
+
+type watchedSource struct {
+	Source
+	report func(reading, entries int64)
+}
+
+func (w watchedSource) open(ctx context.Context) (*ledgerCopy, error) {
+	c, err := w.Source.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var reading int64
+	eachEntry := c.eachEntry
+	c.eachEntry = func(ctx context.Context, visit visitor) error {
+		var entries int64
+		reading++
+		return eachEntry(ctx, func(slot int, e shard.Entry) error {
+			entries++
+			w.report(reading, entries)
+			return visit(slot, e)
+		})
+	}
+	return c, nil
+}
+
+// WatchCluster returns a cluster that reports, after each page, how many entries it has given in all.
+func WatchCluster(cluster Cluster, report func(entries int64)) Cluster {
+	return &watchedCluster{cluster: cluster, report: report}
+}
+
+type watchedCluster struct {
+	cluster Cluster
+	report  func(entries int64)
+	entries int64
+}
+
+func (w *watchedCluster) ReadLog(ctx context.Context, after string, interrupted func(error)) iter.Seq2[*client.LogPage, error] {
+	return func(yield func(*client.LogPage, error) bool) {
+		for page, err := range w.cluster.ReadLog(ctx, after, interrupted) {
+			if err == nil {
+				w.entries += int64(len(page.Entries))
+				w.report(w.entries)
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
+}
