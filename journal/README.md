@@ -69,6 +69,7 @@ A page whose design is gone says so at its top.
 - [An attack on the archive](attacking-the-archive.md). No restore was wrong; three faults were mended. A salvage has since learnt to read the stores.
 - [A fifth](fifth-check.md), of releases, payouts, volumes and rebuilds. No answer was wrong; an old page costs four times the CPU.
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
+- [A second new operator](a-second-new-operator.md) bet 64 for `0100`, and backed up to S3 without leaving the machine.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
 - [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
 - [Checks that can fail](checks-that-can-fail.md): time in a drill's verdict, deadlines in the audit, and a real sync.

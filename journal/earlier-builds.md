@@ -181,7 +181,7 @@ and a node that restarted [could wait for good](bugs/a-restart-replays-a-hole.md
   A shard that has a capped market rebuilds its index once, at the first start.
 - With the disks full, resolves, or changes of status that changed nothing, could spend the reserve, after which no suspension worked.
 - A burst of resolves or creations could spend the reserve of [a replica whose disk is far smaller](bugs/a-smaller-peer-is-overrun.md) than its owner's.
-- The [last defence](../docs/security.md#the-memory-guard) could be made to drop honest tokens again and again, and raised its allowance without limit.
+- The [last defence](../docs/caller-limits.md#the-memory-guard) could be made to drop honest tokens again and again, and raised its allowance without limit.
 - The limits on a chunked body, on protobuf groups in short messages, and on the time that headers take in HTTP/2 were not kept.
 - A call whose token was revoked while it ran [could panic](bugs/a-revoked-call-panics.md), and have its connection closed with no answer.
 - Once the record of actions was long, [no token could be revoked](bugs/a-long-record-stops-every-change.md), and no other change made. Each failed with "the nodes have yet to agree on the registry".

@@ -92,10 +92,6 @@ The statements of funded accounts go into a table of their own, or FILE.entries.
 	return cmd
 }
 
-func printInterruption(cmd *cobra.Command) func(error) {
-	return func(err error) { cmd.PrintErrln("Trying another node, after", err) }
-}
-
 func (f *exportFlags) toPipe() bool { return f.out == "" && f.postgres == "" }
 
 func (f *exportFlags) open(cmd *cobra.Command) (export.Sink, error) {

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -17,10 +18,19 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	cmd, err := newRoot().ExecuteContextC(ctx)
+	err = explainInterrupt(ctx, err)
 	stop()
 	if err != nil {
 		fail(cmd, err)
 	}
+}
+
+// explainInterrupt keeps the error, which may say what is in doubt.
+func explainInterrupt(ctx context.Context, err error) error {
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return fmt.Errorf("interrupted before it had finished: %w", err)
+	}
+	return err
 }
 
 func newRoot() *cobra.Command {

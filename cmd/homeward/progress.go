@@ -74,3 +74,20 @@ func (p *progress) line() string {
 	}
 	return fmt.Sprintf(p.format, p.done, p.total)
 }
+
+// printInterruption gives each reason once a minute, since a reader goes round all the nodes twice a second during an outage.
+func printInterruption(cmd *cobra.Command) func(error) {
+	var mu sync.Mutex
+	told, since := make(map[string]bool), time.Now()
+	return func(err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(since) > time.Minute {
+			told, since = make(map[string]bool), time.Now()
+		}
+		if reason := err.Error(); !told[reason] {
+			told[reason] = true
+			cmd.PrintErrln("Trying another node, after", reason)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -108,5 +109,29 @@ func TestARequestBeforeFoundNamesThatStep(t *testing.T) {
 	})(cmd, nil)
 	if !strings.Contains(fmt.Sprint(err), "needs homeward found") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReaderGivesEachNodesReasonOnce(t *testing.T) {
+	var out strings.Builder
+	cmd := new(cobra.Command)
+	cmd.SetErr(&out)
+	interrupted := printInterruption(cmd)
+	for range 20 {
+		interrupted(errors.New("north-1 is down"))
+		interrupted(errors.New("south-1 is down"))
+	}
+	if strings.Count(out.String(), "\n") != 2 {
+		t.Errorf("it printed:\n%s", &out)
+	}
+}
+
+func TestOnlyAnInterruptIsCalledOne(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	called := func(err error) bool { return strings.Contains(fmt.Sprint(explainInterrupt(ctx, err)), "interrupted") }
+	before := called(context.Canceled)
+	interrupt()
+	if before || called(nil) || called(io.EOF) || !called(context.Canceled) {
+		t.Error("it should say so just of a cancellation that follows a signal")
 	}
 }

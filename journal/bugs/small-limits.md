@@ -3,7 +3,7 @@
 **Mended.** A bet just over 64 KiB was placed, and so was one with a protobuf group in its terms, and headers in HTTP/2 had no time limit.
 
 ## How it showed
-Each broke a row of the [table of limits](../../docs/security.md#limits). None did much harm. And `"stake":1e`, which is not JSON, was read as 1.
+Each broke a row of the [table of limits](../../docs/caller-limits.md). None did much harm. And `"stake":1e`, which is not JSON, was read as 1.
 
 ## Cause
 - The size of a body was not checked after the read that ended it.

@@ -360,7 +360,7 @@ func hangUps() [][]byte {
 
 // hostileClients floods north-1's client port with callers that have no token, and then stalls its peer port while a peer restarts.
 func hostileClients(c *Case) {
-	const limitMiB = (768+128)*5/4 + 64 + 256 // the budgets and the margin of docs/security.md, and room for the node itself
+	const limitMiB = (768+128)*5/4 + 64 + 256 // the budgets and the margin of docs/caller-limits.md, and room for the node itself
 	pid := c.pid("north-1")
 	address := c.configured("api_listen")
 	for kind, attack := range hangUps() {
