@@ -3531,6 +3531,13 @@ definitions:
         items:
           type: string
         description: Until then, the sites in which they are.
+      readers:
+        type: array
+        items:
+          type: string
+        description: |-
+          For each region that can answer a local read, the node to which a client had
+          best send one. It is not the entrance if another copy will do as well.
     description: Route says where a shard is.
   Rules:
     type: object

@@ -1000,7 +1000,10 @@ type Route struct {
 	// Its owner says that its replicas are on the nodes where they should be.
 	Placed bool `protobuf:"varint,6,opt,name=placed,proto3" json:"placed,omitempty"`
 	// Until then, the sites in which they are.
-	PlacedIn      []string `protobuf:"bytes,7,rep,name=placed_in,json=placedIn,proto3" json:"placed_in,omitempty"`
+	PlacedIn []string `protobuf:"bytes,7,rep,name=placed_in,json=placedIn,proto3" json:"placed_in,omitempty"`
+	// For each region that can answer a local read, the node to which a client had
+	// best send one. It is not the entrance if another copy will do as well.
+	Readers       []string `protobuf:"bytes,8,rep,name=readers,proto3" json:"readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1080,6 +1083,13 @@ func (x *Route) GetPlaced() bool {
 func (x *Route) GetPlacedIn() []string {
 	if x != nil {
 		return x.PlacedIn
+	}
+	return nil
+}
+
+func (x *Route) GetReaders() []string {
+	if x != nil {
+		return x.Readers
 	}
 	return nil
 }
@@ -2194,7 +2204,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\xba\x01\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\"\xd4\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2202,7 +2212,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
 	"\x06placed\x18\x06 \x01(\bR\x06placed\x12\x1b\n" +
-	"\tplaced_in\x18\a \x03(\tR\bplacedIn\"\xf7\a\n" +
+	"\tplaced_in\x18\a \x03(\tR\bplacedIn\x12\x18\n" +
+	"\areaders\x18\b \x03(\tR\areaders\"\xf7\a\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +

@@ -238,6 +238,27 @@ func TestWhichEntranceARegionHas(t *testing.T) {
 	}
 }
 
+func TestWhichReaderARegionHas(t *testing.T) {
+	in := func(id topology.NodeID, role shard.Role) option {
+		return option{node: id, replicaState: replicaState{role: role, epoch: 1}, staying: true}
+	}
+	slow := in(n2, shard.Following)
+	slow.slow = true
+	for name, c := range map[string]struct {
+		options []option
+		want    string
+	}{
+		"the copy that is not the entrance": {[]option{in(n1, shard.Owning), in(n2, shard.Following), in(s1, shard.Following)}, "[north-2 south-1]"},
+		"unless that is behind":             {[]option{in(n1, shard.Owning), in(n2, shard.Behind)}, "[north-1]"},
+		"or slow":                           {[]option{in(n1, shard.Owning), slow}, "[north-1]"},
+		"none in a rebuild":                 {[]option{in(n1, shard.Owning), in(s1, shard.Rebuilding)}, "[north-1]"},
+	} {
+		if got := plan(n3, topology.Shard(topology.North, 0), c.options).Readers; fmt.Sprint(got) != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
 func TestCallsAvoidANodeThatIsLeaving(t *testing.T) {
 	r, leaving := newNodeRig(t, n1), inRole(shard.Owning)
 	leaving.leaving = true

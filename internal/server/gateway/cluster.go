@@ -118,6 +118,7 @@ func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error)
 func encodeRoute(r node.Route) *pb.Route {
 	m := &pb.Route{
 		Shard: r.Shard.String(), Epoch: uint64(r.Epoch), Owner: nodeName(r.Owner), Entrances: each(r.Entrances, nodeName),
+		Readers:   each(r.Readers, nodeName),
 		Preferred: nodeName(r.Preferred), Placed: r.Placed,
 	}
 	for site := topology.North; site <= topology.Witness; site++ {
