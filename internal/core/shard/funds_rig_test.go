@@ -169,3 +169,15 @@ func (r *fundsRig) wantMoney(balance, held int64) {
 	v := r.service.ledger.Funds.Account(ana)
 	r.want("balance and held", fmt.Sprint(v.Balance, v.Held), fmt.Sprint(balance, held))
 }
+
+// take has any replica start on a call, and read what it needs for that.
+func (r *replicaRig) take(call *Call) {
+	r.Submit(r.now, call)
+	r.TakeCalls(r.now)
+	r.Flush(r.now)
+	for _, read := range r.effects.Reads {
+		read.Run()
+		r.Finish(r.now, read)
+	}
+	r.Flush(r.now)
+}

@@ -109,13 +109,7 @@ func TestNoBetIsDebitedThatItsReplicaCouldNotPlace(t *testing.T) {
 		r, call := newSouthRig(t), &Call{Request: fundedBet("b", 1)}
 		r.Tick(r.now)
 		c.cause(r, call)
-		r.Submit(r.now, call)
-		r.TakeCalls(r.now)
-		r.Flush(r.now)
-		for _, read := range r.effects.Reads {
-			read.Run()
-			r.Finish(r.now, read)
-		}
+		r.take(call)
 		r.want(name+": debits", len(r.effects.Calls), c.debits)
 		r.want(name+": refusals", len(r.effects.Replies), 1-c.debits)
 	}

@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+func TestABetInItsAccountsShardSharesAnEntryWithItsDebit(t *testing.T) {
+	r := newFundsRig(t)
+	r.errands = nil
+	r.offer(fundedBet("b", 60))
+	r.turn()
+	r.want("after one entry", r.told["b"], "accepted")
+	r.work()
+	r.want("errands", r.errands, []ledger.Op{ledger.Settle})
+	r.wantMoney(40, 0)
+}
+
+// The next owner may lack the debit, and would place the bet for nothing.
+func TestAWaitingBetNeverKeepsTheVerdictOfAnUnreleasedDebit(t *testing.T) {
+	r := newFundsRig(t)
+	r.offer(fundedBet("b", 60))
+	r.TakeCalls(r.now)
+	r.want("records in flight", r.service.inFlight(), 2)
+	r.service.calls.waiting.rewind(r.now.Mono)
+	r.want("it still needs a debit", r.service.calls.waiting.next().Request.NeedsDebit(), true)
+}
+
+func TestABetIsSentAheadOnlyFromItsAccountsHome(t *testing.T) {
+	for account, want := range map[string][]topology.NodeID{"south.ben": {north}, ana: nil} {
+		r, req := newSouthRig(t), fundedBet("b", 1)
+		r.cfg.Shard, req.Account = topology.Shard(topology.North, 1), account
+		r.take(&Call{Request: req})
+		r.want(account+": debits", len(r.effects.Calls), 1)
+		r.want(account+": sent to", receivers[*Forward](r), want)
+	}
+}
+
+func TestAnOwnerPlacesABetThatWasSentAheadOnlyOnceItIsDebited(t *testing.T) {
+	for escrow, debit := range map[int]Answer{0: {Code: Unavailable}, 10: recorded(ledger.Accepted)} {
+		r, req := newFundsRig(t), fundedBet("b", 10)
+		req.Account = "south.ben"
+		r.hear(south, &Forward{Requests: []ledger.Request{req}})
+		r.work()
+		r.southSays(debit)
+		market, _ := r.service.ledger.Head("north.m")
+		r.want("the escrow", market.Escrow, escrow)
+	}
+}
