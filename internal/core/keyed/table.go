@@ -91,6 +91,18 @@ func (t *Table[T]) All() iter.Seq[*T] {
 	}
 }
 
+// Prefetch brings into the processor's cache the first cell for each hash.
+func (t *Table[T]) Prefetch(hashes []uint64) {
+	if t.used == 0 {
+		return
+	}
+	var sum uint64
+	for _, hash := range hashes {
+		sum += t.cells[t.wrap(hash)].hash
+	}
+	t.touched = sum
+}
+
 // Guess stores in items the first item under each hash, or nil if there is none.
 // Hashes may collide, so these are only likely to be what Find will return. That is
 // enough for prefetching them.
@@ -99,11 +111,7 @@ func (t *Table[T]) Guess(hashes []uint64, items []*T) {
 		clear(items)
 		return
 	}
-	var sum uint64
-	for _, hash := range hashes {
-		sum += t.cells[t.wrap(hash)].hash
-	}
-	t.touched = sum
+	t.Prefetch(hashes)
 	for n, hash := range hashes {
 		i := t.wrap(hash)
 		for t.cells[i].hash != hash && t.cells[i].item != nil {

@@ -75,7 +75,7 @@ func (e *errands[T]) send(out *Effects, req *ledger.Request, token uint16) *T {
 	return &slot.item
 }
 
-// find returns an open errand's T, or nil. The pointer is good until the next send or finish.
+// find returns an open errand's T, or nil. After another send, the pointer may be to a copy.
 func (e *errands[T]) find(tag uint64) *T {
 	if index := slotOf(tag); tag != 0 && int(index) < len(e.slots) && e.slots[index].tag == tag {
 		return &e.slots[index].item

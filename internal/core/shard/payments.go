@@ -89,25 +89,24 @@ func (p *payments) readAccount(c *calls, call *queued, local bool) {
 
 // onAnswer takes what an account's shard has said, and returns the call to the queue with that verdict.
 func (p *payments) onAnswer(c *calls, tag uint64, a *Answer) {
-	asked := p.asking.find(tag)
-	if asked == nil {
+	call := p.asking.find(tag)
+	if call == nil {
 		return
 	}
-	call := *asked
-	p.asking.finish(tag)
+	defer p.asking.finish(tag)
 	switch req := &call.Request; {
 	case req.Op == ledger.Place && a.Code == OK:
 		call.otherTerms = req.PaidBy(&a.Record, a.Stamp)
 	case call.from != 0 && !c.replica.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
 		return
 	case req.Op == ledger.Place:
-		c.refuse(&call, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
+		c.refuse(call, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
 		return
 	case a.Code == OK && a.Reading.Opened:
 		req.Heard = a.Reading.Verdict(a.Stamp)
 	case !call.askedOwner: // The nearest replica may only have yet to apply the first deposit.
 		call.askedOwner = true
-		p.readAccount(c, &call, false)
+		p.readAccount(c, call, false)
 		return
 	case a.Code.Undecided():
 		c.undecided(call.Ticket, a.Code, "the payout's account could not be read: "+a.Detail)
