@@ -21,6 +21,7 @@ type scheduler struct {
 type turnState struct {
 	dirty      bool
 	listed     bool          // It stays on the list until the turn ends, even with its work done.
+	needsDebit bool          // It has been given a funded bet since it was last served.
 	passedOver int           // Turns in a row.
 	cost       time.Duration // A moving average of the time that serving it takes.
 	sealed     bool          // In this turn.
