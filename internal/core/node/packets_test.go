@@ -76,7 +76,7 @@ func TestACongestedPathIsLeftToTheLogAndToOperators(t *testing.T) {
 	}{
 		"a forwarded bet":        {message(&shard.Forward{Requests: []ledger.Request{bet}}), nil},
 		"a forwarded suspension": {message(&shard.Forward{Requests: []ledger.Request{bet, suspension}}), []Channel{Live}},
-		"a relayed bet":          {func(o *Outbox) { o.addCall(s1, 1, &shard.Call{Request: bet}) }, nil},
+		"a relayed bet":          {func(o *Outbox) { o.addCall(s1, 1, &shard.Call{Request: bet}, false) }, nil},
 		"its answer":             {func(o *Outbox) { o.addAnswer(s1, 1, &shard.Answer{Record: ledger.Record{Key: bet.Key}}) }, nil},
 		"an append":              {message(&shard.Append{}), []Channel{Live}},
 		"an acknowledgement":     {message(&shard.Ack{}), []Channel{Control}},

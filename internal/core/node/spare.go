@@ -17,6 +17,8 @@ import (
 // The rest is spare: it counts only if one of those is late. A busy node lets a spare message wait
 // for the next frame to the same peer, and a spare write for the next sync, but neither for much more
 // than a beat. That halves its frames and its syncs. To the protocol it is only delay.
+//
+// A Settle is spare too, since its bet has been answered.
 type spares struct {
 	cfg    *Config
 	pacer  *pacer

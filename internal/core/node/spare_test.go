@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -80,6 +81,24 @@ func TestOnlyWhatNoBetWaitsForIsSpare(t *testing.T) {
 		r.cfg.Founding.Seats = 3
 	}
 	c[0].want("beside three seats", describe(), "[]")
+}
+
+func TestASettleOfABusyNodeWaitsForTheNextFrame(t *testing.T) {
+	r := newRigs(t)[0]
+	o := &r.effects.Outbox
+	leave := func(after time.Duration) (packets int) {
+		o.now = o.now.Add(after)
+		o.Drain(Live, func(topology.NodeID, []byte) { packets++ })
+		return packets
+	}
+	leave(shortBeat)
+	settle := &shard.Call{Request: ledger.Request{Op: ledger.Settle, Key: ledger.Key{Account: "south.ben", Tagged: ledger.KindDebit}}}
+	tellOwner(r.Node, settle)
+	r.want("from a calm node", leave(0), 1)
+	r.pacer.busy = true
+	tellOwner(r.Node, settle)
+	r.want("from a busy one", leave(0), 0)
+	r.want("a beat later", leave(shortBeat), 1)
 }
 
 func TestHeldWritesLeaveTogetherOnceAnyIsDue(t *testing.T) {
