@@ -9,6 +9,19 @@ import (
 // allows 120,000 a second. More would only wait in the cluster's queues, in front of other people's bets.
 const maxBulk = 6000
 
+// Money that moves between an account and a market takes two round trips, so such a request counts for half.
+const wholeShare, halfShare = 2, 1
+
+func shareOf(request Request) int {
+	switch request.(type) {
+	case Bet, Release, Payout:
+		if Funded(request.key().Account) {
+			return halfShare
+		}
+	}
+	return wholeShare
+}
+
 // SendAll sends any number of requests, thousands at a time and so in no particular order, and
 // gives each one's result to done. Each is retried as a single one is, for Options.Patience.
 //
@@ -18,10 +31,10 @@ const maxBulk = 6000
 //
 // Both requests and done run on the caller's goroutine. done sees the request id that was drawn.
 func (c *Client) SendAll(ctx context.Context, requests iter.Seq[Request], done func(Request, Result) error) error {
-	b := bulk{client: c, done: done, open: make(map[uint64]*pendingCall), ended: make(chan endedCall, maxBulk)}
+	b := bulk{client: c, done: done, open: make(map[uint64]*pendingCall), ended: make(chan endedCall, maxBulk*wholeShare/halfShare)}
 	for request := range requests {
 		// Results that are ready go first, so that a slow source still shows its progress.
-		for len(b.ended) > 0 || len(b.open) >= min(maxBulk, c.options.MaxInFlight) {
+		for len(b.ended) > 0 || b.full() {
 			b.collect(ctx)
 		}
 		if b.stopped(ctx) {
@@ -41,6 +54,7 @@ type bulk struct {
 	done   func(Request, Result) error
 	sent   uint64
 	open   map[uint64]*pendingCall // By the order of their sending.
+	shares int                     // Of those.
 	ended  chan endedCall          // It has room for all that are open, so no callback blocks.
 	err    error                   // The first reason to stop.
 }
@@ -48,6 +62,10 @@ type bulk struct {
 type endedCall struct {
 	number uint64
 	result Result
+}
+
+func (b *bulk) full() bool {
+	return b.shares >= maxBulk*wholeShare || len(b.open) >= b.client.options.MaxInFlight
 }
 
 func (b *bulk) send(request Request) {
@@ -59,6 +77,7 @@ func (b *bulk) send(request Request) {
 		return
 	}
 	b.open[number] = p
+	b.shares += shareOf(p.Request)
 }
 
 // collect waits for one result. If ctx ends first, it gives up every open call and collects them all.
@@ -80,6 +99,7 @@ func (b *bulk) collect(ctx context.Context) {
 func (b *bulk) report(e endedCall) {
 	request := b.open[e.number].Request
 	delete(b.open, e.number)
+	b.shares -= shareOf(request)
 	b.stop(b.done(request, e.result))
 }
 
