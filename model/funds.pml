@@ -443,9 +443,12 @@ inline checkRejection(n) {
 }
 
 #ifdef NO_WAIT_FOR_CREDIT
-#define ANSWERS payout
+#define ANSWERS  payout
+#define ANSWERED market.released
 #else
-#define ANSWERS paid
+/* An owner answers as it notes that a payout is paid, and does not wait for that note to be released. */
+#define ANSWERS  paid
+#define ANSWERED market.length
 #endif
 
 /* What owners do unasked, until it is done. Any other step may never be taken. */
@@ -486,7 +489,7 @@ inline audit() {
 		fi
 	}
 	for (s : 1 .. PAYOUTS) {
-		find(found, MARKET, market.released, ANSWERS, s);
+		find(found, MARKET, ANSWERED, ANSWERS, s);
 		find(other, ACCOUNT, statement.released, credit, s);
 		check(an_answered_payout_can_be_spent, !found || other)
 	}

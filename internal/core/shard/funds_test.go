@@ -202,6 +202,20 @@ func TestAPayoutIsAnsweredOnceItIsCreditedAndOpensNoAccount(t *testing.T) {
 	r.want("after it", r.told["far"], "accepted")
 }
 
+func TestAnOwnerAnswersAPayoutWithoutWaitingForItsSettlement(t *testing.T) {
+	r := newFundsRig(t)
+	r.call(fundedBet("b", 60))
+	paid := payout("south.ben", "far", 10)
+	r.call(paid)
+	r.southSays(Answer{Reading: &Reading{View: ledger.View{Opened: true}}})
+	r.want("before its credit", r.told["far"], "waits")
+
+	credit := recorded(ledger.Accepted)
+	r.Answered(r.now, r.forSouth[0].Tag, &credit)
+	r.want("answers, with nothing more written", len(r.effects.Replies), 1)
+	r.want("its transfer is open", r.service.ledger.Funds.IsOpen(&paid.Key), true)
+}
+
 func TestAFullDiskLeavesNoDebitHeld(t *testing.T) {
 	r := newFundsRig(t)
 	last := fundedBet("last", 10)

@@ -36,7 +36,7 @@ func Trips(req *ledger.Request) int {
 	case req.Op == ledger.Place:
 		return 2
 	case req.Op == ledger.Release, req.Op == ledger.PayOut:
-		return 3 // Its record, its credit, and the settlement.
+		return 3 // Its record, its credit, and the settlement. At the owner it needs only the first two.
 	}
 	return 1
 }
@@ -128,7 +128,7 @@ func undecidedCode(a *Answer) Code {
 // answer is the end of calls.answer, for a record that moves funds.
 func (p *payments) answer(c *calls, call *Call, a *Answer) {
 	req, record := &call.Request, &a.Record
-	if draws := record.Tagged == ledger.KindRelease || record.Tagged == ledger.KindPayout; draws && !req.Local && c.ledger.Funds.IsOpen(&record.Key) {
+	if draws := record.Tagged == ledger.KindRelease || record.Tagged == ledger.KindPayout; draws && !req.Local && !isCredited(c, call, record) {
 		p.awaitCredit(c, call)
 		return
 	}
@@ -143,6 +143,11 @@ func (p *payments) answer(c *calls, call *Call, a *Answer) {
 	}
 }
 
+// isCredited reports whether the credit of a release or a payout is known to be released, if it needs one.
+func isCredited(c *calls, call *Call, record *ledger.Record) bool {
+	return call.credited || !c.ledger.Funds.IsOpen(&record.Key)
+}
+
 // awaitCredit holds the answer to a release or a payout until its account has the money.
 // Otherwise the account's next bet could be rejected for want of it.
 func (p *payments) awaitCredit(c *calls, call *Call) {
@@ -153,13 +158,17 @@ func (p *payments) awaitCredit(c *calls, call *Call) {
 	p.crediting.add(&queued{Call: *call, since: c.now}, c.ledger.Hash(&call.Request.Key))
 }
 
-// answerCredited answers the calls whose transfers the entry just applied has closed.
-func (p *payments) answerCredited(c *calls) {
+// answerCredited answers the calls that wait for some transfers, whose credits are released. The owner
+// hears that from the account's shard. The other replicas learn it a round trip later, from its settlement.
+func (p *payments) answerCredited(c *calls, transfers ...*ledger.Transfer) {
 	if p.crediting.open == 0 {
 		return
 	}
-	for _, t := range c.ledger.Funds.JustCredited() {
-		p.crediting.take(&t.Key, c.ledger.Hash(&t.Key), func(w *waiter) { c.answer(&w.Call, &t.Record, t.Entry) })
+	for _, t := range transfers {
+		p.crediting.take(&t.Key, c.ledger.Hash(&t.Key), func(w *waiter) {
+			w.credited = true
+			c.answer(&w.Call, &t.Record, t.Entry)
+		})
 	}
 }
 
