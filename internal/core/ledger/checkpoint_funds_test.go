@@ -1,0 +1,26 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+// BenchmarkFoldFunds folds states of a shard's share of 3 million accounts, in each of which a third have changed.
+func BenchmarkFoldFunds(b *testing.B) {
+	const accounts = 250_000
+	f, random := newFunds(0, nil), rand.New(rand.NewPCG(1, 2))
+	var saved [][]byte
+	for range 4 {
+		for range accounts / 3 {
+			f.accounts.change(fmt.Sprint("north.a", random.IntN(accounts))).balance = 1e9
+		}
+		saved = append(saved, f.checkpoint())
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := foldFunds(saved); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
