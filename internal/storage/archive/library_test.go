@@ -3,6 +3,7 @@ package archive_test
 import (
 	"context"
 	"maps"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -89,7 +90,10 @@ func (s *hungStore) List(ctx context.Context, _, _ string) ([]archive.Object, er
 func TestAStoreThatHangsCostsFewReadsItsTimeOut(t *testing.T) {
 	r := newRegion(t)
 	r.rounds(1)
-	r.wantWhole() // The shared zstd decoder is made at its first use, which must not be in the bubble.
+	r.wantWhole()
+	// A zstd decoder that is made in the bubble must not be left in its pool for the next test. Two collections empty a pool.
+	defer runtime.GC()
+	defer runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		hung := new(hungStore)
 		l := archive.NewLibrary(t.Context(), "c", hung, r.store)
