@@ -291,3 +291,12 @@ func TestSweepsAndCreditsHaveTheirOwnQueueForTheDisk(t *testing.T) {
 		}
 	}
 }
+
+// Stamps compare by epoch first. With the new one's, its request for a debit would pass for newer than bets that it has yet to apply.
+func TestAStampCoversOnlyWhatItsReplicaHasApplied(t *testing.T) {
+	r := newSouthRig(t)
+	r.hearIn(2, north2, &Append{Prev: Point{5, 1}, Entries: emptyEntries(2, 6, 6)})
+	r.sync()
+	r.want("the end of its log", r.log.point(r.log.last), Point{6, 2})
+	r.want("its stamp's epoch", r.service.stamp().Epoch, 1)
+}

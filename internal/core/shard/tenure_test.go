@@ -107,3 +107,17 @@ func TestAMaroonedOwnerRenewsOnlyOnceItHearsAMajority(t *testing.T) {
 	r.want("cut off", renews(nil), false)
 	r.want("back in touch", renews(five), true)
 }
+
+// A voter's promise may have begun as soon as the renewal was sent, however long its answer then took.
+func TestALeaseRunsFromItsRenewalAndNotFromTheAnswers(t *testing.T) {
+	r := newOwnerRig(t)
+	r.run(RenewEvery) // It ends with a renewal that nobody has answered yet.
+	old := r.tenure.lease.Newest()
+	r.pass(r.cfg.Lease / 2)
+	r.Tick(r.now) // The owner's own promise is newer, and so does not bound the lease.
+	before := r.tenure.lease.Left(r.now.Mono)
+	r.reports(func(_ topology.NodeID, m *said) { m.Accepted = old }, r.others()...)
+	if left := r.tenure.lease.Left(r.now.Mono); left <= before || left > r.cfg.Lease/2 {
+		t.Errorf("the answers took what is left of the lease from %v to %v", before, left)
+	}
+}

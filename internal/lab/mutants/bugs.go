@@ -21,6 +21,12 @@ func loss(name string) tests {
 // caughtBy lists the bugs that seeds would not find soon, or whose harm the referee cannot
 // tell from a fault's.
 var caughtBy = map[string]tests{
+	"Copy a rotten volume to a store":                      {"storage/archive", "TestARottenVolume"},
+	"Count a copy that has not been read back":             {"storage/archive", "TestNoReceiptRests"},
+	"Count the lease from the reply":                       {"core/shard", "TestALeaseRunsFrom"},
+	"Let a recount bring back an older total":              {"core/ledger", "TestARecountBringsBack"},
+	"Confirm the registry without taking in what was read": {"core/node", "TestAConfirmationGoesOn"},
+	"Search a live market only as far as its last row":     {"storage/index", "AfterABootWithOneBadIndexPage"},
 	"Count a spoiled file as archived":                     {"lab/sim", "TestStoresThatHang"},
 	"Overlook a release that came during a long search":    {"core/ledger", "TestASearchDoesNotMiss"},
 	"Call a filter whole that lacks thinned keys":          {"storage/index", "TestABetFromLongBeforeItsMarket"},
@@ -556,6 +562,16 @@ var plainBugs = []bug{
 		"Rely on a volume that does not read back", "storage/shelf/task.go",
 		"t.proof.Err != nil {",
 		"false {",
+	},
+	{
+		"Copy a rotten volume to a store", "storage/archive/upload.go",
+		"errors.Join(check.Err, ",
+		"errors.Join(",
+	},
+	{
+		"Count a copy that has not been read back", "storage/archive/upload.go",
+		"err := h.readBack(ctx, f); err != nil",
+		"err := error(nil); err != nil",
 	},
 	{
 		"Count a spoiled file as archived", "storage/archive/holding.go",

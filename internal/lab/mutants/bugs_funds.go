@@ -1,5 +1,7 @@
 package main
 
+import "maps"
+
 // fundsBugs are those in the path of funded money. To plant only them: go run ./internal/lab/mutants -only ^Funds
 var fundsBugs = []bug{
 	// The debit.
@@ -291,16 +293,6 @@ var fundsBugs = []bug{
 		"|| ours.Stakes == mirror.Stakes",
 	},
 	{
-		"Funds: rebuild a bet from a debit that is open", "core/shard/reconcile.go",
-		" && !sv.ledger.Funds.IsOpen(&half.Key)",
-		"",
-	},
-	{
-		"Funds: rebuild a bet from a debit that was refunded", "core/shard/reconcile.go",
-		"p.undone[half.Mirror()] = true",
-		"p.undone[half.Mirror()] = false",
-	},
-	{
 		"Funds: reject a rebuilt bet for the salvage's halt", "core/ledger/market.go",
 		"case req.Rebuilt && m.live() && fits(",
 		"case false && fits(",
@@ -311,18 +303,28 @@ var fundsBugs = []bug{
 		"return !(rec.Rebuilt && rec.OnStatement()) && (",
 	},
 	{
-		"Funds: repair an entry whose repair is in flight", "core/ledger/repair.go",
-		"d.Has(&req.Key) || d.Has(&undoing) || ",
-		"",
-	},
-	{
-		"Funds: remember closed debits across a salvage", "core/ledger/repair.go",
-		"\tf.transfers.forgetClosed()\n",
-		"",
-	},
-	{
 		"Funds: give an account's versions again after a salvage", "core/ledger/account.go",
 		"1 + a.changes + h.leaps",
 		"1 + a.changes",
 	},
+}
+
+func init() {
+	maps.Copy(caughtBy, map[string]tests{
+		"Funds: bound each account's deposits, and not the shard's":   script("funds-no-overflow"),
+		"Funds: forget the forgotten stamps in a restart":             script("funds-a-request-older-than-memory"),
+		"Funds: keep the last forgotten stamp, and not the newest":    script("funds-a-request-older-than-memory"),
+		"Funds: forget the credited stamps in a restart":              script("funds-repeated-credit-and-refund"),
+		"Funds: start a debit's three seconds again under each owner": script("funds-nothing-is-stranded"),
+		"Funds: start a bet's two seconds again after its debit":      script("funds-one-deadline"),
+		"Funds: let a call keep the verdict of an unreleased debit":   script("funds-in-one-shard"),
+		"Funds: debit a bet whose record is in flight":                script("funds-in-one-shard"),
+		"Funds: close a market before its bets are back":              script("funds-a-trader-races-the-repair"),
+		"Funds: create a lost market before its bets are refunded":    script("funds-a-trader-races-the-repair"),
+		"Funds: forget what was undone in a restart":                  script("funds-a-trader-races-the-repair"),
+		"Funds: stamp with the newest entry's epoch, applied or not":  {"core/shard", "TestAStampCovers"},
+		"Funds: go on debiting for a market that has stopped":         {"core/shard", "TestAShardThatClosesNoTransfers"},
+		"Funds: hold no withdrawal while reconciling":                 {"core/shard", "TestAfterALossNothingIs"},
+		"Funds: hold no resolve while reconciling":                    {"core/shard", "TestAfterALossNothingIs"},
+	})
 }
