@@ -27,6 +27,7 @@ and upgraded a `ccb1f64` cluster under load. Files with a byte-order mark, CRLF 
 | `market create` before `found` | It ended in doubt, and spoke of tokens | It names `found` too |
 | A backup of a cluster with no owners | The same five lines, twice a second | Each once a minute |
 | `backup`, `verify`, `restore` and `books check` | Nothing until the end, and after Ctrl-C only "context canceled" | A line a second at a terminal, and "interrupted" |
+| Waiting for volumes to leave the disks | Only the `.stub` files showed that they had | The node logs each |
 | Ctrl-C in `found` | It blamed nodes that were up | It does not |
 | `certificate renew` with `ca.key` locked away, as advised | It said to run it elsewhere | It asks for the key |
 | `archive.north` at the end of `homeward.toml` | "Unknown key: correct its spelling" | It says where the line belongs |
@@ -46,7 +47,7 @@ The pages on security and the feed each served two readers. [Limits on callers](
 
 ## What remains
 
-- Only the `.stub` files showed that volumes had left a disk.
+- No metric, and nothing in `status`, says how much has left the disks.
 - `account deposit`, `account withdraw` and `market payout` draw a request id if they get none, so repeating such a line pays twice. Their help says so, but the SDKs are stricter.
 - `init` cannot give loopback TLS, so a rehearsal does not exercise clients' certificates.
 

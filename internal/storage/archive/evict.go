@@ -99,7 +99,11 @@ func (h *holding) evictSome(ctx context.Context, due []ownVolume) (more bool, fa
 		return false, err
 	}
 	for _, v := range checked {
-		failure = cmp.Or(failure, h.Disk.Evict(h.id, v.name))
+		if err := h.Disk.Evict(h.id, v.name); err != nil {
+			failure = cmp.Or(failure, err)
+		} else {
+			h.Log.Info("evicted a volume that the store holds", "shard", h.id, "last_entry", v.name.Last, "bytes", v.size)
+		}
 	}
 	return len(some) < len(due), failure
 }

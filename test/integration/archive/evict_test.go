@@ -63,6 +63,8 @@ func TestHistoryThatHasLeftTheDisksIsReadFromTheStores(t *testing.T) {
 	harness.Must(t, server.Signal(syscall.SIGCONT))
 	c.AwaitEveryCopy()
 
+	harness.Must(t, harness.Mentions(harness.Log(c.Dir, "south-1")+harness.Log(c.Dir, "south-2"), "evicted a volume"))
+
 	// South is lost with its store, and gets all of it again from North's.
 	c.Fault("kill", "south")
 	c.Fault("wipe", "south")
