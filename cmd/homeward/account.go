@@ -38,7 +38,7 @@ func newAccountDeposit(f *requestFlags) *cobra.Command {
 south.NAME, after the region that owns it whenever it can. It needs the role funds.
 
 The same account and request id are paid once, however often you run this, so use the
-payment's own reference. With no request id a new one is drawn, and each run is a new deposit.
+payment's own reference.
 
 A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
 is sent unless every line is valid. It is safe to stop, and to run again. --timeout then
@@ -46,13 +46,13 @@ applies to each deposit.`,
 		Example: `  homeward account deposit north.ana 5000 --request-id card-8841
   homeward account deposit --file balances.csv`,
 	}
-	requestID := addRequestIDFlag(cmd, "deposit")
+	requestID := addPaymentIDFlag(cmd, "deposit")
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 		amount, err := payments.ParseAmount(args[1])
 		if err != nil {
 			return err
 		}
-		receipt, err := c.Deposit(ctx, client.Deposit{Account: args[0], RequestID: requestID(), Amount: amount})
+		receipt, err := c.Deposit(ctx, client.Deposit{Account: args[0], RequestID: *requestID, Amount: amount})
 		if err != nil {
 			return explainDoubt(err)
 		}
@@ -98,13 +98,13 @@ you run this. It needs the role funds, and waits while a halt is in force.`,
 		Example: "  homeward account withdraw north.ana 2000 --request-id bank-207",
 		Args:    wantArgs(2, 2),
 	}
-	requestID := addRequestIDFlag(cmd, "withdrawal")
+	requestID := addPaymentIDFlag(cmd, "withdrawal")
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 		amount, err := payments.ParseAmount(args[1])
 		if err != nil {
 			return err
 		}
-		receipt, err := c.Withdraw(ctx, client.Withdrawal{Account: args[0], RequestID: requestID(), Amount: amount})
+		receipt, err := c.Withdraw(ctx, client.Withdrawal{Account: args[0], RequestID: *requestID, Amount: amount})
 		if err != nil {
 			return explainDoubt(err)
 		}

@@ -27,13 +27,13 @@ safe to stop, and to run again. --timeout then applies to each payout.`,
 		Example: `  homeward market payout north.final ana 2500 --request-id win-2
   homeward market payout north.final --file winners.csv`,
 	}
-	requestID := addRequestIDFlag(cmd, "payout")
+	requestID := addPaymentIDFlag(cmd, "payout")
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 		amount, err := payments.ParseAmount(args[2])
 		if err != nil {
 			return err
 		}
-		receipt, err := c.PayOut(ctx, client.Payout{Market: args[0], Account: args[1], RequestID: requestID(), Amount: amount})
+		receipt, err := c.PayOut(ctx, client.Payout{Market: args[0], Account: args[1], RequestID: *requestID, Amount: amount})
 		if err != nil {
 			return explainDoubt(err)
 		}

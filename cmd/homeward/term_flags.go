@@ -28,6 +28,18 @@ func addRequestIDFlag(cmd *cobra.Command, noun string) func() string {
 	return func() string { return cmp.Or(id, client.NewRequestID()) }
 }
 
+// addPaymentIDFlag is for money that cannot be taken back. A drawn id would have a repeated line pay twice.
+func addPaymentIDFlag(cmd *cobra.Command, noun string) *string {
+	id := cmd.Flags().String("request-id", "", "the "+noun+"'s own `id`, which makes it safe to repeat")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if *id == "" && !cmd.Flags().Changed("file") {
+			return errors.New("nothing was sent: give the " + noun + "'s own reference as --request-id, so that it is paid once however often you run this")
+		}
+		return nil
+	}
+	return id
+}
+
 // addPaymentsFile adds --file to a command that makes one payment, and has its RunE and its --request-id already.
 // The file stands for the account and the amount, which come after so many other arguments.
 func addPaymentsFile(cmd *cobra.Command, plural string, others int, payAll func(cmd *cobra.Command, args []string, path string, source io.Reader) error) {

@@ -85,7 +85,7 @@ func TestABetsLaterLifeByCommand(t *testing.T) {
 	c.mustRefuse("market void south.plate", "has been paid out")
 	c.shows("bet resolve south.plate bo w9 --kind payout"+cashier, "aborted")
 	c.mustRefuse("market payout south.plate bo 5 --request-id w9", "aborted")
-	c.mustRefuse("market payout south.plate bo 6", "insufficient escrow")
+	c.mustRefuse("market payout south.plate bo 6 --request-id w10", "insufficient escrow")
 	c.shows("market read south.plate", "is open", "escrow 5", "95 has been paid out")
 }
 

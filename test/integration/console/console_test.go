@@ -100,7 +100,7 @@ func TestARegionIsLostAndReturns(t *testing.T) {
 	b.await("its release", says{"#record": {"Release accepted", "lapsed", "9,007,199,254,740,991"}})
 	b.submit("#funded-account", "north.ana")
 	b.await("an account that was never opened", says{"#statement": {"No such account"}})
-	homeward(t, c, "account", "deposit", "north.ana", "9007199254740993")
+	homeward(t, c, "account", "deposit", "north.ana", "9007199254740993", "--request-id", "card")
 	homeward(t, c, "bet", "place", "north.hot", "north.ana", "--selection", "1", "--price", "200", "--stake", "2")
 	homeward(t, c, "account", "exclude", "north.ana")
 	b.submit("#funded-account", "north.ana")

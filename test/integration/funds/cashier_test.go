@@ -28,7 +28,8 @@ func TestACashiersDay(t *testing.T) {
 		b.command(succeeds, "account deposit south.bo 100 --request-id card", "accepted: deposit of 100", "600")
 	}
 	b.command(fails, "account deposit --file "+b.file("north.ana;old;1001\r\n"), "line 2", "already exists")
-	b.command(fails, "account withdraw south.bo 601", "insufficient funds")
+	b.command(fails, "account deposit south.bo 100", "nothing was sent", "--request-id")
+	b.command(fails, "account withdraw south.bo 601 --request-id much", "insufficient funds")
 	b.command(succeeds, "account resolve south.bo late", "aborted")
 	b.command(fails, "account deposit south.bo 5 --request-id late", "aborted")
 
@@ -44,11 +45,11 @@ func TestACashiersDay(t *testing.T) {
 	b.accept(bet("south.derby", "north.ana", "b", 600), bet("south.derby", "plain", "b", 7))
 	b.command(succeeds, "account freeze north.ana")
 	b.command(succeeds, "market void south.derby", "released 607 to 2 bets")
-	b.command(fails, "account withdraw north.ana 600", "account frozen")
+	b.command(fails, "account withdraw north.ana 600 --request-id frozen", "account frozen")
 	b.command(fails, "account exclude north.ana", "account exclude north.ana --account-version 2")
 	b.command(fails, "account reopen north.ana", "needs --account-version")
 	b.command(succeeds, "account reopen north.ana --account-version 2")
-	b.command(succeeds, "account withdraw north.ana 600")
+	b.command(succeeds, "account withdraw north.ana 600 --request-id bank")
 	b.command(succeeds, "account exclude north.anna", "did not exist until this request")
 	b.command(fails, "market payout north.final --file "+b.file("north.anna;win;100\r\n"), "nothing was sent", "no account north.anna")
 }
@@ -56,7 +57,7 @@ func TestACashiersDay(t *testing.T) {
 func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
 	b := open(t, rig.Options{})
 	b.create("north.final")
-	b.command(succeeds, "account deposit north.bo 900")
+	b.command(succeeds, "account deposit north.bo 900 --request-id first")
 	b.accept(bet("north.final", "north.bo", "b", 900))
 	for _, pay := range []string{"account deposit", "market payout north.final"} {
 		file := func(ids ...string) string {
