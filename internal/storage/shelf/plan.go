@@ -79,7 +79,9 @@ func (w *worker) adoptStub(b segment.Backlog) bool {
 func (w *worker) review(backlogs []segment.Backlog) {
 	var stale []segment.Hole
 	sweep := w.sweepDue.Swap(false)
+	w.overdue = 0
 	for _, b := range backlogs {
+		w.overdue += max(b.Bytes-w.Tuning.VolumeBytes, 0)
 		if sweep {
 			w.unswept[b.Shard] = true
 		}
@@ -146,7 +148,9 @@ func (w *worker) planPacking(b segment.Backlog) (*task, error) {
 		return nil, nil
 	}
 	t := w.newTask(subject{shard: b.Shard}, volume.Name{After: kept.end(), Last: through})
-	t.scout = w.newScout(t.name.After, pieces, b.Packed)
+	if t.scout = w.newScout(t.name.After, pieces, b.Packed); open > w.Tuning.VolumeBytes {
+		t.ahead = new(*t.scout)
+	}
 	return t, nil
 }
 

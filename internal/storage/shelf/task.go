@@ -23,12 +23,13 @@ var (
 
 // task copies a range of a replica's log, from wherever it is, into one file. That is how a piece is packed, how pieces
 // become a volume, and how a damaged file is mended or an evicted one recalled.
-// Its steps are: begin, copy, finish, prove, install.
+// Its steps are: look ahead, begin, copy, finish, prove, install.
 type task struct {
 	shelf *Shelf
 	subject
 	name  volume.Name
 	scout *scout // Nil once the file's range is certain.
+	ahead *scout // One that goes before anything is written, where a boundary is likely.
 
 	scratchName string
 	recalls     *volume.Stub // That of the volume, if it is being recalled.
@@ -45,6 +46,7 @@ type task struct {
 type scout struct {
 	volume.Cutter
 	start uint64 // The last boundary.
+	seen  uint64 // The last entry that it has taken.
 	// notBefore keeps a volume from ending within a piece, as it could once VolumeBytes had been lowered.
 	notBefore uint64
 }
@@ -55,7 +57,7 @@ func (s *Shelf) newTask(what subject, name volume.Name) *task {
 
 // newScout starts after an entry, before which there are some pieces.
 func (s *Shelf) newScout(after uint64, pieces []*volume.Summary, notBefore uint64) *scout {
-	sc := &scout{Cutter: volume.Cutter{Limit: s.Tuning.VolumeBytes}, start: after, notBefore: notBefore}
+	sc := &scout{Cutter: volume.Cutter{Limit: s.Tuning.VolumeBytes}, start: after, seen: after, notBefore: notBefore}
 	for _, piece := range pieces {
 		sc.Pass(*piece)
 		sc.start = min(sc.start, piece.Prev.Index)
@@ -70,6 +72,7 @@ func (sc *scout) findsBoundaryBefore(e shard.Entry) bool {
 	}
 	found := e.Index > sc.notBefore && sc.CutsBefore(e)
 	sc.Add(e)
+	sc.seen = e.Index
 	return found
 }
 
@@ -78,6 +81,8 @@ func (t *task) scratch() string { return filepath.Join(t.shelf.folder(t.shard), 
 // step does a bounded part of the work. After an error the task must be discarded.
 func (t *task) step() (done bool, err error) {
 	switch t.stepBytes = 0; {
+	case t.ahead != nil:
+		return false, t.lookAhead()
 	case t.writer == nil:
 		return false, t.begin()
 	case t.writer.End.Index < t.name.Last:
@@ -100,6 +105,21 @@ func (t *task) needRoom(bytes int64) error {
 		return nil
 	}
 	return errNoRoom
+}
+
+// lookAhead spares the compressing of a piece that would be given up at a boundary.
+func (t *task) lookAhead() error {
+	entries, err := t.shelf.View(t.shard).WithStores().Entries(t.ahead.seen+1, t.name.Last+1, t.shelf.Tuning.StepBytes)
+	for _, e := range entries {
+		if t.ahead.findsBoundaryBefore(e) {
+			t.scout = t.ahead
+			return t.becomeVolume(e)
+		}
+	}
+	if t.ahead.seen == t.name.Last {
+		t.ahead = nil
+	}
+	return err
 }
 
 func (t *task) begin() error {

@@ -20,6 +20,8 @@ const (
 	// a steady share of a core, a twentieth at the peak. Bursts would come on all of a shard's replicas at once, and delay its bets.
 	packWithin = 20 * time.Second
 	leastPace  = 6 << 20 // Bytes a second.
+	// Volumes that have ended, and are still in segments, are more urgent: until they are written the store gets their entries twice.
+	overdueWithin = time.Second
 	// leastPause lets the log's syncs by, however urgent the work is.
 	leastPause = 500 * time.Microsecond
 	// retryPause follows a round in which some file could not be written.
@@ -40,6 +42,7 @@ type worker struct {
 	failed  map[subject]bool          // Since the last retryPause. They let the others by.
 	unswept map[topology.ShardID]bool // In this sweep.
 	warned  bool                      // Of a failure, since the last success.
+	overdue int64                     // What the replicas had in segments at the last plan, beyond a volume each.
 
 	recording          atomic.Bool // The log has yet to sync its record of the last file.
 	retryDue, sweepDue atomic.Bool
@@ -123,7 +126,7 @@ func (w *worker) pauseAfter(t *task) time.Duration {
 	if t.damaged != nil || w.peerWaits() {
 		return leastPause
 	}
-	pace := max(leastPace, w.log.Bytes()/int64(packWithin/time.Second))
+	pace := max(leastPace, w.log.Bytes()/int64(packWithin/time.Second), w.overdue/int64(overdueWithin/time.Second))
 	return max(leastPause, time.Duration(t.stepBytes)*time.Second/time.Duration(pace))
 }
 
