@@ -18,9 +18,11 @@ import (
 // They end before the first step, since a node that is killed takes its profile with it.
 func (r *run) profile(ctx context.Context) error {
 	end := r.Scenario.Source.Length()
+	const timeToSend = 2 * time.Second
 	if len(r.steps) > 0 {
-		const timeToSend = 2 * time.Second
 		end = min(end, r.steps[0].At-timeToSend)
+	} else if s := r.Scenario.season; s != nil {
+		end = retriesUntil * s.beat
 	}
 	length := max(end, time.Second).Truncate(time.Second)
 	if err := os.MkdirAll(r.Profiles, 0o755); err != nil {

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -75,6 +77,7 @@ func (s *season) equip(o *rig.Options, bets int) error {
 }
 
 func (r *run) placeSeason(ctx context.Context) (err error) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // The heap is small, and the nodes need the cores.
 	s, bets := r.Scenario.season, r.Scenario.History
 	if s.config, err = config.Load(filepath.Join(r.Rig.Dir, bootstrap.ConfigFile)); err != nil {
 		return err
@@ -206,12 +209,9 @@ func (r *run) auditSeason(ctx context.Context, s *season) error {
 	group, reading := errgroup.WithContext(ctx)
 	for region := range otherRegion {
 		group.Go(func() error {
-			saidAt := clock.Now()
+			atTimes := rate.Sometimes{Interval: preloadLineEvery}
 			return s.Audit(reading, r.rig.Cluster(), region, func(share float64) {
-				if clock.Now()-saidAt >= preloadLineEvery {
-					saidAt = clock.Now()
-					r.say("Audited %.0f%% of the history in %s.", 100*share, region)
-				}
+				atTimes.Do(func() { r.say("Audited %.0f%% of the history in %s.", 100*share, region) })
 			})
 		})
 	}

@@ -94,7 +94,7 @@ func (s *Season) Place(ctx context.Context, cluster client.Cluster, bets int, pl
 	s.placed, s.waves = s.placed+bets, s.waves+waves
 	var taken, done atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for worker := range min(max(runtime.GOMAXPROCS(0)/3, 2), 10) {
+	for worker := range min(max(runtime.GOMAXPROCS(0)/2, 2), 16) {
 		group.Go(func() error {
 			// A full window waits in queues on purpose, so a hedge would only add work.
 			c, err := client.New(cluster, client.Options{Region: regionNames[history.North<<(worker%2)], Linger: maxLinger, HedgeAfter: 5 * time.Second})

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
-	"sync"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,44 +13,55 @@ import (
 )
 
 // Audit reads the feed of the season's markets in one region. They must have exactly the records that were answered,
-// each once, with no gap in their positions. It tells progress what share of them it has seen.
+// each once, with no gap in their positions. It tells progress, from any goroutine, what share of them it has seen.
+//
+// A node limits the rate of its readers, so each is asked for a part.
 func (s *Season) Audit(ctx context.Context, cluster client.Cluster, region string, progress func(share float64)) error {
-	c, err := client.New(cluster, client.Options{Region: region})
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	a := seasonAudit{Season: s, region: region, positions: map[string]uint64{}}
-	var seeing sync.Mutex
+	nodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(n client.Node) bool { return n.Site != region })
+	whole := s.newAudit(region)
 	group, ctx := errgroup.WithContext(ctx)
-	for _, home := range []history.Sites{history.North, history.South} {
-		group.Go(func() error {
-			for page, err := range c.ReadFeed(ctx, client.Feed{AllKinds: true, Prefix: regionNames[home] + "." + seasonPrefix}) {
-				if err != nil {
-					return fmt.Errorf("read the feed in %s: %w", region, err)
-				}
-				seeing.Lock()
-				for _, record := range page.Records {
-					a.see(history.RecordOf(record))
-				}
-				progress(float64(a.found.count.Load()) / float64(s.answered.count.Load()))
-				seeing.Unlock()
-			}
-			return nil
-		})
+	for i := range nodes {
+		for _, home := range []history.Sites{history.North, history.South} {
+			part, one := whole, cluster
+			part.positions, one.Nodes = map[string]uint64{}, nodes[i:i+1]
+			feed := client.Feed{AllKinds: true, Prefix: regionNames[home] + "." + seasonPrefix, Part: uint32(i), Parts: uint32(len(nodes))}
+			group.Go(func() error { return part.read(ctx, one, feed, progress) })
+		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	err := group.Wait()
+	if err == nil {
+		whole.conclude()
 	}
-	a.conclude()
-	return nil
+	return err
 }
 
 type seasonAudit struct {
 	*Season
 	region    string
-	found     checksum
+	found     *checksum         // The parts share it.
 	positions map[string]uint64 // Of the markets that have yet to close: a few waves' worth.
+}
+
+func (s *Season) newAudit(region string) seasonAudit {
+	return seasonAudit{s, region, new(checksum), map[string]uint64{}}
+}
+
+func (a *seasonAudit) read(ctx context.Context, cluster client.Cluster, feed client.Feed, progress func(share float64)) error {
+	c, err := client.New(cluster, client.Options{Region: a.region})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for page, err := range c.ReadFeed(ctx, feed) {
+		if err != nil {
+			return fmt.Errorf("read the feed in %s: %w", a.region, err)
+		}
+		for _, record := range page.Records {
+			a.see(history.RecordOf(record))
+		}
+		progress(float64(a.found.count.Load()) / float64(a.answered.count.Load()))
+	}
+	return nil
 }
 
 func (a *seasonAudit) see(r history.Record) {

@@ -38,7 +38,7 @@ func TestASeasonsAuditNoticesAnyChangeToTheLedger(t *testing.T) {
 		"a changed stake":     func(r records) records { r[1].Bet.Stake++; return r },
 		"two bets swapped":    func(r records) records { r[1].Key, r[2].Key = r[2].Key, r[1].Key; return r },
 	} {
-		a := seasonAudit{Season: NewSeason(Peak(time.Second), 2), positions: map[string]uint64{}}
+		a := NewSeason(Peak(time.Second), 2).newAudit("north")
 		for _, r := range sound[1:] {
 			a.answered.add(maphash.Comparable(a.seed, r))
 		}
