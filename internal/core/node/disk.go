@@ -68,7 +68,7 @@ type DiskState struct {
 	StaleCommits []Hole
 	// Unindexed are entries that cannot be left to a store until the index has a checkpoint past them.
 	Unindexed []Hole
-	Unstored  []topology.ShardID // In order. See shard.Upkeep.SetUnstored.
+	Unstored  map[topology.ShardID]uint64 // See shard.Upkeep.SetUnstored.
 }
 
 // Hole is a range of one shard's entries that cannot be read.
@@ -125,8 +125,7 @@ func (n *Node) watchDisk() {
 	for _, r := range n.replicas {
 		r.Upkeep().SetExhausted(d.state.Exhausted)
 		r.Upkeep().SetSpare(d.state.Spare, len(n.replicas))
-		_, unstored := slices.BinarySearch(d.state.Unstored, r.ID())
-		r.Upkeep().SetUnstored(unstored)
+		r.Upkeep().SetUnstored(d.state.Unstored[r.ID()])
 	}
 	d.saveMarks(&n.neighbors, n.now.Mono)
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {

@@ -92,7 +92,7 @@ type Report struct {
 	Behind    bool
 	Resting   bool
 	Skipped   bool
-	Unstored  bool
+	Unstored  uint64
 
 	Holder   topology.NodeID // The node to which the sender has made a promise.
 	BoundFor time.Duration   // How much longer that promise lasts.

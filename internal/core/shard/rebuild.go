@@ -77,12 +77,15 @@ func (p *progress) held() uint64 {
 }
 
 // isCopy reports whether a replica's own region has every entry of its log, on the replica's disk or in the store.
-func (f *followers) isCopy(node topology.NodeID) bool {
+func (f *followers) isCopy(node topology.NodeID) bool { return f.isCopyAfter(node, 0) }
+
+// isCopyAfter is isCopy for the entries after one.
+func (f *followers) isCopyAfter(node topology.NodeID, index uint64) bool {
 	p := f.of(node)
 	if p == f.own {
-		return p.whole && !f.release.unstored
+		return p.whole && f.release.unstored <= index
 	}
-	return p.whole && !p.standing.Unstored
+	return p.whole && p.standing.Unstored <= index
 }
 
 // complete reports whether a replica is healthy, and has all that one in its site should.
@@ -112,7 +115,7 @@ func (r *release) setLedger(books *ledger.Ledger) {
 	r.ledger = books
 }
 
-func (r *release) setUnstored(unstored bool) { r.unstored = unstored }
+func (r *release) setUnstored(through uint64) { r.unstored = through }
 
 func (sv *service) setLedger(books *ledger.Ledger) {
 	sv.ledger = books

@@ -19,9 +19,9 @@ func (s *Shard) Upkeep() Upkeep { return Upkeep{&s.parts, s.service} }
 // stalled, and catches up once there is room.
 func (u Upkeep) SetExhausted(exhausted bool) { u.saver.setExhausted(exhausted) }
 
-// SetUnstored says that the disk has left volumes to its region's store, and has not seen them there in this boot. The store
+// SetUnstored says that the disk has left volumes up to an entry to its region's store, and has not seen them there in this boot. The store
 // may have been lost with the region's disks. So the replica is no copy, although it votes and serves as ever.
-func (u Upkeep) SetUnstored(unstored bool) { u.release.setUnstored(unstored) }
+func (u Upkeep) SetUnstored(through uint64) { u.release.setUnstored(through) }
 
 // SetSpare says what the disk can spare, and how many shards share that.
 func (u Upkeep) SetSpare(spare peers.Spare, shards int) { u.service.setSpare(spare, shards) }

@@ -31,8 +31,11 @@ func (f *followers) trimIndex() uint64 { return f.trimPlace().Index }
 //
 // A witness that skips there needs the entry's hash, to go on with the chain. While that is being read, an earlier place will do.
 func (f *followers) trimPlace() Place {
+	// A store may have lost entries that the witness has already forgotten. To keep later
+	// ones would not bring those back, and a full witness could not stand in for a region.
+	forgotten := max(f.skipped, f.trimmable.Index)
 	held := quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 {
-		if f.isCopy(n) {
+		if f.isCopyAfter(n, forgotten) {
 			return f.match(n)
 		}
 		return 0

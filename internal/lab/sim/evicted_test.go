@@ -113,17 +113,41 @@ func TestAStoreCountsOnlyOnceItIsListedInThisBoot(t *testing.T) {
 			clear(store.Files)
 			store.Hangs = 1
 			s.play("start all\nrun 8s")
-			witness := s.nodes("witness")[0]
-			base := statusOf(witness).Base
 			s.require("bets 20 at north-1\nrun 2s", "20 of 20")
-			if owner := s.c.referees[0].leaders()[0].core().Status(); owner.Redundant || statusOf(witness).Base != base {
-				t.Fatalf("every copy: %v; the witness has trimmed from %d to %d", owner.Redundant, base, statusOf(witness).Base)
+			if s.c.referees[0].leaders()[0].core().Status().Redundant {
+				t.Fatal("the owner counts every copy")
 			}
 			store.Calm()
 			s.requireStoresWhole()
 			s.require("trimmed witness", "true")
 		})
 	}
+}
+
+// With two replicas down, the witness keeps entries that the other two evict. South's only copy of them is then in its store.
+func TestTheWitnessKeepsWhatARegionMayHaveLostWithItsStore(t *testing.T) {
+	s := newEvictedStory(t)
+	s.play("kill north-2,south-2\nrun 2s\nbets 200 at north-1\nrun 3s")
+	s.requireAllEvicted("north-1,south-1")
+	witness := s.nodes("witness")[0]
+	base := statusOf(witness).Base
+	clear(s.south.Files)
+	s.south.Forgets = 1
+	s.require("run 2s\nstart north-2\nrun 8s\nbets 20 at north-1\nrun 2s", "20 of 20")
+	if now := statusOf(witness).Base; now != base {
+		t.Fatalf("the witness has trimmed from %d to %d", base, now)
+	}
+	s.south.Calm()
+	s.play("start all")
+	s.requireStoresWhole()
+	s.require("trimmed witness", "true")
+}
+
+func TestTheWitnessDoesNotFillForAStoreThatNeverHadItsEntries(t *testing.T) {
+	s := newEvictedStory(t)
+	s.north.Hangs = 1
+	s.require("kill north\nrun 2s\nstart all\nrun 8s\nbets 20 at north-1\nrun 2s", "20 of 20")
+	s.require("trimmed witness", "true")
 }
 
 func TestAVolumeWithNoLocalCopyIsRepairedFromTheOtherRegion(t *testing.T) {

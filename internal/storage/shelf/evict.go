@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -132,16 +133,22 @@ func (s *Shelf) EvictedThrough(id topology.ShardID) uint64 {
 	return min(s.evicted[id], s.log.Packed(id))
 }
 
-// Unstored lists the replicas that are no copy, because the region's store has not been seen in this boot to have
-// their stubs' volumes. That includes any that is being rebuilt, which may be given stubs at any moment.
-func (s *Shelf) Unstored() []topology.ShardID {
+// Unstored returns the last evicted entry of each replica that is no copy, because the region's store has not been seen in this
+// boot to have its stubs' volumes. That includes any that is being rebuilt, which may be given stubs at any moment.
+func (s *Shelf) Unstored() map[topology.ShardID]uint64 {
 	if s.Stores == nil {
 		return nil
 	}
-	return slices.DeleteFunc(s.log.Shards(), func(id topology.ShardID) bool {
+	ends := map[topology.ShardID]uint64{}
+	for _, id := range s.log.Shards() {
 		rebuilding := s.log.Base(id) > 0 // It is read first: by the time that it is false, every stub has come.
 		s.mu.Lock()
-		defer s.mu.Unlock()
-		return !rebuilding && s.evicted[id] <= s.listed[id]
-	})
+		if stored := s.evicted[id] <= s.listed[id]; rebuilding {
+			ends[id] = math.MaxUint64
+		} else if !stored {
+			ends[id] = s.evicted[id]
+		}
+		s.mu.Unlock()
+	}
+	return ends
 }
