@@ -1436,6 +1436,11 @@ definitions:
       behind:
         type: string
         description: How long ago that was.
+      firstLost:
+        type: string
+        format: uint64
+        description: The first entry of the volumes that the node has evicted, and
+          that the store lacks. Zero if there are none.
     description: ArchivedShard is how much of one shard's log a store holds.
   Bet:
     type: object

@@ -273,6 +273,8 @@ groups:
       - alert: HomewardArchiveBehind
         expr: homeward_archive_behind_seconds > 600
         for: 5m
+        # A node that restarts while its store is away can count only from its start.
+        keep_firing_for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "The store of {{ $labels.node }} is {{ $value | humanizeDuration }} behind."
@@ -285,8 +287,20 @@ groups:
           summary: "{{ $labels.node }} has found files changed or lost in its store."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardarchivedamaged
 
+      - alert: HomewardArchiveLost
+        expr: count(max by (site) (homeward_archive_lost_volumes) > 0) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Both stores lack volumes that have left the disks.
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardarchivelost
+
+      # A node forgets its last backup when it restarts, so this rule remembers its own value.
+      - record: cluster:homeward_backup_timestamp_seconds:max
+        expr: max(max_over_time(homeward_backup_timestamp_seconds[14d]) > 0 or last_over_time(cluster:homeward_backup_timestamp_seconds:max[1d]))
+
       - alert: HomewardBackupOld
-        expr: time() - max(max_over_time(homeward_backup_timestamp_seconds[14d]) > 0) > 2 * 86400
+        expr: time() - cluster:homeward_backup_timestamp_seconds:max > 2 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "The last backup began {{ $value | humanizeDuration }} ago."

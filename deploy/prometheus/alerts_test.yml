@@ -395,6 +395,24 @@ tests:
           - {labels: '{alertname="HomewardArchiveDamaged", node="south-1"}', value: 1}
           - {labels: '{alertname="HomewardBackupOld"}', value: 1}
 
+  - name: A node restarts while its store is away, and both stores have lost evicted volumes.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x30}
+      - {series: 'homeward_archive_behind_seconds{node="north-1", site="north"}', values: 900+60x20 0+60x9}
+      - {series: 'homeward_archive_lost_volumes{node="north-1", site="north"}', values: 3x30}
+      - {series: 'homeward_archive_lost_volumes{node="south-1", site="south"}', values: 0x20 1x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="HomewardArchiveBehind", node="north-1"}', value: 1}
+      - expr: *firing
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="HomewardArchiveBehind", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardArchiveLost"}', value: 1}
+
   - name: A transfer is stuck, reconciling does not end, an account owes money, and a shard has little room left for more accounts.
     interval: 1m
     input_series:

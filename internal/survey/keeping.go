@@ -21,7 +21,8 @@ type Store struct {
 	LackingBytes  int64     `json:"lacking_bytes"`
 	Trouble       string    `json:"trouble,omitempty"`
 
-	site topology.Site
+	site   topology.Site
+	listed bool // By some node, since it started. Otherwise its sizes are not known.
 }
 
 // storeIsLate is when HomewardArchiveBehind holds.
@@ -47,7 +48,7 @@ func (s *Survey) describeStores() (stores []Store) {
 		for _, shard := range best {
 			store.add(shard)
 		}
-		if store.WholeShards < len(s.Shards) {
+		if store.listed = store.Bytes+store.LackingBytes > 0 || store.WholeShards > 0; store.WholeShards < len(s.Shards) {
 			store.WholeThrough = time.Time{}
 		}
 		stores = append(stores, store)
@@ -69,6 +70,9 @@ func (st *Store) add(shard *pb.ArchivedShard) {
 func (st *Store) behind() time.Duration { return time.Duration(st.BehindSeconds) * time.Second }
 
 func (st *Store) describe(shards int) string {
+	if !st.listed {
+		return fmt.Sprintf("%s's nodes have not learned what its store has since they started.", Title(st.site))
+	}
 	has := fmt.Sprintf("%s's store has %s", Title(st.site), words.Bytes(st.Bytes))
 	if st.WholeThrough.IsZero() {
 		return fmt.Sprintf("%s, and is known to be whole for %d of %d shards. It lacks %s of volumes.", has, st.WholeShards, shards, words.Bytes(st.LackingBytes))
@@ -80,6 +84,11 @@ func (st *Store) describe(shards int) string {
 func (s *Survey) Keeping() (lines []string) {
 	for _, store := range s.Stores {
 		lines = append(lines, store.describe(len(s.Shards)))
+	}
+	for _, site := range s.Sites() {
+		if len(s.Stores) > 0 && site.ID.IsRegion() && !site.answers() {
+			lines = append(lines, fmt.Sprintf("No node of %s answers, so nothing is known of its store.", site.title()))
+		}
 	}
 	if s.BackupAgeSeconds == nil {
 		lines = append(lines, "No node that answers has served a backup since it started.")
@@ -110,7 +119,39 @@ func (s *Survey) backupAge() (seconds *int64) {
 	return seconds
 }
 
+// shardsWithLostVolumes counts those for which every node that answers lacks the same volume, on
+// its disk and in its store. One of them must have failed to get it back, since that is usually quick.
+func (s *Survey) shardsWithLostVolumes() int {
+	return s.countShards(func(shard Shard) bool {
+		firstLost, tried := map[uint64]bool{}, false
+		for _, n := range s.Nodes {
+			for _, held := range n.status.GetArchive().GetShards() {
+				if held.Shard == shard.Name {
+					firstLost[held.FirstLost], tried = true, tried || n.status.Archive.Trouble != ""
+				}
+			}
+		}
+		return tried && len(firstLost) == 1 && !firstLost[0]
+	})
+}
+
+func (e examination) volumesLost() []Trouble {
+	count := e.shardsWithLostVolumes()
+	if count == 0 {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Alarm,
+		Happened: Answer{"The archive has lost volumes", fmt.Sprintf("Old records of %s have left the disks, and no store in reach has them.", words.Count(count, "shard"))},
+		Do:       Answer{"Put the files back in either store", "Do it while old versions or snapshots of the stores last, and keep every backup."},
+		Alert:    "HomewardArchiveLost",
+	}}
+}
+
 func (e examination) storesBehind() (found []Trouble) {
+	if e.shardsWithLostVolumes() > 0 {
+		return nil // The nodes cannot catch up by themselves.
+	}
 	for _, store := range e.Stores {
 		happened := Answer{Title(store.site) + "'s store is behind", store.describe(len(e.Shards))}
 		if store.Trouble != "" {
@@ -120,7 +161,7 @@ func (e examination) storesBehind() (found []Trouble) {
 		}
 		found = append(found, Trouble{
 			Level: Warning, Happened: happened, Alert: "HomewardArchiveBehind",
-			Do: Answer{"Mend the store, or the way to it", "No bet waits for it, and the nodes will catch up by themselves."},
+			Do: Answer{"Mend the store, or the way to it", "No new bet waits for it, and the nodes will catch up by themselves."},
 		})
 	}
 	return found

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
 func TestAStoreIsAsWholeAsItsLeastArchivedShard(t *testing.T) {
@@ -36,5 +37,36 @@ At its recent rate, north-2 is full in 40 days.`
 	}
 	if found := (examination{Survey: s}).storesBehind(); len(found) != 1 || found[0].Happened.Short != "South cannot archive" {
 		t.Errorf("its troubles are %v", found)
+	}
+}
+
+// withStores gives every node of each region what it knows of its store.
+func withStores(w *world, north, south *pb.Archive) *Survey {
+	statuses := w.Statuses()
+	for _, st := range statuses {
+		st.Archive = map[string]*pb.Archive{"north": north, "south": south}[st.Node[:5]]
+	}
+	return Of(statuses...)
+}
+
+func TestAVolumeIsLostOnlyIfNeitherRegionHasIt(t *testing.T) {
+	lacking := func(entry uint64) *pb.Archive {
+		return &pb.Archive{Trouble: "cannot get it back", Shards: []*pb.ArchivedShard{{Shard: "north/0", FirstLost: entry}}}
+	}
+	for inSouth, want := range map[uint64]Level{0: Warning, 900: Warning, 1: Alarm} {
+		d := withStores(surveytest.New(), lacking(1), lacking(inSouth)).Diagnose(false)
+		if d.Level != want || (d.Bets.Short == "Not certain") != (want == Alarm) {
+			t.Errorf("with entry %d lost in South: %+v", inSouth, d)
+		}
+	}
+}
+
+func TestAStoreThatIsNotKnownIsNeitherEmptyNorLeftOut(t *testing.T) {
+	w := surveytest.New()
+	loseNorth(w)
+	const want = `South's nodes have not learned what its store has since they started.
+No node of North answers, so nothing is known of its store.`
+	if got := strings.Join(withStores(w, nil, &pb.Archive{Trouble: "it is away"}).Keeping(), "\n"); !strings.HasPrefix(got, want) {
+		t.Errorf("it says:\n%s", got)
 	}
 }

@@ -25,7 +25,7 @@ func (e examination) troubles() []Trouble {
 	found := slices.Concat(
 		outdated, e.nodesForeign(), e.nodesNotAsked(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
 		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
-		e.disksFull(), e.shardsStopped(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
+		e.disksFull(), e.shardsStopped(), e.volumesLost(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
 	)
 	if len(found) == 0 {

@@ -435,6 +435,11 @@ func (m *ArchivedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstLost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLost))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Behind != nil {
 		size, err := (*durationpb.Duration)(m.Behind).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1909,6 +1914,9 @@ func (m *ArchivedShard) SizeVT() (n int) {
 	if m.Behind != nil {
 		l = (*durationpb.Duration)(m.Behind).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstLost != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLost))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3622,6 +3630,25 @@ func (m *ArchivedShard) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLost", wireType)
+			}
+			m.FirstLost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLost |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

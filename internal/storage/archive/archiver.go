@@ -101,6 +101,9 @@ type ShardStatus struct {
 	Through time.Time // See Receipt. It is zero until that is known in this boot, and while the store lacks what it once had.
 	// Bytes is the size of the files that hold those entries, and LackingBytes that of the node's volumes which the store lacks.
 	Bytes, LackingBytes int64
+	// LostVolumes is how many of those the node has evicted. FirstLost is the first entry in them.
+	LostVolumes int
+	FirstLost   uint64
 }
 
 // Counts are since the node started.
@@ -123,7 +126,7 @@ func (a *Archiver) publish() {
 	st := &Status{Trouble: a.trouble, Counts: a.counts}
 	for _, id := range slices.Sorted(maps.Keys(a.shards)) {
 		if h := a.shards[id]; h.votes {
-			st.Shards = append(st.Shards, ShardStatus{id, h.reach.Index, h.receipt.Through, h.bytes, h.lackingBytes})
+			st.Shards = append(st.Shards, h.shardStatus())
 		}
 	}
 	a.status.Store(st)

@@ -76,6 +76,16 @@ func newHolding(a *Archiver, id topology.ShardID) *holding {
 	}
 }
 
+func (h *holding) shardStatus() ShardStatus {
+	st := ShardStatus{Shard: h.id, Entries: h.reach.Index, Through: h.receipt.Through, Bytes: h.bytes, LackingBytes: h.lackingBytes}
+	for _, v := range h.lacking {
+		if v.name.Stub {
+			st.LostVolumes, st.FirstLost = st.LostVolumes+1, cmp.Or(st.FirstLost, v.name.After+1)
+		}
+	}
+	return st
+}
+
 // aimAt keeps the oldest goals, so that a store which is always somewhat behind still reaches some.
 func (h *holding) aimAt(g goal) { h.goals = append(h.goals[:min(len(h.goals), maxGoals-1)], g) }
 
