@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 
@@ -144,7 +145,12 @@ func mix(n uint64) uint64 {
 }
 
 func (c *Check) conclude() error {
+	footers, err := c.r.read(c.r.footerAt, c.r.size-c.r.footerAt, nil)
 	switch p := c.proof; {
+	case err != nil:
+		return err
+	case !bytes.Equal(footers, c.r.withSpare()):
+		return corrupt("its footer and the spare differ")
 	case c.covered != c.r.footerAt:
 		return corrupt("its parts have %d bytes, and its footer is at byte %d", c.covered, c.r.footerAt)
 	case p == nil:

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 
 // A file is a sequence of parts, with nothing between them:
 //
-//	file      = block+ key-page* directory+ footer trailer
+//	file      = block+ key-page* directory+ footer trailer footer trailer
 //	block     = some entries, compressed. See block.go
 //	key-page  = sorted numbers, each less the one before it. See keys.go
 //	directory = up to 128 refs, first those to blocks, and then in other directories those to key pages
@@ -27,9 +28,11 @@ import (
 // A ref's last is the last index or number in its part. The trailer's checksum covers the footer too. Checksums are
 // XXH3. Sizes after a colon are in bytes, little-endian, and other numbers are varints.
 //
+// Without a footer no part can be found, so it is written twice. The first is the spare, which format 1 lacks.
+//
 // The directories lie together at the end, so that one who reads over a network can fetch them all with the footer.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	magic         = "HOMEWARD"
 
 	refBytes      = 8 + 8 + 4 + 8
@@ -81,6 +84,7 @@ type footer struct {
 	Summary
 	widths           keyWidths // Zero if the file has no keys.
 	blocks, keyPages refs      // To their directories.
+	spares           int       // One, or in format 1 none.
 }
 
 // encode returns the footer and the trailer.
@@ -88,9 +92,12 @@ func (f *footer) encode() []byte {
 	b := wire.Uint(wire.Uint(appendSummary(nil, &f.Summary), f.widths.hash), f.widths.block)
 	b = wire.Bytes(wire.Bytes(b, f.blocks), f.keyPages)
 	b = binary.LittleEndian.AppendUint32(b, uint32(len(b)))
-	b = append(binary.LittleEndian.AppendUint32(b, formatVersion), magic...)
+	b = append(binary.LittleEndian.AppendUint32(b, uint32(1+f.spares)), magic...)
 	return wire.Word(b, xxh3.Hash(b))
 }
+
+// withSpare returns all that follows a file's parts.
+func (f *footer) withSpare() []byte { return bytes.Repeat(f.encode(), 1+f.spares) }
 
 // decodeFooter is the inverse of encode. The result keeps b.
 func decodeFooter(b []byte) (*footer, error) {
@@ -98,14 +105,15 @@ func decodeFooter(b []byte) (*footer, error) {
 	if xxh3.Hash(covered) != binary.LittleEndian.Uint64(b[len(covered):]) {
 		return nil, corrupt("its footer fails its checksum")
 	}
-	if version := binary.LittleEndian.Uint32(trailer[4:]); version != formatVersion {
-		return nil, fmt.Errorf("the volume has format %d, and this homeward reads only format %d: run the version that wrote it", version, formatVersion)
+	version := binary.LittleEndian.Uint32(trailer[4:])
+	if version < 1 || version > formatVersion {
+		return nil, fmt.Errorf("the volume has format %d, and this homeward reads only formats up to %d: run the version that wrote it", version, formatVersion)
 	}
 	r := wire.NewReader(b[:len(b)-trailerBytes])
 	f := &footer{
 		Summary: readSummary(&r),
 		widths:  keyWidths{hash: int(r.UintUpTo(maxHashBits)), block: int(r.UintUpTo(maxBlockBits))},
-		blocks:  r.Bytes(), keyPages: r.Bytes(),
+		blocks:  r.Bytes(), keyPages: r.Bytes(), spares: int(version - 1),
 	}
 	if r.Close() != nil || f.End.Index <= f.Prev.Index || !f.blocks.endAt(f.End.Index) || len(f.keyPages)%refBytes != 0 {
 		return nil, corrupt("its footer is malformed")

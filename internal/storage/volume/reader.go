@@ -13,14 +13,19 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// tailBytes is what Open reads at first. It holds the footer of a volume of DefaultBytes.
-const tailBytes = 12 << 10
+const (
+	// tailBytes is what Open reads at first. It holds the footer of a volume of DefaultBytes.
+	tailBytes = 12 << 10
+	// maxFooterBytes is more than that of a volume of MaxBytes.
+	maxFooterBytes = tailBytes * (MaxBytes / DefaultBytes)
+)
 
 // Reader reads a file. It holds only the footer, never changes, and is safe for concurrent use.
 type Reader struct {
 	*footer
 	file     io.ReaderAt
-	footerAt int64
+	footerAt int64 // Where the parts end.
+	size     int64
 }
 
 // ReadError says which entries a failure has put out of reach.
@@ -35,38 +40,60 @@ func (e *ReadError) Error() string {
 
 func (e *ReadError) Unwrap() error { return e.Err }
 
-// Open reads the footer of a file of some size.
+// Open reads the footer of a file of some size, or else its spare. A Check reports damage to either.
 func Open(file io.ReaderAt, size int64) (*Reader, error) {
-	if size < int64(trailerBytes) {
-		return nil, corrupt("it has only %d bytes", size)
+	r := &Reader{file: file, size: size}
+	err := r.readFooter(size)
+	if damaged := errors.Is(err, ErrCorrupt); err == nil || damaged && r.readSpare() {
+		return r, nil
 	}
-	r := &Reader{file: file, footerAt: size}
-	last := func(n int64) ([]byte, error) { return r.read(size-n, n, nil) }
-	tail, err := last(min(size, tailBytes))
+	return nil, err
+}
+
+// readFooter reads the one whose trailer ends at an offset.
+func (r *Reader) readFooter(end int64) error {
+	if end < int64(trailerBytes) {
+		return corrupt("it has only %d bytes", end)
+	}
+	last := func(n int64) ([]byte, error) { return r.read(end-n, n, nil) }
+	tail, err := last(min(end, tailBytes))
 	if err != nil { // A bad sector before the footer must not cost the whole file.
 		if tail, err = last(int64(trailerBytes)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	wanted := int64(trailerBytes) + int64(binary.LittleEndian.Uint32(tail[len(tail)-trailerBytes:]))
 	if wanted > int64(len(tail)) {
 		if tail, err = last(wanted); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	r.footerAt -= wanted
-	if r.footer, err = decodeFooter(bytes.Clone(tail[int64(len(tail))-wanted:])); err != nil {
-		return nil, err
+	if r.footer, err = decodeFooter(bytes.Clone(tail[int64(len(tail))-wanted:])); err == nil {
+		r.footerAt = r.size - int64(1+r.spares)*wanted
 	}
-	return r, nil
+	return err
+}
+
+// readSpare looks for its trailer, since the damage may be to the size that would lead there.
+func (r *Reader) readSpare() (found bool) {
+	from := max(r.size-maxFooterBytes, 0)
+	tail, _ := r.read(from, r.size-from, nil)
+	for at := len(tail); !found; {
+		if at = bytes.LastIndex(tail[:at], []byte(magic)); at < 0 {
+			return false
+		}
+		end := from + int64(at+len(magic)+checksumBytes)
+		found = r.readFooter(end) == nil && end-r.footerAt == r.size-end
+	}
+	return true
 }
 
 // On returns a reader of the same file through another handle. So a footer can be kept while its file is closed.
-func (r *Reader) On(file io.ReaderAt) *Reader { return &Reader{r.footer, file, r.footerAt} }
+func (r *Reader) On(file io.ReaderAt) *Reader { return &Reader{r.footer, file, r.footerAt, r.size} }
 
 // read reuses the memory of buf.
 func (r *Reader) read(offset, size int64, buf []byte) ([]byte, error) {
-	if offset < 0 || size < 0 || size > min(r.footerAt-offset, maxBlockBytes) {
+	if offset < 0 || size < 0 || size > min(r.size-offset, maxBlockBytes) {
 		return nil, corrupt("it refers to bytes that it lacks")
 	}
 	buf = slices.Grow(buf[:0], int(size))[:size]

@@ -143,8 +143,8 @@ func TestEveryByteIsCoveredAndCostsOnlyWhatTheScrubSays(t *testing.T) {
 					t.Fatalf("byte %d: entry %d gives %v, and the scrub has lost %v", at, e.Index, err, check.Lost)
 				}
 			}
-		} else if !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("byte %d: %v", at, err)
+		} else {
+			t.Fatalf("byte %d costs the whole file: %v", at, err)
 		}
 		file[at] ^= 1 << (at % 8)
 	}

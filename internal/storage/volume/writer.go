@@ -47,7 +47,7 @@ type Writer struct {
 
 // NewWriter begins a piece, or a whole volume, of the entries after prev.
 func NewWriter(out io.Writer, id topology.ShardID, prev shard.Place, whole bool) *Writer {
-	w := &Writer{BlockBytes: DefaultBlockBytes, out: out}
+	w := &Writer{BlockBytes: DefaultBlockBytes, footer: footer{spares: 1}, out: out}
 	if w.Summary = (Summary{Shard: id, Prev: prev, End: prev, Whole: whole}); whole {
 		w.buckets = make([][]uint64, 1<<bucketBits)
 	}
@@ -112,7 +112,7 @@ func (w *Writer) Finish() (done bool, err error) {
 		}
 	}
 	w.blocks, w.keyPages = w.writeDirectories(w.blockRefs), w.writeDirectories(w.pageRefs)
-	w.writePart(w.encode(), 0)
+	w.writePart(w.withSpare(), 0)
 	return w.err == nil, w.err
 }
 
