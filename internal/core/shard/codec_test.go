@@ -23,7 +23,7 @@ var (
 		&Renewal{},
 		&Append{Prev: Point{1, 2}, PrevHash: Hash{7}, Entries: []Entry{}},
 		&Notice{Cursors: someCursors},
-		&Report{lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, Point{6, 2}, Point{4, 1}, true, true, false, true, true, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true, true},
+		&Report{lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, Point{6, 2}, Point{4, 1}, true, true, false, true, 300, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true, true},
 		&VoteRequest{Point{1, 2}, 3, true, true},
 		&Vote{7, lease.Vouched, lease.Lost, Point{1, 2}, Point{3, 4}},
 		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},
