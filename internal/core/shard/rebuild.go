@@ -76,10 +76,7 @@ func (p *progress) held() uint64 {
 	return p.match
 }
 
-// isCopy reports whether a replica's own region has every entry of its log, on the replica's disk or in the store.
-func (f *followers) isCopy(node topology.NodeID) bool { return f.isCopyAfter(node, 0) }
-
-// isCopyAfter is isCopy for the entries after one.
+// isCopyAfter reports whether a replica's own region has every entry of its log after one, on the replica's disk or in the store.
 func (f *followers) isCopyAfter(node topology.NodeID, index uint64) bool {
 	p := f.of(node)
 	if p == f.own {
@@ -90,7 +87,7 @@ func (f *followers) isCopyAfter(node topology.NodeID, index uint64) bool {
 
 // complete reports whether a replica is healthy, and has all that one in its site should.
 func (t *tenure) complete(node topology.NodeID) bool {
-	return t.followers.healthy(node) && (t.followers.isCopy(node) || !node.Site().IsRegion())
+	return t.followers.healthy(node) && (t.followers.isCopyAfter(node, 0) || !node.Site().IsRegion())
 }
 
 // skipIfEmpty takes up an owner's offer. Only an empty replica does: any other may hold a last copy.
