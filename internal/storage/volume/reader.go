@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -210,6 +211,10 @@ func (g *gathering) add(e shard.Entry) (more bool) {
 	return g.wantsMore()
 }
 
+// decoding has room for half of the process's threads. Dozens of reads may wait for a disk at once, but if they all
+// decoded at once they would take every thread, and Go looks for a socket's news only when it has one idle.
+var decoding = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
+
 // gather reads one directory, and some of its blocks.
 func (r *Reader) gather(d *decoder, g *gathering) {
 	place := r.blocks.search(g.next)
@@ -223,7 +228,9 @@ func (r *Reader) gather(d *decoder, g *gathering) {
 	r.eachPart(d, directory, directory.search(g.next), g.hi-1, g.room, func(place int, block []byte, err error) bool {
 		holds := rangeOf(directory, place, all.First)
 		if err == nil {
+			decoding <- struct{}{}
 			err = d.each(block, holds, g.add)
+			<-decoding
 		}
 		if err != nil {
 			g.failure = &ReadError{holds, err}
