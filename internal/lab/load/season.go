@@ -94,10 +94,10 @@ func (s *Season) Place(ctx context.Context, cluster client.Cluster, bets int, pl
 	s.placed, s.waves = s.placed+bets, s.waves+waves
 	var taken, done atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for worker := range min(max(runtime.GOMAXPROCS(0)/2, 2), 16) {
+	for range min(max(runtime.GOMAXPROCS(0)/2, 2), 16) {
 		group.Go(func() error {
 			// A full window waits in queues on purpose, so a hedge would only add work.
-			c, err := client.New(cluster, client.Options{Region: regionNames[history.North<<(worker%2)], Linger: maxLinger, HedgeAfter: 5 * time.Second})
+			c, err := client.New(cluster, client.Options{Linger: maxLinger, HedgeAfter: 5 * time.Second})
 			if err != nil {
 				return err
 			}
