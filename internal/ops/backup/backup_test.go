@@ -322,10 +322,31 @@ func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
 	take(t, f, chain(draft.Seal(nil)))
 	c, err := f.open(t.Context())
 	must(t, err)
-	tally, err := c.verify(t.Context(), nil, nil)
-	must(t, err)
-	if got := tally.openMarkets(); got != 2 {
-		t.Errorf("it counts %d open markets, and not 2", got)
+	for _, c.keysInMemory = range []int{1, 1000} {
+		tally, err := c.verify(t.Context(), nil, nil)
+		must(t, err)
+		if got := tally.openMarkets(); got != 2 {
+			t.Errorf("it counts %d open markets, and not 2", got)
+		}
+	}
+}
+
+func TestAMarketsPositionsAreCheckedAfterItHasLeftMemory(t *testing.T) {
+	for later, sound := range map[uint64]bool{1: false, 2: false, 3: true, 4: false} {
+		tally := newTally(1, 4)
+		defer tally.markets.stretches.close()
+		add := func(market string, position uint64) {
+			must(t, tally.advance(tally.shards[0].id, &ledger.Record{Key: ledger.Key{Market: market, Account: "ana"}, Position: position}))
+		}
+		add("north.a", 1)
+		add("north.a", 2)
+		for i := range 50 {
+			add(fmt.Sprint("north.m", i), 1)
+		}
+		add("north.a", later)
+		if err := tally.markets.conclude(t.Context()); (err == nil) != sound || len(tally.markets.recent) > 4 {
+			t.Errorf("position %d after 2 gives %v, with %d markets in memory", later, err, len(tally.markets.recent))
+		}
 	}
 }
 

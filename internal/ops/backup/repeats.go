@@ -1,16 +1,9 @@
 package backup
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"hash/maphash"
-	"io"
-	"math/bits"
-	"os"
-	"slices"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -24,24 +17,17 @@ const (
 	// maxSuspects bounds how many repeated hashes are looked into. A trillion keys have 27,000 by chance.
 	maxSuspects = 1 << 20
 	// maxNamed bounds how many repeated keys an error names.
-	maxNamed  = 100
-	hashBytes = 8
+	maxNamed = 100
 )
 
-// keySorter finds the hashes that more than one record's key has. It is an external merge sort: each
-// time that its memory is full it writes a sorted run to a temporary file, which takes 8 bytes a record.
+// keySorter finds the hashes that more than one record's key has.
 type keySorter struct {
 	seed   maphash.Seed
-	limit  int
-	hashes []uint64
-
-	spill *os.File
-	runs  int64 // Each has limit hashes.
-	err   error
+	hashes sorter[[1]uint64]
 }
 
 func newKeySorter(inMemory int) *keySorter {
-	return &keySorter{seed: maphash.MakeSeed(), limit: inMemory}
+	return &keySorter{maphash.MakeSeed(), sorter[[1]uint64]{limit: inMemory}}
 }
 
 // hash returns false for the registry's records, which are of each cluster that the ledger was restored from.
@@ -51,83 +37,19 @@ func (s *keySorter) hash(r *ledger.Record) (uint64, bool) {
 }
 
 func (s *keySorter) add(r *ledger.Record) {
-	if hash, ok := s.hash(r); ok && s.err == nil {
-		if s.hashes = append(s.hashes, hash); len(s.hashes) == s.limit {
-			s.err = s.writeRun()
-		}
+	if hash, ok := s.hash(r); ok {
+		s.hashes.add([1]uint64{hash})
 	}
 }
 
-func (s *keySorter) writeRun() (err error) {
-	if s.spill == nil {
-		if s.spill, err = os.CreateTemp("", "homeward-keys-"); err != nil {
-			return err
-		}
-		if err := os.Remove(s.spill.Name()); err != nil { // So that it goes with the process, however that ends.
-			return err
-		}
-	}
-	slices.Sort(s.hashes)
-	out := bufio.NewWriterSize(s.spill, bufferBytes)
-	for _, hash := range s.hashes {
-		_, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), hash)) // Flush reports any error.
-	}
-	s.hashes, s.runs = s.hashes[:0], s.runs+1
-	return out.Flush()
-}
-
-func (s *keySorter) close() {
-	if s.spill != nil {
-		_ = s.spill.Close() // Nothing in it is needed.
-	}
-}
-
-// repeated merges the runs. Hashes are spread evenly, so if their range is cut into as
-// many parts as there are runs, what all the runs have of one part fits in memory again.
 func (s *keySorter) repeated(ctx context.Context) (map[uint64]bool, error) {
-	runBytes := int64(s.limit) * hashBytes
-	if s.runs > 0 && s.err == nil {
-		s.err = s.writeRun()
-	}
-	var runs []*bufio.Reader
-	for i := range s.runs {
-		runs = append(runs, bufio.NewReader(io.NewSectionReader(s.spill, i*runBytes, runBytes)))
-	}
-	found, parts := map[uint64]bool{}, uint64(max(s.runs, 1))
-	for part := uint64(0); part < parts && s.err == nil; part++ {
-		for _, run := range runs {
-			s.err = cmp.Or(s.err, ctx.Err(), s.readPart(run, part, parts))
+	found, before := map[uint64]bool{}, [1]uint64{}
+	return found, s.hashes.each(ctx, func(hash [1]uint64) {
+		if hash == before && len(found) < maxSuspects {
+			found[hash[0]] = true
 		}
-		slices.Sort(s.hashes)
-		for i := 1; i < len(s.hashes) && len(found) < maxSuspects; i++ {
-			if s.hashes[i] == s.hashes[i-1] {
-				found[s.hashes[i]] = true
-			}
-		}
-		s.hashes = s.hashes[:0]
-	}
-	if s.err != nil && ctx.Err() == nil {
-		return nil, fmt.Errorf("cannot look for keys that were decided twice: %w; that takes %d bytes a record, so set TMPDIR to a folder with room", s.err, hashBytes)
-	}
-	return found, ctx.Err()
-}
-
-// readPart takes the hashes of one part off the front of a run.
-func (s *keySorter) readPart(run *bufio.Reader, part, parts uint64) error {
-	for {
-		next, err := run.Peek(hashBytes)
-		if err == io.EOF {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		hash := binary.LittleEndian.Uint64(next)
-		if its, _ := bits.Mul64(hash, parts); its != part {
-			return nil
-		}
-		s.hashes = append(s.hashes, hash)
-		_, _ = run.Discard(hashBytes) // They are in its buffer.
-	}
+		before = hash
+	})
 }
 
 // checkKeys fails if some key has two records, which means that a bet may have been charged twice.
