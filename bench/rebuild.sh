@@ -20,7 +20,7 @@ wipe() { homeward fault wipe north-1 && sleep 2 && homeward fault start north-1;
 
 "$program" dev --dir "$dir/cluster" --port 0 >/dev/null &
 await "$whole"
-homeward load --scale "$scale" --rate 300000 --duration "$(jq -n "$bets / 300000 / $scale")s" --history= | grep ' all '
+homeward load --scale "$scale" --rate 300000 --hot-rate 0 --duration "$(jq -n "$bets / 300000 / $scale")s" --history= | grep ' all '
 await "$whole"
 echo "bytes in each copy: $(($(du -sbc "$dir"/cluster/{north,south}-*/data 2>/dev/null | tail -n 1 | cut -f 1) / 4))"
 
