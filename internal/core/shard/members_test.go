@@ -46,6 +46,21 @@ func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
 	r.want("the log, before the grant has committed", r.log.last, 2)
 }
 
+// The replica that it replaces frees its files, and may be its donor.
+func TestASwapWaitsForAWholeCopy(t *testing.T) {
+	says := func(change func(*said)) func(*replicaRig) {
+		return func(r *replicaRig) { r.acks(south3); r.reports(only(change, south3), south3) }
+	}
+	outcomes(t, newSwapRig, func(r *replicaRig) any { _, ok := r.tenure.nextMembers(); return ok }, map[string]func(*replicaRig){
+		"it has every volume: true":      says(func(*said) {}),
+		"its store may lack some: false": says(func(m *said) { m.Unstored = 1 }),
+		"it is still copying them: false": func(r *replicaRig) {
+			says(func(*said) {})(r)
+			r.progress(south3).whole = false
+		},
+	})
+}
+
 // An earlier owner may have proposed that the learner vote, having seen it catch up with what was trimmed by then.
 func TestANewOwnerWithALearnerStopsTrimmingUntilItsGrantCommits(t *testing.T) {
 	r := newSwapRig(t)
