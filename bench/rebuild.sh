@@ -30,7 +30,7 @@ for _ in 1 2 3; do
 	before=$(wc -l <"$dir/load")
 	echo "voted, and had every copy:" "$({ time { time await "$votes"; await "$whole"; }; } 2>&1 | xargs)"
 	sleep 1
-	echo "  each second's p99.9, in ms:" "$(awk -v before="$before" 'NR > before { print $6 }' "$dir/load" | xargs)"
+	echo "  each second's p99.9, in ms:" "$(awk -v before="$before" 'NR > before { print $5 }' "$dir/load" | xargs)"
 done
 wipe && await "$votes" && homeward fault kill south >/dev/null
 echo "South is killed. Every shard takes bets in North after:"
