@@ -1441,6 +1441,10 @@ definitions:
         format: uint64
         description: The first entry of the volumes that the node has evicted, and
           that the store lacks. Zero if there are none.
+      evictedBytes:
+        type: string
+        format: int64
+        description: The size of all the volumes that the node has evicted.
     description: ArchivedShard is how much of one shard's log a store holds.
   Bet:
     type: object

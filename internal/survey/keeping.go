@@ -19,6 +19,7 @@ type Store struct {
 	WholeShards   int       `json:"whole_shards"`
 	Bytes         int64     `json:"bytes"`
 	LackingBytes  int64     `json:"lacking_bytes"`
+	EvictedBytes  int64     `json:"evicted_bytes"`
 	Trouble       string    `json:"trouble,omitempty"`
 
 	site   topology.Site
@@ -58,6 +59,7 @@ func (s *Survey) describeStores() (stores []Store) {
 
 func (st *Store) add(shard *pb.ArchivedShard) {
 	st.Bytes, st.LackingBytes = st.Bytes+shard.Bytes, st.LackingBytes+shard.LackingBytes
+	st.EvictedBytes += shard.EvictedBytes
 	if shard.WholeThrough == nil {
 		return
 	}
@@ -74,6 +76,9 @@ func (st *Store) describe(shards int) string {
 		return fmt.Sprintf("%s's nodes have not learned what its store has since they started.", Title(st.site))
 	}
 	has := fmt.Sprintf("%s's store has %s", Title(st.site), words.Bytes(st.Bytes))
+	if st.EvictedBytes > 0 {
+		has += fmt.Sprintf(" (its nodes have evicted %s)", words.Bytes(st.EvictedBytes))
+	}
 	if st.WholeThrough.IsZero() {
 		return fmt.Sprintf("%s, and is known to be whole for %d of %d shards. It lacks %s of volumes.", has, st.WholeShards, shards, words.Bytes(st.LackingBytes))
 	}

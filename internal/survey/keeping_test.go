@@ -23,13 +23,13 @@ func TestAStoreIsAsWholeAsItsLeastArchivedShard(t *testing.T) {
 	s := &Survey{Shards: make([]Shard, 2), Nodes: []Node{
 		node("north-1", "", held("north/0", time.Second), held("south/0", time.Hour)),
 		node("north-2", "", held("south/0", 9*time.Second)),
-		node("south-1", "no such bucket", held("north/0", time.Second), &pb.ArchivedShard{Shard: "south/0"}),
+		node("south-1", "no such bucket", held("north/0", time.Second), &pb.ArchivedShard{Shard: "south/0", EvictedBytes: 3 << 20}),
 	}}
 	s.Nodes[0].status.BackupAge, s.Nodes[1].status.BackupAge = durationpb.New(9*time.Hour), durationpb.New(3*time.Hour)
 	s.Nodes[0].FullInSeconds, s.Nodes[1].FullInSeconds = 90*86400, 40*86400
 	s.Stores, s.BackupAgeSeconds = s.describeStores(), s.backupAge()
 	const want = `North's store has 2.0 MiB, and is whole through 2027-01-08 11:59:51 UTC, 9 s ago.
-South's store has 1.0 MiB, and is known to be whole for 1 of 2 shards. It lacks 0.0 KiB of volumes.
+South's store has 1.0 MiB (its nodes have evicted 3.0 MiB), and is known to be whole for 1 of 2 shards. It lacks 0.0 KiB of volumes.
 The last backup began 3 h ago.
 At its recent rate, north-2 is full in 40 days.`
 	if got := strings.Join(s.Keeping(), "\n"); got != want {

@@ -649,7 +649,9 @@ type ArchivedShard struct {
 	// How long ago that was.
 	Behind *durationpb.Duration `protobuf:"bytes,6,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The first entry of the volumes that the node has evicted, and that the store lacks. Zero if there are none.
-	FirstLost     uint64 `protobuf:"varint,7,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
+	FirstLost uint64 `protobuf:"varint,7,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
+	// The size of all the volumes that the node has evicted.
+	EvictedBytes  int64 `protobuf:"varint,8,opt,name=evicted_bytes,json=evictedBytes,proto3" json:"evicted_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *ArchivedShard) GetBehind() *durationpb.Duration {
 func (x *ArchivedShard) GetFirstLost() uint64 {
 	if x != nil {
 		return x.FirstLost
+	}
+	return 0
+}
+
+func (x *ArchivedShard) GetEvictedBytes() int64 {
+	if x != nil {
+		return x.EvictedBytes
 	}
 	return 0
 }
@@ -2183,7 +2192,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"backup_age\x18) \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\"W\n" +
 	"\aArchive\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.homeward.v1.ArchivedShardR\x06shards\x12\x18\n" +
-	"\atrouble\x18\x02 \x01(\tR\atrouble\"\x8d\x02\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xb2\x02\n" +
 	"\rArchivedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x14\n" +
@@ -2192,7 +2201,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rwhole_through\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fwholeThrough\x121\n" +
 	"\x06behind\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06behind\x12\x1d\n" +
 	"\n" +
-	"first_lost\x18\a \x01(\x04R\tfirstLost\"\xc6\x03\n" +
+	"first_lost\x18\a \x01(\x04R\tfirstLost\x12#\n" +
+	"\revicted_bytes\x18\b \x01(\x03R\fevictedBytes\"\xc6\x03\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +

@@ -435,6 +435,11 @@ func (m *ArchivedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EvictedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedBytes))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FirstLost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLost))
 		i--
@@ -1917,6 +1922,9 @@ func (m *ArchivedShard) SizeVT() (n int) {
 	}
 	if m.FirstLost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLost))
+	}
+	if m.EvictedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvictedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3645,6 +3653,25 @@ func (m *ArchivedShard) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstLost |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedBytes", wireType)
+			}
+			m.EvictedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -104,6 +104,8 @@ type ShardStatus struct {
 	// LostVolumes is how many of those the node has evicted. FirstLost is the first entry in them.
 	LostVolumes int
 	FirstLost   uint64
+	// EvictedBytes is the size of all the volumes that the node has evicted.
+	EvictedBytes int64
 }
 
 // Counts are since the node started.

@@ -42,6 +42,7 @@ type holding struct {
 	boundary            uint64      // The store has every volume up to this entry,
 	reach               shard.Place // and every entry up to here.
 	bytes, lackingBytes int64
+	evictedBytes        int64
 
 	helpedAt time.Time // When the store last lacked nothing, or had grown by another replica's work.
 	goals    []goal    // Those that the store has yet to reach, oldest first.
@@ -77,7 +78,7 @@ func newHolding(a *Archiver, id topology.ShardID) *holding {
 }
 
 func (h *holding) shardStatus() ShardStatus {
-	st := ShardStatus{Shard: h.id, Entries: h.reach.Index, Through: h.receipt.Through, Bytes: h.bytes, LackingBytes: h.lackingBytes}
+	st := ShardStatus{Shard: h.id, Entries: h.reach.Index, Through: h.receipt.Through, Bytes: h.bytes, LackingBytes: h.lackingBytes, EvictedBytes: h.evictedBytes}
 	for _, v := range h.lacking {
 		if v.name.Stub {
 			st.LostVolumes, st.FirstLost = st.LostVolumes+1, cmp.Or(st.FirstLost, v.name.After+1)
@@ -160,8 +161,11 @@ func (h *holding) survey(ctx context.Context, horizon uint64) error {
 		return err
 	}
 	held, reach, bytes := h.heldVolumes(), shard.Root, int64(0)
-	h.lacking, h.lackingBytes = nil, 0
+	h.lacking, h.lackingBytes, h.evictedBytes = nil, 0, 0
 	for _, v := range own {
+		if v.name.Stub {
+			h.evictedBytes += v.size
+		}
 		if f, ok := held[v.span]; !ok {
 			h.lacking, h.lackingBytes = append(h.lacking, v), h.lackingBytes+v.size
 		} else if len(h.lacking) == 0 {
