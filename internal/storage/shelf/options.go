@@ -3,6 +3,7 @@ package shelf
 import (
 	"cmp"
 	"log/slog"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -51,6 +52,8 @@ type Tuning struct {
 	StepBytes int
 	// Each does n searches of the stores, and fails if any does. By default they overlap. The simulator gives InTurn.
 	Each func(n int, search func(i int) error) error
+	// Compute runs the decoding of a block. By default half of the process's threads may do so at once.
+	Compute func(decode func())
 }
 
 func (t Tuning) withDefaults() Tuning {
@@ -61,7 +64,21 @@ func (t Tuning) withDefaults() Tuning {
 	if t.Each == nil {
 		t.Each = sideBySide(maxSearchers)
 	}
+	if t.Compute == nil {
+		t.Compute = atMost((runtime.GOMAXPROCS(0) + 1) / 2)
+	}
 	return t
+}
+
+// atMost returns a Tuning.Compute. Dozens of reads may wait for a disk at once. If they all decoded at once
+// they would take every thread, and bets would wait: Go looks at its sockets only when it has a thread idle.
+func atMost(threads int) func(func()) {
+	busy := make(chan struct{}, threads)
+	return func(decode func()) {
+		busy <- struct{}{}
+		defer func() { <-busy }()
+		decode()
+	}
 }
 
 // maxSearchers is how many goroutines may help a node's calls to search the stores.

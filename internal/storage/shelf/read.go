@@ -93,7 +93,7 @@ func (v View) readFile(f *file, lo, hi uint64, maxBytes int) (entries []shard.En
 		return v.readEvicted(f, lo, hi, maxBytes)
 	}
 	err = v.use(f, func(r *volume.Reader) error {
-		entries, err = r.Entries(lo, sound, maxBytes)
+		entries, err = r.EntriesBy(v.Tuning.Compute, lo, sound, maxBytes)
 		return err
 	})
 	return entries, err

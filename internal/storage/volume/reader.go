@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -174,12 +173,17 @@ func (r *Reader) eachPart(d *decoder, directory refs, from int, through uint64, 
 // Entries is shard.Log's method, for entries that the file holds. It stops short of
 // one that cannot be read. If that is the first, the error is a *ReadError.
 func (r *Reader) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+	return r.EntriesBy(func(decode func()) { decode() }, lo, hi, maxBytes)
+}
+
+// EntriesBy is Entries, and has compute run the decoding of each block, which waits for no file.
+func (r *Reader) EntriesBy(compute func(decode func()), lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
 	if lo <= r.Prev.Index || lo >= hi || hi-1 > r.End.Index {
 		return nil, fmt.Errorf("asked for entries [%d, %d) of %v", lo, hi, r.Name())
 	}
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
-	g := gathering{next: lo, hi: hi, room: maxBytes}
+	g := gathering{next: lo, hi: hi, room: maxBytes, compute: compute}
 	for g.wantsMore() && g.failure == nil {
 		r.gather(d, &g)
 	}
@@ -195,6 +199,7 @@ type gathering struct {
 	next, hi uint64
 	room     int // Negative once an entry has not fitted.
 	failure  error
+	compute  func(func())
 }
 
 func (g *gathering) wantsMore() bool {
@@ -211,10 +216,6 @@ func (g *gathering) add(e shard.Entry) (more bool) {
 	return g.wantsMore()
 }
 
-// decoding has room for half of the process's threads. Dozens of reads may wait for a disk at once, but if they all
-// decoded at once they would take every thread, and Go looks for a socket's news only when it has one idle.
-var decoding = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
-
 // gather reads one directory, and some of its blocks.
 func (r *Reader) gather(d *decoder, g *gathering) {
 	place := r.blocks.search(g.next)
@@ -228,9 +229,7 @@ func (r *Reader) gather(d *decoder, g *gathering) {
 	r.eachPart(d, directory, directory.search(g.next), g.hi-1, g.room, func(place int, block []byte, err error) bool {
 		holds := rangeOf(directory, place, all.First)
 		if err == nil {
-			decoding <- struct{}{}
-			err = d.each(block, holds, g.add)
-			<-decoding
+			g.compute(func() { err = d.each(block, holds, g.add) })
 		}
 		if err != nil {
 			g.failure = &ReadError{holds, err}
