@@ -12,14 +12,20 @@ import (
 // check refuses a file that a spreadsheet may have changed: see numbers.go. A statement
 // can be years long, so it looks up each likely twin, and asks nothing about a request id that is no number.
 func (f *Deposits) check(ctx context.Context, c *client.Client, report func(Progress)) error {
-	numbered := func(yield func(key) bool) {
-		for _, r := range f.rows {
-			if isNumber(r.requestID) && !yield(r.key) {
+	inDoubt, err := f.accountsInDoubt(ctx, c)
+	if err != nil {
+		return err
+	}
+	mayHaveTwin := func(r row) bool { return !r.paid && inDoubt[r.account] && isNumber(r.requestID) }
+	own := func(yield func(key) bool) {
+		for i, r := range f.rows {
+			report(Progress{Checking: true, Done: i, Total: len(f.rows)})
+			if mayHaveTwin(r) && !yield(r.key) {
 				return
 			}
 		}
 	}
-	err := eachUsedKey(ctx, c, numbered, func(k key) error {
+	err = eachUsedKey(ctx, c, own, func(k key) error {
 		f.rows[f.byKey[k]].paid = true
 		return nil
 	})
@@ -32,7 +38,7 @@ func (f *Deposits) check(ctx context.Context, c *client.Client, report func(Prog
 	suspects := map[key]row{} // By their keys as saved.
 	twins := func(yield func(key) bool) {
 		for i, r := range f.rows {
-			if r.paid || !isNumber(r.requestID) {
+			if !mayHaveTwin(r) {
 				continue
 			}
 			report(Progress{Checking: true, Done: i, Total: len(f.rows)})
@@ -49,6 +55,26 @@ func (f *Deposits) check(ctx context.Context, c *client.Client, report func(Prog
 		}
 	}
 	return eachUsedKey(ctx, c, twins, func(twin key) error { return f.hasTwin(suspects[twin.asSaved()], twin) })
+}
+
+// accountsInDoubt returns those that have a number for a request id in the file, and exist. A read is
+// far quicker than the lookups, and the longest files are those that open accounts.
+func (f *Deposits) accountsInDoubt(ctx context.Context, c *client.Client) (map[string]bool, error) {
+	inDoubt := map[string]bool{}
+	reads := func(yield func(client.Request) bool) {
+		for _, r := range f.rows {
+			if isNumber(r.requestID) && !yield(client.AccountRead{Account: r.account}) {
+				return
+			}
+		}
+	}
+	return inDoubt, c.SendAll(ctx, reads, func(request client.Request, result client.Result) error {
+		if errors.Is(result.Err, client.ErrNotFound) {
+			return nil
+		}
+		inDoubt[request.(client.AccountRead).Account] = true
+		return result.Err
+	})
 }
 
 // eachUsedKey visits those of some keys that have an entry.
