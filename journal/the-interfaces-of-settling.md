@@ -37,6 +37,10 @@ It reads the market backwards, so it meets a bet's releases before the bet, and 
 ## The file
 
 Of 61 variants of one file, as spreadsheets and editors save them, 28 were paid right, 33 were refused, and none was misread. We refuse `2500.0` and `2,500` on purpose: a column with decimals is probably in pounds.
+
+Those variants changed no request id. A spreadsheet does: it saves `007` as `7`, and the file then paid twice. Refusing every id that is a number would refuse most banks' references, and an option would be left on.
+So both kinds of file look in the ledger for the same number in another spelling. Payouts read their market anyway. A deposit takes about 20 lookups, which is 400 lines a second on three busy cores.
+New accounts need none, so 50,000 lines that open accounts take 1.2 s. An id that a spreadsheet turns into a date is not noticed.
 The one damage that the file alone cannot show is an account that has lost its leading zeros. The command reads the market anyway, to find what is paid already, so it compares the accounts with those that have bets.
 
 ## `--prefix`
