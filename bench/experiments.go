@@ -144,7 +144,7 @@ func wallet(t *trial) error {
 	const seed = 1
 	w := load.Peak(time.Duration(t.either(60, 20)) * time.Second).Scaled(t.scale)
 	w.Seed = seed
-	_, funded := t.drill("peak --funded --duration %s --seed %d", w.Duration, seed)
+	_, funded := t.drill("peak --funded --not-after 5s --duration %s --seed %d", w.Duration, seed)
 	_, plain := t.peer(func() (peers.System, error) { return peers.Wallet(t.binary, w) }, w)
 	return errors.Join(funded, plain)
 }
