@@ -34,3 +34,9 @@ What is left is renewals, which do not grow with the load.
 - The simulator (seed 1302) found a witness that was never heard from again on an idle shard: Raft's probe was itself
   dropped as covered. The owner now probes a witness with a seed.
 - With three seats the witness may forget only what all four full replicas hold, so it is spared only while all four are healthy.
+
+## With three seats
+
+In a burst on separate machines, the hot owner's link was full, so one copy was often 60 ms late. All three witnesses were then sent the whole log, 100 Mbit/s each, which kept the link full.
+A late entry now goes first to only as many as its majority lacks, and to the rest after 240 ms. If a node in a region is down or slow, or the witness stands in, all are sent it at once, as before.
+By arithmetic that saves a third to two thirds of those bytes. Its gain was not timed by itself.

@@ -125,13 +125,13 @@ func (e examination) unfounded() []Trouble {
 	t := Trouble{
 		Level:    Alarm,
 		Happened: Answer{"No node has a ledger", "Every disk is empty."},
-		Do:       Answer{"Run homeward found, if this cluster is new", "If it has ever taken a bet, do not: put its disks back, or restore a backup."},
+		Do:       Answer{"Run homeward found, if this cluster is new", "If it has ever taken a bet, do not: put its disks back, or restore a backup or a store."},
 		Remedy:   Remedy{Action: Found},
 		Alert:    "HomewardShardsStopped",
 	}
 	if absent := e.where(func(n *Node) bool { return !n.Answered() }); len(absent) > 0 {
 		t.Happened = Answer{"No node that answers has a ledger", "Their disks are empty."}
-		t.Do = Answer{"Start " + absent.String(), "If this cluster is new, then run homeward found. If it had a ledger and those disks are gone too, restore a backup."}
+		t.Do = Answer{"Start " + absent.String(), "If this cluster is new, then run homeward found. If it had a ledger and those disks are gone too, restore a backup or a store."}
 		t.Remedy = Remedy{BringBack, absent.names()}
 	}
 	return []Trouble{t}

@@ -12,7 +12,7 @@ var (
 	// ErrHasLedger refuses a founding.
 	ErrHasLedger = errors.New("the cluster already has a ledger, and is never founded twice")
 	// ErrNoLedger refuses a salvage.
-	ErrNoLedger = errors.New("the remaining disks are all empty, so there is nothing to salvage: start any nodes that are down, restore a backup, or run homeward found for a new ledger")
+	ErrNoLedger = errors.New("the remaining disks are all empty, so there is nothing to salvage: start any nodes that are down, restore a backup or a store, or run homeward found for a new ledger")
 )
 
 // UnnamedError lists the members that a run neither reaches nor gives up.

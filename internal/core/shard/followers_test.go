@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -53,6 +54,33 @@ func TestTheWitnessIsSentAnEntryOnlyIfTheRegionsMayNeedIt(t *testing.T) {
 		_, last := sentTo[*Append](r)
 		r.want("the append brings the trim point", last.Trim != nil, want)
 	}
+}
+
+func TestALateEntryGoesFirstToOnlyTheWitnessesThatItNeeds(t *testing.T) {
+	witnesses := []topology.NodeID{witness, topology.Node(topology.Witness, 2), topology.Node(topology.Witness, 3)}
+	late := func(wait time.Duration, acked ...topology.NodeID) func(*replicaRig) {
+		return func(r *replicaRig) {
+			r.place("a")
+			r.acks(acked...)
+			r.pass(wait)
+			r.reports(nil, r.others()...)
+			r.sync()
+		}
+	}
+	outcomes(t, func(t *testing.T) *replicaRig {
+		return newRigAmong(t, north, slices.Concat(five, witnesses[1:])).lead().own()
+	}, func(r *replicaRig) any {
+		return slices.DeleteFunc(receivers[*Append](r), func(n topology.NodeID) bool { return n.Site().IsRegion() })
+	}, map[string]func(*replicaRig){
+		"one copy is late: [witness-1]":             late(holdBackFor, north2, south),
+		"two are: [witness-1 witness-2]":            late(holdBackFor, north2),
+		"for long: [witness-1 witness-2 witness-3]": late(holdBackSpareFor, north2, south),
+		"and the first witness falls silent: [witness-1 witness-2]": func(r *replicaRig) {
+			late(holdBackFor, north2, south)(r)
+			r.silent(witness)
+			r.sync()
+		},
+	})
 }
 
 func TestWhomAnOwnerProbes(t *testing.T) {

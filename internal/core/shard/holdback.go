@@ -23,6 +23,8 @@ type heldAppend struct {
 	since lease.Instant
 }
 
+func (a *heldAppend) last() uint64 { return a.Prev.Index + uint64(len(a.Entries)) }
+
 // flushHeldBack drops or sends what is held back.
 func (f *followers) flushHeldBack(serving bool) {
 	for _, p := range f.all() {
@@ -35,7 +37,7 @@ func (f *followers) flushHeldBack(serving bool) {
 
 func (f *followers) flushHeldBackTo(p *progress, serving bool) {
 	held, covered, dropped := &p.holdBack.held, f.trimIndex(), false
-	for held.Len() > 0 && held.At(0).Prev.Index+uint64(len(held.At(0).Entries)) <= covered {
+	for held.Len() > 0 && held.At(0).last() <= covered {
 		held.Pop()
 		dropped = true
 	}
@@ -44,9 +46,24 @@ func (f *followers) flushHeldBackTo(p *progress, serving bool) {
 		p.holdBack.skipped, p.probeAt = f.trimPoint(), f.now.Mono.Add(2*probeEvery)
 	}
 	needed := !serving || f.lag.standIn || !f.sitePrompt(topology.North) || !f.sitePrompt(topology.South)
-	for held.Len() > 0 && (needed || f.now.Mono.Since(held.At(0).since) >= holdBackFor) {
+	for held.Len() > 0 && (needed || f.heldLongEnough(p, held.At(0))) {
 		m := held.Pop().Append
 		m.Trim, p.holdBack.skipped = p.holdBack.skipped, nil
 		f.transmit(p, m)
 	}
 }
+
+// heldLongEnough sends a late entry first to only as many witnesses as its majority lacks. Entries
+// are often late because the owner's link is full, and three more copies of each would keep it so.
+func (f *followers) heldLongEnough(to *progress, a *heldAppend) bool {
+	waited := f.now.Mono.Since(a.since)
+	return waited >= holdBackSpareFor || waited >= holdBackFor && !f.group.members.Majority(func(n topology.NodeID) bool {
+		if n.Site() == topology.Witness {
+			return f.turnOf(n) < f.turnOf(to.node) && f.prompt(n) && !roomOf(f).withholds(n)
+		}
+		return f.match(n) >= a.last()
+	})
+}
+
+// turnOf orders the witnesses, and differently for different shards.
+func (f *followers) turnOf(witness topology.NodeID) int { return int(witness) ^ f.cfg.Shard.Number() }

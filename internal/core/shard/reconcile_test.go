@@ -271,6 +271,24 @@ func TestAfterALossNothingIsWithdrawnAbortedOrClosedUntilTheBooksAgree(t *testin
 	}
 }
 
+func TestAfterALossAShardThatMissesOneQuestionIsNotTakenForStopped(t *testing.T) {
+	r := newLossesRig(t, 1)
+	r.lose([2]int{})
+	o := r.owners[1]
+	for len(r.errands) == 0 {
+		r.turn(o)
+	}
+	for _, e := range r.errands {
+		o.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+	}
+	r.reopen()
+	for range 10 {
+		r.turn(o)
+		r.send(creation("south.m"))
+	}
+	o.want("its halts and markets", []int{len(o.service.ledger.Halts()), o.service.ledger.LiveMarkets()}, []int{0, 0})
+}
+
 func TestAfterALossAShardWithoutFundsWaitsForAStoppedOneOnlyWhileHalted(t *testing.T) {
 	r := newLossesRig(t, 1)
 	r.lose([2]int{})

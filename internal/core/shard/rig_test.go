@@ -54,9 +54,11 @@ type said struct {
 	*peers.Facts
 }
 
-func newReplicaRig(t *testing.T, self topology.NodeID) *replicaRig {
+func newReplicaRig(t *testing.T, self topology.NodeID) *replicaRig { return newRigAmong(t, self, five) }
+
+func newRigAmong(t *testing.T, self topology.NodeID, voters []topology.NodeID) *replicaRig {
 	r := &replicaRig{T: t}
-	cfg := Config{Self: self, Boot: 1, Founders: slices.Clone(five), Lease: 400 * time.Millisecond, StandInAfter: 120 * time.Millisecond, Settle: time.Second}
+	cfg := Config{Self: self, Boot: 1, Founders: slices.Clone(voters), Lease: 400 * time.Millisecond, StandInAfter: 120 * time.Millisecond, Settle: time.Second}
 	r.view = rigView{rig: r, facts: map[topology.NodeID]*peers.Facts{}}
 	cfg.Peers = &r.view
 	var err error
@@ -70,7 +72,10 @@ func newReplicaRig(t *testing.T, self topology.NodeID) *replicaRig {
 
 // newLeaderRig has just won epoch 1. Its grant is entry 2, which only it holds.
 func newLeaderRig(t *testing.T, self topology.NodeID) *replicaRig {
-	r := newReplicaRig(t, self)
+	return newReplicaRig(t, self).lead()
+}
+
+func (r *replicaRig) lead() *replicaRig {
 	r.stand(lease.Majority)
 	r.sync()
 	for _, n := range r.others() {
@@ -82,8 +87,9 @@ func newLeaderRig(t *testing.T, self topology.NodeID) *replicaRig {
 }
 
 // newOwnerRig is north-1, taking bets, with every other replica healthy.
-func newOwnerRig(t *testing.T) *replicaRig {
-	r := newLeaderRig(t, north)
+func newOwnerRig(t *testing.T) *replicaRig { return newLeaderRig(t, north).own() }
+
+func (r *replicaRig) own() *replicaRig {
 	r.acks(r.others()...)
 	r.run(RenewEvery)
 	r.effects = Effects{}
