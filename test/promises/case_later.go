@@ -168,10 +168,19 @@ func (l *laterLoad) gather() {
 	l.eachExported("", func(r *pb.Record) { export.Records = append(export.Records, seenOf(r)) })
 	l.Sieves = append(l.Sieves, export)
 
-	must(os.WriteFile(filepath.Join(l.work, "heads.txt"), []byte(l.do("heads")), 0o644))
+	l.saveHeads("heads.txt")
 	l.do("backup backup")
 	out, ok := l.try("verify backup --heads heads.txt")
 	l.expect("heads-hold", ok, "%s", out)
+}
+
+// saveHeads keeps only standard output, as a shell's > does. The command's notices go to the other.
+func (c *Case) saveHeads(name string) {
+	table, err := c.output(90*time.Second, "heads")
+	if err != nil {
+		c.abandon(fmt.Errorf("homeward heads: %w", err))
+	}
+	must(os.WriteFile(filepath.Join(c.work, name), table, 0o644))
 }
 
 func (l *laterLoad) judge() {

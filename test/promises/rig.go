@@ -55,6 +55,13 @@ func (r *Rig) cli(limit time.Duration, args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), err
 }
 
+// output is cli without standard error.
+func (r *Rig) output(limit time.Duration, args ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	return r.command(ctx, args...).Output()
+}
+
 func (r *Rig) spawn(log string, args ...string) *exec.Cmd {
 	out, err := os.OpenFile(filepath.Join(r.work, log), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	must(err)
@@ -178,9 +185,7 @@ type Report struct {
 type ShardReport struct{ Owner, Waiting string }
 
 func (r *Rig) report() (report Report) {
-	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
-	defer cancel()
-	out, _ := r.command(ctx, "status", "--json").Output() // It is printed whatever the exit status, unless no node answers.
+	out, _ := r.output(20*time.Second, "status", "--json") // It is printed whatever the exit status, unless no node answers.
 	_ = json.Unmarshal(out, &report)
 	return report
 }
