@@ -60,6 +60,8 @@ var cases = map[string]func(*Case){
 	"revocations":             revocations,
 	"rival-operators":         rivalOperators,
 	"rival-registries":        rivalRegistries,
+	"rot-everywhere":          rotEverywhere,
+	"thin-index":              thinIndex,
 	"sdk":                     sdk,
 	"syncs":                   syncs,
 	"tokens":                  tokens,

@@ -20,6 +20,8 @@ type fundsStory struct {
 	*Case
 	load   *fundsLoad // of the present generation
 	hangUp context.CancelFunc
+
+	customers []*customer // see Setup.Receipts
 }
 
 func newFundsStory(c *Case) *fundsStory {
@@ -93,14 +95,16 @@ func (s *fundsStory) lingerInAHalt() {
 func (s *fundsStory) salvageUnevenly() {
 	stop := s.load.start()
 	time.Sleep(2 * time.Second)
+	s.enrol()
 	safe := time.Now()
 	s.secure(time.Second)
 	home := s.dice.IntN(2)
 	survivor, doomed := sites[home], sites[1-home]
-	for _, n := range s.dice.Perm(s.Setup.Nodes) {
+	for turn, n := range s.dice.Perm(s.Setup.Nodes) {
 		s.faults(fmt.Sprint("kill ", survivor, "-", n+1))
 		s.serves(mendLimit)
 		together(slices.Repeat([]func(){s.load.relay}, s.Rate/10)...)
+		s.cashOut(turn, s.Setup.Nodes)
 	}
 	s.faults("wipe "+doomed, "wipe witness")
 	s.load.gone.Store(true)
@@ -124,6 +128,7 @@ func (s *fundsStory) salvageUnevenly() {
 func (s *fundsStory) destroyAndRestore() {
 	stop := s.load.start()
 	time.Sleep(2 * time.Second)
+	s.enrol()
 	source, safe := filepath.Join(s.work, "backup"), time.Now()
 	if s.Archive {
 		region := sites[s.dice.IntN(2)]
@@ -137,6 +142,7 @@ func (s *fundsStory) destroyAndRestore() {
 		}
 	}
 	s.pause()
+	s.cashOut(0, 1)
 	s.load.expectNoExits()
 	s.faults("kill all")
 	s.load.gone.Store(true)
@@ -171,7 +177,7 @@ func (s *fundsStory) carryOn(began, safe time.Time) {
 		if t.At < horizon && t.Code == success {
 			next.Owed = append(next.Owed, t)
 		}
-		if t.Ask.Kind != kindChange && t.How == place && (t.At >= horizon || chance(5)) {
+		if t.Ask.Kind != kindChange && t.How == place && !hasReceipts(t.Ask.Account) && (t.At >= horizon || chance(5)) {
 			retries = append(retries, t.Ask)
 		}
 	}
@@ -188,10 +194,10 @@ func (s *fundsStory) carryOn(began, safe time.Time) {
 	}
 	if s.dice.IntN(2) == 0 { // The operator looks at the books before anyone can pay a debt.
 		s.judge()
-		s.reopen()
+		s.followTheSteps()
 		retry()
 	} else {
-		together(retry, s.reopen)
+		together(retry, s.followTheSteps)
 	}
 	s.judge()
 }

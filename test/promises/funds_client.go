@@ -215,3 +215,13 @@ func (f *fundsClient) readAccount(account string, consistency pb.Consistency) *p
 func (f *fundsClient) ask(node int, method string, in, out proto.Message) (code string) {
 	return codeName(status.Code(f.cluster.call(f.conns[node], 3*time.Second, method, in, out)))
 }
+
+// insistOn is settle for a request that must take effect, and so is never resolved.
+func (f *fundsClient) insistOn(ask Ask) (t *Try) {
+	decided := within(3*mendLimit, func() bool {
+		t = f.attempt(ask, place)
+		return !undecided(t.Code)
+	})
+	f.expect("every-key-resolves", decided, "{%v}", ask)
+	return t
+}

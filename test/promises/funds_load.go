@@ -49,10 +49,14 @@ func (f *fundsLoad) setStatus(account string, status pb.AccountStatus, version u
 	return ask
 }
 
+func (f *fundsLoad) back(market, account string, amount int64) Ask {
+	return Ask{Record: &pb.Record{Kind: kindBet, Market: market, Account: account, RequestId: f.newID(),
+		Bet: &pb.Bet{Selection: 1, Side: pb.Side_SIDE_BACK, Price: 300, Stake: amount}}}
+}
+
 // stake draws a bet with that liability. One in six is for its market to reject, so that its debit must be refunded.
 func (f *fundsLoad) stake(account string, amount int64) Ask {
-	r := &pb.Record{Kind: kindBet, Market: f.anyMarket(), Account: account, RequestId: f.newID(),
-		Bet: &pb.Bet{Selection: 1, Side: pb.Side_SIDE_BACK, Price: 300, Stake: amount}}
+	r := f.back(f.anyMarket(), account, amount).Record
 	if amount%2 == 0 && chance(30) {
 		r.Bet.Side, r.Bet.Stake = pb.Side_SIDE_LAY, amount/2
 	}
@@ -81,6 +85,10 @@ func (f *fundsLoad) release(bet Ask, amount int64) Ask {
 
 func (f *fundsLoad) payout(market, account string, amount int64) Ask {
 	return Ask{Record: &pb.Record{Kind: kindPayout, Market: market, Account: account, RequestId: f.newID(), Amount: amount}}
+}
+
+func (f *fundsLoad) closing(market string) Ask {
+	return Ask{Record: &pb.Record{Kind: kindChange, Market: market, RequestId: f.newID(), Status: pb.MarketStatus(closed)}}
 }
 
 // rivals races a few requests on one account, which other goroutines use too.
@@ -233,7 +241,7 @@ func (f *fundsLoad) match() {
 	if chance(40) {
 		_, _ = f.cli(rand.N(3*time.Second), "market", "void", market, "--yes") // It is refused if there has been a payout.
 	} else {
-		f.settle(Ask{Record: &pb.Record{Kind: kindChange, Market: market, RequestId: f.newID(), Status: pb.MarketStatus(closed)}}, place)
+		f.settle(f.closing(market), place)
 	}
 	f.open(slot)
 }

@@ -29,6 +29,7 @@ type Setup struct {
 	Archive              bool // each region has a store, in a folder
 	KeepLocal            int  // the seconds for which a volume stays on local disks, if not for ever
 	History              int  // the records that the busiest market of later-lives has before the first fault
+	Receipts             int  // the customers whose lost requests the operator sends again, after each salvage or restore of funds
 	RTT, WitnessRTT      int  // dev's round trips, if not the defaults
 	TLS                  bool
 	Planted              bool   // the case spoils what it does or sees, and so must fail
@@ -77,6 +78,9 @@ func (p *Plan) String() string {
 	if p.History > 0 {
 		text += fmt.Sprint(" history=", p.History)
 	}
+	if p.Receipts > 0 {
+		text += fmt.Sprint(" receipts=", p.Receipts)
+	}
 	if p.RTT+p.WitnessRTT > 0 {
 		text += fmt.Sprint(" rtt=", p.RTT, " witness-rtt=", p.WitnessRTT)
 	}
@@ -99,7 +103,7 @@ func secs(t Tick) string { return fmt.Sprintf("%.2f", float64(t)/1e6) }
 func parsePlan(name, text string) (*Plan, error) {
 	p := &Plan{Name: name, Setup: Setup{Layout: "2+2+1", Nodes: 2, PerHome: 4, Rate: 6000, Seconds: 30}}
 	numbers := map[string]*int{"nodes": &p.Nodes, "spares": &p.Spares, "shards": &p.PerHome, "rate": &p.Rate, "seconds": &p.Seconds, "cores": &p.Cores, "seed": &p.Seed, "keep-local": &p.KeepLocal,
-		"budget": &p.Budget, "history": &p.History, "volume-bytes": &p.VolumeBytes, "rtt": &p.RTT, "witness-rtt": &p.WitnessRTT}
+		"budget": &p.Budget, "history": &p.History, "receipts": &p.Receipts, "volume-bytes": &p.VolumeBytes, "rtt": &p.RTT, "witness-rtt": &p.WitnessRTT}
 	switches := p.switches()
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
