@@ -124,23 +124,32 @@ func TestAStoreCountsOnlyOnceItIsListedInThisBoot(t *testing.T) {
 	}
 }
 
-// With two replicas down, the witness keeps entries that the other two evict. South's only copy of them is then in its store.
+// With two replicas down, the witness keeps entries that the other two evict. A region's only copy of them is then in its store.
 func TestTheWitnessKeepsWhatARegionMayHaveLostWithItsStore(t *testing.T) {
-	s := newEvictedStory(t)
-	s.play("kill north-2,south-2\nrun 2s\nbets 200 at north-1\nrun 3s")
-	s.requireAllEvicted("north-1,south-1")
-	witness := s.nodes("witness")[0]
-	base := statusOf(witness).Base
-	clear(s.south.Files)
-	s.south.Forgets = 1
-	s.require("run 2s\nstart north-2\nrun 8s\nbets 20 at north-1\nrun 2s", "20 of 20")
-	if now := statusOf(witness).Base; now != base {
-		t.Fatalf("the witness has trimmed from %d to %d", base, now)
+	for name, c := range map[string]struct{ region, then string }{
+		"a follower's":           {"south", "start north-2"},
+		"the owner's":            {"north", "start south-2"},
+		"a restarted follower's": {"south", "start north-2\nrun 3s\nkill south-1\nstart south-1"},
+		"a wiped follower's":     {"south", "start north-2\nrun 3s\nwipe south-1\nstart south-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newEvictedStory(t)
+			s.play("kill north-2,south-2\nrun 2s\nbets 200 at north-1\nrun 3s")
+			s.requireAllEvicted("north-1,south-1")
+			witness, store := s.nodes("witness")[0], s.c.stores.of[s.nodes(c.region)[0].id.Site()]
+			base := statusOf(witness).Base
+			clear(store.Files)
+			store.Forgets = 1
+			s.require("run 2s\n"+c.then+"\nrun 8s\nbets 20 at north-1\nrun 2s", "20 of 20")
+			if now := statusOf(witness).Base; now != base {
+				t.Fatalf("the witness has trimmed from %d to %d", base, now)
+			}
+			store.Calm()
+			s.play("start all")
+			s.requireStoresWhole()
+			s.require("trimmed witness", "true")
+		})
 	}
-	s.south.Calm()
-	s.play("start all")
-	s.requireStoresWhole()
-	s.require("trimmed witness", "true")
 }
 
 func TestTheWitnessDoesNotFillForAStoreThatNeverHadItsEntries(t *testing.T) {
