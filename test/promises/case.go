@@ -24,6 +24,7 @@ import (
 // cases are stories that a plan's steps cannot tell, since what comes next depends on an answer. A scenario names one with case=.
 var cases = map[string]func(*Case){
 	"archive":                 archive,
+	"back-office":             backOffice,
 	"bad-input":               badInput,
 	"blind-recoveries":        blindRecoveries,
 	"brief-returns":           briefReturns,
@@ -39,6 +40,7 @@ var cases = map[string]func(*Case){
 	"funds-salvaged":          fundsSalvaged,
 	"later-lives":             laterLives,
 	"long-cut":                longCut,
+	"lost-volumes":            lostVolumes,
 	"health":                  health,
 	"greedy-token":            greedyToken,
 	"postgres":                postgres,

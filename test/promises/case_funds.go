@@ -149,14 +149,7 @@ func (s *fundsStory) destroyAndRestore() {
 	stop()
 
 	began := time.Now()
-	s.Rig = s.newCluster(s.newID())
-	out, ok := s.try("restore " + source + " --config " + filepath.Join(s.dir, "homeward.toml"))
-	if ok {
-		must(s.hosts.launch())
-	}
-	if !s.expect("restore-is-whole", ok && s.owned(mendLimit), "it exited 0=%v, and no cluster runs: %s", ok, lastLines(out, 3)) {
-		s.abandon(errors.New("there is no cluster"))
-	}
+	s.restoreAnew(source)
 	s.carryOn(began, safe)
 	if s.Archive {
 		return
@@ -165,6 +158,18 @@ func (s *fundsStory) destroyAndRestore() {
 		for _, e := range a.Entries {
 			s.expect("backup-is-a-closed-cut", e.Debt == 0 && e.Kind != reversal, "after a backup's restore, {%v}", e)
 		}
+	}
+}
+
+// restoreAnew goes on with a new cluster, from a backup or stores.
+func (c *Case) restoreAnew(source string) {
+	c.Rig = c.newCluster(c.newID())
+	out, ok := c.try("restore " + source + " --config " + filepath.Join(c.dir, "homeward.toml"))
+	if ok {
+		must(c.hosts.launch())
+	}
+	if !c.expect("restore-is-whole", ok && c.owned(mendLimit), "it exited 0=%v, and no cluster runs: %s", ok, lastLines(out, 3)) {
+		c.abandon(errors.New("there is no cluster"))
 	}
 }
 

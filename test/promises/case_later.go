@@ -180,7 +180,7 @@ func (c *Case) saveHeads(name string) {
 	if err != nil {
 		c.abandon(fmt.Errorf("homeward heads: %w", err))
 	}
-	must(os.WriteFile(filepath.Join(c.work, name), table, 0o644))
+	c.write(name, string(table))
 }
 
 func (l *laterLoad) judge() {

@@ -118,9 +118,9 @@ func (l *laterClient) settle(ask *pb.Record, how Kind) *pb.Record {
 	return nil
 }
 
-func (l *laterClient) expectNoExits() {
-	for line := range strings.Lines(l.log("dev.log")) {
-		l.expect("no-node-exits", !strings.Contains(line, " stopped by itself "), "%s", line)
+func (c *Case) expectNoExits() {
+	for line := range strings.Lines(c.log("dev.log")) {
+		c.expect("no-node-exits", !strings.Contains(line, " stopped by itself "), "%s", line)
 	}
 }
 

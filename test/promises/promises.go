@@ -20,7 +20,7 @@ type Promise struct {
 }
 
 var (
-	promiseRow = regexp.MustCompile(`(?m)^\| (P\d+) \|.*\|(.*)\|(.*)\|$`)
+	promiseRow = regexp.MustCompile(`(?m)^\| (P\d+) \|.*\|(.*)\|(.*)\|.*\|$`)
 	codeSpan   = regexp.MustCompile("`([^`]+)`")
 )
 
