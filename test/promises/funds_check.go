@@ -104,7 +104,7 @@ func (c *booksChecker) judgeAnswer(t *Try) {
 		c.expect("two-sites", t.How == lookup || len(t.DurableIn) >= 2, "{%v} is durable in %v", t.Ask, t.DurableIn)
 		c.expect("other-terms-refused", t.How != place || c.fits(t.Ask), "{%v} was answered with {%v%v}", t.Ask, t.Record, t.Entry)
 	case "already_exists":
-		unclear := key.Kind == kindRelease && !c.records[key].GetRebuilt() // Its record does not say whether it named its amount.
+		unclear := key.Kind == kindRelease && (!c.records[key].GetRebuilt() || c.hasTwin(t.Ask)) // Its record does not say whether it named its amount.
 		c.expect("own-terms-are-answered", unclear || !c.fits(t.Ask), "{%v} was refused, and the ledger has {%v} %v", t.Ask, c.records[key], c.entries[key])
 	case "not_found":
 		s, asked := c.spans[key]
@@ -112,6 +112,13 @@ func (c *booksChecker) judgeAnswer(t *Try) {
 	default:
 		c.expect("errors-are-retryable", undecided(t.Code), "%s answered {%v} with %s", t.Node, t.Ask, t.Code)
 	}
+}
+
+// hasTwin says whether a release's record may be that of a rival which was not refused. One of the two named the amount, and the other asked for all.
+func (c *booksChecker) hasTwin(a Ask) bool {
+	return slices.ContainsFunc(c.asked[a.key()], func(t *Try) bool {
+		return t.How == place && t.Code != "already_exists" && t.Ask.Amount != a.Amount && c.fits(t.Ask)
+	})
 }
 
 func (c *booksChecker) wasAsked(key Key) bool {
