@@ -85,7 +85,7 @@ func workersFor(due []*replica) int {
 		work, longest = work+r.turn.cost, max(longest, r.turn.cost)
 	}
 	// However many there are, the turn lasts as long as its costliest replica.
-	return max(1, min(1+int(work/max(xWork, longest)), len(due)))
+	return max(1, min(1+int(work/max(workPerWorker, longest)), len(due)))
 }
 
 // serve gives the replica its share of a turn. It stays dirty if it has work left.

@@ -21,7 +21,7 @@ import (
 
 // staysHere reports whether a request that moves funds is a bet whose account is in this shard.
 func (sv *service) staysHere(req *ledger.Request) bool {
-	return xSame && req.Op == ledger.Place && sv.shardOf(req.Account) == sv.cfg.Shard
+	return req.Op == ledger.Place && sv.shardOf(req.Account) == sv.cfg.Shard
 }
 
 // debitAndDecide is decide for such a bet.
@@ -50,7 +50,7 @@ func (sv *service) debitAndDecide(bet *ledger.Request, from topology.NodeID) *Re
 // worthSendingAhead reports whether an account is at home in this region, and a wide path leads to an owner in the other.
 func (sv *service) worthSendingAhead(account string) bool {
 	here, owner := sv.cfg.Self.Site(), sv.following.owner
-	return xAhead && owner.Site() == here.Other() && !sv.group.node(owner).Narrow() && sv.shardOf(account).Home() == here
+	return owner.Site() == here.Other() && !sv.group.node(owner).Narrow() && sv.shardOf(account).Home() == here
 }
 
 // sendAhead sends each bet only once. If that is lost, the bet takes two round trips.

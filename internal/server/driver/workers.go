@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 const maxWorkers = 16
@@ -20,23 +18,16 @@ func (w *workers) Elapsed() time.Duration { return time.Since(w.began) }
 // none is left, so one that is slow to start holds nothing up. If a task panics, so does
 // Each, once the others have ended.
 func (w *workers) Each(n, count int, do func(i int)) {
-	first := 0
-	for began := time.Now(); count <= 1 && first < n; first++ {
-		if first+1 < n && xHelp > 0 && time.Since(began) > xHelp && runtime.GOMAXPROCS(0) > 2 {
-			count = n - first
-			break
-		}
-		do(first)
+	if count > 1 {
+		count = min(count, runtime.GOMAXPROCS(0)-1, maxWorkers)
 	}
-	if first == n {
+	if count <= 1 {
+		for i := range n {
+			do(i)
+		}
 		return
 	}
-	if xHelp > 0 {
-		count = n - first
-	}
-	count = min(count, runtime.GOMAXPROCS(0)-1, maxWorkers)
 	var next atomic.Int64
-	next.Store(int64(first))
 	var panicked atomic.Pointer[any]
 	work := func() {
 		defer func() {
@@ -58,5 +49,3 @@ func (w *workers) Each(n, count int, do func(i int)) {
 		panic(*p)
 	}
 }
-
-var xHelp = map[bool]time.Duration{true: time.Millisecond}[shard.X("w")]
