@@ -17,6 +17,7 @@ A page whose design is gone says so at its top.
 - [A path that cannot carry the load](congestion.md) is left to the log, one append at a time.
 - [When a shard goes home](going-home.md): only a return that fails doubles the wait. [What the matrix still missed](what-the-matrix-missed.md), and twelve rules that were tried for it.
 - [Funds](funds.md): a bet is debited first, and stamps let an account know that a key is new.
+- [The speed of funds](the-speed-of-funds.md): which bets take one round trip, and what else was tried.
 - [Reconciling](reconciling.md): after a loss, shards compare sums of their transfers, and rebuild the missing halves by themselves.
 - [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured.
 - [A region that lags](a-region-that-lags.md) may fall only 3 s behind, unless it is slow or dead.

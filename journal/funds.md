@@ -2,7 +2,7 @@
 
 **This stands.** A funded bet is debited in its account's log, and then placed. A key is debited or credited once because requests carry stamps, and not because a statement's keys are remembered.
 What settled it: an account costs about 100 bytes of memory however long its statement is, and a new debit reads no disk.
-Its price: two round trips, two records and a settlement for each bet, which also waits out a failover of either shard.
+Its price: [as a rule](the-speed-of-funds.md) two round trips, two records and a settlement for each bet, which also waits out a failover of either shard.
 
 Funds were first built at `26e2da2`, and taken out the same day: they had never passed CI in one piece, and the code beneath them had [bugs](bugs) that lost bets.
 They were later ported in steps, since a merge conflicted in 385 places. That commit's disks do not open. Its `journal/funds.md` has the first measurements.
