@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/net/http2/hpack"
@@ -89,9 +90,23 @@ func decodeJSON(a *answer, response proto.Message) error {
 	if receipt, ok := response.(*v1.PlaceBetResponse); ok && a.status == statusOK && scanAnswer(a.body, receipt) {
 		return nil
 	}
+	if last := lastRefusal.Load(); last != nil && last.status == a.status && last.body == string(a.body) {
+		return last.err
+	}
 	status, err := strconv.Atoi(a.status)
 	if err != nil {
 		return fmt.Errorf("the answer's status is %q", a.status)
 	}
-	return stock.DecodeJSON(status, a.body, response)
+	if err = stock.DecodeJSON(status, a.body, response); a.status != statusOK {
+		lastRefusal.Store(&refusal{a.status, string(a.body), err})
+	}
+	return err
+}
+
+// lastRefusal spares most refusals from being decoded: in an overload they are all the same.
+var lastRefusal atomic.Pointer[refusal]
+
+type refusal struct {
+	status, body string
+	err          error
 }

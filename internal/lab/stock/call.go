@@ -24,13 +24,13 @@ const (
 )
 
 // call is a request that has no result yet. It has at most one attempt in each region.
-// Until it has finished, either both regions have one or its timer is set to run advance.
+// Until it has finished, either both regions have one or an alarm is set to run advance.
 type call struct {
 	client.Call
 	client *Client
 
 	mu       sync.Mutex
-	timer    *time.Timer
+	due      tick     // Of its newest alarm.
 	next     region   // The region to try next.
 	trying   [2]*node // Where its attempts are, by region.
 	attempts int
@@ -40,16 +40,17 @@ type call struct {
 }
 
 // advance starts an attempt if a region is free for one, or gives up.
-func (c *call) advance() {
+func (c *call) advance(at tick) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.finished:
+	case c.finished, at != c.due:
 		return
 	case c.client.ctx.Err() != nil || time.Now().After(c.Deadline):
 		c.giveUp()
 		return
 	}
+	c.due = 0
 	r, n := c.choose()
 	if n == nil {
 		c.backOff(0)
@@ -109,13 +110,7 @@ type pushedBack struct {
 
 func (p pushedBack) Unwrap() error { return p.error }
 
-func (c *call) advanceAfter(wait time.Duration) {
-	if c.timer == nil {
-		c.timer = time.AfterFunc(wait, c.advance)
-		return
-	}
-	c.timer.Reset(wait)
-}
+func (c *call) advanceAfter(wait time.Duration) { c.due = c.client.wheel.set(c, wait) }
 
 // attempt goes on after the other region has answered, so that the audit hears both.
 func (c *call) attempt(r region, n *node) {
@@ -196,9 +191,6 @@ func (c *call) finish(result client.Result) {
 		return
 	}
 	c.finished = true
-	if c.timer != nil {
-		c.timer.Stop()
-	}
 	c.Done(result)
 	c.client.open.Add(-1)
 	c.client.running.Done()

@@ -62,6 +62,7 @@ type Dial func(cluster client.Cluster, url string) (Stub, error)
 type Client struct {
 	nodes     [2][]*node // By region.
 	noResend  bool
+	wheel     *wheel
 	maxOpen   int64
 	open      atomic.Int64
 	hedgeDebt atomic.Int64 // Each hedge adds hedgeShare, and each new call pays one.
@@ -80,6 +81,7 @@ type Client struct {
 func New(cluster client.Cluster, dial Dial, noResend bool) (*Client, error) {
 	c := &Client{noResend: noResend, maxOpen: maxCalls}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.wheel = newWheel(c.ctx)
 	for i := range c.parents {
 		parent, cancel := context.WithCancel(context.Background())
 		context.AfterFunc(c.ctx, cancel)
@@ -162,7 +164,7 @@ func (c *Client) Send(request client.Call) error {
 		c.hedgeDebt.Add(-1)
 	}
 	c.running.Add(1)
-	(&call{Call: request, client: c, next: regions[request.Via]}).advance()
+	(&call{Call: request, client: c, next: regions[request.Via]}).advance(0)
 	return nil
 }
 
