@@ -10,6 +10,8 @@ const (
 	habitPeriod = 500 * time.Millisecond
 	// However much the others usually need, a token can count on one part in newcomersPart of its fair share.
 	newcomersPart = 4
+	// A flood must leave floodsMargin times what the others need. It overdraws the rest, and its queue would make their writes late.
+	floodsMargin = 3
 )
 
 // habit counts one token's answers: in this period, in the last, and in a usual one, before the node was overloaded.
@@ -57,9 +59,12 @@ func (p *Pool) reviewHabits(now time.Duration) {
 		p.habits.note(token, a.answers)
 		a.answers, a.usualShare = 0, 0
 		if len(p.accounts) > 1 { // Its writes wait in the flood's queue, which at first is well over the horizon.
-			a.usualShare = p.habits.needs(token, horizon*5/2)
+			a.usualShare = p.habits.needs(token, horizon*7/2)
 		}
 		a.reserved = min(a.Held(), p.habits.needs(token, horizon*5/4))
+		if keepsToHabit := a.Held() < p.habits.needs(token, 2*horizon); keepsToHabit && p.supply.overloaded() {
+			a.reserved *= floodsMargin
+		}
 		p.reserved += a.reserved
 	}
 	p.habits.age(now, p.supply.overloaded())

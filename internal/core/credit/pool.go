@@ -92,7 +92,7 @@ func (p *Pool) allowance(a *account) int {
 		return max(free, p.fairShare)
 	}
 	unreserved := p.supply.credits() - (p.reserved - a.reserved)
-	return max(free+a.Held(), min(p.fairShare, unreserved), p.fairShare/newcomersPart, a.usualShare)
+	return max(min(max(free+a.Held(), p.fairShare), unreserved), p.fairShare/newcomersPart, a.usualShare)
 }
 
 // Repay ends a loan. Only a write that got a final answer shows what the node can do.
@@ -193,12 +193,14 @@ func fairShare(credits int, holdings []int) int {
 type Usage struct {
 	Credits, Held, Parked int
 	Path                  time.Duration
-	SparePercent          int // How much is left of the credits for a burst.
+	SparePercent          int  // How much is left of the credits for a burst.
+	Queueing              bool // Writes wait for most of the horizon.
 }
 
 // Usage returns how the pool stands.
 func (p *Pool) Usage() Usage {
 	u := Usage{Credits: p.supply.credits(), Held: p.held, Path: p.supply.path, SparePercent: min(100*p.supply.spare.whole()/mostSpare, 100)}
+	u.Queueing = p.held > leastCredits/2+p.supply.earned.whole()*3/4
 	for _, a := range p.accounts {
 		u.Parked += a.Parked()
 	}
