@@ -37,6 +37,14 @@ func (a *Alarm) SleepUntil(due time.Time) {
 	time.Sleep(time.Until(due)) // Only if the timer failed: late is better than early.
 }
 
+// SleepUntilUrgent is SleepUntil for a process whose threads may all be busy. Go then polls only every 10 ms,
+// and the sleeper joins the end of the queue. A deadline is one of Go's own timers, which put it at the front.
+func (a *Alarm) SleepUntilUrgent(due time.Time) {
+	_ = a.file.SetReadDeadline(due) // Without one, it is only later.
+	a.SleepUntil(due)
+	_ = a.file.SetReadDeadline(time.Time{})
+}
+
 // isDue sets the timer if it is not yet time. Setting it also clears its last
 // expiry, so it never needs to be read.
 func (a *Alarm) isDue(fd uintptr) bool {

@@ -15,3 +15,6 @@ func (*Alarm) SleepUntil(due time.Time) { time.Sleep(time.Until(due)) }
 
 // Close frees the alarm. A later sleep is only less exact.
 func (*Alarm) Close() {}
+
+// SleepUntilUrgent is SleepUntil.
+func (a *Alarm) SleepUntilUrgent(due time.Time) { a.SleepUntil(due) }

@@ -25,6 +25,10 @@ type rests struct {
 	windowAt time.Time
 	wakes    int
 	late     time.Duration // Their sum.
+
+	turnsFrom time.Time
+	inTurns   time.Duration // Since then.
+	saturated bool          // In the last window, the loop was hardly ever out of a turn.
 }
 
 // noteWake takes a sleep that should have ended at due.
@@ -49,3 +53,14 @@ func nextMultiple(after time.Time, period time.Duration) time.Time {
 	const margin = 20 * time.Microsecond
 	return after.Add(period - time.Duration(after.UnixNano())%period + margin)
 }
+
+func (r *rests) noteTurn(began time.Time, took time.Duration) {
+	if window := began.Sub(r.turnsFrom); window >= strainWindow {
+		r.saturated = r.inTurns > window*2/3
+		r.turnsFrom, r.inTurns = began, 0
+	}
+	r.inTurns += took
+}
+
+// shortOfCPU is true if the loop has to wait for a core, or needs more than its one. Work that can wait should then do so.
+func (r *rests) shortOfCPU() bool { return r.beats > 0 || r.saturated }
