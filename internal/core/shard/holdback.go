@@ -46,24 +46,22 @@ func (f *followers) flushHeldBackTo(p *progress, serving bool) {
 		p.holdBack.skipped, p.probeAt = f.trimPoint(), f.now.Mono.Add(2*probeEvery)
 	}
 	needed := !serving || f.lag.standIn || !f.sitePrompt(topology.North) || !f.sitePrompt(topology.South)
-	for held.Len() > 0 && (needed || f.heldLongEnough(p, held.At(0))) {
+	for held.Len() > 0 && (needed || held.At(0).due(f, p)) {
 		m := held.Pop().Append
 		m.Trim, p.holdBack.skipped = p.holdBack.skipped, nil
 		f.transmit(p, m)
 	}
 }
 
-// heldLongEnough sends a late entry first to only as many witnesses as its majority lacks. Entries
+// due sends a late entry first to only as many witnesses as its majority lacks. Entries
 // are often late because the owner's link is full, and three more copies of each would keep it so.
-func (f *followers) heldLongEnough(to *progress, a *heldAppend) bool {
+func (a *heldAppend) due(f *followers, to *progress) bool {
+	turn := func(witness topology.NodeID) int { return int(witness) ^ f.cfg.Shard.Number() } // So that shards differ.
 	waited := f.now.Mono.Since(a.since)
 	return waited >= holdBackSpareFor || waited >= holdBackFor && !f.group.members.Majority(func(n topology.NodeID) bool {
 		if n.Site() == topology.Witness {
-			return f.turnOf(n) < f.turnOf(to.node) && f.prompt(n) && !roomOf(f).withholds(n)
+			return turn(n) < turn(to.node) && f.prompt(n) && !roomOf(f).withholds(n)
 		}
 		return f.match(n) >= a.last()
 	})
 }
-
-// turnOf orders the witnesses, and differently for different shards.
-func (f *followers) turnOf(witness topology.NodeID) int { return int(witness) ^ f.cfg.Shard.Number() }
