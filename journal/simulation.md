@@ -381,6 +381,31 @@ the whole of `make test` two at a time, having passed their own package's tests 
 Each test fails with its bug and passes without, and the six are in `make mutants`. The harms are argued from the code. The clock's test only looks for
 the monotonic reading in the driver's starting time: no test steps the clock of a real process.
 
+## With funds and the archive
+**One round trip.** The referee required every funded bet to follow a released debit. It now also allows a debit that comes just before its bet in the same entry.
+A bet that is sent ahead needed no exception. In `funds.pml`, `ONE_SHARD` interleaves the two logs, and the rule breaks a property as soon as they can be released or lost apart.
+
+**A miss.** A close that overtook the repair after a salvage had rebuildable bets refunded, and no seed said so: a refund balances the books, and no trader closed those markets.
+Now traders do, and a lost bet must come back if, and only if, its market was open or suspended in what the salvage kept. The first script of that found that
+a shard with no funded record took one refused question for a stopped shard, which is mended. It also showed that a bet whose `Settle` never arrived is aborted, and that
+a congested path sheds those. That stands, and [the manual](../docs/funds.md#after-a-salvage-or-a-restore) says so.
+
+**All 218 planted bugs are caught:** 118 by seeds, none later than seed 441, and 100 by the tests that they name. A first hunt of 201 gave each 300 seeds, and 18 survived.
+Twelve of those were caught by tests that existed. Three were the same as bugs that such tests catch, and have gone. These three needed a test of their own:
+
+| Planted bug | Test |
+| --- | --- |
+| Stamp with the newest entry's epoch | `TestAStampCoversOnlyWhatItsReplicaHasApplied` |
+| Start a debit's three seconds again under each owner | The script `funds-nothing-is-stranded`. Another script, which is about something else, failed too |
+| Count the lease from the reply | `TestALeaseRunsFromItsRenewalAndNotFromTheAnswers`. Our first try passed with the bug, since the owner's own promise bounds the newest round |
+
+A seed that catches a bug is luck: "Judge deadlines by any clock" fell to seed 157, and a few commits later survived 1,000. It now names a script.
+"Debit a bet whose record is in flight" costs only a needless debit and its refund, as far as we can tell, so a script pins that too.
+
+**The time of `make test`.** Its tests had grown from 431 s of CPU at `ccb1f64` to 515 s, of which the simulator's took 215 s and those of real processes 153 s.
+Collecting garbage at 400% and replaying 4 seeds of the 20 took the simulator's to 130–150 s; we did not time the two apart. Six slow tests and 50 more seeds are left to `make test-long`.
+On two cores of a busy machine, with everything compiled, it then took 231 s, and `ccb1f64` took 256 s. Each was run once.
+
 ## What it does not cover
 - The gateway, the feed, and real connections, goroutines and timers.
 - Two background tasks at the same moment, or a turn in the middle of one.

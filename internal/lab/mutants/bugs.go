@@ -27,6 +27,7 @@ var caughtBy = map[string]tests{
 	"Let a recount bring back an older total":              {"core/ledger", "TestARecountBringsBack"},
 	"Confirm the registry without taking in what was read": {"core/node", "TestAConfirmationGoesOn"},
 	"Search a live market only as far as its last row":     {"storage/index", "AfterABootWithOneBadIndexPage"},
+	"Judge deadlines by any clock":                         script("wrong-wall-clock"),
 	"Count a spoiled file as archived":                     {"lab/sim", "TestStoresThatHang"},
 	"Overlook a release that came during a long search":    {"core/ledger", "TestASearchDoesNotMiss"},
 	"Call a filter whole that lacks thinned keys":          {"storage/index", "TestABetFromLongBeforeItsMarket"},

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// A simulated cluster keeps little and throws much away, so at the usual setting the collector takes a third of the time.
+// A simulated cluster keeps little and throws much away, so at the usual setting the collector runs needlessly often.
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400)
 	m.Run()
@@ -17,7 +17,7 @@ func TestSeeds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	search := Search{From: 1, Count: 2000, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}
 	if testing.Short() {
-		search.Count = 100
+		search.Count = 50
 	}
 	sum := search.Run(t.Context())
 	for _, r := range sum.Failures {
