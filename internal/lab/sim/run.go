@@ -284,7 +284,8 @@ func (c *cluster) countPostings() (count int) {
 }
 
 // readWhole reads a book from a replica that was at rest in epoch. A fault's last
-// messages can still cost the owner that epoch. Nothing else excuses an Unavailable.
+// messages can still cost the owner that epoch. Or a store may just have lost a volume that the other has
+// yet to get, so that peers must send its entries. Nothing else excuses an Unavailable.
 func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request) {
 	newest := r.referee.newestIn(req.Key)
 	c.client.undecided++
@@ -292,7 +293,7 @@ func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request
 		c.client.undecided--
 		switch {
 		case a.Code == shard.NotFound && newest == 0:
-		case a.Code == shard.Unavailable && (req.Local || r.leads && r.epoch == epoch):
+		case a.Code == shard.Unavailable && (req.Local || r.leads && r.epoch == epoch) && !r.machine.hasStubMissingFrom(topology.North, topology.South):
 			c.fail("progress once faults end", "%v cannot read %s: %s", r, req.Book(), a.Detail)
 		case a.Code == shard.Unavailable:
 			c.client.undecided++
