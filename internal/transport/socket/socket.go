@@ -68,5 +68,5 @@ func Probe(address string) (net.IP, error) {
 
 // Dial connects to a TCP address. Like every Go connection, it has NODELAY set.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
-	return lookup.System.Through(&net.Dialer{Control: tune})(ctx, "tcp", address)
+	return lookup.System.Through(&net.Dialer{Control: useReno})(ctx, "tcp", address)
 }
