@@ -100,6 +100,7 @@ func (r *run) placeSeason(ctx context.Context) (err error) {
 		return err
 	}
 	s.report.KeptBytesPerBet = hundredths(float64(r.bytesKept()-before) / float64(2*s.config.Copies) / float64(bets-recent))
+	r.say("Each copy has kept %.2f bytes a bet.", s.report.KeptBytesPerBet)
 	s.local, err = s.Place(ctx, r.rig.Cluster(), recent, atEachTenth)
 	return err
 }
@@ -176,6 +177,7 @@ func (r *run) wipeAndRebuild(ctx context.Context, target string, at time.Duratio
 	}
 	r.timeRedundancy()
 	b = Rebuild{Target: target, At: *r.report.MendedAt, Vote: *cmp.Or(r.report.Vote, r.report.Redundancy), Redundancy: *r.report.Redundancy}
+	r.say("%s voted after %.2f s, and had every copy after %.2f s.", target, b.Vote, b.Redundancy)
 	home := history.SiteOf(target).String()
 	for _, n := range r.rig.Cluster().Nodes {
 		if n.Name != target && n.Site != target {
