@@ -59,7 +59,7 @@ func piecesFolder(cluster string, id topology.ShardID, boundary uint64) string {
 func listFiles(ctx context.Context, s Store, folder string, from uint64) (list []file, _ error) {
 	objects, err := s.List(ctx, folder, fmt.Sprintf(indexFormat, from))
 	if err != nil {
-		return nil, fmt.Errorf("list %s: %w", folder, err)
+		err = fmt.Errorf("list %s: %w", folder, err)
 	}
 	for _, o := range objects {
 		f := file{folder: folder, size: o.Size}
@@ -73,7 +73,7 @@ func listFiles(ctx context.Context, s Store, folder string, from uint64) (list [
 		}
 	}
 	slices.SortStableFunc(list, byStart)
-	return list, nil
+	return list, err
 }
 
 func byStart(a, b file) int { return cmp.Compare(a.prev.index, b.prev.index) }

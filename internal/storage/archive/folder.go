@@ -77,6 +77,10 @@ func (f *folder) List(ctx context.Context, dir, after string) ([]Object, error) 
 			if name <= after {
 				continue
 			}
+			const timeToReturn = 100 * time.Millisecond
+			if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < timeToReturn {
+				return list, context.DeadlineExceeded
+			}
 			if info, err := f.fs.Stat(filepath.Join(f.root, dir, name)); err == nil {
 				list = append(list, Object{name, info.Size(), info.IsDir()})
 			} else if !errors.Is(err, fs.ErrNotExist) { // Another writer's scratch file may have gone.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -52,10 +53,11 @@ type source struct {
 
 // catalog is the volumes of one shard in one store. Readers share its listings.
 type catalog struct {
-	files atomic.Pointer[[]file]
-	turn  chan struct{} // Full while a listing is under way.
-	begun atomic.Int64  // Numbers the listings.
-	ended int64         // The number of the last that succeeded. turn guards it.
+	files   atomic.Pointer[[]file]
+	turn    chan struct{} // Full while a listing is under way.
+	begun   atomic.Int64  // Numbers the listings.
+	ended   int64         // The number of the last that succeeded. turn guards it, and partial.
+	partial []file        // What the last had found when it was cut short.
 }
 
 // NewLibrary tries the stores in order: the region's own, and then the other's.
@@ -139,7 +141,7 @@ func leadsToLog(all []file, from head, own func(uint64) (shard.Place, bool)) boo
 	return false
 }
 
-// volumes returns a shard's. Afresh means by a listing that begins after this call does.
+// volumes returns a shard's. Afresh means by a listing that begins after this call does, or that ends one which was cut short.
 func (l *Library) volumes(s *source, id topology.ShardID, afresh bool) ([]file, error) {
 	c := s.catalog(id)
 	if before := c.begun.Load(); afresh || c.files.Load() == nil {
@@ -153,19 +155,32 @@ func (l *Library) volumes(s *source, id topology.ShardID, afresh bool) ([]file, 
 			if c.ended > before {
 				return nil
 			}
-			number := c.begun.Add(1)
-			listed, err := listFiles(ctx, s.store, volumesFolder(l.cluster, id), 0)
-			if err == nil {
-				c.files.Store(&listed)
-				c.ended = number
-			}
-			return err
+			return c.list(ctx, s.store, volumesFolder(l.cluster, id))
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
 	return *c.files.Load(), nil
+}
+
+// list goes on where the last listing was cut short. Years of a shard's volumes take dozens of requests, and may outlast any one call.
+func (c *catalog) list(ctx context.Context, s Store, folder string) error {
+	var from uint64
+	if n := len(c.partial); n > 0 {
+		from = c.partial[n-1].prev.index
+	} else {
+		c.begun.Add(1)
+	}
+	rest, err := listFiles(ctx, s, folder, from)
+	if len(rest) > 0 {
+		c.partial = append(slices.DeleteFunc(c.partial, func(f file) bool { return f.prev.index >= from }), rest...)
+	}
+	if err == nil {
+		c.files.Store(new(c.partial))
+		c.ended, c.partial = c.begun.Load(), nil
+	}
+	return err
 }
 
 func (s *source) catalog(id topology.ShardID) *catalog {

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
@@ -74,6 +75,31 @@ func TestALieIsNotCached(t *testing.T) {
 		r.store.Calm()
 		must(t, readEvicted(t, l, r.logs[firstShard], index+1))
 	}
+}
+
+// slowLister takes as long over each name as a far store might over ten thousand.
+type slowLister struct{ archive.Store }
+
+func (s slowLister) List(ctx context.Context, folder, after string) ([]archive.Object, error) {
+	all, err := s.Store.List(ctx, folder, after)
+	for i := range all {
+		if err := pause.For(ctx, 2*time.Second); err != nil {
+			return all[:i], err
+		}
+	}
+	return all, err
+}
+
+func TestAListingThatOutlastsEveryCallStillEnds(t *testing.T) {
+	r := newRegion(t)
+	r.rounds(1)
+	synctest.Test(t, func(t *testing.T) {
+		l := archive.NewLibrary(t.Context(), "c", slowLister{r.store})
+		own := func(index uint64) (shard.Place, bool) { return r.logs[firstShard].Entries[index-1].Place(), true }
+		find := func() error { return l.Use(firstShard, 25, own, func(*volume.Reader) error { return nil }) }
+		mustSay(t, find(), "did not answer")
+		must(t, find())
+	})
 }
 
 type hungStore struct {

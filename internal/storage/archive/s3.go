@@ -82,7 +82,7 @@ func (b *bucket) List(ctx context.Context, folder, after string) (list []Object,
 	}
 	for o := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if o.Err != nil {
-			return nil, o.Err
+			return list, o.Err
 		}
 		list = append(list, Object{path.Base(o.Key), o.Size, strings.HasSuffix(o.Key, "/")})
 	}

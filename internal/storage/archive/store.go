@@ -16,6 +16,7 @@ import (
 // Store holds files under names with slashes. Every call returns once its context has ended.
 type Store interface {
 	// List returns what is directly in a folder, and sorts after a name. A folder that does not exist is empty.
+	// With an error it may return the first of them.
 	List(ctx context.Context, folder, after string) ([]Object, error)
 	// Read returns size bytes, or fewer if the file ends first. If there is no such file, the error wraps fs.ErrNotExist.
 	Read(ctx context.Context, name string, offset, size int64) ([]byte, error)
