@@ -84,6 +84,7 @@ A page whose design is gone says so at its top.
 - [Stores](stores.md): an archive in a folder or in S3 that needs no lock and no entry in the log, and says through what time it is whole.
 - [Evicting volumes](evicting-volumes.md): stubs in place of old volumes, and reads of stores that no new bet waits for.
 - [The thin index](thin-index.md): a pointer for each old market in place of its keys.
+- [A season](season.md): all of that at 30 and 300 million bets, what it mended, and what still misses.
 - [Memory and history](memory-and-history.md): a filter for each open market, and reads that run beside the ledger.
 - [Tallies](tallies.md): the newest record states what is left of a bet, or an account's total. They replaced [rows in the index](capped-markets.md).
 - [Real storage on a simulated disk](simulated-disk.md): one file interface, one task runner, and no Pebble.
