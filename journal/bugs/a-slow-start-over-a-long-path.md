@@ -10,6 +10,9 @@ We then played 84 cases with that lease: North dead, paused or wiped, and restar
 With real nodes, a tester of the core and the outside check each saw keys stay in doubt for 12 s, in seed 3149938887: the regions were 600 ms apart, both had restarted, and `stand_in_after` was `never`. Six more runs passed.
 Resolves were refused in the last seconds. The simulator shows such refusals for the cause below. We did not confirm that those runs had the same.
 
+In seed 4087176149 of the outside check only the witness was 600 ms away. South was paused for 3.7 s while North restarted on old disks. South's new owner then committed nothing for 4.85 s, and held
+an election by everyone. A key was in doubt for 11.75 s. That fits a slow start towards the witnesses, which we did not confirm either.
+
 ## Cause
 A path whose round trip has just grown is presumed narrow, so South is throttled and falls a few seconds behind. The witness then has the longest log, and is elected to pass it on.
 Its throttle starts from one entry and doubles with each round trip (`core/shard/throttle.go`). For 84 entries that took 8 s.
