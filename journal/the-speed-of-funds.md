@@ -3,7 +3,7 @@
 2027-01-08. This stands. [Funds](funds.md) has the design, and [the manual](../docs/funds.md#speed) the current figures.
 
 - **Decision:** a bet takes one round trip if its account shares its market's shard, or if it enters at its account's home for a market in the other region. A payout takes two at its owner. All else is as it was ported.
-- **The number:** the median is 53 ms for bets that enter at home, but about 85 if half enter away. That is just at its goal, and the tail around a region's loss misses its own.
+- **The number:** on a quiet host and 40,000 accounts, the median is 54 ms for bets that enter at home, and 84 if half enter away. On 3 million it just misses its goal of 85, and the tail around a region's loss misses its own.
 - **Price:** two more ways through the code for a bet. A funded bet costs over twice the CPU of a plain one.
 
 ## The roofline
@@ -85,6 +85,19 @@ By `homeward drill peak --not-after 5s --duration 8s`, audited and in turn:
 | With funds | 42.6, 42.1, 42.0, 42.0 | **147**, 55, 61, 54 | 67.7, 65.1, 61.9, 64.3 |
 
 That is 2.8% more CPU by the means, and 3.9% by the medians, which is less than one build's runs differ by. In the run with 147, two shards changed owners, and the host was stealing time. We did not trace it.
+
+## The other runs
+The manual has every audited run at full size. These had the audit switched off, and came before the debit was relayed again.
+
+| `homeward drill`, with `--not-after 5s` | Result | Steal |
+| --- | --- | ---: |
+| `peak --funded --duration 20s`: p50 and p99.9 | 99 and 206 ms | 9% |
+| The same, with a prompted seal, forwarding at once, and a helper for each 1 ms | 96 and 197 | 10% |
+| The same, with forwarding at once and `GOGC=100` | 86.8 and 131 | 1% |
+| `region-loss --funded`, on a tenth of the accounts and markets: `fault_p999_ms` and bystanders' p99 | 463 and 242; on another VM, 507 and 277 | 0%; 1% |
+| `payout`, likewise | A million in 12.9 s | 0% |
+
+Steal decides more than any of our changes did. That may be because a funded bet needs over a dozen turns of loops that have little time to spare.
 
 ## Decide again if
 - Most customers enter away from home. The two kinds that stay in one region could take one trip only by answering on an unreleased debit, which needs a reserve for each account.
