@@ -44,6 +44,7 @@ A cache of decoded blocks would help only if it held most of a log, and volumes 
   A replica now reports how far it has evicted, and counts for trimming once the witness has forgotten that much. The models have no stores, so only the simulator checks this.
 - **With a volume lost from both stores, `status` said that bets were safe.** It now raises an alarm if every replica lacks the same one.
 - **A reader had 5 s to list a store,** and five years are 11,000 names a shard. A listing now goes on where the last was cut short.
+- **A store of over 1,000 volumes a shard could be rolled back unnoticed for an hour,** since only what followed its last volume was listed. That volume is now listed too, and any loss has the whole folder listed.
 - **One wrong bit in a footer cost that copy the whole volume.** The footer is now written twice. Correcting a bit by trying each would have needed no new format, but mends only one.
 
 ## Five years

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -369,6 +370,20 @@ func TestALongListingIsReadFromItsEndAndWholeOnceAnHour(t *testing.T) {
 	r.wantWhole()
 	delete(r.store.Files, r.store.Names(".volume")[500])
 	r.now = r.now.Add(time.Hour)
+	r.rounds(1)
+	r.wantWhole()
+}
+
+func TestALargeStoreThatIsRolledBackIsRefilledAtOnce(t *testing.T) {
+	r := newRegion(t)
+	r.nodes = r.nodes[:1]
+	r.nodes[0].perVolume = 1
+	r.logs[firstShard].Grow(1000)
+	r.rounds(1)
+	earlier := maps.Clone(r.store.Files)
+	r.grow(5)
+	r.rounds(1)
+	r.store.Files = earlier
 	r.rounds(1)
 	r.wantWhole()
 }

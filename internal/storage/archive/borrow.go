@@ -11,7 +11,7 @@ import (
 
 // Borrow has EachEntry take from the other region's store whatever this one has lost or spoiled.
 //
-// A volume is the same in both. But each region cuts its own pieces, so one of those cannot stand in for another.
+// A volume has the same entries in both. But each region cuts its own pieces, so one of those cannot stand in for another.
 // Each shard therefore ends at the further of its two receipts to which sound pieces lead.
 func (c *Contents) Borrow(ctx context.Context, from Store) (err error) {
 	lender := &Contents{store: from}

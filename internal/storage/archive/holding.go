@@ -234,6 +234,8 @@ func (h *holding) refresh(ctx context.Context, l *listing, from uint64) error {
 	now := h.Now()
 	if len(l.files) < onePage || now.Sub(l.wholeAt) >= relistAfter {
 		from = 0
+	} else { // A store that has been rolled back lacks the newest file that it had.
+		from = min(from, l.files[len(l.files)-1].prev.index)
 	}
 	listed, err := listFiles(ctx, h.Store, l.folder, from)
 	if err != nil {
@@ -258,11 +260,15 @@ func (h *holding) refresh(ctx context.Context, l *listing, from uint64) error {
 		}
 	}
 	l.files = append(l.files[:kept], listed...)
+	if from > 0 && l.wholeAt.IsZero() {
+		return h.refresh(ctx, l, 0)
+	}
 	return nil
 }
 
 func (h *holding) noteDamage(f file, what error) {
 	h.spoiled[f.path()] = true
+	h.volumes.wholeAt = time.Time{} // It may not be the only one.
 	h.counts.DamagedFiles++
 	h.Log.Warn("a file in the store is damaged, and will be uploaded again", "err", what)
 }
