@@ -5,12 +5,14 @@ import (
 	"io"
 	"maps"
 	"math/bits"
+	"path"
 	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // patience is how long a cluster gets to make progress.
@@ -287,13 +289,13 @@ func (c *cluster) countPostings() (count int) {
 // messages can still cost the owner that epoch. Or a store may just have lost a volume that the other has
 // yet to get, so that peers must send its entries. Nothing else excuses an Unavailable.
 func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request) {
-	newest := r.referee.newestIn(req.Key)
+	newest, itsVolumes := r.referee.newestIn(req.Key), path.Join(volumesDir, volume.Folder(r.referee.shard))+"/"
 	c.client.undecided++
 	c.client.call(r.machine, req, func(a *shard.Answer) {
 		c.client.undecided--
 		switch {
 		case a.Code == shard.NotFound && newest == 0:
-		case a.Code == shard.Unavailable && (req.Local || r.leads && r.epoch == epoch) && !r.machine.hasStubMissingFrom(topology.North, topology.South):
+		case a.Code == shard.Unavailable && (req.Local || r.leads && r.epoch == epoch) && !r.machine.hasStubMissingFrom(itsVolumes, topology.North, topology.South):
 			c.fail("progress once faults end", "%v cannot read %s: %s", r, req.Book(), a.Detail)
 		case a.Code == shard.Unavailable:
 			c.client.undecided++

@@ -176,11 +176,11 @@ func (s *stores) hold(site topology.Site, file string) (held bool) {
 func (s *stores) entriesOf(v volume.Summary) []shard.Entry { return s.evicted[v] }
 
 // storeHasFailed reports whether a machine has a stub of which its region's store has lost the volume.
-func (n *machine) storeHasFailed() bool { return n.hasStubMissingFrom(n.id.Site()) }
+func (n *machine) storeHasFailed() bool { return n.hasStubMissingFrom(volumesDir, n.id.Site()) }
 
-func (n *machine) hasStubMissingFrom(stores ...topology.Site) bool {
+func (n *machine) hasStubMissingFrom(folder string, stores ...topology.Site) bool {
 	return n.stores != nil && slices.ContainsFunc(n.disk.fs.Files(volumesDir), func(file string) bool {
-		return strings.HasSuffix(file, ".stub") && !slices.ContainsFunc(stores, func(site topology.Site) bool { return n.stores.hold(site, file) })
+		return strings.HasPrefix(file, folder) && strings.HasSuffix(file, ".stub") && !slices.ContainsFunc(stores, func(site topology.Site) bool { return n.stores.hold(site, file) })
 	})
 }
 
