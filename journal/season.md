@@ -17,6 +17,13 @@ The machine could be had for only 15 minutes a run. The large run had six nodes 
 That guess was wrong: it placed 480,000 bets a second, about as many as three nodes with two copies do. With one copy a wiped node has no neighbour, so it says nothing of the bytes between the regions.
 Its largest node had 500, 479, 549, 532, 546, 494, 502, 706, 475 and 617 MB after each tenth.
 
+## Against `ccb1f64`
+`bench/rebuild.sh` ran each build once, this one first, and wiped a node three times. It had every copy after 5.8, 5.0 and 4.9 s, against 29.7, 25.5 and 33.2. A copy took 64.9% of the disk.
+When South was killed just as the wiped node voted, every shard took bets in North 0.4 s later. On an idle machine `ccb1f64` had taken [12.8 s](rebuilds.md), so the gain is larger where cores are short.
+
+Disks that `ccb1f64` had written shrank only to 66%, from 69.6 bytes a bet to 46.2, since the old runs of their index stay as they are.
+With a quarter of that history on one market, `ccb1f64` took 104 and 158 s to rebuild a node.
+
 ## Packing a backlog
 The pace was meant to clear the segments within 20 s. But a byte counted against it about three times: in a piece that was given up at the boundary, in the volume, and in reading each back.
 Now a task looks ahead for the boundary before it writes, and volumes that have ended set a pace of their own. Together those cut the wait from 257 to 76 s, of which 40 are `keep_local`. They were not timed apart.
