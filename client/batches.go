@@ -98,7 +98,7 @@ func (b *readBatches) encode(batch []taggedAttempt) *v1.ReadMarketsRequest {
 		r := p.call.Request.(Read)
 		*b.items[i] = v1.ReadItem{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: consistency(r.Local), AllKinds: r.AllKinds, Tag: p.tag}
 	}
-	b.message.Items, b.message.WantsMaxRate = b.items[:len(batch)], true
+	b.message.Items = b.items[:len(batch)]
 	return &b.message
 }
 

@@ -2979,9 +2979,6 @@ definitions:
           type: object
           $ref: '#/definitions/ReadItem'
         description: At most 10,000.
-      wantsMaxRate:
-        type: boolean
-        description: Asks for max_rate in every later response of this stream.
   ReadMarketsResponse:
     type: object
     properties:
@@ -2990,12 +2987,6 @@ definitions:
         items:
           type: object
           $ref: '#/definitions/ReadAnswer'
-      maxRate:
-        type: integer
-        format: int64
-        description: |-
-          How many reads a second the stream should send from now on, if it has set wants_max_rate.
-          Zero means any number. A node sets a limit, of at least 2,000, while bets wait for its CPU.
   Reason:
     type: string
     enum:

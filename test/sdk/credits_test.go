@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -152,35 +151,6 @@ func TestHeldBackBetsLeaveInOrderAsSoonAsCreditsComeBack(t *testing.T) {
 			if rounds := time.Duration(1 + i/grant); time.Since(began) > rounds*(commit+promptly) {
 				t.Fatalf("bet %d took %v", i, time.Since(began))
 			}
-		}
-	})
-}
-
-func TestManyReadsGiveWayWhileWritesQueueAndAreThenAllAnswered(t *testing.T) {
-	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		c := f.connect(o)
-		var answered atomic.Int64
-		read := client.Call{Request: client.Read{Market: "north.hot", Local: true}, Done: func(r client.Result) {
-			if r.Err == nil {
-				answered.Add(1)
-			}
-		}}
-		const rounds, perRound = 100, 100
-		f.each("", func(n *fakeNode) { n.writesQueue.Store(true) })
-		for range rounds {
-			for range perRound {
-				must(t, c.Send(read))
-			}
-			time.Sleep(time.Second / rounds)
-		}
-		if n := answered.Load(); n < 2000 || n > 4000 {
-			t.Errorf("%d reads were answered in a second", n)
-		}
-		wantLatency(t, c, bet("north.hot"), commit)
-
-		f.each("", func(n *fakeNode) { n.writesQueue.Store(false) })
-		if time.Sleep(2 * time.Second); answered.Load() != rounds*perRound {
-			t.Errorf("only %d reads were answered in the end", answered.Load())
 		}
 	})
 }

@@ -67,8 +67,6 @@ type fakeNode struct {
 	cluster *fakeCluster
 	id      topology.NodeID
 
-	writesQueue atomic.Bool
-
 	// Guarded by the cluster's mutex.
 	arrivals []time.Time
 	credits  credit.Statement // With no allowance, it has plenty.
@@ -97,11 +95,10 @@ func serve(tb testing.TB, c *config.Config, id topology.NodeID, backend gateway.
 		logs = oneShardStopped{}
 	}
 	var statement func(uint16) credit.Statement
-	var writesQueue func() bool
 	if n, ok := backend.(*fakeNode); ok {
-		statement, writesQueue = n.statement, n.writesQueue.Load
+		statement = n.statement
 	}
-	server := gateway.New(gateway.Options{Statement: statement, WritesQueue: writesQueue, Config: c, Self: id, Backend: backend, Feed: logs, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
+	server := gateway.New(gateway.Options{Statement: statement, Config: c, Self: id, Backend: backend, Feed: logs, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
 	go server.Serve(l)
 	tb.Cleanup(func() { server.Shutdown(tb.Context()) }) // That context has ended, so it does not wait.
 }

@@ -1165,9 +1165,7 @@ func (x *ReadMarketResponse) GetFundedEscrow() int64 {
 type ReadMarketsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
-	Items []*ReadItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	// Asks for max_rate in every later response of this stream.
-	WantsMaxRate  bool `protobuf:"varint,2,opt,name=wants_max_rate,json=wantsMaxRate,proto3" json:"wants_max_rate,omitempty"`
+	Items         []*ReadItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,13 +1205,6 @@ func (x *ReadMarketsRequest) GetItems() []*ReadItem {
 		return x.Items
 	}
 	return nil
-}
-
-func (x *ReadMarketsRequest) GetWantsMaxRate() bool {
-	if x != nil {
-		return x.WantsMaxRate
-	}
-	return false
 }
 
 // ReadItem is one read on a stream. But for the tag, its fields are those of ReadMarketRequest.
@@ -1303,11 +1294,8 @@ func (x *ReadItem) GetAllKinds() bool {
 }
 
 type ReadMarketsResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Answers []*ReadAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	// How many reads a second the stream should send from now on, if it has set wants_max_rate.
-	// Zero means any number. A node sets a limit, of at least 2,000, while bets wait for its CPU.
-	MaxRate       uint32 `protobuf:"varint,2,opt,name=max_rate,json=maxRate,proto3" json:"max_rate,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*ReadAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,13 +1335,6 @@ func (x *ReadMarketsResponse) GetAnswers() []*ReadAnswer {
 		return x.Answers
 	}
 	return nil
-}
-
-func (x *ReadMarketsResponse) GetMaxRate() uint32 {
-	if x != nil {
-		return x.MaxRate
-	}
-	return 0
 }
 
 // ReadAnswer holds either a reading or an error.
@@ -1517,20 +1498,18 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x06halted\x18\n" +
 	" \x01(\bR\x06halted\x12\x19\n" +
 	"\bpaid_out\x18\v \x01(\x03R\apaidOut\x12#\n" +
-	"\rfunded_escrow\x18\f \x01(\x03R\ffundedEscrow\"g\n" +
+	"\rfunded_escrow\x18\f \x01(\x03R\ffundedEscrow\"A\n" +
 	"\x12ReadMarketsRequest\x12+\n" +
-	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\x12$\n" +
-	"\x0ewants_max_rate\x18\x02 \x01(\bR\fwantsMaxRate\"\xb9\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\"\xb9\x01\n" +
 	"\bReadItem\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x04R\x03tag\x12\x1b\n" +
-	"\tall_kinds\x18\x06 \x01(\bR\ballKinds\"c\n" +
+	"\tall_kinds\x18\x06 \x01(\bR\ballKinds\"H\n" +
 	"\x13ReadMarketsResponse\x121\n" +
-	"\aanswers\x18\x01 \x03(\v2\x17.homeward.v1.ReadAnswerR\aanswers\x12\x19\n" +
-	"\bmax_rate\x18\x02 \x01(\rR\amaxRate\"\x87\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x17.homeward.v1.ReadAnswerR\aanswers\"\x87\x01\n" +
 	"\n" +
 	"ReadAnswer\x129\n" +
 	"\areading\x18\x01 \x01(\v2\x1f.homeward.v1.ReadMarketResponseR\areading\x12\x10\n" +

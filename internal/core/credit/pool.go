@@ -6,7 +6,6 @@
 //	need.go       what a write that waits for two shards needs
 //	habit.go      what a token had before a surge
 //	statement.go  each stream's grant, out of its token's allowance
-//	readpace.go   how reads give way to writes
 //	pushback.go   when a refused write should come back
 //
 // Package admission then shares an allowance or a grant among markets and shards.

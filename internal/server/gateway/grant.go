@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"sync/atomic"
-	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
@@ -18,14 +17,10 @@ type grantee struct {
 	credit.Stream
 	joined      bool
 	answersSeen int64 // The token's, as of the stream's last message.
-
-	readPace credit.ReadPace // A stream of reads has this instead.
 }
 
 func (s *stream[Req, Res]) noteIfWantsCredits(batch *Req) {
 	if m, ok := any(batch).(*pb.PlaceBetsRequest); ok && m.WantsCredits {
-		s.grantee.wanted.Store(true)
-	} else if m, ok := any(batch).(*pb.ReadMarketsRequest); ok && m.WantsMaxRate {
 		s.grantee.wanted.Store(true)
 	}
 }
@@ -50,9 +45,6 @@ func (s *stream[Req, Res]) write(message *Res) error {
 		statement := s.statement(shortHash(s.exchange.token))
 		m.Credits = uint32(g.Grant(statement, s.outbox.inNode(), int(all.open.Load())))
 		m.SilentShards = statement.Silent
-	}
-	if m, ok := any(message).(*pb.ReadMarketsResponse); ok && s.grantee.wanted.Load() && s.writesQueue != nil {
-		m.MaxRate = uint32(s.grantee.readPace.Limit(len(m.Answers), time.Since(s.exchange.arrived), s.writesQueue))
 	}
 	return s.conn.Send(message)
 }
