@@ -13,6 +13,9 @@ But it does share a node's uplink. Each time that such a path was tried, a node 
 ## Fix
 While a node is without an owner or catching up, it passes bets on in rounds to any peer whose path was found narrow in the last minute, whatever path it takes now (`Facts.Rationed`).
 
+That left the node's own crowd, if it was elected just after a change of path: 700 bets in 3 of 40 seeds. So once it has been without an owner for a minute, such a path counts as narrow for the log too.
+To do that from the first moment would throttle an ordinary failover after a burst. To hold bets back only until the new owner serves changed nothing. Two of the 40 seeds still queue up to 240.
+
 ## Test
 `TestAChangeOfPathLetsNoCrowdIntoAThinUplink`.
 

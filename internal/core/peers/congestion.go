@@ -24,6 +24,7 @@ type congestion struct {
 
 	narrowAt, narrowUntil lease.Instant // See Facts.LatelyCongested.
 	judgedAt              lease.Instant
+	ownedAt               lease.Instant // When every replica of this node last had an owner.
 
 	// usualWait follows the time that a confirmation takes: at once if that falls, and slowly if it rises.
 	usualWait time.Duration
@@ -114,8 +115,14 @@ func (c *congestion) foundNarrow(now lease.Instant) {
 // only because it is idle, and a crowd is gathering for it. So that time does not count.
 func (v *View) judgeWidth(p *Peer, local Local) {
 	c, now := &p.congestion, v.now.Awake
-	if local.Ownerless && now < c.narrowUntil && now.Since(c.narrowAt) < longestNarrow {
+	wasNarrow := c.narrowAt != 0 && now.Since(c.narrowAt) < longestNarrow
+	switch {
+	case !local.Ownerless:
+		c.ownedAt = now
+	case wasNarrow && now < c.narrowUntil:
 		c.narrowUntil = c.narrowUntil.Add(now.Since(c.judgedAt))
+	case wasNarrow && now.Since(c.ownedAt) > longestNarrow: // No change of path has helped, and this node may be the one to decide the crowd.
+		c.narrowUntil = now.Add(narrowFor)
 	}
 	c.judgedAt = now
 	p.Congested = v.congested(p)
@@ -124,7 +131,6 @@ func (v *View) judgeWidth(p *Peer, local Local) {
 	p.LatelyCongested = now < c.narrowUntil || onHearsay || p.Via != 0 && v.narrowToRelay(p)
 	// A node that is without an owner or behind may hold a crowd for minutes. A new path looks wide, but its bottleneck may be the same.
 	// So may one whose peer is starved. That path is clear only because the crowd is kept off it.
-	wasNarrow := c.narrowAt != 0 && now.Since(c.narrowAt) < longestNarrow
 	p.CrowdWaits = wasNarrow && (local.Ownerless || local.CatchingUp || p.Slow == Starved)
 	p.ration.review(p, now)
 }
