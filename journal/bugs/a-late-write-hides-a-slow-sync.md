@@ -16,4 +16,5 @@ Our first guess was that a write behind another looked twice as slow as a peer's
 `TestAWriteThatJoinsASyncLateDoesNotMakeItLookQuick`.
 
 ## Cost
-None.
+The simulator now notices a slow disk half a second sooner. In `2+2+1/bursty-disk@north-1/restarted@north-2` the shard therefore reaches north-2 just before that restarts, and forgets why it had come.
+The cell misses its limit on moves in 21 of 24 seeds, where it missed in 1. Its waits are much the same.
