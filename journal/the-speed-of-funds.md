@@ -3,7 +3,7 @@
 2027-01-08. This stands. [Funds](funds.md) has the design, and [the manual](../docs/funds.md#speed) the current figures.
 
 - **Decision:** a bet takes one round trip if its account shares its market's shard, or if it enters at its account's home for a market in the other region. A payout takes two at its owner. All else is as it was ported.
-- **The number:** on a quiet host and 40,000 accounts, the median is 54 ms for bets that enter at home, and 84 if half enter away. On 3 million it just misses its goal of 85, and the tail around a region's loss misses its own.
+- **The number:** on a quiet host and 40,000 accounts, the median is 54 ms for bets that enter at home, and 84 if half enter away. On 3 million it was 84.1 and 85.3, for a goal of 85. The tail around a region's loss met its goal in one full run of two.
 - **Price:** two more ways through the code for a bet. A funded bet costs over twice the CPU of a plain one.
 
 ## The roofline
@@ -87,7 +87,8 @@ By `homeward drill peak --not-after 5s --duration 8s`, audited and in turn:
 That is 2.8% more CPU by the means, and 3.9% by the medians, which is less than one build's runs differ by. In the run with 147, two shards changed owners, and the host was stealing time. We did not trace it.
 
 ## The other runs
-The manual has every audited run at full size. These had the audit switched off, and came before the debit was relayed again.
+The manual has every audited run at full size on a VM of its own. On 16 shared cores, the peak overloaded the cluster before these changes. With only the first three and the ring, a million payouts there took 25 s, and the drill failed for a wait of 15 s.
+These had the audit switched off, and came before the debit was relayed again.
 
 | `homeward drill`, with `--not-after 5s` | Result | Steal |
 | --- | --- | ---: |
