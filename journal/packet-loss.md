@@ -1,6 +1,6 @@
 # Packet loss between the regions: more connections, or BBR
 
-2027-01-04
+2027-01-04. Nodes have since come to [dial with Reno](big-day-on-separate-machines.md#what-gave-way), and not CUBIC.
 
 - **Decision:** a stream that sees a retransmission is striped over up to 32 TCP connections, and sends late bytes again on another of them. While the link is full it goes back to one.
 - **The number:** at the peak, the worst p99.9 was 144 ms at 0.1% loss, where it had been 41 s, and 237 ms at 1% loss with 20 ms of jitter.

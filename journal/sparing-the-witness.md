@@ -39,4 +39,4 @@ What is left is renewals, which do not grow with the load.
 
 In a burst on separate machines, the hot owner's link was full, so one copy was often 60 ms late. All three witnesses were then sent the whole log, 100 Mbit/s each, which kept the link full.
 A late entry now goes first to only as many as its majority lacks, and to the rest after 240 ms. If a node in a region is down or slow, or the witness stands in, all are sent it at once, as before.
-By arithmetic that saves a third to two thirds of those bytes. Its gain was not timed by itself.
+By arithmetic that saves a third to two thirds of those bytes. Its gain was not timed by itself. In [a later burst](big-day-on-separate-machines.md) two witnesses got 44 and 93 Mbit/s, from all owners together.
