@@ -36,7 +36,7 @@ That is just over a core of each node's four, yet p50 rose by 20 ms. Our reading
 
 | Option | |
 | --- | --- |
-| **At most half of the threads decode at once** | Reads still wait for the disk side by side |
+| **At most half of the threads decode at once** | Reads still wait for the disk side by side. Only the large run had it, on other nodes, so its own gain was not measured |
 | Entries of 8 KiB. Not built | It should cut the cost to a quarter. But how far a replica lags is counted in entries, so a burst would make healthy replicas look behind |
 | Blocks that split an entry. Not built | The index names only the entry, and the entry's hash needs all of it |
 | Search the column of request ids, and join one record. Not built | The best that is left. But the ledger would have to ask for a key, and not for a batch |
