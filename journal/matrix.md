@@ -125,3 +125,14 @@ In no cell of class `none` was a bet decided, so the referee and the core agree 
 ## What should make us decide again
 - A slow fault on real machines that its cell passes. The core's limits in bytes see only the real size of a frame, so one that rests on them needs a drill.
 - More than one node between two others, or a third region.
+
+## Lines added with funds and stores
+
+Each new line was played with 24 other seeds, at `5f0b9159` and at `ab49d83a`.
+
+| Cell | Seeds that miss | Why |
+| --- | --- | --- |
+| `1+1+1/starved@north-1/starved@witness-1` | 1, then 3 | It is near its limit |
+| `1+1+1/uplink-thin@north-1/one-way-cut@witness:south` | 4, then 8 | The same. We did not trace the rise, which may be chance |
+| `2+2+1/uplink-thin@witness-1/dead@north` | 2, then 0 | The same |
+| `2+2+1/bursty-disk@north-1/restarted@north-2` | 1, then 21 | [A slow disk is noticed sooner](bugs/a-late-write-hides-a-slow-sync.md#cost) |
