@@ -106,7 +106,7 @@ A page whose design is gone says so at its top.
 - [The big day on separate machines](big-day-on-separate-machines.md): does it hold when each node has its own?
 - [Rests](rests.md): fewer turns while CPU is short, and what else ended the big day's collapse.
 - [The timer wheel and the protobuf shortcut](timer-wheel-and-protobuf-shortcut.md) gained nothing that a user would notice, and are gone.
-- [Speed on separate machines](speed-on-separate-machines.md).
+- [Speed on separate machines](speed-on-separate-machines.md), and [earlier figures](earlier-figures.md).
 
 ## What is still weak or unproven
 
@@ -117,7 +117,7 @@ The bugs that are open are the [known issues](../docs/known-issues.md). These ar
 2. **The tests miss more than they should.** Readers of the source found most of [the bugs](bugs/README.md), which every test had passed. [Large searches](searches.md) of the simulator have each found a few violations, and it
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
 3. **Slow things are borne, but that is new,** and several known issues are about them. On starved cores, [one check](third-check.md) waited 16 s, which was never reproduced. A disk that is slow only in bursts has its shards moved back and forth.
-4. **An overload from the Go SDK is borne, and one of single calls is not.** With [credits](credits.md#measured), a surge of ten times capacity is decided at capacity. Single calls at twice theirs [wait for seconds](credits.md#what-is-missed), and a surge by one token still costs another.
+4. **A burst beyond capacity ends soon after it does, but its bets wait for seconds.** One machine does not carry [the big day](../docs/performance.md#the-big-day). Single calls at twice their capacity wait over a second to be refused, and moved two shards in one run of four. [What remains](rests.md#where-the-rest-of-the-distance-lies).
 5. **Markets that stay have passed 250 ms for a second** on separate machines: [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), and on busy machines whose clients do not route
    (293). One call for each bet needs [two to seven times the CPU](cost-of-a-call.md) of a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.

@@ -1,6 +1,6 @@
 # The big day: a load that one machine can offer
 
-2027-01-08. This stands.
+2027-01-08. This stands. [Rests](rests.md) ended the collapse that it describes.
 
 - **Decision:** `drill big-day` makes each bet from its slot's number, and sends single calls through a transport of our own, under the stock client's rules, straight to the nodes.
 - **The number:** at the peak as one JSON call a bet, the load takes 1.0 core, where `net/http` took 10.0 and fell behind. On streams it takes 0.9.

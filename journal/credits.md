@@ -76,6 +76,8 @@ With North dead and syncs of 260 ms at the witness, the nodes took the path for 
 Forty closes in an overload, on two cores and busy, took 186 ms at the median. Three took over 400, and the longest **559**.
 
 ## What is missed
+This was before [rests](rests.md), which has what was done about it.
+
 - **Back to normal.** "Never" means that some bet was refused or late in the run's last second. Two seconds after the surge the median was 56 to 81 ms again, but p99.9 was 94 to 246.
   We guess that a hiccup used up the hot market's spare credits, and so gave a busy node more. That has not been timed on a quiet machine. Two busy runs were normal after 0.1 and 0.3 s.
 - **A second token.** The loss is mostly on the hot market's shard. We did not split it into refused and late. By arithmetic, the first token needs about half of the credits of that market's
