@@ -107,6 +107,9 @@ func TestASmallBigDayOnRealProcesses(t *testing.T) {
 		t.Error("a part of the day's traffic is missing")
 	}
 	if len(r.Faults) != 2 || r.Vote == nil || r.Redundancy == nil {
-		t.Error("want two losses, and the second made good")
+		t.Fatal("want two losses, and the second made good")
+	}
+	if took := r.Day.Rebuilds; len(took) != 1 || max(took[0]-*r.Redundancy, *r.Redundancy-took[0]) > 0.1 {
+		t.Errorf("a rebuild's looser limit held for %v s, and the rebuild took %v", took, *r.Redundancy)
 	}
 }
