@@ -51,3 +51,16 @@ Its first 1,500 runs ended with 6,729 repairs in their logs, of all nine kinds, 
 
 ## Decide again if
 Clusters are often salvaged with a shard that stays stopped. Requests could be held for each pair of shards, but a withdrawal would still have to wait for all.
+
+## Fresh seeds, with funds and stores
+
+35,583 seeds at `0f261776` and 77,807 at `ef7747f9` moved no money wrongly. Six failed in other ways:
+
+| Seed | What happened |
+| --- | --- |
+| 8017564 | The last audit did not wait for a volume that neither store had. The simulator's mistake, and mended |
+| 9008078 | [A node stopped](bugs/a-checkpoint-meets-a-forgotten-log.md). Mended |
+| 9008651 | A salvage emptied the log of a replica that was being rebuilt, and left its copied index. The node stops with `ErrIndexAhead`, which erases its index and restarts it |
+| 9020300 | A shard stayed stopped, since [a repair had lost its plan](bugs/a-repair-forgets-a-salvage.md) |
+| 9064749 | A shard was still stopped after 10 s, when all three of North's disks had twice gone back during a move. Not traced |
+| 9069778 | An answered entry was lost. South's disk went back, the witness lost its own before South had caught up, and the operator ran `recover`. That is bad disks in two sites, of which `recover` warns. The referee expects a salvage there, and each had been cut short or refused |

@@ -186,6 +186,7 @@ These, and all below, are mended.
 - [After a power cut, a shard waited for room if an exhausted disk alone had its newest entry](an-exhausted-voter-has-the-newest-entry.md)
 - [Disks that took over 1.2 s a sync stopped a shard for good](slow-disks-elect-for-ever.md)
 - [A write that joined a sync late made a slow disk look quick](a-late-write-hides-a-slow-sync.md)
+- [A node stopped if a shard left it while a checkpoint waited](a-checkpoint-meets-a-forgotten-log.md)
 - [With slow disks at the witness, one restart kept keys in doubt for 16 s](slow-disks-prolong-the-doubt.md)
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
 - [A slow disk took over 10 s to catch up on a few seconds of bets](a-slow-start-on-a-slow-disk.md)

@@ -1,7 +1,11 @@
 package shard
 
-import "github.com/kestrel-odds/homeward/internal/base/topology"
-import "github.com/kestrel-odds/homeward/internal/core/ledger"
+import (
+	"errors"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
 
 // Write is a change to one replica's storage. Its parts take effect in the
 // order of the fields. After a crash a replica's storage must hold some prefix
@@ -46,6 +50,9 @@ type Log interface {
 	// is the first, returns an error that wraps ledger.ErrMending.
 	Entries(lo, hi uint64, maxBytes int) ([]Entry, error)
 }
+
+// ErrForgotten is wrapped by a Log's error for an entry before its start. Work that was begun before a replica forgot its history may meet it.
+var ErrForgotten = errors.New("the log has forgotten the entry")
 
 // A Log never waits for a store, so one that hangs holds up only the reads that have asked for it, in lanes of their own.
 var (

@@ -268,6 +268,16 @@ func TestWhileARunWaitsToBeRebuiltOnlyItsBadPagesFail(t *testing.T) {
 	}
 }
 
+// A shard may leave its node while a checkpoint waits to be written. That must not stop the node.
+func TestACheckpointOutlivesTheEntriesThatItsReplicaForgets(t *testing.T) {
+	r := newReplica(t)
+	r.logErr = shard.ErrForgotten
+	c := &checkpoint{index: r.index, span: span{last: 1}}
+	if f, err := c.begin(); err != nil || f.fingerprint != noFingerprint {
+		t.Errorf("it begins with %+v, and %v", f, err)
+	}
+}
+
 func TestDamageThatIsMetAtBootCostsNoRunAndNoFilter(t *testing.T) {
 	r := newReplica(t)
 	r.grow(90)

@@ -90,6 +90,9 @@ func (o *metadata) epochAt(index uint64) topology.Epoch {
 
 // covers returns an error unless segments hold the entries from lo up to hi.
 func (o *metadata) covers(id topology.ShardID, lo, hi uint64) error {
+	if lo <= o.Base.Index {
+		return fmt.Errorf("shard %v, entry %d: %w", id, lo, shard.ErrForgotten)
+	}
 	if lo <= o.start() || lo >= hi || hi-1 > o.Last {
 		return fmt.Errorf("shard %v: asked for entries [%d, %d) of a log that starts after %d and ends at %d", id, lo, hi, o.start(), o.Last)
 	}
