@@ -68,3 +68,8 @@ and waking a resting loop by a deadline as well, which puts it ahead of other go
 
 ## When to decide again
 If `homeward_rest_seconds` is above zero on a machine with cores to spare, its timers are late for another reason, and the rule should ask the kernel how long the thread waited to run.
+
+## Ten times capacity, again
+
+`overload --times 10` was timed alternately, three times each, on a host that stole up to 2 cores. At `5f0b9159`, 76, 45 and 61% of capacity was decided in time, and at `b8729e24`, 49, 43 and 50%.
+Refusals had a p99.9 of 308, 157 and 592 ms, and then 348, 2,185 and 1,715. So rests, or something beside them, may have made it worse. Only the later build was back to normal in every run.

@@ -103,3 +103,5 @@ Steal decides more than any of our changes did. That may be because a funded bet
 ## Decide again if
 - Most customers enter away from home. The two kinds that stay in one region could take one trip only by answering on an unreleased debit, which needs a reserve for each account.
 - The loop gets cheaper. Most of the distance from the floor is [the price of a beat](the-beat.md#where-the-rest-of-the-distance-lies), which a funded bet pays twice.
+
+Three earlier pairs beside the wallet met 11, 22 and 30% of steal. Funded p99.9 was 231, 350 and 437 ms. The wallet's was 546 and 14,909, and its third run was cut short.

@@ -85,6 +85,9 @@ With 10,700 stubs of 4 KiB volumes, a node answered 0.2 s after its start, was a
   A deposit's tag has 56 bits, so a few dozen a year read one old entry in vain.
 - Two entries a bet on statements added 1.04 bytes, with each account used daily. A market that is still unpaid where a thinning ends keeps its row, which could add 1.4 more. So **funded bets may miss the 3 bytes.**
 
+`FuzzThinning` then found two wrong answers, each within 800 inputs. Both inputs are kept. A credit with the serial 0, which no shard sends, was taken for absent.
+And if two markets shared all 64 bits of their hash, one's pointer could fit the first records of the other, which then seemed never to have been created. The longest fit now wins.
+
 ## What is left
 - **A market that was bet on before it was created, with a thinning in between, needs a store once after each restart.** Until then its new bets are undecided.
   Keeping the links of markets that were never created would end that, but anybody could then grow the index for ever with misspelt names.

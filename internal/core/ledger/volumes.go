@@ -206,6 +206,7 @@ func (j *job) droppedRows() ([]pointer, error) {
 // addUpDroppedRow completes the stored market from its first records, if their row has gone.
 func (j *job) addUpDroppedRow() error {
 	pointers, err := j.droppedRows()
+	var longest market // Another market with its hash may have a pointer that fits some of its first records.
 	for _, p := range pointers {
 		var m market
 		var last uint64
@@ -218,8 +219,9 @@ func (j *job) addUpDroppedRow() error {
 		}
 		isItsOwn := last == m.position && p.Span == Span{m.first, m.entry} && !m.resident()
 		if isItsOwn {
-			j.stored = j.stored.over(m)
+			longest = longest.over(m)
 		}
 	}
+	j.stored = j.stored.over(longest)
 	return err
 }
