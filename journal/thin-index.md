@@ -88,6 +88,9 @@ With 10,700 stubs of 4 KiB volumes, a node answered 0.2 s after its start, was a
 `FuzzThinning` then found two wrong answers, each within 800 inputs. Both inputs are kept. A credit with the serial 0, which no shard sends, was taken for absent.
 And if two markets shared all 64 bits of their hash, one's pointer could fit the first records of the other, which then seemed never to have been created. The longest fit now wins.
 
+A third took 30,000 inputs, and needs no collision. A search that met a thinning missed its market's row, but found its key. Its second try then returned at once, and the ledger took the market for one with no records.
+Such a search now answers for its key alone.
+
 ## What is left
 - **A market that was bet on before it was created, with a thinning in between, needs a store once after each restart.** Until then its new bets are undecided.
   Keeping the links of markets that were never created would end that, but anybody could then grow the index for ever with misspelt names.
