@@ -14,6 +14,8 @@ The smallest set that can has four machines of 8 cores a region, three small wit
 The first run collapsed too, with no node using more than half of its cores. That left a second question: with reads spread over the copies, what gives way first in a burst, and at what scale?
 And a third, for which four small machines do, since one cannot delay packets: is it TCP's window that holds the hot market's log back, and what would Reno cost?
 The last run left a fourth: does a burst hold if packets are large, so that the hot owner's link is no limit?
+It mostly did not, which leaves a fifth. **With 64 cores of nodes, half of them idle, what tips a burst over, and why does it stay down?** One machine cannot say, since there the cores run out first.
+The suspects are the hot owner's loop, its link, the reads, the credits' horizon, and failovers from nodes that are merely late. Short runs on the same machines, without the spares, take each away in turn.
 
 ## The means
 | Option | |
