@@ -116,6 +116,29 @@ func TestAHungOwnerGivesWayToDisksThatAreOnlySlow(t *testing.T) {
 	}
 }
 
+// The same, for a client that never hedges, and sends an undecided bet again to any node.
+func TestAHungOwnerGivesWayInTimeForAClientThatDoesNotHedge(t *testing.T) {
+	for _, c := range []struct {
+		entrance    string
+		sync, limit time.Duration
+	}{
+		{"south-1", 0, 2 * time.Second},
+		{"witness-1", 0, 2 * time.Second},
+		{"north-1", 0, 2600 * ms}, // It holds the call for two seconds, and the client then waits for up to 400 ms.
+		{"south-1", 1300 * ms, stallLimit},
+		{"witness-1", 1300 * ms, stallLimit},
+		{"north-1", 1300 * ms, stallLimit},
+	} {
+		s := &story{T: t}
+		s.play("cluster 1+1+1 \n bet kept at north-1")
+		s.nodes("witness")[0].disk.slowBy = c.sync
+		s.play("stall north-1")
+		s.c.client.nearby = s.nodes(c.entrance)
+		s.c.after(ms, func() { s.c.client.nearby = nil })
+		s.betWithin(c.limit, "next")
+	}
+}
+
 // The disk has been idle, so nobody knows that it has turned slow.
 func TestACandidateWaitsForAVoteThatIsBeingSaved(t *testing.T) {
 	t.Parallel()
