@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 )
 
 // maxExits bounds the exits that are remembered. The first ones explain the rest.
@@ -13,7 +12,6 @@ const maxExits = 1000
 // Exit is a node's process ending when no fault told it to.
 type Exit struct {
 	Node      string
-	At        time.Time
 	Status    string // Such as "exit status 2".
 	LastWords string // Its panic, or else the last line of its log.
 	Log       string

@@ -61,7 +61,6 @@ func (n *node) start() error {
 		if !dismissed.Load() {
 			n.exits.add(Exit{
 				Node:      n.ID.String(),
-				At:        time.Now(),
 				Status:    process.cmd.ProcessState.String(),
 				LastWords: process.lastWords(),
 				Log:       n.log,

@@ -25,7 +25,6 @@ type exchange struct {
 	token   *registry.Token // Set once the token is known to allow this request.
 	account *account        // Nil unless the request has a valid token.
 	body    requestBody
-	cost    int64 // What the request itself is charged.
 
 	arrived     time.Time
 	traceparent string // As the client sent it.
@@ -61,7 +60,6 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		x.account = s.usage.accountOf(token)
 	}
 	headerBytes, cost := measure(r)
-	x.cost = cost
 	if pool := x.conn.beginRequest(x.account); x.account == nil {
 		x.payer = pool
 		defer context.AfterFunc(pool.dismissed, x.evict)()

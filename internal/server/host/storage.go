@@ -49,7 +49,6 @@ const inFlightInspections = 20
 
 // Storage is a node's log and index. It implements node.Disk.
 type Storage struct {
-	dir     string
 	options store.Options
 	disk    *store.Disk
 	indexes *index.Store // Nil at the witness.
@@ -68,7 +67,7 @@ const archiveRemoved = `%s has left old volumes to a store, and the configuratio
 
 func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	so := o.Storage
-	s := &Storage{dir: so.Dir, options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning, Volumes: so.Volumes, Stores: so.Stores}}
+	s := &Storage{options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning, Volumes: so.Volumes, Stores: so.Stores}}
 	if s.disk, err = store.Open(so.Dir, so.Charter, o.Node.Self, s.options); err != nil {
 		return nil, err
 	}

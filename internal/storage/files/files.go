@@ -100,18 +100,3 @@ func (w WriteThrough) Write(b []byte) (int, error) {
 	}
 	return n, w.File.WriteBack()
 }
-
-// Copy copies a file and syncs the copy, but not its directory.
-func Copy(fsys FS, from, to string) error {
-	in, err := fsys.Open(from)
-	if err != nil {
-		return err
-	}
-	defer in.Close()
-	out, err := fsys.Create(to)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(out, in)
-	return errors.Join(err, out.Sync(), out.Close())
-}
