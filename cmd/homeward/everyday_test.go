@@ -63,7 +63,7 @@ type tabletopNode struct {
 func newTabletop(t *testing.T) *tabletop {
 	c := &tabletop{t: t, servers: make(map[string]*gateway.Server)}
 	var err error
-	c.ledger, err = ledger.Load(ledger.NewMemIndex(), &c.log)
+	c.ledger, err = ledger.Load(ledgertest.NewMemIndex(), &c.log)
 	c.check(err)
 	c.draft = c.ledger.BeginDraft(2)
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
@@ -31,7 +32,7 @@ func (f *fakeCluster) tick() tickingLogs {
 }
 
 func oneRecord(t *testing.T) (batch []byte) {
-	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
 	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)

@@ -37,7 +37,7 @@ func withMarkets(t *testing.T, perHome int, test func(*testing.T, *exchange, *cl
 		x := &exchange{fakeCluster: newFakeCluster(t), ledgers: map[topology.ShardID]*shardLedger{}}
 		for _, id := range topology.Shards(shards) {
 			l := new(shardLedger)
-			l.Ledger, _ = ledger.Load(ledger.NewMemIndex(), &l.log)
+			l.Ledger, _ = ledger.Load(ledgertest.NewMemIndex(), &l.log)
 			l.draft = l.BeginDraft(2)
 			x.ledgers[id] = l
 		}

@@ -127,7 +127,7 @@ func TestARecentBetIsReleasedWithoutARead(t *testing.T) {
 // damagedLinks is an index that cannot read the links to entries after some entry. Like
 // the real one, it shows the others all the same, in case the visitor needs no more.
 type damagedLinks struct {
-	*ledger.MemIndex
+	*ledgertest.MemIndex
 	after uint64
 }
 

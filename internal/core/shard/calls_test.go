@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 )
 
 // callsRig is a replica's calls, on a real ledger whose log is never in memory. Its
@@ -31,7 +32,7 @@ type callsRig struct {
 
 func newCallsRig(t *testing.T) *callsRig {
 	r := &callsRig{T: t, lease: lease.Begin(north, time.Second, lease.Renewal{}, 0)}
-	l, err := ledger.Load(ledger.NewMemIndex(), r)
+	l, err := ledger.Load(ledgertest.NewMemIndex(), r)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
@@ -19,7 +20,7 @@ func nearShard(t *testing.T, site topology.Site) *Shard {
 	}
 	saved := state{epoch: 2, committed: at(3, 2), members: quorum.Members{Voters: voters}}
 	stored := Stored{State: saved.encode(), Last: 3, Epochs: []Point{{1, 1}, {3, 2}}}
-	s, err := New(Config{Peers: new(peers.View), Self: topology.Node(site, 1), Lease: time.Second, Founders: voters}, stored, nil, ledger.NewMemIndex(), Time{}, new(Effects))
+	s, err := New(Config{Peers: new(peers.View), Self: topology.Node(site, 1), Lease: time.Second, Founders: voters}, stored, nil, ledgertest.NewMemIndex(), Time{}, new(Effects))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
@@ -49,7 +49,7 @@ type raftRig struct {
 
 func newRaftRig(t *testing.T, self topology.NodeID) *raftRig {
 	r := &raftRig{T: t, appends: map[topology.NodeID][]*Append{}}
-	s, err := New(Config{Peers: new(peers.View), Self: self, Founders: three.Voters}, Stored{}, &r.disk, ledger.NewMemIndex(), Time{}, &r.effects)
+	s, err := New(Config{Peers: new(peers.View), Self: self, Founders: three.Voters}, Stored{}, &r.disk, ledgertest.NewMemIndex(), Time{}, &r.effects)
 	if err != nil {
 		t.Fatal(err)
 	}

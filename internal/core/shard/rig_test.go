@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
@@ -62,7 +63,7 @@ func newRigAmong(t *testing.T, self topology.NodeID, voters []topology.NodeID) *
 	r.view = rigView{rig: r, facts: map[topology.NodeID]*peers.Facts{}}
 	cfg.Peers = &r.view
 	var err error
-	if r.Shard, err = New(cfg, Stored{}, new(fakeLog), ledger.NewMemIndex(), Time{}, &r.effects); err != nil {
+	if r.Shard, err = New(cfg, Stored{}, new(fakeLog), ledgertest.NewMemIndex(), Time{}, &r.effects); err != nil {
 		t.Fatal(err)
 	}
 	r.trust.level = lease.Vouched

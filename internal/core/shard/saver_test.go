@@ -6,7 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 )
 
 // newEnv is for testing one part alone.
@@ -102,6 +102,6 @@ func TestTheCommitIndexIsSavedNowAndThenAndReadBackAtBoot(t *testing.T) {
 		r.want("on disk", r.saved().committed.Index, step.saved)
 	}
 	stored := Stored{State: new(r.saved()).encode(), Last: 6, Epochs: []Point{{1, 1}}}
-	s, err := New(r.cfg, stored, nil, ledger.NewMemIndex(), Time{}, new(Effects))
+	s, err := New(r.cfg, stored, nil, ledgertest.NewMemIndex(), Time{}, new(Effects))
 	r.want("released at boot", []any{s.release.released, err}, "[6 <nil>]")
 }

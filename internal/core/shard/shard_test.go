@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 )
 
 func TestWhatKeepsAReplicaThatHasMovedOutAwake(t *testing.T) {
@@ -29,7 +29,7 @@ func TestAReplicaRefusesToStartFromStorageThatMakesNoSense(t *testing.T) {
 		"a newer format":          append([]byte{chainedState + 1}, new(state).encode()[1:]...),
 		"a commit beyond the log": (&state{committed: at(1, 1), members: three}).encode(),
 	} {
-		if _, err := New(Config{Self: north}, Stored{State: saved}, nil, ledger.NewMemIndex(), Time{}, new(Effects)); err == nil {
+		if _, err := New(Config{Self: north}, Stored{State: saved}, nil, ledgertest.NewMemIndex(), Time{}, new(Effects)); err == nil {
 			t.Errorf("it started with %s", name)
 		}
 	}

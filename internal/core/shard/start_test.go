@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
@@ -21,7 +21,7 @@ func bootWith(t *testing.T, self topology.NodeID, start Start, log []Entry, save
 	}
 	cfg := Config{Self: self, Boot: 1, Incarnation: 7, Founders: five, Start: start, Lease: time.Second, Peers: new(peers.View)}
 	var err error
-	if r.Shard, err = New(cfg, stored, &fakeLog{entries: log}, ledger.NewMemIndex(), Time{}, &r.effects); err != nil {
+	if r.Shard, err = New(cfg, stored, &fakeLog{entries: log}, ledgertest.NewMemIndex(), Time{}, &r.effects); err != nil {
 		t.Fatal(err)
 	}
 	return r

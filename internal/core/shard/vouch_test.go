@@ -6,7 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
@@ -149,7 +149,7 @@ func TestAnEmptiedReplicaTakesACommittedEntryAsItsFloor(t *testing.T) {
 	afterARestart := func(r *replicaRig) any {
 		r.sync()
 		st := r.saved()
-		s, err := New(r.cfg, Stored{State: st.encode()}, new(fakeLog), ledger.NewMemIndex(), Time{}, new(Effects))
+		s, err := New(r.cfg, Stored{State: st.encode()}, new(fakeLog), ledgertest.NewMemIndex(), Time{}, new(Effects))
 		r.want("starting again", err, nil)
 		return []any{s.Status().Amnesiac, s.outlook.report().Floor, s.outlook.report().Trust == lease.Suspect}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
@@ -33,7 +34,7 @@ type oneShard []shard.Entry
 
 // batchesOf returns resolves on one market, one to a batch.
 func batchesOf(t testing.TB, n int) (batches [][]byte) {
-	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
 	for i := range n {
@@ -294,7 +295,7 @@ func must(t testing.TB, err error) {
 }
 
 func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
-	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
 	create := func(market string) {
@@ -351,7 +352,7 @@ func TestAMarketsPositionsAreCheckedAfterItHasLeftMemory(t *testing.T) {
 }
 
 func TestVerifyFindsAKeyThatWasDecidedTwice(t *testing.T) {
-	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	var batches [][]byte
 	for i, id := range []string{"a", "b", "twice", "c", "d", "e", "twice", "f"} {

@@ -17,6 +17,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -76,7 +77,7 @@ func (l busyLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.E
 
 func TestNoFeedOrBackupIsServedByANodeThatMayHaveMissedARevocation(t *testing.T) {
 	h := start(t, accept)
-	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
 	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
@@ -115,7 +116,7 @@ func TestNoFeedOrBackupIsServedByANodeThatMayHaveMissedARevocation(t *testing.T)
 
 // withBusyLogs returns a function that opens a following feed, and waits for its first records.
 func withBusyLogs(t *testing.T, h *harness) (firstRecords func() error) {
-	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
 	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)

@@ -7,6 +7,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -47,7 +48,7 @@ func TestAHaltOrAResumeSucceedsOnlyIfEveryShardHasIt(t *testing.T) {
 
 func TestTheFeedShowsEachHaltInItsPlaceAndNoMark(t *testing.T) {
 	id := topology.Shard(topology.North, 3)
-	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
 	resolve := func(request string) ledger.Request {

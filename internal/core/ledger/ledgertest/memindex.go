@@ -1,18 +1,20 @@
-package ledger
+package ledgertest
 
 import (
 	"maps"
 	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// MemIndex is an Index in memory, for tests on a single goroutine. It is
+// MemIndex is a ledger.Index in memory, for tests on a single goroutine. It is
 // deterministic. It checkpoints often and lets its ledger cache little, so that
 // short tests restore, evict and search.
 type MemIndex struct {
-	links map[Tag][]Link
-	tags  map[Tag][]Tag // By market: the keys of links, in the order in which they came.
-	rows  map[uint64][]Row
-	saved Restored
+	links map[ledger.Tag][]ledger.Link
+	tags  map[ledger.Tag][]ledger.Tag // By market: the keys of links, in the order in which they came.
+	rows  map[uint64][]ledger.Row
+	saved ledger.Restored
 	since uint64 // The checkpoint before the last. Recent returns only links after it.
 }
 
@@ -22,11 +24,13 @@ const (
 )
 
 // NewMemIndex returns an empty index.
-func NewMemIndex() *MemIndex { return NewTunedMemIndex(Tuning{CacheBytes: 1024, KeysPerBlock: 64}) }
+func NewMemIndex() *MemIndex {
+	return NewTunedMemIndex(ledger.Tuning{CacheBytes: 1024, KeysPerBlock: 64})
+}
 
 // NewTunedMemIndex returns an empty index that gives its ledger a tuning.
-func NewTunedMemIndex(tuning Tuning) *MemIndex {
-	return &MemIndex{links: map[Tag][]Link{}, tags: map[Tag][]Tag{}, rows: map[uint64][]Row{}, saved: Restored{Tuning: tuning}}
+func NewTunedMemIndex(tuning ledger.Tuning) *MemIndex {
+	return &MemIndex{links: map[ledger.Tag][]ledger.Link{}, tags: map[ledger.Tag][]ledger.Tag{}, rows: map[uint64][]ledger.Row{}, saved: ledger.Restored{Tuning: tuning}}
 }
 
 // Crash returns the index that a restart would find: the last checkpoint, and
@@ -44,21 +48,21 @@ func (x *MemIndex) Crash() *MemIndex {
 	return after
 }
 
-// Restore implements Index.
-func (x *MemIndex) Restore() (Restored, error) { return x.saved, nil }
+// Restore implements ledger.Index.
+func (x *MemIndex) Restore() (ledger.Restored, error) { return x.saved, nil }
 
-// Add implements Index.
-func (x *MemIndex) Add(tag Tag, link Link) {
+// Add implements ledger.Index.
+func (x *MemIndex) Add(tag ledger.Tag, link ledger.Link) {
 	if x.links[tag] = append(x.links[tag], link); len(x.links[tag]) == 1 {
 		x.tags[tag.Market()] = append(x.tags[tag.Market()], tag)
 	}
 }
 
-// Publish implements Index.
+// Publish implements ledger.Index.
 func (x *MemIndex) Publish() {}
 
-// Recent implements Index.
-func (x *MemIndex) Recent(tag Tag, links []Link) ([]Link, uint64) {
+// Recent implements ledger.Index.
+func (x *MemIndex) Recent(tag ledger.Tag, links []ledger.Link) ([]ledger.Link, uint64) {
 	for _, link := range x.links[tag] {
 		if link.Entry > x.since {
 			links = append(links, link)
@@ -67,20 +71,20 @@ func (x *MemIndex) Recent(tag Tag, links []Link) ([]Link, uint64) {
 	return links, x.since
 }
 
-// MayHaveRow implements Index.
+// MayHaveRow implements ledger.Index.
 func (x *MemIndex) MayHaveRow(hash uint64) bool { return len(x.rows[hash]) > 0 }
 
-// Due implements Index.
+// Due implements ledger.Index.
 func (x *MemIndex) Due(work int) bool { return work >= memCheckpointWork }
 
-// Full implements Index.
+// Full implements ledger.Index.
 func (x *MemIndex) Full(int) bool { return false }
 
-// Checkpoint implements Index.
-func (x *MemIndex) Checkpoint(c Checkpoint) error {
+// Checkpoint implements ledger.Index.
+func (x *MemIndex) Checkpoint(c ledger.Checkpoint) error {
 	states := append(slices.Clip(x.saved.States), c.State)
 	if len(states) > memMaxStates {
-		folded, err := FoldStates(0, states)
+		folded, err := ledger.FoldStates(0, states)
 		if err != nil {
 			return err
 		}
@@ -93,14 +97,14 @@ func (x *MemIndex) Checkpoint(c Checkpoint) error {
 	return nil
 }
 
-// Saved implements IndexReader.
+// Saved implements ledger.IndexReader.
 func (x *MemIndex) Saved() uint64 { return x.saved.Applied }
 
-// Horizon implements IndexReader.
-func (x *MemIndex) Horizon() *Horizon { return nil }
+// Horizon implements ledger.IndexReader.
+func (x *MemIndex) Horizon() *ledger.Horizon { return nil }
 
-// Links implements IndexReader.
-func (x *MemIndex) Links(tag Tag, within Span, visit func(Link) bool) error {
+// Links implements ledger.IndexReader.
+func (x *MemIndex) Links(tag ledger.Tag, within ledger.Span, visit func(ledger.Link) bool) error {
 	for _, link := range x.links[tag] {
 		if within.Contains(link.Entry) && !visit(link) {
 			break
@@ -109,9 +113,9 @@ func (x *MemIndex) Links(tag Tag, within Span, visit func(Link) bool) error {
 	return nil
 }
 
-// Tags implements IndexReader.
-func (x *MemIndex) Tags(markets []Tag, within Span, visit func(Tag) bool) error {
-	isWanted := func(link Link) bool { return within.Contains(link.Entry) && link.Entry <= x.saved.Applied }
+// Tags implements ledger.IndexReader.
+func (x *MemIndex) Tags(markets []ledger.Tag, within ledger.Span, visit func(ledger.Tag) bool) error {
+	isWanted := func(link ledger.Link) bool { return within.Contains(link.Entry) && link.Entry <= x.saved.Applied }
 	for _, market := range markets {
 		for _, tag := range x.tags[market] {
 			if slices.ContainsFunc(x.links[tag], isWanted) && !visit(tag) {
@@ -122,8 +126,8 @@ func (x *MemIndex) Tags(markets []Tag, within Span, visit func(Tag) bool) error 
 	return nil
 }
 
-// Rows implements IndexReader.
-func (x *MemIndex) Rows(hash uint64, id string, _ Span, visit func(value []byte) bool) error {
+// Rows implements ledger.IndexReader.
+func (x *MemIndex) Rows(hash uint64, id string, _ ledger.Span, visit func(value []byte) bool) error {
 	for _, row := range slices.Backward(x.rows[hash]) {
 		if row.ID == id && !visit(row.Value) {
 			break
