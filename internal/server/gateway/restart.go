@@ -27,11 +27,9 @@ type Successor struct {
 	URL            string           `json:"url"`
 	PeerAddress    string           `json:"peer_address"`
 	TokenHashes    []string         `json:"token_hashes"`
-
-	// An older release leaves these out.
-	APIListen  string `json:"api_listen"`
-	PeerListen string `json:"peer_listen"`
-	DataDir    string `json:"data_dir"`
+	APIListen      string           `json:"api_listen"`
+	PeerListen     string           `json:"peer_listen"`
+	DataDir        string           `json:"data_dir"`
 }
 
 func (s nodeService) CheckRestart(ctx context.Context, _ *connect.Request[pb.CheckRestartRequest]) (*connect.Response[pb.CheckRestartResponse], error) {
@@ -91,7 +89,7 @@ func (s nodeService) objectTo(next Successor, caller string) error {
 		return errUntried("api_listen", next.APIListen)
 	case mayStrand(me.PeerListen, next.PeerListen, peerHost):
 		return errUntried("peer_listen", next.PeerListen)
-	case next.DataDir != "" && next.DataDir != me.DataDir:
+	case next.DataDir != me.DataDir:
 		return errUntried("data_dir", next.DataDir)
 	case !slices.ContainsFunc(r.Accepted(next.TokenHashes), isCaller):
 		return fmt.Errorf("its configuration no longer has the token %s, which is asking: use one that it will accept", caller)
@@ -101,7 +99,7 @@ func (s nodeService) objectTo(next Successor, caller string) error {
 
 // mayStrand reports whether those who call a host might no longer find a node that listens on another address.
 func mayStrand(listens, next, called string) bool {
-	if next == "" || next == listens {
+	if next == listens {
 		return false
 	}
 	_, port, _ := net.SplitHostPort(listens)

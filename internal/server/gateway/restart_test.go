@@ -27,6 +27,7 @@ func TestARestartIsRefusedIfTheNodeWouldNotComeBack(t *testing.T) {
 		next := Successor{
 			OldestProtocol: protocol.Oldest, NewestProtocol: protocol.Newest + 1,
 			URL: me.URL, PeerAddress: me.PeerAddress, TokenHashes: h.server.config.TokenHashes,
+			APIListen: me.APIListen, PeerListen: me.PeerListen, DataDir: me.DataDir,
 		}
 		change(&next)
 		err := nodeService{h.server}.objectTo(next, caller)
@@ -38,7 +39,6 @@ func TestARestartIsRefusedIfTheNodeWouldNotComeBack(t *testing.T) {
 
 func TestARestartMayListenElsewhereOnlyIfCallersStillArrive(t *testing.T) {
 	for next, want := range map[string]bool{
-		"":              false, // An older release does not say.
 		"10.0.0.1:7401": false,
 		"0.0.0.0:7401":  false,
 		":7401":         false,
@@ -60,6 +60,7 @@ func TestANodeThatMayHaveMissedARevocationDoesNotRestart(t *testing.T) {
 		return Successor{
 			OldestProtocol: protocol.Oldest, NewestProtocol: protocol.Newest,
 			URL: me.URL, PeerAddress: me.PeerAddress, TokenHashes: h.server.config.TokenHashes,
+			APIListen: me.APIListen, PeerListen: me.PeerListen, DataDir: me.DataDir,
 		}, nil
 	}
 	for _, fault := range []*atomic.Bool{&h.OutOfTouch, &h.Frozen} {
