@@ -19,10 +19,18 @@ share() {
 	esac
 }
 
+# These make much garbage on one goroutine and keep little. With Go's defaults, collecting it takes half their time.
+runtime_settings() {
+	case $1 in
+	FuzzScenario | FuzzThinning) echo GOMAXPROCS=1 GOGC=1600 ;;
+	esac
+}
+
 # fuzz INPUTS runs the target $name of $package, and sets $out and $ran.
 fuzz() {
 	# Go also minimizes each input that reaches new code, and by default spends up to a minute on it.
-	out=$(go test -C "$package" -run '^$' -fuzz "^$name\$" -fuzztime "$1x" -fuzzminimizetime 10x -parallel "$workers" 2>&1) ||
+	out=$(go test -C "$package" -exec "env $(runtime_settings "$name")" -run '^$' -fuzz "^$name\$" \
+		-fuzztime "$1x" -fuzzminimizetime 10x -parallel "$workers" 2>&1) ||
 		{ echo "$out"; exit 1; }
 	ran=$(echo "$out" | sed -n 's/.*execs: \([0-9]*\).*/\1/p' | tail -n 1)
 }

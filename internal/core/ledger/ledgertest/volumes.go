@@ -1,42 +1,63 @@
 package ledgertest
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// Locate implements ledger.Volumes. Its blocks have three entries, and it returns some in vain.
-func (l *Log) Locate(what ledger.Sought, within ledger.Span) (blocks []ledger.Span, _ error) {
-	isSought := func(r *ledger.Record) bool {
-		if k := what.Key; k != nil {
-			releasesIt := r.Tagged == ledger.KindRelease && r.BetRequestID == k.RequestID
-			return r.Market == k.Market && r.Account == k.Account && (r.RequestID == k.RequestID || releasesIt)
+// catalog says which entries of a Log hold each key and each book. It reads each entry only once.
+type catalog struct {
+	through uint64 // The last entry that it has read.
+	byKey   map[catalogKey][]uint64
+	byBook  map[string][]uint64
+}
+
+type catalogKey struct{ market, account, requestID string }
+
+func newCatalog(after uint64) *catalog {
+	return &catalog{after, map[catalogKey][]uint64{}, map[string][]uint64{}}
+}
+
+func (c *catalog) add(entry uint64, epoch topology.Epoch, batch []byte) error {
+	c.through = entry
+	return ledger.Scan(epoch, batch, func(r *ledger.Record) {
+		c.byBook[r.Book()] = append(c.byBook[r.Book()], entry)
+		key := catalogKey{r.Market, r.Account, r.RequestID}
+		c.byKey[key] = append(c.byKey[key], entry)
+		if r.Tagged == ledger.KindRelease { // It is also found by its bet's key.
+			key.requestID = r.BetRequestID
+			c.byKey[key] = append(c.byKey[key], entry)
 		}
-		return r.Book() == what.Book
+	})
+}
+
+// locate returns blocks of three entries, some of them in vain.
+func (c *catalog) locate(l *Log, what ledger.Sought, within ledger.Span) (blocks []ledger.Span, _ error) {
+	if err := l.ReadSpan(ledger.Span{First: c.through + 1, Last: within.Last}, c.add); err != nil {
+		return nil, err
 	}
-	name := wire.Bytes(nil, what.Book) // Only to save time.
-	if what.Key != nil {
-		name = wire.Bytes(nil, what.Key.RequestID)
+	entries := c.byBook[what.Book]
+	if k := what.Key; k != nil {
+		entries = c.byKey[catalogKey{k.Market, k.Account, k.RequestID}]
 	}
 	for first := within.First / 3 * 3; first <= within.Last; first += 3 {
-		block, found := within.Intersect(ledger.Span{First: first, Last: first + 2}), first%23 == 0
-		err := l.ReadSpan(block, func(_ uint64, epoch topology.Epoch, batch []byte) error {
-			if !bytes.Contains(batch, name) {
-				return nil
-			}
-			return ledger.Scan(epoch, batch, func(r *ledger.Record) { found = found || isSought(r) })
-		})
-		if err != nil {
-			return nil, err
-		} else if found {
+		block := within.Intersect(ledger.Span{First: first, Last: first + 2})
+		for len(entries) > 0 && entries[0] < block.First {
+			entries = entries[1:]
+		}
+		found, inVain := len(entries) > 0 && block.Contains(entries[0]), first%23 == 0
+		if found || inVain {
 			blocks = append(blocks, block)
 		}
 	}
 	return blocks, nil
+}
+
+// Locate implements ledger.Volumes.
+func (l *Log) Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span, error) {
+	return newCatalog(within.First-1).locate(l, what, within)
 }
 
 // ReadSpan implements ledger.Volumes.
@@ -61,7 +82,7 @@ func (r *replica) Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span,
 	if err := r.readVolume(); err != nil {
 		return nil, err
 	}
-	return r.log.Locate(what, within)
+	return r.catalog.locate(&r.log, what, within)
 }
 
 func (r *replica) ReadSpan(span ledger.Span, visit func(uint64, topology.Epoch, []byte) error) error {
