@@ -55,7 +55,7 @@ demo: build
 bench: build
 	go build -C bench -o ../bin/bench .
 	bin/bench -commit "$$(git describe --always --dirty)" -only '$(ONLY)' -scale $(or $(SCALE),1) \
-		$(if $(QUICK),-quick) $(if $(OUT),-out '$(OUT)') $(if $(DATA),-data '$(DATA)')
+		$(if $(QUICK),-quick) $(if $(RUNGS),-rungs '$(RUNGS)') $(if $(OUT),-out '$(OUT)') $(if $(DATA),-data '$(DATA)')
 
 generate:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate proto --template proto/buf.gen.yaml

@@ -1,6 +1,10 @@
 package main
 
 import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kestrel-odds/homeward/bench/peers"
@@ -14,17 +18,30 @@ const (
 	hotShare = 25_000.0 / 60_000
 )
 
-// rungs are the loads that every system is offered, in bets a second.
-var rungs = []float64{10_000, 20_000, 40_000, 60_000, 80_000, 100_000, 150_000, 200_000, 300_000, 500_000, 700_000, 1_000_000}
+// allRungs are the loads that every system is offered, in bets a second.
+var allRungs = []float64{10_000, 20_000, 40_000, 60_000, 80_000, 100_000, 150_000, 200_000, 300_000, 500_000, 700_000, 1_000_000}
+
+// parseRungs reads rates with commas between. It sorts them, because a climb ends at the loads that are too high.
+func parseRungs(text string) (rungs []float64, err error) {
+	for word := range strings.SplitSeq(text, ",") {
+		rate, err := strconv.Atoi(word)
+		if err != nil || rate <= 0 {
+			return nil, fmt.Errorf("%q is not a number of bets a second", word)
+		}
+		rungs = append(rungs, float64(rate))
+	}
+	slices.Sort(rungs)
+	return rungs, nil
+}
 
 // climb raises the load, on a fresh cluster each time, until a system has missed
 // the limit twice running. Once could be a hiccup of the disk.
 func climb(rung func(*trial, load.Workload) (*result, error)) func(*trial) error {
 	return func(t *trial) error {
 		misses := 0
-		for i := 0; i < len(rungs) && misses < 2; i++ {
+		for i := 0; i < len(t.rungs) && misses < 2; i++ {
 			w := load.Peak(time.Duration(t.either(30, 8)) * time.Second)
-			w.Rate, w.HotRate, w.Seed = rungs[i], rungs[i]*hotShare, uint64(i)
+			w.Rate, w.HotRate, w.Seed = t.rungs[i], t.rungs[i]*hotShare, uint64(i)
 			r, err := rung(t, w)
 			if err != nil {
 				return err

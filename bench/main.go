@@ -18,13 +18,17 @@ import (
 )
 
 func main() {
-	var b bench
+	b := bench{rungs: allRungs}
 	flag.StringVar(&b.binary, "homeward", "bin/homeward", "the homeward `program`")
 	flag.StringVar(&b.commit, "commit", "", "the commit that it was built from, for the record")
 	flag.StringVar(&b.out, "out", "bench/out", "the `folder` for results, logs, tables and plots")
 	flag.StringVar(&b.data, "data", os.TempDir(), "the `folder` for the clusters' data, on the disk to be measured")
 	flag.Float64Var(&b.scale, "scale", 1, "multiply rates, markets and histories by this")
 	flag.BoolVar(&b.quick, "quick", false, "make runs shorter and fewer, and histories a tenth")
+	flag.Func("rungs", "offer only these `rates` of a ladder, with commas between (default all)", func(text string) (err error) {
+		b.rungs, err = parseRungs(text)
+		return err
+	})
 	only := flag.String("only", "", "run only these `experiments`, with commas between; none only draws the results again")
 	flag.Parse()
 

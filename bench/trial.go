@@ -23,6 +23,7 @@ type bench struct {
 	binary, commit, out, data string
 	scale                     float64
 	quick                     bool
+	rungs                     []float64
 }
 
 // trial is one experiment in progress.
