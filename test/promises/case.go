@@ -44,6 +44,7 @@ var cases = map[string]func(*Case){
 	"health":                  health,
 	"greedy-token":            greedyToken,
 	"postgres":                postgres,
+	"small-print":             smallPrint,
 	"spent-budget":            spentBudget,
 	"surge":                   surge,
 	"crash-points":            crashPoints,
