@@ -30,24 +30,34 @@ func (g Generation) descendsFrom(id string) bool {
 	return slices.ContainsFunc(g.GetEarlier(), func(earlier *pb.Generation) bool { return earlier.Id == id })
 }
 
-// salvages returns those that led to this generation, oldest first.
-func (g Generation) salvages() []*pb.Generation {
+// lossy names the commands whose generation may lack bets of the one before.
+var lossy = map[pb.GenerationKind]string{
+	pb.GenerationKind_GENERATION_KIND_SALVAGED: "salvage",
+	pb.GenerationKind_GENERATION_KIND_RESTORED: "restore",
+}
+
+// losses returns the salvages and restores that led to this generation, oldest first.
+func (g Generation) losses() []*pb.Generation {
 	return slices.DeleteFunc(append(slices.Clone(g.GetEarlier()), g.Generation), func(made *pb.Generation) bool {
-		return made.GetKind() != pb.GenerationKind_GENERATION_KIND_SALVAGED
+		return lossy[made.GetKind()] == ""
 	})
+}
+
+// salvages is losses without the restores.
+func (g Generation) salvages() []*pb.Generation {
+	return slices.DeleteFunc(g.losses(), isRestored)
+}
+
+func isRestored(made *pb.Generation) bool {
+	return made.Kind == pb.GenerationKind_GENERATION_KIND_RESTORED
 }
 
 // History tells of every salvage and restore that the ledger has been through, oldest first.
 func (g Generation) History() (lines []string) {
-	for _, made := range append(slices.Clone(g.GetEarlier()), g.Generation) {
-		var how string
-		switch made.GetKind() {
-		case pb.GenerationKind_GENERATION_KIND_SALVAGED:
-			how = "salvaged"
-		case pb.GenerationKind_GENERATION_KIND_RESTORED:
-			how = "restored from a backup"
-		default:
-			continue
+	for _, made := range g.losses() {
+		how := "salvaged"
+		if isRestored(made) {
+			how = "restored"
 		}
 		if len(made.Without) > 0 {
 			how += " without " + words.List(made.Without)
@@ -66,8 +76,11 @@ func (g Generation) Reach() string {
 		bare := cmp.Or(words.List(g.WithoutRecords), words.Count(int(g.ShardsWithoutRecords), "shard"))
 		return fmt.Sprintf("It verified no record of %s, so any bet that was ever answered there may be gone. No other shard is verified beyond %s.", bare, clock(g.NewestKept))
 	}
-	return fmt.Sprintf("The ledger before it is verified through %s on every shard, and through %s on some. Bets that were answered later may be gone.",
-		clock(g.VerifiedThrough), clock(g.NewestKept))
+	through := clock(g.VerifiedThrough)
+	if newest := clock(g.NewestKept); newest != through {
+		through = fmt.Sprintf("%s on every shard, and through %s on some", through, newest)
+	}
+	return fmt.Sprintf("The ledger before it is verified through %s. Bets that were answered later may be gone.", through)
 }
 
 func clock(t *timestamppb.Timestamp) string { return t.AsTime().Format("2006-01-02 15:04:05.000 MST") }

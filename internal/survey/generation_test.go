@@ -25,6 +25,7 @@ func salvaged() *pb.Generation {
 	}
 }
 
+// The restore that follows may have lost bets too, so they are safe only since that.
 func TestASalvageIsToldForEver(t *testing.T) {
 	statuses := statusesOf()
 	earlier := salvaged()
@@ -33,7 +34,7 @@ func TestASalvageIsToldForEver(t *testing.T) {
 	}
 	d := Of(statuses...).Diagnose(false)
 	const want = "Generation 000000000000005a was salvaged without north-1 and north-2 at 2027-01-08 12:30:00.000 UTC. The ledger before it is verified through 2027-01-08 12:01:00.000 UTC"
-	if len(d.History) != 2 || !strings.HasPrefix(d.History[0], want) || !strings.HasPrefix(d.Bets.Short, "Since the salvage") || d.Level != Well {
+	if len(d.History) != 2 || !strings.HasPrefix(d.History[0], want) || !strings.HasPrefix(d.Bets.Short, "Since the restore") || d.Level != Well {
 		t.Errorf("got %+v", d)
 	}
 }
