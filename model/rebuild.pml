@@ -5,6 +5,9 @@
  * north-1 owns the shard throughout. Every log is a range of the owner's, so it is just a base and an end. To elections
  * a skip is Raft's snapshot of committed entries, which release.pml checks for the witness. This checks who has the bytes.
  * South's disks are wiped at any time, even in the middle of a rebuild.
+ *
+ * With STORES, replicas leave what both stores have to them, and a rebuild may be given stubs. South's store is lost only
+ * with all of its disks. One that is lost under running nodes is noticed at their next listing, and that delay is not modelled.
  */
 
 #include "sites.pml"
@@ -20,14 +23,26 @@ byte committed;
 byte inBoth;      /* Answers name both regions up to here. */
 byte everInSouth; /* The entries that some disk there has held, as bits. */
 
+byte evicted[VOTERS];
+byte stored[2];   /* North's store and South's have the entries up to here. */
+
 hidden byte i, e, set, point, every_majority_has_the_data, durable_in_is_true, the_witness_is_no_better;
 
-#define HOLDS(n, entry) (base[n] < (entry) && (entry) <= last[n])
+#define STORE(n)        stored[(n) >= COPIES]
+#define HOLDS(n, entry) (base[n] < (entry) && (entry) <= last[n] && ((entry) > evicted[n] || (entry) <= STORE(n)))
 
-#ifdef NO_WHOLE_COPIES
+#if defined(NO_WHOLE_COPIES)
 #define COUNTS(n) true
-#else
+#elif defined(NO_UNSTORED)
 #define COUNTS(n) (base[n] == 0)
+#else
+#define COUNTS(n) (base[n] == 0 && (evicted[n] <= STORE(n) || evicted[n] <= base[W]))
+#endif
+
+#ifdef STORES
+#define FIRST_AT_STAKE (base[W] + 1) /* To keep later entries would not bring back what a store has lost. */
+#else
+#define FIRST_AT_STAKE 1
 #endif
 
 inline those(test) {
@@ -69,12 +84,12 @@ inline trim() {
 	if
 	:: point > base[W] ->
 		printf("the witness trims up to %d\n", point);
-		base[W] = point;
-		last[W] = (last[W] > point -> last[W] : point);
-		for (e : 1 .. point) {
-			those(HOLDS(i, e));
+		for (e : FIRST_AT_STAKE .. point) {
+			those((i != W && HOLDS(i, e)));
 			check(every_majority_has_the_data, MAJORITY(set))
 		}
+		base[W] = point;
+		last[W] = (last[W] > point -> last[W] : point)
 	:: else
 	fi
 }
@@ -83,7 +98,28 @@ inline wipe(n) {
 	SITE(n) == SOUTH && last[n] > 0 ->
 	printf("voter %d is wiped\n", n);
 	base[n] = 0;
-	last[n] = 0
+	last[n] = 0;
+	evicted[n] = 0
+}
+
+inline archive(n) {
+	n != W && base[n] == 0 && STORE(n) < committed && STORE(n) < last[n] ->
+	STORE(n)++
+}
+
+inline evict(n) {
+	n != W && base[n] == 0 && evicted[n] < last[n] && evicted[n] < stored[0] && evicted[n] < stored[1] ->
+	evicted[n]++
+}
+
+inline destroySouth() {
+	printf("South's disks and its store are destroyed\n");
+	stored[1] = 0;
+	for (i : COPIES .. W - 1) {
+		base[i] = 0;
+		last[i] = 0;
+		evicted[i] = 0
+	}
 }
 
 inline skipAhead(n) {
@@ -108,6 +144,7 @@ inline skipAhead(n) {
 
 inline regain(n) {
 	n != W && base[n] > 0 ->
+	evicted[n] = (evicted[0] < base[n] -> evicted[0] : base[n]);
 	base[n] = 0
 }
 
@@ -122,5 +159,10 @@ end:
 	any_voter(wipe)
 	any_voter(skipAhead)
 	any_voter(regain)
+#ifdef STORES
+	any_voter(archive)
+	any_voter(evict)
+	either(destroySouth())
+#endif
 	od
 }
