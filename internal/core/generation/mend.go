@@ -2,6 +2,7 @@ package generation
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,8 +14,12 @@ import (
 // An entry that has rotted on every disk may still be in a store or a backup. Either could be of a history
 // that was given up, with other entries at the same points. So a node takes nothing for a hole until a
 // first reading has shown that the copy's chain runs through all of it, into the node's own next entry.
+//
+// Entries from before the chain have only the copy's own checksums, which may come last. So the first reading must also have
+// ended well, and the second sends nothing that differs from it.
 
 // Copy reads a store or a backup. It visits each shard's entries in order, and may leave out any that are in no hole.
+// If it fails, any entry that it has visited may be damaged.
 type Copy func(holes []Hole, visit func(topology.ShardID, shard.Entry)) error
 
 // Lender is a Copy, and what it says that it is of.
@@ -30,10 +35,12 @@ type Patch struct {
 	Hole
 	Err error // Why Mend has not filled it.
 
-	next   uint64      // The entry that the present reading must give it next.
-	end    shard.Place // Of the last entry that the first reading found for it.
-	unsent []shard.Entry
-	bytes  int // Of unsent.
+	next      uint64              // The entry that the present reading must give it next.
+	end       shard.Place         // Of the last entry that the first reading found for it.
+	unchained bool                // One of those is from before the chain.
+	sums      [][sha256.Size]byte // Of each lot that the first reading found, and the second has yet to send.
+	lot       []shard.Entry       // What one request is to carry.
+	bytes     int                 // Of lot.
 }
 
 // ErrOtherHistory is a node's answer to copies that its own next entry does not follow.
@@ -61,12 +68,17 @@ func joined(holes []Hole) (list []Hole) {
 
 // Mend fills each hole that a copy can, and sets Err for the others.
 func Mend(patches []Patch, from Copy, call func(topology.NodeID, Request) (Reply, error)) {
-	offer(patches, from, (*Patch).trace)
-	offer(patches, from, func(p *Patch, e shard.Entry) error { return p.send(e, call) })
+	err := offer(patches, from, (*Patch).trace)
+	for i := range patches {
+		if p := &patches[i]; p.unchained {
+			p.Err = cmp.Or(p.Err, err)
+		}
+	}
+	_ = offer(patches, from, func(p *Patch, e shard.Entry) error { return p.send(e, call) }) // Each patch that it cost has the error.
 }
 
-// offer reads the copy once, and gives each entry to the patches that want it.
-func offer(patches []Patch, from Copy, take func(*Patch, shard.Entry) error) {
+// offer reads the copy once, and gives each entry to the patches that want it. It returns the reading's error.
+func offer(patches []Patch, from Copy, take func(*Patch, shard.Entry) error) error {
 	var holes []Hole
 	open := map[topology.ShardID][]*Patch{}
 	for i := range patches {
@@ -76,7 +88,7 @@ func offer(patches []Patch, from Copy, take func(*Patch, shard.Entry) error) {
 		}
 	}
 	if len(holes) == 0 {
-		return
+		return nil
 	}
 	err := from(joined(holes), func(id topology.ShardID, e shard.Entry) {
 		for _, p := range open[id] {
@@ -90,23 +102,41 @@ func offer(patches []Patch, from Copy, take func(*Patch, shard.Entry) error) {
 			p.Err = cmp.Or(err, fmt.Errorf("the copy lacks entry %d", p.next))
 		}
 	}
+	return err
 }
 
 func (p *Patch) trace(e shard.Entry) error {
 	if e.Index > p.First && !e.Follows(p.end.Hash) {
 		return fmt.Errorf("the copy's chain is broken at entry %d", e.Index)
 	}
-	p.end = e.Place()
+	p.end, p.unchained = e.Place(), p.unchained || !e.Chained()
+	if lot := p.gather(e); lot != nil {
+		p.sums = append(p.sums, sumOf(lot))
+	}
 	return nil
 }
 
+// gather adds an entry to the lot, and returns that once it is full or the hole ends.
+func (p *Patch) gather(e shard.Entry) (full []shard.Entry) {
+	p.lot, p.bytes = append(p.lot, shard.Entry{Point: e.Point, Data: slices.Clone(e.Data)}), p.bytes+len(e.Data)
+	if p.bytes >= MaxReadBytes/2 || e.Index == p.Last {
+		full, p.lot, p.bytes = p.lot, nil, 0
+	}
+	return full
+}
+
+func sumOf(lot []shard.Entry) [sha256.Size]byte { return sha256.Sum256(mustMarshal(lot)) }
+
 func (p *Patch) send(e shard.Entry, call func(topology.NodeID, Request) (Reply, error)) error {
-	p.unsent, p.bytes = append(p.unsent, shard.Entry{Point: e.Point, Data: slices.Clone(e.Data)}), p.bytes+len(e.Data)
-	if p.bytes < MaxReadBytes/2 && e.Index < p.Last {
+	lot := p.gather(e)
+	if lot == nil {
 		return nil
 	}
-	_, err := call(p.Node, Request{Step: Fill, Shard: p.Shard, Entries: p.unsent, End: p.end})
-	p.unsent, p.bytes = nil, 0
+	if len(p.sums) == 0 || sumOf(lot) != p.sums[0] {
+		return fmt.Errorf("the copy gave other bytes at its second reading, before entry %d: check its disk", e.Index+1)
+	}
+	p.sums = p.sums[1:]
+	_, err := call(p.Node, Request{Step: Fill, Shard: p.Shard, Entries: lot, End: p.end})
 	return err
 }
 

@@ -69,3 +69,21 @@ func TestANodeTakesOnlyCopiesThatItsChainProves(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingIsSentThatTheFirstReadingDidNotFind(t *testing.T) {
+	id, readings := topology.Shard(topology.North, 0), []string{"ABCDEFG", "AZCDEFG"}
+	patches := PatchesFor(0, []Hole{{id, 2, 6}})
+	Mend(patches, func(_ []Hole, visit func(topology.ShardID, shard.Entry)) error {
+		for _, e := range logOf(readings[0]) {
+			visit(id, e)
+		}
+		readings = readings[1:]
+		return nil
+	}, func(_ topology.NodeID, req Request) (Reply, error) {
+		t.Errorf("it sent the entries from %d", req.Entries[0].Index)
+		return Reply{}, nil
+	})
+	if patches[0].Err == nil {
+		t.Error("it calls the hole mended")
+	}
+}

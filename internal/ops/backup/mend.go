@@ -9,9 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-var errPastEveryHole = errors.New("no more entries are wanted")
-
-// Lend opens a source. Each reading goes from its beginning to the last hole.
+// Lend opens a source. Each reading goes from its beginning to the checksum that covers the last hole.
 func Lend(ctx context.Context, from Source) (*generation.Lender, error) {
 	c, err := from.open(ctx)
 	if err != nil {
@@ -29,11 +27,11 @@ func Lend(ctx context.Context, from Source) (*generation.Lender, error) {
 				delete(wantedTo, shards[slot])
 			}
 			if len(wantedTo) == 0 {
-				return errPastEveryHole
+				return errEnough
 			}
 			return nil
 		})
-		if len(wantedTo) == 0 {
+		if errors.Is(err, errEnough) {
 			return nil
 		}
 		return err

@@ -61,8 +61,11 @@ func (f Folder) finishPart(p *partWriter) (Part, error) {
 // visitor takes an entry of the shard that has a slot in topology.Shards. It must keep none of its memory.
 type visitor = func(slot int, e shard.Entry) error
 
+// errEnough is for a visitor that wants no more entries. It comes back only if those that it has had are sound.
+var errEnough = errors.New("no more entries are wanted")
+
 // eachEntry visits every entry of a backup, each shard's in order. A part's checksum is known only
-// at its end, so nothing that visit did may be relied on until eachEntry has returned nil.
+// at its end, so nothing that visit did may be relied on until eachEntry has returned nil or errEnough.
 func (f Folder) eachEntry(ctx context.Context, m *Manifest, visit visitor) error {
 	if m.Format < chainedFormat {
 		return f.eachRenumbered(ctx, m, visit)
@@ -122,7 +125,13 @@ func (f Folder) readPart(name string, part Part, shards []topology.ShardID, visi
 	} else {
 		err = readUnpacked(in, visit)
 	}
-	if err == nil && fmt.Sprintf("%x", sum.Sum(nil)) != part.SHA256 {
+	if err != nil && !errors.Is(err, errEnough) {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, in); err != nil {
+		return err
+	}
+	if fmt.Sprintf("%x", sum.Sum(nil)) != part.SHA256 {
 		return damaged("it fails its checksum")
 	}
 	return err
