@@ -82,6 +82,7 @@ and a node that restarted [could wait for good](bugs/a-restart-replays-a-hole.md
 
 ## Other fixes since `ccb1f64`
 
+- `mend`, which no release had, could [take a damaged backup's entries](bugs/mend-takes-a-damaged-backup.md) from before the hash chain. If `verify` passes the backup that it used, it did not.
 - A market with `maxLiability` [fell behind on a starved owner](bugs/capped-market-on-a-starved-owner.md). Its accounts' totals now stay in memory, so allow each node [up to 512 MiB more](../docs/architecture.md#memory).
 - Beside two voters whose syncs took 2.5 s or more, a shard whose owner died [elected nobody](bugs/a-slow-vote-looks-free.md).
 - A node [died when its log's reader did](bugs/a-signal-ends-a-node.md), or on an interrupted system call, and [misjudged its descriptors and its inodes](bugs/descriptors-and-volumes.md).

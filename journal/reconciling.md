@@ -60,7 +60,7 @@ Clusters are often salvaged with a shard that stays stopped. Requests could be h
 | --- | --- |
 | 8017564 | The last audit did not wait for a volume that neither store had. The simulator's mistake, and mended |
 | 9008078 | [A node stopped](bugs/a-checkpoint-meets-a-forgotten-log.md). Mended |
-| 9008651 | A salvage emptied the log of a replica that was being rebuilt, and left its copied index. The node stops with `ErrIndexAhead`, which erases its index and restarts it |
-| 9020300 | A shard stayed stopped, since [a repair had lost its plan](bugs/a-repair-forgets-a-salvage.md) |
-| 9064749 | A shard was still stopped after 10 s, when all three of North's disks had twice gone back during a move. Not traced |
-| 9069778 | An answered entry was lost. South's disk went back, the witness lost its own before South had caught up, and the operator ran `recover`. That is bad disks in two sites, of which `recover` warns. The referee expects a salvage there, and each had been cut short or refused |
+| 9008651 | [A copied index outran its log](bugs/a-copied-index-outruns-its-log.md). Mended |
+| 9020300 | [A shard stayed stopped beside a disk with no generation](bugs/an-old-disk-with-no-generation.md). Mended |
+| 9064749 | [A recovery never committed its grant](bugs/a-recovery-waits-for-a-skip.md). Mended |
+| 9069778 | An answered entry was lost. South's disk went back, and the plot then wiped the witness, which had the only other copy and alone could have noticed. `recover` warns of just that, and no fix can exist. The plot had left the simulator's own fault model, so it now wipes such an old disk too, and the loss takes a salvage. The other choice was to excuse the loss in the referee, which waives no promise anywhere else |

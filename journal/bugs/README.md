@@ -34,6 +34,7 @@ These, and all below, are mended.
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [`recover` said that nothing was lost, on former voters with old disks](an-old-file-recovers-former-voters.md)
 - [A renewal from an old copy of the folder forgot that a founder was added again](an-old-folder-forgets-an-add.md)
+- [`mend` wrote a damaged backup's bytes into every replica](mend-takes-a-damaged-backup.md)
 - [A retry was charged twice after one bad bit in an index](retry-charged-twice.md)
 - [Founders that were added again started an empty ledger](node-add-hands-out-first-disk.md)
 - [Any owner could make a node give up committed records](the-right-copies-are-set-aside.md)
@@ -186,6 +187,9 @@ These, and all below, are mended.
 - [After a power cut, a shard waited for room if an exhausted disk alone had its newest entry](an-exhausted-voter-has-the-newest-entry.md)
 - [Disks that took over 1.2 s a sync stopped a shard for good](slow-disks-elect-for-ever.md)
 - [A write that joined a sync late made a slow disk look quick](a-late-write-hides-a-slow-sync.md)
+- [A recovery kept waiting the empty voter that it needed](a-recovery-waits-for-a-skip.md)
+- [An old disk with no generation stopped its shards, and no cure was offered](an-old-disk-with-no-generation.md)
+- [A rebuild waited for ever for its log to reach a copied index](a-copied-index-outruns-its-log.md)
 - [A node stopped if a shard left it while a checkpoint waited](a-checkpoint-meets-a-forgotten-log.md)
 - [With slow disks at the witness, one restart kept keys in doubt for 16 s](slow-disks-prolong-the-doubt.md)
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)

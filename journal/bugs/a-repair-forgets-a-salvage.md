@@ -6,9 +6,6 @@
 
 The outside check rotted a survivor's disk soon after a salvage (`crash-points`, seed 95045402). Bets went on, and that node stayed "of another generation".
 
-In seed 9020300 of the simulator, at `ef7747f9`, a repair took the witness back to before its founding, while South waited to be vouched for. With no generation it would not vote, yet it
-reported an old disk and not a lost one. So North went on standing for an election by everyone, and the shard stayed stopped.
-
 ## Cause
 
 The plan is saved in the log. A repair that cannot pin its damage down takes the whole log back to before it, and the plan goes too. The node cannot then be told from one that was given up.

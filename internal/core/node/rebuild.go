@@ -138,9 +138,15 @@ func (b *rebuild) advance() {
 		b.restsTil = now.Add(listEvery)
 	case !b.indexed:
 		b.beginListing(gap)
-	case gap.Settled >= b.indexedTo:
-		b.graft(gap)
+	case gap.Settled >= b.indexedTo || b.deserted():
+		b.graft(gap) // That drops any runs which the log has not reached.
 	}
+}
+
+// deserted reports whether no donor has answered for so long that the index had better be made again, however slowly.
+func (b *rebuild) deserted() bool {
+	donors, _ := b.donors()
+	return b.unanswered >= len(donors) && b.node.now.Mono.Since(b.listedAt) > replayAfter
 }
 
 // run does some work on the disk, and goes on once that has succeeded.
@@ -167,8 +173,8 @@ func (b *rebuild) beginListing(gap shard.Gap) {
 		now, hasVolumes := b.node.now.Mono, l.after >= l.through
 		donors, neighbourGoesFirst := b.donors()
 		switch b.copied = l.after; {
-		case hasVolumes && b.unanswered >= len(donors) && now.Since(b.listedAt) > replayAfter:
-			b.indexed, b.indexedTo = true, 0 // The index can be made again, however slowly.
+		case hasVolumes && b.deserted():
+			b.indexed, b.indexedTo = true, 0
 		case len(donors) == 0 || neighbourGoesFirst && !hasVolumes:
 			b.restsTil = now.Add(listEvery / 2)
 		default:

@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
@@ -39,10 +40,15 @@ func (p *progress) chooseSkip(f *followers) (chosen bool) {
 		p.skipBy = f.now.Mono.Add(skipPatience)
 	}
 	p.skipTo = skipPoint(f)
-	hasLog := func(n topology.NodeID) bool {
-		return n == f.cfg.Self || f.group.answering(f.group.peer(n)) && f.group.peer(n).standing.End.Index > 0
+	helpsMeanwhile := func(n topology.NodeID) bool {
+		if n == f.cfg.Self {
+			return true
+		}
+		other := f.of(n)
+		acknowledges := other.standing.Trust != lease.Suspect || other.vouchAt != 0 && other.vouchAt <= max(p.vouchAt, f.raft.committed)
+		return acknowledges && f.group.answering(other.peer) && other.standing.End.Index > 0
 	}
-	return p.skipTo != nil || f.now.Mono >= p.skipBy || !f.group.members.Majority(hasLog)
+	return p.skipTo != nil || f.now.Mono >= p.skipBy || !f.group.members.Majority(helpsMeanwhile)
 }
 
 // skipPoint returns the trim point, or the witness's own base if the loss of this replica's region has stopped the trimming.

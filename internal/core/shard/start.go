@@ -38,6 +38,16 @@ type Start struct {
 	Joined      bool
 }
 
+// awaited reports whether the node's disk is empty, and it has yet to hear which generation it is in.
+func (s *Start) awaited() bool { return s.Joined && s.Generation == 0 }
+
+// Empties reports whether a replica that had skipped is about to enter the generation with an empty log.
+// What it has copied so far, of its history and of an index, is then of no log that it has.
+func (s *Start) Empties(stored Stored) bool {
+	saved, err := decodeState(stored.State)
+	return err == nil && saved.epoch < s.Epoch && s.Restart && s.InBoth.Index == 0 && stored.Base.Index > 0
+}
+
 func (c *Config) firstMembers() quorum.Members {
 	if c.Start.Voters == nil {
 		return quorum.Members{Voters: c.Founders}
