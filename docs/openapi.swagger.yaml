@@ -1445,6 +1445,10 @@ definitions:
         type: string
         format: int64
         description: The size of all the volumes that the node has evicted.
+      listedAgo:
+        type: string
+        description: How long ago the node last listed all of its volumes. One may
+          have been lost since. Absent until it has.
     description: ArchivedShard is how much of one shard's log a store holds.
   Bet:
     type: object

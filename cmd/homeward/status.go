@@ -22,7 +22,8 @@ func newStatus() *cobra.Command {
 		Use:   "status",
 		Short: "Show the nodes, who owns what, and what waits for whom",
 		Long: `Show the nodes, who owns what, and what waits for whom. Then each trouble with its cure,
-and what one more failure would stop. It exits 0 only if every shard takes bets.`,
+and what one more failure would stop. It exits 0 only if every shard takes bets, and
+the archive has not lost a volume in both regions.`,
 		Example: `  homeward status
   homeward status --url https://10.0.1.1:7401 --ca ca.crt --json`,
 		Args: wantArgs(0, 0),
@@ -47,6 +48,9 @@ and what one more failure would stop. It exits 0 only if every shard takes bets.
 		}
 		if halted := s.Halted(); err == nil && halted > 0 {
 			return fmt.Errorf("%d of %d shards are halted, and reject every bet", halted, len(s.Shards))
+		}
+		if lost := s.ShardsWithLostVolumes(); err == nil && lost > 0 {
+			return fmt.Errorf("%d of %d shards have lost volumes", lost, len(s.Shards))
 		}
 		return err
 	}

@@ -3,6 +3,7 @@ package survey
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -16,11 +17,13 @@ type Store struct {
 	// It has every record that was acknowledged before WholeThrough. That is zero unless WholeShards is all of them.
 	WholeThrough  time.Time `json:"whole_through,omitzero"`
 	BehindSeconds int64     `json:"behind_s"` // Of those shards.
-	WholeShards   int       `json:"whole_shards"`
-	Bytes         int64     `json:"bytes"`
-	LackingBytes  int64     `json:"lacking_bytes"`
-	EvictedBytes  int64     `json:"evicted_bytes"`
-	Trouble       string    `json:"trouble,omitempty"`
+	// ListedSeconds is the age of the oldest of the shards' whole listings. A volume may have been lost since.
+	ListedSeconds int64  `json:"listed_s"`
+	WholeShards   int    `json:"whole_shards"`
+	Bytes         int64  `json:"bytes"`
+	LackingBytes  int64  `json:"lacking_bytes"`
+	EvictedBytes  int64  `json:"evicted_bytes"`
+	Trouble       string `json:"trouble,omitempty"`
 
 	site   topology.Site
 	listed bool // By some node, since it started. Otherwise its sizes are not known.
@@ -28,6 +31,9 @@ type Store struct {
 
 // storeIsLate is when HomewardArchiveBehind holds.
 const storeIsLate = 10 * time.Minute
+
+// listingIsOld is two of the nodes' rounds. While a shard is short of a copy, they list its volumes in every round.
+const listingIsOld = 30 * time.Second
 
 func (s *Survey) describeStores() (stores []Store) {
 	for _, site := range s.Sites() {
@@ -60,6 +66,7 @@ func (s *Survey) describeStores() (stores []Store) {
 func (st *Store) add(shard *pb.ArchivedShard) {
 	st.Bytes, st.LackingBytes = st.Bytes+shard.Bytes, st.LackingBytes+shard.LackingBytes
 	st.EvictedBytes += shard.EvictedBytes
+	st.ListedSeconds = max(st.ListedSeconds, shard.ListedAgo.GetSeconds())
 	if shard.WholeThrough == nil {
 		return
 	}
@@ -82,7 +89,11 @@ func (st *Store) describe(shards int) string {
 	if st.WholeThrough.IsZero() {
 		return fmt.Sprintf("%s, and is known to be whole for %d of %d shards. It lacks %s of volumes.", has, st.WholeShards, shards, words.Bytes(st.LackingBytes))
 	}
-	return fmt.Sprintf("%s, and is whole through %s UTC, %s ago.", has, st.WholeThrough.Format(time.DateTime), words.Duration(st.behind()))
+	whole := fmt.Sprintf("%s, and is whole through %s UTC, %s ago.", has, st.WholeThrough.Format(time.DateTime), words.Duration(st.behind()))
+	if age := time.Duration(st.ListedSeconds) * time.Second; age > st.behind()+listingIsOld {
+		whole += fmt.Sprintf(" Its older volumes were last seen there %s ago.", words.Duration(age))
+	}
+	return whole
 }
 
 // Keeping says, a line each, what is archived, how old the last backup is, and how long the disks and the witness will last.
@@ -124,24 +135,59 @@ func (s *Survey) backupAge() (seconds *int64) {
 	return seconds
 }
 
-// shardsWithLostVolumes counts those for which every node that answers lacks the same volume, on
+// ShardsWithLostVolumes counts those for which every node that answers lacks the same volume, on
 // its disk and in its store. One of them must have failed to get it back, since that is usually quick.
-func (s *Survey) shardsWithLostVolumes() int {
+func (s *Survey) ShardsWithLostVolumes() int {
 	return s.countShards(func(shard Shard) bool {
 		firstLost, tried := map[uint64]bool{}, false
-		for _, n := range s.Nodes {
-			for _, held := range n.status.GetArchive().GetShards() {
-				if held.Shard == shard.Name {
-					firstLost[held.FirstLost], tried = true, tried || n.status.Archive.Trouble != ""
-				}
-			}
+		for n, held := range s.holdings(shard) {
+			firstLost[held.FirstLost], tried = true, tried || n.status.Archive.Trouble != ""
 		}
 		return tried && len(firstLost) == 1 && !firstLost[0]
 	})
 }
 
+// shardsWithUnseenVolumes counts those for which one region's store lacks an evicted volume, and no node of the other region has just seen that.
+func (s *Survey) shardsWithUnseenVolumes() int {
+	return s.countShards(func(shard Shard) bool {
+		for lacker, held := range s.holdings(shard) {
+			if held.FirstLost > 0 && !s.seenOutside(lacker.Site, shard, held.FirstLost) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (s *Survey) seenOutside(site string, shard Shard, entry uint64) bool {
+	for n, held := range s.holdings(shard) {
+		if n.Site == site || held.ListedAgo == nil {
+			continue
+		}
+		onItsDisk := held.EvictedBytes == 0
+		inItsStore := held.Entries >= entry && held.ListedAgo.AsDuration() < listingIsOld
+		if onItsDisk || inItsStore {
+			return true
+		}
+	}
+	return false
+}
+
+// holdings yields what each node says that its store has of a shard.
+func (s *Survey) holdings(shard Shard) iter.Seq2[*Node, *pb.ArchivedShard] {
+	return func(yield func(*Node, *pb.ArchivedShard) bool) {
+		for i, n := range s.Nodes {
+			for _, held := range n.status.GetArchive().GetShards() {
+				if held.Shard == shard.Name && !yield(&s.Nodes[i], held) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (e examination) volumesLost() []Trouble {
-	count := e.shardsWithLostVolumes()
+	count := e.ShardsWithLostVolumes()
 	if count == 0 {
 		return nil
 	}
@@ -154,7 +200,7 @@ func (e examination) volumesLost() []Trouble {
 }
 
 func (e examination) storesBehind() (found []Trouble) {
-	if e.shardsWithLostVolumes() > 0 {
+	if e.ShardsWithLostVolumes() > 0 {
 		return nil // The nodes cannot catch up by themselves.
 	}
 	for _, store := range e.Stores {

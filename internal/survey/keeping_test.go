@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
@@ -49,13 +51,36 @@ func withStores(w *world, north, south *pb.Archive) *Survey {
 	return Of(statuses...)
 }
 
+// listed describes a shard of 1,000 entries. firstLost is zero if the store has them all.
+func listed(firstLost uint64, ago time.Duration) *pb.ArchivedShard {
+	return &pb.ArchivedShard{Shard: "north/0", Entries: cmp.Or(firstLost, 1001) - 1, FirstLost: firstLost, EvictedBytes: 1 << 20, ListedAgo: durationpb.New(ago)}
+}
+
+func TestAnOldListingDoesNotMakeUpForTheOtherStoresLoss(t *testing.T) {
+	south := &pb.Archive{Trouble: "no store has it", Shards: []*pb.ArchivedShard{listed(500, time.Second)}}
+	for ago, want := range map[time.Duration]string{time.Second: "Yes, and betting goes on", 5 * time.Minute: "Not certain"} {
+		north := &pb.Archive{Shards: []*pb.ArchivedShard{listed(0, ago)}}
+		if got := withStores(surveytest.New(), north, south).Diagnose(false).Bets; got.Short != want {
+			t.Errorf("with North's store listed %v ago: %v", ago, got)
+		}
+	}
+}
+
+func TestAStoreThatIsCalledWholeGivesTheAgeOfAnOldListing(t *testing.T) {
+	held, store := listed(0, 5*time.Minute), Store{site: topology.North, listed: true}
+	held.WholeThrough = timestamppb.Now()
+	if store.add(held); !strings.HasSuffix(store.describe(1), "last seen there 5 min ago.") {
+		t.Error(store.describe(1))
+	}
+}
+
 func TestAVolumeIsLostOnlyIfNeitherRegionHasIt(t *testing.T) {
 	lacking := func(entry uint64) *pb.Archive {
-		return &pb.Archive{Trouble: "cannot get it back", Shards: []*pb.ArchivedShard{{Shard: "north/0", FirstLost: entry}}}
+		return &pb.Archive{Trouble: "cannot get it back", Shards: []*pb.ArchivedShard{listed(entry, time.Second)}}
 	}
 	for inSouth, want := range map[uint64]Level{0: Warning, 900: Warning, 1: Alarm} {
 		d := withStores(surveytest.New(), lacking(1), lacking(inSouth)).Diagnose(false)
-		if d.Level != want || (d.Bets.Short == "Not certain") != (want == Alarm) {
+		if d.Level != want || (d.Bets.Short == "Not certain") != (inSouth > 0) { // North has not said that it has entry 900.
 			t.Errorf("with entry %d lost in South: %+v", inSouth, d)
 		}
 	}

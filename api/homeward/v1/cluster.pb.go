@@ -651,7 +651,9 @@ type ArchivedShard struct {
 	// The first entry of the volumes that the node has evicted, and that the store lacks. Zero if there are none.
 	FirstLost uint64 `protobuf:"varint,7,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
 	// The size of all the volumes that the node has evicted.
-	EvictedBytes  int64 `protobuf:"varint,8,opt,name=evicted_bytes,json=evictedBytes,proto3" json:"evicted_bytes,omitempty"`
+	EvictedBytes int64 `protobuf:"varint,8,opt,name=evicted_bytes,json=evictedBytes,proto3" json:"evicted_bytes,omitempty"`
+	// How long ago the node last listed all of its volumes. One may have been lost since. Absent until it has.
+	ListedAgo     *durationpb.Duration `protobuf:"bytes,9,opt,name=listed_ago,json=listedAgo,proto3" json:"listed_ago,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +742,13 @@ func (x *ArchivedShard) GetEvictedBytes() int64 {
 		return x.EvictedBytes
 	}
 	return 0
+}
+
+func (x *ArchivedShard) GetListedAgo() *durationpb.Duration {
+	if x != nil {
+		return x.ListedAgo
+	}
+	return nil
 }
 
 // Generation names one history of the ledger. Only homeward found, salvage and restore make one.
@@ -2192,7 +2201,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"backup_age\x18) \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\"W\n" +
 	"\aArchive\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.homeward.v1.ArchivedShardR\x06shards\x12\x18\n" +
-	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xb2\x02\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xec\x02\n" +
 	"\rArchivedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x14\n" +
@@ -2202,7 +2211,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x06behind\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06behind\x12\x1d\n" +
 	"\n" +
 	"first_lost\x18\a \x01(\x04R\tfirstLost\x12#\n" +
-	"\revicted_bytes\x18\b \x01(\x03R\fevictedBytes\"\xc6\x03\n" +
+	"\revicted_bytes\x18\b \x01(\x03R\fevictedBytes\x128\n" +
+	"\n" +
+	"listed_ago\x18\t \x01(\v2\x19.google.protobuf.DurationR\tlistedAgo\"\xc6\x03\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
@@ -2411,37 +2422,38 @@ var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	7,  // 12: homeward.v1.Archive.shards:type_name -> homeward.v1.ArchivedShard
 	25, // 13: homeward.v1.ArchivedShard.whole_through:type_name -> google.protobuf.Timestamp
 	24, // 14: homeward.v1.ArchivedShard.behind:type_name -> google.protobuf.Duration
-	0,  // 15: homeward.v1.Generation.kind:type_name -> homeward.v1.GenerationKind
-	25, // 16: homeward.v1.Generation.made_at:type_name -> google.protobuf.Timestamp
-	25, // 17: homeward.v1.Generation.verified_through:type_name -> google.protobuf.Timestamp
-	25, // 18: homeward.v1.Generation.newest_kept:type_name -> google.protobuf.Timestamp
-	8,  // 19: homeward.v1.Generation.earlier:type_name -> homeward.v1.Generation
-	2,  // 20: homeward.v1.Replica.role:type_name -> homeward.v1.Role
-	14, // 21: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	24, // 22: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
-	15, // 23: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	24, // 24: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	24, // 25: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
-	1,  // 26: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
-	13, // 27: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
-	3,  // 28: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
-	24, // 29: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
-	24, // 30: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
-	24, // 31: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	24, // 32: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
-	16, // 33: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
-	24, // 34: homeward.v1.Disk.full_in:type_name -> google.protobuf.Duration
-	4,  // 35: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	19, // 36: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	21, // 37: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
-	5,  // 38: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	20, // 39: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	22, // 40: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
-	38, // [38:41] is the sub-list for method output_type
-	35, // [35:38] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 15: homeward.v1.ArchivedShard.listed_ago:type_name -> google.protobuf.Duration
+	0,  // 16: homeward.v1.Generation.kind:type_name -> homeward.v1.GenerationKind
+	25, // 17: homeward.v1.Generation.made_at:type_name -> google.protobuf.Timestamp
+	25, // 18: homeward.v1.Generation.verified_through:type_name -> google.protobuf.Timestamp
+	25, // 19: homeward.v1.Generation.newest_kept:type_name -> google.protobuf.Timestamp
+	8,  // 20: homeward.v1.Generation.earlier:type_name -> homeward.v1.Generation
+	2,  // 21: homeward.v1.Replica.role:type_name -> homeward.v1.Role
+	14, // 22: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
+	24, // 23: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	15, // 24: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
+	24, // 25: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	24, // 26: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	1,  // 27: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
+	13, // 28: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
+	3,  // 29: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
+	24, // 30: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
+	24, // 31: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
+	24, // 32: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	24, // 33: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
+	16, // 34: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
+	24, // 35: homeward.v1.Disk.full_in:type_name -> google.protobuf.Duration
+	4,  // 36: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	19, // 37: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	21, // 38: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
+	5,  // 39: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	20, // 40: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	22, // 41: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
+	39, // [39:42] is the sub-list for method output_type
+	36, // [36:39] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }

@@ -435,6 +435,16 @@ func (m *ArchivedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListedAgo != nil {
+		size, err := (*durationpb.Duration)(m.ListedAgo).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.EvictedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedBytes))
 		i--
@@ -1925,6 +1935,10 @@ func (m *ArchivedShard) SizeVT() (n int) {
 	}
 	if m.EvictedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvictedBytes))
+	}
+	if m.ListedAgo != nil {
+		l = (*durationpb.Duration)(m.ListedAgo).SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3676,6 +3690,42 @@ func (m *ArchivedShard) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedAgo", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ListedAgo == nil {
+				m.ListedAgo = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.ListedAgo).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

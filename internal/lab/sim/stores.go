@@ -98,10 +98,10 @@ type archivingNode struct {
 }
 
 // Confirm stands in for the feed, which the simulator does not run. It gives the least that an owner could.
-func (n archivingNode) Confirm(_ context.Context, ids []topology.ShardID) map[topology.ShardID]uint64 {
-	ends := map[topology.ShardID]uint64{}
+func (n archivingNode) Confirm(_ context.Context, ids []topology.ShardID) map[topology.ShardID]archive.Confirmation {
+	ends := map[topology.ShardID]archive.Confirmation{}
 	for _, id := range ids {
-		ends[id] = lastShown(n.p.replica(id).referee).Index
+		ends[id] = archive.Confirmation{End: lastShown(n.p.replica(id).referee).Index}
 	}
 	return ends
 }

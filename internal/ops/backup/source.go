@@ -130,7 +130,7 @@ func (s Store) open(ctx context.Context) (*ledgerCopy, error) {
 
 func adviseOnStore(err error) error {
 	if errors.Is(err, archive.ErrDamaged) {
-		return fmt.Errorf("%w; running nodes repair that, within an hour once the file is gone; otherwise use the other region's store, or give restore both; if it has both, neither has a sound file", err)
+		return fmt.Errorf("%w; running nodes repair that, within minutes once the file is gone; otherwise use the other region's store, or give restore both; if it has both, neither has a sound file", err)
 	}
 	return err
 }

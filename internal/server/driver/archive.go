@@ -58,14 +58,14 @@ type archiveNode struct {
 	feed *feed.Fetcher
 }
 
-func (n archiveNode) Confirm(ctx context.Context, ids []topology.ShardID) map[topology.ShardID]uint64 {
-	wants, ends := make([]feed.Want, len(ids)), map[topology.ShardID]uint64{}
+func (n archiveNode) Confirm(ctx context.Context, ids []topology.ShardID) map[topology.ShardID]archive.Confirmation {
+	wants, ends := make([]feed.Want, len(ids)), map[topology.ShardID]archive.Confirmation{}
 	for i, id := range ids {
 		wants[i] = feed.Want{Shard: id, Generation: n.Status().Plan.Name(), End: true}
 	}
 	for i, x := range n.feed.Fetch(ctx, wants) {
 		if x.Problem == "" && x.Horizon.Index > 0 {
-			ends[ids[i]] = x.Horizon.Index
+			ends[ids[i]] = archive.Confirmation{End: x.Horizon.Index, Redundant: x.Redundant}
 		}
 	}
 	return ends

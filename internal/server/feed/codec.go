@@ -39,7 +39,7 @@ func appendExcerpts(b []byte, excerpts []Excerpt) []byte {
 	for _, x := range excerpts {
 		b = wire.Bytes(appendPlace(appendPoint(b, x.Horizon), x.Place), x.Problem)
 		b = appendEntries(wire.Bool(b, x.Lost), x.Entries)
-		b = wire.Bytes(b, x.Books)
+		b = wire.Bool(wire.Bytes(b, x.Books), x.Redundant)
 	}
 	return b
 }
@@ -52,6 +52,7 @@ func readExcerpts(r *wire.Reader) []Excerpt {
 		if books := r.Bytes(); len(books) > 0 {
 			excerpts[i].Books = books
 		}
+		excerpts[i].Redundant = r.Bool()
 	}
 	return excerpts
 }

@@ -34,6 +34,8 @@ type Excerpt struct {
 	Problem string
 	// Lost means that the shard has released another entry at the index of Want.After.
 	Lost bool
+	// Redundant goes with an End, and is the owner's shard.Status.Redundant.
+	Redundant bool
 
 	archived bool // The Problem is shard.ErrArchived.
 }

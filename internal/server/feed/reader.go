@@ -121,7 +121,8 @@ func (r *reader) ends(ctx context.Context, wants []Want) []Excerpt {
 			switch w := wants[a.want]; {
 			case a.reading == nil:
 			case w.Books == WantBooks{}:
-				excerpts[a.want] = Excerpt{Horizon: a.reading.Horizon}
+				replica := r.node.Status().Replica(w.Shard)
+				excerpts[a.want] = Excerpt{Horizon: a.reading.Horizon, Redundant: replica != nil && replica.Redundant}
 			case a.reading.Books != nil:
 				excerpts[a.want] = Excerpt{Horizon: a.reading.Horizon, Books: encodeBooks(w.Shard, a.reading.Books, w.Books)}
 			}

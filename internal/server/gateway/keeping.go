@@ -51,6 +51,9 @@ func (k *keeping) addTo(m *pb.GetStatusResponse) {
 
 func encodeArchivedShard(s archive.ShardStatus) *pb.ArchivedShard {
 	m := &pb.ArchivedShard{Shard: s.Shard.String(), Entries: s.Entries, Bytes: s.Bytes, LackingBytes: s.LackingBytes, FirstLost: s.FirstLost, EvictedBytes: s.EvictedBytes}
+	if !s.ListedAt.IsZero() {
+		m.ListedAgo = durationpb.New(time.Since(s.ListedAt))
+	}
 	if !s.Through.IsZero() {
 		m.WholeThrough, m.Behind = timestamppb.New(s.Through), durationpb.New(time.Since(s.Through))
 	}

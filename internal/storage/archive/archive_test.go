@@ -113,10 +113,12 @@ type node struct {
 	perVolume    uint64
 	rotten       bool
 	ownersDown   bool
+	shortOfACopy bool
+	blockBytes   int
 }
 
 func (r *region) boot(id topology.NodeID) *node {
-	n := &node{region: r, perVolume: 10}
+	n := &node{region: r, perVolume: 10, blockBytes: volume.DefaultBlockBytes}
 	n.Archiver = archive.New(archive.Options{
 		Cluster: "c", Shards: 1, Self: id, Store: r.store, Node: n, Disk: n, KeepLocal: archive.Forever,
 		Library: archive.NewLibrary(r.Context(), "c", r.store), Log: slog.New(slog.DiscardHandler),
@@ -132,11 +134,11 @@ func (n *node) Replicas() (list []archive.Replica, _ []generation.Summary) {
 	return list, n.region.lineage
 }
 
-func (n *node) Confirm(_ context.Context, ids []topology.ShardID) map[topology.ShardID]uint64 {
-	ends := map[topology.ShardID]uint64{}
+func (n *node) Confirm(_ context.Context, ids []topology.ShardID) map[topology.ShardID]archive.Confirmation {
+	ends := map[topology.ShardID]archive.Confirmation{}
 	for _, id := range ids {
 		if !n.ownersDown {
-			ends[id] = n.region.logs[id].End().Index
+			ends[id] = archive.Confirmation{End: n.region.logs[id].End().Index, Redundant: !n.shortOfACopy}
 		}
 	}
 	return ends
@@ -156,6 +158,7 @@ func (n *node) OpenVolume(id topology.ShardID, name volume.Name) (files.File, *v
 	}
 	var content bytes.Buffer
 	w := volume.NewWriter(&content, id, prev, true)
+	w.BlockBytes = n.blockBytes
 	for _, e := range entries[name.After:name.Last] {
 		must(n.region.T, w.Add(e))
 	}
@@ -359,7 +362,7 @@ func TestAHistoryThatWasGivenUpIsNeverTaken(t *testing.T) {
 	}
 }
 
-func TestALongListingIsReadFromItsEndAndWholeOnceAnHour(t *testing.T) {
+func TestALongListingIsReadFromItsEndAndWholeOnceAMinute(t *testing.T) {
 	r := newRegion(t)
 	r.nodes = r.nodes[:1]
 	r.nodes[0].perVolume = 1
@@ -369,7 +372,7 @@ func TestALongListingIsReadFromItsEndAndWholeOnceAnHour(t *testing.T) {
 	r.rounds(1)
 	r.wantWhole()
 	delete(r.store.Files, r.store.Names(".volume")[500])
-	r.now = r.now.Add(time.Hour)
+	r.now = r.now.Add(time.Minute)
 	r.rounds(1)
 	r.wantWhole()
 }
@@ -396,4 +399,37 @@ func TestAnEmptiedStoreCountsAsDamage(t *testing.T) {
 	if r.nodes[0].Status().DamagedFiles+r.nodes[1].Status().DamagedFiles == 0 {
 		t.Error("it was filled again in silence")
 	}
+}
+
+func TestAStoreThatMayHaveTheLastCopyIsListedWholeInEveryRound(t *testing.T) {
+	r := newRegion(t)
+	n := r.nodes[0]
+	r.nodes, n.perVolume = r.nodes[:1], 1
+	r.logs[firstShard].Grow(1000)
+	r.rounds(1)
+	for _, cause := range []*bool{&n.shortOfACopy, &n.ownersDown} {
+		if r.rounds(1); n.Status().Shards[0].ListedAt.Equal(r.now) {
+			t.Fatal("it was listed whole with no cause")
+		}
+		lost := r.store.Names(".volume")[500]
+		delete(r.store.Files, lost)
+		*cause = true
+		if r.rounds(1); !n.Status().Shards[0].ListedAt.Equal(r.now) || r.store.Files[lost] == nil {
+			t.Fatalf("the loss was not repaired: %+v", n.Status())
+		}
+		*cause = false
+	}
+}
+
+func TestAVolumeMayBeRepairedWithOtherBytes(t *testing.T) {
+	r := newRegion(t)
+	r.nodes = r.nodes[:1]
+	r.rounds(1)
+	names := r.store.Names(".volume")
+	r.store.Rot(names[0])
+	r.nodes[0].blockBytes = 100 // As after an upgrade.
+	if r.rounds(1); len(r.store.Names(".volume")) != len(names)+1 {
+		t.Fatalf("the store has %v", r.store.Names(".volume"))
+	}
+	r.wantWhole()
 }

@@ -48,8 +48,14 @@ type Options struct {
 type Node interface {
 	// Replicas lists the node's replicas that have their logs from the start, and gives the lineage of their generation.
 	Replicas() ([]Replica, []generation.Summary)
-	// Confirm asks the shards' owners. For each that answers, it returns an entry after which no record had been acknowledged when the call began.
-	Confirm(context.Context, []topology.ShardID) map[topology.ShardID]uint64
+	// Confirm asks the shards' owners, and leaves out any that does not answer.
+	Confirm(context.Context, []topology.ShardID) map[topology.ShardID]Confirmation
+}
+
+// Confirmation is an owner's word on its shard.
+type Confirmation struct {
+	End       uint64 // No record after this entry had been acknowledged when the owner was asked.
+	Redundant bool   // The shard has every copy. That takes both regions' stores, if anything has been evicted.
 }
 
 // Replica is one shard's copy on a node.
@@ -99,6 +105,8 @@ type ShardStatus struct {
 	Shard   topology.ShardID
 	Entries uint64    // It has the log from its start to this entry.
 	Through time.Time // See Receipt. It is zero until that is known in this boot, and while the store lacks what it once had.
+	// ListedAt is when all of its volumes were last listed. One may have been lost since.
+	ListedAt time.Time
 	// Bytes is the size of the files that hold those entries, and LackingBytes that of the node's volumes which the store lacks.
 	Bytes, LackingBytes int64
 	// LostVolumes is how many of those the node has evicted. FirstLost is the first entry in them.
@@ -217,8 +225,12 @@ func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
 	for i, r := range withEvicted(replicas, evicted) {
 		h := a.holdingOf(r.Shard)
 		h.votes = i < len(replicas)
-		if index, ok := confirmed[r.Shard]; ok {
-			h.aimAt(goal{index, asked})
+		word, answered := confirmed[r.Shard]
+		if answered {
+			h.aimAt(goal{word.End, asked})
+		}
+		if !word.Redundant { // This store may now have the last copy, so no old listing may speak for it.
+			h.volumes.doubted = true
 		}
 		unfinished, err := h.attend(ctx, r, lineage)
 		if more = more || unfinished; err != nil {

@@ -254,8 +254,23 @@ func (c *Contents) Flaws(ctx context.Context) ([]error, error) {
 				return nil, err
 			}
 		}
+		c.forgetReplaced(volumes)
 	}
 	flaws := slices.DeleteFunc(slices.Collect(maps.Values(c.fetched)), func(err error) bool { return err == nil })
 	slices.SortFunc(flaws, func(a, b error) int { return cmp.Compare(a.Error(), b.Error()) })
 	return append(flaws, c.flaws...), nil
+}
+
+// forgetReplaced passes over each damaged volume that has been repaired under another name. A later release may compress the
+// same entries into other bytes. Nodes never delete, so the file that those replace would otherwise be a flaw for ever.
+func (c *Contents) forgetReplaced(volumes []file) {
+	sound := map[span]bool{}
+	for _, f := range volumes {
+		sound[f.span] = sound[f.span] || c.fetched[f.path()] == nil
+	}
+	for _, f := range volumes {
+		if sound[f.span] {
+			c.fetched[f.path()] = nil
+		}
+	}
 }

@@ -19,8 +19,9 @@ import (
 const (
 	// patience is how long a replica that is not the first lets the store stand still before it uploads.
 	patience = 3 * Interval
-	// A folder of more than onePage of files is listed whole only every relistAfter. In between, only its end is.
-	onePage, relistAfter = 1000, time.Hour
+	// S3 lists onePage of files in a request, and charges for each. So a folder is listed whole
+	// only after restPerPage for each full page that it has. In between, only its end is.
+	onePage, restPerPage = 1000, time.Minute
 	// turnBytes is how much of one shard's volumes is uploaded before the next shard has its turn.
 	turnBytes = 256 << 20
 	maxGoals  = 8
@@ -68,6 +69,12 @@ type listing struct {
 	folder  string
 	files   []file
 	wholeAt time.Time
+	doubted bool // The next listing must be whole.
+}
+
+func (l *listing) isDueWhole(now time.Time) bool {
+	fullPages := len(l.files) / onePage
+	return l.doubted || fullPages == 0 || now.Sub(l.wholeAt) >= time.Duration(fullPages)*restPerPage
 }
 
 func newHolding(a *Archiver, id topology.ShardID) *holding {
@@ -78,7 +85,10 @@ func newHolding(a *Archiver, id topology.ShardID) *holding {
 }
 
 func (h *holding) shardStatus() ShardStatus {
-	st := ShardStatus{Shard: h.id, Entries: h.reach.Index, Through: h.receipt.Through, Bytes: h.bytes, LackingBytes: h.lackingBytes, EvictedBytes: h.evictedBytes}
+	st := ShardStatus{
+		Shard: h.id, Entries: h.reach.Index, Through: h.receipt.Through, ListedAt: h.volumes.wholeAt,
+		Bytes: h.bytes, LackingBytes: h.lackingBytes, EvictedBytes: h.evictedBytes,
+	}
 	for _, v := range h.lacking {
 		if v.name.Stub {
 			st.LostVolumes, st.FirstLost = st.LostVolumes+1, cmp.Or(st.FirstLost, v.name.After+1)
@@ -232,7 +242,7 @@ func (h *holding) sound(l listing) []file {
 // refresh lists a folder again, at least from an entry on.
 func (h *holding) refresh(ctx context.Context, l *listing, from uint64) error {
 	now := h.Now()
-	if len(l.files) < onePage || now.Sub(l.wholeAt) >= relistAfter {
+	if l.isDueWhole(now) {
 		from = 0
 	} else { // A store that has been rolled back lacks the newest file that it had.
 		from = min(from, l.files[len(l.files)-1].prev.index)
@@ -241,7 +251,7 @@ func (h *holding) refresh(ctx context.Context, l *listing, from uint64) error {
 	if err != nil {
 		return err
 	} else if from == 0 {
-		l.wholeAt = now
+		l.wholeAt, l.doubted = now, false
 	}
 	kept, _ := slices.BinarySearchFunc(l.files, from, func(f file, from uint64) int { return cmp.Compare(f.prev.index, from) })
 	sizes := map[[32]byte]int64{}
@@ -260,7 +270,7 @@ func (h *holding) refresh(ctx context.Context, l *listing, from uint64) error {
 		}
 	}
 	l.files = append(l.files[:kept], listed...)
-	if from > 0 && l.wholeAt.IsZero() {
+	if from > 0 && l.doubted {
 		return h.refresh(ctx, l, 0)
 	}
 	return nil
@@ -268,7 +278,7 @@ func (h *holding) refresh(ctx context.Context, l *listing, from uint64) error {
 
 func (h *holding) noteDamage(f file, what error) {
 	h.spoiled[f.path()] = true
-	h.volumes.wholeAt = time.Time{} // It may not be the only one.
+	h.volumes.doubted = true // It may not be the only one.
 	h.counts.DamagedFiles++
 	h.Log.Warn("a file in the store is damaged, and will be uploaded again", "err", what)
 }
