@@ -21,6 +21,12 @@ type Batches interface {
 	Read(entry uint64) (topology.Epoch, []byte, error)
 }
 
+// Picker is a Batches that can read one record for less than its batch costs.
+type Picker interface {
+	// Pick is Read, but the batch may lack any record except the one with an encoded key.
+	Pick(entry uint64, key []byte) (topology.Epoch, []byte, error)
+}
+
 // Index stores what a ledger does not keep in memory: where each record is in the
 // log, and the markets that are not live. It also saves the ledger from
 // replaying the whole log after a restart. It serves one Ledger.

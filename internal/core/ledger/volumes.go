@@ -162,6 +162,15 @@ func (j *job) readEntry(entry uint64) (topology.Epoch, []byte, error) {
 	return j.batches.Read(entry)
 }
 
+// pickRecord is readEntry, for a caller that wants only the record with an encoded key.
+func (j *job) pickRecord(entry uint64, key []byte) (topology.Epoch, []byte, error) {
+	_, held := j.held[entry]
+	if picker, ok := j.batches.(Picker); ok && !held {
+		return picker.Pick(entry, key)
+	}
+	return j.readEntry(entry)
+}
+
 // scanBlock visits the book's records in one of the blocks that locate has returned.
 func (j *job) scanBlock(block Span, visit func(entry uint64, rec *stored)) error {
 	prefix, rec := wire.Bytes(nil, j.id), new(stored)

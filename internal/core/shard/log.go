@@ -276,6 +276,16 @@ func (l *replicaLog) Read(index uint64) (topology.Epoch, []byte, error) {
 	return entries[0].Epoch, entries[0].Batch(), nil
 }
 
+// Pick implements ledger.Picker, on any goroutine.
+func (l *replicaLog) Pick(index uint64, key []byte) (topology.Epoch, []byte, error) {
+	picker, ok := l.disk.(Picker)
+	if !ok {
+		return l.Read(index)
+	}
+	e, err := picker.Pick(index, key)
+	return e.Epoch, e.Batch(), err
+}
+
 // Locate implements ledger.Volumes, on any goroutine.
 func (l *replicaLog) Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span, error) {
 	return l.disk.(Locator).Locate(what, within)

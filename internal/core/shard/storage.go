@@ -76,6 +76,11 @@ func WithStores(log Log) Log {
 	return log
 }
 
+// Picker is a Log that can read one record for less than its entry costs. See ledger.Picker.
+type Picker interface {
+	Pick(index uint64, key []byte) (Entry, error)
+}
+
 // Locator is what a Log must also be, if its ledger's index is ever thinned. See ledger.Volumes.
 type Locator interface {
 	Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span, error)

@@ -16,14 +16,15 @@ import (
 type View struct {
 	*Shelf
 	id    topology.ShardID
-	waits bool // For a store. Otherwise what has been evicted is shard.ErrArchived.
+	waits bool   // For a store. Otherwise what has been evicted is shard.ErrArchived.
+	only  []byte // The key of a Pick.
 }
 
 // View returns one that reads only the disk.
 func (s *Shelf) View(id topology.ShardID) View { return View{Shelf: s, id: id} }
 
 // WithStores returns one that reads the stores too.
-func (v View) WithStores() View { return View{v.Shelf, v.id, true} }
+func (v View) WithStores() View { return View{Shelf: v.Shelf, id: v.id, waits: true} }
 
 // Entries reads only the disk.
 func (s *Shelf) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
@@ -46,6 +47,27 @@ func (v View) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
 		all = append(all, more...)
 	}
 	return all, err
+}
+
+// Pick is volume.Reader's method, wherever the entry is. It fails as Entries does.
+func (v View) Pick(index uint64, key []byte) (shard.Entry, error) {
+	v.only = key
+	entries, err := v.Entries(index, index+1, 0)
+	if err != nil {
+		return shard.Entry{}, err
+	}
+	return entries[0], nil
+}
+
+func (v View) decode(r *volume.Reader, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+	if v.only == nil {
+		return r.EntriesBy(v.Tuning.Compute, lo, hi, maxBytes)
+	}
+	e, err := r.Pick(v.Tuning.Compute, lo, v.only)
+	if err != nil {
+		return nil, err
+	}
+	return []shard.Entry{e}, nil
 }
 
 // readOnePlace reads from the segments, or from one file. goesOn means that it stopped at that file's end.
@@ -93,7 +115,7 @@ func (v View) readFile(f *file, lo, hi uint64, maxBytes int) (entries []shard.En
 		return v.readEvicted(f, lo, hi, maxBytes)
 	}
 	err = v.use(f, func(r *volume.Reader) error {
-		entries, err = r.EntriesBy(v.Tuning.Compute, lo, sound, maxBytes)
+		entries, err = v.decode(r, lo, sound, maxBytes)
 		return err
 	})
 	return entries, err

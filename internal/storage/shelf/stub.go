@@ -29,7 +29,7 @@ func (v View) readEvicted(f *file, lo, hi uint64, maxBytes int) (entries []shard
 		return []shard.Entry{e}, nil
 	}
 	err = v.useStored(lo, func(r *volume.Reader) (err error) {
-		entries, err = r.EntriesBy(v.Tuning.Compute, lo, min(hi, r.End.Index+1), maxBytes) // The other region may have cut its volumes elsewhere.
+		entries, err = v.decode(r, lo, min(hi, r.End.Index+1), maxBytes) // The other region may have cut its volumes elsewhere.
 		return err
 	})
 	return entries, err

@@ -238,6 +238,17 @@ func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) 
 	return r.view.Entries(lo, hi, maxBytes)
 }
 
+// Pick implements shard.Picker.
+func (r replicaLog) Pick(index uint64, key []byte) (shard.Entry, error) {
+	d := r.disk
+	d.closeMu.RLock()
+	defer d.closeMu.RUnlock()
+	if d.closed {
+		return shard.Entry{}, ErrClosed
+	}
+	return r.view.Pick(index, key)
+}
+
 // Locate implements shard.Locator.
 func (r replicaLog) Locate(what ledger.Sought, within ledger.Span) (found []ledger.Span, _ error) {
 	d := r.disk

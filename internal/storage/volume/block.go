@@ -95,6 +95,11 @@ func (b *blockBuilder) finish(block []byte) []byte {
 	return block
 }
 
+var (
+	errUnopened  = corrupt("a block cannot be decompressed, or is in the wrong place")
+	errMalformed = corrupt("a block is malformed")
+)
+
 // decoder has the buffers of one read. It decodes a block only as far as it is asked to, and remembers how far that was.
 // A page of a busy market is read entry by entry, and the pool mostly hands such a reader the same decoder again.
 type decoder struct {
@@ -118,12 +123,12 @@ func (d *decoder) each(block []byte, holds Range, visit func(shard.Entry) bool) 
 	}
 	if err != nil || d.prev.Index+1 != holds.First || holds.Last < holds.First {
 		d.block = nil
-		return corrupt("a block cannot be decompressed, or is in the wrong place")
+		return errUnopened
 	}
 	for i := range holds.Last - d.prev.Index {
 		if i == uint64(len(d.entries)) && !d.decodeNext() {
 			d.block = nil
-			return corrupt("a block is malformed")
+			return errMalformed
 		}
 		if !visit(d.entries[i]) {
 			break
@@ -136,7 +141,7 @@ func (d *decoder) open(block []byte) (prev shard.Place, err error) {
 	r := wire.NewReader(block)
 	prev = readPlace(&r)
 	d.reset()
-	for i := range d.columns {
+	for i := range columnCount {
 		header := r.Uint()
 		column := r.Take(header >> 1)
 		if header&1 != 0 {
@@ -145,7 +150,7 @@ func (d *decoder) open(block []byte) (prev shard.Place, err error) {
 			}
 			d.plain[i] = column
 		}
-		d.columns[i] = wire.NewReader(column)
+		d.load(i, column)
 	}
 	return prev, r.Close()
 }

@@ -32,7 +32,7 @@ const (
 )
 
 const (
-	nameCount = 3 // A record's market, account and request id.
+	nameCount, requestName = 3, 2 // A record's market, account and request id.
 	// maxAccountBytes is the largest number in the place of an account's length that is not a tag.
 	maxAccountBytes = 64
 )
@@ -92,12 +92,7 @@ func (s *splitter) split(body []byte) {
 
 func (s *splitter) splitRecord(record []byte) {
 	r := wire.NewReader(record)
-	market := r.Take(shortest(&r))
-	tag, length := uint64(0), shortest(&r)
-	if length > maxAccountBytes {
-		tag, length = length, shortest(&r)
-	}
-	names := [nameCount][]byte{market, r.Take(length), r.Take(shortest(&r))}
+	names, tag := readNames(&r)
 	verdict, position := shortest(&r), shortest(&r)
 	if r.Err() != nil {
 		s.putVerbatim(shapes, record)
@@ -106,7 +101,7 @@ func (s *splitter) splitRecord(record []byte) {
 	tail := record[len(record)-r.Len():]
 	s.putShape(len(tail), tag != 0, tag)
 	s.put(verdicts, verdict)
-	if bytes.Equal(market, s.names[0]) {
+	if bytes.Equal(names[0], s.names[0]) {
 		s.put(steps, position-s.position)
 	} else {
 		s.put(positions, position)
@@ -120,6 +115,16 @@ func (s *splitter) splitRecord(record []byte) {
 		s.columns[column] = append(s.columns[column], b)
 		column = columnAfter(column, b)
 	}
+}
+
+// readNames reads the start of a record. The tag is zero if it has none.
+func readNames(r *wire.Reader) (_ [nameCount][]byte, tag uint64) {
+	market := r.Take(shortest(r))
+	length := shortest(r)
+	if length > maxAccountBytes {
+		tag, length = length, shortest(r)
+	}
+	return [nameCount][]byte{market, r.Take(length), r.Take(shortest(r))}, tag
 }
 
 // putShape stores a length, and maybe one more number. It never stores zero, which is left for other uses.
@@ -166,8 +171,27 @@ func columnAfter(column int, b byte) int { return min(column+int(^b>>7), columnC
 // joiner is the inverse of splitter.
 type joiner struct {
 	context
-	columns      [columnCount]wire.Reader
+	columns [tails]wire.Reader
+	// The columns of tails are read a byte at a time, which a wire.Reader is too slow for.
+	tails     [columnCount - tails][]byte
+	tailsRead [columnCount - tails]int
+
 	body, record []byte
+}
+
+// outline is what the column of shapes says of a record, apart from its names.
+type outline struct {
+	verbatim       bool // It has no parts.
+	tag, tailBytes uint64
+}
+
+// load takes a block's i'th column.
+func (j *joiner) load(i int, column []byte) {
+	if i < tails {
+		j.columns[i] = wire.NewReader(column)
+	} else {
+		j.tails[i-tails], j.tailsRead[i-tails] = column, 0
+	}
 }
 
 func (j *joiner) failed() bool {
@@ -182,49 +206,74 @@ func (j *joiner) failed() bool {
 // join returns the next body, which is good until the next call.
 func (j *joiner) join() []byte {
 	head := &j.columns[heads]
-	count := head.UintUpTo(uint64(j.columns[shapes].Len()))
-	if count == 0 {
-		return j.columns[verbatim].Bytes()
-	}
-	j.body = wire.Uint(j.body[:0], head.Uint())
-	j.time += head.Uint()
-	for j.body = wire.Uint(j.body, j.time); count > 0 && head.Err() == nil; count-- {
-		if j.body = wire.Bytes(j.body, j.joinRecord()); len(j.body) > maxBlockBytes {
+	body, count := j.appendHead(j.body[:0])
+	for ; count > 0 && head.Err() == nil; count-- {
+		if body = wire.Bytes(body, j.joinRecord(j.nextNames())); len(body) > maxBlockBytes {
 			head.Fail()
 		}
 	}
-	return j.body
+	j.body = body
+	return body
 }
 
-func (j *joiner) joinRecord() []byte {
-	shape, tag := j.columns[shapes].UintUpTo(maxBlockBytes), uint64(0)
-	if shape == 0 {
-		return j.columns[verbatim].Bytes()
-	} else if shape&1 != 0 {
-		tag = j.columns[shapes].Uint()
+// appendHead appends what the next body has before its records, and counts those.
+func (j *joiner) appendHead(b []byte) (_ []byte, count uint64) {
+	head := &j.columns[heads]
+	if count = head.UintUpTo(uint64(j.columns[shapes].Len())); count == 0 {
+		return append(b, j.columns[verbatim].Bytes()...), 0
 	}
+	b = wire.Uint(b, head.Uint())
+	j.time += head.Uint()
+	return wire.Uint(b, j.time), count
+}
+
+// nextNames begins the next record, and puts its names and position in the context.
+func (j *joiner) nextNames() (o outline) {
+	shape := j.columns[shapes].UintUpTo(maxBlockBytes)
+	if shape == 0 {
+		return outline{verbatim: true}
+	} else if shape&1 != 0 {
+		o.tag = j.columns[shapes].Uint()
+	}
+	o.tailBytes = max(shape>>1, 1) - 1
 	if sameMarket := j.joinName(0); sameMarket {
 		j.position += j.columns[steps].Uint()
 	} else {
 		j.position = j.columns[positions].Uint()
 	}
-	b := wire.Bytes(j.record[:0], j.names[0])
-	if tag != 0 {
-		b = wire.Uint(b, tag)
-	}
 	for i := 1; i < nameCount; i++ {
 		j.joinName(i)
-		b = wire.Bytes(b, j.names[i])
+	}
+	return o
+}
+
+// joinRecord returns the record that nextNames has begun, which is good until the next call.
+func (j *joiner) joinRecord(o outline) []byte {
+	if o.verbatim {
+		return j.columns[verbatim].Bytes()
+	}
+	b := wire.Bytes(j.record[:0], j.names[0])
+	if o.tag != 0 {
+		b = wire.Uint(b, o.tag)
+	}
+	for _, name := range j.names[1:] {
+		b = wire.Bytes(b, name)
 	}
 	b = wire.Uint(wire.Uint(b, j.columns[verdicts].Uint()), j.position)
-	for left, column := shape>>1, tails; left > 1; left-- {
-		next := j.columns[column].Take(1)
-		if next == nil {
+	j.record = j.appendTail(b, o.tailBytes)
+	return j.record
+}
+
+func (j *joiner) appendTail(b []byte, size uint64) []byte {
+	for column := tails; size > 0; size-- {
+		from, at := j.tails[column-tails], j.tailsRead[column-tails]
+		if at == len(from) {
+			j.columns[heads].Fail()
 			break
 		}
-		b, column = append(b, next[0]), columnAfter(column, next[0])
+		j.tailsRead[column-tails]++
+		b, column = append(b, from[at]), columnAfter(column, from[at])
 	}
-	j.record = b
 	return b
 }
 

@@ -183,12 +183,18 @@ func (r *Reader) EntriesBy(compute func(decode func()), lo, hi uint64, maxBytes 
 	}
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
-	g := gathering{next: lo, hi: hi, room: maxBytes, compute: compute}
-	for g.wantsMore() && g.failure == nil {
-		r.gather(d, &g)
+	g := gathering{next: lo, hi: hi, room: maxBytes}
+	decode := func(block []byte, holds Range) (more bool, err error) {
+		compute(func() { err = d.each(block, holds, g.add) })
+		return g.wantsMore(), err
+	}
+	var failure error
+	for g.wantsMore() && failure == nil {
+		// Blocks are smaller than their entries, so that many bytes of them are nearly always enough.
+		failure = r.eachBlock(d, g.next, hi-1, g.room, decode)
 	}
 	if len(g.entries) == 0 {
-		return nil, g.failure
+		return nil, failure
 	}
 	return g.entries, nil
 }
@@ -198,8 +204,6 @@ type gathering struct {
 	entries  []shard.Entry
 	next, hi uint64
 	room     int // Negative once an entry has not fitted.
-	failure  error
-	compute  func(func())
 }
 
 func (g *gathering) wantsMore() bool {
@@ -216,24 +220,23 @@ func (g *gathering) add(e shard.Entry) (more bool) {
 	return g.wantsMore()
 }
 
-// gather reads one directory, and some of its blocks.
-func (r *Reader) gather(d *decoder, g *gathering) {
-	place := r.blocks.search(g.next)
+// eachBlock reads the directory that has an entry, and visits its blocks from that entry's on, as eachPart does. A failure is a *ReadError.
+func (r *Reader) eachBlock(d *decoder, first, through uint64, maxBytes int, visit func(block []byte, holds Range) (more bool, _ error)) (failure error) {
+	place := r.blocks.search(first)
 	all := r.rangeOfDirectory(place)
 	directory, err := r.readDirectory(r.blocks, place, d.directory)
 	if d.directory = directory; err != nil {
-		g.failure = &ReadError{all, err}
-		return
+		return &ReadError{all, err}
 	}
-	// Blocks are smaller than their entries, so that many bytes of them are nearly always enough.
-	r.eachPart(d, directory, directory.search(g.next), g.hi-1, g.room, func(place int, block []byte, err error) bool {
+	r.eachPart(d, directory, directory.search(first), through, maxBytes, func(place int, block []byte, err error) (more bool) {
 		holds := rangeOf(directory, place, all.First)
 		if err == nil {
-			g.compute(func() { err = d.each(block, holds, g.add) })
+			more, err = visit(block, holds)
 		}
 		if err != nil {
-			g.failure = &ReadError{holds, err}
+			failure = &ReadError{holds, err}
 		}
-		return err == nil && g.wantsMore()
+		return more && err == nil
 	})
+	return failure
 }

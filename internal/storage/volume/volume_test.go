@@ -103,6 +103,9 @@ func FuzzAnyBody(f *testing.F) {
 		if must(t, errors.Join(err, r.Prove(nil).Run())); !volumetest.Same(got, entries) {
 			t.Errorf("got %v for %v", got, entries)
 		}
+		for _, e := range entries {
+			wantPicks(t, r, e)
+		}
 	})
 }
 
@@ -119,6 +122,9 @@ func FuzzAnyBlock(f *testing.F) {
 		d := decoders.Get().(*decoder)
 		defer decoders.Put(d)
 		if err := d.each(block, Range{1, 1}, func(shard.Entry) bool { return true }); err != nil && !errors.Is(err, ErrCorrupt) {
+			t.Error(err)
+		}
+		if _, err := d.pick(block, Range{1, 1}, 1, []byte("\x01m\x01a\x01r")); err != nil && !errors.Is(err, ErrCorrupt) {
 			t.Error(err)
 		}
 	})

@@ -1,0 +1,85 @@
+package volume
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Pick returns an entry for one who wants only the first of its records that starts with a key, as a retry does. The entry may
+// lack any other record, and has no hash. A busy shard's entry has hundreds of records, which cost far more to join than to pass over.
+//
+// A failure is a *ReadError, and compute is as in EntriesBy.
+func (r *Reader) Pick(compute func(decode func()), index uint64, key []byte) (e shard.Entry, _ error) {
+	if index <= r.Prev.Index || index > r.End.Index {
+		return e, fmt.Errorf("asked for entry %d of %v", index, r.Name())
+	}
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	err := r.eachBlock(d, index, index, 0, func(block []byte, holds Range) (more bool, err error) {
+		compute(func() { e, err = d.pick(block, holds, index, key) })
+		return false, err
+	})
+	return e, err
+}
+
+func (d *decoder) pick(block []byte, holds Range, index uint64, key []byte) (e shard.Entry, _ error) {
+	d.block = d.block[:0] // The columns will no longer be where each left them.
+	prev, err := d.open(block)
+	if err != nil || prev.Index+1 != holds.First {
+		return e, errUnopened
+	}
+	head := &d.columns[heads]
+	for e.Point = prev.Point; e.Index < index && !d.failed(); {
+		e.Point = shard.Point{Index: e.Index + 1, Epoch: e.Epoch + topology.Epoch(head.Uint())}
+		if head.UintUpTo(chainedEntry) == emptyEntry {
+			continue
+		}
+		if kind := byte(head.Uint()); e.Index < index {
+			d.passBody()
+		} else {
+			e.Data = d.appendPicked([]byte{kind}, key)
+		}
+	}
+	if d.failed() {
+		return shard.Entry{}, errMalformed
+	}
+	return e, nil
+}
+
+func (j *joiner) passBody() {
+	_, count := j.appendHead(j.body[:0])
+	for range count {
+		j.passRecord(j.nextNames())
+	}
+}
+
+// appendPicked appends the next body, as far as its first record that starts with key, and less the records before that.
+func (j *joiner) appendPicked(b, key []byte) []byte {
+	r := wire.NewReader(key)
+	sought, _ := readNames(&r)
+	hasNames := r.Err() == nil // Then any record that starts with it has the same.
+	b, count := j.appendHead(b)
+	for range count {
+		next := j.nextNames()
+		if hasNames && !next.verbatim && !bytes.Equal(j.names[requestName], sought[requestName]) {
+			j.passRecord(next)
+		} else if record := j.joinRecord(next); bytes.HasPrefix(record, key) {
+			return wire.Bytes(b, record)
+		}
+	}
+	return b
+}
+
+// passRecord is joinRecord, and makes nothing.
+func (j *joiner) passRecord(o outline) {
+	if o.verbatim {
+		j.columns[verbatim].Bytes()
+		return
+	}
+	j.columns[verdicts].Uint()
+	j.record = j.appendTail(j.record[:0], o.tailBytes)
+}
