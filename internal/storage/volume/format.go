@@ -28,11 +28,12 @@ import (
 // A ref's last is the last index or number in its part. The trailer's checksum covers the footer too. Checksums are
 // XXH3. Sizes after a colon are in bytes, little-endian, and other numbers are varints.
 //
-// Without a footer no part can be found, so it is written twice. The first is the spare, which format 1 lacks.
+// Without a footer no part can be found, so it is written twice. The first is the spare.
 //
 // The directories lie together at the end, so that one who reads over a network can fetch them all with the footer.
 const (
 	formatVersion = 2
+	footerCopies  = 2
 	magic         = "HOMEWARD"
 
 	refBytes      = 8 + 8 + 4 + 8
@@ -84,7 +85,6 @@ type footer struct {
 	Summary
 	widths           keyWidths // Zero if the file has no keys.
 	blocks, keyPages refs      // To their directories.
-	spares           int       // One, or in format 1 none.
 }
 
 // encode returns the footer and the trailer.
@@ -92,12 +92,12 @@ func (f *footer) encode() []byte {
 	b := wire.Uint(wire.Uint(appendSummary(nil, &f.Summary), f.widths.hash), f.widths.block)
 	b = wire.Bytes(wire.Bytes(b, f.blocks), f.keyPages)
 	b = binary.LittleEndian.AppendUint32(b, uint32(len(b)))
-	b = append(binary.LittleEndian.AppendUint32(b, uint32(1+f.spares)), magic...)
+	b = append(binary.LittleEndian.AppendUint32(b, formatVersion), magic...)
 	return wire.Word(b, xxh3.Hash(b))
 }
 
 // withSpare returns all that follows a file's parts.
-func (f *footer) withSpare() []byte { return bytes.Repeat(f.encode(), 1+f.spares) }
+func (f *footer) withSpare() []byte { return bytes.Repeat(f.encode(), footerCopies) }
 
 // decodeFooter is the inverse of encode. The result keeps b.
 func decodeFooter(b []byte) (*footer, error) {
@@ -106,14 +106,14 @@ func decodeFooter(b []byte) (*footer, error) {
 		return nil, corrupt("its footer fails its checksum")
 	}
 	version := binary.LittleEndian.Uint32(trailer[4:])
-	if version < 1 || version > formatVersion {
-		return nil, fmt.Errorf("the volume has format %d, and this homeward reads only formats up to %d: run the version that wrote it", version, formatVersion)
+	if version != formatVersion {
+		return nil, fmt.Errorf("the volume has format %d, and this homeward reads only format %d: run the version that wrote it", version, formatVersion)
 	}
 	r := wire.NewReader(b[:len(b)-trailerBytes])
 	f := &footer{
 		Summary: readSummary(&r),
 		widths:  keyWidths{hash: int(r.UintUpTo(maxHashBits)), block: int(r.UintUpTo(maxBlockBits))},
-		blocks:  r.Bytes(), keyPages: r.Bytes(), spares: int(version - 1),
+		blocks:  r.Bytes(), keyPages: r.Bytes(),
 	}
 	if r.Close() != nil || f.End.Index <= f.Prev.Index || !f.blocks.endAt(f.End.Index) || len(f.keyPages)%refBytes != 0 {
 		return nil, corrupt("its footer is malformed")

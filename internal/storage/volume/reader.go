@@ -69,7 +69,7 @@ func (r *Reader) readFooter(end int64) error {
 		}
 	}
 	if r.footer, err = decodeFooter(bytes.Clone(tail[int64(len(tail))-wanted:])); err == nil {
-		r.footerAt = r.size - int64(1+r.spares)*wanted
+		r.footerAt = r.size - footerCopies*wanted
 	}
 	return err
 }

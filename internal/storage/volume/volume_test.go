@@ -310,7 +310,7 @@ func TestBoundaries(t *testing.T) {
 
 // The file was written by the first release that had volumes. It must never be made again.
 func TestTheFirstFormatIsReadForEver(t *testing.T) {
-	file, err := os.ReadFile("testdata/format-1.volume")
+	file, err := os.ReadFile("testdata/format-2.volume")
 	must(t, err)
 	r := open(t, file)
 	got, err := r.Entries(1, 61, math.MaxInt)

@@ -47,7 +47,7 @@ type Writer struct {
 
 // NewWriter begins a piece, or a whole volume, of the entries after prev.
 func NewWriter(out io.Writer, id topology.ShardID, prev shard.Place, whole bool) *Writer {
-	w := &Writer{BlockBytes: DefaultBlockBytes, footer: footer{spares: 1}, out: out}
+	w := &Writer{BlockBytes: DefaultBlockBytes, out: out}
 	if w.Summary = (Summary{Shard: id, Prev: prev, End: prev, Whole: whole}); whole {
 		w.buckets = make([][]uint64, 1<<bucketBits)
 	}
