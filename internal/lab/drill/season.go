@@ -40,7 +40,8 @@ const (
 const (
 	quietFrom, retriesFrom, retriesUntil = 1, 3, 5
 	nodeWipedAt, regionWipedAt           = 6, 10 // Each is down for one beat.
-	keptBeats, seasonBeats               = 8, 14
+	regionWipedAgainAt                   = 14    // Then the other region dies, as soon as this one has its indexes.
+	keptBeats, seasonBeats               = 8, 18
 )
 
 // season is the scenario of that name, and what it gathers as it runs.
@@ -153,24 +154,54 @@ func (r *run) playSeason(ctx context.Context) error {
 			return err
 		}
 		hot, _ := topology.ShardOf(r.Scenario.Source.(load.Workload).HotMarket(), r.shardsPerHome)
-		if s.report.Node, err = r.wipeAndRebuild(ctx, r.watcher.owner(hot.String()), nodeWipedAt*s.beat); err == nil {
-			s.report.Region, err = r.wipeAndRebuild(ctx, s.plan.Region, regionWipedAt*s.beat)
+		if s.report.Node, err = r.wipeAndRebuild(ctx, r.watcher.owner(hot.String()), nodeWipedAt*s.beat); err != nil {
+			return err
 		}
+		if s.report.Region, err = r.wipeAndRebuild(ctx, s.plan.Region, regionWipedAt*s.beat); err != nil {
+			return err
+		}
+		s.report.Alone, err = r.wipeAndLeaveAlone(ctx, s.plan.Region, regionWipedAgainAt*s.beat)
 		return err
 	})
 	return group.Wait()
 }
 
-func (r *run) wipeAndRebuild(ctx context.Context, target string, at time.Duration) (b Rebuild, _ error) {
+func (r *run) wipeAndStart(ctx context.Context, target string, at time.Duration) error {
 	if err := r.until(ctx, at); err != nil {
-		return b, err
+		return err
 	}
-	r.say("%6.1f s  wipe %s", r.history.Now().Seconds(), target)
-	if err := errors.Join(r.act("wipe", target), pause.For(ctx, r.Scenario.season.beat)); err != nil {
-		return b, err
+	if err := errors.Join(r.sayAndAct("wipe", target), pause.For(ctx, r.Scenario.season.beat)); err != nil {
+		return err
 	}
-	r.say("%6.1f s  start %s", r.history.Now().Seconds(), target)
-	if err := r.act("start", target); err != nil {
+	return r.sayAndAct("start", target)
+}
+
+func (r *run) sayAndAct(action, target string) error {
+	r.say("%6.1f s  %s %s", r.history.Now().Seconds(), action, target)
+	return r.act(action, target)
+}
+
+// wipeAndLeaveAlone kills the other region once a wiped one has its indexes, whatever else that lacks. It stays dead until the load is over.
+func (r *run) wipeAndLeaveAlone(ctx context.Context, region string, at time.Duration) (a Alone, _ error) {
+	if err := r.wipeAndStart(ctx, region, at); err != nil {
+		return a, err
+	}
+	w, site := r.watcher, history.SiteOf(region)
+	if err := w.await(ctx, func() string { return w.withoutIndex(site) }); err != nil {
+		return a, err
+	}
+	killedAt := r.history.Now()
+	if err := r.sayAndAct("kill", otherRegion[region]); err != nil {
+		return a, err
+	}
+	if err := w.await(ctx, func() string { return w.notServedFrom(site) }); err != nil {
+		return a, err
+	}
+	return Alone{Index: hundredths(killedAt.Seconds() - *r.report.MendedAt), Takeover: seconds(r.history.Now() - killedAt)}, nil
+}
+
+func (r *run) wipeAndRebuild(ctx context.Context, target string, at time.Duration) (b Rebuild, _ error) {
+	if err := r.wipeAndStart(ctx, target, at); err != nil {
 		return b, err
 	} else if err := r.watcher.awaitRedundancy(ctx); err != nil {
 		return b, err
@@ -202,6 +233,8 @@ func (r *run) judgeSeason(ctx context.Context, m *meter, usage rig.Usage) error 
 	}
 	s.addLatencies(m)
 	r.report.Season = &s.report
+	region := &s.report.Region // Its second rebuild was cut short on purpose, so the report's figures are those of its first.
+	r.report.MendedAt, r.report.Vote, r.report.Redundancy, r.report.Restart = &region.At, &region.Vote, &region.Redundancy, nil
 	r.report.listMisses()
 	return r.addSizes(ctx, usage)
 }

@@ -40,6 +40,7 @@ type SeasonReport struct {
 
 	Node   Rebuild `json:"node"`
 	Region Rebuild `json:"region"`
+	Alone  Alone   `json:"alone"`
 	Audit  float64 `json:"history_audit_s"`
 }
 
@@ -53,6 +54,12 @@ type Rebuild struct {
 	NearBytes int64    `json:"near_bytes"`
 	FarBytes  int64    `json:"far_bytes"`
 	Bets      *Latency `json:"bets"` // Those that were due meanwhile.
+}
+
+// Alone is what followed the region's second wipe.
+type Alone struct {
+	Index    float64 `json:"index_s"`    // From its start until it had every index, when the other region was killed.
+	Takeover float64 `json:"takeover_s"` // From then until it took bets on every shard.
 }
 
 func (s *season) addLatencies(m *meter) {
@@ -159,6 +166,7 @@ func (r *Report) printSeason(out io.Writer) {
 	for _, b := range []Rebuild{s.Node, s.Region} {
 		fmt.Fprintf(out, "  %-18s %8.2f s %10.2f s %13.0f MB %13.0f MB\n", b.Target, b.Vote, b.Redundancy, megabytes(b.NearBytes), megabytes(b.FarBytes))
 	}
+	fmt.Fprintf(out, "Wiped again, %s had its indexes after %.2f s. The other region was killed then, and every shard took bets %.2f s later.\n", s.Region.Target, s.Alone.Index, s.Alone.Takeover)
 	fmt.Fprintf(out, "The history left %.1f bytes a bet on each copy's disk. The largest node has %.0f MB in all, and a store's volumes take %s bytes a bet.\n",
 		s.KeptBytesPerBet, megabytes(*r.LocalBytes), figure("%.1f", r.ArchiveBytesPerBet, 1))
 	fmt.Fprintf(out, "All of it was audited from each region's feed, in %.0f s.\n", s.Audit)

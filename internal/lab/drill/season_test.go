@@ -14,7 +14,7 @@ func TestASmallSeason(t *testing.T) {
 		t.Skip("it waits for two rounds of the archive")
 	}
 	t.Parallel()
-	scenario, err := Builtin(seasonName, Plan{Scale: 0.005, Region: "north", Seed: 1, History: 50_000, Duration: 7 * time.Second})
+	scenario, err := Builtin(seasonName, Plan{Scale: 0.005, Region: "north", Seed: 1, History: 50_000, Duration: 9 * time.Second})
 	harness.Must(t, err)
 	cluster := rig.Defaults()
 	cluster.Binary, cluster.Dir, cluster.Port = harness.Binary(t), t.TempDir(), 0
@@ -23,7 +23,7 @@ func TestASmallSeason(t *testing.T) {
 	harness.Must(t, err)
 	report.Print(t.Output())
 	harness.Must(t, report.Err())
-	if s := report.Season; s.StoredRetries == nil || s.Region.FarBytes == 0 || *report.ArchiveBytesPerBet == 0 {
+	if s := report.Season; s.StoredRetries == nil || s.Region.FarBytes == 0 || s.Alone.Takeover == 0 || *report.ArchiveBytesPerBet == 0 {
 		t.Errorf("the stores have %.1f bytes a bet, and the season is %+v", *report.ArchiveBytesPerBet, s)
 	}
 }

@@ -237,6 +237,53 @@ func (w *watcher) awaitRedundancy(ctx context.Context) error {
 	return fmt.Errorf("the cluster was not redundant %s after every fault was mended: %s", patience, w.lacks())
 }
 
+// await returns once wanting, which it calls under the lock, names nothing.
+func (w *watcher) await(ctx context.Context, wanting func() string) error {
+	for deadline := w.now() + patience; ; {
+		w.mu.Lock()
+		what := wanting()
+		w.mu.Unlock()
+		if what == "" {
+			return nil
+		} else if w.now() > deadline {
+			return fmt.Errorf("after %s, %s", patience, what)
+		} else if err := pause.For(ctx, pollEvery/10); err != nil {
+			return err
+		}
+	}
+}
+
+// withoutIndex names a voter at a site that has not had a ledger since the last action, if there is one.
+func (w *watcher) withoutIndex(site history.Sites) string {
+	for shard, voters := range w.voters {
+		for _, node := range voters {
+			isNews := func(c caughtUp) bool { return c.node == node && c.at >= w.since }
+			if history.SiteOf(node) == site && !slices.ContainsFunc(w.caughtUp[shard], isNews) {
+				return fmt.Sprintf("%s has no index of shard %s", node, shard)
+			}
+		}
+	}
+	return ""
+}
+
+// notServedFrom names a shard for which no node at a site takes bets, if there is one.
+func (w *watcher) notServedFrom(site history.Sites) string {
+	served := map[string]bool{}
+	for node, status := range w.statuses {
+		for _, r := range status.GetReplicas() {
+			if takesBets := r.GetRole() == homewardv1.Role_ROLE_OWNING && r.GetWaiting() == ""; takesBets && history.SiteOf(node) == site {
+				served[r.GetShard()] = true
+			}
+		}
+	}
+	for shard := range w.voters {
+		if !served[shard] {
+			return fmt.Sprintf("shard %s takes no bets", shard)
+		}
+	}
+	return ""
+}
+
 // allReigns returns the reigns seen so far, by shard.
 func (w *watcher) allReigns() map[string][]reign {
 	w.mu.Lock()
