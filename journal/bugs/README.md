@@ -10,6 +10,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [A region that is 900 ms away and a little behind needs over 10 s to take over](a-slow-start-over-a-long-path.md)
 - [Detours by way of a thin witness crowd out its own copy](detours-crowd-a-thin-witness.md)
+- [A bet from long before its market makes that market need a store](an-early-bet-ties-its-market-to-a-store.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)

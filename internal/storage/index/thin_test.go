@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // thinningDisk thins all that it has, every few steps.
@@ -302,6 +303,19 @@ func TestABetFromLongBeforeItsMarketKeepsItsRejection(t *testing.T) {
 	o.retry(betOn("m", 0), first)
 	o.down = allEntries // The market's filter is now whole.
 	o.send(betOn("m", 2))
+}
+
+func TestABetFromLongBeforeItsMarketStopsNoNewOne(t *testing.T) {
+	if knownissue.StillFails(t, "an-early-bet-ties-its-market-to-a-store", `bet1.* was not decided: .*the store is down`) {
+		return
+	}
+	o := newThinOwner(t, nil)
+	o.send(betOn("m", 0))
+	o.age()
+	o.send(opening("m"))
+	o.age()
+	o.down = allEntries
+	o.send(betOn("m", 1))
 }
 
 func TestASearchOutlivesItsMarketsLinks(t *testing.T) {
