@@ -19,13 +19,15 @@ type experiment struct {
 }
 
 var experiments = []experiment{
-	{"peak", "The peak", once("peak --duration %ds", 600, 30), peakFigures},
+	{"peak", "The peak", once("peak --not-after 5s --duration %ds", 300, 30), peakFigures},
 	{"json", "The peak as one JSON call for each bet", once("peak --protocol json --duration %ds", 60, 15), p999Within(150)},
 	{"reads", "The peak beside 100,000 reads a second", once("peak --reads 100000 --duration %ds", 60, 15), readFigures},
-	{"region-loss", "A region killed at peak, with a storm of retries", regionLoss, faultFigures},
+	{"region-loss", "A region killed at peak, with a storm of retries", regionLoss, regionLossFigures},
 	{"node-loss", "The hot market's owner killed at peak", fault("node-loss"), faultFigures},
 	{"node-wipe", "The hot market's owner wiped at peak", fault("node-wipe"), faultFigures},
 	{"witness-loss", "The witness killed at peak", fault("witness-loss"), faultFigures},
+	{"halt", "Every market halted at peak", halt, haltFigures},
+	{"big-day", "The big day", bigDay, bigDayFigures},
 	{"handover", "What the loss of a region asks of the witness", handover, handoverFigures},
 	{"rebuild", "A wiped region rebuilt at peak", rebuild, rebuildFigures},
 	{"rolling-restart", "Every node restarted in turn, at peak", once("rolling-restart --duration %ds", 60, 55), p999Within(latencyLimit)},
@@ -33,8 +35,8 @@ var experiments = []experiment{
 	{"region-empty", "A region emptied, stopped and brought back, at peak", once("region-empty --duration %ds", 45, 35), p999Within(latencyLimit)},
 	{"throughput", "500,000 bets a second, with one copy in each region",
 		once("peak --copies 1 --rate 500000 --hot-rate 25000 --duration %ds", 120, 20), throughputFigures},
-	{"one-market", "250,000 bets a second on one market",
-		once("peak --copies 1 --rate 250000 --hot-rate 250000 --markets 2 --duration %ds", 120, 20), p999Within(latencyLimit)},
+	{"one-market", "450,000 bets a second on one market",
+		once("peak --nodes 1 --copies 1 --rate 450000 --hot-rate 450000 --markets 2 --duration %ds", 60, 10), p999Within(latencyLimit)},
 	{"overload", "Three times what it can take", overload, overloadFigures},
 	{"stored", "The peak on top of a long history", stored, storedFigures},
 	{"cold-history", "The peak on ten times the history, with a cold page cache", coldHistory, coldHistoryFigures},
@@ -88,7 +90,7 @@ func fault(scenario string) func(*trial) error {
 
 func regionLoss(t *trial) (err error) {
 	for i := 0; i < t.either(10, 2) && t.ctx.Err() == nil; i++ {
-		_, failure := t.drill("region-loss --region %s %s", []string{"north", "south"}[i%2], t.outage())
+		_, failure := t.drill("region-loss --not-after 5s --region %s %s", []string{"north", "south"}[i%2], t.outage())
 		err = errors.Join(err, failure)
 	}
 	return err
@@ -110,20 +112,23 @@ func rebuild(t *trial) error {
 	return err
 }
 
-// overloadCores are few enough that a load on the same machine can offer three times their work.
-const overloadCores = 4
-
-// overload first finds what the nodes can take, with a closed loop. That sets the
-// rate, so the scale applies only to the markets and to the length of that loop.
+// overload gives the nodes so few cores that a load on the same machine can offer three times their capacity.
+// The drill measures that first.
 func overload(t *trial) error {
-	cluster := fmt.Sprintf("--cores %d --scale 1 --markets %.0f", overloadCores, max(200_000*t.scale, 2))
-	probe, err := t.drill("peak %s --history %d --rate 1000 --duration 1s", cluster, int(float64(t.either(3_000_000, 1_000_000))*t.scale))
-	if err != nil {
-		return err
-	}
-	capacity, surge := *probe.HistoryPerS, t.either(30, 10)
-	_, err = t.drill("overload %s --rate %.0f --hot-rate %.0f --fault-at 5s --outage %ds --duration %ds",
-		cluster, capacity, capacity*hotShare, surge, 5+surge+15)
+	surge := t.either(30, 6)
+	_, err := t.drill("overload --times 3 --cores 4 --markets 20000 --fault-at 2s --outage %ds --duration %ds", surge, surge+5)
+	return err
+}
+
+func halt(t *trial) error {
+	_, calm := t.drill("suspend-all %s", t.outage())
+	_, loss := t.drill("suspend-all-loss %s", t.outage())
+	return errors.Join(calm, loss)
+}
+
+// bigDay has no quick form, because a shorter day has shorter bursts, which are easier.
+func bigDay(t *trial) error {
+	_, err := t.drill("big-day")
 	return err
 }
 

@@ -11,17 +11,22 @@ var (
 	betsPerS      = figure{name: "Bets a second", of: first(func(r *result) float64 { return r.BetsPerS })}
 	cpuPerMillion = first(func(r *result) float64 { return value(r.CPUPerMillion) })
 	cpu           = figure{name: "CPU seconds per million bets", of: cpuPerMillion, digits: 1}
+	noHandovers   = figure{"Handovers", worst(func(r *result) float64 { return float64(r.Handovers) }), 0, atMost(0)}
 	redundancy    = worst(func(r *result) float64 { return value(r.Redundancy) })
 	allP999       = worst(func(r *result) float64 { return latency(r.All).P999 })
 )
 
 var peakFigures = slices.Concat(
-	[]figure{betsPerS},
+	[]figure{
+		betsPerS,
+		{"p50, ms", worst(p50), 1, atMost(42)},
+		{"p99.9, ms", allP999, 1, atMost(60)},
+	},
 	class("Hot market", func(r *result) *drill.Latency { return r.SteadyHot }),
 	class("Other markets", func(r *result) *drill.Latency { return r.SteadyRest }),
 	class("Entering away from the owner", func(r *result) *drill.Latency { return r.SteadyAway }),
 	[]figure{
-		{"Handovers", worst(func(r *result) float64 { return float64(r.Handovers) }), 0, atMost(0)},
+		noHandovers,
 		{"Stand-in share, %", worst(func(r *result) float64 { return 100 * value(r.StandInShare) }), 3, atMost(0.1)},
 		cpu,
 	},
@@ -59,6 +64,34 @@ var faultFigures = []figure{
 	{name: "From the return to full redundancy, s", of: redundancy, digits: 1},
 }
 
+func faultP999(r *result) float64 { return value(r.FaultP999) }
+
+var regionLossFigures = append([]figure{{"p99.9 around the loss, ms", worst(faultP999), 0, atMost(350)}}, faultFigures...)
+
+func haltMS(r *result) float64 { return value(r.HaltMS) }
+
+var haltFigures = []figure{
+	{"Acknowledged, ms", first(haltMS), 0, atMost(150)},
+	{"The same, just as a region dies", second(haltMS), 0, atMost(1000)},
+}
+
+var bigDayFigures = []figure{
+	betsPerS,
+	{"p99.9 in the worst calm 10 s, ms", ofWindow(func(d *drill.DayReport) *drill.Window { return d.WorstCalm }), 0, atMost(150)},
+	{"The same, with a burst or a rebuild", ofWindow(func(d *drill.DayReport) *drill.Window { return d.WorstStrained }), 0, atMost(250)},
+	{"p99.9 around the worse loss of a region, ms", worst(faultP999), 0, atMost(1000)},
+	{"Limits that the drill's verdict names as missed", first(func(r *result) float64 { return float64(len(r.Missed)) }), 0, atMost(0)},
+}
+
+func ofWindow(of func(*drill.DayReport) *drill.Window) measure {
+	return first(func(r *result) float64 {
+		if r.Day == nil || of(r.Day) == nil {
+			return math.NaN()
+		}
+		return of(r.Day).P999
+	})
+}
+
 func memory(r *result) float64 { return r.MaxRSS }
 
 func messages(r *result) float64 { return value(r.WitnessMessages) }
@@ -81,24 +114,22 @@ var rebuildFigures = []figure{
 }
 
 var (
-	capacity = first(func(r *result) float64 { return value(r.HistoryPerS) })
-	offered  = ofSurge(func(s *drill.SurgeReport) float64 { return s.OfferedPerS })
-	decided  = ofSurge(func(s *drill.SurgeReport) float64 { return s.DecidedPerS })
+	capacity = ofSurge(func(s *drill.SurgeReport) float64 { return s.CapacityPerS })
+	timely   = ofSurge(func(s *drill.SurgeReport) float64 { return s.TimelyPerS })
 )
 
 var overloadFigures = []figure{
-	{name: "Capacity on those cores, bets a second", of: capacity},
-	{name: "Offered, bets a second", of: offered},
-	{name: "Decided, bets a second", of: decided},
-	{"Decided over capacity", ratio(decided, capacity), 2, atLeast(0.8)},
-	{name: "Largest node at capacity, MiB", of: first(memory)},
-	{name: "Largest node under overload, MiB", of: second(memory)},
-	{"Back to normal, s", ofSurge(func(s *drill.SurgeReport) float64 { return value(s.BackToNormal) }), 0, atMost(5)},
-	{name: "Refused, and resolved by the audit", of: second(func(r *result) float64 { return float64(r.Refused) })},
+	{name: "Capacity on four cores, bets a second", of: capacity},
+	{name: "Offered, bets a second", of: ofSurge(func(s *drill.SurgeReport) float64 { return s.OfferedPerS })},
+	{"Decided within 400 ms, over capacity", ratio(timely, capacity), 2, atLeast(0.9)},
+	{"p99.9 to be refused, ms", ofSurge(func(s *drill.SurgeReport) float64 { return value(s.RefusedP999) }), 0, atMost(100)},
+	{"Back to normal, s", ofSurge(func(s *drill.SurgeReport) float64 { return value(s.BackToNormal) }), 1, atMost(2)},
+	noHandovers,
+	{name: "Largest node, MiB", of: first(memory)},
 }
 
 func ofSurge(of func(*drill.SurgeReport) float64) measure {
-	return second(func(r *result) float64 {
+	return first(func(r *result) float64 {
 		if r.Surge == nil {
 			return math.NaN()
 		}
