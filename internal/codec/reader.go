@@ -119,13 +119,14 @@ func (r *reader) enum(values map[string]int32) int32 {
 	return value
 }
 
-// time reads a time in UTC. Go's parser also takes a comma, and ten decimals.
+// time reads a time in UTC. Go's parser also takes a comma, ten decimals, and an hour of one digit.
 func (r *reader) time() *timestamppb.Timestamp {
 	const longest = len("2006-01-02T15:04:05.999999999Z")
 	text := r.text()
 	t, err := time.Parse(time.RFC3339Nano, text)
 	m := timestamppb.New(t)
-	r.require(err == nil && m.IsValid() && len(text) <= longest && text[13] == ':' && strings.HasSuffix(text, "Z") && !strings.Contains(text, ","))
+	plainUTC := len(text) <= longest && strings.HasSuffix(text, "Z") && !strings.Contains(text, ",")
+	r.require(err == nil && m.IsValid() && plainUTC && text[13] == ':')
 	return m
 }
 

@@ -134,7 +134,8 @@ func (s *Survey) describeLink(a, b Site) Link {
 func (s *Survey) isCutOff(site Site) bool {
 	return !slices.ContainsFunc(s.Links, func(l Link) bool {
 		a, b := l.between[0], l.between[1]
-		return !a.answers() || !b.answers() || (a.ID == site.ID || b.ID == site.ID) && l.State != LinkDown
+		itsOwn := a.ID == site.ID || b.ID == site.ID
+		return !a.answers() || !b.answers() || itsOwn && l.State != LinkDown
 	})
 }
 

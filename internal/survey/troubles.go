@@ -154,7 +154,8 @@ func (e examination) linksBad() (found []Trouble) {
 	for _, l := range e.Links {
 		a, b := l.between[0], l.between[1]
 		dialling := l.State == LinkPartial && slices.ContainsFunc(slices.Concat(a.nodes, b.nodes), func(n *Node) bool { return n.Unvouched > 0 })
-		if l.State != LinkUp && a.answers() && b.answers() && !dialling && !e.isCutOff(a) && !e.isCutOff(b) {
+		siteIsToBlame := !a.answers() || !b.answers() || e.isCutOff(a) || e.isCutOff(b)
+		if l.State != LinkUp && !dialling && !siteIsToBlame {
 			found = append(found, linkTrouble("the link from "+a.title()+" to "+b.title(), l.State, "Both sites are running. "+l.Detail, l.Via))
 		}
 	}

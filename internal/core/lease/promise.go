@@ -37,7 +37,8 @@ func (p Promise) BindsBoot(now Instant, candidate topology.NodeID, boot topology
 // the holder cannot take it back. This is why a planned handover need not wait for the lease
 // to run out.
 func (p Promise) WaivedBy(node topology.NodeID, boot topology.Boot, epoch topology.Epoch, claims bool) bool {
-	return node == p.Holder && boot == p.Boot && (epoch > p.Epoch || epoch == p.Epoch && !claims)
+	fromHolder := node == p.Holder && boot == p.Boot
+	return fromHolder && (epoch > p.Epoch || epoch == p.Epoch && !claims)
 }
 
 // Extend returns the promise after accepting a renewal. One that arrives late may ask for less

@@ -347,7 +347,8 @@ func (p *Peer) clockDelay(confirmed lease.Instant, took time.Duration) time.Dura
 func (v *View) judgeClocks(local Local) {
 	own := lease.ReadWallClock(v.self, v.now.Wall.SinceUnixEpoch(), v.now.Mono, 0)
 	read := func(p *Peer) bool {
-		return p.InTouch && p.ClockAt != 0 && (!p.Late || p.Far) && !p.Stale && !p.Blocked()
+		delayed := p.Late && !p.Far || p.Stale
+		return p.InTouch && p.ClockAt != 0 && !delayed && !p.Blocked()
 	}
 	// A heartbeat's delay includes the wait for its beat. With that, a clock that is a little slow would pass here while its own
 	// node finds it outvoted. No more than that is taken off, or a queue on the link would pass for a wrong clock.
@@ -364,8 +365,9 @@ func (v *View) judgeClocks(local Local) {
 			agreeing++
 		}
 	}
+	mostAgree := 2*agreeing > 1+len(v.own.Hears)
 	for _, p := range v.all {
-		p.Outvoted = !stuck && 2*agreeing > 1+len(v.own.Hears) && !atWitness(p.ID) && read(p) && !agrees(p)
+		p.Outvoted = !stuck && mostAgree && !atWitness(p.ID) && read(p) && !agrees(p)
 	}
 }
 

@@ -166,5 +166,10 @@ type Refusal struct {
 func (m *Message) Supersedes(earlier *Message) bool {
 	a, isAck := m.Body.(*Ack)
 	b, wasAck := earlier.Body.(*Ack)
-	return isAck && wasAck && !a.Rejected && !b.Rejected && m.Shard == earlier.Shard && m.Epoch == earlier.Epoch && a.Index >= b.Index
+	if !isAck || !wasAck {
+		return false
+	}
+	bothAccept := !a.Rejected && !b.Rejected
+	sameLog := m.Shard == earlier.Shard && m.Epoch == earlier.Epoch
+	return bothAccept && sameLog && a.Index >= b.Index
 }

@@ -50,7 +50,9 @@ func (sv *saver) setExhausted(exhausted bool) { sv.exhausted = exhausted }
 func (sv *saver) save(current func() state) []Message {
 	now := sv.now.Awake
 	w, changed := sv.log.takeWrite()
-	if sv.stateChanged || w.Reset || w.Base.Index > 0 || changed && now.Since(sv.stateAt) >= checkpointEvery {
+	dropsEntries := w.Reset || w.Base.Index > 0
+	checkpointDue := changed && now.Since(sv.stateAt) >= checkpointEvery
+	if sv.stateChanged || dropsEntries || checkpointDue {
 		st := current()
 		w.State, changed = st.encode(), true
 		sv.stateChanged, sv.stateAt, sv.savedCommit = false, now, st.committed.Index

@@ -114,7 +114,8 @@ func (r room) neededAndFull() topology.NodeID {
 		return r.cfg.Self
 	}
 	for _, p := range r.group.peers {
-		if full(p.node) && p.node.Site().IsRegion() && r.group.members.IsVoter(p.node) && r.group.answering(p) && !r.enoughHaveRoom(full) {
+		votesInRegion := p.node.Site().IsRegion() && r.group.members.IsVoter(p.node)
+		if full(p.node) && votesInRegion && r.group.answering(p) && !r.enoughHaveRoom(full) {
 			return p.node
 		}
 	}

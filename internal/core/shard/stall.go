@@ -56,7 +56,8 @@ func (o *outlook) votesAwaitSlowDisk() bool {
 		return stuck > 0 && max(stuck, o.group.node(o.cfg.Self).LastSync) > o.cfg.stallTimeout() && !o.group.hung(o.saver)
 	}
 	saving := func(p *peer) bool {
-		return !voted(p.node) && o.group.polled(p) && p.epoch == o.raft.epoch && p.standing.Promise.Holder == o.cfg.Self && !p.standing.Stalled
+		promised := o.group.polled(p) && p.epoch == o.raft.epoch && p.standing.Promise.Holder == o.cfg.Self
+		return promised && !voted(p.node) && !p.standing.Stalled
 	}
 	// Each disk may first finish another write. Once there has been time for all that, the vote was lost on its way.
 	slow := func(p *peer) bool {

@@ -87,7 +87,9 @@ func (x *shardIndex) extend(path string, s span) ([]byte, error) {
 // checkNext checks that a run, whose name gives the span s, can be the next in the chain.
 func (x *shardIndex) checkNext(r *run, s span) error {
 	n := len(x.runs)
-	if r.shard != x.id || r.span != s || (n > 0 && (r.salt != x.salt || r.tier > x.runs[n-1].tier)) {
+	asNamed := r.shard == x.id && r.span == s
+	fitsChain := n == 0 || r.salt == x.salt && r.tier <= x.runs[n-1].tier
+	if !asNamed || !fitsChain {
 		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
 	}
 	made, err := x.source.produced(r)

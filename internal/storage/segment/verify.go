@@ -36,7 +36,8 @@ func newVerifier(f readable, s segment, held []heldEntries, nodeHash uint64) *ve
 }
 
 func (v *verifier) done() bool {
-	return !v.footer && !v.zeros && len(v.held) == 0 && (v.frames == nil || v.frames.offset >= v.segment.end)
+	framesRead := v.frames == nil || v.frames.offset >= v.segment.end
+	return !v.footer && !v.zeros && len(v.held) == 0 && framesRead
 }
 
 // next checks the footer, a frame or some entries, and returns roughly how much it read.
