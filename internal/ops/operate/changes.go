@@ -26,9 +26,6 @@ var ErrNameTaken = errors.New("the cluster turns this machine away")
 // ErrSteppedAside means that a region has been returned, but takes no shards while its links are slow.
 var ErrSteppedAside = errors.New("it has stepped aside for its slow links")
 
-// nameTaken is how the registry says so.
-const nameTaken = "is already a member, at"
-
 // propagating is the line of progress until a survey shows the change.
 const propagating = "waiting for the nodes to hear of the change"
 
@@ -55,7 +52,7 @@ func (o Operator) Add(ctx context.Context, name, url, peerAddress string) error 
 		_, err := nodes.AddNode(ctx, connect.NewRequest(&pb.AddNodeRequest{Name: name, Url: url, PeerAddress: peerAddress}))
 		return err
 	}, func(s *survey.Survey) string { return pendingAdd(s, name, &placed) })
-	if err != nil && strings.Contains(err.Error(), nameTaken) {
+	if err != nil && strings.Contains(err.Error(), registry.NameTaken) {
 		return fmt.Errorf("%w: %w", ErrNameTaken, err)
 	}
 	return err
