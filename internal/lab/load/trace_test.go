@@ -133,7 +133,7 @@ func FuzzParseTrace(f *testing.F) {
 		}
 		var last time.Duration
 		for r := range trace.rows(0, 1) {
-			if r.due < last || !marketID.MatchString(r.Market) && !r.op.Banks() || !r.op.Reads() && !isName(r.RequestID, "_-") || r.request(1, time.Time{}) == nil {
+			if r.due < last || !marketID.MatchString(r.Market) && !r.op.Banks() || !r.op.Reads() && !isName(r.RequestID, "_.:-") || r.request(1, time.Time{}) == nil {
 				t.Fatalf("took the row %+v", r)
 			}
 			last = r.due
