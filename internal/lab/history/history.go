@@ -30,7 +30,6 @@ const (
 type History struct {
 	start   time.Time
 	buffers [buffers]buffer
-	lately  sync.Pool // The buffer that each core last wrote to, and so has in its cache.
 
 	mu     sync.Mutex
 	full   []Chunk
@@ -42,6 +41,10 @@ type buffer struct {
 	open []byte
 	_    [96]byte // Keeps buffers off each other's cache lines.
 }
+
+// lately has the number of the buffer that each core last wrote to, and so has in its cache. As a
+// field it would keep a dropped history's chunks for two more collections, since Go lists every pool in use.
+var lately sync.Pool
 
 // New returns an empty history whose clock starts now.
 func New() *History { return &History{start: time.Now()} }
@@ -72,8 +75,9 @@ func (h *History) Now() time.Duration { return time.Since(h.start) }
 // Add copies an entry into the history. Add each request once, when its answer
 // is final or the client gives up on it. It allocates only when a chunk fills.
 func (h *History) Add(e *Entry) {
-	buf := h.lockBuffer()
-	defer h.lately.Put(buf)
+	n := h.lockBuffer()
+	defer lately.Put(n)
+	buf := &h.buffers[n]
 	defer buf.mu.Unlock()
 	if cap(buf.open)-len(buf.open) < maxEntryBytes {
 		if len(buf.open) > 0 {
@@ -86,17 +90,17 @@ func (h *History) Add(e *Entry) {
 	buf.open = appendEntry(buf.open, e)
 }
 
-func (h *History) lockBuffer() *buffer {
-	if buf, ok := h.lately.Get().(*buffer); ok && buf.mu.TryLock() {
-		return buf
+func (h *History) lockBuffer() (n uint8) {
+	if n, ok := lately.Get().(uint8); ok && h.buffers[n].mu.TryLock() {
+		return n
 	}
 	for range buffers {
-		if buf := &h.buffers[rand.N(buffers)]; buf.mu.TryLock() {
-			return buf
+		if n := rand.N[uint8](buffers); h.buffers[n].mu.TryLock() {
+			return n
 		}
 	}
 	h.buffers[0].mu.Lock()
-	return &h.buffers[0]
+	return 0
 }
 
 // Include adds the entries of an earlier history from this machine, on h's clock.
