@@ -70,6 +70,9 @@ func (c *framedConn) answer() (text string) {
 			if fields[":status"] == "400" && fields["content-type"] != "application/json" {
 				return "forbidden by HTTP/2" // Only the library says why.
 			}
+			if names, ok := fields["trailer"]; ok { // Connect announces them in the order of a map.
+				fields["trailer"] = strings.Join(slices.Sorted(strings.SplitSeq(names, ",")), ",")
+			}
 			delete(fields, "date")
 			delete(fields, "content-length")
 			if fields[":status"] != "200" || f.StreamEnded() { // Connect says what it can decompress in only some of its errors.
