@@ -112,11 +112,19 @@ func (c *client) hasClosed(id uint32) (closed bool) {
 	return closed
 }
 
+// leavesOutTrailers reports whether this step's trailers would come after their stream has closed.
+// The library then ends the connection. RFC 9113 (5.1) says to ignore what crosses a reset.
+func (s *script) leavesOutTrailers(c *client, id uint32) bool {
+	if c.server != nil && c.hasClosed(id) {
+		s.leftOut[s.steps] = true
+	}
+	return s.leftOut[s.steps]
+}
+
 func (s *script) headers(c *client, id uint32, end bool, pairs []string) {
 	trailers := end && (len(pairs) == 0 || !strings.HasPrefix(pairs[0], ":"))
-	if s.leftOut[s.steps] || trailers && c.server != nil && c.hasClosed(id) {
-		s.leftOut[s.steps] = true
-		return // The library ends the connection. RFC 9113 (5.1) says to ignore what crosses a reset.
+	if trailers && s.leavesOutTrailers(c, id) {
+		return
 	}
 	block := c.encode(pairs...)
 	cut := mostly(s, len(block), 0, len(block)/2)
@@ -176,7 +184,12 @@ func (s *script) step(c *client) {
 			return // One whole setting is the case above.
 		}
 		s.grantedAll = s.grantedAll || kind == http2.FrameWindowUpdate
-		c.WriteRawFrame(kind, http2.Flags(s.byte()), pick(s, 0, s.stream()), payload)
+		flags, id := http2.Flags(s.byte()), pick(s, 0, s.stream())
+		mayBeTrailers := kind == http2.FrameHeaders && flags.Has(http2.FlagHeadersEndStream)
+		if mayBeTrailers && s.leavesOutTrailers(c, id) {
+			return
+		}
+		c.WriteRawFrame(kind, flags, id, payload)
 	}
 }
 
