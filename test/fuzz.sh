@@ -22,7 +22,7 @@ share() {
 # These make much garbage on one goroutine and keep little. With Go's defaults, collecting it takes half their time.
 runtime_settings() {
 	case $1 in
-	FuzzScenario | FuzzThinning) echo GOMAXPROCS=1 GOGC=1600 ;;
+	FuzzFunds | FuzzScenario | FuzzThinning) echo GOMAXPROCS=1 GOGC=1600 ;;
 	esac
 }
 
