@@ -44,7 +44,7 @@ type buffer struct {
 
 // lately has the number of the buffer that each core last wrote to, and so has in its cache. As a
 // field it would keep a dropped history's chunks for two more collections, since Go lists every pool in use.
-var lately sync.Pool
+var lately = sync.Pool{New: func() any { return new(rand.N(buffers)) }}
 
 // New returns an empty history whose clock starts now.
 func New() *History { return &History{start: time.Now()} }
@@ -75,9 +75,10 @@ func (h *History) Now() time.Duration { return time.Since(h.start) }
 // Add copies an entry into the history. Add each request once, when its answer
 // is final or the client gives up on it. It allocates only when a chunk fills.
 func (h *History) Add(e *Entry) {
-	n := h.lockBuffer()
+	n := lately.Get().(*int)
 	defer lately.Put(n)
-	buf := &h.buffers[n]
+	*n = h.lockBuffer(*n)
+	buf := &h.buffers[*n]
 	defer buf.mu.Unlock()
 	if cap(buf.open)-len(buf.open) < maxEntryBytes {
 		if len(buf.open) > 0 {
@@ -90,12 +91,13 @@ func (h *History) Add(e *Entry) {
 	buf.open = appendEntry(buf.open, e)
 }
 
-func (h *History) lockBuffer() (n uint8) {
-	if n, ok := lately.Get().(uint8); ok && h.buffers[n].mu.TryLock() {
-		return n
+// lockBuffer returns the number of the buffer that it has locked.
+func (h *History) lockBuffer(preferred int) int {
+	if h.buffers[preferred].mu.TryLock() {
+		return preferred
 	}
 	for range buffers {
-		if n := rand.N[uint8](buffers); h.buffers[n].mu.TryLock() {
+		if n := rand.N(buffers); h.buffers[n].mu.TryLock() {
 			return n
 		}
 	}
