@@ -9,7 +9,8 @@ In seed 9008651, at `ef7747f9`, a node stopped after a salvage, with an index ah
 The replica had copied every volume, and an index that went further than its log. It then lost its owner. Until the copies are joined to the log, a salvage does not count them.
 
 ## Fix
-Once no donor has answered for 5 s, the replica joins what it has, and drops the runs that its log has not reached. A replica that a salvage does empty first removes its copies.
+Once no donor has answered for 5 s, the replica joins what it has, and drops the runs that its log has not reached. A replica that a salvage does empty first drops its index.
+Our first fix removed its volumes too. An outside test showed that those may be the last copies, so they go to `set-aside/` as before.
 
 ## Test
 The scripts `a-copied-index-is-ahead-of-its-log` and `a-salvage-empties-a-rebuilding-replica`.

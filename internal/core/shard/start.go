@@ -42,7 +42,7 @@ type Start struct {
 func (s *Start) awaited() bool { return s.Joined && s.Generation == 0 }
 
 // Empties reports whether a replica that had skipped is about to enter the generation with an empty log.
-// What it has copied so far, of its history and of an index, is then of no log that it has.
+// Any index that it has copied is then ahead of its log.
 func (s *Start) Empties(stored Stored) bool {
 	saved, err := decodeState(stored.State)
 	return err == nil && saved.epoch < s.Epoch && s.Restart && s.InBoth.Index == 0 && stored.Base.Index > 0
