@@ -23,7 +23,7 @@ var (
 	// final for a bet, which may still be on its way: only ResolveBet settles that.
 	ErrNotFound = errors.New("not found")
 	// ErrCursorRefused means that the feed cannot go on from a cursor: it is another
-	// cluster's, or it names records that a recovery gave up.
+	// cluster's, or it names records that a salvage or a restore gave up.
 	ErrCursorRefused = errors.New("the cursor is refused")
 	// ErrBusy means that Options.MaxInFlight was reached, or that the cluster had no credit
 	// for a write before its context ended. Under Options.NoResend a write does not wait for one.

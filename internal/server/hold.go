@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
@@ -18,10 +18,8 @@ func awaitHold(ctx context.Context, stopped error, log *slog.Logger) error {
 	}
 	log.Error("the node has stopped serving, and does not exit until its disk takes a hold", "error", stopped)
 	for {
-		select {
-		case <-ctx.Done():
+		if pause.For(ctx, fullPause) != nil {
 			return stopped
-		case <-time.After(fullPause):
 		}
 		if held, err := missing.Retry(); held {
 			return err

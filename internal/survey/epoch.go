@@ -6,7 +6,7 @@ import (
 )
 
 // Epoch is a number in JSON, so that scripts can count changes of owner. But jq and JavaScript round
-// numbers from 2^53 on, which many recoveries or restores can reach. Such an epoch is a string, as in the API.
+// numbers from 2^53 on, which the recoveries and restores of earlier releases could reach. Such an epoch is a string, as in the API.
 type Epoch uint64
 
 // MarshalJSON implements json.Marshaler.

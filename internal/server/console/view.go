@@ -28,7 +28,7 @@ type view struct {
 	Keeping  []string      `json:"keeping"`
 }
 
-// shardView and grantView give an epoch as a string. After a few recoveries it passes 2^53, and JavaScript would round it.
+// shardView and grantView give an epoch as a string. It may pass 2^53, and JavaScript would then round it.
 type shardView struct {
 	survey.Shard
 	Epoch uint64 `json:"epoch,string"`
