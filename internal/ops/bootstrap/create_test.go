@@ -98,3 +98,10 @@ func TestNoSiteGetsAMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissingFolderNamesTheNextStep(t *testing.T) {
+	_, err := Lock(t.Context(), filepath.Join(t.TempDir(), "absent"), nil)
+	if err == nil || !strings.Contains(err.Error(), "--dir") {
+		t.Errorf("got %v", err)
+	}
+}

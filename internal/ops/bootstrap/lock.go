@@ -2,7 +2,9 @@ package bootstrap
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"syscall"
 	"time"
@@ -22,6 +24,9 @@ const (
 // The lock is on the folder itself, so it leaves no file, and it ends with its process.
 func Lock(ctx context.Context, dir string, report func(string)) (unlock func(), err error) {
 	folder, err := os.Open(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; give the folder that `homeward init` made with --dir", err)
+	}
 	if err != nil {
 		return nil, err
 	}
