@@ -6,6 +6,8 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 Start with [the twelve lessons](lessons.md) of [the bugs](bugs/README.md), which have a page each too. [What earlier builds got wrong](earlier-builds.md) lists them for operators.
 A page whose design is gone says so at its top.
 
+Every tester, reviewer and new operator in these pages was a language model, as were the authors. **The brief** is [the list of requirements](../test/promises/PROMISES.md#the-brief) that Homeward was built to.
+
 **What it promises**
 - [Durable in both regions](durable-in-both-regions.md): while one is dead, the witness holds the second copy.
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.

@@ -29,7 +29,7 @@ func TestAnOwnerThatPausesFor150MillisecondsKeepsItsShard(t *testing.T) {
 }
 
 // The bet that waits longest reached the owner a round trip before it died. That leaves 365 ms
-// of the brief's 400, of which a real node needs about 30 to work through its backlog.
+// of the 400 allowed, of which a real node needs about 30 to work through its backlog.
 func TestAShardAnswersWithin335MillisecondsOfLosingItsRegion(t *testing.T) {
 	atEachPhase(t, func(s *story, phase time.Duration) {
 		for _, n := range s.c.nodes {

@@ -90,7 +90,7 @@ func (c Cell) Class() Class { return classify(c.Layout, c.faults) }
 
 func (c Cell) seed(seed uint64) uint64 { return xxh3.HashStringSeed(c.String(), seed) }
 
-// shape has the server's own settings, and the distances of the brief.
+// shape has the server's own settings, and the distances of homeward dev.
 func (l Layout) shape() shape {
 	return shape{
 		copies: l.Copies, seats: l.Seats, shardsPerRegion: 1,
