@@ -53,9 +53,8 @@ type Options struct {
 	// with ErrBusy. It suits a caller that would rather tell a bettor than have them wait.
 	//
 	// It is off by default, because a refusal is not final: with it, bets fail that a later
-	// attempt would have placed. How much sooner a bettor is told was not measured. It has no
-	// journal entry of its own: journal/bugs/overload-on-starved-cores.md says what it does in
-	// a stall.
+	// attempt would have placed. Turn it on if a bettor should hear at once, and not when
+	// the call's patience runs out (journal/switches.md).
 	NoResend bool
 }
 

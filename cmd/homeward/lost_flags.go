@@ -30,9 +30,8 @@ type lostFlags struct {
 func addLostFlags(cmd *cobra.Command) *lostFlags {
 	f := &lostFlags{surveyFlags: addSurveyFlags(cmd)}
 	cmd.Flags().StringSliceVar(&f.without, "without", nil, "a lost `site or node`; may be repeated")
-	// --yes lets a script go on with nobody at the keyboard. The time that this gains was not measured, and it has no journal
-	// entry. It is off so that the operator reads what will be kept before anything changes. Give it only once
-	// the named nodes are known to be lost.
+	// --yes lets a script go on with nobody at the keyboard. It is off so that the operator reads what will be kept
+	// before anything changes. Give it only once the named nodes are known to be lost (journal/switches.md).
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "go ahead without asking")
 	cmd.Flags().DurationVar(&f.wait, "wait", 30*time.Second, "how long to wait for the new owners")
 	cmd.PreRun = func(_ *cobra.Command, args []string) {

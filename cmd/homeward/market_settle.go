@@ -84,6 +84,7 @@ It needs the role admin, or funds if a trader has closed the market already.`,
 		Example: "  homeward market void north.final",
 		Args:    wantArgs(1, 1),
 	}
+	// --yes spares a script that has a terminal the question. It is off because a void cannot be undone (journal/switches.md).
 	yes := cmd.Flags().Bool("yes", false, "go ahead without asking")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		market := args[0]
