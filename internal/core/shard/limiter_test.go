@@ -36,6 +36,26 @@ func TestQueuedResolvesLeaveBetsAShareOfEachTake(t *testing.T) {
 	r.want(r.ordinary.Len(), "0")
 }
 
+func TestNeitherReadsNorBetsWaitInTheOthersQueue(t *testing.T) {
+	read := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Local: true}
+	behindFlood := func(flood, late ledger.Request) *callsRig {
+		r := newCallsRig(t)
+		for range 2 * callsPerTake {
+			r.submit(&Call{Request: flood}, 0)
+		}
+		r.now = r.now.Add(maxQueueDelay + 1)
+		r.submit(&Call{Request: late}, 0)
+		r.take()
+		return r
+	}
+	r := behindFlood(read, bet("late"))
+	r.want(r.decided, "[late]")
+	r = behindFlood(bet("flood"), read)
+	if replies := r.effects.Replies; len(replies) != 1 || replies[0].Answer.Reading == nil {
+		t.Errorf("the read got %+v", replies)
+	}
+}
+
 func TestAReplicaThatHoldsAllItMayStillTakesASuspension(t *testing.T) {
 	r := newCallsRig(t)
 	r.owner = south
