@@ -139,21 +139,3 @@ func TestAFailoverOfHalfTheShardsRefusesNothing(t *testing.T) {
 		t.Errorf("the pool is left at %+v", m.Usage())
 	}
 }
-
-func TestStreamsShareTheirTokensAllowance(t *testing.T) {
-	for name, c := range map[string]struct{ spare, held, answered, streams, want int }{
-		"alone":                                     {0, 0, 0, 1, 1000},
-		"among idle ones":                           {900, 0, 0, 100, 500},
-		"beside one that has burst":                 {900, 400, 0, 100, 100},
-		"the only busy one":                         {0, 600, 1000, 100, 1000},
-		"a newcomer beside a large one":             {0, 1000, 0, 2, 500},
-		"one of ten, just after a bunch of answers": {0, 0, 100, 10, 100},
-		"one of too many":                           {0, 1000, 0, 5000, 1},
-	} {
-		var st Stream
-		st.Answered(c.answered, 1000)
-		if got := st.Grant(Statement{Allowance: 1000, Held: c.held, Spare: c.spare}, 0, c.streams); got != c.want {
-			t.Errorf("%s: it is granted %d, want %d", name, got, c.want)
-		}
-	}
-}

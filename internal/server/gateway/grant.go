@@ -39,14 +39,27 @@ func (s *stream[Req, Res]) write(message *Res) error {
 			g.joined, g.answersSeen = true, all.answers.Load()
 			all.open.Add(1)
 		}
-		answers := all.answers.Add(int64(len(m.Answers)))
-		g.Answered(len(m.Answers), int(answers-g.answersSeen))
-		g.answersSeen = answers
+		sent := countAnswers(m.Answers)
+		answers := all.answers.Add(int64(sent.Final))
+		sent.FinalToAll, g.answersSeen = int(answers-g.answersSeen), answers
+		sent.InNode, sent.Streams = s.outbox.inNode(), int(all.open.Load())
 		statement := s.statement(shortHash(s.exchange.token))
-		m.Credits = uint32(g.Grant(statement, s.outbox.inNode(), int(all.open.Load())))
+		m.Credits = uint32(g.Grant(statement, sent))
 		m.SilentShards = statement.Silent
 	}
 	return s.conn.Send(message)
+}
+
+func countAnswers(answers []*pb.Answer) (m credit.Message) {
+	for _, a := range answers {
+		switch failed := a.GetError(); {
+		case failed.GetRetryAfter() == nil:
+			m.Final++
+		case failed.Code == pb.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED:
+			m.Refused++
+		}
+	}
+	return m
 }
 
 // inNode counts the stream's calls that the node has yet to answer.
