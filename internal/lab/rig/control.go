@@ -109,7 +109,7 @@ func (s *supervisor) serveControl() (*http.Server, error) {
 	mux.Handle("POST /fault", a.guard(func(r *http.Request) (any, error) {
 		return struct{}{}, s.fault(r.FormValue("action"), r.FormValue("target"))
 	}))
-	mux.Handle("POST /confine", a.guard(func(r *http.Request) (any, error) { return struct{}{}, s.confine(r.FormValue("cores")) }))
+	mux.Handle("POST /confine", a.guard(func(r *http.Request) (any, error) { return s.confine(r.FormValue("cores")) }))
 	mux.Handle("GET /usage", a.guard(func(*http.Request) (any, error) { return s.usage(), nil }))
 	mux.Handle("GET /exits", a.guard(func(*http.Request) (any, error) { return s.exits.list(), nil }))
 	server := &http.Server{Handler: mux}
