@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/probe"
 )
 
 const (
@@ -102,10 +103,15 @@ func (s *Season) Place(ctx context.Context, cluster client.Cluster, bets int, pl
 				return err
 			}
 			defer c.Close()
+			nodes, err := probe.Dial(ctx, cluster)
+			if err != nil {
+				return err
+			}
+			defer nodes.Close()
 			d := s.newDealer(stretch)
 			for i := int(taken.Add(1)) - 1; i < waves; i = int(taken.Add(1)) - 1 {
 				from, to := d.turnTo(i)
-				if err := s.placeWave(ctx, c, d, from, to); err != nil {
+				if err := s.placeWave(ctx, c, nodes, d, from, to); err != nil {
 					return fmt.Errorf("place the history: %w", err)
 				}
 				placed(stretch.first + int(done.Add(int64(to-from))))
@@ -116,7 +122,7 @@ func (s *Season) Place(ctx context.Context, cluster client.Cluster, bets int, pl
 	return stretch, group.Wait()
 }
 
-func (s *Season) placeWave(ctx context.Context, c *client.Client, d *dealer, from, to int) error {
+func (s *Season) placeWave(ctx context.Context, c *client.Client, nodes *probe.Nodes, d *dealer, from, to int) error {
 	var markets []*client.Market
 	for _, id := range d.MarketIDs() {
 		markets = append(markets, &client.Market{Id: id, Selections: selections})
@@ -124,29 +130,27 @@ func (s *Season) placeWave(ctx context.Context, c *client.Client, d *dealer, fro
 	if err := c.CreateMarkets(ctx, markets...); err != nil {
 		return err
 	}
+	left, err := s.placeDirect(ctx, nodes, d, from, to)
+	if err != nil {
+		return err
+	}
 	numbers := map[string]int{} // Of the bets in flight.
 	bets := func(yield func(client.Request) bool) {
-		for n := from; n < to; n++ {
+		for _, n := range left {
 			r := d.deal(n)
 			if numbers[r.RequestID] = n; !yield(r.request(0, time.Time{})) {
 				return
 			}
 		}
 	}
-	err := c.SendAll(ctx, bets, func(request client.Request, result client.Result) error {
+	err = c.SendAll(ctx, bets, func(request client.Request, result client.Result) error {
 		if result.Err != nil {
 			return result.Err
 		}
 		id := request.(client.Bet).RequestID
-		n, got := numbers[id], history.RecordOf(result.Receipt.Record)
+		n := numbers[id]
 		delete(numbers, id)
-		if sent := d.deal(n); got.Key != sent.Key || got.Bet != sent.bet || got.Outcome != history.Accepted {
-			s.noteWrong("the bet %v, with %+v, was answered with %+v", sent.Key, sent.bet, got)
-		}
-		hash := maphash.Comparable(s.seed, got)
-		if s.answered.add(hash); n%s.stride == 0 {
-			s.sampled[n/s.stride] = hash
-		}
+		s.noteAnswer(numberedRow{d.deal(n), n}, result.Receipt.Record)
 		return nil
 	})
 	if err != nil {
@@ -165,6 +169,17 @@ func (s *Season) placeWave(ctx context.Context, c *client.Client, d *dealer, fro
 		}
 		return result.Err
 	})
+}
+
+func (s *Season) noteAnswer(sent numberedRow, record *client.Record) {
+	got := history.RecordOf(record)
+	if got.Key != sent.Key || got.Bet != sent.bet || got.Outcome != history.Accepted {
+		s.noteWrong("the bet %v, with %+v, was answered with %+v", sent.Key, sent.bet, got)
+	}
+	hash := maphash.Comparable(s.seed, got)
+	if s.answered.add(hash); sent.n%s.stride == 0 {
+		s.sampled[sent.n/s.stride] = hash
+	}
 }
 
 // Retry sends a stretch's sampled bets again, at random and in an open loop, by a history's clock.

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/kestrel-odds/homeward/api/codec"
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/api/lookup"
@@ -113,6 +114,14 @@ func (ns *Nodes) authorize(next connect.UnaryFunc) connect.UnaryFunc {
 		req.Header().Set("Authorization", "Bearer "+ns.token)
 		return next(ctx, req)
 	}
+}
+
+// PlaceBets opens a stream to a node.
+func (ns *Nodes) PlaceBets(ctx context.Context, n *Node) *connect.BidiStreamForClient[homewardv1.PlaceBetsRequest, homewardv1.PlaceBetsResponse] {
+	options := connect.WithClientOptions(connect.WithGRPC(), connect.WithCodec(codec.Binary{}), connect.WithAcceptCompression("gzip", nil, nil))
+	stream := homewardv1connect.NewBetServiceClient(&http.Client{Transport: ns.transport}, n.URL, options).PlaceBets(ctx)
+	stream.RequestHeader().Set("Authorization", "Bearer "+ns.token)
+	return stream
 }
 
 // Names lists the nodes' names.
