@@ -73,3 +73,4 @@ If `homeward_rest_seconds` is above zero on a machine with cores to spare, its t
 
 `overload --times 10` was timed alternately, three times each, on a host that stole up to 2 cores. At `5f0b9159`, 76, 45 and 61% of capacity was decided in time, and at `b8729e24`, 49, 43 and 50%.
 Refusals had a p99.9 of 308, 157 and 592 ms, and then 348, 2,185 and 1,715. So rests, or something beside them, may have made it worse. Only the later build was back to normal in every run.
+[Much of the cause was in the grants](the-start-of-a-surge.md).
