@@ -38,6 +38,9 @@ At three times capacity there are few streams, and little changed. In one pair o
 **The queue of reads** was timed in the first burst of `drill big-day --seed 1`, stopped at 30 s and so not audited. Reads refused as overloaded fell from 26,000 a second to none, in one pair of runs on a quiet host.
 Both had the longer slices below. Bets did not gain: 174,000 a second against 186,000.
 
+**The whole day shows no sure gain.** We ran `drill big-day --seed 5 --scale 0.25 --duration 60s` in turn on eight cores of a busy machine, and every audit passed.
+The worst 10 s had a p99.9 of 1,542, 2,318 and 946 ms at `2554c520`, and of 959, 2,755 and 556 at `f57741ec`. Beyond the 32 changes of owner that the faults cause, there were 0, 2 and 0, and then 0, 5 and 2.
+
 **Keeping the load off the nodes' cores** was not timed well by itself. With it and the old grants, five runs had 41 to 84% in time. One without it had 88%, of a capacity that its host had cut by a third.
 
 ## What failed
