@@ -64,3 +64,13 @@ Clusters are often salvaged with a shard that stays stopped. Requests could be h
 | 9020300 | [A shard stayed stopped beside a disk with no generation](bugs/an-old-disk-with-no-generation.md). Mended |
 | 9064749 | [A recovery never committed its grant](bugs/a-recovery-waits-for-a-skip.md). Mended |
 | 9069778 | An answered entry was lost. South's disk went back, and the plot then wiped the witness, which had the only other copy and alone could have noticed. `recover` warns of just that, and no fix can exist. The plot had left the simulator's own fault model, so it now wipes such an old disk too, and the loss takes a salvage. The other choice was to excuse the loss in the referee, which waives no promise anywhere else |
+
+Another 30,000, at `2554c520`, lost nothing and moved no money wrongly. Six failed:
+
+| Seed | What happened |
+| --- | --- |
+| 10000411, 10026427 | The symptoms of 9008651 and 9064749, which ended with the same fixes |
+| 10011139 | A node evicted a volume that its store had spoiled. The store's lie, as the node read the file back, had flipped the same bit again. No reader can know that, so a lie now changes two bits |
+| 10025750 | The referee counted a deletion by a process that had died. The simulator's mistake, and mended |
+| 10026132 | [`status` did not name an owner of another generation](bugs/a-stranger-owns-another-generation.md). Mended |
+| 10025628 | A shard took bets throughout, but was not home 10 s after the last fault. Its node had taken the word of a neighbour whose link had flapped that both were slow. Not mended |

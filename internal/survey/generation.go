@@ -245,6 +245,28 @@ func (e examination) nodesForeign() []Trouble {
 	return []Trouble{t}
 }
 
+// strangersOwn is for owners of another generation that were added to it alone. No empty disk joins while it hears them.
+func (e examination) strangersOwn() []Trouble {
+	var names []string
+	for _, n := range e.where((*Node).isEmpty) {
+		for _, p := range n.status.Peers {
+			if p.OtherGeneration != "" && p.OtherGeneration != e.Generation.ID() && e.Node(p.Node) == nil {
+				names = append(names, p.Node)
+			}
+		}
+	}
+	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) == 0 {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Alarm,
+		Happened: Answer{"Another generation still takes bets, on " + words.List(names), "This ledger will never have them, and no empty disk joins it meanwhile."},
+		Do:       Answer{"Stop " + words.List(names) + " now", "Keep each data folder: it may hold bets that this generation lacks."},
+		Remedy:   Remedy{Empty, names},
+		Alert:    "HomewardOtherGeneration",
+	}}
+}
+
 // lostForSalvage names the sites and nodes that can give a salvage nothing. An old or damaged disk may still have the best log.
 func (s *Survey) lostForSalvage() []string {
 	_, targets := s.missing()

@@ -200,3 +200,15 @@ func TestAStoppedNodeInASoundClusterNeedsNoSalvage(t *testing.T) {
 		t.Errorf("it advises %v", remedy)
 	}
 }
+
+func TestAnEmptyNodeNamesTheOwnerThatNoMemberKnowsOf(t *testing.T) {
+	statuses := statusesOf(func(w *world) { w.Owners["north/0"] = "south-1" })
+	for _, s := range statuses {
+		s.Generation = salvaged()
+	}
+	empty := statuses[1]
+	empty.Generation, empty.Peers = nil, append(empty.Peers, &pb.Peer{Node: "north-9", Heard: true, OtherGeneration: "00000000000000f0"})
+	if d := Of(statuses...).Diagnose(false); d.Level != Alarm || !slices.Equal(d.Remedy.Nodes, []string{"north-9"}) {
+		t.Errorf("the diagnosis is %+v", d)
+	}
+}

@@ -192,6 +192,7 @@ These, and all below, are mended.
 - [A recovery kept waiting the empty voter that it needed](a-recovery-waits-for-a-skip.md)
 - [An old disk with no generation stopped its shards, and no cure was offered](an-old-disk-with-no-generation.md)
 - [A rebuild waited for ever for its log to reach a copied index](a-copied-index-outruns-its-log.md)
+- [`status` did not name the owners that kept an empty node from joining](a-stranger-owns-another-generation.md)
 - [A node stopped if a shard left it while a checkpoint waited](a-checkpoint-meets-a-forgotten-log.md)
 - [With slow disks at the witness, one restart kept keys in doubt for 16 s](slow-disks-prolong-the-doubt.md)
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)

@@ -36,6 +36,7 @@ type heardGeneration struct {
 
 type offer struct {
 	plan        *generation.Plan
+	from        topology.NodeID // The last to have made it.
 	since, last lease.Instant
 }
 
@@ -75,6 +76,11 @@ func (l *lineage) admits(from topology.NodeID, theirs topology.Generation, now l
 }
 
 func (l *lineage) foreigners(now lease.Instant) (heard []Foreign) {
+	if len(l.offers) > 1 { // Either's owners may be no members of the other, and then only this node can name them.
+		for _, g := range slices.Sorted(maps.Keys(l.offers)) {
+			heard = append(heard, Foreign{l.offers[g].from, g})
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(l.foreign)) {
 		if f := l.foreign[id]; now.Since(f.at) < rememberForeignFor {
 			heard = append(heard, Foreign{id, f.generation})
@@ -107,7 +113,7 @@ func (l *lineage) receiveOffer(f *Frame, now lease.Instant) {
 	if !known {
 		o = offer{plan: plan, since: now}
 	}
-	o.last = now
+	o.from, o.last = f.From.Node, now
 	l.offers[plan.Generation] = o
 }
 

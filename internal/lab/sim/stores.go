@@ -141,7 +141,7 @@ func (p *process) watchJobs(jobs []*node.Job) {
 // sawRemoval is told of each file that is about to leave a shard's folder.
 func (n *machine) sawRemoval(file string) {
 	name, ok := volume.ParseName(path.Base(file))
-	if !ok || !n.up() || !n.process.inRound {
+	if !ok || !n.up() || !n.process.inRound || n.disk.fs.Halted() {
 		return
 	}
 	if twin := path.Join(path.Dir(file), name.AsStub(!name.Stub).String()); !slices.Contains(n.disk.fs.Files(path.Dir(file)), twin) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"io/fs"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ type Store struct {
 	Hangs   float64 // The caller gives up. A write may still land, during any later call.
 	Forgets float64 // A write is reported as done, and leaves nothing.
 	Spoils  float64 // A write leaves one wrong bit.
-	Lies    float64 // A read has one wrong bit, or a listing leaves a file out.
+	Lies    float64 // A listing leaves a file out, or a read has two wrong bits. One could undo a spoiled write.
 	// SparesFiles keeps a spoiled write from replacing a file. The store then never loses what it has held.
 	SparesFiles bool
 
@@ -60,11 +61,11 @@ func (s *Store) Names(with string) (names []string) {
 }
 
 // Rot changes one bit of a file.
-func (s *Store) Rot(name string) { s.flip(s.Files[name]) }
+func (s *Store) Rot(name string) { s.flip(s.Files[name], 1) }
 
-func (s *Store) flip(content []byte) {
+func (s *Store) flip(content []byte, pattern byte) {
 	if len(content) > 0 {
-		content[s.rand.IntN(len(content))] ^= 1 << s.rand.IntN(8)
+		content[s.rand.IntN(len(content))] ^= bits.RotateLeft8(pattern, s.rand.IntN(8))
 	}
 }
 
@@ -101,7 +102,7 @@ func (s *Store) Read(_ context.Context, name string, offset, size int64) ([]byte
 	}
 	end := int64(len(content))
 	if content = bytes.Clone(content[min(offset, end):min(offset+size, end)]); s.meets(s.Lies) {
-		s.flip(content)
+		s.flip(content, 0b11)
 	}
 	return content, nil
 }
@@ -114,7 +115,7 @@ func (s *Store) Write(_ context.Context, name string, from io.Reader, _ int64) e
 	}
 	spoiled := s.meets(s.Spoils)
 	if s.Written[name]++; spoiled {
-		s.flip(content)
+		s.flip(content, 1)
 	}
 	land := func() {
 		if spared := spoiled && s.SparesFiles && s.Files[name] != nil; !spared {
