@@ -11,9 +11,10 @@ The replica had copied every volume, and an index that went further than its log
 ## Fix
 Once no donor has answered for 5 s, the replica joins what it has, and drops the runs that its log has not reached. A replica that a salvage does empty first drops its index.
 Our first fix removed its volumes too. An outside test showed that those may be the last copies, so they go to `set-aside/` as before.
+A second found that the node then pruned them there, as the remains of old repairs. They now have a folder that only an operator deletes.
 
 ## Test
-The scripts `a-copied-index-is-ahead-of-its-log` and `a-salvage-empties-a-rebuilding-replica`.
+The scripts `a-copied-index-is-ahead-of-its-log` and `a-salvage-empties-a-rebuilding-replica`. `TestVolumesThatASalvageGaveUpAreNeverPruned`.
 
 ## Cost
 It replays the entries of the runs that it drops. A salvage within those 5 s still does not count the copies.

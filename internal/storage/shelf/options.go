@@ -34,6 +34,8 @@ type Options struct {
 	Stores Stores
 	// NewAside makes a folder for files that may be last copies, and that the log has no place for.
 	NewAside func() (string, error)
+	// NewLastingAside makes one that is never deleted, for files that no peer will send again.
+	NewLastingAside func() (string, error)
 }
 
 // Tuning sizes volumes. A zero field takes its default. A shelf may be reopened with other values.

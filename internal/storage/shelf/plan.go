@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
@@ -96,6 +97,7 @@ func (w *worker) review(backlogs []segment.Backlog) {
 func (w *worker) dropEmptied() {
 	w.swapping.Lock()
 	defer w.swapping.Unlock()
+	aside := sync.OnceValues(w.NewLastingAside)
 	for _, id := range w.shards() {
 		c, packed := w.chain(id), w.reach(id)
 		if len(c) == 0 || c[len(c)-1].After < packed {
@@ -108,7 +110,7 @@ func (w *worker) dropEmptied() {
 				beyond = append(beyond, f.Name)
 			}
 		}
-		if err := w.setAside(volume.Folder(id), beyond, w.NewAside); err != nil {
+		if err := w.setAside(volume.Folder(id), beyond, aside); err != nil {
 			w.Log.Warn("cannot remove volumes that are no longer needed", "shard", id, "err", err)
 		}
 	}

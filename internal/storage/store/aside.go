@@ -54,18 +54,30 @@ func (dir directory) newAside() (string, error) {
 // pruneAsides deletes all but the newest few repairs' folders.
 func (dir directory) pruneAsides() error {
 	numbers, err := dir.asides()
-	numbers = slices.DeleteFunc(numbers, dir.mayHoldPartedLog)
+	numbers = slices.DeleteFunc(numbers, dir.mayHoldGivenUp)
 	for ; err == nil && len(numbers) > maxAsides; numbers = numbers[1:] {
 		err = dir.fs.RemoveAll(dir.aside(numbers[0]))
 	}
 	return err
 }
 
-// mayHoldPartedLog reports whether a release before protocol 12 moved a whole log to a folder. The log in it had parted from the
-// cluster's, so it may be the last trace of bets that were given up. Only an operator deletes it.
-func (dir directory) mayHoldPartedLog(number int) bool {
-	_, err := dir.fs.Stat(filepath.Join(dir.aside(number), logName))
-	return !errors.Is(err, fs.ErrNotExist)
+// newLastingAside makes a folder for volumes that a salvage may have given up.
+func (dir directory) newLastingAside() (string, error) {
+	aside, err := dir.newAside()
+	if err != nil {
+		return "", err
+	}
+	aside = filepath.Join(aside, volumesName)
+	return aside, durable.MakeDir(dir.fs, aside)
+}
+
+// mayHoldGivenUp reports whether a folder has such volumes, or a whole log that had parted from the cluster's under a release
+// before protocol 12. No peer has either, and they may be the last trace of some bets. Only an operator deletes them.
+func (dir directory) mayHoldGivenUp(number int) bool {
+	return slices.ContainsFunc([]string{volumesName, logName}, func(name string) bool {
+		_, err := dir.fs.Stat(filepath.Join(dir.aside(number), name))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 func holdsEntries(name string) bool { return segment.IsFileName(name) || shelf.IsSetAside(name) }
@@ -76,8 +88,7 @@ func holdsEntries(name string) bool { return segment.IsFileName(name) || shelf.I
 // first, because entries come back in that order.
 //
 // What is set aside may be a last copy. Call Reclaim only while other nodes are known
-// to hold every shard's log. It never takes segments from a log that was
-// moved whole: see mayHoldPartedLog.
+// to hold every shard's log. It never takes what was given up: see mayHoldGivenUp.
 func (d *Disk) Reclaim() (bool, error) {
 	if err := d.dir.pruneAsides(); err != nil || !d.Space().NearlyFull() {
 		return false, err

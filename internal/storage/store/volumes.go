@@ -12,10 +12,14 @@ import (
 func VolumesDir(dir string) string { return directory{path: dir}.join(volumesName) }
 
 func (d *Disk) openShelf() (err error) {
-	dir := d.dir
+	dir, newAside := d.dir, d.dir.newAside
+	if d.found == Intact { // No repair has shortened the log, so a salvage may have, just before a crash.
+		newAside = dir.newLastingAside
+	}
 	d.shelf, err = shelf.Open(d.log, shelf.Options{
 		FS: dir.fs, Runner: dir.runner, Log: dir.logger, Tuning: dir.volumes, Dir: dir.join(volumesName), Stores: dir.stores,
-		Space: d.Space, Packs: d.identity.Load().Node.Site().IsRegion(), Record: d.recordPacked, NewAside: dir.newAside,
+		Space: d.Space, Packs: d.identity.Load().Node.Site().IsRegion(), Record: d.recordPacked,
+		NewAside: newAside, NewLastingAside: dir.newLastingAside,
 	})
 	if err != nil {
 		return fmt.Errorf("cannot open the volumes in %s: %w; check the disk", dir.path, err)
