@@ -26,10 +26,13 @@ func TestHistoryThatHasLeftTheDisksIsReadFromTheStores(t *testing.T) {
 	sdk := c.Client()
 	harness.Must(t, sdk.CreateMarkets(t.Context(), &client.Market{Id: market, Selections: 2}))
 	records := map[string]client.Receipt{}
-	for range 200 {
+	place := func() {
 		id := client.NewRequestID()
 		records[id], err = sdk.PlaceBet(t.Context(), bet(id))
 		harness.Must(t, err)
+	}
+	for range 200 {
+		place()
 	}
 	retryAll := func() {
 		for id, first := range records {
@@ -44,6 +47,11 @@ func TestHistoryThatHasLeftTheDisksIsReadFromTheStores(t *testing.T) {
 		}
 		return n
 	}
+	// A replica packs only up to the commit index that it has saved. It saves that once a second, and only with a new entry.
+	harness.Await(t, "each replica to have evicted two volumes", func() error {
+		place()
+		return harness.Expect(count("*.stub") >= 8, "there are %d stubs", count("*.stub"))
+	})
 	harness.Await(t, "every volume to be evicted", func() error {
 		return harness.Expect(count("*.stub") >= 8 && count("*.volume") == 0, "there are %d stubs and %d volumes", count("*.stub"), count("*.volume"))
 	})
