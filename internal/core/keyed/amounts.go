@@ -48,12 +48,9 @@ func (p *part) home(hash uint32) int {
 
 // seek returns the first cell from i on that is empty or has the hash.
 func (p *part) seek(i int, hash uint32) int {
-	for ; ; i++ {
-		if i == len(p.cells) {
-			i = 0
-		}
-		if h := p.cells[i].hash; h == hash || h == 0 {
-			return i
+	for mask := len(p.cells) - 1; ; i++ {
+		if h := p.cells[i&mask].hash; h == hash || h == 0 {
+			return i & mask
 		}
 	}
 }
@@ -120,13 +117,6 @@ func (a *Amounts) newPart(cells int) part {
 	return part{cells: make([]amountCell, cells)}
 }
 
-// firstSize spreads the parts' sizes over one doubling. They fill at the same pace, so parts of
-// one size would all double at nearly the same time, and stall a hot market on all of its replicas.
-func firstSize(part int) int {
-	const least = 2 * largestAlone / manyParts
-	return least + least*part/manyParts
-}
-
 // filled counts a new cell, and makes room for the next.
 func (a *Amounts) filled(p *part) {
 	old := p.cells
@@ -137,7 +127,7 @@ func (a *Amounts) filled(p *part) {
 	if len(a.parts) == 1 && len(old) == largestAlone {
 		a.parts = make([]part, manyParts)
 		for i := range a.parts {
-			a.parts[i] = a.newPart(firstSize(i))
+			a.parts[i] = a.newPart(2 * largestAlone / manyParts)
 		}
 	} else {
 		*p = a.newPart(2 * len(old))

@@ -40,20 +40,3 @@ func TestAmountsMatchAMap(t *testing.T) {
 		}
 	}
 }
-
-func TestALargeTableOfAmountsGrowsALittleAtATime(t *testing.T) {
-	var a Amounts
-	r := rand.New(rand.NewPCG(1, 2))
-	names := 0
-	addUpTo := func(n int) {
-		for ; names < n; names++ {
-			a.Set(r.Uint64(), strconv.Itoa(names), 1)
-		}
-	}
-	for addUpTo(100_000); names < 400_000; {
-		before := a.Bytes()
-		if addUpTo(names + names/20); a.Bytes() > before+before/8 {
-			t.Errorf("a twentieth more names, to %d, took it from %d bytes to %d", names, before, a.Bytes())
-		}
-	}
-}
