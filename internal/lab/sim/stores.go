@@ -101,7 +101,7 @@ type archivingNode struct {
 func (n archivingNode) Confirm(_ context.Context, ids []topology.ShardID) map[topology.ShardID]archive.Confirmation {
 	ends := map[topology.ShardID]archive.Confirmation{}
 	for _, id := range ids {
-		ends[id] = archive.Confirmation{End: lastShown(n.p.replica(id).referee).Index}
+		ends[id] = archive.Confirmation{End: lastShown(n.p.replica(id).referee).Index, Redundant: true}
 	}
 	return ends
 }
