@@ -1,10 +1,10 @@
 # A season: the archive at 30 and 300 million bets
 
 **This stands.** Volumes, rebuilds, stores and the thin index were run together at the peak. A wiped node or region votes in under 1.5 s at both sizes, and 1 to 2 bytes a bet stay on each disk.
-What misses: a storm of old retries delays new bets by more than 10 ms, and the large run's audit was not finished. [The manual](../docs/archive.md#what-was-measured) has the current figures.
+What misses: a storm of old retries delays new bets by more than 10 ms, and neither large run reached the end of its audit. [The manual](../docs/archive.md#what-was-measured) has the current figures.
 
 ## The runs
-All were on an idle machine of 32 cores, whose host took up to three of them.
+All were on an idle machine of 32 cores, whose host took up to four of them.
 
 | Run | What came of it |
 | --- | --- |
@@ -12,10 +12,32 @@ All were on an idle machine of 32 cores, whose host took up to three of them.
 | `drill season` | Stopped after 320 s. It placed 27 million bets in 51 s, and then waited 257 s for them to leave the disks |
 | The same, with quicker packing | It waited 76 s, and passed. Beside the retries, p99.9 rose from 58 to 116 ms, and p50 from 43 to 63 |
 | 300 million, with a limit on decoding | Stopped after 892 s, with 70% of the history audited in North. The history took 661 s. Beside the retries p50 rose from 45 to 55 ms, with two threads a node |
+| 30 million, once a retry read one record, stopped after the retries | The host took 8% of the cores. p50 rose from 43-48 to 51-57 ms, and each second's p99.9 from 54-69 to 71-111 |
+| 20 million, placed directly, with `--nodes 6 --copies 1 --duration 9s` | Passed. It placed 750,000 bets a second, and audited 2.2 million in each region. So 300 million should take 11 minutes |
+| 300 million, likewise, with `--duration 54s`, at `55b93536` | Stopped after 900 s, while the host took 4.3 cores on average. Our script was to print the log once the drill had ended, and left it only 10 s for that. So nothing is known of the run, not even whether it was slow or stuck |
 
 The machine could be had for only 15 minutes a run. The large run had six nodes a region so that its audit would be quicker, and one copy so that its history would be.
 That guess was wrong: it placed 480,000 bets a second, about as many as three nodes with two copies do. With one copy a wiped node has no neighbour, so it says nothing of the bytes between the regions.
 Its largest node had 500, 479, 549, 532, 546, 494, 502, 706, 475 and 617 MB after each tenth.
+
+## Placing the history
+One copy was no quicker than two because the drill itself took 8 to 10 cores, as much as all the nodes. The SDK keeps a call for each bet, and most of its time went on touching those.
+A wave's bets now go straight to their owners, a message at a time, and the SDK gets only those that were refused. Each answer is checked as before.
+
+| With one copy | Bets a second, through the SDK | Directly | The drill's cores |
+| --- | --- | --- | --- |
+| Three nodes a region | 560,000 | 840,000 | 9.6, then 5.1 |
+| Six | 500,000, on a noisy host | 750,000 | 8.5, then 4.3 |
+
+The audit was left as it is. At 2.2 million records a second it is near the feed's own limit, of 400,000 for each node.
+
+## Losing the other region after a wipe
+The drill's last fault kills the other region as soon as every replica of the wiped one says that it has a ledger and is not behind.
+
+| History | It had its indexes | Every shard took bets after the kill |
+| --- | --- | --- |
+| 20 million, on 32 cores. The load had ended by then | 1.45 s | 0.61 s |
+| 5 million, at a tenth of the peak on four busy cores. Bets went on through it, and p99.9 of those that met the kill was 533 ms | 2.14 s | 0.60 s |
 
 ## Against `ccb1f64`
 `bench/rebuild.sh` ran each build once, this one first, and wiped a node three times. It had every copy after 5.8, 5.0 and 4.9 s, against 29.7, 25.5 and 33.2. A copy took 64.9% of the disk.
@@ -39,7 +61,23 @@ That is just over a core of each node's four, yet p50 rose by 20 ms. Our reading
 | **At most half of the threads decode at once** | Reads still wait for the disk side by side. Only the large run had it, on other nodes, so its own gain was not measured |
 | Entries of 8 KiB. Not built | It should cut the cost to a quarter. But how far a replica lags is counted in entries, so a burst would make healthy replicas look behind |
 | Blocks that split an entry. Not built | The index names only the entry, and the entry's hash needs all of it |
-| Search the column of request ids, and join one record. Not built | The best that is left. But the ledger would have to ask for a key, and not for a batch |
+| **Pass over the records before the one that is sought, and join only that** | 70 µs against 150 in `BenchmarkRetry`, and no copy of the entry on the heap. In the drill a whole search now takes 155 µs, or 0.8 of a core |
+| Compress fewer small columns. Not built | zstd is now three fifths of a read. But a copy takes 64.9% of the disk that it did at `ccb1f64`, and the goal is 65 |
+| Run one search at a time, and double that while the queue stands. Built, and dropped | No gain that could be told from noise: see below |
+| No rests. Tried only as a probe | It takes about 2 ms off p50, and leaves the tail |
+
+These runs had 3.4 million bets and no eviction, so every retry was of a local key. There was one of each.
+
+| Each second's figures, in ms | p50 before | beside | p99.9 before | beside |
+| --- | --- | --- | --- | --- |
+| As it is, while the host took four cores | 44-52 | 51-58 | 55-69 | 70-138 |
+| One search at a time | 43-45 | 43-50 | 52-59 | 53-76 |
+| No rests | 42-43 | 43-44 | 51-63 | 53-73 |
+| Both | 42-43 | 43-44 | 51-60 | 52-75 |
+| One at a time, and `GOGC=1500` | 43-45 | 44-54 | 55-59 | 56-143 |
+
+So the reading above explains the median at most. Nodes rested even with one search running, and without rests the tail stayed. It comes in single seconds, and had gone in the storm's last two in the three quiet runs with the usual collector.
+Its cause was not found. A larger heap made it worse, so our next guess is the first touch of new memory, as 50,000 closed markets enter the cache.
 
 ## Pages of old markets
 A page of a sparse market decodes a block for each record, and so costs about four times as much as from segments. Half of a block's time is zstd, most of that in its tables.
@@ -52,6 +90,10 @@ A cache of decoded blocks would help only if it held most of a log, and volumes 
 - **With a volume lost from both stores, `status` said that bets were safe.** It now raises an alarm if every replica lacks the same one.
 - **A reader had 5 s to list a store,** and five years are 11,000 names a shard. A listing now goes on where the last was cut short.
 - **A store of over 1,000 volumes a shard could be rolled back unnoticed for an hour,** since only what followed its last volume was listed. That volume is now listed too, and any loss has the whole folder listed.
+- **One old volume that such a store lost was still unnoticed for an hour,** even once the other region had lost its whole store, and `status` said that bets were safe. A shard's volumes are now listed whole
+  every minute for each thousand, and in every round while its owner says that it is short of a copy, or does not answer. To do that always would be 1.5 million requests a day after five years.
+  `status` counts a listing only if it is under 30 s old. Its exit code can still return to 0 for some seconds while a wiped region lists its store.
+- **A volume that was repaired with other bytes got another name,** and the damaged one failed `verify` for ever. Any change to the compression would do that, so `verify` passes over a file that has a sound twin.
 - **One wrong bit in a footer cost that copy the whole volume.** The footer is now written twice. Correcting a bit by trying each would have needed no new format, but mends only one.
 
 ## Five years
