@@ -104,13 +104,55 @@ Each is the first minute, with no history, fault or audit, on one of three sets 
 **We had taken the link for the only limit, and set 3 shows that it is not.** With large packets almost none were lost, and three bursts of four still tipped over.
 The one that held is the only whole burst that ever did. So credits may refuse mere jitter, as we had guessed, but one burst does not show it.
 
-## What is left
-A burst needs about all that the hot owner has, so one stall tips it over, and **then the cluster decides less than it can:** 100,000 to 130,000 bets a second, against 250,000 just before or after. These are the leads, none of them tried.
+## What tips a burst over
+These are 27 more short runs at scale 1, on three new sets of VMs. Each has two bursts of 250,000 bets a second. A figure is the thousands decided a second during one burst, from a sixth of the load.
+Builds took turns within a set. None of this was audited, and the rows that lighten the load or lengthen a timer are for diagnosis only.
 
-- **Reads come back to the entrance.** In a collapse each entrance was sent 350,000 to 390,000 a second, and refused half. We suspect that a reader which is judged slow loses its place to the entrance, which is busier still.
-- **Refused bets come again** at up to three times the rate at which the entrance decides them, long after their `notAfter`.
-- **The owner's loop is at work 80% of the time,** in turns of up to 27 ms, while half of its machine is idle.
+| Set | | Thousands a second | The worst second's p99.9 |
+| --- | --- | --- | ---: |
+| 4 | As it was | 224, 244 | 2.4 s |
+| 4 | No reads | 246, 247 | 481 ms |
+| 4 | Single calls sent as batches | 247, 244 | 296 ms |
+| 4 | `lease` and `stand_in_after` of 2 s, and no node steps aside | 218, 241 | 2.4 s |
+| 4 | Compression | 205, 157 | Over 7 s |
+| 4 | Compression, and 200 ms of queueing | 147, 191 | 8.3 s |
+| 5 | As it was | 189, 144; 239, 190 | Over 7.7 s |
+| 5 | Smooth growth | 115, 184; 145, 105; 184, 125; 174, 160 | 15 s |
+| 5 | That, in huge pages; and with compression too | 141, 129; 146, 209 | 11 s; 8.6 s |
+| 5 | Smooth growth and compression | 149, 114; 147, 148 | 9.1 s |
+| 5 | Those, and 200 ms of queueing | 143, 155; 131, 99 | 13 s |
+| 6 | As it was (`67f5e67f`) | 220, 238; 222, 236; 224, 240 | 3.4 s |
+| 6 | Smooth growth (`86263d27`) | 165, 241; 169, 173; 107, 191 | 23 s |
+| 6 | That, with [a queue for reads and smaller grants](the-start-of-a-surge.md) (`afe3cd18`) | 241, 151; 168, 244; 121, 242 | 13 s, but 359 to 802 ms in the three that held |
+
+In most of set 5, a host took 2 to 5 cores from a node that has a copy of both hot markets.
+
+**The hot owner's one loop has no slack.** In a burst it used 87% of a core even when every bet came in a batch, while about half of its machine was idle. So it cannot work off a stall before the burst ends.
+Either the reads or the single calls are enough to make the difference. We saw two kinds of stall.
+
+- **The table of accounts' totals doubles.** Its 256 parts fill evenly, so all double near 1.57 million accounts, which the day reaches 2 to 4 s into each burst.
+  That took 160 ms of the owner's loop within 0.6 s, and 130 of a follower's. A burst that had held until then tipped over at that moment.
+- **A copy is late,** because its host took its cores. With three seats the witnesses are then sent the log too, and the owner sent up to 720 Mbit/s and lost packets.
+
+**It stays down because that same loop does the refusing.** The other nodes' credits let in more than the owner's queue may hold. Once that has stood for 300 ms, the shard refuses bets and reads alike, after they have crossed a link and been decoded.
+In one collapse the cluster refused about 300,000 bets and 250,000 reads a second, and decided 150,000. The owner spent as long decoding requests as in a good burst, and as little as a third as long applying bets.
+Turns then reach 100 to 400 ms, and live owners are deposed. Failovers do not begin it: with timers of 2 s a burst fell behind all the same.
+
+### Two mends that failed
+**Smooth growth** (`03790f80` and `86263d27`) gave the table's parts different sizes, and kept queues in blocks. The table's growth fell to 40 ms or less in a burst.
+The longest push of a backlog of 40,000 calls fell from 85–143 ms to under 1, and `BenchmarkBets` did not change. We kept it on those figures, which was a mistake:
+in set 6, five bursts of six collapsed with it, and none without. We did not find out why, nor which half is to blame. `22f11b03` took both out.
+
+**Compression** had a stream's writer put each batch of over 4 or 8 KB through zstd. The owner then sent about 350 Mbit/s where it had sent 500, partly because it decided less, and no burst was the better for it.
+So bytes are not the first limit. It was not committed. Huge pages and more queueing showed no gain either.
+
+## What is left
+None of these was tried.
+
+- **Take work off the owner's loop.** Reading and decoding peers' frames is 13% of it, and sending frames and answers 11%. Neither needs the ledger.
+- **Refuse where a bet enters.** An owner could tell the other nodes how long its queue is.
 - **A rebuild fills its donors' links.** In B they sent 380 to 540 Mbit/s and retransmitted up to 2,500 packets a second, and p99.9 was 470 ms in the worst of those seconds.
+  Its window shrinks only at 40 ms of delay, and these links drop packets from about 20.
 
 ## What should make us decide again
 A run on machines with real links and cores of their own. For Reno, a thin link on which it loses leases that CUBIC keeps.
