@@ -74,3 +74,5 @@ Another 30,000, at `2554c520`, lost nothing and moved no money wrongly. Six fail
 | 10025750 | The referee counted a deletion by a process that had died. The simulator's mistake, and mended |
 | 10026132 | [`status` did not name an owner of another generation](bugs/a-stranger-owns-another-generation.md). Mended |
 | 10025628 | A shard took bets throughout, but was not home 10 s after the last fault. Its node had taken the word of a neighbour whose link had flapped that both were slow. Not mended |
+
+With the first four fixes, at `86263d27`, one of 51,000 failed. In 10142150 a stalled disk took a debit 1.4 s after it was decided, and the referee counted the bettor's 3 s from then. It now counts from the decision.

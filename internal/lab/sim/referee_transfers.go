@@ -123,7 +123,12 @@ func (ref *referee) checkAbort(p *posting) {
 		ref.fail("answers fit their calls", "%v has %v, which nobody asked for", ref.shard, p)
 		return
 	}
-	age := ref.entries[p.entry].at - ref.keeperOf(debit.Key).entries[debit.entry].at
+	debitedAt := ref.keeperOf(debit.Key).entries[debit.entry].at
+	// A stalled disk takes an entry long after it was decided. The record is believed on that, if its bet had been sent by then.
+	if key, claimed := ref.keys[p.Key], (debit.DecidedAt - wallAtStart).SinceUnixEpoch(); key != nil && claimed >= key.sentAt {
+		debitedAt = min(debitedAt, claimed)
+	}
+	age := ref.entries[p.entry].at - debitedAt
 	misled := func(n *machine) bool { return n.clock.worstSkew > 100*ms || n.clockLiedWithin(forever) }
 	if age < soonestSweep && !ref.keeperOf(debit.Key).inherited[debit.entry] && len(ref.where(misled)) == 0 {
 		ref.fail("a bettor has time to retry", "%v comes %v after its debit", p, age)
