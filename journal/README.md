@@ -74,6 +74,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [A fifth](fifth-check.md), of releases, payouts, volumes and rebuilds. No answer was wrong; an old page costs four times the CPU.
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
 - [A second new operator](a-second-new-operator.md) bet 64 for `0100`, and backed up to S3 without leaving the machine.
+- [A third](a-third-new-operator.md) took one cluster through every task, and `status` then vouched for too much.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
 - [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
 - [Checks that can fail](checks-that-can-fail.md): time in a drill's verdict, deadlines in the audit, and a real sync.
