@@ -4,7 +4,7 @@
 
 - **Decision:** a busy node whose loop has to wait for a core takes turns only on the beat, and then on every other beat. Refused writes are asked back no faster than they can be taken.
 - **The number:** the big day's worst 10 s have a p99.9 of 8.8 s, where they had 77. A backlog is gone 2 to 8 s after its burst. At scale 0.5 the loss in a burst has 559 ms, where 0.4 had 2.2 s.
-- **Price:** while it rests for two beats, the median bet waits about 35 ms longer. A busy node keeps up to 512 MiB more garbage.
+- **Price:** while it rests for two beats, the median bet waits about 35 ms longer. A busy node keeps up to 256 MiB more garbage.
 
 ## The problem
 At `72377588` [the big day](big-day.md#at-full-scale) never recovered from its first burst, and p99.9 was 77 s. A burst needs more than the machine has, but that explains only seconds.

@@ -12,7 +12,8 @@ const (
 	// collectEvery is the time between two garbage collections that a busy node aims for.
 	collectEvery = 2 * time.Second
 	// maxHeadroom bounds the garbage that it keeps for that, unless its live heap is larger still.
-	maxHeadroom = 512 << 20
+	// Any one caller can fill it, so it is only half of the 512 MiB by which a flood may grow a node.
+	maxHeadroom = 256 << 20
 )
 
 // collector paces Go's garbage collector by time as well as by size.

@@ -18,3 +18,18 @@ func TestHowMuchGarbageANodeMayKeep(t *testing.T) {
 		}
 	}
 }
+
+// Any caller can make a node allocate as fast as it is able, with calls that leave nothing behind.
+func TestAFloodsGarbageLeavesANodeWithinHalfAGibibyte(t *testing.T) {
+	const (
+		mib = 1 << 20
+		// What is resident exceeds the heap's goal: spans are partly used, and freed ones are returned late.
+		slack = 128 * mib
+	)
+	for live := uint64(4 * mib); live <= 128*mib; live *= 2 {
+		goal := live + live*uint64(growthPercent(live, 5000*mib, time.Second))/100
+		if goal+slack > 512*mib {
+			t.Errorf("with %d MiB live, the heap may reach %d MiB", live/mib, goal/mib)
+		}
+	}
+}
