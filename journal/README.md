@@ -117,20 +117,21 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 
 The bugs that are open are the [known issues](../docs/known-issues.md). These are the other weaknesses, worst first.
 
-1. **[Generations, salvage and the floor](one-history.md) are young.** Most of [the bugs that could lose a bet](bugs/README.md#lost-data-and-wrong-answers) were in what they replace, and both independent attacks found commands that claimed too much.
+1. **[Generations, salvage and the floor](one-history.md) are young.** Most of [the bugs that could lose a bet](bugs/README.md#lost-data-and-wrong-answers) were in what they replace, and independent attacks have kept finding faults around them.
+   The latest found that `mend` trusted a damaged backup, and that a salvage could delete the last copy of volumes which it gave up. Those are mended, but for [the one volume that straddles its cut](../docs/promises.md#while-a-safe-majority-can-talk).
    Spin leaves out the hash chain, a second salvage, and swaps in a generation's first epochs. Where every disk in reach is old, no node can tell.
 2. **The tests miss more than they should.** Readers of the source found most of [the bugs](bugs/README.md), which every test had passed. [Large searches](searches.md) of the simulator have each found a few violations, and it
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
 3. **Slow things are borne, but that is new,** and several known issues are about them. On starved cores, [one check](third-check.md) waited 16 s, which was never reproduced. A disk that is slow only in bursts has its shards moved back and forth.
-4. **A burst beyond capacity ends soon after it does, but its bets wait for seconds.** One machine does not carry [the big day](../docs/performance.md#the-big-day). Single calls at twice their capacity wait over a second to be refused, and moved two shards in one run of four. [What remains](rests.md#where-the-rest-of-the-distance-lies).
+4. **In a burst beyond capacity, bets wait for seconds.** At full scale [the big day](../docs/performance.md#the-big-day) misses its limits on time, on one machine and [on separate ones](big-day-on-separate-machines.md). Single calls at twice their capacity wait over a second to be refused, and moved two shards in one run of four. [What remains](the-start-of-a-surge.md#where-the-rest-of-the-distance-lies).
 5. **Markets that stay have passed 250 ms for a second** on separate machines: [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), and on busy machines whose clients do not route
-   (293). One call for each bet needs [two to seven times the CPU](cost-of-a-call.md) of a stream.
+   (293). So they did in the outside check, in a region's loss at the peak on 12 cores (291). One call for each bet needs [two to seven times the CPU](cost-of-a-call.md) of a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
-7. **[The archive](stores.md), [eviction](evicting-volumes.md) and [funds](funds.md) are new.** We have run 300 million bets, and not years of them. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
+7. **[The archive](stores.md), [eviction](evicting-volumes.md) and [funds](funds.md) are new.** We have audited 30 million bets of history, and not years of them. No run of 300 million [reached the end of its audit](season.md). A storm of old retries delays new bets by more than its limit. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
 8. **A market with `maxLiability`** costs its owner twice the CPU a bet, and beyond 6 million accounts [a read of the disk](tallies.md) for each that returns.
-9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. CI's older release is only a stand-in.
+9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. CI makes [the one with a stop](one-stop.md) from the real last release, and the rolling one only from a stand-in.
 10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours a revoked token of its configuration until it joins. Nothing is limited by address.
 11. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.
-12. **Seen by [the outside check](../test/promises) or a tester, and not traced.** With 1% of packets lost, the witness stood in for 6% and 10% of answers in two runs, against a limit of 5%, and for under 2% in others.
+12. **Seen by [the outside check](../test/promises) or a tester, and not traced.** With 1% of packets lost, the witness stood in for 6 to 10% of answers in several runs, against a limit of 5%, and for under 3% in others.
     With the sites 600 ms apart, seeds 3901072639 and 3938847871 kept a key in doubt for 11.7 s, and in the second `status` exited 0 while a shard had taken no bet for 5 s.
     On four cores that could not carry its load, seed 101 kept keys in doubt for 12.5 s. With round trips of 300 and 600 ms, a restarted owner handed nothing over, and its shards stopped for 5 s.
