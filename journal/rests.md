@@ -74,3 +74,16 @@ If `homeward_rest_seconds` is above zero on a machine with cores to spare, its t
 `overload --times 10` was timed alternately, three times each, on a host that stole up to 2 cores. At `5f0b9159`, 76, 45 and 61% of capacity was decided in time, and at `b8729e24`, 49, 43 and 50%.
 Refusals had a p99.9 of 308, 157 and 592 ms, and then 348, 2,185 and 1,715. So rests, or something beside them, may have made it worse. Only the later build was back to normal in every run.
 [Much of the cause was in the grants](the-start-of-a-surge.md).
+
+## Half the garbage
+
+The collector's pacing (`b71ed262`) first allowed 512 MiB of garbage. We overlooked that one caller can fill it, and that [a flood may grow a node by 512 MiB in all](real-memory.md#the-guard-alone). Since `0e435e09` it allows 256.
+Each figure is one run's largest growth of a node, in MiB, on 6 cores of a busy machine.
+
+| Flood | With 512 MiB | With 256 |
+| --- | ---: | ---: |
+| One bet on each of 4 million markets that do not exist | **580, 588, 594** | 334, 337, 335, 336 |
+| Four streams of reads with huge names, whose refusals are never read | **641, 641, 574** | 324, 349, 364, 326 |
+
+With `GOGC=100`, which turns the pacing off, the second grew a node by 128 MiB. So it was garbage, and not the queue of reads or the credits, which we had suspected too.
+We kept the pacing for what it gains in a burst. But a node with under 512 MiB live may now collect up to twice as often in one. **We did not time that:** figures from builds between those two commits had the larger allowance.
