@@ -3,7 +3,7 @@
 2027-01-08. This stands.
 
 - **Decision:** `drill big-day --cluster` plays the day on machines that it did not start. Local reads go to the copy that bets do not enter by, and nodes dial each other with Reno.
-- **The number:** **at full scale the day still misses every limit on time.** Its worst 10 s had a p99.9 of 83 s before those changes, and 37 s after. At scale 0.4 the three losses kept their limits. No answer was wrong in 382 million.
+- **The number:** **no run has kept all the limits on time.** At full scale the worst 10 s had a p99.9 of 83 s before those changes, 37 s after, and 13 s in the last run. At scale 0.25 it had 265 ms. No answer was wrong in 581 million.
 - **Price:** a local read may now lag in the owner's region too. Reno has not been tried on a thin link.
 
 ## The question
@@ -37,30 +37,32 @@ The audit of five minutes took 27 GB and about 7 minutes.
 ## The whole runs
 `homeward drill big-day --cluster cluster.json --duration 5m --history 20000000 --seed 1 --faults faults.csv`, with `--start` and `--others`. These are all of them. Times are p99.9 unless they say otherwise.
 
-| | Limit | A: scale 1, before | B: scale 0.4, after | C: scale 1, after |
-| --- | ---: | ---: | ---: | ---: |
-| Build | | `8aeecc59`, with the new drill | `c555d5bc`, with Reno | `c76d9bf6` |
-| The load's machines | | 7 of 4 cores, 1 of 8 | 4 of 8 | 6 of 8 |
-| `volume_bytes` | | 8 MiB | 256 MiB | 16 MiB |
-| Requests audited, besides the history | | 159 million | 64 million | 159 million |
-| Violations; unanswered | 0 | 0; 0 | 0; 0 | 0; 0 |
-| The first 10 s: p50 and p99.9, ms | | 87; 215 | 58; 131 | 57; 189 |
-| The worst 10 s with no burst or rebuild | 150 ms | **14 s** | **325 ms** | **18 s** |
-| With one | 250 ms | **83 s** | **1.3 s** | **37 s** |
-| Around North's loss of power | 400 ms | **22 s** | 383 ms | **1.3 s** |
-| Around the machine's loss | 400 ms | 304 ms | 277 ms | **17 s** |
-| Around South's | 1 s | **14 s** | 486 ms | **37 s** |
-| The slowest close | 400 ms | **54 s** | **517 ms** | **2.3 s** |
-| The longest wait | 10 s | **85 s** | 2.5 s | **46 s** |
-| South could vote after | | 45 s | 4.7 s | 21 s |
-| The rebuilds of the machine and of South | | 36 s; 101 s | 15 s; 18 s | 12 s; 48 s |
-| Bets rejected | | 19% | 0.3% | 14% |
-| Changes of owner | | 185 | 40 | 157 |
+| | Limit | A: scale 1, before | B: scale 0.4, after | C: scale 1, after | D: scale 1, last | E: scale 0.25, last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Build | | `8aeecc59`, with the new drill | `c555d5bc`, with Reno | `c76d9bf6` | `22f11b03` | `22f11b03` |
+| The load's machines | | 7 of 4 cores, 1 of 8 | 4 of 8 | 6 of 8 | 6 of 8 | 3 of 8 |
+| `volume_bytes` | | 8 MiB | 256 MiB | 16 MiB | 16 MiB | 16 MiB |
+| Requests audited, besides the history | | 159 million | 64 million | 159 million | 159 million | 40 million |
+| Violations; unanswered | 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| The first 10 s: p50 and p99.9, ms | | 87; 215 | 58; 131 | 57; 189 | 66; 146 | 57; 98 |
+| The worst 10 s with no burst or rebuild | 150 ms | **14 s** | **325 ms** | **18 s** | **4.6 s** | **182 ms** |
+| With one | 250 ms | **83 s** | **1.3 s** | **37 s** | **13 s** | **265 ms** |
+| Around North's loss of power | 400 ms | **22 s** | 383 ms | **1.3 s** | **540 ms** | **453 ms** |
+| Around the machine's loss | 400 ms | 304 ms | 277 ms | **17 s** | 256 ms | 269 ms |
+| Around South's | 1 s | **14 s** | 486 ms | **37 s** | **13 s** | 546 ms |
+| The slowest close | 400 ms | **54 s** | **517 ms** | **2.3 s** | **3.8 s** | 298 ms |
+| The longest wait | 10 s | **85 s** | 2.5 s | **46 s** | **14 s** | 0.9 s |
+| South could vote after | | 45 s | 4.7 s | 21 s | 6.9 s | 2.0 s |
+| The rebuilds of the machine and of South | | 36 s; 101 s | 15 s; 18 s | 12 s; 48 s | 8.1 s; 40 s | 2.5 s; 7.3 s |
+| Bets rejected | | 19% | 0.3% | 14% | 10% | 0.3% |
+| Changes of owner | | 185 | 40 | 157 | 78 | 36 |
 
 - In A and C the load fell behind too, and in A its small machines were full. C's destroyed machine met the backlog of the burst before.
 - B's two worst bursts were those in which a host took 2 to 3 cores from each of two or three nodes. From 120 s to 200 s, with two bursts, no 10 s had a p99.9 over 129 ms. Its 325 ms was while North caught up.
 - **B's history was not yet in the archive when it began.** A volume ends with its day only once later entries have pushed it out of the segments. That took 5 million more bets, which were not audited,
-  and the volumes were still leaving 135 s into the run. In A and C all but one volume of the two nodes that we looked at were stubs at the start.
+  and the volumes were still leaving 135 s into the run. In the other runs all but at most one volume of the two nodes that we looked at were stubs at the start.
+- In D every burst fell behind, and each backlog was gone before the next. It ran on other VMs than C, so the difference is not all the code's.
+- We had expected E to keep its limits. Its 182 ms was just before North's loss or while North caught up. It also missed a fourth: after South's loss, p99 of the markets that stayed was **267 ms**, against 250. In D that was **10 s**.
 - Closes are timed by two machines' clocks, which differed by 18 ms at least.
 
 ## What gave way
