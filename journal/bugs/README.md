@@ -17,6 +17,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
+- [A salvage keeps no copy of the rest of a volume that it cuts through](a-salvage-cuts-through-a-volume.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 
 ## Requirements

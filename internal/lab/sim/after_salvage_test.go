@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"path"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // The plan is saved in the log, and a repair that cannot pin its damage down takes the whole log back to before that.
@@ -22,5 +25,40 @@ func TestARepairKeepsItsNodeInItsGeneration(t *testing.T) {
 	s.play("start south-1 \n run 10s")
 	if got := n.process.generation; got != s.c.plan.Generation {
 		t.Errorf("south-1 is of generation %v, and its peers of %v", got, s.c.plan.Generation)
+	}
+}
+
+// South-1 has copied one volume, and the only log with a start is south-2's, which ends in the middle of that.
+func TestASalvageSetsAsideTheVolumeThatItCutsThrough(t *testing.T) {
+	if knownissue.StillFails(t, "a-salvage-cuts-through-a-volume", "is not set aside") {
+		return
+	}
+	s := &story{T: t}
+	s.play(`cluster 2+2+1
+		bets 10 at north-1
+		run 2s
+		bets 1 at north-1
+		crash south-2
+		bets 1050 at north-1
+		wipe south-1
+		drop Runs from all to south-1
+		start south-1
+		run 3s
+		crash north
+		wipe witness
+		start witness,south-2
+		run 100ms`)
+	n := s.nodes("south-1")[0]
+	copied := n.disk.fs.Files(path.Join(volumesDir, volume.Folder(s.c.shards[0])))
+	if len(copied) == 0 {
+		t.Fatal("south-1 has copied nothing")
+	}
+	s.play("salvage among south,witness \n stop holding \n run 5s")
+	for _, file := range copied {
+		name, _ := volume.ParseName(path.Base(file))
+		isIt := func(aside string) bool { return strings.HasSuffix(aside, path.Base(file)) }
+		if kept := s.c.plan.Shards[0].End.Index; name.Last > kept && !slices.ContainsFunc(n.disk.fs.Files(dataDir+"/set-aside"), isIt) {
+			t.Errorf("the salvage has kept %d entries, and %v is not set aside", kept, name)
+		}
 	}
 }
