@@ -24,6 +24,9 @@ Letting a full owner hand over at any distance was tried: such an heir was given
 Nor does every `region return` end below 1 s. In 2+2+1, with the regions 300 ms apart and the witness 150 ms from each, a shard had not gone home after 40 s in two seeds of eight, and in one of those not after 160 s.
 The home region's nodes [go on calling their links slow](../simulation.md#tests-that-passed-by-their-dice), and are handed nothing.
 
+Seed 3305930837 of the outside check may be the same, which we did not confirm. In 2+2+3, with the regions 600 ms apart and the witness 150 ms from each, no shard had every copy a minute after the last of 16 faults, in two runs of two.
+There was no load by then, and yet nodes of South still went round their links to the witness. Six short plans with a few such faults each became whole, as did power cuts in the simulator. So no test but that seed shows it.
+
 ## Test
 `TestARegionReturnsAlthoughItsShardsFailOverMeanwhile`, `TestARegionIsEmptiedIntoOneThatIsFarFromBothOtherSites` and `TestAFarRegionKeepsTheShardsOfOneThatIsEmptiedUntilItHasReasonNotTo`.
 

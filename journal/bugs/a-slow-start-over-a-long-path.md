@@ -12,6 +12,7 @@ Resolves were refused in the last seconds. The simulator shows such refusals for
 
 In seed 4087176149 of the outside check only the witness was 600 ms away. South was paused for 3.7 s while North restarted on old disks. South's new owner then committed nothing for 4.85 s, and held
 an election by everyone. A key was in doubt for 11.75 s. That fits a slow start towards the witnesses, which we did not confirm either.
+With the regions 600 ms apart and the witness 150 ms from each, a pause of South for 2.5 s alone kept a key in doubt for 12.1 s. That was one run, on two shared cores, and was not traced.
 
 ## Cause
 A path whose round trip has just grown is presumed narrow, so South is throttled and falls a few seconds behind. The witness then has the longest log, and is elected to pass it on.
