@@ -187,3 +187,89 @@ Each figure is the worse of two audited runs at `ffd0bb0`, with 19 s before the 
 | *Goal* | | *150 ms* | *250 ms* |
 | Go's `net/http`, as JSON | 52 ms | 101 ms | 218 ms |
 | grpc-go | 52 ms | 100 ms | 203 ms |
+
+### The manual's figures at `26cef970`
+
+"Now" means that build. Later runs replaced them.
+
+| Timed alternately | Goal | Now, with `--not-after 5s` | `ccb1f64`, with no deadlines |
+| --- | --- | --- | --- |
+| `homeward drill peak --duration 8s`: p50, ms | 42 | 42.0, 42.0, 41.9 | 47.6, 48.0, 47.4 |
+| p99.9, ms | 60 | 54.3, 53.1, 55.9 | 57.4, 58.2, 56.9 |
+| The nodes' CPU seconds for a million bets | Half | **64, 66, 59** | 73, 80, 67 |
+| An idle `homeward dev`: cores for its seven nodes | A third | **0.48, 0.46** | 0.85, 0.88 |
+
+Most of that CPU is waking threads and passing messages. In one run with `--duration 5m`, p50 was **42.3** ms and p99.9 was 59.4.
+
+The disk is in every answer. One of our machines has a disk that freezes for 25 ms every ten seconds, and that shows in p99.9.
+
+### A region's loss
+
+    homeward drill region-loss --not-after 5s --strict --duration 16s --fault-at 4s --outage 11s
+
+| With 40,000 retries a second | Goal | On streams | With `--protocol json` |
+| --- | ---: | ---: | ---: |
+| Every market takes bets again after | | 0.38 s | 0.36 s |
+| p99.9 around the loss | 350 ms | **366 ms** | 326 ms |
+| Markets that stay: p99 in the worst second | 200 ms | 179 ms | 198 ms |
+
+### The big day
+
+One machine of 32 cores carries half of the big day, at about its limits. At full scale it carries the rate between bursts, and falls seconds behind in each burst.
+The drill then fails, since one bet waited **11.8 s**. No answer was wrong. Where the cores go.
+
+| `homeward drill big-day --seed 1 --scale X` | Goal | Scale 1 | 0.5 |
+| --- | ---: | ---: | ---: |
+| Bets a second, and in a burst | | 100,000; 250,000 | 50,000; 125,000 |
+| The 10 s before the first burst: p50 and p99.9 | | 54 and 98 ms | 46 and 71 ms |
+| p99.9 in the worst 10 s with no burst or rebuild | 150 ms | **2.3 s** | **151 ms** |
+| With one | 250 ms | **8.8 s** | 155 ms |
+| p99.9 around a region's loss | 400 ms | **421 ms** | 358 ms |
+| Around its loss in a burst | 1 s | **11.4 s** | 559 ms |
+| Markets that stay: p99 in the worst second | 250 ms | **5.7 s** | **257 ms** |
+| The slowest close | 400 ms | **914 ms** | 313 ms |
+| Bets rejected, as by a close or a deadline | | 12% | 0.2% |
+| Cores: eleven nodes, the load and the relay | | 15.4; 7.0; 1.7 | 13.0; 3.6; 2.6 |
+| The largest node's memory | | 1,306 MB | 819 MB |
+
+At scale 1 the load itself was late with a quarter of its requests. On a VM whose host took 7 to 11 of its cores, even the rate between bursts was too much.
+
+On separate VMs, four of 8 cores in each region, it missed every limit on time at scale 1, and the longest wait was **46 s**.
+At scale 0.4 the three losses kept their limits, and the worst 10 s had a p99.9 of **1.3 s**. Each is one run of five minutes, with packets of 1,500 bytes and 20 million bets of history. No answer was wrong.
+
+### Overload
+
+    homeward drill SCENARIO --cores 4 --markets 20000 --fault-at 2s --outage 6s --duration 11s
+
+The nodes share four cores. The drill finds their capacity in a closed loop, and then offers a multiple of it. No owner changed in these runs.
+
+| Scenario | Capacity, a second | Decided within 400 ms, of that | p99.9 to be refused | Normal again after |
+| --- | ---: | ---: | ---: | ---: |
+| *Goal for the Go SDK* | | *90%* | *100 ms* | *2 s* |
+| `overload --times 3` | 374,000 | 97% | 61 ms | 0.2 s |
+| `overload --times 10` | 361,000 | **52%** | **963 ms** | 0.5 s |
+| `token-surge --times 3` | 350,000 | 84% | 76 ms | 0 s |
+| `overload --times 2 --protocol json` | 114,000 | 65% | 1,223 ms | 0 s |
+
+In three more runs at ten times, **43 to 50%** were in time. Beside one token's surge, **97%** of the other's bets were in time, against a goal of 99%. Beside one market's (`hot-surge`), 99.99% were, on an earlier build, where the comparison with `ccb1f64` is too.
+
+### One market
+
+| With one node in each region | Goal | Measured |
+| --- | ---: | --- |
+| No `maxLiability` | 450,000 a second | **About 430,000,** so that p99.9 grew to 5.7 s in 12 s. Not audited |
+| With one, and 3 million accounts | 170,000 | 170,000. In three runs of 25 s on 16 cores, at `7d9f8209`, p99.9 was 152, 139 and 175 ms. Not audited |
+
+### One call for each bet
+
+Each is the median of three runs of
+`go run -C bench ./callcost -homeward ../bin/homeward -cores 0-23 TRIAL`, at `9ba1c03d` and `ccb1f64` in turn. In full.
+
+| Client | Connections | Bets a second | Trial | CPU for a bet | At `ccb1f64` | p50 | p99.9 |
+| --- | ---: | ---: | --- | ---: | ---: | ---: | ---: |
+| grpc-go | 8 | 40,000 | `grpc:8:40000` | 25 µs | 186 | 43 ms | 57 ms |
+| grpc-go | 512 | 20,000 | `grpc:512:20000` | 70 µs | 218 | 43 ms | 60 ms |
+| JSON over HTTP/2 | 8 | 20,000 | `json:8:20000` | 35 µs | 177 | 42 ms | 60 ms |
+| JSON over HTTP/2 | 512 | 20,000 | `json:512:20000` | 70 µs | 207 | 43 ms | 61 ms |
+| JSON over HTTP/1.1 | One for each open call | 10,000 | `json-http1:8:10000` | 117 µs | | 42 ms | 49 ms |
+| *A stream, to compare* | 1 | 20,000 | `stream:1:20000` | 17 µs | 21 | 42 ms | 47 ms |
