@@ -18,6 +18,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
 - [A salvage keeps no copy of the rest of a volume that it cuts through](a-salvage-cuts-through-a-volume.md)
+- [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 
 ## Requirements

@@ -62,3 +62,13 @@ func TestASalvageSetsAsideTheVolumeThatItCutsThrough(t *testing.T) {
 		}
 	}
 }
+
+// In this seed the witness is replaced while South is down, and North's disk then goes back to before that.
+func TestStatusAdvisesNoSalvageWhileOnlyTheWitnessesKnowOfASwap(t *testing.T) {
+	if knownissue.StillFails(t, "only-the-witnesses-know-of-a-swap", "status advises recover only if it is needed") {
+		return
+	}
+	if r := Run(11021634, nil); r.Violation != nil {
+		t.Error(r.Violation)
+	}
+}
