@@ -63,6 +63,7 @@ The audit of five minutes took 27 GB and about 7 minutes.
   and the volumes were still leaving 135 s into the run. In the other runs all but at most one volume of the two nodes that we looked at were stubs at the start.
 - In D every burst fell behind, and each backlog was gone before the next. It ran on other VMs than C, so the difference is not all the code's.
 - We had expected E to keep its limits. Its 182 ms was just before North's loss or while North caught up. It also missed a fourth: after South's loss, p99 of the markets that stayed was **267 ms**, against 250. In D that was **10 s**.
+- D and E came before `0e435e09`, which halved the garbage that a busy node may keep. That was not timed here.
 - Closes are timed by two machines' clocks, which differed by 18 ms at least.
 
 ## What gave way
