@@ -55,7 +55,10 @@ The manual marks each of these as of an earlier build. The commit is the one tha
 | | What one machine of 4 or 8 cores carries | [On separate machines](speed-on-separate-machines.md) | `8fed9463` |
 | | A wiped region's catch-up | `drill region-wipe` | `10a07099` |
 | | Cancels, and a file of payouts | `drill peak --cancels 0.333`, `bench/payouts.sh` | `3d4c3ad0` |
+| | The five-minute peak, and a loss with JSON calls | `drill peak`, `drill region-loss` | `26cef970` |
+| | A halt | `drill suspend-all`, `suspend-all-loss` | `1aaa1867` |
 | | A storm of connections | `go test ./test/e2e -run Storm` | `4f2bb79e` |
+| Funds | All its speeds | `drill --funded`, `make bench ONLY=wallet` | `85632755` |
 | The feed | How soon a record comes, and its CPU | `drill region-loss --readers 1` | `7d9f8209` |
 | SDKs | Each SDK through a region's loss | `TestSDKs` with `-measure` | `4c0c2432` |
 | Load balancers | A region's loss behind proxies | [On separate machines](load-balancer.md) | `2d50cf04` |
