@@ -18,6 +18,8 @@ const (
 	stoppedAfter = 5
 	// firstDepth is how many entries the first pass goes back. It is about two seconds of a busy shard.
 	firstDepth = 256
+	// unreadFor so long, an entry ends its pass. The books may need only newer entries, which the next pass offers again.
+	unreadFor = time.Second
 	// A pass reads no more while maxOffers are unanswered. One read takes up to passEntries, or replayBytes.
 	maxOffers, passEntries = 1 << 10, 256
 )
@@ -58,7 +60,8 @@ type pass struct {
 	undone     map[ledger.Key]bool // The transfers whose refunds or reversals it has met, and not yet what those undo. By the market's key.
 
 	inArchive  bool          // It has come to entries that the disk has left to the stores.
-	restsUntil lease.Instant // None of those gave the next.
+	readAt     lease.Instant // When it began, or last got further.
+	restsUntil lease.Instant // The next entry could not be read.
 }
 
 func newReconciler(owner *service) *reconciler {
@@ -141,7 +144,7 @@ func (r *reconciler) step() {
 		r.pass = nil
 	case r.pass == nil && sv.now.Mono >= r.nextAt:
 		top := sv.ledger.Funds.OpenedAt()
-		r.pass = &pass{next: top, last: top - min(r.depth, top-1), serial: sv.ledger.Funds.OpenedSerial(), undone: map[ledger.Key]bool{}}
+		r.pass = &pass{next: top, last: top - min(r.depth, top-1), serial: sv.ledger.Funds.OpenedSerial(), undone: map[ledger.Key]bool{}, readAt: sv.now.Mono}
 		r.depth, r.nextAt = min(2*r.depth, top), sv.now.Mono.Add(compareEvery)
 	}
 	r.readOn()
@@ -200,10 +203,16 @@ func (r *reconciler) readOn() {
 			if r.reading = false; sv.reconciler != r || r.pass != p {
 				return
 			}
-			if p.inArchive = p.inArchive || errors.Is(unread, ErrArchived); errors.Is(unread, ErrNoStore) {
-				p.restsUntil = sv.now.Mono.Add(compareEvery)
+			if next < p.next {
+				p.readAt = sv.now.Mono
 			}
-			if p.next, p.serial = next, serial; next < p.last {
+			stuck := false
+			if errors.Is(unread, ErrArchived) {
+				p.inArchive = true
+			} else if unread != nil {
+				p.restsUntil, stuck = sv.now.Mono.Add(compareEvery), sv.now.Mono >= p.readAt.Add(unreadFor)
+			}
+			if p.next, p.serial = next, serial; next < p.last || stuck {
 				r.pass = nil
 			}
 			for i := range found {
@@ -220,14 +229,13 @@ type foundHalf struct {
 }
 
 // readHalves returns the halves in some entries from next back to last, newest first, and where to go on from.
-// It passes over an entry that cannot be read, as the next pass will try it again. It takes their money records off serial.
+// It takes their money records off serial. It stops at an entry that cannot be read: that may hold the refund of an older
+// debit, which would then pass for the stake of an accepted bet.
 func readHalves(log ledger.Batches, next, last uint64, serial *uint64) (found []foundHalf, _ uint64, unread error) {
 	for size, stop := 0, max(last, next-min(next, passEntries)); next >= stop && size < replayBytes; next-- {
 		epoch, batch, err := log.Read(next)
-		if errors.Is(err, ErrReadLater) {
+		if err != nil {
 			return found, next, err
-		} else if err != nil {
-			*serial = 0
 		}
 		from := len(found)
 		_ = ledger.Scan(epoch, batch, func(rec *ledger.Record) { // It has been applied, so it decodes.

@@ -1,0 +1,71 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// failingLog fails so many reads of one entry.
+type failingLog struct {
+	Log
+	index uint64
+	err   error
+	times int
+}
+
+func (l *failingLog) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
+	if lo <= l.index && l.index < hi && l.times > 0 {
+		l.times--
+		return nil, l.err
+	}
+	return l.Log.Entries(lo, hi, maxBytes)
+}
+
+func TestAnEntryThatCannotBeReadRebuildsNoRefundedBet(t *testing.T) {
+	for _, err := range []error{ledger.ErrMending, ErrReadLater, ErrNoStore} {
+		t.Run(fmt.Sprint(err), func(t *testing.T) {
+			r, sound := newLosingRig(t)
+			r.settle(onSouth(fundedBet("accepted", 7)), onSouth(fundedBet("too-large", 100)))
+			r.cutSouthTo(sound)
+			account := r.owners[0]
+			disk := &failingLog{Log: account, err: err, times: 100}
+			for _, e := range account.kept {
+				_ = ledger.Scan(e.Epoch, e.Batch(), func(rec *ledger.Record) {
+					if rec.Undoes() {
+						disk.index = e.Index
+					}
+				})
+			}
+			account.log.disk = disk
+			r.comeToRest()
+			account.want("the reads of the refund that were still to fail", disk.times, 0)
+			r.wantBalance(1000 - 50 - 7)
+		})
+	}
+}
+
+type alwaysLucky struct{}
+
+func (alwaysLucky) Uint64() uint64 { return math.MaxUint64 }
+
+// The first pass goes by the credit, since the market has yet to get its stake.
+func TestReconcilingDoesNotWaitForAnEntryThatItDoesNotNeed(t *testing.T) {
+	for _, err := range []error{ledger.ErrMending, ErrNoStore} {
+		t.Run(fmt.Sprint(err), func(t *testing.T) {
+			r, sound := newLosingRig(t)
+			old := uint64(len(r.owners[0].kept))
+			r.settle(onSouth(fundedBet("accepted", 7)))
+			r.settle(ledger.Request{Op: ledger.PayOut, Key: ledger.Key{Market: "south.m", Account: ana, RequestID: "win", Tagged: ledger.KindPayout}, Amount: 57})
+			r.wantBalance(1000)
+			r.dice = rand.New(alwaysLucky{}) // A lost question would end the pass too.
+			r.cutSouthTo(sound)
+			r.owners[0].log.disk = &failingLog{Log: r.owners[0], index: old, err: err, times: 1 << 30}
+			r.comeToRest()
+			r.wantBalance(1000)
+		})
+	}
+}
