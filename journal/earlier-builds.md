@@ -9,6 +9,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| After a salvage or a restore, [a rejected bet was accepted with nothing paid](bugs/reconciling-passes-over-a-bad-entry.md) | Reconciling never ended, and funded requests stayed undecided. Restore again from the same source |
 
 ## Could harm a ledger, up to `ccb1f64`
 

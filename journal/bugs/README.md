@@ -33,6 +33,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
 - [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
+- [Reconciling read a damaged entry as an empty one](reconciling-passes-over-a-bad-entry.md)
 These, and all below, are mended.
 
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
@@ -217,6 +218,7 @@ These, and all below, are mended.
 - [One shard with no owner stopped an old export for every shard](an-old-export-waits-for-one-shard.md)
 - [Beside an exhausted witness, one restart stopped shards for up to 18 s](a-restart-beside-an-exhausted-witness.md)
 - [Beside two wild clocks, a shard changes owners again and again](wild-clocks-move-a-shard.md)
+- [A node's graceful stop hung or ended a TypeScript program](typescript-meets-a-goaway.md)
 
 ## Security
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)

@@ -7,6 +7,7 @@ import { type Answer, BetService, type Item, ItemSchema } from "./gen/homeward/v
 import { MarketService } from "./gen/homeward/v1/market_pb.js";
 import { RecordKind } from "./gen/homeward/v1/record_pb.js";
 import type { Write } from "./kinds.js";
+import { tearDown } from "./session.js";
 
 /** Far beyond any that is valid. With the pacer's bound on a batch, it keeps every message small. */
 const maxTextLength = 256;
@@ -59,7 +60,7 @@ export class BetStream {
     this.ended = true;
     for (const tag of this.waiters.keys()) this.take(tag)?.reject(error);
     this.batches.end();
-    this.hangUp.abort();
+    tearDown(() => this.hangUp.abort());
   }
 
   private flush(): void {

@@ -1,10 +1,11 @@
 import { create, type DescMessage, type DescMethodUnary, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import type { Interceptor, Transport } from "@connectrpc/connect";
-import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import { createGrpcTransport } from "@connectrpc/connect-node";
 import { BetStream } from "./bets.js";
 import type { Cluster } from "./cluster.js";
 import { RecordKind } from "./gen/homeward/v1/record_pb.js";
 import { writeOf } from "./kinds.js";
+import { Session } from "./session.js";
 
 /** Far above the largest page that a node sends. */
 const maxResponseBytes = 64 << 20;
@@ -12,7 +13,7 @@ const maxResponseBytes = 64 << 20;
 /** One HTTP/2 connection to a node. It is dialled by the first call, and by the first after each `drop`. */
 export class Connection {
   readonly transport: Transport;
-  private readonly session: Http2SessionManager;
+  private readonly session: Session;
   /** By whether they move funds, which needs a role of its own. */
   private readonly streams = new Map<boolean, BetStream>();
 
@@ -21,7 +22,7 @@ export class Connection {
       request.header.set("authorization", `Bearer ${cluster.token}`);
       return next(request);
     };
-    this.session = new Http2SessionManager(url, {}, { ca: cluster.ca || undefined });
+    this.session = new Session(url, {}, { ca: cluster.ca || undefined });
     this.transport = createGrpcTransport({
       baseUrl: url,
       sessionManager: this.session,

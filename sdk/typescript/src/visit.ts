@@ -2,6 +2,7 @@ import { createClient } from "@connectrpc/connect";
 import type { Cluster } from "./cluster.js";
 import { Connection } from "./connection.js";
 import { FeedService, type ReadFeedRequest, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
+import { tearDown } from "./session.js";
 
 /** Bounds what is received ahead of a following reader. */
 const maxJoinedRecords = 32 << 10;
@@ -11,6 +12,7 @@ export class Visit {
   /** Set once the stream has ended, though a page may still wait. */
   end?: { error?: unknown };
   private readonly connection: Connection;
+  private readonly left = new AbortController();
   private readonly hangUp = new AbortController();
   private waiting?: ReadFeedResponse;
   private onRoom = () => {};
@@ -33,15 +35,17 @@ export class Visit {
   }
 
   leave(): void {
-    this.hangUp.abort();
+    this.left.abort();
+    tearDown(() => this.hangUp.abort());
     this.connection.drop();
     this.onRoom();
   }
 
   private async receive(request: ReadFeedRequest): Promise<void> {
-    const { signal } = this.hangUp;
+    const { signal } = this.left;
     try {
-      for await (const page of createClient(FeedService, this.connection.transport).readFeed(request, { signal })) {
+      for await (const page of createClient(FeedService, this.connection.transport).readFeed(request, { signal: this.hangUp.signal })) {
+        signal.throwIfAborted();
         if (request.follow && this.waiting !== undefined && join(this.waiting, page)) continue;
         while (this.waiting !== undefined) {
           signal.throwIfAborted();

@@ -1,6 +1,7 @@
 package sdks
 
 import (
+	"context"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -50,13 +51,16 @@ func buildGo(t *testing.T) sdk {
 	return sdk{program}
 }
 
-// buildTypeScript also runs the linter, on the example too, and the type checker.
+// buildTypeScript also runs the linter, on the example too, the type checker, and the tests that only this SDK needs.
 func buildTypeScript(t *testing.T) sdk {
 	node, npm := harness.Need(t, "node", "nodejs"), harness.Need(t, "npm", "npm")
 	dir := filepath.Join(harness.CopySource(t, "proto", "sdk/typescript", "examples/typescript"), "sdk/typescript")
 	harness.Run(t, exec.Command(npm, "--prefix", dir, "ci", "--no-audit"))
 	harness.Run(t, exec.Command(npm, "--prefix", dir, "run", "build"))
 	harness.Run(t, exec.Command(npm, "--prefix", dir, "run", "lint"))
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience/2) // One of them fails by hanging, and grows meanwhile.
+	defer cancel()
+	harness.Run(t, exec.CommandContext(ctx, node, filepath.Join(dir, "test/dist/goaway.js")))
 	return sdk{node, filepath.Join(dir, "test/dist/driver.js")}
 }
 

@@ -1,0 +1,65 @@
+// A node that stops sends GOAWAY. These tests send it at the two moments at which Node.js is least ready for it.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { constants, createServer, type ServerHttp2Session, type ServerHttp2Stream } from "node:http2";
+import type { AddressInfo } from "node:net";
+import { type TestContext, test } from "node:test";
+import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
+import { Homeward, InDoubtError, Side } from "@kestrel-odds/homeward";
+
+const key = { market: "north.final", account: "ana", requestId: "b1" };
+
+test("a GOAWAY that refuses the status, beside open calls, does not hang the program", async (t) => {
+  let refusals = 0;
+  const held = new Map<unknown, ServerHttp2Stream>(); // The newest call that each session has left open.
+  const { homeward } = await startNode(t, (stream, isStatus) => {
+    const bets = held.get(stream.session);
+    if (!isStatus) {
+      held.set(stream.session, stream);
+      stream.respond({ "content-type": "application/grpc+proto" });
+    } else if (bets !== undefined) {
+      refusals++;
+      stream.session?.goaway(constants.NGHTTP2_NO_ERROR, bets.id);
+      bets.end();
+    } else {
+      answerNotFound(stream);
+    }
+  });
+  const bet = { selection: 1, side: Side.BACK, price: 250, stake: 10n };
+  await assert.rejects(homeward.placeBet({ ...key, bet }, { patienceMs: 5000 }), InDoubtError);
+  assert(refusals > 0);
+});
+
+test("a call just after a GOAWAY on an idle connection does not end the program", async (t) => {
+  const { homeward, sessions } = await startNode(t, answerNotFound);
+  for (let stop = 0; stop < 20; stop++) {
+    for (const session of sessions.splice(0)) if (!session.destroyed) session.goaway();
+    for (let turn = 0; turn < stop % 5; turn++) await nextTurn();
+    await assert.rejects(homeward.getBet(key, { patienceMs: 30_000 }), { failure: "not-found" });
+    await sleep(10);
+  }
+});
+
+function answerNotFound(stream: ServerHttp2Stream): void {
+  stream.resume().on("end", () => {
+    if (!stream.closed) stream.respond({ "content-type": "application/grpc+proto", "grpc-status": "5" }, { endStream: true });
+  });
+}
+
+async function startNode(t: TestContext, serve: (stream: ServerHttp2Stream, isStatus: boolean) => void) {
+  const sessions: ServerHttp2Session[] = [];
+  const server = createServer()
+    .on("session", (session) => sessions.push(session))
+    .on("stream", (stream, headers) => {
+      stream.on("error", () => {}); // The client resets what it gives up.
+      serve(stream, headers[":path"]?.endsWith("/GetStatus") === true);
+    });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const homeward = new Homeward({ token: "secret", nodes: [{ url, site: "north" }] });
+  t.after(() => {
+    homeward.close();
+    server.close();
+  });
+  return { homeward, sessions };
+}
