@@ -648,12 +648,16 @@ type ArchivedShard struct {
 	WholeThrough *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=whole_through,json=wholeThrough,proto3" json:"whole_through,omitempty"`
 	// How long ago that was.
 	Behind *durationpb.Duration `protobuf:"bytes,6,opt,name=behind,proto3" json:"behind,omitempty"`
-	// The first entry of the volumes that the node has evicted, and that the store lacks. Zero if there are none.
+	// The first entry of the volumes that the node has evicted, and that the store lacks or cannot be seen to have. Zero if there are none.
 	FirstLost uint64 `protobuf:"varint,7,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
 	// The size of all the volumes that the node has evicted.
 	EvictedBytes int64 `protobuf:"varint,8,opt,name=evicted_bytes,json=evictedBytes,proto3" json:"evicted_bytes,omitempty"`
 	// How long ago the node last listed all of its volumes. One may have been lost since. Absent until it has.
-	ListedAgo     *durationpb.Duration `protobuf:"bytes,9,opt,name=listed_ago,json=listedAgo,proto3" json:"listed_ago,omitempty"`
+	ListedAgo *durationpb.Duration `protobuf:"bytes,9,opt,name=listed_ago,json=listedAgo,proto3" json:"listed_ago,omitempty"`
+	// The entries after first_lost at which, in turn, the store has those volumes again and lacks them again. Up to 64.
+	LostEdges []uint64 `protobuf:"varint,10,rep,packed,name=lost_edges,json=lostEdges,proto3" json:"lost_edges,omitempty"`
+	// The path of a receipt in the store for entries that the ledger lacks, as after every disk was put back to a snapshot.
+	PartedReceipt string `protobuf:"bytes,11,opt,name=parted_receipt,json=partedReceipt,proto3" json:"parted_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +753,20 @@ func (x *ArchivedShard) GetListedAgo() *durationpb.Duration {
 		return x.ListedAgo
 	}
 	return nil
+}
+
+func (x *ArchivedShard) GetLostEdges() []uint64 {
+	if x != nil {
+		return x.LostEdges
+	}
+	return nil
+}
+
+func (x *ArchivedShard) GetPartedReceipt() string {
+	if x != nil {
+		return x.PartedReceipt
+	}
+	return ""
 }
 
 // Generation names one history of the ledger. Only homeward found, salvage and restore make one.
@@ -2201,7 +2219,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"backup_age\x18) \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\"W\n" +
 	"\aArchive\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.homeward.v1.ArchivedShardR\x06shards\x12\x18\n" +
-	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xec\x02\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xb2\x03\n" +
 	"\rArchivedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x14\n" +
@@ -2213,7 +2231,11 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"first_lost\x18\a \x01(\x04R\tfirstLost\x12#\n" +
 	"\revicted_bytes\x18\b \x01(\x03R\fevictedBytes\x128\n" +
 	"\n" +
-	"listed_ago\x18\t \x01(\v2\x19.google.protobuf.DurationR\tlistedAgo\"\xc6\x03\n" +
+	"listed_ago\x18\t \x01(\v2\x19.google.protobuf.DurationR\tlistedAgo\x12\x1d\n" +
+	"\n" +
+	"lost_edges\x18\n" +
+	" \x03(\x04R\tlostEdges\x12%\n" +
+	"\x0eparted_receipt\x18\v \x01(\tR\rpartedReceipt\"\xc6\x03\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
