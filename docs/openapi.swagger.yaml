@@ -1440,7 +1440,7 @@ definitions:
         type: string
         format: uint64
         description: The first entry of the volumes that the node has evicted, and
-          that the store lacks. Zero if there are none.
+          that the store lacks or cannot be seen to have. Zero if there are none.
       evictedBytes:
         type: string
         format: int64
@@ -1449,6 +1449,17 @@ definitions:
         type: string
         description: How long ago the node last listed all of its volumes. One may
           have been lost since. Absent until it has.
+      lostEdges:
+        type: array
+        items:
+          type: string
+          format: uint64
+        description: The entries after first_lost at which, in turn, the store has
+          those volumes again and lacks them again. Up to 64.
+      partedReceipt:
+        type: string
+        description: The path of a receipt in the store for entries that the ledger
+          lacks, as after every disk was put back to a snapshot.
     description: ArchivedShard is how much of one shard's log a store holds.
   Bet:
     type: object

@@ -10,6 +10,8 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | What could happen | How to find out whether it did |
 | --- | --- |
 | After a salvage or a restore, [a rejected bet was accepted with nothing paid](bugs/reconciling-passes-over-a-bad-entry.md) | Reconciling never ended, and funded requests stayed undecided. Restore again from the same source |
+| An evicted volume [rotted or was lost in a store, unnoticed](bugs/a-store-that-fails-counts-as-a-copy.md) | `homeward verify` on each store |
+| After every disk was put back to a snapshot, [the stores' receipts went back too](bugs/a-rollback-replaces-longer-receipts.md) | Resolve the bets from before you did that |
 
 ## Could harm a ledger, up to `ccb1f64`
 

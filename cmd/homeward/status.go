@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -48,6 +49,9 @@ the archive has not lost a volume in both regions.`,
 		}
 		if halted := s.Halted(); err == nil && halted > 0 {
 			return fmt.Errorf("%d of %d shards are halted, and reject every bet", halted, len(s.Shards))
+		}
+		if err == nil && len(s.PartedReceipts()) > 0 {
+			return errors.New("the ledger has lost entries that the archive has")
 		}
 		if lost := s.ShardsWithLostVolumes(); err == nil && lost > 0 {
 			return fmt.Errorf("%d of %d shards have lost volumes", lost, len(s.Shards))

@@ -292,8 +292,15 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Both stores lack volumes that have left the disks.
+          summary: Neither store is seen to have volumes that have left the disks.
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardarchivelost
+
+      - alert: HomewardLedgerWentBack
+        expr: sum(homeward_archive_parted_shards) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The archive has entries that the ledger has lost.
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardledgerwentback
 
       # A node forgets its last backup when it restarts, so this rule remembers its own value.
       - record: cluster:homeward_backup_timestamp_seconds:max

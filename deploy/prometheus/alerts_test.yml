@@ -413,6 +413,17 @@ tests:
           - {labels: '{alertname="HomewardArchiveBehind", node="north-1"}', value: 1}
           - {labels: '{alertname="HomewardArchiveLost"}', value: 1}
 
+  - name: Every disk is put back to a snapshot.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
+      - {series: 'homeward_archive_parted_shards{node="north-1", site="north"}', values: 0x2 1x2}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="HomewardLedgerWentBack"}', value: 1}
+
   - name: A transfer is stuck, reconciling does not end, an account owes money, and a shard has little room left for more accounts.
     interval: 1m
     input_series:

@@ -3,7 +3,6 @@ package survey
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -133,70 +132,6 @@ func (s *Survey) backupAge() (seconds *int64) {
 		}
 	}
 	return seconds
-}
-
-// ShardsWithLostVolumes counts those for which every node that answers lacks the same volume, on
-// its disk and in its store. One of them must have failed to get it back, since that is usually quick.
-func (s *Survey) ShardsWithLostVolumes() int {
-	return s.countShards(func(shard Shard) bool {
-		firstLost, tried := map[uint64]bool{}, false
-		for n, held := range s.holdings(shard) {
-			firstLost[held.FirstLost], tried = true, tried || n.status.Archive.Trouble != ""
-		}
-		return tried && len(firstLost) == 1 && !firstLost[0]
-	})
-}
-
-// shardsWithUnseenVolumes counts those for which one region's store lacks an evicted volume, and no node of the other region has just seen that.
-func (s *Survey) shardsWithUnseenVolumes() int {
-	return s.countShards(func(shard Shard) bool {
-		for lacker, held := range s.holdings(shard) {
-			if held.FirstLost > 0 && !s.seenOutside(lacker.Site, shard, held.FirstLost) {
-				return true
-			}
-		}
-		return false
-	})
-}
-
-func (s *Survey) seenOutside(site string, shard Shard, entry uint64) bool {
-	for n, held := range s.holdings(shard) {
-		if n.Site == site || held.ListedAgo == nil {
-			continue
-		}
-		onItsDisk := held.EvictedBytes == 0
-		inItsStore := held.Entries >= entry && held.ListedAgo.AsDuration() < listingIsOld
-		if onItsDisk || inItsStore {
-			return true
-		}
-	}
-	return false
-}
-
-// holdings yields what each node says that its store has of a shard.
-func (s *Survey) holdings(shard Shard) iter.Seq2[*Node, *pb.ArchivedShard] {
-	return func(yield func(*Node, *pb.ArchivedShard) bool) {
-		for i, n := range s.Nodes {
-			for _, held := range n.status.GetArchive().GetShards() {
-				if held.Shard == shard.Name && !yield(&s.Nodes[i], held) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (e examination) volumesLost() []Trouble {
-	count := e.ShardsWithLostVolumes()
-	if count == 0 {
-		return nil
-	}
-	return []Trouble{{
-		Level:    Alarm,
-		Happened: Answer{"The archive has lost volumes", fmt.Sprintf("Old records of %s have left the disks, and no store in reach has them.", words.Count(count, "shard"))},
-		Do:       Answer{"Put the files back in either store", "Do it while old versions or snapshots of the stores last, and keep every backup."},
-		Alert:    "HomewardArchiveLost",
-	}}
 }
 
 func (e examination) storesBehind() (found []Trouble) {

@@ -51,9 +51,13 @@ func withStores(w *world, north, south *pb.Archive) *Survey {
 	return Of(statuses...)
 }
 
-// listed describes a shard of 1,000 entries. firstLost is zero if the store has them all.
+// listed describes a shard of 1,000 entries, in volumes of 100. firstLost is zero if the store has them all.
 func listed(firstLost uint64, ago time.Duration) *pb.ArchivedShard {
-	return &pb.ArchivedShard{Shard: "north/0", Entries: cmp.Or(firstLost, 1001) - 1, FirstLost: firstLost, EvictedBytes: 1 << 20, ListedAgo: durationpb.New(ago)}
+	held := &pb.ArchivedShard{Shard: "north/0", Entries: cmp.Or(firstLost, 1001) - 1, FirstLost: firstLost, EvictedBytes: 1 << 20, ListedAgo: durationpb.New(ago)}
+	if firstLost > 0 {
+		held.LostEdges = []uint64{firstLost + 100}
+	}
+	return held
 }
 
 func TestAnOldListingDoesNotMakeUpForTheOtherStoresLoss(t *testing.T) {
@@ -93,5 +97,27 @@ func TestAStoreThatIsNotKnownIsNeitherEmptyNorLeftOut(t *testing.T) {
 No node of North answers, so nothing is known of its store.`
 	if got := strings.Join(withStores(w, nil, &pb.Archive{Trouble: "it is away"}).Keeping(), "\n"); !strings.HasPrefix(got, want) {
 		t.Errorf("it says:\n%s", got)
+	}
+}
+
+func TestVolumesThatWereCutDifferentlyAreLostIfTheyShareAnEntry(t *testing.T) {
+	lacking := func(edges ...uint64) *pb.Archive {
+		held := listed(edges[0], time.Second)
+		held.LostEdges = edges[1:]
+		return &pb.Archive{Trouble: "cannot get it back", Shards: []*pb.ArchivedShard{held}}
+	}
+	for inSouth, want := range map[[2]uint64]int{{150, 250}: 1, {50, 101}: 1, {50, 100}: 0, {200, 500}: 0, {599, 700}: 1, {600, 700}: 0} {
+		if got := withStores(surveytest.New(), lacking(100, 200, 500, 600), lacking(inSouth[:]...)).ShardsWithLostVolumes(); got != want {
+			t.Errorf("if South lacks %v, %d shards have lost volumes", inSouth, got)
+		}
+	}
+}
+
+func TestALedgerThatIsBehindItsArchiveIsNotCalledSafe(t *testing.T) {
+	held := listed(0, time.Second)
+	held.PartedReceipt = "c/receipts/north-0.json"
+	d := withStores(surveytest.New(), &pb.Archive{Shards: []*pb.ArchivedShard{held}}, nil).Diagnose(false)
+	if d.Level != Alarm || d.Bets.Short != "No" || !strings.Contains(d.Happened.Detail, held.PartedReceipt) {
+		t.Errorf("it says %+v", d)
 	}
 }

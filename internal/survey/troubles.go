@@ -23,7 +23,7 @@ func (e examination) troubles() []Trouble {
 		return e.unfounded()
 	}
 	found := slices.Concat(
-		outdated, e.nodesForeign(), e.strangersOwn(), e.nodesNotAsked(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
+		outdated, e.ledgerWentBack(), e.nodesForeign(), e.strangersOwn(), e.nodesNotAsked(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
 		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
 		e.disksFull(), e.shardsStopped(), e.volumesLost(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),

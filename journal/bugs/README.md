@@ -34,6 +34,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
 - [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
 - [Reconciling read a damaged entry as an empty one](reconciling-passes-over-a-bad-entry.md)
+- [A store that could not be read still counted as a copy](a-store-that-fails-counts-as-a-copy.md)
+- [Nodes that were rolled back replaced the stores' longer receipts](a-rollback-replaces-longer-receipts.md)
 These, and all below, are mended.
 
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
@@ -336,6 +338,7 @@ These, and all below, are mended.
 - [A hung disk kept the removal of a node in another site from ending](a-hung-disk-holds-up-a-removal.md)
 - [A restore that is killed as it puts the disks in place cannot be run again](a-killed-restore-cannot-go-on.md)
 - [Refunds of over 9 × 10¹⁸ wrapped a balance while shards reconciled](huge-refunds-wrap-a-balance.md)
+- [Three wrong beliefs about S3 servers](s3-as-it-is.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // Keeper says how a node's history is being kept.
@@ -50,7 +51,10 @@ func (k *keeping) addTo(m *pb.GetStatusResponse) {
 }
 
 func encodeArchivedShard(s archive.ShardStatus) *pb.ArchivedShard {
-	m := &pb.ArchivedShard{Shard: s.Shard.String(), Entries: s.Entries, Bytes: s.Bytes, LackingBytes: s.LackingBytes, FirstLost: s.FirstLost, EvictedBytes: s.EvictedBytes}
+	m := &pb.ArchivedShard{Shard: s.Shard.String(), Entries: s.Entries, Bytes: s.Bytes, LackingBytes: s.LackingBytes, EvictedBytes: s.EvictedBytes, PartedReceipt: s.Parted}
+	if edges := edgesOf(s.Lost); len(edges) > 0 {
+		m.FirstLost, m.LostEdges = edges[0], edges[1:]
+	}
 	if !s.ListedAt.IsZero() {
 		m.ListedAgo = durationpb.New(time.Since(s.ListedAt))
 	}
@@ -58,4 +62,17 @@ func encodeArchivedShard(s archive.ShardStatus) *pb.ArchivedShard {
 		m.WholeThrough, m.Behind = timestamppb.New(s.Through), durationpb.New(time.Since(s.Through))
 	}
 	return m
+}
+
+// edgesOf returns the first entry of each run of volumes, and the first after it. If there are too many, the last run has no end.
+func edgesOf(volumes []volume.Name) (edges []uint64) {
+	const maxEdges = 65
+	for _, v := range volumes {
+		if last := len(edges) - 1; last > 0 && edges[last] == v.After+1 {
+			edges[last] = v.Last + 1
+		} else {
+			edges = append(edges, v.After+1, v.Last+1)
+		}
+	}
+	return edges[:min(len(edges), maxEdges)]
 }

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -109,9 +110,10 @@ type ShardStatus struct {
 	ListedAt time.Time
 	// Bytes is the size of the files that hold those entries, and LackingBytes that of the node's volumes which the store lacks.
 	Bytes, LackingBytes int64
-	// LostVolumes is how many of those the node has evicted. FirstLost is the first entry in them.
-	LostVolumes int
-	FirstLost   uint64
+	// Lost are the volumes that the node has evicted, and that the store was not seen to have in the last round. They are in order.
+	Lost []volume.Name
+	// Parted is the path of a receipt in the store for entries that the ledger lacks. The ledger has then gone back.
+	Parted string
 	// EvictedBytes is the size of all the volumes that the node has evicted.
 	EvictedBytes int64
 }
@@ -185,9 +187,15 @@ func (a *Archiver) holdingOf(id topology.ShardID) *holding {
 // Round uploads some of what the store lacks, checks some of what it has, and evicts some of that.
 // It reports whether there is more to do at once.
 func (a *Archiver) Round(ctx context.Context) (more bool) {
+	for _, h := range a.shards {
+		h.inSight = false
+	}
 	more, err := a.round(ctx)
 	if ctx.Err() != nil {
 		return false
+	}
+	if err != nil {
+		a.doubtUnlisted()
 	}
 	was := a.trouble
 	if a.trouble = ""; err != nil {
@@ -200,6 +208,17 @@ func (a *Archiver) Round(ctx context.Context) (more bool) {
 	}
 	a.publish()
 	return more && err == nil
+}
+
+// doubtUnlisted follows a round that failed. Of each shard that it did not list, no evicted volume is known to be anywhere.
+func (a *Archiver) doubtUnlisted() {
+	voters, _ := a.Node.Replicas()
+	for _, id := range slices.Sorted(maps.Keys(a.Disk.Evicted())) {
+		if h := a.holdingOf(id); !h.inSight {
+			h.votes = slices.ContainsFunc(voters, func(r Replica) bool { return r.Shard == id })
+			h.loseSight()
+		}
+	}
 }
 
 func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
@@ -261,7 +280,7 @@ func withEvicted(voters []Replica, evicted map[topology.ShardID]uint64) []Replic
 func (a *Archiver) identify(ctx context.Context) error {
 	ours := identity{Format: formatVersion, Cluster: a.Cluster, Shards: a.Shards, Region: a.Self.Site().String()}
 	found, err := readIdentity(ctx, a.Store, a.Cluster)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) || a.onlyIdentityFails(ctx, err) {
 		if a.storeID != "" {
 			a.counts.DamagedFiles++
 			a.Log.Warn("the store has lost its identity, and may have been emptied; whatever it lacks will be uploaded again", "err", err)
@@ -281,6 +300,29 @@ func (a *Archiver) identify(ctx context.Context) error {
 	}
 	a.meet(found.ID)
 	return nil
+}
+
+// onlyIdentityFails reports whether a store is ours by its receipts, and gives one of those, but again not its identity.
+func (a *Archiver) onlyIdentityFails(ctx context.Context, err error) bool {
+	if err == nil || errors.Is(err, errFormat) || errors.Is(err, context.DeadlineExceeded) {
+		return false
+	}
+	folder := path.Join(a.Cluster, receiptsFolder)
+	receipts, err := a.Store.List(ctx, folder, "")
+	by := func(site topology.Site) func(Object) bool {
+		return func(o Object) bool {
+			return strings.Contains(o.Name, "."+site.String()+"-") && path.Ext(o.Name) == ".json"
+		}
+	}
+	ours := slices.IndexFunc(receipts, by(a.Self.Site()))
+	if err != nil || ours < 0 || slices.ContainsFunc(receipts, by(a.Self.Site().Other())) {
+		return false
+	}
+	if readNote(ctx, a.Store, path.Join(folder, receipts[ours].Name), &Receipt{}) != nil {
+		return false
+	}
+	_, err = readIdentity(ctx, a.Store, a.Cluster)
+	return err != nil && !errors.Is(err, errFormat)
 }
 
 // meet forgets whatever was known of another store than this one.

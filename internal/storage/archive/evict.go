@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // A region evicts only what its own store holds. So a store counts as one more disk of its region, the
@@ -21,7 +22,7 @@ const (
 	// Forever is the Options.KeepLocal that evicts nothing, and recalls whatever has been.
 	Forever = time.Duration(math.MaxInt64)
 
-	// maxAsked is how many of a shard's volumes are asked of peers at once.
+	// maxAsked is how many of a shard's volumes may fail to be recalled in one round, and so be asked of peers.
 	maxAsked = 4
 	// recallBytesPerSecond is of entries. It takes about half of a core.
 	recallBytesPerSecond = 64 << 20
@@ -52,11 +53,19 @@ func (h *holding) tidy(ctx context.Context, horizon uint64) (more bool, _ error)
 	if len(due) > 0 {
 		return h.evictSome(ctx, due)
 	}
-	some := oneTurnOf(wanted)
+	some := oneTurnOf(h.inTurn(wanted))
 	for _, v := range some {
 		err = cmp.Or(err, h.recall(ctx, v))
 	}
 	return len(some) < len(wanted), err
+}
+
+// inTurn puts the volumes that failed to be recalled after the rest, and the latest failure last.
+// Otherwise a few that are lost for good would be tried in every round, and none after them.
+func (h *holding) inTurn(volumes []ownVolume) []ownVolume {
+	return slices.SortedStableFunc(slices.Values(volumes), func(a, b ownVolume) int {
+		return h.notRecalledAt[a.name].Compare(h.notRecalledAt[b.name])
+	})
 }
 
 // oneTurnOf returns the first of some volumes, up to turnBytes.
@@ -84,13 +93,13 @@ func (h *holding) evictSome(ctx context.Context, due []ownVolume) (more bool, fa
 	storeID, some := h.storeID, oneTurnOf(due)
 	var checked []ownVolume
 	for _, v := range some {
-		switch err := h.checkInFull(ctx, held[v.span], v); {
-		case err == nil:
-			checked = append(checked, v)
-		case isOfFile(err):
-			h.noteDamage(held[v.span], err)
-		default:
+		switch flaw, err := h.examine(ctx, func() error { return h.checkInFull(ctx, held[v.span], v) }); {
+		case err != nil:
 			return false, err
+		case flaw != nil:
+			h.noteDamage(held[v.span], flaw)
+		default:
+			checked = append(checked, v)
 		}
 	}
 	if len(checked) == 0 {
@@ -123,17 +132,19 @@ func (h *holding) checkInFull(ctx context.Context, f file, v ownVolume) error {
 func (h *holding) recall(ctx context.Context, v ownVolume) error {
 	err := h.Disk.Recall(h.id, v.name, func(bytes int) error { return h.pace(ctx, bytes, recallBytesPerSecond) })
 	if err != nil {
+		h.notRecalledAt[v.name] = h.Now()
 		return fmt.Errorf("%w: %w", errNotRecalled, err)
 	}
+	delete(h.notRecalledAt, v.name)
 	return nil
 }
 
 // uploadLacking sends the oldest volumes that the store lacks. It first recalls any that has been evicted, in effect from the other
 // region's store. If that has lost it too, or is a folder that only its own region can reach, the peers are asked for the entries.
 func (h *holding) uploadLacking(ctx context.Context) (notRecalled error) {
-	asked := 0
-	for i, sent := 0, int64(0); i < len(h.lacking) && sent < turnBytes; i++ {
-		v := h.lacking[i]
+	asked, lacking := 0, h.inTurn(h.lacking)
+	for i, sent := 0, int64(0); i < len(lacking) && sent < turnBytes; i++ {
+		v := lacking[i]
 		if v.name.Stub && asked == maxAsked {
 			continue
 		} else if v.name.Stub {
@@ -163,5 +174,23 @@ func (h *holding) reportListing(own []ownVolume) {
 		through = own[len(own)-1].name.Last
 	}
 	h.Library.sources[0].catalog(h.id).files.Store(new(slices.Clone(h.sound(h.volumes))))
+	h.Library.sources[0].failure.Store(nil)
 	h.Disk.Listed(h.id, through)
+	h.lost, h.inSight = nil, true
+	for _, v := range h.lacking {
+		if v.name.Stub {
+			h.lost = append(h.lost, v.name)
+		}
+	}
+}
+
+// loseSight takes the last listing back. A store that cannot be listed may have been destroyed, so it is no copy of what has been evicted.
+func (h *holding) loseSight() {
+	h.Disk.Listed(h.id, 0)
+	h.surveyed, h.volumes.doubted = 0, true
+	names, err := h.Disk.Volumes(h.id)
+	if err != nil {
+		names = []volume.Name{{Last: h.Disk.Evicted()[h.id], Stub: true}}
+	}
+	h.lost = slices.DeleteFunc(slices.Clone(names), func(name volume.Name) bool { return !name.Stub })
 }

@@ -108,8 +108,8 @@ func (f *folder) Read(ctx context.Context, name string, offset, size int64) ([]b
 	})
 }
 
-func (f *folder) Write(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := call(ctx, f, func() (any, error) { return nil, f.write(filepath.Join(f.root, name), content, size) })
+func (f *folder) Write(ctx context.Context, name string, content Content) error {
+	_, err := call(ctx, f, func() (any, error) { return nil, f.write(filepath.Join(f.root, name), content.Reader, content.Size) })
 	return err
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"time"
 
@@ -36,6 +35,10 @@ type holding struct {
 	own             map[volume.Name]ownVolume // Each footer is read once.
 	volumes, pieces listing
 	spoiled         map[string]bool // The paths of listed files that do not read back.
+	notRecalledAt   map[volume.Name]time.Time
+
+	inSight bool          // The store's volumes have been listed in this round.
+	lost    []volume.Name // See ShardStatus. It is replaced, and never changed.
 
 	// What the last survey found, of the log up to surveyed.
 	surveyed            uint64
@@ -48,6 +51,8 @@ type holding struct {
 	helpedAt time.Time // When the store last lacked nothing, or had grown by another replica's work.
 	goals    []goal    // Those that the store has yet to reach, oldest first.
 	receipt  Receipt   // The last that was written, while it is still true.
+	// receiptPath is where that goes, once it is known to replace no receipt of another log. parted is the first that it would have.
+	receiptPath, parted string
 }
 
 type ownVolume struct {
@@ -79,22 +84,16 @@ func (l *listing) isDueWhole(now time.Time) bool {
 
 func newHolding(a *Archiver, id topology.ShardID) *holding {
 	return &holding{
-		Archiver: a, id: id, own: map[volume.Name]ownVolume{}, spoiled: map[string]bool{},
+		Archiver: a, id: id, own: map[volume.Name]ownVolume{}, spoiled: map[string]bool{}, notRecalledAt: map[volume.Name]time.Time{},
 		volumes: listing{folder: volumesFolder(a.Cluster, id)}, reach: shard.Root, helpedAt: a.Now(),
 	}
 }
 
 func (h *holding) shardStatus() ShardStatus {
-	st := ShardStatus{
+	return ShardStatus{
 		Shard: h.id, Entries: h.reach.Index, Through: h.receipt.Through, ListedAt: h.volumes.wholeAt,
-		Bytes: h.bytes, LackingBytes: h.lackingBytes, EvictedBytes: h.evictedBytes,
+		Bytes: h.bytes, LackingBytes: h.lackingBytes, EvictedBytes: h.evictedBytes, Lost: h.lost, Parted: h.parted,
 	}
-	for _, v := range h.lacking {
-		if v.name.Stub {
-			st.LostVolumes, st.FirstLost = st.LostVolumes+1, cmp.Or(st.FirstLost, v.name.After+1)
-		}
-	}
-	return st
 }
 
 // aimAt keeps the oldest goals, so that a store which is always somewhat behind still reaches some.
@@ -302,23 +301,4 @@ func (h *holding) ownVolumes(horizon uint64) (list []ownVolume, _ error) {
 		list = append(list, v)
 	}
 	return list, err
-}
-
-// acknowledge writes a receipt, with the time of the newest goal that the store has reached. Before it has
-// reached any there is nothing to say, and the receipt from the node's last boot stays.
-func (h *holding) acknowledge(ctx context.Context, lineage []generation.Summary) error {
-	r := Receipt{Cluster: h.Cluster, Shards: h.Shards, Shard: volume.Folder(h.id), End: h.reach, Boundary: h.boundary, Through: h.receipt.Through, Lineage: lineage}
-	rest := h.goals
-	for ; len(rest) > 0 && rest[0].index <= r.End.Index; rest = rest[1:] {
-		r.Through = rest[0].at.UTC()
-	}
-	if r.Through.IsZero() || r.End.Index < h.receipt.End.Index {
-		return nil
-	}
-	name := path.Join(h.Cluster, receiptsFolder, receiptName(h.id, r.generation().Generation, h.Self))
-	if err := writeNote(ctx, h.Store, name, r); err != nil {
-		return err
-	}
-	h.receipt, h.goals = r, rest
-	return nil
 }

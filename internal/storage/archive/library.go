@@ -42,6 +42,7 @@ type Library struct {
 }
 
 // source is one store, behind a circuit breaker. So one that hangs costs its time-out once, and not once for each read.
+// After a failure it is asked only for what the other does not give, until it has answered that, or a listing by the Archiver.
 type source struct {
 	store   Store
 	failure atomic.Pointer[error] // Of the last call, if the store did not answer it.
@@ -75,25 +76,37 @@ func NewLibrary(ctx context.Context, cluster string, stores ...Store) *Library {
 
 // Use implements shelf.Stores.
 func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shard.Place, bool), read func(*volume.Reader) error) error {
-	var failures []string
-	for _, afresh := range []bool{false, true} { // A listing may be long, so none is made while an old one leads to the entry.
-		failures = nil
-		for i, s := range l.sources {
-			all, err := l.volumes(s, id, afresh)
-			for _, f := range holders(all, entry, own) {
-				if err = l.read(s, id, f, read); err == nil {
-					return nil
-				} else if isOfFile(err) {
+	var well, failed []int
+	for i, s := range l.sources {
+		if s.failure.Load() == nil {
+			well = append(well, i)
+		} else {
+			failed = append(failed, i)
+		}
+	}
+	failures := make([]string, len(l.sources))
+	for _, some := range [][]int{well, failed} {
+		for _, afresh := range []bool{false, true} { // A listing may be long, so none is made while an old one leads to the entry.
+			for _, i := range some {
+				s := l.sources[i]
+				all, err := l.volumes(s, id, afresh)
+				for _, f := range holders(all, entry, own) {
+					if err = l.read(s, id, f, read); err == nil {
+						return nil
+					}
 					l.doubt(s, id, f)
 				}
+				failures[i] = fmt.Sprintf("%s store: %v", [...]string{"this region's", "the other"}[i], cmp.Or(err, errNoVolume))
 			}
-			failures = append(failures, fmt.Sprintf("%s store: %v", [...]string{"this region's", "the other"}[i], cmp.Or(err, errNoVolume)))
 		}
 	}
 	return errors.New(strings.Join(failures, "; "))
 }
 
-var errNoVolume = errors.New("it has no sound volume with that entry")
+var (
+	errNoVolume = errors.New("it has no sound volume with that entry")
+	errHung     = errors.New("it did not answer")
+)
 
 // isOfFile reports whether a failure is that of one file, in a store that answers.
 func isOfFile(err error) bool {
@@ -192,10 +205,10 @@ func (s *source) catalog(id topology.ShardID) *catalog {
 	return s.catalogs[id]
 }
 
-// call lets one call at a time probe a store that has failed. The rest fail at once, until one has succeeded.
+// call lets one call at a time probe a store that has hung. The rest fail at once, until one has succeeded.
 func (l *Library) call(s *source, do func(context.Context) error) error {
 	limit := readTime
-	if failure := s.failure.Load(); failure != nil {
+	if failure := s.failure.Load(); failure != nil && errors.Is(*failure, errHung) {
 		if s.probing.Swap(true) {
 			return *failure
 		}
@@ -206,7 +219,7 @@ func (l *Library) call(s *source, do func(context.Context) error) error {
 	defer cancel()
 	err := do(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {
-		err = fmt.Errorf("it did not answer within %v", limit)
+		err = fmt.Errorf("%w within %v", errHung, limit)
 	}
 	if err != nil && !isOfFile(err) {
 		s.failure.Store(&err)

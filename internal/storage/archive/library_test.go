@@ -136,7 +136,7 @@ func TestAStoreThatHangsCostsFewReadsItsTimeOut(t *testing.T) {
 			})
 			time.Sleep(10 * time.Millisecond)
 		}
-		if reads.Wait(); hung.calls.Load() != 3 {
+		if reads.Wait(); hung.calls.Load() != 1 {
 			t.Errorf("%d reads waited for it in 9 s", hung.calls.Load())
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path"
 	"time"
@@ -32,9 +33,11 @@ type identity struct {
 	ID      string `json:"id"`
 }
 
+var errFormat = errors.New("run the version that wrote it")
+
 func readIdentity(ctx context.Context, s Store, folder string) (id identity, err error) {
 	if err = readNote(ctx, s, path.Join(folder, identityName), &id); err == nil && id.Format != formatVersion {
-		err = fmt.Errorf("the store has format %d, and this homeward reads only format %d: run the version that wrote it", id.Format, formatVersion)
+		err = fmt.Errorf("the store has format %d, and this homeward reads only format %d: %w", id.Format, formatVersion, errFormat)
 	}
 	return id, err
 }
@@ -56,7 +59,11 @@ type Receipt struct {
 
 func (r Receipt) generation() generation.Summary { return r.Lineage[len(r.Lineage)-1] }
 
-func receiptName(id topology.ShardID, g topology.Generation, by topology.NodeID) string {
+// receiptName has a number only if the node's receipts with lower ones are of logs that it has lost.
+func receiptName(id topology.ShardID, g topology.Generation, by topology.NodeID, number int) string {
+	if number > 0 {
+		return fmt.Sprintf("%s.%v.%v.%d.json", volume.Folder(id), g, by, number)
+	}
 	return fmt.Sprintf("%s.%v.%v.json", volume.Folder(id), g, by)
 }
 
@@ -75,8 +82,7 @@ func writeNote(ctx context.Context, s Store, name string, content any) error {
 	if err != nil {
 		return err
 	}
-	text := seal(body)
-	if err := s.Write(ctx, name, bytes.NewReader(text), int64(len(text))); err != nil {
+	if err := s.Write(ctx, name, Bytes(seal(body))); err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
 	return nil

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -104,14 +106,15 @@ func (b *bucket) Read(ctx context.Context, name string, offset, size int64) ([]b
 		return nil, err
 	}
 	defer body.Close()
-	content := make([]byte, min(size, max(0, info.Size)))
-	_, err = io.ReadFull(body, content)
-	return content, err
+	content := bytes.NewBuffer(make([]byte, 0, min(size, info.Size)+bytes.MinRead)) // The size of an answer in chunks is -1.
+	_, err = content.ReadFrom(io.LimitReader(body, size))
+	return content.Bytes(), err
 }
 
 // Write sends one request. An upload in parts that was cut short would leave parts which only a deletion could free.
-func (b *bucket) Write(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := b.client.PutObject(ctx, b.name, b.key(name), content, size, minio.PutObjectOptions{DisableMultipart: true})
+func (b *bucket) Write(ctx context.Context, name string, content Content) error {
+	sum := base64.StdEncoding.EncodeToString(content.MD5[:])
+	_, err := minio.Core{Client: b.client}.PutObject(ctx, b.name, b.key(name), content.Reader, content.Size, sum, "", minio.PutObjectOptions{})
 	return err
 }
 

@@ -2,13 +2,11 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
@@ -52,14 +50,20 @@ func (a *Archiver) scrub(ctx context.Context) error {
 	}
 	for budget := scrubBytes; budget > 0 && a.pickFile(); {
 		f, h := s.download.file, a.shards[s.shard]
-		part, done, err := s.download.next(ctx, a.Store)
-		if done || err != nil { // One file that cannot be read must not keep the scrub from the rest.
+		var part []byte
+		var done bool
+		flaw, err := a.examine(ctx, func() (err error) {
+			part, done, err = s.download.next(ctx, a.Store)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if done || flaw != nil {
 			s.download = nil
 		}
-		if spoiled := errors.Is(err, ErrDamaged) || files.Unreadable(err); !spoiled && err != nil {
-			return err
-		} else if spoiled && h != nil {
-			h.noteDamage(f, err)
+		if flaw != nil && h != nil {
+			h.noteDamage(f, flaw)
 		}
 		a.counts.ScrubbedBytes += int64(len(part))
 		budget -= max(len(part), leastBytes)
@@ -68,6 +72,20 @@ func (a *Archiver) scrub(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// examine makes a read of one file, and tells a flaw of that file from a failure of the whole store. The error alone cannot:
+// an S3 server that has found rot in its own bytes may break off, or say that it is busy. So a file is flawed if it fails
+// twice, and the store gives its identity in between.
+func (a *Archiver) examine(ctx context.Context, read func() error) (flaw, failure error) {
+	if err := read(); err == nil || isOfFile(err) {
+		return err, nil
+	}
+	if _, err := readIdentity(ctx, a.Store, a.Cluster); err != nil {
+		return nil, err
+	}
+	flaw = read()
+	return flaw, ctx.Err()
 }
 
 func (a *Archiver) beginPass() {

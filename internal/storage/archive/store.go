@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -21,8 +23,18 @@ type Store interface {
 	// Read returns size bytes, or fewer if the file ends first. If there is no such file, the error wraps fs.ErrNotExist.
 	Read(ctx context.Context, name string, offset, size int64) ([]byte, error)
 	// Write makes a file, durably, whole or not at all.
-	Write(ctx context.Context, name string, content io.Reader, size int64) error
+	Write(ctx context.Context, name string, content Content) error
 }
+
+// Content is a file on its way to a store. It may be too large for memory.
+type Content struct {
+	io.Reader
+	Size int64
+	MD5  [md5.Size]byte // The one checksum that every S3 server knows. A bucket with Object Lock takes no upload without one.
+}
+
+// Bytes returns the Content of a file that is in memory.
+func Bytes(b []byte) Content { return Content{bytes.NewReader(b), int64(len(b)), md5.Sum(b)} }
 
 // Object is a file or a folder in a listing.
 type Object struct {
@@ -106,7 +118,7 @@ func (t timed) Read(ctx context.Context, name string, offset, size int64) ([]byt
 	return within(ctx, size, func(ctx context.Context) ([]byte, error) { return t.Store.Read(ctx, name, offset, size) })
 }
 
-func (t timed) Write(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := within(ctx, size, func(ctx context.Context) (any, error) { return nil, t.Store.Write(ctx, name, content, size) })
+func (t timed) Write(ctx context.Context, name string, content Content) error {
+	_, err := within(ctx, content.Size, func(ctx context.Context) (any, error) { return nil, t.Store.Write(ctx, name, content) })
 	return err
 }

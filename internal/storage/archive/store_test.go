@@ -59,14 +59,14 @@ func (roomy) Space(string) (free, size uint64, _ error) { return 1 << 40, 1 << 4
 func TestAFolderIsNeverMadeOrFilledAndHasNoHalfFiles(t *testing.T) {
 	root, ctx := filepath.Join(t.TempDir(), "share"), t.Context()
 	s := archive.NewFolder(roomy{files.OS}, root, "north-1")
-	mustSay(t, s.Write(ctx, "a/b", strings.NewReader("12345"), 5), "mount it")
+	mustSay(t, s.Write(ctx, "a/b", archive.Bytes([]byte("12345"))), "mount it")
 	if _, err := s.Read(ctx, "a/b", 0, 1); err == nil || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a share that is not mounted passes for an empty one: %v", err)
 	}
 	must(t, os.Mkdir(root, 0o700))
-	must(t, s.Write(ctx, "a/b", strings.NewReader("12345"), 5))
-	mustSay(t, s.Write(ctx, "a/b", iotest.TimeoutReader(strings.NewReader("6")), 5), "timeout")
-	mustSay(t, s.Write(ctx, "a/c", nil, 1<<40-1<<30), "nearly full")
+	must(t, s.Write(ctx, "a/b", archive.Bytes([]byte("12345"))))
+	mustSay(t, s.Write(ctx, "a/b", archive.Content{Reader: iotest.TimeoutReader(strings.NewReader("6")), Size: 5}), "timeout")
+	mustSay(t, s.Write(ctx, "a/c", archive.Content{Size: 1<<40 - 1<<30}), "nearly full")
 	list, err := s.List(ctx, "a", "")
 	must(t, err)
 	part, err := s.Read(ctx, "a/b", 3, 9)

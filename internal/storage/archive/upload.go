@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -31,8 +32,8 @@ func (h *holding) uploadVolume(ctx context.Context, name volume.Name) error {
 	if f.size, err = handle.Size(); err != nil {
 		return err
 	}
-	sum := sha256.New()
-	if _, err := io.CopyBuffer(sum, h.paced(ctx, io.NewSectionReader(handle, 0, f.size)), make([]byte, stepBytes)); err != nil {
+	sum, forS3 := sha256.New(), md5.New()
+	if _, err := io.CopyBuffer(io.MultiWriter(sum, forS3), h.paced(ctx, io.NewSectionReader(handle, 0, f.size)), make([]byte, stepBytes)); err != nil {
 		return err
 	}
 	sum.Sum(f.sum[:0])
@@ -43,7 +44,7 @@ func (h *holding) uploadVolume(ctx context.Context, name volume.Name) error {
 			return fmt.Errorf("the node's own %v: %w", name, err)
 		}
 	}
-	return h.upload(ctx, f, io.NewSectionReader(handle, 0, f.size))
+	return h.upload(ctx, f, Content{io.NewSectionReader(handle, 0, f.size), f.size, [md5.Size]byte(forS3.Sum(nil))})
 }
 
 // uploadPiece sends the entries that follow the store's reach.
@@ -69,13 +70,13 @@ func (h *holding) uploadPiece(ctx context.Context, horizon uint64) error {
 		return err
 	}
 	f := file{folder: h.pieces.folder, span: spanOf(w.Summary), sum: sha256.Sum256(content.Bytes()), kind: "piece", size: int64(content.Len())}
-	return h.upload(ctx, f, &content)
+	return h.upload(ctx, f, Bytes(content.Bytes()))
 }
 
 // upload counts a file as spoiled until it has read it back. Even a write that fails may leave one, which the scrub then reads first.
-func (h *holding) upload(ctx context.Context, f file, content io.Reader) error {
-	err := h.Store.Write(ctx, f.path(), &faithful{h.paced(ctx, content), f, sha256.New()}, f.size)
-	if err != nil {
+func (h *holding) upload(ctx context.Context, f file, content Content) error {
+	content.Reader = &faithful{h.paced(ctx, content.Reader), f, sha256.New()}
+	if err := h.Store.Write(ctx, f.path(), content); err != nil {
 		h.scrubber.suspect(h.id, f)
 		return fmt.Errorf("write to %s: %w", f.folder, err)
 	}

@@ -2,7 +2,6 @@
 package archive
 
 import (
-	"bytes"
 	"net/http"
 	"os"
 	"os/exec"
@@ -19,6 +18,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -83,7 +83,7 @@ func TestAClusterIsArchivedAndRestoredFromOneStore(t *testing.T) {
 	beyond, err := store.Read(t.Context(), name, int64(len(content)), 1)
 	harness.Must(t, harness.Expect(err == nil && len(beyond) == 0, "beyond its end, it read %q: %v", beyond, err))
 	content[len(content)/2] ^= 1
-	harness.Must(t, store.Write(t.Context(), name, bytes.NewReader(content), int64(len(content))))
+	harness.Must(t, store.Write(t.Context(), name, archive.Bytes(content)))
 	said, err := harness.Homeward(t, "verify", north)
 	harness.Must(t, harness.Expect(err != nil && harness.Mentions(said, name, "fails its checksum") == nil, "verify says %s", said))
 	c.Fault("start", "north")

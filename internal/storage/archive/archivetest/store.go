@@ -4,6 +4,7 @@ package archivetest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"math/bits"
@@ -27,13 +28,20 @@ type Store struct {
 	// SparesFiles keeps a spoiled write from replacing a file. The store then never loses what it has held.
 	SparesFiles bool
 
+	// Gone fails every call, as a bucket does that has been deleted.
+	Gone bool
+	// BreaksOff has the files that are listed, but whose reads fail until they are written again. So does rot that the server finds.
+	BreaksOff map[string]bool
+
 	rand *rand.Rand
 	late []func()
 }
 
+var errGone = errors.New("there is no such bucket")
+
 // New returns an empty store with no faults.
 func New(seed uint64) *Store {
-	return &Store{Files: map[string][]byte{}, Written: map[string]int{}, rand: rand.New(rand.NewPCG(seed, 0))}
+	return &Store{Files: map[string][]byte{}, Written: map[string]int{}, BreaksOff: map[string]bool{}, rand: rand.New(rand.NewPCG(seed, 0))}
 }
 
 func (s *Store) meets(share float64) bool { return share > 0 && s.rand.Float64() < share }
@@ -71,7 +79,9 @@ func (s *Store) flip(content []byte, pattern byte) {
 
 // List implements archive.Store.
 func (s *Store) List(_ context.Context, folder, after string) (list []archive.Object, _ error) {
-	if s.hangs() {
+	if s.Gone {
+		return nil, errGone
+	} else if s.hangs() {
 		return nil, context.DeadlineExceeded
 	}
 	prefix := strings.TrimPrefix(folder+"/", "/")
@@ -93,7 +103,11 @@ func (s *Store) List(_ context.Context, folder, after string) (list []archive.Ob
 
 // Read implements archive.Store.
 func (s *Store) Read(_ context.Context, name string, offset, size int64) ([]byte, error) {
-	if s.hangs() {
+	if s.Gone {
+		return nil, errGone
+	} else if s.BreaksOff[name] {
+		return nil, io.ErrUnexpectedEOF
+	} else if s.hangs() {
 		return nil, context.DeadlineExceeded
 	}
 	content, ok := s.Files[name]
@@ -108,7 +122,10 @@ func (s *Store) Read(_ context.Context, name string, offset, size int64) ([]byte
 }
 
 // Write implements archive.Store.
-func (s *Store) Write(_ context.Context, name string, from io.Reader, _ int64) error {
+func (s *Store) Write(_ context.Context, name string, from archive.Content) error {
+	if s.Gone {
+		return errGone
+	}
 	content, err := io.ReadAll(from)
 	if err != nil {
 		return err
@@ -120,6 +137,7 @@ func (s *Store) Write(_ context.Context, name string, from io.Reader, _ int64) e
 	land := func() {
 		if spared := spoiled && s.SparesFiles && s.Files[name] != nil; !spared {
 			s.Files[name] = content
+			delete(s.BreaksOff, name)
 		}
 	}
 	if s.hangs() {
