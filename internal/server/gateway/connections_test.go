@@ -113,12 +113,12 @@ func TestAnIdleConnectionIsClosedGracefullyAndABusyOneIsNot(t *testing.T) {
 	receive(t, busy, 1)
 }
 
-// Malformed headers are an error of their stream alone, and lower streams are still accepted.
+// Malformed headers are an error of their stream alone, and later streams are still accepted.
 func TestForbiddenRequestsHoldNothingAfterAMalformedOne(t *testing.T) {
 	const capitalInAName = "\x00\x01A\x00"
 	for _, begin := range []starter{start, startTLS} {
-		for _, stream := range []int{1, 99, 1<<31 - 1} {
-			begin(t, accept).wantRefusedAndForgotten(frame(headersFrame, endHeadersFlag, stream, capitalInAName))
+		for _, stream := range []int{1, 99, 1<<31 - 20_003} {
+			begin(t, accept).wantRefusedAndForgotten(frame(headersFrame, endHeadersFlag, stream, capitalInAName), stream+2)
 		}
 	}
 }

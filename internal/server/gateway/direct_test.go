@@ -47,6 +47,9 @@ func (c *framedConn) post(path string, body []byte, headers ...string) {
 	fmt.Fprint(c, frame(headersFrame, endHeadersFlag, c.stream, head)+frame(0, endStreamFlag, c.stream, string(body)))
 }
 
+// forbidden is the answer to a malformed request, which a server may give as a 400, a reset or both.
+const forbidden = "forbidden by HTTP/2"
+
 // answer returns all of the last call's answer, but for its date and length.
 func (c *framedConn) answer() (text string) {
 	for {
@@ -59,6 +62,9 @@ func (c *framedConn) answer() (text string) {
 		}
 		switch f := f.(type) {
 		case *http2.RSTStreamFrame:
+			if f.ErrCode == http2.ErrCodeProtocol && text == "" {
+				return forbidden
+			}
 			return text + "no answer"
 		case *http2.DataFrame:
 			text += string(f.Data())
@@ -68,7 +74,7 @@ func (c *framedConn) answer() (text string) {
 				fields[field.Name] += field.Value
 			}
 			if fields[":status"] == "400" && fields["content-type"] != "application/json" {
-				return "forbidden by HTTP/2" // Only the library says why.
+				return forbidden
 			}
 			if names, ok := fields["trailer"]; ok { // Connect announces them in the order of a map.
 				fields["trailer"] = strings.Join(slices.Sorted(strings.SplitSeq(names, ",")), ",")
@@ -163,8 +169,8 @@ func FuzzDirectCalls(f *testing.F) {
 		}
 		got, gotAsked := call(h.url)
 		want, wantAsked := call(library)
-		// A body that is longer than it says has its stream reset, and the refusal of its headers may or may not leave first.
-		if name == "content-length" && len(wantAsked) == 0 && strings.Contains(got+want, "no answer") {
+		// A body that belies its length has its stream reset, and the refusal of its headers may or may not leave first.
+		if name == "content-length" && len(wantAsked) == 0 && (strings.Contains(got+want, "no answer") || got == forbidden || want == forbidden) {
 			got = want
 		}
 		if got != want || !slices.Equal(gotAsked, wantAsked) {

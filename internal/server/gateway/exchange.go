@@ -79,7 +79,9 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	switch fits := !x.account.barred() && x.take(cost, forRequests); {
 	case fits && headerBytes > maxHeaderBytes:
 		// net/http's own limit is looser, by up to two buffers that it may have read ahead.
-		x.Header().Set("Connection", "close")
+		if r.ProtoMajor == 1 { // In HTTP/2, a proxy may share the connection.
+			x.Header().Set("Connection", "close")
+		}
 		http.Error(x, "the request's headers are too large", http.StatusRequestHeaderFieldsTooLarge)
 	case fits && hasLongSetting(r.Header): // The connection stays open, since a proxy may share it.
 		http.Error(x, "a header that holds a time-out, an encoding or a version is too long", http.StatusRequestHeaderFieldsTooLarge)
@@ -92,9 +94,20 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	x.discardBody()
+	x.dropRedirect()
 	x.translateNotFound()
 	x.setContentLength()
 	x.send()
+}
+
+// dropRedirect answers "not found" where the router would redirect, as it does if a path has a slash too many or too few.
+// That comes before any token is checked, and quotes the path and the query at several times their length. See settingHeaders.
+func (x *exchange) dropRedirect() {
+	if x.Header()["Location"] != nil {
+		delete(x.Header(), "Location")
+		x.status, x.answer = 0, x.answer[:0]
+		http.NotFound(x, x.request)
+	}
 }
 
 // settingHeaders hold a word or a number. Connect quotes one that it refuses, at up to six times its length. Behind a

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"strings"
@@ -18,7 +19,7 @@ func frame(kind, flags byte, stream int, payload string) string {
 }
 
 // forbiddenRequests has a "connection" header in each, so no handler sees them. It leaves no room for the body of a refusal.
-func forbiddenRequests(count int) string {
+func forbiddenRequests(first, count int) string {
 	const (
 		settings, noWindow = 4, "\x00\x04\x00\x00\x00\x00"
 		endOfEverything    = 5
@@ -27,16 +28,16 @@ func forbiddenRequests(count int) string {
 	var b strings.Builder
 	b.WriteString(http2Preface + frame(settings, 0, 0, noWindow))
 	for i := range count {
-		b.WriteString(frame(headersFrame, endOfEverything, 1+2*i, getWithConnection))
+		b.WriteString(frame(headersFrame, endOfEverything, first+2*i, getWithConnection))
 	}
 	return b.String()
 }
 
 // wantRefusedAndForgotten sends more forbidden requests than a connection may have open, after the given frames.
-func (h *harness) wantRefusedAndForgotten(before string) {
+func (h *harness) wantRefusedAndForgotten(before string, firstStream int) {
 	const requests, allowed = 10_000, 2 << 20
 	c, heap := h.dial(), liveHeap()
-	go io.WriteString(c, deafStart+before+strings.TrimPrefix(forbiddenRequests(requests), deafStart))
+	go io.WriteString(c, deafStart+before+strings.TrimPrefix(forbiddenRequests(firstStream, requests), deafStart))
 	for range requests {
 		c.awaitFrame(headersFrame)
 	}
@@ -47,7 +48,20 @@ func (h *harness) wantRefusedAndForgotten(before string) {
 
 func TestRequestsThatNeverReachAHandlerHoldNothing(t *testing.T) {
 	for _, begin := range []starter{start, startTLS} {
-		begin(t, accept).wantRefusedAndForgotten("")
+		begin(t, accept).wantRefusedAndForgotten("", 1)
+	}
+}
+
+func TestAClientThatChoseHTTP2IsNotAnsweredInHTTP1(t *testing.T) {
+	h := startTLS(t, accept)
+	settings := h.tls.Clone()
+	settings.NextProtos = []string{"h2"}
+	socket, err := tls.Dial("tcp", strings.TrimPrefix(h.url, "https://"), settings)
+	must(t, err)
+	defer socket.Close()
+	io.WriteString(socket, "INVALID CONNECTION PREFACE\r\n\r\n")
+	if answer, _ := io.ReadAll(socket); len(answer) > 0 {
+		t.Errorf("got %q", answer)
 	}
 }
 

@@ -266,6 +266,24 @@ func TestErrorsQuoteLittleOfAHeader(t *testing.T) {
 	}
 }
 
+// Behind a proxy, a large answer could be left unread on a connection that bets share.
+func TestAStrangerCannotMakeAnAnswerLarge(t *testing.T) {
+	h := start(t, accept)
+	long := strings.Repeat("&", 7000)
+	web := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	for _, path := range []string{
+		"//" + long + "/Deposit", "/a/../" + long, "/" + long, "/homeward.v1.BetService?" + long, "/homeward.v1.BetService/" + long,
+		"/debug/pprof?" + long, "/grpc.health.v1.Health/Check?encoding=" + strings.Repeat("a", 7000), "/grpc.health.v1.Health/" + long,
+	} {
+		for _, method := range []string{"GET", "POST"} {
+			r := h.do(web, method, path, "")
+			if size := len(fmt.Sprint(r.Header, r.body)); size > 1<<10 {
+				t.Errorf("%s %.40s got a %d of %d bytes", method, path, r.StatusCode, size)
+			}
+		}
+	}
+}
+
 func TestACompressedMessageIsMeasuredWhateverItsHeadersSay(t *testing.T) {
 	h := start(t, accept)
 	zipped := []byte(gzipped(placeJSON + strings.Repeat(" ", maxSingleBytes)))

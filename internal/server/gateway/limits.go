@@ -19,7 +19,7 @@ const (
 // What HTTP/2 may buffer for one connection before a handler reads it.
 const (
 	receiveWindowBytes = 1 << 20
-	maxFrameBytes      = 32 << 10
+	maxFrameBytes      = 16 << 10
 )
 
 // What each thing that a client can hold is charged against its budget, in bytes.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"net"
 	"strings"
@@ -28,6 +29,9 @@ func (s *Server) readPreface(plaintext net.Conn) (first string, err error) {
 			s.awaitTurn(nil)
 		}
 		first += string(arrived)
+	}
+	if secure, ok := plaintext.(*tls.Conn); ok && secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS && first != http2.ClientPreface {
+		return "", errors.New("it chose HTTP/2, and sent another preface") // RFC 9113, 3.4.
 	}
 	return first, nil
 }

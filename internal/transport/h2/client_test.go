@@ -126,10 +126,14 @@ type client struct {
 	encoder *hpack.Encoder
 	block   bytes.Buffer
 	unsent  chan []byte
+	sent    []byte // The first frame since this was cleared.
+	inBlock bool   // Only a CONTINUATION may come next.
 
 	mu      sync.Mutex
 	heard   map[uint32][]string // By stream.
 	data    map[uint32][]byte
+	reset   map[uint32]bool
+	pongs   int
 	granted int
 	written int
 	hungUp  bool
@@ -156,7 +160,7 @@ func dialDeaf(t *testing.T, limits Limits, handler http.HandlerFunc) *client {
 
 func connect(t *testing.T, serve func(net.Conn)) *client {
 	near, far := net.Pipe()
-	c := &client{t: t, pipe: near, unsent: make(chan []byte, 1<<10), heard: map[uint32][]string{}, data: map[uint32][]byte{}}
+	c := &client{t: t, pipe: near, unsent: make(chan []byte, 1<<10), heard: map[uint32][]string{}, data: map[uint32][]byte{}, reset: map[uint32]bool{}}
 	c.Framer, c.encoder = http2.NewFramer(c, nil), hpack.NewEncoder(&c.block)
 	c.AllowIllegalWrites = true
 	go serve(far)
@@ -177,7 +181,12 @@ func connect(t *testing.T, serve func(net.Conn)) *client {
 
 // Write returns once the server has nothing more to do.
 func (c *client) Write(b []byte) (int, error) {
-	c.unsent <- bytes.Clone(b)
+	if b = bytes.Clone(b); c.sent == nil {
+		c.sent = b
+	}
+	h, _ := http2.ReadFrameHeader(bytes.NewReader(b))
+	c.inBlock = (h.Type == http2.FrameHeaders || h.Type == http2.FrameContinuation) && !h.Flags.Has(http2.FlagHeadersEndHeaders)
+	c.unsent <- b
 	synctest.Wait()
 	return len(b), nil
 }
@@ -199,6 +208,10 @@ func (c *client) note(frame http2.Frame, err error) (last bool) {
 		return true
 	}
 	id := frame.Header().StreamID
+	if c.server != nil && c.reset[id] {
+		c.t.Errorf("the server sent %v on a stream that it had reset", frame)
+	}
+	c.reset[id] = frame.Header().Type == http2.FrameRSTStream
 	hear := func(what ...string) { c.heard[id] = append(c.heard[id], what...) }
 	switch f := frame.(type) {
 	case *http2.MetaHeadersFrame:

@@ -41,23 +41,27 @@ type conn struct {
 	ended   chan struct{}
 
 	// Only the reader uses these.
-	in     *bufio.Reader
-	framer *http2.Framer // Its writing half is guarded by mu.
-	unpaid int           // Frames since the last turn.
-	block  headerBlock
-	acked  bool // The client has acknowledged our settings.
+	in      *bufio.Reader
+	framer  *http2.Framer // Its writing half is guarded by mu.
+	unpaid  int           // Frames since the last turn.
+	decoder *hpack.Decoder
+	block   headerBlock
+	arrival arrival
+	acked   bool // The client has acknowledged our settings.
 
-	mu          sync.Mutex
-	streams     map[uint32]*stream // Those that are open or half closed.
-	lastStream  uint32             // The highest that the client has begun.
-	calls       int                // Streams that have a Call.
-	handlers    int                // Goroutines. One may outlive its stream.
-	unawaited   int                // Handlers for which AwaitHandler has not been called.
-	inflow      inflow
-	sawSettings bool
-	goingAway   bool // A GOAWAY has been sent, so later streams are ignored.
-	lingering   bool // Nothing is left to do but close.
-	closed      bool
+	mu           sync.Mutex
+	streams      map[uint32]*stream // Those that are open or half closed.
+	lastStream   uint32             // The highest that the client has begun.
+	skipped      gap
+	endedStreams endedStreams
+	calls        int // Streams that have a Call.
+	handlers     int // Goroutines. One may outlive its stream.
+	unawaited    int // Handlers for which AwaitHandler has not been called.
+	inflow       inflow
+	sawSettings  bool
+	goingAway    bool // A GOAWAY has been sent, so later streams are ignored.
+	lingering    bool // Nothing is left to do but close.
+	closed       bool
 	output
 	timers
 }
@@ -72,16 +76,15 @@ func newConn(ctx context.Context, s *Server, socket net.Conn, session Session) *
 	c.framer = http2.NewFramer(&c.output, (*source)(c))
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(uint32(l.FrameBytes))
-	c.framer.ReadMetaHeaders = hpack.NewDecoder(defaultTableBytes, nil)
-	const overheadOfTenFields = 10 * 32 // HTTP/2 counts this, and HTTP/1.1 does not.
-	c.framer.MaxHeaderListSize = uint32(l.HeaderBytes + overheadOfTenFields)
+	c.decoder = hpack.NewDecoder(defaultTableBytes, c.block.add)
+	c.decoder.SetMaxStringLength(2 * l.headerListBytes()) // It holds a field whole, even to pass over it.
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sent(c.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxFrameSize, Val: uint32(l.FrameBytes)},
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(l.Streams)},
-		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: c.framer.MaxHeaderListSize},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(l.headerListBytes())},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(l.Window)},
 	))
 	c.grant(0, l.Window-defaultWindow)
@@ -122,10 +125,25 @@ func (c *conn) readFrame() (http2.Frame, error) {
 		c.pay(1)
 	}
 	if header.Type == http2.FrameHeaders {
-		c.block.open = true
-		defer c.endBlock()
+		return c.readHeaders(header)
 	}
-	return c.framer.ReadFrameForHeader(header)
+	frame, err := c.framer.ReadFrameForHeader(header)
+	if header.Type == http2.FramePriority && err == http2.ConnectionError(http2.ErrCodeFrameSize) {
+		err = streamError(header.StreamID, http2.ErrCodeFrameSize) // RFC 9113, 6.3. The Framer has read all of it.
+	}
+	return frame, err
+}
+
+func (c *conn) readHeaders(header http2.FrameHeader) (http2.Frame, error) {
+	c.arrival.open = true
+	defer c.endArrival()
+	first, err := c.framer.ReadFrameForHeader(header)
+	if _, tooMuchPadding := err.(http2.StreamError); tooMuchPadding {
+		return nil, errProtocol // RFC 9113, 6.2. With this block undecoded, later ones could name the wrong fields.
+	} else if err != nil {
+		return nil, err
+	}
+	return c.readBlock(first.(*http2.HeadersFrame))
 }
 
 func (c *conn) pay(frames int) {
@@ -135,49 +153,11 @@ func (c *conn) pay(frames int) {
 	}
 }
 
-// headerBlock is a HEADERS frame and its CONTINUATIONs, while they arrive. The Framer reads them all in one
-// call, and bounds only what they decode to. A client could stall there, or send empty ones for ever.
-type headerBlock struct {
-	open, timed bool
-	bytes       int
-}
-
-// source is the connection as the Framer reads it. It bounds a block of headers.
-type source conn
-
-func (s *source) Read(p []byte) (int, error) {
-	b := &s.block
-	if !b.open {
-		return s.in.Read(p)
-	}
-	const longestCode = 4 // The bytes that Huffman's code may take for one.
-	if b.bytes > longestCode*int(s.framer.MaxHeaderListSize)+s.limits.FrameBytes {
-		return 0, http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
-	}
-	if b.bytes > 0 {
-		(*conn)(s).pay(1)
-	}
-	if !b.timed && s.in.Buffered() == 0 {
-		b.timed = true
-		_ = s.socket.SetReadDeadline(time.Now().Add(s.limits.HeaderTimeout)) // If this fails, so does the read.
-	}
-	n, err := s.in.Read(p)
-	b.bytes += n
-	return n, err
-}
-
-func (c *conn) endBlock() {
-	if c.block.timed {
-		_ = c.socket.SetReadDeadline(time.Time{}) // If this fails, so does the next read.
-	}
-	c.block = headerBlock{}
-}
-
 // apply acts on the result of readFrame, and returns an error only if the connection must end.
 func (c *conn) apply(frame http2.Frame, err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, request := frame.(*http2.MetaHeadersFrame); request && c.unawaited > 0; c.unawaited-- {
+	for _, request := frame.(*headerBlock); request && c.unawaited > 0; c.unawaited-- {
 		c.unlocked(c.session.AwaitHandler)
 	}
 	c.heardAt = time.Now()
@@ -185,8 +165,10 @@ func (c *conn) apply(frame http2.Frame, err error) error {
 		err = c.receive(frame)
 	}
 	if refusal, ok := err.(http2.StreamError); ok {
-		c.reset(refusal.StreamID, refusal.Code, errReset)
-	} else if err != nil {
+		err = c.fault(refusal.StreamID, refusal.Code)
+	}
+	c.block.Fields = nil // An idle connection keeps none.
+	if err != nil {
 		return err
 	}
 	// Pings, settings and bad requests all need answers. A client that reads none of those may send no more.
@@ -214,7 +196,7 @@ func (c *conn) shutDown() {
 
 // goAway tells the client which of its requests were taken. The connection closes once those have ended.
 func (c *conn) goAway(code http2.ErrCode) {
-	if !c.goingAway {
+	if !c.goingAway || code != http2.ErrCodeNo {
 		c.goingAway = true
 		c.sendPong()
 		c.sent(c.framer.WriteGoAway(c.lastStream, code, nil))

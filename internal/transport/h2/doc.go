@@ -12,14 +12,17 @@
 // No client can make it hold more than this, apart from the requests that its user has accepted:
 //
 //	bodies not yet read     Limits.Window; then the client must wait
-//	a block of headers      Limits.HeaderBytes; then a 431, or the connection ends
+//	a block of headers      Limits.HeaderBytes; then a 431. At twice that, the connection may end
 //	frames not yet written  twice maxBacklog, and the last headers of open streams; then nothing more is read
 //
-// A stream that is refused or reset is forgotten at once, whether or not the client reads.
+// A stream that is refused or reset is forgotten at once, whether or not the client reads. Behind a proxy, each
+// stream may be another caller's. So nothing that a request says, within the bounds above, ends any stream but its own.
 //
 //	server.go   the limits, and shutdown
 //	conn.go     a connection's life, and its reader
 //	receive.go  what each frame does
+//	block.go    a block of headers
+//	closed.go   frames for streams that are not open
 //	head.go     which requests are well formed
 //	stream.go   a stream's state, and flow control of what arrives
 //	call.go     requests without a goroutine

@@ -20,12 +20,11 @@ type Head struct {
 	Fields                  []Field // Without the pseudo-headers.
 
 	length            int64 // Of the body, or -1 if that is not known.
-	forbidden         bool  // It has a header that belongs to HTTP/1.1's connections.
 	announcesTrailers bool
 	expectsContinue   bool
 }
 
-// parse reports whether a request is well formed. The Framer has checked each field by itself.
+// parse reports whether a request is well formed. headerBlock has checked each field by itself.
 // Calls and handlers both come through here, so they cannot differ on which requests exist.
 func (h *Head) parse(f *http2.MetaHeadersFrame) bool {
 	*h = Head{Method: f.PseudoValue("method"), Path: f.PseudoValue("path"), Authority: f.PseudoValue("authority"), Fields: f.RegularFields(), length: -1}
@@ -33,9 +32,11 @@ func (h *Head) parse(f *http2.MetaHeadersFrame) bool {
 	for _, field := range h.Fields {
 		switch field.Name {
 		case "content-length":
-			if h.length < 0 {
-				h.length = parseLength(field.Value)
+			n, err := strconv.ParseUint(field.Value, 10, 63)
+			if err != nil || h.length >= 0 && h.length != int64(n) {
+				return false
 			}
+			h.length = int64(n)
 		case "host":
 			hosts++
 			if h.Authority == "" {
@@ -47,10 +48,10 @@ func (h *Head) parse(f *http2.MetaHeadersFrame) bool {
 		case "te":
 			encodings++
 			if encodings > 1 || field.Value != "trailers" && field.Value != "" {
-				h.forbidden = true
+				return false
 			}
 		case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
-			h.forbidden = true
+			return false // These belong to HTTP/1.1's connections.
 		case "trailer":
 			h.announcesTrailers = true
 		case "expect":
@@ -60,6 +61,9 @@ func (h *Head) parse(f *http2.MetaHeadersFrame) bool {
 		}
 	}
 	if f.StreamEnded() {
+		if h.length > 0 {
+			return false
+		}
 		h.length = 0
 	}
 
@@ -75,16 +79,7 @@ func (h *Head) parse(f *http2.MetaHeadersFrame) bool {
 	return isPlain(h.Path) || h.url() != nil
 }
 
-// parseLength allows no body to a request whose length is not a number.
-func parseLength(text string) int64 {
-	n, err := strconv.ParseUint(text, 10, 63)
-	if err != nil {
-		return 0
-	}
-	return int64(n)
-}
-
-// isPlain spares the usual path from being parsed. Of what the Framer lets
+// isPlain spares the usual path from being parsed. Of what headerBlock lets
 // through, only an escape or a tab can make an absolute path invalid.
 func isPlain(path string) bool {
 	return strings.HasPrefix(path, "/") && !strings.ContainsAny(path, "%\t")

@@ -3,10 +3,11 @@ package h2
 //lint:file-ignore SA1019 x/net's server is deprecated in favour of its copy in net/http, which cannot be handed one connection.
 
 import (
-	"bytes"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -40,10 +41,8 @@ func dialLibrary(t *testing.T) *client {
 type script struct {
 	rest         []byte
 	last         uint32 // The newest stream.
-	grantedAll   bool   // A window may be nearly as large as one can be.
 	resizedTable bool
-	steps        int
-	leftOut      map[int]bool // The steps that would be late trailers. Our server's run finds them for both.
+	pairs        []string // The fields of the latest step.
 }
 
 func (s *script) byte() (b byte) {
@@ -99,33 +98,8 @@ func (s *script) head() []string {
 	return append(pairs[:mostly(s, 8, 4, 0)], s.fields()...)
 }
 
-// hasClosed reports whether our server is done with a stream.
-func (c *client) hasClosed(id uint32) (closed bool) {
-	synctest.Wait()
-	c.server.mu.Lock()
-	defer c.server.mu.Unlock()
-	for conn := range c.server.conns {
-		conn.mu.Lock()
-		closed = !conn.neverBegun(id) && conn.streams[id] == nil
-		conn.mu.Unlock()
-	}
-	return closed
-}
-
-// leavesOutTrailers reports whether this step's trailers would come after their stream has closed.
-// The library then ends the connection. RFC 9113 (5.1) says to ignore what crosses a reset.
-func (s *script) leavesOutTrailers(c *client, id uint32) bool {
-	if c.server != nil && c.hasClosed(id) {
-		s.leftOut[s.steps] = true
-	}
-	return s.leftOut[s.steps]
-}
-
 func (s *script) headers(c *client, id uint32, end bool, pairs []string) {
-	trailers := end && (len(pairs) == 0 || !strings.HasPrefix(pairs[0], ":"))
-	if trailers && s.leavesOutTrailers(c, id) {
-		return
-	}
+	s.pairs = pairs
 	block := c.encode(pairs...)
 	cut := mostly(s, len(block), 0, len(block)/2)
 	c.WriteHeaders(http2.HeadersFrameParam{
@@ -139,7 +113,6 @@ func (s *script) headers(c *client, id uint32, end bool, pairs []string) {
 
 // step sends one frame, or one block of headers.
 func (s *script) step(c *client) {
-	s.steps++
 	switch kind := s.byte() % 32; {
 	case kind < 9 || s.last == 0:
 		s.last = (s.last + 1) | 1
@@ -151,7 +124,6 @@ func (s *script) step(c *client) {
 		s.headers(c, s.stream(), !s.oneIn(6), s.fields())
 	case kind < 26:
 		more := mostly[uint32](s, 50_000, 0, 1, maxWindow)
-		s.grantedAll = s.grantedAll || more == maxWindow
 		c.WriteWindowUpdate(pick(s, 0, s.stream()), more)
 	case kind == 26:
 		c.WriteRSTStream(s.stream(), http2.ErrCodeCancel)
@@ -167,12 +139,6 @@ func (s *script) step(c *client) {
 			}
 			s.resizedTable = true
 		}
-		if setting.ID == http2.SettingInitialWindowSize {
-			if s.grantedAll {
-				return // The library notices only later that this overflows a window. RFC 9113 (6.9.2) says at once.
-			}
-			setting.Val = max(setting.Val, 100) // See comparable.
-		}
 		c.WriteSettings(slices.Repeat([]http2.Setting{setting}, mostly(s, 1, 0, 2))...)
 	case kind == 30 && s.oneIn(3):
 		c.WriteGoAway(0, http2.ErrCodeNo, nil)
@@ -183,65 +149,92 @@ func (s *script) step(c *client) {
 		if kind == http2.FrameSettings && len(payload) == 6 {
 			return // One whole setting is the case above.
 		}
-		s.grantedAll = s.grantedAll || kind == http2.FrameWindowUpdate
 		flags, id := http2.Flags(s.byte()), pick(s, 0, s.stream())
-		mayBeTrailers := kind == http2.FrameHeaders && flags.Has(http2.FlagHeadersEndStream)
-		if mayBeTrailers && s.leavesOutTrailers(c, id) {
-			return
-		}
 		c.WriteRawFrame(kind, flags, id, payload)
 	}
 }
 
-// comparable leaves out the differences that are meant. The library explains a 400 or a 431 in a page,
-// which has to wait for window. And our answer to a ping may wait for another frame.
-func (c *client) comparable(id uint32) (story string, data []byte) {
-	story = c.story(id)
-	for _, status := range []string{":status=400", ":status=431"} {
-		if before, _, refused := strings.Cut(story, status); refused {
-			return before + status, nil
-		}
-	}
-	words := strings.Fields(strings.ReplaceAll(story, ",", " "))
-	pongs := strings.Count(story, "pong")
-	if strings.HasSuffix(story, "closed") {
-		pongs = 0
-	}
-	words = slices.DeleteFunc(words, func(word string) bool { return word == "pong" })
+// news returns what each stream has got since it was last called. Our answer to a ping may wait for another frame, so those are only counted.
+func (c *client) news() map[uint32]string {
+	synctest.Wait()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return fmt.Sprint(words, pongs), c.data[id]
+	news := map[uint32]string{}
+	for id, heard := range c.heard {
+		words := slices.DeleteFunc(slices.Clone(heard), func(word string) bool { return word == "pong" })
+		if c.pongs += len(heard) - len(words); len(words) > 0 {
+			news[id] = strings.Join(words, " ")
+		}
+	}
+	for id, data := range c.data {
+		if len(data) > 0 {
+			news[id] += fmt.Sprintf(", %d bytes (%x): %.200q", len(data), crc32.ChecksumIEEE(data), data)
+		}
+	}
+	clear(c.heard)
+	clear(c.data)
+	return news
+}
+
+func (c *client) answersPing() bool {
+	before := c.pongs
+	c.WritePing(false, [8]byte{})
+	c.news()
+	answered := c.pongs > before
+	c.pongs = before
+	return answered
 }
 
 func compareWithLibrary(t *testing.T, input []byte) {
 	const maxSteps = 40 // So that no client overruns a window. Where that happens depends on when a server grants more.
 	synctest.Test(t, func(t *testing.T) {
 		ours, theirs := dial(t), dialLibrary(t)
-		leftOut := map[int]bool{}
-		for _, c := range []*client{ours, theirs} {
-			s := script{rest: input, leftOut: leftOut}
-			if s.oneIn(100) {
-				s.step(c)
+		forUs, forThem := script{rest: input}, script{rest: input}
+		alike := true // Their states are still the same.
+		leaving := false
+		both := func(send func(*script, *client)) {
+			before := ours.states()
+			forUs.pairs, ours.sent = nil, nil
+			send(&forUs, ours)
+			send(&forThem, theirs)
+			got, want := ours.news(), theirs.news()
+			t.Logf("%.9q: ours %v, library %v", ours.sent, got, want)
+			weLeave := strings.HasPrefix(got[0], "GOAWAY")
+			if mayAsk := !theirs.hungUp && (weLeave || !theirs.inBlock); leaving && mayAsk && !theirs.answersPing() { // The library gives no reason for an error that follows a GOAWAY (RFC 9113, 5.4.1).
+				if want[0] = "GOAWAY PROTOCOL_ERROR"; weLeave {
+					want[0] = got[0]
+				}
+				leaving = false
 			}
-			c.WriteSettings()
-			c.WriteWindowUpdate(0, 1<<30) // Which stream gets the last of this is each server's own choice.
-			for i := 0; i < maxSteps && len(s.rest) > 0; i++ {
-				s.step(c)
+			leaving = leaving || strings.Contains(want[0], "GOAWAY NO_ERROR")
+			if !alike || maps.Equal(got, want) {
+				return
 			}
+			d := newDifference(ours.sent, forUs.pairs, before, got, want)
+			if d.allowedBy() == "" {
+				t.Errorf("after %v of %q:\n   ours: %v\nlibrary: %v", d.FrameHeader, input, got, want)
+			}
+			alike = d.leavesThemAlike() && !t.Failed()
+		}
+		if forThem.oneIn(100); forUs.oneIn(100) {
+			both((*script).step)
+		}
+		both(func(_ *script, c *client) { c.WriteSettings() })
+		both(func(_ *script, c *client) { c.WriteWindowUpdate(0, 1<<30) }) // Which stream gets the last of this is each server's own choice.
+		for i := 0; i < maxSteps && len(forUs.rest) > 0; i++ {
+			both((*script).step)
 		}
 		time.Sleep(3 * lingerFor)
-		for _, id := range slices.Concat(ours.streams(), theirs.streams(), []uint32{0}) {
-			got, gotData := ours.comparable(id)
-			want, wantData := theirs.comparable(id)
-			if got != want || !bytes.Equal(gotData, wantData) {
-				t.Fatalf("stream %d of %q:\n   ours: %s %.200q\nlibrary: %s %.200q", id, input, got, gotData, want, wantData)
-			}
+		got, want := ours.news(), theirs.news()
+		if alike && (!maps.Equal(got, want) || ours.hungUp != theirs.hungUp || !ours.hungUp && ours.pongs != theirs.pongs) {
+			t.Fatalf("at the end of %q:\n   ours: %v, %d pongs %s\nlibrary: %v, %d pongs %s", input, got, ours.pongs, ours.story(0), want, theirs.pongs, theirs.story(0))
 		}
 	})
 }
 
 // FuzzAgainstTheLibrary sends the same frames to this server and to x/net's. Each handler must
-// see the same request, and each stream and the connection must get the same answers and errors.
+// see the same request, and each stream and the connection must get the same answers and errors,
+// but for a difference that is allowed.
 func FuzzAgainstTheLibrary(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
 	for i := range 300 {

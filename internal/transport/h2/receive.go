@@ -2,13 +2,15 @@ package h2
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 )
 
-// Everything here runs on the reader, under mu. Where RFC 9113 leaves a choice, it does as x/net's server does.
+// Everything here runs on the reader, under mu. Where RFC 9113 leaves a choice, it does what spares
+// the connection's other streams, and otherwise as x/net's server does.
 
 const (
 	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
@@ -21,15 +23,13 @@ func streamError(id uint32, code http2.ErrCode) error {
 	return http2.StreamError{StreamID: id, Code: code}
 }
 
-func malformed(id uint32) error { return streamError(id, http2.ErrCodeProtocol) }
-
 func (c *conn) receive(frame http2.Frame) error {
 	header := frame.Header()
 	if !c.sawSettings && header.Type != http2.FrameSettings {
 		return errProtocol
 	}
 	c.sawSettings = true
-	if c.goingAway && header.StreamID > c.lastStream {
+	if c.tooLate(header.StreamID) {
 		if header.Type == http2.FrameData {
 			return c.dropData(header, nil)
 		}
@@ -37,7 +37,7 @@ func (c *conn) receive(frame http2.Frame) error {
 	}
 
 	switch f := frame.(type) {
-	case *http2.MetaHeadersFrame:
+	case *headerBlock:
 		return c.receiveHeaders(f)
 	case *http2.DataFrame:
 		return c.receiveData(f)
@@ -58,7 +58,7 @@ func (c *conn) receive(frame http2.Frame) error {
 		}
 	case *http2.PriorityFrame:
 		if f.StreamDep == f.StreamID {
-			return malformed(f.StreamID)
+			return streamError(f.StreamID, http2.ErrCodeProtocol)
 		}
 	case *http2.GoAwayFrame:
 		c.goAway(http2.ErrCodeNo)
@@ -68,19 +68,25 @@ func (c *conn) receive(frame http2.Frame) error {
 	return nil
 }
 
-// neverBegun is true of every even stream, since only a server may begin those.
-func (c *conn) neverBegun(id uint32) bool { return id > c.lastStream || id%2 == 0 }
-
-func (c *conn) receiveHeaders(f *http2.MetaHeadersFrame) error {
-	id := f.StreamID
-	if st := c.streams[id]; st != nil {
-		return st.receiveTrailers(f)
-	}
-	if !c.neverBegun(id) && areTrailers(f) {
-		return nil // They may have crossed an early answer, which must not cost the client its other streams.
-	}
-	if id%2 == 0 || id <= c.lastStream {
+func (c *conn) receiveHeaders(f *headerBlock) error {
+	switch id := f.StreamID; {
+	case c.streams[id] != nil:
+		return c.streams[id].receiveTrailers(f)
+	case id%2 == 0, c.skipped.has(id):
 		return errProtocol
+	case id > c.lastStream:
+		c.begin(f)
+	case c.endedStreams.take(id):
+		return http2.ConnectionError(http2.ErrCodeStreamClosed)
+	}
+	return nil
+}
+
+// begin takes a request. Whatever is wrong with it, its stream has been begun, and more of it may follow.
+func (c *conn) begin(f *headerBlock) {
+	id := f.StreamID
+	if id > c.lastStream+2 {
+		c.skipped = gap{c.lastStream, id}
 	}
 	c.lastStream = id
 
@@ -89,31 +95,36 @@ func (c *conn) receiveHeaders(f *http2.MetaHeadersFrame) error {
 	outrun := c.handlers >= 2*c.limits.Streams
 	switch {
 	case full && c.acked:
-		return malformed(id)
+		c.reset(id, http2.ErrCodeProtocol, errReset)
+		return
 	case full, outrun:
-		return streamError(id, http2.ErrCodeRefusedStream)
-	case f.HasPriority() && f.Priority.StreamDep == id:
-		return malformed(id)
+		c.reset(id, http2.ErrCodeRefusedStream, errReset)
+		return
 	}
 
 	st := &stream{conn: c, id: id, since: c.heardAt, inflow: inflow{room: c.limits.Window}}
-	if !st.head.parse(f) {
-		return malformed(id)
-	}
 	c.streams[id] = st
-	if f.StreamEnded() {
+	switch {
+	case f.invalid, f.HasPriority() && f.Priority.StreamDep == id, !st.head.parse(&f.MetaHeadersFrame):
+		st.refuseMalformed()
+		return
+	case f.StreamEnded():
 		st.deliver(nil, true)
 	}
-	switch {
-	case f.Truncated:
+	if f.Truncated {
 		st.sendStatus(http.StatusRequestHeaderFieldsTooLarge, true)
-	case st.head.forbidden:
-		st.sendStatus(http.StatusBadRequest, false)
-		return malformed(id)
-	case !st.offer():
+	} else if !st.offer() {
 		st.startHandler()
 	}
-	return nil
+}
+
+// refuseMalformed answers before it resets, as RFC 9113 (8.1.1) allows. A proxy takes a
+// reset with no answer for a failure of the server, and sends other clients' calls elsewhere, or nowhere.
+func (st *stream) refuseMalformed() {
+	if !st.answering {
+		st.sendStatus(http.StatusBadRequest, false)
+	}
+	st.conn.reset(st.id, http2.ErrCodeProtocol, errReset)
 }
 
 // sendStatus sends a status alone, which needs no room in any window.
@@ -121,23 +132,18 @@ func (st *stream) sendStatus(status int, last bool) {
 	st.send(&Response{Header: []Field{{Name: ":status", Value: strconv.Itoa(status)}}}, last)
 }
 
-func areTrailers(f *http2.MetaHeadersFrame) bool {
-	return f.StreamEnded() && len(f.PseudoFields()) == 0
-}
-
-func (st *stream) receiveTrailers(f *http2.MetaHeadersFrame) error {
-	if st.bodyEnded {
+func (st *stream) receiveTrailers(f *headerBlock) error {
+	outOfPlace := func(field Field) bool {
+		return field.IsPseudo() || st.head.announcesTrailers && !httpguts.ValidTrailerHeader(field.Name)
+	}
+	switch {
+	case st.bodyEnded:
 		return streamError(st.id, http2.ErrCodeStreamClosed)
+	case f.invalid, !f.StreamEnded(), slices.ContainsFunc(f.Fields, outOfPlace), st.beliesLength(0, true):
+		st.refuseMalformed()
+	default:
+		st.deliver(nil, true)
 	}
-	if !areTrailers(f) {
-		return malformed(st.id)
-	}
-	for _, field := range f.Fields {
-		if st.head.announcesTrailers && !httpguts.ValidTrailerHeader(field.Name) {
-			return malformed(st.id)
-		}
-	}
-	st.deliver(nil, true)
 	return nil
 }
 
@@ -147,10 +153,16 @@ func (c *conn) receiveData(f *http2.DataFrame) error {
 	switch {
 	case c.neverBegun(id):
 		return errProtocol
-	case st == nil || st.bodyEnded:
+	case st == nil:
+		if c.endedStreams.take(id) {
+			c.reset(id, http2.ErrCodeStreamClosed, errReset)
+		}
+		return c.dropData(f.FrameHeader, nil)
+	case st.bodyEnded:
 		return c.dropData(f.FrameHeader, streamError(id, http2.ErrCodeStreamClosed))
-	case st.head.length >= 0 && st.received+int64(len(data)) > st.head.length:
-		return c.dropData(f.FrameHeader, malformed(id))
+	case st.beliesLength(len(data), f.StreamEnded()):
+		st.refuseMalformed()
+		return c.dropData(f.FrameHeader, nil)
 	case size > min(c.inflow.room, st.inflow.room):
 		return c.dropData(f.FrameHeader, streamError(id, http2.ErrCodeFlowControl))
 	}
@@ -199,7 +211,7 @@ func (c *conn) receiveSettings(f *http2.SettingsFrame) error {
 		c.acked = true
 		return nil
 	}
-	if f.NumSettings() > maxSettings || f.HasDuplicates() {
+	if f.NumSettings() > maxSettings {
 		return errProtocol
 	}
 	before := c.initialWindow

@@ -37,6 +37,9 @@ type Limits struct {
 	PingAfter     time.Duration // Of silence. After half as much again, the client is taken for dead.
 }
 
+// headerListBytes is HeaderBytes as HTTP/2 counts it, with an overhead for each of ten fields.
+func (l *Limits) headerListBytes() int { return l.HeaderBytes + 10*32 }
+
 // Session is the user's side of one connection. Only the connection's reader calls it.
 type Session interface {
 	// AwaitTurn is called before each request, and after every few other frames. By blocking, it slows a flood.

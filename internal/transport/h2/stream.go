@@ -7,8 +7,6 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
 var (
@@ -40,19 +38,25 @@ type stream struct {
 	bodyEnded bool
 	bodyErr   error // What a reader gets after unread. Once it is set, whatever else arrives is dropped.
 
-	credit  int64 // The client's window, less its initial size.
-	unsent  []byte
-	trailer []Field
-	last    bool          // The stream ends after unsent and trailer.
-	stalled *list.Element // Its place among those that wait for the connection, or nil.
+	answering bool  // The headers of its answer have been sent.
+	credit    int64 // The client's window, less its initial size.
+	unsent    []byte
+	trailer   []Field
+	last      bool          // The stream ends after unsent and trailer.
+	stalled   *list.Element // Its place among those that wait for the connection, or nil.
+}
+
+// beliesLength reports whether n more bytes, which may be the last, make the body other than its head said (RFC 9113, 8.1.1).
+func (st *stream) beliesLength(n int, end bool) bool {
+	said, got := st.head.length, st.received+int64(n)
+	return said >= 0 && (got > said || end && got < said)
 }
 
 // deliver takes the next part of the body. It does not keep data.
 func (st *stream) deliver(data []byte, end bool) {
 	st.received += int64(len(data))
 	st.bodyEnded = end
-	whole := end && (st.head.length < 0 || st.received == st.head.length)
-	if st.call != nil && whole && st.startCall(data) {
+	if st.call != nil && end && st.startCall(data) {
 		return
 	}
 	if st.bodyErr != nil {
@@ -60,10 +64,8 @@ func (st *stream) deliver(data []byte, end bool) {
 		return
 	}
 	st.buffer(data)
-	if whole {
+	if end {
 		st.bodyErr = io.EOF
-	} else if end {
-		st.bodyErr = io.ErrUnexpectedEOF
 	}
 	if st.call != nil && (end || st.received > MaxCallBytes) {
 		st.startHandler()
@@ -91,17 +93,10 @@ func (st *stream) dropBody(why error) {
 	st.wakeHandler()
 }
 
-// reset ends a stream, which need not be open.
-func (c *conn) reset(id uint32, code http2.ErrCode, why error) {
-	c.sent(c.framer.WriteRSTStream(id, code))
-	if st := c.streams[id]; st != nil {
-		st.close(why)
-	}
-}
-
 func (st *stream) close(why error) {
 	c := st.conn
 	delete(c.streams, st.id)
+	c.endedStreams.add(st.id)
 	st.closed = why
 	st.unstall()
 	st.dropBody(why)
