@@ -19,7 +19,29 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/test/harness"
+	"github.com/kestrel-odds/homeward/test/integration/neighbours"
 )
+
+func TestCallersWhoMisbehaveCostTheWalletsNoBet(t *testing.T) {
+	p := startPatient(t, "UP", "    retries 1\n", "    retries 0\n") // A second attempt would hide a connection that broke.
+	neighbours.ExpectNoHarm(t, p.Cluster, p.url)
+}
+
+// A node reads no body until it has judged the token, and meanwhile a long one would use up its connection's window.
+func TestOnlyAShortCallToAKnownMethodSharesAConnection(t *testing.T) {
+	p, stats := startWithStats(t, "connect 200ms", "connect 1m", "fall 2", "fall 1000000")
+	harness.Await(t, "every node to pass its probes", func() error { return expectEveryNodeUp(t, stats) })
+	sharedAfter := func(path string, size int) string {
+		response, err := p.web.Post(p.url+path, "application/json", strings.NewReader("{}"+strings.Repeat(" ", size)))
+		harness.Must(t, err)
+		response.Body.Close()
+		rows := readBackend(t, stats, "north")
+		return rows[len(rows)-1]["stot"]
+	}
+	const deposit = homewardv1connect.AccountServiceDepositProcedure
+	got := fmt.Sprintln(sharedAfter("/other/Deposit", 0), sharedAfter(deposit, 60_000), sharedAfter(deposit, 0))
+	harness.Must(t, harness.Expect(got == "0 0 1\n", "the calls that shared, after each of three: %s", got))
+}
 
 // A caller with no token opens streams of reflection through the proxy, which fills the nodes' pools for
 // the anonymous. The proxy once put them on the same few connections as the wallet's streams.

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
+	"github.com/kestrel-odds/homeward/test/integration/neighbours"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
@@ -112,14 +113,22 @@ func TestBehindNginx(t *testing.T) {
 	})
 }
 
+func TestCallersWhoMisbehaveCostTheWalletsNoBet(t *testing.T) {
+	c := harness.Start(t, rig.Options{Nodes: 3, TLS: true})
+	harness.Must(t, c.Client().CreateMarkets(t.Context(), &client.Market{Id: "north.final", Selections: 2}))
+	url, _ := serve(t, c, "timeout 500ms", "timeout 1m", "timeout 3s", "timeout 1m") // So that a busy machine fails no call.
+	neighbours.ExpectNoHarm(t, c, url)
+}
+
 func withToken[T any](message *T, token string) *connect.Request[T] {
 	r := connect.NewRequest(message)
 	r.Header().Set("Authorization", "Bearer "+token)
 	return r
 }
 
-// serve changes only what an operator would: addresses and paths. It returns the proxy's URL, and the path of its log.
-func serve(t *testing.T, c *harness.Cluster) (url, log string) {
+// serve changes only what an operator would: addresses and paths. Edits are pairs of old and new text.
+// It returns the proxy's URL, and the path of its log.
+func serve(t *testing.T, c *harness.Cluster, edits ...string) (url, log string) {
 	program := harness.Need(t, "nginx", "nginx", "/usr/sbin")
 	dir, address := t.TempDir(), harness.FreeAddress(t)
 	credentials := filepath.Join(c.Dir, "north-1", "credentials") // A node's certificate is good for loopback, so it does for the proxy too.
@@ -135,7 +144,7 @@ func serve(t *testing.T, c *harness.Cluster) (url, log string) {
 	}
 	shipped, err := os.ReadFile(harness.Path("deploy/nginx.conf"))
 	harness.Must(t, err)
-	site := strings.NewReplacer(changes...).Replace(string(shipped))
+	site := strings.NewReplacer(append(changes, edits...)...).Replace(string(shipped))
 	harness.Must(t, harness.Expect(!strings.Contains(site, "10.0."), "an example's address is left in:\n%s", site))
 
 	const around = "daemon off; master_process off; pid nginx.pid; error_log stderr; events {}\n" +
