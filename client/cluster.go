@@ -19,7 +19,7 @@ import (
 type Cluster struct {
 	Token string `json:"token"`
 	// OperatorToken is the one that homeward init made. Operators' commands use it at a node that does not know
-	// Token, such as one with an empty disk. It cannot bet or trade, and a Client never sends it.
+	// Token, such as one with an empty disk. It can make an admin token, so a client's file must not have it. A Client never sends it.
 	OperatorToken string `json:"operator_token,omitempty"`
 	// CA holds, in PEM, the authorities that vouch for nodes with https URLs. If it
 	// is empty, the system's are trusted instead.
@@ -37,7 +37,7 @@ type Node struct {
 	DataDir string `json:"data_dir,omitempty"` // Where it keeps its state. Clients ignore it.
 }
 
-// LoadCluster reads a cluster.json, such as the one that homeward dev writes.
+// LoadCluster reads a cluster.json, such as homeward token create --out writes for a client.
 func LoadCluster(path string) (Cluster, error) {
 	text, err := input.ReadFile(path)
 	if err != nil {

@@ -87,11 +87,11 @@ var rollSteps = map[string]struct {
 	done, next string
 }{
 	"add": {bootstrap.AddAuthority, "A new authority is now trusted beside the old one.",
-		"Keep next-ca.key, which is its key, with ca.key.\nGive every client the new ca.crt or cluster.json too. Once all nodes and clients have it:\n  homeward certificate roll switch"},
+		"Keep next-ca.key, which is its key, with ca.key.\nGive every client the new ca.crt too, as the ca in its own cluster file. Once all nodes and clients have it:\n  homeward certificate roll switch"},
 	"switch": {bootstrap.SwitchAuthority, "The new authority has issued every node's certificate, and ca.key is now its key.",
 		"Once every node has logged \"took up new credentials\":\n  homeward certificate roll drop"},
 	"drop": {bootstrap.DropAuthority, "The old authority is no longer trusted.",
-		"Give every client the new ca.crt or cluster.json too. That ends the roll."},
+		"Give every client the new ca.crt too, as the ca in its own cluster file. That ends the roll."},
 }
 
 func newCertificateRoll(dir *string) *cobra.Command {

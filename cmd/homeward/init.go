@@ -82,7 +82,7 @@ func printNextSteps(w io.Writer, dir string, c *config.Config) {
    homeward found --dir %[3]s
 
 3. Keep %[1]s. It holds the only copy of the first tokens, which may do
-   everything: give each client one of its own, with `+"`homeward token create`"+`.
+   everything. Give each client a file of its own, from `+"`homeward token create --out`"+`.
 
 4. Keep %[2]s somewhere safe. No node needs it, and it can sign for any.
    The nodes' certificates last two years: `+"`homeward certificate renew`"+` needs it then.

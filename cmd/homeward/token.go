@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -29,22 +30,44 @@ bets, markets and the cluster's status. Beyond that:
   trading  creates, lists and amends markets, and suspends, reopens and closes them
   funds    deposits and withdraws any amount, excludes and freezes accounts, releases bets and pays out
   read     follows the feed, and opens the console
-  admin    does all of that, takes backups, and changes the cluster`,
-		Example: `  homeward token create wallet --role bets
+  admin    does all of that, takes backups, and changes the cluster
+
+With --out, it writes a cluster file for the client instead: the nodes' URLs, the
+authority's certificate, and that token alone. Never hand out your own cluster.json,
+or an edited copy of it. Each of its two tokens can make an admin token.`,
+		Example: `  homeward token create wallet --role bets --out wallet.json
   homeward token create reports --role read > reports.token`,
 		Args: wantArgs(1, 1),
 	}
 	f := addSurveyFlags(cmd)
 	role := cmd.Flags().String("role", "", "bets, trading, funds, read or admin (required)")
+	out := cmd.Flags().String("out", "", "write a new cluster `file` that has this token and no other, and print no token")
 	cobra.CheckErr(cmd.MarkFlagRequired("role"))
 	cmd.RunE = f.withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {
-		created, err := access.CreateToken(cmd.Context(), connect.NewRequest(&pb.CreateTokenRequest{Token: &pb.Token{Name: args[0], Role: *role}}))
-		if err != nil {
+		create := func() (string, error) {
+			created, err := access.CreateToken(cmd.Context(), connect.NewRequest(&pb.CreateTokenRequest{Token: &pb.Token{Name: args[0], Role: *role}}))
+			if err != nil {
+				return "", err
+			}
+			return created.Msg.Secret, nil
+		}
+		if !cmd.Flags().Changed("out") {
+			secret, err := create()
+			if err != nil {
+				return err
+			}
+			cmd.PrintErrf("Created the token %s, with the role %s. It will not be shown again.\n", args[0], *role)
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), secret)
 			return err
 		}
-		cmd.PrintErrf("Created the token %s, with the role %s. It will not be shown again.\n", args[0], *role)
-		fmt.Fprintln(cmd.OutOrStdout(), created.Msg.Secret)
-		return nil
+		cluster, err := f.cluster()
+		if err == nil {
+			err = bootstrap.WriteClientFile(*out, cluster, create)
+		}
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "Created the token %s, with the role %s. Its only copy is in %s.\n", args[0], *role, *out)
+		}
+		return err
 	})
 	return cmd
 }

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
-	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -88,10 +86,7 @@ func tryWallet(t *testing.T, command ...string) {
 
 // walletsClusterFile returns a cluster.json whose token may only bet.
 func walletsClusterFile(t *testing.T, c *harness.Cluster) string {
-	token, err := exec.Command(harness.Binary(t), "token", "create", "wallet", "--role", "bets", "--dir", c.Dir).Output()
-	harness.Must(t, err)
-	cluster, file := c.Cluster, filepath.Join(t.TempDir(), "cluster.json")
-	cluster.Token = strings.TrimSpace(string(token))
-	harness.Must(t, bootstrap.SaveSecret(file, cluster))
+	file := filepath.Join(t.TempDir(), "wallet.json")
+	harness.Run(t, exec.Command(harness.Binary(t), "token", "create", "wallet", "--role", "bets", "--out", file, "--dir", c.Dir))
 	return file
 }
