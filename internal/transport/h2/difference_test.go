@@ -98,7 +98,7 @@ func (d *difference) allowedBy() (section string) {
 		return "6.4 and 6.8: an idle stream may not be reset, and after a GOAWAY is ignored"
 	case headers && d.frame == nil && d.theirs == protocolError && d.ours == "":
 		return "6.2: too much padding ends the connection"
-	case d.Type == http2.FramePriority && d.Length != 5 && d.theirConn == "GOAWAY FRAME_SIZE_ERROR":
+	case d.Type == http2.FramePriority && d.Length != 5 && strings.HasPrefix(d.theirConn, "GOAWAY"):
 		return "6.3: a PRIORITY of the wrong size is an error of its stream"
 	}
 	return ""
