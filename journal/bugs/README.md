@@ -223,6 +223,11 @@ These, and all below, are mended.
 - [A node's graceful stop hung or ended a TypeScript program](typescript-meets-a-goaway.md)
 
 ## Security
+- [A wallet's copy of cluster.json could make an admin token](a-wallets-file-makes-an-admin.md)
+- [A few malformed requests made nginx refuse everybody's bets](a-stranger-empties-nginx.md)
+- [Behind HAProxy, an unread redirect held up everybody's bets](an-unread-redirect-holds-up-bets.md)
+- [One malformed header ended every call on its connection](a-bad-header-ends-a-connection.md)
+- [Behind nginx, a refusal could break off, or fail another client's bet](a-second-reset-breaks-a-refusal.md)
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
 - [A node that cannot know of a revocation answers the token's local reads and feed](a-revoked-token-still-reads.md)
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

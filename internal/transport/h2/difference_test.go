@@ -12,8 +12,9 @@ import (
 
 // states is what our server knows of a connection's streams.
 type states struct {
-	last uint32
-	owed map[uint32]int64 // By open stream: the bytes that its content-length has yet to get, or less than zero if it has none.
+	last      uint32
+	goingAway bool
+	owed      map[uint32]int64 // By open stream: the bytes that its content-length has yet to get, or less than zero if it has none.
 }
 
 func (c *client) states() states {
@@ -23,7 +24,7 @@ func (c *client) states() states {
 	defer c.server.mu.Unlock()
 	for conn := range c.server.conns {
 		conn.mu.Lock()
-		s.last = conn.lastStream
+		s.last, s.goingAway = conn.lastStream, conn.goingAway
 		for id, st := range conn.streams {
 			s.owed[id] = st.head.length - st.received
 		}
@@ -39,6 +40,7 @@ type difference struct {
 	lengths    []string    // The values of content-length in it.
 	idle, open bool        // Its stream, before it.
 	owed       int64
+	goingAway  bool
 
 	ours, theirs       string // On its stream.
 	ourConn, theirConn string
@@ -55,6 +57,7 @@ func newDifference(sent []byte, pairs []string, before states, ours, theirs map[
 	}
 	id := d.StreamID
 	d.idle = id != 0 && (id > before.last || id%2 == 0)
+	d.goingAway = before.goingAway
 	d.owed, d.open = before.owed[id]
 	d.ours, d.theirs, d.ourConn, d.theirConn = ours[id], theirs[id], ours[0], theirs[0]
 	if d.ourConn == d.theirConn {
@@ -94,8 +97,10 @@ func (d *difference) allowedBy() (section string) {
 		return "10.5.1: too many fields get a 431"
 	case headers && (d.open && d.ours == "STREAM_CLOSED" || d.idle && d.ours == "REFUSED_STREAM") && theyRefuse:
 		return "5.4: of two errors, either may be reported"
-	case d.idle && d.theirs == protocolError && (d.ourConn == goAway || d.ours+d.ourConn == ""):
-		return "6.4 and 6.8: an idle stream may not be reset, and after a GOAWAY is ignored"
+	case d.idle && d.theirs == protocolError && d.ourConn == goAway:
+		return "6.4: an idle stream may not be reset"
+	case d.idle && d.goingAway && d.ours+d.ourConn == "":
+		return "6.8: a stream that begins after a GOAWAY is ignored"
 	case headers && d.frame == nil && d.theirs == protocolError && d.ours == "":
 		return "6.2: too much padding ends the connection"
 	case d.Type == http2.FramePriority && d.Length != 5 && strings.HasPrefix(d.theirConn, "GOAWAY"):
@@ -114,6 +119,9 @@ func (d *difference) beliesLength() bool {
 	}
 	return slices.ContainsFunc(d.lengths, func(n string) bool { return n != d.lengths[0] || n == "+4" || ends && n != "0" })
 }
+
+// mayReopen reports whether the library may have begun a stream a second time, in silence. It forgets one whose fields were invalid.
+func (d *difference) mayReopen() bool { return d.Type == http2.FrameHeaders && !d.idle && !d.open }
 
 // leavesThemAlike reports whether the comparison can go on: the stream is closed in both, and nothing else differs.
 func (d *difference) leavesThemAlike() bool {

@@ -207,10 +207,11 @@ func compareWithLibrary(t *testing.T, input []byte) {
 				leaving = false
 			}
 			leaving = leaving || strings.Contains(want[0], "GOAWAY NO_ERROR")
+			d := newDifference(ours.sent, forUs.pairs, before, got, want)
 			if !alike || maps.Equal(got, want) {
+				alike = alike && !d.mayReopen()
 				return
 			}
-			d := newDifference(ours.sent, forUs.pairs, before, got, want)
 			if d.allowedBy() == "" {
 				t.Errorf("after %v of %q:\n   ours: %v\nlibrary: %v", d.FrameHeader, input, got, want)
 			}
