@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"log"
-	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -262,12 +261,6 @@ func (c *client) story(id uint32) string {
 		story += ", closed"
 	}
 	return story
-}
-
-func (c *client) streams() []uint32 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Collect(maps.Keys(c.heard))
 }
 
 func (c *client) want(id uint32, story string) {

@@ -176,6 +176,8 @@ func (c *client) news() map[uint32]string {
 	return news
 }
 
+func (c *client) wasCut() bool { return strings.HasSuffix(c.story(0), "closed") }
+
 func (c *client) answersPing() bool {
 	before := c.pongs
 	c.WritePing(false, [8]byte{})
@@ -200,7 +202,7 @@ func compareWithLibrary(t *testing.T, input []byte) {
 			got, want := ours.news(), theirs.news()
 			t.Logf("%.9q: ours %v, library %v", ours.sent, got, want)
 			weLeave := strings.HasPrefix(got[0], "GOAWAY")
-			if mayAsk := !theirs.hungUp && (weLeave || !theirs.inBlock); leaving && mayAsk && !theirs.answersPing() { // The library gives no reason for an error that follows a GOAWAY (RFC 9113, 5.4.1).
+			if mayAsk := !theirs.wasCut() && (weLeave || !theirs.inBlock); leaving && mayAsk && !theirs.answersPing() { // The library gives no reason for an error that follows a GOAWAY (RFC 9113, 5.4.1).
 				if want[0] = "GOAWAY PROTOCOL_ERROR"; weLeave {
 					want[0] = got[0]
 				}
@@ -227,7 +229,7 @@ func compareWithLibrary(t *testing.T, input []byte) {
 		}
 		time.Sleep(3 * lingerFor)
 		got, want := ours.news(), theirs.news()
-		if alike && (!maps.Equal(got, want) || ours.hungUp != theirs.hungUp || !ours.hungUp && ours.pongs != theirs.pongs) {
+		if alike && (!maps.Equal(got, want) || ours.wasCut() != theirs.wasCut() || !ours.wasCut() && ours.pongs != theirs.pongs) {
 			t.Fatalf("at the end of %q:\n   ours: %v, %d pongs %s\nlibrary: %v, %d pongs %s", input, got, ours.pongs, ours.story(0), want, theirs.pongs, theirs.story(0))
 		}
 	})
