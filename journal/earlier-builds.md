@@ -9,6 +9,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| An accepted bet was not found, and was decided again, after a market with [many removed selections](bugs/a-long-row-spoils-the-index.md) had closed, or [a node had been rebuilt](bugs/a-rebuild-joins-two-runs.md) | `homeward backup --verify` on a new backup names each such key, or its market |
 | After a salvage or a restore, [a rejected bet was accepted with nothing paid](bugs/reconciling-passes-over-a-bad-entry.md) | Reconciling never ended, and funded requests stayed undecided. Restore again from the same source |
 | An evicted volume [rotted or was lost in a store, unnoticed](bugs/a-store-that-fails-counts-as-a-copy.md) | `homeward verify` on each store |
 | After every disk was put back to a snapshot, [the stores' receipts went back too](bugs/a-rollback-replaces-longer-receipts.md) | Resolve the bets from before you did that |

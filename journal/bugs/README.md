@@ -29,6 +29,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
+- [A closed market with many removed selections hid others, or crashed its shard](a-long-row-spoils-the-index.md)
+- [A rebuild copied half each of two index runs](a-rebuild-joins-two-runs.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)

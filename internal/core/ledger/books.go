@@ -18,7 +18,9 @@ type book struct {
 	inState bool
 	// owesRow is set from a creation that followed other records until the next checkpoint.
 	owesRow bool
-	used    bool // It has been looked up since it joined the eviction queue.
+	// doubtful is set if its first record may be a stray, until the index has been asked for earlier ones.
+	doubtful bool
+	used     bool // It has been looked up since it joined the eviction queue.
 
 	applied market
 	// firstLayers backs keys.layers until that outgrows it, which few markets do. It
@@ -48,7 +50,15 @@ const (
 func (b *book) id() []byte { return b.name[:b.length] }
 
 // missing returns the entries that may hold keys which the market's filter lacks.
-func (b *book) missing() Span { return Span{b.applied.first, b.keys.missingUpTo} }
+func (b *book) missing() Span {
+	if b.doubtful {
+		return Span{0, b.keys.missingUpTo}
+	}
+	return Span{b.applied.first, b.keys.missingUpTo}
+}
+
+// complete reports whether the book sums up all of its market's records.
+func (b *book) complete() bool { return !b.applied.partial() && !b.doubtful }
 
 // suspects returns the applied entries after a given one that may be linked under a tag.
 func (b *book) suspects(tag Tag, after uint64) Span {
@@ -163,7 +173,7 @@ func (l *Ledger) cache(hash uint64, id string, m market) *book {
 // complete. A market that is known to have no records gets an empty one.
 func (l *Ledger) book(hash uint64, id string) *book {
 	switch b := l.books.find(hash, id); {
-	case b != nil && !b.applied.partial():
+	case b != nil && b.complete():
 		if !b.used { // A store would dirty the cache line for every bet.
 			b.used = true
 		}

@@ -11,6 +11,10 @@ import (
 // with it, the ledger is unharmed and may still be used.
 var ErrMending = errors.New("a damaged part of the disk is being mended")
 
+// ErrBadIndex is wrapped by the error for an index whose checksums are good, and whose contents
+// cannot be right. No part of it is known to be sound, so all of it must be made again from the log.
+var ErrBadIndex = errors.New("the index is inconsistent, and will be rebuilt from the log")
+
 // Batches reads back the applied entries of a shard's log. The bytes that it
 // returns must never change afterwards.
 type Batches interface {
@@ -81,7 +85,7 @@ type IndexReader interface {
 	// other methods show only what a [Thinning] has kept of it.
 	Horizon() *Horizon
 
-	// Links visits the published links under tag that point into a span, in any order. Unless
+	// Links visits the published links under tag that point into a span, oldest first. Unless
 	// the visitor stops it, it has visited them all or returns an error.
 	Links(tag Tag, within Span, visit func(Link) bool) error
 

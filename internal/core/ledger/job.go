@@ -31,7 +31,7 @@ func (l *Ledger) newJob(id string) (job, *book) {
 	l.index.Publish()
 	j := job{ledger: l, index: l.index, batches: l.batches, hash: l.hasher.hashMarket(id), id: id}
 	b := l.books.find(j.hash, id)
-	j.load = b == nil || b.applied.partial()
+	j.load = b == nil || !b.complete()
 	return j, b
 }
 
@@ -43,7 +43,7 @@ func (l *Ledger) newStatementJob(account string) job {
 // ReadFrom has a job that has yet to run read the log by another way, of which it uses no memory.
 func (j *job) ReadFrom(batches Batches) { j.batches = batches }
 
-// loadRows folds the market's rows, from the newest back to the first that is complete.
+// loadRows folds the market's rows. It reads them all, since one that looks complete may begin with a stray.
 func (j *job) loadRows() error {
 	j.saved, j.stored = j.index.Saved(), market{}
 	var malformed error
@@ -51,7 +51,7 @@ func (j *job) loadRows() error {
 		var older market
 		older, malformed = decodeRow(value)
 		j.stored = j.stored.over(older)
-		return malformed == nil && j.stored.partial()
+		return malformed == nil
 	})
 	return cmp.Or(err, malformed)
 }
@@ -66,7 +66,7 @@ func (j *job) completeMarket() error {
 }
 
 func errNoFirstRecord(market string) error {
-	return fmt.Errorf("the index lacks the first record of market %s: erase it, and it will be rebuilt from the log", market)
+	return fmt.Errorf("%w: it lacks the first record of market %s", ErrBadIndex, market)
 }
 
 // finish returns the complete book of a job's market, using what the job loaded. It
@@ -77,7 +77,7 @@ func (l *Ledger) finish(j *job) (*book, error) {
 		return nil, j.err
 	}
 	switch b := l.books.find(j.hash, j.id); {
-	case b != nil && !b.applied.partial():
+	case b != nil && b.complete():
 		return b, nil
 	case !j.load || l.books.evictedUpTo > j.saved:
 		// Since the job ran, the market may have changed and been evicted again. To
@@ -85,10 +85,10 @@ func (l *Ledger) finish(j *job) (*book, error) {
 		return nil, nil
 	case b == nil:
 		return l.cache(j.hash, j.id, j.stored), nil
-	case j.stored.position == 0:
+	case j.stored.position == 0 && b.applied.partial():
 		return nil, errNoFirstRecord(j.id)
 	default:
-		b.applied = b.applied.over(j.stored)
+		b.applied, b.doubtful = b.applied.over(j.stored), false
 		return b, nil
 	}
 }

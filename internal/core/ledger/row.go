@@ -74,7 +74,7 @@ func decodeRow(value []byte) (market, error) {
 	r := wire.NewReader(value)
 	m := readMarket(&r)
 	if err := r.Close(); err != nil {
-		return market{}, fmt.Errorf("reading a market from the index: %w", err)
+		return market{}, fmt.Errorf("%w: reading a market: %w", ErrBadIndex, err)
 	}
 	return m, nil
 }

@@ -70,7 +70,7 @@ func readStates(after uint64, states [][]byte) (all []savedMarket, funds [][]byt
 			}
 		}
 		if err := r.Close(); err != nil {
-			return nil, nil, fmt.Errorf("reading the markets in the index's checkpoint: %w", err)
+			return nil, nil, fmt.Errorf("%w: reading the markets in a checkpoint: %w", ErrBadIndex, err)
 		}
 	}
 	return slices.DeleteFunc(all, func(s savedMarket) bool { return !s.resident() && (after == 0 || s.first > after) }), funds, nil

@@ -92,7 +92,7 @@ func decodePointer(value []byte) (pointer, error) {
 	r := wire.NewReader(value)
 	first, rest := r.Uint(), r.Uint()
 	if err := r.Close(); err != nil {
-		return pointer{}, fmt.Errorf("reading a pointer from the index: %w", err)
+		return pointer{}, fmt.Errorf("%w: reading a pointer: %w", ErrBadIndex, err)
 	}
 	return pointer{Span{first, first + rest>>1}, rest&1 != 0}, nil
 }

@@ -127,10 +127,21 @@ func backThrough(span Span) iter.Seq[Span] {
 	}
 }
 
-// droppedLinks visits, newest first, the entries of a span that a key or its bet's releases may once have been linked to.
-func (j *job) droppedLinks(key *Key, within Span, visit func(Link) bool) error {
+type order bool
+
+const oldestFirst, newestFirst order = false, true
+
+func inOrder[T any](list []T, o order) iter.Seq2[int, T] {
+	if o == newestFirst {
+		return slices.Backward(list)
+	}
+	return slices.All(list)
+}
+
+// droppedLinks visits the entries of a span that a key or its bet's releases may once have been linked to.
+func (j *job) droppedLinks(key *Key, within Span, o order, visit func(Link) bool) error {
 	blocks, err := j.locate(Sought{Key: key}, within)
-	for _, block := range slices.Backward(blocks) {
+	for _, block := range inOrder(blocks, o) {
 		if j.held == nil {
 			j.held = map[uint64]heldEntry{}
 		}
@@ -145,7 +156,7 @@ func (j *job) droppedLinks(key *Key, within Span, visit func(Link) bool) error {
 		if err != nil {
 			return err
 		}
-		for _, entry := range slices.Backward(entries) {
+		for _, entry := range inOrder(entries, o) {
 			if !visit(Link{Entry: entry}) {
 				return nil
 			}
@@ -203,13 +214,10 @@ func (j *job) scanUnlinked(within Span, maxBlocks int, visit func(entry uint64, 
 	return err
 }
 
-// droppedRows returns the pointers that may stand for the market's first row, if its other rows do not do without that.
+// droppedRows returns the pointers that may stand for the market's first row, which its other rows do not cover.
 func (j *job) droppedRows() ([]pointer, error) {
-	if j.stored.position > 0 && !j.stored.partial() {
-		return nil, nil
-	}
-	err := j.loadPointers()
-	return slices.DeleteFunc(slices.Clone(j.pointers), func(p pointer) bool { return !p.isRow }), err
+	err, covered := j.loadPointers(), cmp.Or(j.stored.first, math.MaxUint64)
+	return slices.DeleteFunc(slices.Clone(j.pointers), func(p pointer) bool { return !p.isRow || p.Last >= covered }), err
 }
 
 // addUpDroppedRow completes the stored market from its first records, if their row has gone.
@@ -218,15 +226,17 @@ func (j *job) addUpDroppedRow() error {
 	var longest market // Another market with its hash may have a pointer that fits some of its first records.
 	for _, p := range pointers {
 		var m market
-		var last uint64
+		var oldest uint64
 		err := j.scanUnlinked(p.Span, math.MaxInt, func(entry uint64, rec *stored) {
-			m.add(rec, &noHalts) // They matter only to a live market.
-			m.first, m.entry, last = cmp.Or(m.first, entry), entry, rec.Position
+			if m.admit(rec) {
+				m.add(rec, &noHalts) // They matter only to a live market.
+			}
+			m.first, m.entry, oldest = cmp.Or(m.first, entry), entry, cmp.Or(oldest, rec.Position)
 		})
 		if err != nil {
 			return err
 		}
-		isItsOwn := last == m.position && p.Span == Span{m.first, m.entry} && !m.resident()
+		isItsOwn := oldest == 1 && p.Span == Span{m.first, m.entry} && !m.resident()
 		if isItsOwn {
 			longest = longest.over(m)
 		}

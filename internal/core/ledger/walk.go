@@ -48,7 +48,8 @@ func (w *walk) fillPage() (err error) {
 	if w.position >= w.head.position {
 		w.position = w.head.position
 		found, err = w.read(w.head.entry)
-	} else {
+	}
+	if !found && err == nil { // The newest entry may hold only a stray.
 		found, err = w.followAnchor(w.head.entry)
 	}
 	if !found && err == nil {
@@ -58,7 +59,7 @@ func (w *walk) fillPage() (err error) {
 		found, err = w.stepBack()
 	}
 	if !found && err == nil {
-		return fmt.Errorf("the index has no way to position %d: erase it, and it will be rebuilt from the log", w.position)
+		return fmt.Errorf("%w: it has no way to position %d", ErrBadIndex, w.position)
 	}
 	return err
 }
@@ -154,6 +155,15 @@ func (w *walk) searchVolumes(last uint64) (found bool, err error) {
 			found, err = w.searchBlocks()
 		}
 	}
+	if found || err != nil {
+		return found, err
+	}
+	// Strays go back to earlier positions, which misleads a bisection.
+	blocks, err := w.locate(Sought{Book: w.id}, Span{w.head.first, last})
+	for i := 0; i < len(blocks) && !found && err == nil; i++ {
+		w.blocks = []Span{blocks[i]}
+		found, err = w.searchBlocks()
+	}
 	return found, err
 }
 
@@ -163,23 +173,24 @@ func (w *walk) searchBlocks() (found bool, _ error) {
 		var oldest Record
 		var entry, newest uint64
 		err := w.scanBlock(w.blocks[i], func(in uint64, rec *stored) {
-			if w.keep(&rec.Record); newest == 0 {
+			follows := newest != 0 && rec.Position == newest+1 // Only a stray does not.
+			if w.keep(&rec.Record); !found && !follows {
 				oldest, entry = rec.Record, in
 			}
-			newest = rec.Position
+			newest, found = rec.Position, found || rec.Position == w.position
 		})
 		switch {
 		case err != nil:
 			return false, err
+		case found:
+			w.position, w.entry, w.oldest, w.blocks = oldest.Position-1, entry, oldest.Key, w.blocks[:i]
+			return true, nil
 		case newest == 0:
 			w.blocks = slices.Delete(w.blocks, i, i+1)
 		case newest < w.position:
 			from = i + 1
-		case oldest.Position > w.position:
-			w.blocks = w.blocks[:i]
 		default:
-			w.position, w.entry, w.oldest, w.blocks = oldest.Position-1, entry, oldest.Key, w.blocks[:i]
-			return true, nil
+			w.blocks = w.blocks[:i]
 		}
 	}
 	return false, nil

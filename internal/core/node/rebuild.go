@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +20,8 @@ import (
 //	                    the same for the index's runs ◀────┘ ─▶ join them to the log ─▶ load the ledger
 //
 // The donor keeps no state, and is not trusted: the volumes must lead by their hashes to the entry that the owner named,
-// and the index is checked against the log as at any boot. A file counts once it is whole and synced, so a restart or
-// another donor costs one file. transfer.go moves the bytes.
+// and the index is checked against the log as at any boot. A file counts once it is synced and has been checked from end to
+// end, so a restart costs one file. So does another donor, except that each has an index of its own. transfer.go moves the bytes.
 
 // File is a volume, a piece of one, or a run of an index.
 type File struct {
@@ -29,10 +30,13 @@ type File struct {
 	Last uint64 // The last entry that it covers.
 }
 
+// IndexOnly is in place of an entry, in a question for the runs of an index.
+const IndexOnly uint64 = math.MaxUint64
+
 // History is the side of a Disk that gives and takes a replica's files.
 type History interface {
 	// Offer lists, in order, some of the files that hold the entries from after+1 to through. If
-	// there are no such entries, it lists the index's runs. ok is false while it has yet to make the first.
+	// after is IndexOnly, it lists the index's runs. ok is false while it has yet to make the first.
 	Offer(id topology.ShardID, after, through uint64) (_ []File, ok bool)
 	// ReadFile fills p from a file that was offered, or fails.
 	ReadFile(id topology.ShardID, name string, p []byte, offset int64) error
@@ -61,6 +65,9 @@ type IncomingFile interface {
 // ErrCopyAgain is wrapped by the error of a Graft that will succeed after more copying.
 var ErrCopyAgain = errors.New("the copied files do not join the log")
 
+// ErrPoorIndex is wrapped by the error of a Select that would rather have another donor's index. It has changed nothing.
+var ErrPoorIndex = errors.New("its index is not worth copying")
+
 // rebuild is the copying of one replica's history. It has at most one job running.
 type rebuild struct {
 	node    *Node
@@ -74,7 +81,7 @@ type rebuild struct {
 	failures   int             // Since a file was last installed.
 	busy       bool            // A job is running.
 	restsTil   lease.Instant
-	listedAt   lease.Instant // When a donor last answered with a list.
+	listedAt   lease.Instant // When a donor last answered with a list that was of use.
 	unanswered int           // How many have not, since then.
 
 	listing  *listing  // The question that the donor has yet to answer.
@@ -179,6 +186,9 @@ func (b *rebuild) beginListing(gap shard.Gap) {
 			b.restsTil = now.Add(listEvery / 2)
 		default:
 			b.donor, b.listing, l.firstAskedAt = donors[b.turn%len(donors)], l, now
+			if hasVolumes {
+				l.after = IndexOnly
+			}
 		}
 	})
 }
@@ -187,16 +197,17 @@ func (b *rebuild) onList(from topology.NodeID, answer listing) {
 	if asked := b.listing; asked == nil || from != b.donor || answer.after != asked.after || answer.through != asked.through {
 		return
 	}
-	b.listing, b.restsTil, b.unanswered, b.listedAt = nil, 0, 0, b.node.now.Mono
+	b.listing, b.restsTil = nil, 0
 	var lacking []File
 	b.run(func(h History, id topology.ShardID) (err error) {
 		lacking, err = h.Select(id, answer.files)
 		return err
 	}, func() {
+		b.unanswered, b.listedAt = 0, b.node.now.Mono
 		if len(lacking) > 0 {
 			b.transfer = &transfer{files: lacking}
 		}
-		b.indexed, b.indexedTo = answer.after >= answer.through, 0
+		b.indexed, b.indexedTo = answer.after == IndexOnly, 0
 		for _, f := range answer.files {
 			b.indexedTo = f.Last
 		}
@@ -229,6 +240,11 @@ func (b *rebuild) graft(gap shard.Gap) {
 
 // fail is common enough: a donor replaces its pieces and its newer runs all the time.
 func (b *rebuild) fail(cause error) {
+	if errors.Is(cause, ErrPoorIndex) {
+		b.unanswered, b.restsTil = b.unanswered+1, b.node.now.Mono.Add(listEvery)
+		b.passOver(cause)
+		return
+	}
 	b.restsTil = b.node.now.Mono.Add(min(listEvery*time.Duration(b.failures), donorPatience))
 	if b.failures++; b.failures%failuresPerDonor == 0 {
 		b.passOver(cause)

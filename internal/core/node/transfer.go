@@ -256,5 +256,5 @@ func (f *Frame) CarriesFiles() bool { return len(f.chunks) > 0 }
 
 // OffersRuns reports whether the frame lists an index, for a rebuild.
 func (f *Frame) OffersRuns() bool {
-	return slices.ContainsFunc(f.lists, func(l listing) bool { return l.after >= l.through })
+	return slices.ContainsFunc(f.lists, func(l listing) bool { return l.after == IndexOnly })
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
@@ -19,7 +18,7 @@ import (
 // This file implements node.History. A file's name says whether it is the shelf's or the index's.
 
 var (
-	errNoSuchFile = errors.New("that is not the name of a volume or a run")
+	errNoSuchFile = errors.New("a witness has no volumes and no index")
 	errNoRoom     = errors.New("the disk has no room for the next file")
 )
 
@@ -28,11 +27,13 @@ func (s *Storage) Offer(id topology.ShardID, after, through uint64) (list []node
 	if stored := s.Stored(id); s.indexes == nil || stored.Base.Index > 0 || stored.Last < through {
 		return nil, false
 	}
-	if after >= through {
+	if after == node.IndexOnly {
 		for _, run := range s.indexes.Offer(id) {
 			list = append(list, node.File(run))
 		}
 		return list, true
+	} else if after >= through { // Build 2920495c asks for an index so, and cannot read this one.
+		return nil, false
 	}
 	for _, f := range s.disk.Shelf().Offer(id, after, through) {
 		list = append(list, node.File{Name: f.String(), Size: f.Size, Last: f.Last})
@@ -46,14 +47,10 @@ func (s *Storage) ReadFile(id topology.ShardID, name string, p []byte, offset in
 		return errNoSuchFile
 	}
 	volumeName, ok := volume.ParseName(name)
-	path := s.disk.Shelf().Path(id, volumeName)
 	if !ok {
-		path, ok = s.indexes.Path(id, name)
+		return s.indexes.ReadOffered(id, name, p, offset)
 	}
-	if !ok {
-		return errNoSuchFile
-	}
-	file, err := s.indexes.FS.Open(path)
+	file, err := s.indexes.FS.Open(s.disk.Shelf().Path(id, volumeName))
 	if err != nil {
 		return err
 	}
@@ -79,11 +76,28 @@ func (s *Storage) Select(id topology.ShardID, offered []node.File) (lacking []no
 		}
 		runs = append(runs, index.RunFile(f))
 	}
+	if err := s.weighIndex(id, runs); err != nil {
+		return nil, err
+	}
 	runs, err = s.indexes.Select(id, runs)
 	for _, run := range runs {
 		lacking = append(lacking, node.File(run))
 	}
 	return lacking, err
+}
+
+// weighIndex declines an index that cannot be checked, or would have to be completed from a store. Its donor may be replaying or mending it.
+func (s *Storage) weighIndex(id topology.ShardID, runs []index.RunFile) error {
+	var last uint64
+	for _, run := range runs {
+		if last = run.Last; !run.Identified() {
+			return fmt.Errorf("%w: it is of an earlier build", node.ErrPoorIndex)
+		}
+	}
+	if evicted := s.disk.Shelf().LastStubbed(id); evicted > 0 && last <= evicted {
+		return fmt.Errorf("%w: it ends at entry %d, and those up to %d are only in the archive", node.ErrPoorIndex, last, evicted)
+	}
+	return nil
 }
 
 // Receive implements node.History. It leaves the disk's reserve alone, since the replica's vote is worth more than its copy.
@@ -94,10 +108,7 @@ func (s *Storage) Receive(id topology.ShardID, f node.File) (node.IncomingFile, 
 	if name, ok := volume.ParseName(f.Name); ok {
 		return s.disk.Shelf().Receive(id, shelf.Offered{Name: name, Size: f.Size})
 	}
-	if path, ok := s.indexes.Path(id, f.Name); ok {
-		return durable.Receive(s.indexes.FS, path)
-	}
-	return nil, errNoSuchFile
+	return s.indexes.Receive(id, index.RunFile(f))
 }
 
 // Graft implements node.History.

@@ -52,7 +52,7 @@ func TestAWriteIsReportedOnlyOnceItIsSynced(t *testing.T) {
 }
 
 func TestOnlyAnIndexThatIsAheadOfItsLogIsErased(t *testing.T) {
-	for cause, kept := range map[error]bool{index.ErrDamaged: true, shard.ErrIndexAhead: false} {
+	for cause, kept := range map[error]bool{index.ErrDamaged: true, shard.ErrIndexAhead: false, ledger.ErrBadIndex: false} {
 		h, _ := newHost(t)
 		h.guard(func() { panic(cause) })
 		err := h.Close()

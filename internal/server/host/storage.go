@@ -83,7 +83,7 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	}
 	s.indexes, err = index.Open(s.disk.IndexDir(), index.Options{
 		FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Shards: 2 * o.Node.ShardsPerRegion, Tuning: so.IndexTuning,
-		ThinThrough: s.disk.Shelf().EvictedThrough,
+		Boot: o.Node.Boot, ThinThrough: s.disk.Shelf().EvictedThrough,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.disk.Close())
@@ -244,8 +244,12 @@ func Repairable(err error) bool {
 	if errors.Is(err, shard.ErrTwoLedgers) {
 		return false
 	}
-	return errors.Is(err, index.ErrDamaged) || errors.Is(err, shard.ErrIndexAhead) ||
+	return errors.Is(err, index.ErrDamaged) || condemnsIndex(err) ||
 		errors.Is(err, store.ErrDamaged) || errors.Is(err, node.ErrNewGeneration) || OutOfSpace(err) || files.OutOfDescriptors(err)
+}
+
+func condemnsIndex(err error) bool {
+	return errors.Is(err, shard.ErrIndexAhead) || errors.Is(err, ledger.ErrBadIndex)
 }
 
 // OutOfSpace reports whether err comes from a write that found no room.
@@ -261,7 +265,7 @@ func (s *Storage) close(cause error) error {
 	if s.indexes != nil {
 		errs = append(errs, s.indexes.Close())
 	}
-	if errors.Is(cause, shard.ErrIndexAhead) {
+	if condemnsIndex(cause) {
 		errs = append(errs, index.Erase(s.options.FS, s.disk.IndexDir()))
 	}
 	if errors.Is(cause, store.ErrDamaged) {

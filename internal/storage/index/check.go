@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/zeebo/xxh3"
 )
@@ -35,7 +36,7 @@ func (c *check) step(buf []byte) (sound bool) {
 	case at < r.stateAt():
 		sound = read(r.stateAt(), r.pageSize)
 		for ; sound && len(buf) > 0; buf, at = buf[r.pageSize:], at+r.pageSize {
-			_, err := r.verify(buf[:r.pageSize], at)
+			_, err := r.verifyPage(buf[:r.pageSize], at/r.pageSize)
 			sound = err == nil
 		}
 		return sound
@@ -45,4 +46,18 @@ func (c *check) step(buf []byte) (sound bool) {
 		return sound
 	}
 	return read(r.size(), 1) && binary.LittleEndian.Uint64(buf) == c.state.Sum64()^r.place(r.stateAt()) && bytes.Equal(buf[wordSize:], r.encode())
+}
+
+// checkRange checks, in one go, the parts of a run that begin from one offset up to another. One begins at the first.
+func (r *run) checkRange(from, to uint64) error {
+	if from >= to {
+		return nil
+	}
+	c := check{run: r, at: from}
+	for buf := make([]byte, min(to-from, uint64(r.store.Tuning.ChunkBytes))+r.pageSize-1); c.at < to; {
+		if at := c.at; !c.step(buf) {
+			return fmt.Errorf("%s is damaged between bytes %d and %d", r.fileName(), at, c.at)
+		}
+	}
+	return nil
 }

@@ -46,8 +46,8 @@ var allKeys = keyRange{0, math.MaxUint64}
 func expand(leaf items, rest []byte, size int, wanted keyRange) items {
 	var key uint64
 	for at := 0; at < size; {
-		valueSize, n := rest[at]>>4, rest[at]&15
-		key += binary.LittleEndian.Uint64(rest[at+1:]) & (1<<(8*n) - 1)
+		valueSize, n, distance := denseHeader(rest[at:])
+		key += distance
 		at += 1 + int(n)
 		if key > wanted.last {
 			break
@@ -58,4 +58,23 @@ func expand(leaf items, rest []byte, size int, wanted keyRange) items {
 		at += int(valueSize)
 	}
 	return leaf
+}
+
+func denseHeader(item []byte) (valueSize, distanceSize byte, distance uint64) {
+	valueSize, distanceSize = item[0]>>4, item[0]&15
+	return valueSize, distanceSize, binary.LittleEndian.Uint64(item[1:]) & (1<<(8*distanceSize) - 1)
+}
+
+// wellFormedDense takes what expand does, and reports whether the items fill exactly size bytes, and their keys never wrap around.
+func wellFormedDense(rest []byte, size int) bool {
+	var key uint64
+	at := 0
+	for at < size {
+		valueSize, n, distance := denseHeader(rest[at:])
+		if n > wordSize || key+distance < key {
+			return false
+		}
+		key, at = key+distance, at+1+int(n)+int(valueSize)
+	}
+	return at == size
 }

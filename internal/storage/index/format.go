@@ -19,7 +19,7 @@ import (
 //	item   = key:8 size:1 value
 //	       | size<<4|n  key minus the one before:n  value       in a dense leaf
 //	state  = the ledger's bytes; checksum:8
-//	footer = version anchor-and-shard salt after last fingerprint epoch-and-tier page-size link-pages row-pages state-size; checksum
+//	footer = nonce-and-version anchor-and-shard salt after last fingerprint epoch-and-tier page-size link-pages row-pages state-size; checksum
 //
 // Leaves have level 0, or denseLeaf if they are of links. Items are sorted by key, and several may have the same:
 //
@@ -28,9 +28,14 @@ import (
 //	a row      its hash              its id after its length, the ledger's value
 //	a child    its first key         page:4; and for a leaf of rows, a Bloom filter of its keys
 //
+// A row may be longer than an item, or a page. It is cut into consecutive items of pieceSize bytes, and a last one that is shorter.
+//
 // Sizes after a colon are in bytes, little-endian. The footer's numbers take 8 each, and the
 // rest are varints. Except for the footer's, each checksum also covers which run the bytes
 // belong to and where. So a write that landed in the wrong place, or not at all, is noticed.
+//
+// Two runs of one span and salt differ in their bytes, which depend on what the ledger had in memory. So each
+// file that is written gets a nonce of its own, and every checksum covers that. No part of one passes for a part of another.
 const (
 	// Format 4 moved the ledger's holdings from its state into rows. A run of format 3 is
 	// good if its state has none.
@@ -41,7 +46,14 @@ const (
 	// It keeps an anchor above the shardBits of the shard's word. Protocol 11 kept a number there that now matches nothing.
 	shardBits = 16
 	// Format 6 has dense leaves. A run that was merged from those of format 4 still has no epoch.
-	formatVersion = 6
+	// Its build let the size of a long row overflow, and could copy half each of two runs. Once such a run has been
+	// merged, only the log shows what it lacks. So no run of this format is used, and the log is replayed in its place.
+	untrustedFormat = 6
+	// Format 7 cuts long rows into pieces, and keeps a nonce above the versionBits of the version's word.
+	formatVersion = 7
+	versionBits   = 8
+
+	pieceSize = 200 // An item of this size fits in the smallest page.
 
 	wordSize       = 8
 	pageHeaderSize = 3
@@ -98,9 +110,15 @@ func readRow(row []byte) (id string, value []byte) {
 	return id, row[len(row)-r.Len():]
 }
 
+// continues reports whether an item's value goes on in the next item.
+func (f *footer) continues(value []byte) bool {
+	return len(value) == pieceSize && f.version > untrustedFormat
+}
+
 // footer describes a run.
 type footer struct {
 	version uint64
+	nonce   uint64 // It is zero before format 7.
 	shard   topology.ShardID
 	salt    uint64
 	span
@@ -121,7 +139,7 @@ func (s span) overlaps(t ledger.Span) bool {
 	return !t.Intersect(ledger.Span{First: s.after + 1, Last: s.last}).Empty()
 }
 
-// A thin run has a name of its own, so that a peer which is copying the run that it replaces gets no part of it.
+// A thin run has a name of its own, since it may replace a single run of the same span.
 const runName, wholeSuffix, thinSuffix = "%013d-%013d.", "run", "thin"
 
 func (s span) fileName() string { return fmt.Sprintf(runName, s.after, s.last) + wholeSuffix }
@@ -162,7 +180,7 @@ func (f *footer) place(offset uint64) uint64 {
 	for i, word := range [...]uint64{f.salt, f.after, f.last, offset} {
 		binary.LittleEndian.PutUint64(place[i*wordSize:], word)
 	}
-	return xxh3.Hash(place[:])
+	return xxh3.Hash(place[:]) ^ f.nonce
 }
 
 // verify checks a part that ends in its checksum, and returns it without.
@@ -176,7 +194,7 @@ func (f *footer) verify(part []byte, offset uint64) ([]byte, error) {
 
 func (f *footer) encode() (b []byte) {
 	for _, word := range [...]uint64{
-		f.version, f.anchor<<shardBits | uint64(f.shard), f.salt, f.after, f.last, f.fingerprint,
+		f.nonce<<versionBits | f.version, f.anchor<<shardBits | uint64(f.shard), f.salt, f.after, f.last, f.fingerprint,
 		uint64(f.epoch)<<tierBits | f.tier, f.pageSize, f.linkPages, f.rowPages, f.stateSize,
 	} {
 		b = wire.Word(b, word)
@@ -187,7 +205,8 @@ func (f *footer) encode() (b []byte) {
 func decodeFooter(b *[footerSize]byte) (footer, error) {
 	r := wire.NewReader(b[:])
 	version, shard := r.Word(), r.Word()
-	f := footer{version: version, shard: topology.ShardID(shard), anchor: shard >> shardBits, salt: r.Word(), span: span{r.Word(), r.Word()}}
+	f := footer{version: version % (1 << versionBits), nonce: version >> versionBits, shard: topology.ShardID(shard), anchor: shard >> shardBits}
+	f.salt, f.span = r.Word(), span{r.Word(), r.Word()}
 	f.fingerprint, f.tier, f.pageSize = r.Word(), r.Word(), r.Word()
 	f.epoch = topology.Epoch(f.tier >> tierBits)
 	f.tier &= 1<<tierBits - 1
@@ -197,6 +216,8 @@ func decodeFooter(b *[footerSize]byte) (footer, error) {
 		return footer{}, fmt.Errorf("%w in the footer, or an older format", errChecksum)
 	case f.version < oldestFormatVersion || f.version > formatVersion:
 		return footer{}, fmt.Errorf("it has format %d, and this build reads format %d", f.version, formatVersion)
+	case f.version == untrustedFormat:
+		return footer{}, errors.New("it was written by build 2920495c, whose runs may lack keys")
 	case f.tier > thinTier || f.pageSize < minPageBytes || f.pageSize > maxPageBytes ||
 		f.linkPages > maxPages || f.rowPages > maxPages || f.stateSize > maxStateSize:
 		return footer{}, errors.New("its footer is out of range")

@@ -41,6 +41,7 @@ type disk struct {
 	tuning Tuning
 	store  *Store
 	log    fakeLog
+	boots  topology.Boot
 }
 
 // fakeLog has every entry up to last. From fork on, unless that is zero, they
@@ -82,8 +83,9 @@ func (d *disk) close() {
 func (d *disk) open() *shardIndex {
 	d.close()
 	d.tasks = new(background.Manual)
+	d.boots++
 	var err error
-	d.store, err = Open("index", Options{FS: d.fs, Runner: d.tasks, Random: d.luck.Uint64, Tuning: d.tuning})
+	d.store, err = Open("index", Options{FS: d.fs, Runner: d.tasks, Random: d.luck.Uint64, Boot: d.boots << 32, Tuning: d.tuning})
 	must(d.t, err)
 	index, err := d.store.Shard(topology.Shard(topology.North, 1), shard.Stored{Last: d.log.last}, d.log)
 	must(d.t, err)

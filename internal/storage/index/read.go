@@ -16,7 +16,7 @@ func (x *shardIndex) Saved() uint64 {
 	return x.saved
 }
 
-// Links implements ledger.IndexReader. It starts with the newest, since most retries are of recent bets.
+// Links implements ledger.IndexReader.
 func (x *shardIndex) Links(tag ledger.Tag, within ledger.Span, visit func(ledger.Link) bool) error {
 	x.mu.Lock()
 	links := x.recent.lookup(tag, nil)
@@ -31,17 +31,22 @@ func (x *shardIndex) Links(tag ledger.Tag, within ledger.Span, visit func(ledger
 	}
 	defer unpin(runs, within)
 
-	filtered := func(link ledger.Link) bool { return !within.Contains(link.Entry) || visit(link) }
-	for _, link := range links {
-		if !filtered(link) {
+	more := true
+	goOn := func(link ledger.Link) bool {
+		more = !within.Contains(link.Entry) || visit(link)
+		return more
+	}
+	err = x.seekIn(runs, within, (*footer).links, seek{
+		starts: []uint64{uint64(tag)},
+		anyRun: true,
+		visit:  func(_ uint64, value []byte) bool { return goOn(readLink(value)) },
+	})
+	for _, link := range slices.Backward(links) {
+		if more && !goOn(link) {
 			return nil
 		}
 	}
-	return x.seekIn(runs, within, (*footer).links, seek{
-		starts: []uint64{uint64(tag)},
-		anyRun: true,
-		visit:  func(_ uint64, value []byte) bool { return filtered(readLink(value)) },
-	})
+	return err
 }
 
 // Tags implements ledger.IndexReader.
@@ -79,12 +84,15 @@ func (x *shardIndex) seekSaved(within ledger.Span, which func(*footer) tree, s s
 	return x.seekIn(runs, within, which, s)
 }
 
-// seekIn makes the same seek in each run that overlaps a span, newest first. With anyRun,
-// damage is an error only if the sound runs do not end the seek.
+// seekIn makes the same seek in each run that overlaps a span, newest first. With anyRun it goes
+// the other way, and damage is an error only if the sound runs do not end the seek.
 func (x *shardIndex) seekIn(runs []*run, within ledger.Span, which func(*footer) tree, s seek) error {
 	var damage error
-	starts := s.starts
-	for _, r := range slices.Backward(runs) {
+	starts, order := s.starts, slices.Backward(runs)
+	if s.anyRun {
+		order = slices.All(runs)
+	}
+	for _, r := range order {
 		if s.stopped || !r.overlaps(within) {
 			continue
 		}

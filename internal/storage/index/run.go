@@ -82,22 +82,20 @@ func (r *run) readFooter() error {
 }
 
 func (r *run) readState() ([]byte, error) {
-	return r.readPart(make([]byte, r.footerAt()-r.stateAt()), r.stateAt())
-}
-
-// readPart fills buf from offset, and returns it verified and without its checksum.
-func (r *run) readPart(buf []byte, offset uint64) ([]byte, error) {
-	if _, err := r.file.ReadAt(buf, int64(offset)); err != nil {
+	buf := make([]byte, r.footerAt()-r.stateAt())
+	if _, err := r.file.ReadAt(buf, int64(r.stateAt())); err != nil {
 		return nil, err
 	}
-	return r.verify(buf, offset)
+	return r.verify(buf, r.stateAt())
 }
 
-func (r *run) readPage(number uint64, buf []byte) ([]byte, error) {
+func (r *run) readPage(number uint64, buf []byte) (page []byte, err error) {
 	if err, bad := r.badPages.Load(number); bad {
 		return nil, err.(error)
 	}
-	page, err := r.readPart(buf, number*r.pageSize)
+	if _, err = r.file.ReadAt(buf, int64(number*r.pageSize)); err == nil {
+		page, err = r.verifyPage(buf, number)
+	}
 	if err != nil {
 		r.badPages.Store(number, err)
 	}
@@ -112,30 +110,67 @@ func (r *run) markDamaged(cause error) error {
 
 func isDamaged(r *run) bool { return r.damaged.Load() }
 
-// cursor reads all of a tree's items in order, a chunk at a time.
+// cursor reads all of a tree's values in order, a chunk at a time.
 type cursor struct {
 	run     *run
 	unread  tree
 	buf     []byte
 	pages   []byte // Read, and not yet verified.
-	items   items  // Verified. The first is the current one. There are none at the end.
+	items   items  // Verified. The first ends the current value. There are none at the end.
+	pieces  []byte // What that value has in earlier items.
 	scratch items
 }
 
 func newCursor(r *run, t tree) (*cursor, error) {
 	pages := min(t.end-t.first, max(1, uint64(r.store.Tuning.ChunkBytes)/r.pageSize))
 	c := &cursor{run: r, unread: t, buf: make([]byte, pages*r.pageSize)}
-	return c, c.nextLeaf()
+	if err := c.nextLeaf(0); err != nil {
+		return c, err
+	}
+	return c, c.gather()
+}
+
+// value is good until the cursor moves.
+func (c *cursor) value() []byte { return joined(c.pieces, c.items.value()) }
+
+func joined(pieces, last []byte) []byte {
+	if len(pieces) == 0 {
+		return last
+	}
+	return append(pieces, last...)
 }
 
 func (c *cursor) advance() error {
+	if err := c.nextItem(); err != nil {
+		return err
+	}
+	return c.gather()
+}
+
+// gather goes on to the last item of the value that begins here.
+func (c *cursor) gather() error {
+	for c.pieces = c.pieces[:0]; len(c.items) > 0 && c.run.continues(c.items.value()); {
+		key := c.items.key()
+		c.pieces = append(c.pieces, c.items.value()...)
+		if err := c.nextItem(); err != nil {
+			return err
+		} else if len(c.items) == 0 || c.items.key() != key {
+			return c.run.markDamaged(errRowCutShort)
+		}
+	}
+	return nil
+}
+
+func (c *cursor) nextItem() error {
+	key := c.items.key()
 	if c.items = c.items.next(); len(c.items) > 0 {
 		return nil
 	}
-	return c.nextLeaf()
+	return c.nextLeaf(key)
 }
 
-func (c *cursor) nextLeaf() error {
+// nextLeaf takes the last key of the leaf before.
+func (c *cursor) nextLeaf(last uint64) error {
 	for size := c.run.pageSize; len(c.items) == 0 && c.unread.first < c.unread.end; c.unread.first++ {
 		offset := c.unread.first * size
 		if len(c.pages) == 0 {
@@ -144,7 +179,7 @@ func (c *cursor) nextLeaf() error {
 				return c.run.markDamaged(err)
 			}
 		}
-		page, err := c.run.verify(c.pages[:size], offset)
+		page, err := c.run.verifyPage(c.pages[:size], c.unread.first)
 		if err != nil {
 			return c.run.markDamaged(err)
 		}
@@ -152,6 +187,9 @@ func (c *cursor) nextLeaf() error {
 			c.items = items
 		}
 		c.pages = c.pages[size:]
+	}
+	if len(c.items) > 0 && c.items.key() < last {
+		return c.run.markDamaged(errOutOfOrder)
 	}
 	return nil
 }

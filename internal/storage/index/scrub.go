@@ -100,16 +100,8 @@ func (s *Store) NeedsRoom() bool { return s.scrubber.noRoom.Load() }
 
 // SoundUpTo returns the entry after which a restart would replay a shard's log.
 func (s *Store) SoundUpTo(id topology.ShardID) (entry uint64) {
-	for _, x := range s.all() {
-		if x.id != id {
-			continue
-		}
-		for _, r := range x.chain() {
-			if isDamaged(r) {
-				break
-			}
-			entry = r.last
-		}
+	for _, r := range s.soundRuns(id) {
+		entry = r.last
 	}
 	return entry
 }

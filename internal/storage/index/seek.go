@@ -19,8 +19,9 @@ type seek struct {
 	// stops at the first page that it would have to read.
 	visit   func(key uint64, value []byte) bool
 	stopped bool
-	// anyRun says that what ends the seek is as good from one run as from another.
+	// anyRun says that what ends the seek is as good from one run as from another. The oldest is tried first.
 	anyRun bool
+	pieces []byte // Of a value that goes on in the next item.
 }
 
 // pageID names a page in the store's cache.
@@ -44,7 +45,11 @@ func (s *seek) through(t tree) error {
 	if t.first == t.end {
 		return nil
 	}
-	return s.inner(t.end - 1)
+	s.pieces = nil
+	if err := s.inner(t.end - 1); err != nil || len(s.pieces) == 0 {
+		return err
+	}
+	return errRowCutShort
 }
 
 // passed drops the ranges that end before key, and reports whether the seek is over.
@@ -97,8 +102,13 @@ func (s *seek) leaf(number uint64) error {
 	}
 	wanted := keyRange{s.starts[0], s.starts[len(s.starts)-1] + s.width}
 	for _, items := parsePage(page, &buf.scratch, wanted); len(items) > 0 && !s.passed(items.key()); items = items.next() {
-		if items.key() >= s.starts[0] {
-			s.stopped = !s.visit(items.key(), items.value())
+		switch value := items.value(); {
+		case items.key() < s.starts[0]:
+		case s.run.continues(value):
+			s.pieces = append(s.pieces, value...)
+		default:
+			s.stopped = !s.visit(items.key(), joined(s.pieces, value))
+			s.pieces = nil
 		}
 	}
 	return nil

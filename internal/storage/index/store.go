@@ -31,7 +31,8 @@ type Store struct {
 
 	tasks  *background.Group
 	queues [thinTier + 1]runQueue
-	sorter sorter // Only the first queue uses it.
+	sorter sorter        // Only the first queue uses it.
+	nonces atomic.Uint64 // The last that was given to a run.
 
 	room     atomic.Pointer[space.Space] // As of the last Scrub.
 	markets  atomic.Int64                // See Earmark.
@@ -53,6 +54,7 @@ func Open(dir string, o Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the index: %w", err)
 	}
 	s := &Store{Options: o, dir: dir, pages: pages, tasks: background.NewGroup(o.Runner)}
+	s.nonces.Store(uint64(o.Boot))
 	s.filterRoom.Store(int64(o.Tuning.FilterBytes))
 	s.totalsRoom.Store(int64(o.Tuning.TotalsBytes))
 	s.room.Store(new(space.Of(o.FS, dir)))

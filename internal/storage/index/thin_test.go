@@ -139,7 +139,7 @@ func (o *thinOwner) send(requests ...ledger.Request) (last ledger.Record) {
 func (o *thinOwner) retry(req ledger.Request, first ledger.Record) {
 	o.t.Helper()
 	if rec, isNew, err := o.try(req); err != nil || isNew || rec != first {
-		o.t.Fatalf("a retry got %+v, with error %v\nand the first record was %+v", rec, err, first)
+		o.t.Fatalf("a retry got error %v, and %+v\nand the first record was %+v", err, rec, first)
 	}
 }
 

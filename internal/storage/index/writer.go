@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -32,7 +33,7 @@ type writer struct {
 
 // newWriter starts the run that f describes, except for its sizes.
 func newWriter(store *Store, dir string, f footer) (*writer, error) {
-	f.version = formatVersion
+	f.version, f.nonce = formatVersion, store.nonces.Add(1)%(1<<(64-versionBits))
 	f.pageSize = uint64(store.Tuning.PageBytes)
 	path := filepath.Join(dir, f.fileName())
 	file, err := store.FS.Create(tempPath(path))
@@ -52,10 +53,13 @@ func writeError(err error) error {
 	return fmt.Errorf("%w; check the disk and its free space, then restart the node", err)
 }
 
-// add appends an item to the tree that is being written.
+// add appends a value of any length to the tree that is being written.
 func (w *writer) add(key uint64, value []byte) {
 	if key < w.lastKey {
 		invariant.Fail("%s is out of order, and lookups would miss its links", w.path)
+	}
+	for ; w.inRows && len(value) >= pieceSize; value = value[pieceSize:] {
+		w.addAt(0, key, value[:pieceSize])
 	}
 	w.addAt(0, key, value)
 	w.lastKey = key
@@ -66,6 +70,9 @@ func (w *writer) addAt(level int, key uint64, value []byte) {
 		w.levels = append(w.levels, nil)
 	}
 	room := int(w.pageSize) - pageHeaderSize - wordSize
+	if len(value) > min(math.MaxUint8, room-itemHeaderSize) {
+		invariant.Fail("an item of %d bytes does not fit in a page of %s", len(value), w.path)
+	}
 	if w.isDense(level) {
 		size := w.dense + denseSize(key-w.lastKey, value)
 		if size > room {
@@ -165,6 +172,9 @@ func (w *writer) finish(state []byte) (*run, error) {
 	}
 	w.endTree()
 	w.rowPages, w.stateSize = w.ended-w.linkPages, uint64(len(state))
+	if decoded, err := decodeFooter((*[footerSize]byte)(w.encode())); err != nil || decoded != w.footer {
+		return nil, fmt.Errorf("%s has outgrown the format of its footer", w.path)
+	}
 	w.write(w.chunk)
 	w.write(state)
 	w.write(append(wire.Word(nil, w.checksum(state, w.stateAt())), w.encode()...))

@@ -60,6 +60,16 @@ func (s *Shelf) Path(id topology.ShardID, name volume.Name) string {
 // Copied returns the last entry in a shard's files.
 func (s *Shelf) Copied(id topology.ShardID) uint64 { return s.chain(id).end() }
 
+// LastStubbed returns the last entry in a shard's stubs, whether or not its log relies on them yet.
+func (s *Shelf) LastStubbed(id topology.ShardID) uint64 {
+	for _, f := range slices.Backward(s.chain(id)) {
+		if f.Stub {
+			return f.Last
+		}
+	}
+	return 0
+}
+
 // Rewind removes the copied files that go beyond an entry. A donor's pieces become a volume, and another donor's end elsewhere.
 func (s *Shelf) Rewind(id topology.ShardID, last uint64) error {
 	if last >= s.Copied(id) {

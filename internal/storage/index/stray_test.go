@@ -1,0 +1,91 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+)
+
+// decideBlindly adds to the log what an owner decides whose index has hidden every market from it.
+func (o *thinOwner) decideBlindly(between func(), requests ...ledger.Request) (records []ledger.Record) {
+	blind := newThinOwner(o.t, nil)
+	for i, req := range requests {
+		records = append(records, blind.send(req))
+		o.ledger.DropDraft()
+		o.Log = append(o.Log, blind.Log[i])
+		must(o.t, o.ledger.Apply(uint64(len(o.Log)), ledgertest.Epoch, blind.Log[i], nil))
+		o.draft = o.ledger.BeginDraft(2)
+		between()
+	}
+	return records
+}
+
+// forget leaves no closed market in memory.
+func (o *thinOwner) forget() {
+	o.rest()
+	must(o.t, o.ledger.CheckpointPast(o.ledger.Applied()))
+	o.rest()
+	o.restart()
+}
+
+var waysToForget = map[string]func(*thinOwner){"memory": (*thinOwner).rest, "rows": (*thinOwner).forget, "volumes": (*thinOwner).age}
+
+func TestALogWithStraysGivesTheOriginalRecords(t *testing.T) {
+	for first, before := range waysToForget {
+		for second, after := range waysToForget {
+			for _, strays := range []int{2, 6} { // The market has four records of its own.
+				t.Run(fmt.Sprint(first, "-", second, "-", strays), func(t *testing.T) {
+					o := newThinOwner(t, func(t *Tuning) { t.MarketCacheBytes = 1 << 20 })
+					want := []ledger.Record{o.send(opening("m"), betOn("m", 0)), o.send(betOn("m", 1))}
+					o.send(closing("m"))
+					before(o)
+					var requests []ledger.Request
+					for i := range strays {
+						requests = append(requests, betOn("m", 1+i))
+					}
+					want = append(want, o.decideBlindly(func() { after(o) }, requests...)[1:]...)
+					o.retry(betOn("m", 0), want[0])
+					if rec := o.send(releaseOf(betOn("m", 0), "r", 4)); rec.Outcome != ledger.Accepted || int(rec.Position) != max(4, strays)+1 {
+						t.Errorf("a release got %+v", rec)
+					}
+					o.forget()
+					follower := newThinOwner(t, func(t *Tuning) { t.CheckpointWork = 1 + 20*strays })
+					follower.Log = o.Log
+					follower.restart()
+					follower.forget()
+					for _, replica := range []*thinOwner{o, follower} {
+						for i, rec := range want {
+							replica.retry(betOn("m", i), rec)
+						}
+						view, err := ledgertest.Read(replica.ledger, "north.m", 0, 100)
+						if err != nil || view.Status != ledger.Closed || view.Escrow != 16 {
+							t.Errorf("the market has status %d and escrow %d, with error %v", view.Status, view.Escrow, err)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAMarketThatWasOpenedAgainKeepsBothItsSetsOfKeys(t *testing.T) {
+	for name, forget := range waysToForget {
+		t.Run(name, func(t *testing.T) {
+			o := newThinOwner(t, func(t *Tuning) { t.MarketCacheBytes = 1 << 20 })
+			older := o.send(opening("m"), betOn("m", 0))
+			o.send(closing("m"))
+			forget(o)
+			newer := o.decideBlindly(o.rest, opening("m"), betOn("m", 1))[1]
+			again := closing("m")
+			again.RequestID = "again"
+			o.send(again)
+			for _, step := range []func(){o.forget, o.age} {
+				step()
+				o.retry(betOn("m", 0), older)
+				o.retry(betOn("m", 1), newer)
+			}
+		})
+	}
+}
