@@ -3501,6 +3501,12 @@ definitions:
       name:
         type: string
         description: The token's name.
+      id:
+        type: string
+        format: uint64
+        description: |-
+          If set, only the token with this id is revoked. So a call that is delayed
+          cannot end a later token of the same name.
   RevokeTokenResponse:
     type: object
   Role:
@@ -3764,6 +3770,11 @@ definitions:
       role:
         type: string
         description: One of bets, trading, funds, read and admin.
+      id:
+        type: string
+        format: uint64
+        description: Set by ListTokens. It tells the token from any other that has
+          had its name, or will.
     description: Token describes a bearer token, and is no secret.
   WithdrawRequest:
     type: object

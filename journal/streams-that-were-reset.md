@@ -38,5 +38,11 @@ it goes on feeding both, and checks only that ours keeps the protocol.
 
 Both accept a value with a space at either end, which 8.2.1 forbids. A token that was pasted with one then gets the node's own explanation.
 
+## h2spec
+We ran h2spec 2.6 with `--strict`, three times each way. This package passes all 147 cases, with a handler that reads each body before it answers.
+
+Against a node's `/healthz` it passes 142 to 144, and skips one. In two to four cases, the node's whole answer had left before the bad frame arrived. 8.1 allows an early answer, and 5.1 lets us discard the frame.
+Without TLS one more fails: that port speaks HTTP/1.1 too, and takes a bad preface for it. We lowered the largest frame from 32 to 16 KiB for the case of an oversized one.
+
 ## What should make us decide again
 A release of x/net whose server discards such frames, and costs as little for a call.

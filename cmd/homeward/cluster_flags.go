@@ -104,7 +104,7 @@ func (f *clusterFlags) cluster() (client.Cluster, error) {
 		}
 	}
 	if given := f.givenToken(); given != "" {
-		cluster.Token, cluster.OperatorToken = given, ""
+		cluster.Token = given
 	}
 	if cluster.Token == "" {
 		return cluster, errors.New("no token: pass --token, or set HOMEWARD_TOKEN")

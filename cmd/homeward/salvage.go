@@ -128,7 +128,7 @@ func describeGone(s generation.ShardPlan, unreadable []generation.Hole) string {
 	return cmp.Or(strings.Join(gone, ", "), "-")
 }
 
-// printSurvivingTokens warns that a revocation is lost like any other change, if only the nodes that were given up knew of it.
+// printSurvivingTokens says what has become of the operator's tokens.
 func (f *lostFlags) printSurvivingTokens(cmd *cobra.Command) {
 	var names []string
 	o, err := f.operator(cmd)
@@ -136,10 +136,10 @@ func (f *lostFlags) printSurvivingTokens(cmd *cobra.Command) {
 		names, err = o.ConfiguredTokens(cmd.Context())
 	}
 	if err != nil {
-		names = append(names, "any that homeward token list shows with the role operator")
+		names = append(names, "any that homeward token list shows with the role operator-in-doubt")
 	}
 	if len(names) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "\nThese tokens from the nodes' configuration stay valid: %s.\n"+
-			"If you had revoked one, that was lost. Revoke it again now, with homeward token revoke NAME.\n", words.List(names))
+		fmt.Fprintf(cmd.OutOrStdout(), "\nThese operator's tokens may have been revoked, so they can now only see the status: %s.\n"+
+			"Leave operator_token in cluster.json, since an empty node knows no other.\n", words.List(names))
 	}
 }

@@ -30,7 +30,7 @@ func addSurveyFlags(cmd *cobra.Command) *surveyFlags {
 
 func (f *surveyFlags) surveyor() (survey.Surveyor, error) {
 	cluster, err := f.cluster()
-	surveyor := survey.Surveyor{Cluster: cluster, Timeout: f.timeout}
+	surveyor := survey.Surveyor{Cluster: cluster, Timeout: f.timeout, NeverAsOperator: f.givenToken() != ""}
 	if keys, missing := f.keyring(); missing == nil && len(f.urls) == 0 && f.givenToken() == "" {
 		surveyor.Held = keys.Held()
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
@@ -100,10 +101,23 @@ what they may still do for it. The revocation stands: run it again once they are
 		Args:    wantArgs(1, 1),
 	}
 	cmd.RunE = addSurveyFlags(cmd).withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {
-		if _, err := access.RevokeToken(cmd.Context(), connect.NewRequest(&pb.RevokeTokenRequest{Name: args[0]})); err != nil {
+		listed, err := access.ListTokens(cmd.Context(), connect.NewRequest(&pb.ListTokensRequest{}))
+		if err != nil {
+			return err
+		}
+		revocation := &pb.RevokeTokenRequest{Name: args[0], Id: registry.NoTokensID} // Then it only confirms an earlier one.
+		for _, t := range listed.Msg.Tokens {
+			if t.Name == args[0] {
+				revocation.Id = t.Id
+			}
+		}
+		if _, err := access.RevokeToken(cmd.Context(), connect.NewRequest(revocation)); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Every node refuses it.\n", args[0])
+		if (registry.Token{Name: args[0]}).Configured() {
+			fmt.Fprintln(cmd.OutOrStdout(), "Now replace its hash in every node's token_hashes. A node whose disk is emptied knows nothing else, until it has joined again.")
+		}
 		return nil
 	})
 	return cmd

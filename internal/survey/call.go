@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/api/lookup"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 )
@@ -29,7 +31,31 @@ func (s Surveyor) HTTPClient(n *Node) *http.Client {
 		return &http.Client{Transport: refusing{}}
 	}
 	s.Cluster.Token = s.tokens()[n.spare]
-	return s.Cluster.HTTPClient()
+	web := s.Cluster.HTTPClient()
+	web.Transport = countersigning{web.Transport.(idleCloser), s.Cluster.OperatorToken}
+	return web
+}
+
+// CountersignHeader carries the operator's token beside another, on a call to ClusterService.Obey.
+const CountersignHeader = "Homeward-Operator-Token"
+
+type idleCloser interface {
+	http.RoundTripper
+	CloseIdleConnections()
+}
+
+// countersigning adds the operator's token to each step of a salvage, which a node that is out of touch takes from no other alone.
+type countersigning struct {
+	idleCloser
+	operatorToken string
+}
+
+func (c countersigning) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, homewardv1connect.ClusterServiceObeyProcedure) {
+		request = request.Clone(request.Context())
+		request.Header.Set(CountersignHeader, c.operatorToken)
+	}
+	return c.idleCloser.RoundTrip(request)
 }
 
 type refusing struct{}
@@ -38,11 +64,11 @@ func (refusing) RoundTrip(*http.Request) (*http.Response, error) { return nil, e
 
 // tokens lists all that the operator has. A token belongs to one generation, and an empty disk knows only the operator's.
 func (s Surveyor) tokens() []string {
-	tokens := []string{s.Cluster.Token}
-	if s.Cluster.OperatorToken != "" {
+	tokens := append([]string{s.Cluster.Token}, slices.Sorted(maps.Values(s.Held))...)
+	if s.Cluster.OperatorToken != "" && !s.NeverAsOperator { // It may do the least, so it comes last.
 		tokens = append(tokens, s.Cluster.OperatorToken)
 	}
-	return append(tokens, slices.Sorted(maps.Values(s.Held))...)
+	return tokens
 }
 
 // WithAnyToken makes a call to a node, and makes it again with the next token for as long as the node refuses to know one.

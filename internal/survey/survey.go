@@ -129,6 +129,8 @@ type Surveyor struct {
 	Timeout time.Duration  // How long to wait for each node.
 	// Held has the tokens, by generation, that a found or a salvage made and has yet to put in the cluster file.
 	Held map[string]string
+	// NeverAsOperator has the cluster's OperatorToken only countersign, and never stand in for a token that a node refuses.
+	NeverAsOperator bool
 }
 
 // Take asks every node at once. It fails only if none answers.

@@ -225,6 +225,11 @@ These, and all below, are mended.
 - [A node's graceful stop hung or ended a TypeScript program](typescript-meets-a-goaway.md)
 
 ## Security
+- [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
+- [One bad bit in homeward.registry brought back a revoked first-admin](a-bad-registry-revives-a-token.md)
+- [A salvage brought back a revoked operator's token](a-salvage-revives-the-operators-token.md)
+- [A revocation that waited in a paused node ended the next token of that name](a-late-revocation-ends-a-namesake.md)
+- [The record of actions lacked every salvage, and could lack a recover](actions-lack-a-salvage.md)
 - [A wallet's copy of cluster.json could make an admin token](a-wallets-file-makes-an-admin.md)
 - [A few malformed requests made nginx refuse everybody's bets](a-stranger-empties-nginx.md)
 - [Behind HAProxy, an unread redirect held up everybody's bets](an-unread-redirect-holds-up-bets.md)

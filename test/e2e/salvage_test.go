@@ -27,7 +27,7 @@ func (c *cluster) salvageHalted(without string) (reopen string) {
 	if without != "" {
 		command += " --without " + without
 	}
-	out := c.operate(command, "A halt covers 4", "stay valid: init-")
+	out := c.operate(command, "A halt covers 4", "only see the status: init-")
 	must(c.t, c.rig.Reload())
 	return regexp.MustCompile(`market reopen --all --halt \S+`).FindString(out)
 }

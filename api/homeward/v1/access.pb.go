@@ -29,7 +29,9 @@ type Token struct {
 	// the first eight digits of its hash.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// One of bets, trading, funds, read and admin.
-	Role          string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	// Set by ListTokens. It tells the token from any other that has had its name, or will.
+	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +78,13 @@ func (x *Token) GetRole() string {
 		return x.Role
 	}
 	return ""
+}
+
+func (x *Token) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type CreateTokenRequest struct {
@@ -252,7 +261,10 @@ func (x *ListTokensResponse) GetTokens() []*Token {
 type RevokeTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The token's name.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// If set, only the token with this id is revoked. So a call that is delayed
+	// cannot end a later token of the same name.
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +304,13 @@ func (x *RevokeTokenRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RevokeTokenRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type RevokeTokenResponse struct {
@@ -506,19 +525,21 @@ var File_homeward_v1_access_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/access.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"/\n" +
+	"\x18homeward/v1/access.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"?\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04role\">\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\">\n" +
 	"\x12CreateTokenRequest\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.homeward.v1.TokenR\x05token\"-\n" +
 	"\x13CreateTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\"\x13\n" +
 	"\x11ListTokensRequest\"@\n" +
 	"\x12ListTokensResponse\x12*\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x12.homeward.v1.TokenR\x06tokens\"(\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x12.homeward.v1.TokenR\x06tokens\"8\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x15\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\x15\n" +
 	"\x13RevokeTokenResponse\"*\n" +
 	"\x12ListActionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"D\n" +

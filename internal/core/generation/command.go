@@ -181,7 +181,7 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 		return nil, nil, err
 	}
 	for _, a := range c.stopped { // A former member may have the best log that is left, and an old registry may lack a newer one.
-		members = members.WithGuest(a.Self)
+		members = members.WithGuest(a.Self).Doubting(a.Configured)
 	}
 	plan := newPlan(KindSalvaged, members, c.Occasion)
 	plan.Without, plan.Signers = c.Without, c.signers()

@@ -55,6 +55,7 @@ type Reply struct {
 	Incarnation topology.Incarnation `json:",omitzero"`
 	Self        registry.Node        `json:",omitzero"` // With the addresses in its own configuration.
 	Registry    *registry.Registry   `json:",omitempty"`
+	Configured  []string             `json:",omitempty"` // The hashes of the tokens in its own configuration.
 	Holdings    []shard.Holding      `json:",omitempty"` // In the order of topology.Shards.
 
 	Stored  []shard.Place `json:",omitempty"` // After Inspect, in the order of topology.Shards. Empty if the region has no store.

@@ -145,7 +145,7 @@ func (f *fence) describeHoldings(run uint64) (generation.Reply, error) {
 	reply := generation.Reply{
 		Saved: n.lineage.Saved, Cluster: n.cfg.cluster(), Incarnation: n.disk.state.Incarnation,
 		Self: registry.Node{ID: n.cfg.Self, URL: own.URL, PeerAddress: own.Peer}, Registry: n.registrar.newest,
-		Holes: n.disk.state.Holes,
+		Holes: n.disk.state.Holes, Configured: n.cfg.TokenHashes,
 	}
 	for _, r := range n.replicas {
 		reply.Holdings = append(reply.Holdings, r.Upkeep().Holding())

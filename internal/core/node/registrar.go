@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -33,6 +34,8 @@ type registrar struct {
 	saving  bool
 	current bool // See RegistryView.
 	tokens  tokenClock
+	// inDoubt is set while the node has lost its saved registry, and no other node has made that good. It has no token that can do anything but see the status.
+	inDoubt *registry.Registry
 
 	readingLocal bool
 
@@ -53,18 +56,50 @@ func (g *registrar) begin(plan *generation.Plan) {
 	g.makeCurrent(g.asker.now)
 }
 
-// load takes the copy on the disk, if that is of the plan's generation. Otherwise it
-// starts from the plan's own: it was only a copy, and peers will send another.
+// load takes the copy on the disk, if that is of the plan's generation. Otherwise it starts from the plan's own,
+// and peers will send another. If the copy was lost, any of the plan's tokens may have been revoked.
 func (g *registrar) load(plan *generation.Plan) {
 	r, err := registry.Decode(g.disk.Registry(), g.cfg.Cluster)
 	if err != nil || r.Generation != plan.Registry.Generation {
 		r = plan.Registry
 	}
 	g.newest, g.saved, g.bearers, g.tokens.asOf = r, r, r.Bearers(), shard.Time{}
+	if g.disk.RegistryLost() {
+		g.out.log(Error, "homeward.registry cannot be read, so this node trusts no token until it hears from the others. "+
+			"If they are lost for good, remove that file and restart: it then trusts the tokens that its generation began with")
+		g.inDoubt = r.Doubting(g.cfg.TokenHashes)
+		g.inDoubt.Tokens = nil
+	}
 }
 
+// endDoubt is called once others have shown that the newest registry lacks no confirmed revocation.
+func (g *registrar) endDoubt() {
+	if g.inDoubt == nil {
+		return
+	}
+	g.inDoubt = nil
+	g.newest = new(*g.newest) // So that it is saved over the bad file, even if it has no change.
+	g.save()
+}
+
+// hearsAnEqual reports whether a peer that has a ledger knows of no newer registry. Empty nodes can renew a lease, and know nothing.
+func (g *registrar) hearsAnEqual() bool {
+	for id, theirs := range g.neighbors.beating() {
+		if id != g.cfg.Self && g.neighbors.get(id).generation != 0 && !theirs.registry.Newer(g.newest.Stamp) {
+			return true
+		}
+	}
+	return false
+}
+
+// ForTokens returns the registry by which callers are judged.
+func (v *RegistryView) ForTokens() *registry.Registry { return cmp.Or(v.inDoubt, v.Registry) }
+
 func (g *registrar) publish() {
-	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, inTouchAt: g.tokens.inTouchAt()}
+	if leased := g.tokens.asOf != (shard.Time{}); g.inDoubt != nil && (g.current || leased && g.hearsAnEqual()) {
+		g.endDoubt()
+	}
+	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, inTouchAt: g.tokens.inTouchAt(), inDoubt: g.inDoubt}
 }
 
 // receiveRegistry takes the copy that a peer gossips. The peer goes on sending it until this node's is as new.
@@ -83,6 +118,7 @@ func (g *registrar) adopt(r *registry.Registry) {
 	}
 	invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
 	g.newest, g.bearers = r, r.Bearers()
+	g.endDoubt()
 	g.publish()
 	if !g.saving {
 		g.save()
@@ -119,7 +155,7 @@ func (g *registrar) gossip(hasReplica bool) {
 			g.out.Outbox.addRegistry(id, g.saved)
 		}
 	}
-	if !hasReplica || g.readingLocal {
+	if !hasReplica || g.readingLocal || g.inDoubt != nil { // After a restart, the replica may not have applied the last revocation.
 		return
 	}
 	g.readingLocal = true

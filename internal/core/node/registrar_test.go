@@ -21,10 +21,12 @@ import (
 type fakeDisk struct {
 	Disk
 	registry []byte
+	lost     bool
 	state    DiskState
 }
 
 func (d *fakeDisk) Registry() []byte                     { return d.registry }
+func (d *fakeDisk) RegistryLost() bool                   { return d.lost }
 func (d *fakeDisk) SaveRegistry(b []byte) error          { d.registry = b; return nil }
 func (d *fakeDisk) PeerMarks() []byte                    { return nil }
 func (d *fakeDisk) SavePeerMarks([]byte) error           { return nil }
@@ -86,6 +88,32 @@ func TestTokensChangeAtOnceAndPlacementOnlyOnceItIsSaved(t *testing.T) {
 	}
 	if finishJobs(g.out); g.saved.Position != 7 || newTestRegistrar(disk).saved.Position != 7 {
 		t.Errorf("saved %d, and the disk has %s", g.saved.Position, disk.registry)
+	}
+}
+
+func TestANodeThatLostItsRegistryTrustsNoTokenUntilOthersVouchForIt(t *testing.T) {
+	for name, vouch := range map[string]func(*registrar){
+		"a peer's copy": func(g *registrar) { g.receiveRegistry(g.newest.With(registry.Change{}).Encode()) },
+		"a peer's word": func(g *registrar) {
+			g.neighbors.get(s1).generation = 1
+			g.publish()
+		},
+	} {
+		disk := &fakeDisk{lost: true}
+		g := newTestRegistrar(disk)
+		plan := g.plan()
+		plan.Registry.Tokens = []registry.Token{{Name: "first-admin"}}
+		g.load(plan)
+		g.neighbors.hear(s1, &heartbeat{}) // Its disk is empty.
+		g.tokens.renew(shard.Time{Mono: 1})
+		g.publish()
+		if g.gossip(true); len(g.out.Registry.ForTokens().Tokens)+len(g.asker.takeCalls()) > 0 {
+			t.Error("it trusts the plan's token, or its own replica")
+		}
+		vouch(g)
+		if finishJobs(g.out); len(g.out.Registry.ForTokens().Tokens) == 0 || disk.registry == nil {
+			t.Errorf("after %s it has the tokens %v, and has saved %q", name, g.out.Registry.ForTokens().Tokens, disk.registry)
+		}
 	}
 }
 

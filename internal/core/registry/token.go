@@ -18,11 +18,17 @@ type Token struct {
 // ID tells a token from every other, even from one that has had its name. It is stored, and is never zero.
 // That of a configured token is even, and needs only the name, since the configuration may have dropped its hash.
 func (t Token) ID() uint64 {
-	if t.configured() {
+	if t.Configured() {
 		return xxh3.HashString(t.Name)&^1 | 2
 	}
 	return xxh3.HashString(t.Name+" "+t.Hash) | 1
 }
+
+// NoTokensID is the ID of no token.
+const NoTokensID = 4
+
+// Configured reports whether the name is that of a token in the configuration.
+func (t Token) Configured() bool { return strings.HasPrefix(t.Name, configuredPrefix) }
 
 // The roles that may change the registry. The others are the API's business.
 const (
@@ -32,6 +38,9 @@ const (
 	Steward = "operator"
 )
 
+// DoubtedSteward is the role of a configured token that may have been revoked. It can see the cluster's status, and change nothing.
+const DoubtedSteward = "operator-in-doubt"
+
 // configuredPrefix begins the name of a token that is in the configuration. Those
 // stay out of the registry, so that whoever runs the machines can always add one.
 const configuredPrefix = "init-"
@@ -40,13 +49,26 @@ const configuredPrefix = "init-"
 func (r *Registry) Accepted(configured []string) (tokens []Token) {
 	for _, hash := range configured {
 		if t := configuredToken(hash); !slices.Contains(r.Revoked, t.Name) {
-			if r.Generation != 0 {
+			if slices.Contains(r.Doubted, t.Name) {
+				t.Role = DoubtedSteward
+			} else if r.Generation != 0 {
 				t.Role = Steward
 			}
 			tokens = append(tokens, t)
 		}
 	}
 	return append(tokens, r.Tokens...)
+}
+
+// Doubting returns a copy of r that doubts the configured tokens with these hashes.
+func (r *Registry) Doubting(configured []string) *Registry {
+	next := r.clone()
+	for _, hash := range configured {
+		if name := configuredToken(hash).Name; !slices.Contains(next.Doubted, name) {
+			next.Doubted = append(slices.Clip(next.Doubted), name)
+		}
+	}
+	return next
 }
 
 // Bearers is what a registry says of tokens, by their ids.
@@ -89,11 +111,10 @@ func configuredToken(hash string) Token {
 }
 
 func (t Token) administers() bool         { return t.Role == Admin || t.Role == Steward }
-func (t Token) configured() bool          { return strings.HasPrefix(t.Name, configuredPrefix) }
 func (t Token) sameName(other Token) bool { return t.Name == other.Name }
 
 func (r *Registry) revoke(t Token) {
-	if t.configured() {
+	if t.Configured() {
 		r.Revoked = append(slices.Clip(r.Revoked), t.Name)
 	}
 	if i := slices.IndexFunc(r.Tokens, t.sameName); i >= 0 {
@@ -105,7 +126,7 @@ func (r *Registry) revoke(t Token) {
 
 func (r *Registry) objectToCreating(t Token) string {
 	switch {
-	case t.configured():
+	case t.Configured():
 		return fmt.Sprintf("names that begin with %q are for the tokens in the configuration: choose another", configuredPrefix)
 	case slices.ContainsFunc(r.Tokens, t.sameName):
 		return fmt.Sprintf("there is already a token called %q: revoke it, or choose another name", t.Name)
@@ -116,11 +137,13 @@ func (r *Registry) objectToCreating(t Token) string {
 }
 
 // objectToRevoking keeps the operators from locking themselves out.
-func (r *Registry) objectToRevoking(t Token, configured []string) string {
+func (r *Registry) objectToRevoking(t Token, ifID uint64, configured []string) string {
 	tokens := r.Accepted(configured)
-	switch {
-	case !slices.ContainsFunc(tokens, t.sameName):
+	switch i := slices.IndexFunc(tokens, t.sameName); {
+	case i < 0:
 		return fmt.Sprintf("there is no token called %q: homeward token list shows those there are", t.Name)
+	case ifID != 0 && ifID != tokens[i].ID():
+		return fmt.Sprintf("the token called %q is newer than this request: revoke it again, if you mean that one", t.Name)
 	case !slices.ContainsFunc(tokens, func(other Token) bool { return other.administers() && !t.sameName(other) }):
 		return fmt.Sprintf("%q is the last admin token: create another first", t.Name)
 	}

@@ -172,7 +172,7 @@ func (r *run) finish(takeSteps func() (*generation.Plan, error)) (id string, err
 		id = plan.Generation.String()
 	}
 	if r.keys.Held()[id] == "" {
-		r.o.Report("The run that began this generation has its token. Copy that cluster.json, or make another with homeward token create NAME --role admin.")
+		r.o.Report("The run that began this generation has its token. Copy that cluster.json.")
 		return id, nil
 	}
 	return id, r.keys.Adopt(r.ctx, id)

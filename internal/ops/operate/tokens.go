@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
-// ConfiguredTokens names the tokens that outlive a generation. It asks every node that has a ledger, since each has its own configuration.
+// ConfiguredTokens names the configuration's tokens that a salvage has put in doubt. It asks every node that has a ledger, since each has its own configuration.
 func (o Operator) ConfiguredTokens(ctx context.Context) (names []string, err error) {
 	s, err := o.Take(ctx)
 	if err != nil {
@@ -32,7 +32,7 @@ func (o Operator) ConfiguredTokens(ctx context.Context) (names []string, err err
 			continue
 		}
 		for _, token := range listed.Msg.Tokens {
-			if token.Role == registry.Steward {
+			if token.Role == registry.DoubtedSteward {
 				names = append(names, token.Name)
 			}
 		}

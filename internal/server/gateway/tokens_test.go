@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -82,7 +83,10 @@ func TestTokensThatMayNotBeMadeOrRevoked(t *testing.T) {
 	} {
 		wantError(t, h.manage(c.method, c.body), c.code, c.mention)
 	}
-	wantJSON(t, h.manage("ListTokens", `{}`), `{"tokens":[{"name":"`+initName+`","role":"admin"},{"name":"wallet","role":"bets"}]}`)
+	now, _ := h.Registry()
+	left := now.Accepted(h.Shape.TokenHashes)
+	wantJSON(t, h.manage("ListTokens", `{}`), fmt.Sprintf(`{"tokens":[{"name":%q,"role":"admin","id":"%d"},{"name":"wallet","role":"bets","id":"%d"}]}`,
+		initName, left[0].ID(), left[1].ID()))
 
 	heir := h.createToken("heir", roleAdmin)
 	h.revokeToken(initName)

@@ -130,6 +130,9 @@ func (s *Storage) Fetch(id topology.ShardID, first, last uint64, maxBytes int) (
 // Registry implements node.Disk.
 func (s *Storage) Registry() []byte { return s.disk.Registry() }
 
+// RegistryLost implements node.Disk.
+func (s *Storage) RegistryLost() bool { return s.disk.RegistryLost() }
+
 // SaveRegistry implements node.Disk.
 func (s *Storage) SaveRegistry(line []byte) error {
 	err := s.disk.SaveRegistry(line)

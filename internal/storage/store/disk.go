@@ -29,19 +29,21 @@ var (
 
 // Disk is an open data directory. Its methods may be called from any goroutine.
 type Disk struct {
-	dir       directory
-	lock      io.Closer
-	logger    *slog.Logger
-	found     Condition
-	bootMark  topology.Mark
-	registry  []byte // As Open found it.
-	peerMarks []byte
-	log       *segment.Log
-	shelf     *shelf.Shelf
-	queue     *queue
-	markFile  *markFile
-	tasks     *background.Group
-	scrubber  *background.Job // Of the small files. The log has its own.
+	dir          directory
+	lock         io.Closer
+	logger       *slog.Logger
+	found        Condition
+	bootMark     topology.Mark
+	registry     []byte // As Open found it.
+	peerMarks    []byte
+	registryLost bool
+	lines        map[string][]byte // What the files of those two hold now, by name. identityMu guards it.
+	log          *segment.Log
+	shelf        *shelf.Shelf
+	queue        *queue
+	markFile     *markFile
+	tasks        *background.Group
+	scrubber     *background.Job // Of the small files. The log has its own.
 
 	// inherited is how much of each replica's log is from before this boot. Only the queue uses it. See keepReplaced.
 	inherited map[topology.ShardID]uint64

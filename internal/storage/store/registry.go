@@ -3,13 +3,16 @@ package store
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// Registry returns what SaveRegistry had last saved when the disk was opened, or nil if that was
-// missing or damaged. It is only a copy, and the node will get another from its peers.
+// Registry returns what SaveRegistry had last saved when the disk was opened, or nil if there was none to be read.
 func (d *Disk) Registry() []byte { return d.registry }
+
+// RegistryLost reports whether there was one, and it was damaged or could not be read. It may have held any revocation.
+func (d *Disk) RegistryLost() bool { return d.registryLost }
 
 // SavedRegistry is Disk.Registry for a directory that another process may be using.
 func SavedRegistry(dir string, o Options) []byte {
@@ -21,7 +24,15 @@ func (d *Disk) loadLines() (err error) {
 	if d.registry, err = d.dir.readLine(registryName); err != nil {
 		return err
 	}
+	if d.registry == nil {
+		names, err := d.dir.fs.List(d.dir.path)
+		if err != nil {
+			return err
+		}
+		d.registryLost = slices.Contains(names, registryName)
+	}
 	d.peerMarks, err = d.dir.readLine(peersName)
+	d.lines = map[string][]byte{registryName: d.registry, peersName: d.peerMarks}
 	return err
 }
 
@@ -58,5 +69,6 @@ func (d *Disk) saveLine(name string, line []byte) error {
 	if err := d.dir.replaceFile(name, withChecksum(line)); err != nil {
 		return fmt.Errorf("cannot write to %s: %w; check the disk and its free space", d.dir.path, err)
 	}
+	d.lines[name] = line
 	return nil
 }

@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// smallFileScrubInterval is how often the identity and the mark file are read back.
+// smallFileScrubInterval is how often the small files are read back.
 const smallFileScrubInterval = 2 * time.Second
 
-// scrubSmallFiles checks the identity and the mark file, and writes a damaged one again
+// scrubSmallFiles checks the identity, the mark file, the registry and the peers' marks, and writes a damaged one again
 // from memory. Nothing else reads them before the next Open, which would have to take a
-// new incarnation. After a power cut that could happen in two sites at once.
+// new incarnation, or doubt its tokens. After a power cut that could happen in two sites at once.
 func (d *Disk) scrubSmallFiles() {
 	defer d.scrubber.Schedule(smallFileScrubInterval)
 	d.identityMu.Lock() // Both use the scratch file.
@@ -21,6 +21,13 @@ func (d *Disk) scrubSmallFiles() {
 	}
 	if err := d.markFile.check(); errors.Is(err, ErrDamaged) {
 		d.logRewrite(err, d.markFile.rewrite())
+	}
+	for _, name := range []string{registryName, peersName} {
+		if saved := d.lines[name]; saved != nil {
+			if found, err := d.dir.readLine(name); err == nil && found == nil {
+				d.logRewrite(errors.New(name+" is missing, or cannot be read"), d.dir.replaceFile(name, withChecksum(saved)))
+			}
+		}
 	}
 }
 

@@ -35,3 +35,20 @@ func TestRotUnderTheCachedSmallFilesIsMended(t *testing.T) {
 		}
 	}
 }
+
+func TestRotInTheRegistryIsMendedOrElseReported(t *testing.T) {
+	for scrubs, wantLost := range map[time.Duration]bool{0: true, 2: false} {
+		p := newPatient(t, 1)
+		p.open()
+		must(t, p.SaveRegistry([]byte("revocations")))
+		must(t, p.SavePeerMarks([]byte("marks")))
+		for _, name := range []string{registryName, peersName} {
+			must(t, p.dir.mem().FlipBit(p.dir.join(name), 5, 0))
+		}
+		p.clock.Advance(scrubs * smallFileScrubInterval)
+		p.Disk, p.dir.fs = nil, p.dir.mem().Durable()
+		if p.open(); p.RegistryLost() != wantLost || (p.PeerMarks() == nil) != wantLost {
+			t.Errorf("after %d scrubs the registry is %q, lost is %v, and the marks are %q", scrubs, p.Registry(), p.RegistryLost(), p.PeerMarks())
+		}
+	}
+}

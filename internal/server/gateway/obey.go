@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/survey"
+)
+
+// reach is the most that a step of Obey can do.
+type reach int
+
+const (
+	showsBets reach = iota // So a step that reachOf does not list is guarded the most.
+	commands               // It stops the node, or changes its generation.
+	repairs                // It frees the node, or gives it entries that its own log proves.
+	looks                  // It shows no more than the status does.
+)
+
+var reachOf = map[generation.Step]reach{
+	generation.Peek: looks, generation.Date: looks,
+	generation.Fill: repairs, generation.Release: repairs,
+	generation.Stop: commands, generation.Save: commands, generation.Extend: commands, generation.Apply: commands,
+}
+
+var (
+	notCountersigned = failure{code: connect.CodePermissionDenied, detail: "this node is out of touch, and cannot tell whether that token was revoked, " +
+		"so it needs the operator's token too: use the cluster.json whose operator_token is in this node's token_hashes"}
+	operatorAlone = failure{code: connect.CodePermissionDenied, detail: "this node is out of touch, and cannot tell whether the operator's token was revoked, " +
+		"so it needs an admin token too: give one in HOMEWARD_TOKEN, or if all are lost, restart the node"}
+	notInASalvage = failure{code: connect.CodePermissionDenied, detail: "the role operator may read the ledger only to salvage it: use an admin token"}
+	mayBeRevoked  = failure{code: connect.CodePermissionDenied, detail: "this node cannot tell whether that operator's token was revoked. " +
+		"After a salvage, use the cluster.json that it wrote. Otherwise its homeward.registry is damaged, and its log says what to do"}
+)
+
+func (s clusterService) Obey(ctx context.Context, req *connect.Request[pb.ObeyRequest]) (*connect.Response[pb.ObeyResponse], error) {
+	var step generation.Request
+	if err := json.Unmarshal(req.Msg.Step, &step); err != nil {
+		return nil, invalid(fmt.Errorf("this is no step of homeward found, salvage or mend: use the nodes' own release (%.100s)", err.Error()))
+	}
+	if refusal := s.judgeStep(ctx, &step); refusal.failed() {
+		s.metrics.denied.Inc()
+		return nil, refusal.err()
+	}
+	s.recordStep(ctx, &step)
+	reply, err := s.backend.Obey(ctx, step)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	switch step.Step {
+	case generation.Stop:
+		s.stoppedBy.Store(exchangeOf(ctx).token.ID())
+	case generation.Release:
+		s.stoppedBy.Store(0)
+	}
+	encoded, err := json.Marshal(reply)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&pb.ObeyResponse{Reply: encoded}), nil
+}
+
+// judgeStep goes beyond the table of roles, which let the token in on this node's own word.
+//
+// A salvage is needed just when no majority is left to confirm a token, and a node that is only cut off cannot tell the difference.
+// So there an admin token, which may have been revoked meanwhile, must come with one from the node's configuration.
+// That grants nothing by being there, so it counts even if it was itself revoked. If every admin token is lost, the
+// operator's will do alone once the node has been restarted, which no caller can do to a node that is out of touch.
+func (s *Server) judgeStep(ctx context.Context, step *generation.Request) failure {
+	x, does := exchangeOf(ctx), reachOf[step.Step]
+	r, _ := s.backend.Registry()
+	doneAlready := step.Step == generation.Apply && step.Generation == r.Generation
+	countersigned := slices.Contains(s.config.TokenHashes, config.HashToken(x.request.Header.Get(survey.CountersignHeader)))
+	// An empty node takes a configured token for an admin, and can read the stores.
+	operates := role(x.token.Role) == roleOperator || s.backend.Status().Plan == nil
+	switch {
+	case does == looks, doneAlready:
+	case role(x.token.Role) == roleInDoubt:
+		return mayBeRevoked
+	case operates && does == showsBets && s.stoppedBy.Load() != x.token.ID():
+		return notInASalvage
+	case does == repairs:
+	case operates && s.backend.WasInTouch() && !x.stillHolds(ctx, x.holds):
+		return operatorAlone
+	case x.token.Configured(), countersigned:
+	case !x.stillHolds(ctx, x.holds):
+		return notCountersigned
+	}
+	return failure{}
+}
+
+// recordStep comes before the step, so that no crash can leave one without a trace.
+func (s *Server) recordStep(ctx context.Context, step *generation.Request) {
+	x, does := exchangeOf(ctx), reachOf[step.Step]
+	if does == looks {
+		return
+	}
+	var reader uint64
+	if does == showsBets {
+		reader = x.token.ID()
+	}
+	if last := s.lastReader.Swap(reader); reader != 0 && reader == last { // A salvage reads thousands of times in a row.
+		return
+	}
+	s.log.Warn("admin action", "by", x.token.Name, "kind", "a step of found, salvage or mend", "detail", truncate(string(step.Step), maxEchoBytes))
+	switch plan := step.Plan; {
+	case does == showsBets && role(x.token.Role) == roleOperator:
+		s.note(ctx, "read the ledger for a salvage")
+	case step.Step == generation.Save && plan != nil && plan.Kind == generation.KindSalvaged:
+		s.noteIn(ctx, plan.Generation, fmt.Sprintf("salvage began generation %v, which ended every token and made first-admin, without %v", plan.Generation, plan.Without))
+	}
+}
