@@ -17,22 +17,22 @@ import (
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
-// lastRelease speaks protocols 6 to 11, and has no hash chain.
-const lastRelease = "ccb1f64acc672b9343e9802b07176bf7496e5016"
+// beforeTheChain speaks protocols 6 to 11, and has no hash chain.
+const beforeTheChain = "ccb1f64acc672b9343e9802b07176bf7496e5016"
 
 // buildRelease builds the real program, which takes the repository's history.
-func buildRelease(t *testing.T) string {
+func buildRelease(t *testing.T, commit string) string {
 	source := t.TempDir()
 	archive := filepath.Join(source, "source.tar")
-	if said, err := exec.Command("git", "-C", harness.Path(), "archive", "--output", archive, lastRelease).CombinedOutput(); err != nil {
-		t.Skipf("this checkout cannot give commit %.7s, so only its recorded disks are tested, in test/e2e: %v: %s", lastRelease, err, said)
+	if said, err := exec.Command("git", "-C", harness.Path(), "archive", "--output", archive, commit).CombinedOutput(); err != nil {
+		t.Skipf("this checkout cannot give commit %.7s, so only its recorded disks are tested, in test/e2e: %v: %s", commit, err, said)
 	}
 	harness.Run(t, exec.Command("tar", "-xf", archive, "-C", source))
 	return build(t, source, "-trimpath", "-buildvcs=false")
 }
 
-func TestTheLastReleaseIsUpgradedUnderLoadWithOneStop(t *testing.T) {
-	older, newer := buildRelease(t), harness.Binary(t)
+func TestAnOlderReleaseIsUpgradedUnderLoadWithOneStop(t *testing.T) {
+	older, newer := buildRelease(t, beforeTheChain), harness.Binary(t)
 	for name, stop := range map[string]func(*cluster){
 		"after a clean stop": func(*cluster) {},
 		"after a power cut": func(c *cluster) { // It leaves tails that the new program must settle.
@@ -126,7 +126,7 @@ func (c *cluster) beginReaders(program string) *readers {
 
 func (r *readers) follow(ctx context.Context, sdk *client.Client) {
 	positions := map[string]uint64{}
-	for page, err := range sdk.ReadFeed(ctx, client.Feed{Follow: true}) {
+	for page, err := range sdk.ReadFeed(ctx, client.Feed{Follow: true, AllKinds: true}) {
 		for _, record := range page.GetRecords() {
 			if positions[record.Market]++; record.Position != positions[record.Market] {
 				err = fmt.Errorf("record %d of its market was %v", positions[record.Market], record)
@@ -152,7 +152,10 @@ func (r *readers) mustCarryOn(c *cluster, program string) {
 		}
 	}
 	c.operateWith(program, "backup "+r.backup)
-	c.operateWith(program, "backup --verify "+r.backup, fmt.Sprintf("It holds %d records", len(want)))
+	c.mustHoldTheLedger(r.backup)
+	if !c.funded { // The count has the accounts' records too.
+		c.operateWith(program, "backup --verify "+r.backup, fmt.Sprintf("It holds %d records", len(want)))
+	}
 	harness.Await(c.t, "the reader that followed", func() error {
 		if flaw := r.flaw.Load(); flaw != nil {
 			c.t.Fatal(*flaw)
@@ -161,7 +164,7 @@ func (r *readers) mustCarryOn(c *cluster, program string) {
 	})
 }
 
-// recordsIn sorts an export's records, and leaves out what else it printed. The last release gave no kind.
+// recordsIn sorts an export's records, and leaves out what else it printed. Releases before protocol 12 gave no kind.
 func recordsIn(text string) []string {
 	text = regexp.MustCompile(`,"kind":"\w+"`).ReplaceAllString(text, "")
 	return slices.DeleteFunc(slices.Sorted(strings.Lines(text)), func(line string) bool { return !strings.HasPrefix(line, `{"market"`) })

@@ -66,12 +66,16 @@ type cluster struct {
 	t       *testing.T
 	sdk     *client.Client
 	program string
+	funded  bool // Of its load.
 }
 
-func start(t *testing.T, program string) *cluster {
+func start(t *testing.T, program string) *cluster { return startWith(t, program, rig.Options{}) }
+
+func startWith(t *testing.T, program string, o rig.Options) *cluster {
 	c := &cluster{t: t, program: filepath.Join(t.TempDir(), "homeward")}
 	c.install(program)
-	c.Cluster = harness.Start(t, rig.Options{Binary: c.program})
+	o.Binary = c.program
+	c.Cluster = harness.Start(t, o)
 	c.sdk = c.Client()
 	harness.Must(t, c.sdk.CreateMarkets(t.Context(), &client.Market{Id: "north.final", Selections: 2}))
 	return c
@@ -125,8 +129,11 @@ func (c *cluster) keepBetting() (audited func()) {
 			w := load.Peak(3 * time.Second).Scaled(0.002)
 			w.Prefix = fmt.Sprint("round", round, "-")
 			w.Suspensions = 10
+			if c.funded {
+				w.Funded, w.Poor, w.Transfers, w.Cancels, w.Payouts = true, 0.2, 20, 0.1, 0.1
+			}
 			h, err := c.send(w)
-			histories = append(histories, h)
+			histories = append(histories, h...)
 			markets = append(markets, w.MarketIDs()...)
 			if err != nil {
 				stopped <- err
@@ -153,15 +160,20 @@ func (c *cluster) keepBetting() (audited func()) {
 	}
 }
 
-func (c *cluster) send(w load.Workload) (*history.History, error) {
-	bettors, err := load.Prepare(c.t.Context(), load.Options{Cluster: c.Cluster.Cluster, Source: w})
+func (c *cluster) send(w load.Workload) ([]*history.History, error) {
+	options := load.Options{Cluster: c.Cluster.Cluster, Source: w}
+	bettors, err := load.Prepare(c.t.Context(), options)
 	if err != nil {
 		return nil, err
 	}
 	defer bettors.Close()
+	groundwork, err := load.LayGroundwork(c.t.Context(), options, func(string) {})
+	if err != nil {
+		return nil, err
+	}
 	h := history.New()
 	_, err = bettors.Run(c.t.Context(), h)
-	return h, err
+	return append(groundwork, h), err
 }
 
 func longestWait(histories []*history.History) (longest time.Duration) {

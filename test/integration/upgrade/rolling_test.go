@@ -1,0 +1,86 @@
+package upgrade
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+// lastRelease speaks protocol 12.
+const lastRelease = "2920495c4a467c72c0f6312f5f1a94796f341586"
+
+func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
+	older, newer := buildRelease(t, lastRelease), harness.Binary(t)
+	north, south := "file://"+t.TempDir(), "file://"+t.TempDir()
+	c := startWith(t, older, rig.Options{VolumeBytes: "16KiB", KeepLocal: "0s", Archive: "north=" + north + ",south=" + south})
+	c.funded = true
+	audited := c.keepBetting()
+	wallet := c.clientWith(c.operateWith(older, "token create wallet --role bets"))
+	revoked := c.clientWith(c.operateWith(older, "token create revoked --role bets"))
+	c.operateWith(older, "token revoke revoked")
+	before := c.place(wallet, "before")
+	harness.Await(t, "a volume to be evicted", func() error { return harness.Mentions(harness.Log(c.Dir, "north-1"), "evicted a volume") })
+	readers := c.beginReaders(older)
+
+	t.Log("The releases run side by side, and each rebuilds a node of the other.")
+	c.install(newer)
+	c.operate("node restart north")
+	c.rebuild("north")
+	c.install(older)
+	c.rebuild("south")
+	c.operate("status", "Protocol version 12 is in force")
+
+	t.Log("Until the last node is upgraded, the way back is open.")
+	c.operate("node restart north-1")
+	c.install(newer)
+	c.operate("node restart north-1 south witness")
+	harness.Await(t, "the new protocol", func() error {
+		said, _ := c.run(newer, "status --json")
+		return harness.Mentions(said, `"protocol": 13`)
+	})
+
+	if again := c.place(wallet, "before"); !proto.Equal(again, before) {
+		t.Errorf("a retry across the upgrade got %v, and at first %v", again, before)
+	}
+	c.place(wallet, "after")
+	if _, err := revoked.PlaceBet(t.Context(), bet("revoked")); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("a token that had been revoked got %v", err)
+	}
+	audited()
+	c.operate("books check")
+	readers.mustCarryOn(c, newer)
+	c.mustHoldTheLedger(north, south)
+
+	c.install(older)
+	c.refuse(newer, "node restart --all", "no node was touched")
+}
+
+func (c *cluster) rebuild(nodes string) {
+	c.AwaitEveryCopy()
+	c.Fault("wipe", nodes)
+	c.Fault("start", nodes)
+	c.AwaitEveryCopy()
+}
+
+// mustHoldTheLedger takes stores and backups.
+func (c *cluster) mustHoldTheLedger(sources ...string) {
+	table, err := exec.Command(harness.Binary(c.t), "heads", "--dir", c.Dir).Output()
+	harness.Must(c.t, err)
+	heads := filepath.Join(c.t.TempDir(), "heads")
+	harness.Must(c.t, os.WriteFile(heads, table, 0o600))
+	for _, source := range sources {
+		harness.Await(c.t, source+" to have the whole ledger", func() error {
+			said, _ := c.run(harness.Binary(c.t), fmt.Sprintf("verify %s --heads %s", source, heads))
+			return harness.Mentions(said, "is good", "passes through its head")
+		})
+	}
+}
