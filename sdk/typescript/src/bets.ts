@@ -2,7 +2,7 @@ import { PassThrough } from "node:stream";
 import { create } from "@bufbuild/protobuf";
 import { durationMs, timestampNow } from "@bufbuild/protobuf/wkt";
 import { ConnectError, createClient, type Transport } from "@connectrpc/connect";
-import { finalError, pushbackHeader } from "./errors.js";
+import { finalError, pushbackHeader, statusHeader } from "./errors.js";
 import { type Answer, BetService, type Item, ItemSchema } from "./gen/homeward/v1/bet_pb.js";
 import { MarketService } from "./gen/homeward/v1/market_pb.js";
 import { RecordKind } from "./gen/homeward/v1/record_pb.js";
@@ -92,7 +92,8 @@ export class BetStream {
       return;
     }
     const { message, code, retryAfter } = answer.error;
-    waiter?.reject(new ConnectError(message, code as number, { [pushbackHeader]: String(retryAfter ? durationMs(retryAfter) : 0) }));
+    const metadata = { [statusHeader]: String(code), [pushbackHeader]: String(retryAfter ? durationMs(retryAfter) : 0) };
+    waiter?.reject(new ConnectError(message, code as number, metadata));
   }
 
   private take(tag: bigint): Waiter | undefined {

@@ -68,10 +68,15 @@ const finalCodes = new Map<Code, Failure>([
   [Code.NotFound, "not-found"],
 ]);
 
-/** Returns nothing if the attempt is undecided, which is whatever is not known to be final. */
+export const statusHeader = "grpc-status";
+
+/**
+ * Returns nothing if the attempt is undecided, which is whatever is not known to be final. Only a code that
+ * a node sent can be: Connect makes some itself, such as InvalidArgument for an answer that was cut short.
+ */
 export function finalError(error: unknown): HomewardError | undefined {
-  const { code, rawMessage } = ConnectError.from(error);
-  const failure = finalCodes.get(code);
+  const { code, rawMessage, metadata } = ConnectError.from(error);
+  const failure = metadata.get(statusHeader) === String(code) ? finalCodes.get(code) : undefined;
   return failure && new HomewardError(failure, rawMessage);
 }
 

@@ -1,14 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { setMaxListeners } from "node:events";
-import {
-  create,
-  type DescMessage,
-  type DescMethodUnary,
-  fromBinary,
-  type MessageInitShape,
-  type MessageShape,
-  toBinary,
-} from "@bufbuild/protobuf";
+import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
 import { Call, HedgeBudget } from "./call.js";
 import { type Cluster, type Region, validated } from "./cluster.js";
@@ -35,6 +27,7 @@ import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
 import { resolvers, writeOf } from "./kinds.js";
 import { Pacer } from "./pacer.js";
 import { Router } from "./router.js";
+import { requireExact, snapshot } from "./snapshot.js";
 
 interface Timing {
   /** How long a request is tried. Default 30 s. */
@@ -96,7 +89,6 @@ export class Homeward {
    * @throws {InDoubtError} if it has no final answer in time.
    */
   async placeBet(bet: MessageInitShape<typeof PlaceBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    if (typeof bet.bet?.stake === "number") requireBigint("stake", bet.bet.stake);
     const request = { ...bet, requestId: bet.requestId || randomUUID() };
     return receipt(await this.write(BetService.method.placeBet, request, options), keyOf(request));
   }
@@ -115,13 +107,11 @@ export class Homeward {
    * The request id is required: a program that repeats its work after a crash must repeat the id too.
    */
   async releaseBet(release: MessageInitShape<typeof ReleaseBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    requireBigint("amount", release.amount);
     return receipt(await this.write(BetService.method.releaseBet, release, options), keyOf(release, RecordKind.RELEASE));
   }
 
   /** Pays winnings or commission from a market's escrow. Like a release, it needs the role funds and a request id. */
   async payOut(payout: MessageInitShape<typeof PayOutRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    requireBigint("amount", payout.amount);
     return receipt(await this.write(MarketService.method.payOut, payout, options), keyOf(payout, RecordKind.PAYOUT));
   }
 
@@ -135,6 +125,9 @@ export class Homeward {
   async resolveBet(key: Key, options?: CallOptions): Promise<Receipt> {
     const resolver = resolvers.get(key.kind ?? RecordKind.BET);
     if (resolver !== undefined) return receipt(await this.write(resolver, keyOf(key), options), key);
+    if ((key.kind ?? RecordKind.BET) !== RecordKind.BET && key.kind !== RecordKind.UNSPECIFIED) {
+      throw new HomewardError("invalid", `the ${typeof key.kind} ${key.kind} is not the RecordKind of a market's key`);
+    }
     return receipt(await this.write(BetService.method.resolveBet, keyOf(key), options), key);
   }
 
@@ -147,13 +140,11 @@ export class Homeward {
 
   /** Adds to a funded account, and opens it if need be. Like a release, it needs the role funds and a request id. */
   async deposit(deposit: MessageInitShape<typeof DepositRequestSchema>, options?: CallOptions): Promise<EntryReceipt> {
-    requireBigint("amount", deposit.amount);
     return entryReceipt(await this.write(AccountService.method.deposit, deposit, options), deposit);
   }
 
   /** Takes from a funded account. A rejection is no error, so hand the money over only if the entry's outcome is accepted. */
   async withdraw(withdrawal: MessageInitShape<typeof WithdrawRequestSchema>, options?: CallOptions): Promise<EntryReceipt> {
-    requireBigint("amount", withdrawal.amount);
     return entryReceipt(await this.write(AccountService.method.withdraw, withdrawal, options), withdrawal);
   }
 
@@ -186,6 +177,7 @@ export class Homeward {
 
   /** Calls any method that changes nothing, such as `MarketService.method.readMarket`. It is never in doubt. */
   read<I extends DescMessage, O extends DescMessage>(method: DescMethodUnary<I, O>, request: MessageInitShape<I>, options?: CallOptions) {
+    if (writeOf(method) !== undefined) return this.write(method, request, options);
     return this.call(method, request, undefined, options);
   }
 
@@ -234,6 +226,7 @@ export class Homeward {
     this.requireOpen(signal);
     if (this.calls.size >= this.options.maxInFlight) throw new HomewardError("busy", "too many calls in flight: wait for some to finish");
 
+    if (key !== undefined) requireExact(method.input, init);
     const request = snapshot(method.input, init);
     const call = new Call(this.router, this.hedges, this.pacer, {
       attempt: (endpoint, timeoutMs) => endpoint.call(method, request, timeoutMs),
@@ -268,24 +261,6 @@ function stopped(failure: keyof typeof reasons): HomewardError {
 function onAbort(signal: AbortSignal | undefined, listener: () => void): () => void {
   signal?.addEventListener("abort", listener);
   return () => signal?.removeEventListener("abort", listener);
-}
-
-/**
- * Copies a request, so that every attempt has the same terms whatever the caller does with its own.
- * One that cannot be encoded fails here, where it is known not to have been sent.
- */
-function snapshot<I extends DescMessage>(schema: I, init: MessageInitShape<I>): MessageShape<I> {
-  try {
-    return fromBinary(schema, toBinary(schema, create(schema, init)));
-  } catch (error) {
-    throw new HomewardError("invalid", (error as Error).message);
-  }
-}
-
-/** It refuses null too, which would otherwise release all that is left. */
-function requireBigint(name: string, money: unknown): void {
-  if (money === undefined || typeof money === "bigint") return;
-  throw new HomewardError("invalid", `a number cannot hold 64 bits: give the ${name} as a bigint`);
 }
 
 function keyOf(request: object, kind = RecordKind.BET): Key {

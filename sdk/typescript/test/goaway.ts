@@ -1,4 +1,5 @@
-// A node that stops sends GOAWAY. These tests send it at the two moments at which Node.js is least ready for it.
+// A node that stops sends GOAWAY, and may cut an answer short. These tests do that at the worst moments,
+// and make the mistakes that only a program without types can.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { constants, createServer, type ServerHttp2Session, type ServerHttp2Stream } from "node:http2";
@@ -6,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
 import { Homeward, InDoubtError, Side } from "@kestrel-odds/homeward";
+import { BetService } from "@kestrel-odds/homeward/v1/bet";
 
 const key = { market: "north.final", account: "ana", requestId: "b1" };
 
@@ -38,6 +40,30 @@ test("a call just after a GOAWAY on an idle connection does not end the program"
     await assert.rejects(homeward.getBet(key, { patienceMs: 30_000 }), { failure: "not-found" });
     await sleep(10);
   }
+});
+
+test("an answer that a proxy has cut short, or made up, leaves a write in doubt", async (t) => {
+  const cutShort = (stream: ServerHttp2Stream) => {
+    stream.respond({ "content-type": "application/grpc+proto" });
+    stream.end(Buffer.from([0, 0, 0, 0, 9, 1]));
+  };
+  for (const answer of [cutShort, (stream: ServerHttp2Stream) => stream.respond({ ":status": 403 }, { endStream: true })]) {
+    const { homeward } = await startNode(t, (stream) => stream.resume().on("end", () => stream.closed || answer(stream)));
+    await assert.rejects(homeward.deposit({ account: "north.ana", requestId: "d1", amount: 1n }, { patienceMs: 1000 }), InDoubtError);
+  }
+});
+
+test("a write that would be sent as another is refused", async (t) => {
+  const { homeward } = await startNode(t, () => {});
+  const soon = { patienceMs: 50 };
+  const release = { ...key, betRequestId: "b0", cause: 1 };
+  for (const mistake of [{ Amount: 5n }, { amount: null }, { amount: 2 ** 53 + 1 }, { amount: "" }] as object[]) {
+    await assert.rejects(homeward.write(BetService.method.releaseBet, { ...release, ...mistake }, soon), { failure: "invalid" });
+  }
+  for (const mistake of [{ kind: "7" }, { kind: "RECORD_KIND_PAYOUT" }, { kind: 7n }, { kind: 99 }] as object[]) {
+    await assert.rejects(homeward.resolveBet({ ...key, ...mistake }, soon), { failure: "invalid" });
+  }
+  await assert.rejects(homeward.read(BetService.method.releaseBet, release, soon), InDoubtError);
 });
 
 function answerNotFound(stream: ServerHttp2Stream): void {
