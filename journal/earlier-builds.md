@@ -13,6 +13,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | After a salvage or a restore, [a rejected bet was accepted with nothing paid](bugs/reconciling-passes-over-a-bad-entry.md) | Reconciling never ended, and funded requests stayed undecided. Restore again from the same source |
 | An evicted volume [rotted or was lost in a store, unnoticed](bugs/a-store-that-fails-counts-as-a-copy.md) | `homeward verify` on each store |
 | After every disk was put back to a snapshot, [the stores' receipts went back too](bugs/a-rollback-replaces-longer-receipts.md) | Resolve the bets from before you did that |
+| Behind a proxy, the TypeScript SDK [called a write invalid that had committed](bugs/typescript-believes-too-much.md) | Look in your logs for `incomplete envelope`, and send those requests again |
 
 ## Could harm a ledger, up to `ccb1f64`
 

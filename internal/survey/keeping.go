@@ -25,6 +25,7 @@ type Store struct {
 	Trouble       string `json:"trouble,omitempty"`
 
 	site   topology.Site
+	needed bool // Its nodes have evicted something.
 	listed bool // By some node, since it started. Otherwise its sizes are not known.
 }
 
@@ -46,6 +47,7 @@ func (s *Survey) describeStores() (stores []Store) {
 				store.Trouble = cmp.Or(store.Trouble, fmt.Sprintf("%s says %q", n.Name, trouble))
 			}
 			for _, shard := range n.status.Archive.Shards {
+				store.needed = store.needed || shard.EvictedBytes > 0 || shard.FirstLost > 0
 				if other := best[shard.Shard]; other == nil || shard.WholeThrough.AsTime().After(other.WholeThrough.AsTime()) {
 					best[shard.Shard] = shard
 				}
@@ -74,6 +76,9 @@ func (st *Store) add(shard *pb.ArchivedShard) {
 	}
 	st.WholeShards, st.BehindSeconds = st.WholeShards+1, max(st.BehindSeconds, shard.Behind.GetSeconds())
 }
+
+// FailsAsACopy reports whether the store is in trouble, and is its region's only copy of some volume.
+func (st *Store) FailsAsACopy() bool { return st.needed && st.Trouble != "" }
 
 func (st *Store) behind() time.Duration { return time.Duration(st.BehindSeconds) * time.Second }
 

@@ -38,6 +38,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [Reconciling read a damaged entry as an empty one](reconciling-passes-over-a-bad-entry.md)
 - [A store that could not be read still counted as a copy](a-store-that-fails-counts-as-a-copy.md)
 - [Nodes that were rolled back replaced the stores' longer receipts](a-rollback-replaces-longer-receipts.md)
+- [The TypeScript SDK believed errors and requests that it should not have](typescript-believes-too-much.md)
 These, and all below, are mended.
 
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
@@ -351,6 +352,7 @@ These, and all below, are mended.
 - [A restore that is killed as it puts the disks in place cannot be run again](a-killed-restore-cannot-go-on.md)
 - [Refunds of over 9 × 10¹⁸ wrapped a balance while shards reconciled](huge-refunds-wrap-a-balance.md)
 - [Three wrong beliefs about S3 servers](s3-as-it-is.md)
+- [`node restart` began although a store was down](a-restart-beside-a-dead-store.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -52,6 +52,12 @@ func obstacles(s *survey.Survey, names []string) (reasons []string) {
 			reasons = append(reasons, fmt.Sprintf("the disk of %s is full: make room on it", n.Name))
 		}
 	}
+	for _, store := range s.Stores {
+		if store.FailsAsACopy() {
+			reasons = append(reasons, fmt.Sprintf(
+				"a store of evicted volumes is failing (%s): mend it, or to change its URL restart that region's nodes by hand, one at a time", store.Trouble))
+		}
+	}
 	if stopped := s.Waiting(); len(stopped) > 0 {
 		reasons = append(reasons, fmt.Sprintf("%s stopped: homeward status says why", words.Count(len(stopped), "shard")+words.Agree(len(stopped), " is", " are")))
 	}

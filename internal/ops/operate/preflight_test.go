@@ -11,13 +11,14 @@ import (
 )
 
 func TestEveryObstacleToARestartIsNamed(t *testing.T) {
-	members := []*pb.Node{{Name: "north-1"}, {Name: "north-2", Draining: true}, {Name: "south-1"}, {Name: "witness-1"}}
+	members := []*pb.Node{{Name: "north-1", Site: "north"}, {Name: "north-2", Draining: true}, {Name: "south-1"}, {Name: "witness-1"}}
+	away := &pb.Archive{Trouble: "no such bucket", Shards: []*pb.ArchivedShard{{Shard: "north/0", FirstLost: 1}}}
 	s := survey.Of(
-		&pb.GetStatusResponse{Node: "north-1", Nodes: members, Routes: []*pb.Route{{Shard: "north/0"}}},
+		&pb.GetStatusResponse{Node: "north-1", Nodes: members, Routes: []*pb.Route{{Shard: "north/0"}}, Archive: away},
 		&pb.GetStatusResponse{Node: "witness-1", Disk: &pb.Disk{Full: true}},
 	)
 	got := obstacles(s, []string{"north-1"})
-	want := []string{"south-1 does not answer", "the disk of witness-1 is full", "1 shard is stopped"}
+	want := []string{"south-1 does not answer", "the disk of witness-1 is full", "a store of evicted volumes", "1 shard is stopped"}
 	if len(got) != len(want) {
 		t.Fatalf("got %q", got)
 	}

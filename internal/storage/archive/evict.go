@@ -111,6 +111,7 @@ func (h *holding) evictSome(ctx context.Context, due []ownVolume) (more bool, fa
 		if err := h.Disk.Evict(h.id, v.name); err != nil {
 			failure = cmp.Or(failure, err)
 		} else {
+			h.evictedBytes += v.size
 			h.Log.Info("evicted a volume that the store holds", "shard", h.id, "last_entry", v.name.Last, "bytes", v.size)
 		}
 	}
