@@ -85,6 +85,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
 - [Volumes](volumes.md): old entries in compressed columns, boundaries that need no entry, and backups that are verified in one pass.
+- [One planner for every copy](one-planner.md): files are joined by hash, and whatever cannot be kept must be given up by name.
 - [Stores](stores.md): an archive in a folder or in S3 that needs no lock and no entry in the log, and says through what time it is whole.
 - [Evicting volumes](evicting-volumes.md): stubs in place of old volumes, and reads of stores that no new bet waits for.
 - [The thin index](thin-index.md): a pointer for each old market in place of its keys.

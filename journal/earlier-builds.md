@@ -9,6 +9,9 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| A restore [left out bets that its stores held](bugs/a-restore-drops-what-the-stores-hold.md), or a salvage [passed over a store, a backup or copied volumes](bugs/a-salvage-passes-over-copies.md). Its verified time [could be too late](bugs/a-repeated-time-dates-a-log.md) | Restore the old stores and backups into a spare cluster with this build, giving up any later generation, and compare the exports |
+| `found` [began an empty ledger beside the old one's stores](bugs/found-beside-an-earlier-ledger.md), or [nodes that a salvage gave up went on taking bets](bugs/given-up-nodes-go-on.md) | `homeward verify` with both stores names any generation that has other bets |
+| [Backups succeeded over a rotten part](bugs/backups-over-a-rotten-part.md), and cannot be restored whole | `homeward backup --verify` |
 | An accepted bet was not found, and was decided again, after a market with [many removed selections](bugs/a-long-row-spoils-the-index.md) had closed, or [a node had been rebuilt](bugs/a-rebuild-joins-two-runs.md) | `homeward backup --verify` on a new backup names each such key, or its market |
 | After a salvage or a restore, [a rejected bet was accepted with nothing paid](bugs/reconciling-passes-over-a-bad-entry.md) | Reconciling never ended, and funded requests stayed undecided. Restore again from the same source |
 | An evicted volume [rotted or was lost in a store, unnoticed](bugs/a-store-that-fails-counts-as-a-copy.md) | `homeward verify` on each store |

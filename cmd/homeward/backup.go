@@ -11,6 +11,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/ops/backup"
 )
 
@@ -54,6 +55,9 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 		if err == nil {
 			fmt.Fprintf(w, "Added %s, making %s. It holds every record that cluster %s acknowledged before %s.\n",
 				words.Bytes(added), words.Bytes(m.Bytes()), m.Cluster, m.CompleteBefore.Format(recordTime))
+			if m.Unchecked > 0 {
+				fmt.Fprintf(w, "That rests on %s of earlier parts which this run did not read back. Later runs take them in turn, and --verify reads all.\n", words.Bytes(m.Unchecked))
+			}
 			printGaps(w, m.Lineage)
 		}
 		return err
@@ -71,7 +75,11 @@ func printGaps(w io.Writer, lineage []generation.Summary) {
 		if g.Bare == 0 {
 			from = describeThrough(g.Through)
 		}
-		fmt.Fprintf(w, "But its ledger was %s at %s, as generation %v. Bets that were answered from %s until then may be gone.\n", g.Kind, describeThrough(g.At), g.Generation, from)
+		when := fmt.Sprintf("at %s, as generation %v", describeThrough(g.At), g.Generation)
+		if g.At == 0 {
+			when = "by a release before protocol 12"
+		}
+		fmt.Fprintf(w, "But its ledger was %s %s. Bets that were answered from %s until then may be gone.\n", g.Kind, when, from)
 	}
 }
 
@@ -81,7 +89,7 @@ func describeOrigin(o *pb.Origin) string {
 		records += s.Records
 	}
 	return fmt.Sprintf("%s of cluster %s, verified through %s",
-		words.Count(int(records), "record"), o.Cluster, o.CompleteBefore.AsTime().Format(recordTime))
+		words.Count(int(records), "record"), o.Cluster, describeThrough(ledger.Micros(o.CompleteBefore.AsTime().UnixMicro())))
 }
 
 func printRestoredShards(w io.Writer, o *pb.Origin) {

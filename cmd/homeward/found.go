@@ -19,22 +19,24 @@ func newFound() *cobra.Command {
 		Long: `Start a new cluster's ledger, once every node is up and empty. It leaves a token
 that may do everything in cluster.json, and keeps init's there as operator_token.
 
-It refuses a cluster that has a ledger. If it is interrupted, run it again.
+It refuses a cluster that has a ledger, on any disk or in either region's store.
+If it is interrupted, run it again.
 
-Run it by hand, and never from a start-up script: if every disk were lost, it would
-start an empty ledger under the old name.`,
+Run it by hand, and never from a start-up script: if every disk of a cluster without
+stores were lost, it would start an empty ledger under the old name.`,
 		Example: "  homeward found --dir homeward-cluster",
 		Args:    wantArgs(0, 0),
 	}
 	f := &lostFlags{surveyFlags: addSurveyFlags(cmd)}
 	cmd.Flags().DurationVar(&f.wait, "wait", 15*time.Minute, "how long to wait for the nodes to start")
+	giveUp := addGiveUpFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		id, keys, err := f.begin(cmd, func(o operate.Operator, keys devdir.Keyring) (string, error) {
-			return o.Found(cmd.Context(), keys, f.wait)
+			return o.Found(cmd.Context(), keys, operate.Founding{Patience: f.wait, Again: o.Cluster.OperatorToken != "", GiveUp: *giveUp})
 		})
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Founded generation %s. Its token is in %s.\n", id, keys.File)
-			err = f.awaitGeneration(cmd, id)
+			err = f.awaitGeneration(cmd, id, keys)
 		}
 		return err
 	}
@@ -59,17 +61,22 @@ func (f *lostFlags) begin(cmd *cobra.Command, make func(operate.Operator, devdir
 	return id, keys, err
 }
 
-// awaitGeneration waits for a new generation's first owners.
-func (f *lostFlags) awaitGeneration(cmd *cobra.Command, id string) error {
+// awaitGeneration waits for a new generation's first owners. Unless it is interrupted, that finishes the run: a shard
+// that stays stopped needs another cure than the same plan again.
+func (f *lostFlags) awaitGeneration(cmd *cobra.Command, id string, keys devdir.Keyring) error {
 	f.ownTokens = true // One that was given belongs to the generation before.
 	o, err := f.operator(cmd)
-	if err == nil {
-		err = o.AwaitGeneration(cmd.Context(), id, f.wait)
-	}
 	if err != nil {
 		return err
 	}
-	return f.awaitOwners(cmd, o.Surveyor, (*survey.Survey).GivenUp)
+	delete(o.Held, id) // Or its surveys would speak of this run as unfinished.
+	if err = o.AwaitGeneration(cmd.Context(), id, f.wait); err == nil {
+		err = f.awaitOwners(cmd, o.Surveyor, (*survey.Survey).GivenUp)
+	}
+	if err != nil && cmd.Context().Err() != nil {
+		return errors.New("interrupted: run this again, and it will finish the same generation")
+	}
+	return errors.Join(err, keys.Finish(id))
 }
 
 func (f *lostFlags) operator(cmd *cobra.Command) (operate.Operator, error) {

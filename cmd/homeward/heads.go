@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -38,18 +39,19 @@ homeward verify --heads can then prove that a later backup has the same records.
 
 func newVerify() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "verify FOLDER_OR_URL",
+		Use:   "verify FOLDER_OR_URL...",
 		Short: "Check a backup or a store, and prove that no record has changed since some heads",
 		Long: `Read a whole backup, or a region's store, and check its checksums, its hash chains and
 its ledger. That needs no cluster. With --heads, each chain must also pass through the
 entry and hash that homeward heads once printed. It exits 1, and names the place, if
-anything differs.`,
+anything differs. Given several, it checks what a restore would make of them together.`,
 		Example: `  homeward verify /mnt/backups/homeward
   homeward verify /mnt/backups/homeward --heads heads-2027-01-08.txt
   homeward verify 's3://ledger-north?endpoint=https://s3.north.example'`,
-		Args: wantArgs(1, 1),
+		Args: wantArgs(1, math.MaxInt),
 	}
 	path := cmd.Flags().String("heads", "", "a `file` of what homeward heads printed")
+	giveUp := addGiveUpFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var heads backup.Heads
 		if cmd.Flags().Changed("heads") {
@@ -61,7 +63,7 @@ anything differs.`,
 				return fmt.Errorf("%s: %w", *path, err)
 			}
 		}
-		source, err := backup.At(args[0])
+		source, err := backup.Gather(args, *giveUp)
 		if err != nil {
 			return err
 		}

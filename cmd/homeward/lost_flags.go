@@ -107,3 +107,8 @@ func describeThrough(newest ledger.Micros) string {
 	}
 	return time.UnixMicro(int64(newest)).UTC().Format(recordTime)
 }
+
+// addGiveUpFlag is for the commands that refuse to go on past bets which they cannot keep. --yes never does that for them.
+func addGiveUpFlag(cmd *cobra.Command) *[]string {
+	return cmd.Flags().StringArray("give-up", nil, "go on without the bets that a refusal has listed under this `name`; may be repeated")
+}

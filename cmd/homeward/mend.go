@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -12,24 +13,25 @@ import (
 
 func newMend() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "mend FOLDER_OR_URL",
+		Use:   "mend FOLDER_OR_URL...",
 		Short: "Give running nodes, from a backup, the entries that have rotted on every disk",
 		Long: `Give running nodes, from a backup, the entries that have rotted on every disk.
 
 Nodes mend damage by themselves, from their peers and from the regions' stores. This is
 for when homeward status goes on showing damaged entries. It stops nothing and gives up
-nothing, and a node takes only entries that fit its own hash chain. It reads the backup
-twice, as far as the last damaged entry, and exits 1 if any is left.`,
+nothing, and a node takes only entries that fit its own hash chain. It takes each from
+whichever backup or store has it, and exits 1 if any is left.`,
 		Example: `  homeward mend /mnt/backups/homeward`,
-		Args:    wantArgs(1, 1),
+		Args:    wantArgs(1, math.MaxInt),
 	}
 	f := addSurveyFlags(cmd)
+	giveUp := addGiveUpFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		surveyor, err := f.surveyor()
 		if err != nil {
 			return err
 		}
-		source, err := backup.At(args[0])
+		source, err := backup.Gather(args, *giveUp)
 		if err != nil {
 			return err
 		}

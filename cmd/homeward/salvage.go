@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/ops/backup"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/ops/operate"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -23,28 +24,41 @@ func newSalvage() *cobra.Command {
 		Long: `Start a new generation from the disks that remain, although bets may be lost.
 It is for when homeward recover refuses, and the lost disks will not come back.
 
-It stops every shard, and adds to each log what only the regions' stores still hold.
-It shows where each will end, and asks. The new generation
+It stops every shard, and adds to each log what only the regions' stores, the backups
+named with --from, or a rebuilding node still hold. If a store cannot be read, or has entries
+that cannot be kept, it refuses until --give-up names them.
+
+It shows where each log will end, and asks. The new generation
 starts halted, and with a new token, which goes in cluster.json. Every other token is
 refused from then on, but for the operator's. Whatever it cuts off a log is saved in
 cut-off/, beside cluster.json.
 
 Stop the nodes that you name, for good. If they are only cut off they may go on taking
-bets, and nothing here can stop them. Each may return once its disk has been emptied.
+bets until they hear of this. Each may return once its disk has been emptied.
 Every other node must answer. If it is interrupted, run it again.`,
 		Example: `  homeward salvage --without north --without witness
+  homeward salvage --without north --without witness --from /mnt/backups/homeward
   homeward salvage     # Every node runs, but on old disks.`,
 	}
 	f := addLostFlags(cmd)
+	from := cmd.Flags().StringArray("from", nil, "also take entries from this backup's `folder, or store's URL`; may be repeated")
+	giveUp := addGiveUpFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		sources, err := backup.Open(cmd.Context(), *from)
+		if err != nil {
+			return err
+		}
 		w := cmd.OutOrStdout()
 		id, keys, err := f.begin(cmd, func(o operate.Operator, keys devdir.Keyring) (string, error) {
 			cutOff := operate.CutOffFolder(filepath.Join(filepath.Dir(keys.File), "cut-off"))
 			return o.Salvage(cmd.Context(), keys, operate.Salvage{
 				Without: f.without,
+				From:    sources,
+				GiveUp:  *giveUp,
 				Keep:    cutOff.Keep,
 				Agree: func(plan *generation.Plan, found generation.Survey, before *survey.Survey) error {
 					printPlan(w, plan, found, before, cutOff.Of(plan))
+					printOutside(w, *from, *giveUp)
 					return f.confirm(cmd)
 				},
 			})
@@ -54,7 +68,7 @@ Every other node must answer. If it is interrupted, run it again.`,
 		}
 		fmt.Fprintf(w, afterSalvage, id, keys.File, generation.HaltOf(generation.KindSalvaged, id))
 		defer f.printSurvivingTokens(cmd) // Even if some shard stays stopped.
-		return f.awaitGeneration(cmd, id)
+		return f.awaitGeneration(cmd, id, keys)
 	}
 	return cmd
 }
@@ -80,10 +94,6 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	}
 	table.Flush()
 	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater may be given up, and its key can be used again. So may be all that a shard with no record ever took.")
-	fmt.Fprintln(w, "A salvage reads no backup. If homeward verify gives one a later time, restore from that instead.")
-	for _, u := range found.Unread {
-		fmt.Fprintf(w, "\nThere may be more in %v, which could not be read in full: %s\nIf you can mend that, refuse this plan and run the command again.\n", u.Store, u.Why)
-	}
 	fmt.Fprint(w, describeEarlierLosses(before))
 	if len(found.CutOff) > 0 {
 		fmt.Fprintf(w, "\nThese entries are cut off, and will be saved in %s:\n", cutOffFolder)
@@ -105,12 +115,26 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 		}
 	}
 	if len(givenUp) > 0 {
-		fmt.Fprintf(w, "\nYou must stop %s for good. Nothing here can, and a node that is only cut off may go on taking bets.\n", words.List(givenUp))
+		fmt.Fprintf(w, "\nYou must stop %s for good. Nothing here can, and a node that stays cut off may go on taking bets.\n", words.List(givenUp))
 	}
 	if len(before.Waiting()) == 0 && before.Remedy().Action != survey.Salvage {
 		fmt.Fprintln(w, "\nEvery shard had an owner, so this salvage is not needed.")
 	} else if remedy := before.Remedy(); remedy.Action == survey.Recover {
 		fmt.Fprintf(w, "\nThis salvage is not needed: %s would do, with no halt and no new tokens.\n", remedy.Command())
+	}
+}
+
+// printOutside says what a plan was not given.
+func printOutside(w io.Writer, from, givenUp []string) {
+	if len(from) == 0 {
+		fmt.Fprintln(w, "\nNo backup was read. If you have one, refuse this plan, and name its folder with --from.")
+	}
+	printGivenUp(w, givenUp)
+}
+
+func printGivenUp(w io.Writer, names []string) {
+	if len(names) > 0 {
+		fmt.Fprintf(w, "You have given up whatever cannot be kept of %s.\n", words.List(names))
 	}
 }
 

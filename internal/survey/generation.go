@@ -62,7 +62,11 @@ func (g Generation) History() (lines []string) {
 		if len(made.Without) > 0 {
 			how += " without " + words.List(made.Without)
 		}
-		lines = append(lines, fmt.Sprintf("Generation %s was %s at %s. %s", made.Id, how, clock(made.MadeAt), Generation{made}.Reach()))
+		happened := fmt.Sprintf("Generation %s was %s at %s.", made.Id, how, clock(made.MadeAt))
+		if made.MadeAt == nil && made != g.Generation && isRestored(made) {
+			happened = "The ledger was restored by a release before protocol 12."
+		}
+		lines = append(lines, happened+" "+Generation{made}.Reach())
 	}
 	return lines
 }
@@ -142,6 +146,10 @@ func (e examination) unfounded() []Trouble {
 		Remedy:   Remedy{Action: Found},
 		Alert:    "HomewardShardsStopped",
 	}
+	if e.wasFounded {
+		t.Do = Answer{"Put the disks back, or restore a backup or a store", "Your cluster file has the token of a ledger. If it has ever taken a bet, do not run homeward found."}
+		t.Remedy = Remedy{Action: Restore}
+	}
 	if absent := e.where(func(n *Node) bool { return !n.Answered() }); len(absent) > 0 {
 		t.Happened = Answer{"No node that answers has a ledger", "Their disks are empty."}
 		t.Do = Answer{"Start " + absent.String(), "If this cluster is new, then run homeward found. If it had a ledger and those disks are gone too, restore a backup or a store."}
@@ -161,7 +169,7 @@ func (e examination) commandUnfinished() []Trouble {
 		return nil // The disks that it would have kept are gone or silent, so it cannot be finished yet.
 	}
 	t := Trouble{Level: Alarm, Remedy: Remedy{Salvage, e.lostForSalvage()}, Alert: "HomewardShardsStopped"}
-	t.Happened.Detail = "It has yet to put the new token in the cluster file."
+	t.Happened.Detail = "It may have yet to put the new token in the cluster file, or to permit the first elections."
 	if len(held) > 0 {
 		t.Happened.Detail = fmt.Sprintf("It has stopped %v from voting and answering.", held)
 	}

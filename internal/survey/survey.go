@@ -40,6 +40,7 @@ type Survey struct {
 
 	tokenIsHeld bool     // The generation's token has been made, and is not yet in the operator's file.
 	cluster     string   // Its id.
+	wasFounded  bool     // The operator's file has had a generation's token.
 	unlisted    []string // Nodes that the operator's file names, that are silent, and that are neither members nor known to have been.
 	byURL       bool     // The operator gave no file, so nothing says which nodes to expect.
 }
@@ -154,6 +155,7 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	survey := summarize(nodes)
 	survey.notePlacement(listed)
 	survey.cluster, survey.tokenIsHeld = listed.Cluster, s.Held[survey.Generation.ID()] != ""
+	survey.wasFounded = s.Cluster.OperatorToken != ""
 	survey.byURL = !slices.ContainsFunc(s.Cluster.Nodes, func(n client.Node) bool { return n.Name != "" })
 	for _, contact := range contacts {
 		accountedFor := slices.Contains(listed.RemovedNodes, contact.Name) || survey.Generation.gaveUp(contact.Name)

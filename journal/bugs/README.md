@@ -17,7 +17,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
-- [A salvage keeps no copy of the rest of a volume that it cuts through](a-salvage-cuts-through-a-volume.md)
 - [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 
@@ -29,6 +28,12 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
+- [A restore left out bets that its stores held, and exited 0](a-restore-drops-what-the-stores-hold.md)
+- [A salvage gave up bets that a store, a backup or a rebuilding node held](a-salvage-passes-over-copies.md)
+- [`found` began an empty ledger beside stores that held the old one](found-beside-an-earlier-ledger.md)
+- [Nodes that a salvage had given up heard of it, and went on taking bets](given-up-nodes-go-on.md)
+- [Backups over a rotten part succeeded, and none could be restored](backups-over-a-rotten-part.md)
+- [A time from a clock that ran ahead hid what a salvage gave up](a-repeated-time-dates-a-log.md)
 - [A closed market with many removed selections hid others, or crashed its shard](a-long-row-spoils-the-index.md)
 - [A rebuild copied half each of two index runs](a-rebuild-joins-two-runs.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
@@ -285,6 +290,13 @@ These, and all below, are mended.
 - [An error quoted a long header whole, and could so hold up bets behind HAProxy](an-error-quotes-a-long-header.md)
 
 ## Commands and repairs
+- [A salvage that was interrupted after "has begun" was refused when run again](a-salvage-forgets-it-is-unfinished.md)
+- [A restore replaced a node's linked folder, and could never fill a mount point](a-restore-replaces-a-link.md)
+- [The backup from before an upgrade lost its way back, and could mend nothing](a-backup-from-before-an-upgrade.md)
+- [A backup of funded bets was refused by the cluster that was restored from it](a-funded-backup-ends-at-its-restore.md)
+- [A salvage keeps no copy of the rest of a volume that it cuts through](a-salvage-cuts-through-a-volume.md)
+- [After the upgrade, no copy told of a restore that the earlier build had made](an-upgrade-forgets-a-restore.md)
+- [`verify` passed a receipt that had been replaced by another node's](a-receipt-passes-for-its-twin.md)
 - [`recover` said that nodes agreed which ignored it](recover-says-all-agreed.md)
 - [A recovery undid changes to the registry](recovery-cuts-off-a-voter.md)
 - [A change that outlasted a recovery mixed two registries](a-change-outlasts-a-recovery.md)

@@ -1,6 +1,6 @@
 # A salvage keeps no copy of the rest of a volume that it cuts through
 
-**Open.** It concerns only records that the salvage has said may be gone. No answer is wrong.
+**Mended.** It concerns only records that the salvage has said may be gone. No answer is wrong.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ The log still relies on the first part of such a volume, so it is not moved. It 
 
 ## Fix
 
-None yet. The node could copy it aside as it enters the generation. Better, a salvage could count the volumes that a replica has copied, and keep their entries.
+A salvage now [counts the volumes that a replica has copied](a-salvage-passes-over-copies.md), and keeps their entries. It cuts through one only if that is damaged, and the operator has given it up by name.
 
 ## Test
 
-`TestASalvageSetsAsideTheVolumeThatItCutsThrough`, which is expected to fail.
+`TestASalvageKeepsTheVolumesThatARebuildHasCopied`.
 
 ## Cost
 
-Up to one volume of each shard cannot be inspected afterwards, unless the data folders were copied first, as `status` advises.
+Those entries pass through the operator's machine, on their way to the node that holds the log.

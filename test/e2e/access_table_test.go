@@ -38,9 +38,9 @@ var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"AddNode DrainNode RemoveNode EmptyRegion ReturnRegion Restart CheckRestart CreateToken ListTokens RevokeToken ListActions", "operator", ""},
 	{"Recover", "operator", "operator admin both"},
 	{"Obey peek date", "operator doubted", "operator doubted admin both"},
-	{"fill release", "operator", "operator admin both"},
+	{"flank fill release", "operator", "operator admin both"},
 	{"stop save extend apply", "operator", "operator both"},
-	{"read inspect", "", "both"},
+	{"read list fetch", "", "both"},
 }
 
 // accessRig is a cluster, and a holder of each kind of token.

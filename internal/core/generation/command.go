@@ -24,10 +24,12 @@ type Command struct {
 	Agree func(*Plan, Survey) error
 	// Keep is given, in order, all the entries that the plan cuts off, before any node saves it.
 	Keep func(CutOff, []shard.Entry) error
+	// OpenCopies gives a salvage what lies outside the logs. Without it, the salvage has only those.
+	OpenCopies func(Remains) (Copies, error)
 
 	stopped []answer
-	stores  []store
-	unread  []Unread
+	copies  Copies
+	tails   map[topology.ShardID][]keptTail
 }
 
 // Survey is what a run has found beside its plan.
@@ -35,8 +37,6 @@ type Survey struct {
 	CutOff []CutOff
 	// Unreadable are kept entries that are known to have rotted on every remaining disk. No empty node can catch up past them.
 	Unreadable []Hole
-	// Unread are stores that may hold entries which the plan gives up.
-	Unread []Unread
 }
 
 type answer struct {
@@ -81,7 +81,7 @@ func (c *Command) run(kind Kind, makePlan func() (*Plan, []verdict, error)) (_ *
 	if err != nil {
 		return nil, err
 	}
-	survey := Survey{Unread: c.unread}
+	var survey Survey
 	for _, v := range verdicts {
 		survey.CutOff, survey.Unreadable = append(survey.CutOff, v.cutOff...), append(survey.Unreadable, v.unreadable...)
 	}
@@ -186,7 +186,9 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 	plan := newPlan(KindSalvaged, members, c.Occasion)
 	plan.Without, plan.Signers = c.Without, c.signers()
 
-	c.findStores(parent.Generation)
+	if err := c.openCopies(parent); err != nil {
+		return nil, nil, err
+	}
 	cluster := c.stopped[0].Cluster
 	shards := topology.Shards(cluster.ShardsPerRegion)
 	var verdicts []verdict
@@ -199,11 +201,10 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 			}
 			logs = append(logs, held{a.node, a.Holdings[slot], indexesIn(a.Holes, shards[slot])})
 		}
-		tails := c.storedTails(shards[slot], slot, logs)
-		for _, h := range slices.Concat(logs, tails) {
-			newest = max(newest, h.Epoch)
+		v, err := c.judgeWithCopies(shards[slot], rank, logs)
+		for _, h := range logs {
+			newest = max(newest, h.Epoch, v.newestEpoch)
 		}
-		v, err := c.judgeWithStores(shards[slot], rank, logs, tails)
 		if err == nil {
 			v.InBoth, err = c.placeUpTo(v, v.InBoth.Index)
 		}
@@ -216,6 +217,11 @@ func (c *Command) planSalvage() (*Plan, []verdict, error) {
 		verdicts, plan.Shards = append(verdicts, v), append(plan.Shards, v.ShardPlan)
 	}
 	plan.inherit(parent.Lineage(), max(newest, parent.Epoch))
+	if c.copies != nil {
+		if err := c.copies.Check(plan); err != nil {
+			return nil, nil, err
+		}
+	}
 	return plan.seal(), verdicts, nil
 }
 
@@ -319,7 +325,7 @@ func (c *Command) newestRecord(parent *Plan, v verdict) (ledger.Micros, error) {
 	return 0, nil
 }
 
-// date has a node take that step, or takes it for a store.
+// date has a node take that step, or takes it for the copies.
 func (c *Command) date(n topology.NodeID, parent *Plan, req Request) (ledger.Micros, error) {
 	if !n.IsStore() {
 		reply, err := c.call(n, req)
@@ -418,8 +424,8 @@ func (c *Command) release() {
 
 func (c *Command) call(n topology.NodeID, req Request) (Reply, error) {
 	req.Run = c.Seed | 1
-	if i := slices.IndexFunc(c.stores, func(s store) bool { return s.id == n }); i >= 0 {
-		req.Store, n = n.Site(), c.stores[i].via
+	if n == outside {
+		return c.readCopies(req)
 	}
 	reply, err := c.Call(n, req)
 	if err != nil {

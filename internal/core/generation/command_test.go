@@ -37,7 +37,6 @@ type fake struct {
 	base, committed uint64
 	rotted          []uint64
 	dropped         shard.Point
-	stores          fakes // Those that it can read.
 }
 
 // holding makes a node from a picture of its log. A digit is an entry of that epoch, and a letter after it
@@ -71,16 +70,7 @@ func (f *fake) place(index uint64) shard.Place {
 }
 
 func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
-	switch store := f.stores[topology.StoreOf(req.Store)]; {
-	case req.Step == Inspect && store == nil:
-	case req.Step == Inspect && store.Current == nil:
-		return Reply{}, errors.New("it is down")
-	case req.Step == Inspect:
-		return Reply{Stored: []shard.Place{store.place(uint64(len(store.log))), {}}}, nil
-	case store != nil && slices.Contains(store.rotted, req.First):
-		return Reply{}, errors.New("it is damaged")
-	case store != nil:
-		return Reply{Entries: store.log[req.First-1 : req.First]}, nil
+	switch {
 	case req.Step == Peek:
 		return Reply{Saved: f.Saved}, nil
 	case req.Step == Date && req.First > f.base:
@@ -124,6 +114,41 @@ func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
 }
 
 type fakes map[topology.NodeID]*fake
+
+// stores implements Copies. Package copies has the real one, and its tests.
+type stores struct {
+	fakes
+	unkept []topology.NodeID
+}
+
+func (ss *stores) Follow(id topology.ShardID, base Base, visit func(shard.Entry) error) (Tail, error) {
+	var tail Tail
+	found := map[uint64]shard.Entry{}
+	tail.Entries = func(first, _ uint64) ([]shard.Entry, error) { return []shard.Entry{found[first]}, nil }
+	for at, grew := base.End, id == first; grew; {
+		grew = false
+		for _, s := range ss.fakes {
+			tail.Furthest = max(tail.Furthest, uint64(len(s.log)))
+			if at.Index < uint64(len(s.log)) && !slices.Contains(s.rotted, at.Index+1) && s.place(at.Index) == at {
+				e := s.log[at.Index]
+				found[e.Index], at, grew = e, e.Place(), true
+				if err := visit(e); err != nil {
+					return tail, err
+				}
+			}
+		}
+	}
+	return tail, nil
+}
+
+func (ss *stores) Check(plan *Plan) error {
+	for _, id := range slices.Sorted(maps.Keys(ss.fakes)) {
+		if uint64(len(ss.fakes[id].log)) > plan.Shards[0].End.Index {
+			ss.unkept = append(ss.unkept, id)
+		}
+	}
+	return nil
+}
 
 // command gives up every founder that is not there, and agrees to anything.
 func (fs fakes) command(seed uint64) *Command {
@@ -175,15 +200,15 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		"even from empty regions": {
 			map[topology.NodeID]string{s1: "-", s2: "-", w1: "1 1 [ 1 |", southStore: "1 1"}, "3 of epoch 1"},
 		"a store's entries up to its damage, of which the operator is told": {
-			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "1 1 ! 1 1"}, "2 of epoch 1, 2 missing, north's store unread"},
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "1 1 ! 1 1"}, "2 of epoch 1, 2 missing, north's store has more"},
 		"the other store's, if one is damaged": {
-			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "1 ! 1 1", southStore: "1 1 1"}, "3 of epoch 1, north's store unread"},
-		"or down": {
-			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "-", southStore: "1 1"}, "2 of epoch 1, north's store unread"},
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "1 ! 1 1", southStore: "1 1 1"}, "3 of epoch 1"},
+		"what lies beyond a store's damage, if a witness's tail bridges that": {
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [ 1 1 1", northStore: "1 1 ! 1 1 1 1"}, "6 of epoch 1"},
 		"nothing of a store with another ledger": {
-			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [", northStore: "1 1x 1x"}, "2 of epoch 1, 1 missing, north's store unread"},
+			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [", northStore: "1 1x 1x"}, "2 of epoch 1, 1 missing, north's store has more"},
 		"nor if only a witness contradicts it": {
-			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [ 1 |", northStore: "1 1x 1x"}, "2 of epoch 1, north's store unread"},
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [ 1 |", northStore: "1 1x 1x"}, "2 of epoch 1, 1 missing, north's store has more"},
 		"a former voter's log": {
 			map[topology.NodeID]string{s1: "-", s2: "-", s3: "1 1 |", w1: "-"}, "2 of epoch 1, restarts [witness-1], seats south-3"},
 		"no choice between two ledgers": {
@@ -197,16 +222,17 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		"nothing of empty disks": {
 			map[topology.NodeID]string{s1: "-", s2: "-", w1: "-"}, "the remaining disks are all empty"},
 	} {
-		fs, stores := fakes{}, fakes{}
+		fs, copies := fakes{}, &stores{fakes: fakes{}}
 		for n, picture := range c.logs {
 			if f := holding(picture); n.IsStore() {
-				stores[n] = f
+				copies.fakes[n] = f
 			} else {
-				fs[n], f.stores = f, stores
+				fs[n] = f
 			}
 		}
 		cmd, kept, cuts := fs.command(1), 0, ""
 		cmd.Keep = func(_ CutOff, entries []shard.Entry) error { kept += len(entries); return nil }
+		cmd.OpenCopies = func(Remains) (Copies, error) { return copies, nil }
 		var readable uint64
 		cmd.Agree = func(plan *Plan, s Survey) error {
 			readable = plan.Shards[0].End.Index
@@ -214,8 +240,8 @@ func TestWhatASalvageKeeps(t *testing.T) {
 				readable = min(readable, h.First-1)
 				cuts += fmt.Sprintf(", %d-%d unreadable", h.First, h.Last)
 			}
-			for _, u := range s.Unread {
-				cuts += fmt.Sprintf(", %v unread", u.Store)
+			for _, id := range copies.unkept {
+				cuts += fmt.Sprintf(", %v has more", id)
 			}
 			for _, cut := range s.CutOff {
 				kept -= int(cut.Last-cut.First+1) - len(fs[cut.Node].rotted)

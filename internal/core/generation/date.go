@@ -38,14 +38,19 @@ func isAcceptedBet(r *ledger.Record) bool {
 }
 
 // lookBack returns the newest time among the records that it reads, which it does until it has found one that it seeks.
-// It passes over halts, and over times that have yet to come. After a clock that ran ahead, a market repeats such a time, in the bets that are lost too.
+// It passes over halts, and over times that have yet to come. After a clock that ran ahead, a market repeats such a time, in the bets
+// that are lost too. So no record counts as later than the clock of the owner that decided it.
 func lookBack(first, last uint64, now ledger.Micros, read func(uint64) (shard.Entry, error), seeks func(*ledger.Record) bool) (newest ledger.Micros, found bool, err error) {
 	for index := last; !found && err == nil && index >= max(first, 1) && last-index < maxLookBack; index-- {
 		var e shard.Entry
-		if e, err = read(index); err == nil && e.Batch() != nil {
+		var clock ledger.Micros
+		if e, err = read(index); err == nil {
+			clock, err = ledger.ClockOf(e.Batch())
+		}
+		if err == nil && e.Batch() != nil {
 			err = ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) {
-				if !r.IsOfHalt() && r.DecidedAt <= now {
-					newest, found = max(newest, r.DecidedAt), found || seeks(r)
+				if at := min(r.DecidedAt, clock); !r.IsOfHalt() && at <= now {
+					newest, found = max(newest, at), found || seeks(r)
 				}
 			})
 		}

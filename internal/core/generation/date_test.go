@@ -8,12 +8,16 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// batchOf returns a batch of one record. That is a header of the first format, whose base time is zero, and the record without its epoch.
-func batchOf(rec ledger.Record) []byte {
-	return append([]byte{1, 0}, ledger.AppendRecord(nil, &rec)[len(wire.Uint(nil, rec.Epoch)):]...)
+func batchOf(rec ledger.Record) []byte { return batchAt(rec.DecidedAt, rec) }
+
+// batchAt returns a batch of one record. That is a header of the first format, and the record without its epoch.
+func batchAt(clock ledger.Micros, rec ledger.Record) []byte {
+	rec.DecidedAt -= clock
+	return append(wire.Uint([]byte{1}, clock), ledger.AppendRecord(nil, &rec)[len(wire.Uint(nil, rec.Epoch)):]...)
 }
 
-// In a log's picture, a is an accepted bet, r a rejected one, n a note, and f a bet from the future. A salvage's opening is |.
+// In a log's picture, a is an accepted bet, r a rejected one, n a note, f a bet from the future, and c one that carries a time from a clock that ran ahead.
+// A salvage's opening is |.
 // Entry N was decided at time N.
 func TestWhatDatesAShard(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -28,6 +32,7 @@ func TestWhatDatesAShard(t *testing.T) {
 		"nor in a witness's tail":                       {"ar|ar", 5, 0},
 		"any record, once a bet has been accepted":      {"ar|rar", 1, 6},
 		"no time that has yet to come":                  {"aff", 1, 1},
+		"no time that a market only repeats":            {"acc", 1, 3},
 	} {
 		plan, log := new(Plan), []shard.Entry(nil)
 		for i, letter := range c.log {
@@ -42,7 +47,10 @@ func TestWhatDatesAShard(t *testing.T) {
 				rec.DecidedAt += 3600
 			}
 			batch := batchOf(rec)
-			if letter == '|' {
+			if letter == 'c' {
+				rec.DecidedAt = 50
+				batch = batchAt(ledger.Micros(i+1), rec)
+			} else if letter == '|' {
 				batch = ledger.Opening(first, "salvaged", 0, rec.DecidedAt)
 				plan.Shards = []ShardPlan{{Shard: first, End: shard.Place{Point: shard.Point{Index: uint64(i)}}, Through: ledger.Micros(i)}}
 			}

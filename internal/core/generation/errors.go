@@ -53,7 +53,7 @@ func (e *ConflictError) Error() string {
 }
 
 // ErrNoHistory means that only witnesses and replicas that were rebuilding are left of some shard.
-var ErrNoHistory = errors.New("empty no disk, but bring back a node that has its own, or restore a backup")
+var ErrNoHistory = errors.New("empty no disk, but bring back a node that has its own; or start a lost node of a region on an empty disk, to take the history from the stores, and run this again")
 
 // NoMajorityError means that too few nodes remain to elect an owner, or to put a bet on disk in two sites.
 type NoMajorityError struct {

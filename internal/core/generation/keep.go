@@ -152,7 +152,8 @@ type verdict struct {
 	cutOff     []CutOff
 	unreadable []Hole
 	// claims are the committed places whose points are on the kept log. Their hashes must be too.
-	claims []claim
+	claims      []claim
+	newestEpoch topology.Epoch // Of the copies.
 }
 
 type claim struct {

@@ -27,6 +27,8 @@ type Lender struct {
 	Cluster string
 	Lineage []Summary
 	Read    Copy
+	// Locate must be told of each hole before Read, unless it is nil.
+	Locate func(Hole, Flanks)
 }
 
 // Patch is one node's hole.

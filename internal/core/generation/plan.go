@@ -101,9 +101,12 @@ const (
 	// maxEarlier bounds Plan.Earlier, since every segment of the log repeats the plan.
 	maxEarlier = 64
 	// A new generation's epochs leap by this much, and up to as much again at random. The lost history may have
-	// gone on for a while, and an epoch in a record should name one ownership only. Nothing else depends on it.
+	// gone on for a while, and an epoch in a record should name one ownership only. It also tells whose a store's files are.
 	epochLeap = 1_000_000
 )
+
+// Leaps reports whether a generation must have begun between two epochs. One shard would otherwise have had half a million elections.
+func Leaps(earlier, later topology.Epoch) bool { return later > earlier+epochLeap/2 }
 
 // Upgraded returns the plan of a cluster from before there were generations. Every node derives it from its configuration.
 func Upgraded(c Cluster, firstProtocol protocol.Version) *Plan {
@@ -197,6 +200,18 @@ func (p *Plan) Name() topology.Generation {
 // IsFor reports whether there is a plan, and it is whole enough to say that it is one of this cluster's.
 func (p *Plan) IsFor(cluster string) bool {
 	return p.Name() != 0 && p.Registry != nil && p.Registry.Cluster == cluster
+}
+
+// DescendsFrom reports whether a generation is among this one's ancestors.
+func (p *Plan) DescendsFrom(g topology.Generation) bool {
+	return slices.ContainsFunc(p.Earlier, func(s Summary) bool { return s.Generation == g })
+}
+
+// LeftBehind reports whether a node of an earlier generation may not know of this one. A signer has saved the plan, and
+// has only yet to begin it. But one that is also in Without signed on an empty disk, and its old disk may run on.
+func (p *Plan) LeftBehind(n topology.NodeID, its topology.Generation) bool {
+	hasSaved := its == p.Parent && p.signedBy(n) && !slices.Contains(p.Without, n)
+	return p.DescendsFrom(its) && !hasSaved
 }
 
 // Lineage returns the generation's summary, after those of its ancestors.

@@ -12,10 +12,12 @@ type Step string
 
 // The steps.
 const (
-	Peek    Step = "peek"    // It says its generation and its holes, and goes on as it was.
-	Date    Step = "date"    // It says when the newest record in a range of entries was decided, and goes on likewise.
-	Inspect Step = "inspect" // It says where a generation's logs end in a store, and goes on likewise.
-	Fill    Step = "fill"    // It takes copies of damaged entries, and goes on likewise. See mend.go.
+	Peek    Step = "peek"  // It says its generation and its holes, and goes on as it was.
+	Date    Step = "date"  // It says when the newest record in a range of entries was decided, and goes on likewise.
+	List    Step = "list"  // It lists a folder of a store, or the volumes that it has copied of a shard that it is rebuilding, and goes on likewise.
+	Fetch   Step = "fetch" // It gives some bytes of such a file, and goes on likewise.
+	Flank   Step = "flank" // It says which batches lie next to a range of entries, and goes on likewise.
+	Fill    Step = "fill"  // It takes copies of damaged entries, and goes on likewise. See mend.go.
 	Stop    Step = "stop"
 	Release Step = "release"
 	Read    Step = "read"
@@ -24,25 +26,65 @@ const (
 	Apply   Step = "apply"
 )
 
-// MaxReadBytes bounds the entries in a reply to Read, but for the first.
-const MaxReadBytes = 512 << 10
+const (
+	// MaxReadBytes bounds the entries in a reply to Read, but for the first, and the bytes in a reply to Fetch.
+	MaxReadBytes = 512 << 10
+	// MaxListed bounds the files in a reply to List.
+	MaxListed = 2000
+)
 
 // Request is a step, and what it needs.
 type Request struct {
 	Step Step
 	Run  uint64 `json:",omitzero"` // Random, and never zero.
 
-	Store       topology.Site    `json:",omitzero"` // For Inspect, and for a Read of that region's store in place of the node's disk.
+	Store       topology.Site    `json:",omitzero"` // For a List or a Fetch of that region's store in place of the node's disk.
 	Shard       topology.ShardID `json:",omitzero"` // For Date, Read, Extend and Fill.
-	First, Last uint64           `json:",omitzero"` // For Date and Read.
+	First, Last uint64           `json:",omitzero"` // For Date, Flank and Read.
 	Now         ledger.Micros    `json:",omitzero"` // For Date, by the operator's clock.
 	Prev        shard.Point      `json:",omitzero"` // For Extend, with Entries.
 	Entries     []shard.Entry    `json:",omitempty"`
 	End         shard.Place      `json:",omitzero"` // For Fill, with Entries: where their chain leads, at the hole's end.
 
 	Plan       *Plan               `json:",omitempty"` // For Save.
-	Generation topology.Generation `json:",omitzero"`  // For Inspect and Apply.
+	Generation topology.Generation `json:",omitzero"`  // For Apply.
+
+	Path         string `json:",omitzero"` // For List and Fetch. In a store, it is within the cluster's folder.
+	After        string `json:",omitzero"` // For List: the last name of the reply before.
+	Offset, Size int64  `json:",omitzero"` // For Fetch.
 }
+
+// HasRange reports whether a Fetch asks for bytes that a reply can carry.
+func (r Request) HasRange() bool { return r.Offset >= 0 && r.Size > 0 && r.Size <= MaxReadBytes }
+
+// FetchRange takes as many steps as some bytes of the file in a request need. It returns fewer if the file ends first.
+func FetchRange(call func(Request) (Reply, error), file Request, offset, size int64) (content []byte, _ error) {
+	for file.Step = Fetch; size > 0; offset, size = offset+file.Size, size-file.Size {
+		file.Offset, file.Size = offset, min(size, MaxReadBytes)
+		reply, err := call(file)
+		if content = append(content, reply.Bytes...); err != nil || int64(len(reply.Bytes)) < file.Size {
+			return content, err
+		}
+	}
+	return content, nil
+}
+
+// File is an item of a reply to List.
+type File struct {
+	Name     string
+	Size     int64 `json:",omitzero"`
+	IsFolder bool  `json:",omitzero"`
+}
+
+// StoreState is a reason for an empty reply that a command must tell from other failures.
+type StoreState string
+
+// The states.
+const (
+	StoreNotConfigured StoreState = "not configured"
+	StoreDestroyed     StoreState = "destroyed"
+	StoreHangs         StoreState = "hangs"
+)
 
 // Reply is a node's answer to a Request.
 type Reply struct {
@@ -58,8 +100,13 @@ type Reply struct {
 	Configured  []string             `json:",omitempty"` // The hashes of the tokens in its own configuration.
 	Holdings    []shard.Holding      `json:",omitempty"` // In the order of topology.Shards.
 
-	Stored  []shard.Place `json:",omitempty"` // After Inspect, in the order of topology.Shards. Empty if the region has no store.
+	Files []File     `json:",omitempty"` // After List.
+	More  bool       `json:",omitzero"`  // There are further files.
+	Bytes []byte     `json:",omitempty"` // After Fetch.
+	Store StoreState `json:",omitzero"`  // In place of those.
+
 	Entries []shard.Entry `json:",omitempty"` // After Read.
 	Damaged bool          `json:",omitzero"`  // In place of Entries, if the first has rotted.
 	Newest  ledger.Micros `json:",omitzero"`  // After Date. Zero if there is no record.
+	Flanks  Flanks        `json:",omitzero"`  // After Flank.
 }

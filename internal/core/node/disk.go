@@ -37,6 +37,8 @@ type Disk interface {
 	SavePeerMarks([]byte) error
 	// Inspect is never called twice at once.
 	Inspect() DiskState
+	// Unjoined lists some of the volumes that a rebuild has copied, after an entry. A salvage may find them nowhere else.
+	Unjoined(id topology.ShardID, after uint64) []File
 	// Renew durably takes a new incarnation.
 	Renew() (topology.Incarnation, error)
 	// Fill offers copies of damaged entries.

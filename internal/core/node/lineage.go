@@ -12,6 +12,9 @@ import (
 // Every packet names its sender's generation, and a node drops those of another. To the rest of the node such
 // a peer is simply dead. Only the status tells of it.
 //
+// But a node that hears a generation from which its own comes down answers with its plan. That peer was given up, and
+// may only have been cut off. It then takes no more part, since any bet that it helped to accept would be in no ledger.
+//
 // A node on an empty disk has no generation. It says that it is empty, and otherwise takes no part: it saves nothing,
 // knows no tokens but the configuration's, and answers no call. Owners offer it their plan, and it takes that.
 // It must be an owner's, since a node that was given up, or removed, may run on for ever with its old disk.
@@ -25,8 +28,11 @@ type lineage struct {
 
 	foreign map[topology.NodeID]heardGeneration
 	offers  map[topology.Generation]offer
-	// offeredAt is when each empty peer was last sent this node's plan.
-	offeredAt map[topology.NodeID]lease.Instant
+	// offeredAt is when each empty peer was last sent this node's plan, and warnedAt each peer of an earlier generation.
+	offeredAt, warnedAt map[topology.NodeID]lease.Instant
+	// successors are the peers that have shown a generation which comes down from this node's, and have not lost it since.
+	// It need not be saved: after a restart the node does not vote until others vouch for it, and it is soon told again.
+	successors map[topology.NodeID]topology.Generation
 }
 
 type heardGeneration struct {
@@ -50,6 +56,7 @@ type Foreign struct {
 func loadLineage(cfg *Config, disk Disk, out *Effects) (l lineage, err error) {
 	l = lineage{cfg: cfg, out: out}
 	l.foreign, l.offers, l.offeredAt = map[topology.NodeID]heardGeneration{}, map[topology.Generation]offer{}, map[topology.NodeID]lease.Instant{}
+	l.warnedAt, l.successors = map[topology.NodeID]lease.Instant{}, map[topology.NodeID]topology.Generation{}
 	used := func(id topology.ShardID) bool {
 		stored := disk.Stored(id)
 		return stored.Unchained() || stored.Last > 0 // A node may save states while it waits to hear of its generation.
@@ -67,12 +74,39 @@ func (l *lineage) empty() bool { return l.Current == nil }
 
 // admits reports whether to take a packet or a frame of some generation, and notes one that is foreign.
 func (l *lineage) admits(from topology.NodeID, theirs topology.Generation, now lease.Instant) bool {
+	if later, known := l.successors[from]; known && theirs != later {
+		delete(l.successors, from)
+	}
 	if l.empty() || theirs == 0 || theirs == l.Current.Generation {
 		delete(l.foreign, from)
 		return true
 	}
 	l.foreign[from] = heardGeneration{theirs, now}
+	if last, warned := l.warnedAt[from]; (!warned || now.Since(last) >= warnGivenUpEvery) && l.Current.LeftBehind(from, theirs) {
+		l.warnedAt[from] = now
+		l.out.Outbox.addPlan(from, l.Current)
+	}
 	return false
+}
+
+// warnGivenUpEvery is short, since the peer may be taking bets until it hears.
+const warnGivenUpEvery = offerEvery / 5
+
+// heedForeign looks in a frame of another generation for a plan that has given this node up.
+func (f *fence) heedForeign(frame *Frame) {
+	if frame.plan == nil {
+		return
+	}
+	l := &f.node.lineage
+	offered, err := generation.DecodeSaved(frame.plan)
+	if plan := offered.Current; err != nil || plan.Name() != frame.Generation || !plan.IsFor(l.cfg.Cluster) || !plan.DescendsFrom(l.Current.Name()) {
+		return
+	}
+	if len(l.successors) == 0 && l.Next.Name() != frame.Generation {
+		l.out.log(Error, "a salvage has given this node up, so it takes no more bets: stop it, and move its data folder aside", "peer", frame.From.Node, "generation", frame.Generation.String())
+	}
+	l.successors[frame.From.Node] = frame.Generation
+	f.abdicate()
 }
 
 func (l *lineage) foreigners(now lease.Instant) (heard []Foreign) {

@@ -28,7 +28,10 @@ type fence struct {
 }
 
 // stopped reports whether the node keeps all messages and calls from its replicas.
-func (f *fence) stopped() bool { return f.run != 0 || f.node.lineage.Next != nil }
+func (f *fence) stopped() bool { return f.commanded() || len(f.node.lineage.successors) > 0 }
+
+// commanded reports whether that is for a run of found or salvage which has yet to finish.
+func (f *fence) commanded() bool { return f.run != 0 || f.node.lineage.Next != nil }
 
 // passes reports whether a replica may see a message. One on an empty disk only says that it is empty.
 func (f *fence) passes(m *shard.Message) bool {
@@ -43,6 +46,8 @@ func (f *fence) whyAbsent() string {
 		return "it has saved the plan of a new generation, and waits for homeward found to be run again"
 	case l.Next != nil:
 		return "it has saved the plan of a new generation, and waits for homeward salvage to be run again"
+	case len(l.successors) > 0:
+		return "a salvage has given it up, and begun a later generation: stop it, and move its data folder aside"
 	case f.stopped():
 		return "homeward found or homeward salvage has stopped it: if that is no longer running, run it again, or restart the node"
 	case len(l.offers) > 1:
@@ -70,6 +75,12 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 			return
 		}
 		err = errors.New("those are no entries of a shard of this cluster")
+	case req.Step == generation.List || req.Step == generation.Fetch || req.Step == generation.Flank:
+		if _, ok := n.cfg.slot(req.Shard); ok {
+			n.jobs.start(storeLane, func() { reply, err = lookAtDisk(n.disk.disk, req) }, func() { done(reply, err) })
+			return
+		}
+		err = errors.New("that is no shard of this cluster")
 	case req.Step == generation.Date:
 		plan := n.lineage.Current
 		n.jobs.start(storeLane, func() { reply.Newest, err = newestRecord(n.disk.disk, plan, req) }, func() { done(reply, err) })
@@ -132,7 +143,13 @@ func (f *fence) stop(run uint64) {
 	if f.run != run {
 		n.out.log(Warn, "an operator's command has stopped this node, to begin a new generation")
 	}
-	f.run, n.reporter.stale = run, true
+	f.run = run
+	f.abdicate()
+}
+
+func (f *fence) abdicate() {
+	n := f.node
+	n.reporter.stale = true
 	n.eachShard(func(s *shard.Shard) { s.Abdicate(n.now) })
 }
 
@@ -200,13 +217,7 @@ func (f *fence) applyPlan(req generation.Request) error {
 
 // fillHole takes copies from outside the cluster, if the entries on both sides prove them.
 func fillHole(disk Disk, req generation.Request) error {
-	own := func(index uint64) (shard.Entry, error) {
-		entries, err := disk.Fetch(req.Shard, index, index, 0)
-		if len(entries) == 0 {
-			return shard.Entry{}, fmt.Errorf("entry %d is needed to check the copies: %w", index, cmp.Or(err, errors.New("this node has none")))
-		}
-		return entries[0], nil
-	}
+	own := func(index uint64) (shard.Entry, error) { return neighbourEntry(disk, req, index) }
 	before := shard.Root
 	if first := req.Entries[0].Index; first > 1 {
 		e, err := own(first - 1)
@@ -225,6 +236,33 @@ func fillHole(disk Disk, req generation.Request) error {
 		return errors.New("it has not taken the copies, perhaps because it is still writing others: try again")
 	}
 	return nil
+}
+
+// lookAtDisk takes a step that only reads. List and Fetch are of the volumes that a replica has copied, and has yet to join to its log.
+func lookAtDisk(disk Disk, req generation.Request) (reply generation.Reply, err error) {
+	switch {
+	case req.Step == generation.Flank:
+		read := func(index uint64) (shard.Entry, error) { return neighbourEntry(disk, req, index) }
+		reply.Flanks, err = generation.FindFlanks(req, disk.Stored(req.Shard).Last, read)
+	case req.Step == generation.List:
+		for _, f := range disk.Unjoined(req.Shard, max(req.First, 1)-1) {
+			reply.Files, reply.More = append(reply.Files, generation.File{Name: f.Name, Size: f.Size}), f.Last < disk.Copied(req.Shard)
+		}
+	case req.HasRange():
+		reply.Bytes = make([]byte, req.Size)
+		err = disk.ReadFile(req.Shard, req.Path, reply.Bytes, req.Offset)
+	default:
+		err = errors.New("that is no range of a file")
+	}
+	return reply, err
+}
+
+func neighbourEntry(disk Disk, req generation.Request, index uint64) (shard.Entry, error) {
+	entries, err := disk.Fetch(req.Shard, index, index, 0)
+	if len(entries) == 0 {
+		return shard.Entry{}, fmt.Errorf("entry %d is needed to check the copies: %w", index, cmp.Or(err, errors.New("this node has none")))
+	}
+	return entries[0], nil
 }
 
 // newestRecord goes by the disk. After a restart, the ledger has yet to apply the end of the log.

@@ -37,7 +37,9 @@ func (s *supervisor) found(stop context.Context, c *config.Config) error {
 		}
 	}()
 	o := operate.Operator{Surveyor: survey.Surveyor{Cluster: cluster, Timeout: stopTimeout}, Report: func(string) {}}
-	switch _, err = o.Found(ctx, devdir.KeyringOf(s.opts.Dir), startTimeout); {
+	keys := devdir.KeyringOf(s.opts.Dir)
+	id, err := o.Found(ctx, keys, operate.Founding{Patience: startTimeout})
+	switch {
 	case stop.Err() != nil:
 		return nil
 	case ctx.Err() != nil:
@@ -45,5 +47,5 @@ func (s *supervisor) found(stop context.Context, c *config.Config) error {
 	case err != nil && !errors.Is(err, generation.ErrHasLedger): // An earlier run may have been stopped just before this line.
 		return fmt.Errorf("found the cluster: %w", err)
 	}
-	return os.Remove(s.path(unfoundedFile))
+	return errors.Join(keys.Finish(id), os.Remove(s.path(unfoundedFile)))
 }

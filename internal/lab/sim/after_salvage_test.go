@@ -3,7 +3,6 @@ package sim
 import (
 	"path"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
@@ -29,10 +28,7 @@ func TestARepairKeepsItsNodeInItsGeneration(t *testing.T) {
 }
 
 // South-1 has copied one volume, and the only log with a start is south-2's, which ends in the middle of that.
-func TestASalvageSetsAsideTheVolumeThatItCutsThrough(t *testing.T) {
-	if knownissue.StillFails(t, "a-salvage-cuts-through-a-volume", "is not set aside") {
-		return
-	}
+func TestASalvageKeepsTheVolumesThatARebuildHasCopied(t *testing.T) {
 	s := &story{T: t}
 	s.play(`cluster 2+2+1
 		bets 10 at north-1
@@ -56,9 +52,8 @@ func TestASalvageSetsAsideTheVolumeThatItCutsThrough(t *testing.T) {
 	s.play("salvage among south,witness \n stop holding \n run 5s")
 	for _, file := range copied {
 		name, _ := volume.ParseName(path.Base(file))
-		isIt := func(aside string) bool { return strings.HasSuffix(aside, path.Base(file)) }
-		if kept := s.c.plan.Shards[0].End.Index; name.Last > kept && !slices.ContainsFunc(n.disk.fs.Files(dataDir+"/set-aside"), isIt) {
-			t.Errorf("the salvage has kept %d entries, and %v is not set aside", kept, name)
+		if kept := s.c.plan.Shards[0].End.Index; name.Last > kept {
+			t.Errorf("the salvage has kept %d entries, and south-1 had %v", kept, name)
 		}
 	}
 }

@@ -115,6 +115,8 @@ func (s *story) operate(verb string, args []string) {
 	case "salvage": // [among NODES], which are all that run unless they are named. It then has the shards take bets again.
 		s.must(s.salvage(args))
 		s.reopen()
+	case "forgo": // copied volumes, in any later salvage.
+		o.logsOnly = true
 	case "try": // salvage [among NODES]. It may fail, and nothing is done afterwards.
 		s.say("salvage: %v", s.salvage(args[1:]))
 	case "at": // agreed: | saved: | applied: COMMAND, in the next salvage, once one node has come so far. "quit" kills that.

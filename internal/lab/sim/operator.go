@@ -30,6 +30,8 @@ type operator struct {
 
 	// beforeStep, unless nil, may disturb a found or a salvage.
 	beforeStep func(*run, *machine, generation.Step)
+	// logsOnly has a salvage give up the volumes that rebuilds have copied, as it must if they cannot be read.
+	logsOnly bool
 }
 
 // listed returns the nodes in the operator's copy of the configuration file.

@@ -179,6 +179,7 @@ type stoppedLog struct {
 	image
 	node      topology.NodeID
 	committed uint64 // As far as the node knew. Its disk may lag in that.
+	copied    uint64 // The last entry in its volumes, which a replica that has skipped holds apart from its log.
 }
 
 func (n *machine) asStopped() (d stoppedDisk) {
@@ -187,7 +188,11 @@ func (n *machine) asStopped() (d stoppedDisk) {
 	}
 	for _, r := range n.replicas {
 		st := r.core().Status()
-		d.logs = append(d.logs, stoppedLog{r.synced, n.id, max(st.Committed, st.Applied)})
+		log := stoppedLog{image: r.synced, node: n.id, committed: max(st.Committed, st.Applied)}
+		if n.id.Site().IsRegion() && r.synced.base.Index > 0 {
+			log.copied = n.process.host.Disk.Copied(r.core().ID())
+		}
+		d.logs = append(d.logs, log)
 	}
 	return d
 }
@@ -234,7 +239,7 @@ func (ref *referee) withoutCutOff(log stoppedLog) stoppedLog {
 // One committed entry may be missed: that which a disk holds without knowing it, beside another disk's entry of a later epoch.
 // Nothing that is left can tell that from a deposed owner's tail, so it is only among what is cut off.
 func (ref *referee) checkKept(end shard.Point, disks []stoppedLog, cutOff []generation.CutOff) {
-	supplied := ref.supplied(disks)
+	supplied := ref.supplied(disks, end)
 	if !supplied[end] {
 		ref.fail(salvageKeeps, "the plan ends %v at %v, which the disks cannot supply", ref.shard, end)
 		return
@@ -267,9 +272,15 @@ func (ref *referee) losesCommitted(end shard.Point, kept map[shard.Point]bool, d
 }
 
 // supplied returns the points at which a log could end that is made of these disks' entries, with no gap.
-func (ref *referee) supplied(disks []stoppedLog) map[shard.Point]bool {
+// Copied volumes may have rotted, so they count only as far as the log that is kept.
+func (ref *referee) supplied(disks []stoppedLog, kept shard.Point) map[shard.Point]bool {
 	var held []shard.Point
 	for _, r := range disks {
+		for p := kept; r.copied > 0 && p.Index > 0; p = ref.entries[p].prev {
+			if p.Index <= r.copied {
+				held = append(held, p)
+			}
+		}
 		for _, e := range r.entries {
 			held = append(held, e.Point)
 		}

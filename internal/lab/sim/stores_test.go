@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
+	"github.com/kestrel-odds/homeward/internal/storage/copies"
 )
 
 // Each seed is played as usual, while the nodes supply stores that hang, forget and lie. Whatever can be read
@@ -99,20 +99,39 @@ func (a *archives) harm(s *archivetest.Store) {
 
 // read returns the points of each shard's entries in a store.
 func (a *archives) read(s *archivetest.Store) ([][]shard.Point, error) {
-	contents, err := archive.Inspect(a.Context(), s)
+	contents, err := archive.Inspect(a.Context(), "the store", s)
 	if err != nil {
 		return nil, err
 	}
-	lineage := contents.Receipts[0].Lineage
-	h, logs := a.c.histories[lineage[len(lineage)-1].Generation], make([][]shard.Point, len(a.c.shards))
-	err = contents.EachEntry(a.Context(), func(slot int, e shard.Entry) error {
-		if !bytes.Equal(h.referees[slot].entries[e.Point].data, e.Data) {
-			a.Fatalf("a store has an entry %v of %v that is not its generation's", e.Point, a.c.shards[slot])
+	var givenUp []string
+	for g := range a.c.histories { // After a schism, only the operator can say which side was given up.
+		if g != a.c.plan.Generation && !a.c.plan.DescendsFrom(g) {
+			givenUp = append(givenUp, g.String())
+		}
+	}
+	set, err := copies.Join([]*copies.Source{&contents.Source}, givenUp)
+	if err != nil {
+		return nil, err
+	} else if len(set.Lineage) == 0 {
+		return nil, fmt.Errorf("it has no receipt of generation %v", a.c.plan.Generation)
+	}
+	h, logs := a.c.histories[set.Lineage[len(set.Lineage)-1].Generation], make([][]shard.Point, len(a.c.shards))
+	var foreign error
+	err = set.EachEntry(a.Context(), func(slot int, e shard.Entry) error {
+		known := false
+		for _, its := range a.c.histories { // A later generation's files come before its receipts.
+			follows := its == h || its.plan != nil && its.plan.DescendsFrom(h.plan.Generation)
+			known = known || follows && bytes.Equal(its.referees[slot].entries[e.Point].data, e.Data)
+		}
+		if !known {
+			foreign = fmt.Errorf("a store has an entry %v of %v that is not its generation's", e.Point, a.c.shards[slot])
 		}
 		logs[slot] = append(logs[slot], e.Point)
 		return nil
 	})
-	if err == nil && h != a.c.history {
+	if err == nil && foreign != nil {
+		a.Fatal(foreign)
+	} else if err == nil && h != a.c.history {
 		err = fmt.Errorf("it holds generation %v", h.plan.Name())
 	}
 	return logs, err
@@ -122,13 +141,6 @@ func (a *archives) requireWhole() {
 	a.calm = true
 	for _, s := range a.stores {
 		s.Calm()
-		for g := range a.c.histories { // After a schism, only the operator can say which side was given up.
-			if !slices.ContainsFunc(a.c.plan.Lineage(), func(kept generation.Summary) bool { return kept.Generation == g }) {
-				for _, name := range s.Names("." + g.String() + ".") {
-					delete(s.Files, name)
-				}
-			}
-		}
 	}
 	a.c.runFor(3 * time.Second)
 	for i, s := range a.stores {

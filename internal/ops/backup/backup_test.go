@@ -254,7 +254,7 @@ func TestARestoreThatIsRefusedChangesNothing(t *testing.T) {
 	blank := &claim{FS: files.OS}
 	defer blank.release()
 	for _, n := range c.Nodes {
-		must(t, blank.addUnused(c, n))
+		must(t, blank.addUnused(c, n, false))
 	}
 	if left, _ := filepath.Glob(filepath.Join(dir, "*", "*"+stagedSuffix)); left != nil {
 		t.Errorf("it left %v", left)
@@ -345,7 +345,8 @@ func TestAMarketsPositionsAreCheckedAfterItHasLeftMemory(t *testing.T) {
 			add(fmt.Sprint("north.m", i), 1)
 		}
 		add("north.a", later)
-		if err := tally.markets.conclude(t.Context()); (err == nil) != sound || len(tally.markets.recent) > 4 {
+		gap := tally.markets.conclude(t.Context())
+		if err := errors.Join(gap, tally.markets.stray); (err == nil) != sound || len(tally.markets.recent) > 4 {
 			t.Errorf("position %d after 2 gives %v, with %d markets in memory", later, err, len(tally.markets.recent))
 		}
 	}

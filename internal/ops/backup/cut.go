@@ -52,7 +52,7 @@ func (c *Cut) EachBatch(ctx context.Context, visit func(topology.ShardID, topolo
 // A store is taken whole. Its shards are copied by different nodes, and one that lags would pull every
 // other back with it. The restored cluster reconciles the transfers that it has one half of.
 func (c *ledgerCopy) restorable(ctx context.Context, whole *tally) (*ledgerCopy, *tally, error) {
-	if c.ragged {
+	if c.joined != nil {
 		return c, whole, nil
 	}
 	cut, err := c.largestCut(ctx, whole)
@@ -79,7 +79,7 @@ func (c *ledgerCopy) largestCut(ctx context.Context, whole *tally) (*Cut, error)
 	for slot, t := range trails {
 		cut.LeftOut += whole.shards[slot].end.Index - t.end.index
 	}
-	cut.ends = nil
+	cut.ends, cut.leftOut = nil, cut.LeftOut
 	cut.eachEntry = func(ctx context.Context, visit visitor) error {
 		return c.eachEntry(ctx, func(slot int, e shard.Entry) error {
 			if e.Index > trails[slot].end.index {

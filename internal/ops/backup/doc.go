@@ -1,5 +1,5 @@
 // Package backup copies a running cluster's logs into a folder, and from there
-// onto the disks of a new cluster. It checks and restores a region's store in the same way.
+// onto the disks of a new cluster. It checks and restores stores, and several copies together, in the same way: see joined.go.
 //
 //	manifest.json  which parts make up the backup, their checksums, and how far they reach
 //	000001.part    entries of the logs, in the format of volumes

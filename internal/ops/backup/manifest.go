@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
@@ -20,8 +22,10 @@ import (
 const (
 	// chainedFormat is the first to hold whole entries. Formats 1 to 3 differ only in their cursors.
 	chainedFormat = 4
-	// formatVersion is the first whose new parts are packed.
-	formatVersion = 5
+	// packedFormat is the first whose new parts are packed.
+	packedFormat = 5
+	// formatVersion is only for a folder that has Trims.
+	formatVersion = 6
 
 	manifestName = "manifest.json"
 	scratchName  = "manifest.tmp"
@@ -49,7 +53,13 @@ type Manifest struct {
 	Parts []Part        `json:"parts"`
 	// BareParts is how many of the first were written in an earlier format. The one after them completes them.
 	BareParts int    `json:"bare_parts,omitempty"`
-	Checksum  string `json:"checksum,omitempty"` // The SHA-256 of the file as it would be without this.
+	Trims     []Trim `json:"trims,omitempty"`
+	// Protocol is the newest that the last program to write here speaks. It is zero for 12 and before.
+	Protocol protocol.Version `json:"protocol,omitempty"`
+	// NextChecked is the part with which the next run's check begins, and Unchecked the bytes that the last one had no time for.
+	NextChecked int    `json:"next_checked,omitempty"`
+	Unchecked   int64  `json:"unchecked,omitempty"`
+	Checksum    string `json:"checksum,omitempty"` // The SHA-256 of the file as it would be without this.
 }
 
 // Part describes one file of entries. Its name follows from its index in the list.
@@ -108,9 +118,10 @@ func decodeManifest(text []byte) (*Manifest, error) {
 
 // Folder is where a backup lives.
 type Folder struct {
-	fs        files.FS
-	path      string
-	partBytes int64 // The size at which a part is full.
+	fs         files.FS
+	path       string
+	partBytes  int64 // The size at which a part is full.
+	checkBytes int64 // How much of the earlier parts a run reads back, or zero for all.
 	// keysInMemory is how many keys Verify sorts at a time.
 	keysInMemory int
 	trailSteps   int // See trail.
@@ -118,22 +129,42 @@ type Folder struct {
 
 // In returns the backup in a folder of the real file system, which need not exist yet.
 func In(path string) Folder {
-	return Folder{fs: files.OS, path: path, partBytes: 256 << 20, keysInMemory: defaultKeysInMemory, trailSteps: defaultTrailSteps}
+	return Folder{fs: files.OS, path: path, partBytes: 256 << 20, checkBytes: 8 << 30, keysInMemory: defaultKeysInMemory, trailSteps: defaultTrailSteps}
 }
 
 func (f Folder) join(name string) string { return filepath.Join(f.path, name) }
 
 func (f Folder) readManifest() (*Manifest, error) {
+	text, err := f.manifestText()
+	if err != nil {
+		return nil, err
+	}
+	return decodeManifest(text)
+}
+
+func (f Folder) manifestText() ([]byte, error) {
 	file, err := f.fs.Open(f.join(manifestName))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(file)
-	if err != nil {
-		return nil, err
+	return io.ReadAll(file)
+}
+
+// keepWayBack copies the manifest that an earlier release left, since that release may be unable to restore what this one adds.
+func (f Folder) keepWayBack(m *Manifest) error {
+	if m.Protocol >= protocol.Newest || m.CompleteBefore.IsZero() {
+		return nil
 	}
-	return decodeManifest(text)
+	kept := f.join(fmt.Sprintf("manifest-before-protocol-%d.json", protocol.Newest))
+	if _, err := f.fs.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	text, err := f.manifestText()
+	if err != nil {
+		return err
+	}
+	return durable.Replace(f.fs, kept, f.join(scratchName), text)
 }
 
 func (f Folder) writeManifest(m *Manifest) error {

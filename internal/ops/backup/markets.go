@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"hash/maphash"
 	"strings"
 
@@ -17,6 +18,8 @@ type marketTallies struct {
 	recent   map[string]*marketTally
 	fullAt   int
 	setAside bool // Some market has been.
+	// stray tells of the first market that went back to an earlier position. Replicas replay those, so they stop no restore.
+	stray error
 
 	seeds     [2]maphash.Seed   // So many names would collide in 64 bits.
 	stretches sorter[[4]uint64] // Two hashes, the position before the stretch, and its last.
@@ -55,6 +58,12 @@ func (t *marketTallies) begin(r *ledger.Record) *marketTally {
 	return m
 }
 
+func (t *marketTallies) noteStray(market string, position, reached uint64) {
+	if t.stray == nil {
+		t.stray = fmt.Errorf("this is a true copy and can be restored, but %s goes back to position %d after %d: homeward market read shows whether it took bets after it had closed", market, position, reached)
+	}
+}
+
 func (t *marketTallies) endStretch(market string, m *marketTally) {
 	t.stretches.add([4]uint64{maphash.String(t.seeds[0], market), maphash.String(t.seeds[1], market), m.after, m.position})
 }
@@ -74,10 +83,12 @@ func (t *marketTallies) conclude(ctx context.Context) (flaw error) {
 		if its != market {
 			market, reached = its, 0
 		}
-		if after != reached && flaw == nil {
+		if after < reached {
+			t.noteStray("some market", after+1, reached)
+		} else if after > reached && flaw == nil {
 			flaw = damaged("some market has position %d where %d should be", after+1, reached+1)
 		}
-		reached = last
+		reached = max(reached, last)
 	})
 	return cmp.Or(err, flaw)
 }

@@ -99,6 +99,9 @@ func (f Folder) readParts(ctx context.Context, m *Manifest, lo, hi int, visit fu
 			if int(e.Shard) >= len(ends.Places) {
 				return damaged("it holds an entry of shard number %d, and there are %d shards", e.Shard, len(ends.Places))
 			}
+			if m.trims(index, int(e.Shard), e.Index) {
+				return nil
+			}
 			return visit(e)
 		})
 		if err != nil {
@@ -109,6 +112,18 @@ func (f Folder) readParts(ctx context.Context, m *Manifest, lo, hi int, visit fu
 }
 
 func (f Folder) readPart(name string, part Part, shards []topology.ShardID, visit func(*pb.LogEntry) error) error {
+	return f.readChecked(name, part, func(in *bufio.Reader) error {
+		if !part.Packed {
+			return readUnpacked(in, visit)
+		}
+		return readPieces(in, shards, func(slot int, e shard.Entry) error {
+			return visit(&pb.LogEntry{Shard: uint32(slot), Index: e.Index, Epoch: uint64(e.Epoch), Data: e.Data})
+		})
+	})
+}
+
+// readChecked lets decode read some of a part, and then holds all of it to its checksum.
+func (f Folder) readChecked(name string, part Part, decode func(*bufio.Reader) error) error {
 	file, err := f.fs.Open(f.join(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return damaged("it is missing")
@@ -118,14 +133,7 @@ func (f Folder) readPart(name string, part Part, shards []topology.ShardID, visi
 	defer file.Close()
 	sum := sha256.New()
 	in := bufio.NewReaderSize(io.TeeReader(file, sum), bufferBytes)
-	if part.Packed {
-		err = readPieces(in, shards, func(slot int, e shard.Entry) error {
-			return visit(&pb.LogEntry{Shard: uint32(slot), Index: e.Index, Epoch: uint64(e.Epoch), Data: e.Data})
-		})
-	} else {
-		err = readUnpacked(in, visit)
-	}
-	if err != nil && !errors.Is(err, errEnough) {
+	if err = decode(in); err != nil && !errors.Is(err, errEnough) {
 		return err
 	}
 	if _, err := io.Copy(io.Discard, in); err != nil {
@@ -151,13 +159,24 @@ func readUnpacked(part *bufio.Reader, visit func(*pb.LogEntry) error) error {
 	}
 }
 
-// checkSizes finds the damage that can be seen without reading the parts.
-func (f Folder) checkSizes(m *Manifest) error {
-	for index, part := range m.Parts {
-		if info, err := f.fs.Stat(f.join(partName(index))); err != nil || info.Size() != part.Bytes {
-			return damaged("%s is missing, or not of the size that was written", partName(index))
+// checkSomeParts looks at the size of each part, since no later one can be restored without it. It also holds them to their
+// checksums, up to checkBytes, and notes where to go on. To read years of them in each run would leave hours between two.
+func (f Folder) checkSomeParts(ctx context.Context, m *Manifest) error {
+	first, read := max(m.NextChecked, 0), int64(0)
+	for i := range m.Parts {
+		index := (first + i) % len(m.Parts)
+		name, part := partName(index), m.Parts[index]
+		if info, err := f.fs.Stat(f.join(name)); err != nil || info.Size() != part.Bytes {
+			return damaged("%s is missing, or not of the size that was written", name)
+		} else if f.checkBytes > 0 && read >= f.checkBytes {
+			continue
 		}
+		if err := f.readChecked(name, part, func(*bufio.Reader) error { return ctx.Err() }); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		read, m.NextChecked = read+part.Bytes, (index+1)%len(m.Parts)
 	}
+	m.Unchecked = m.Bytes() - read
 	return nil
 }
 

@@ -37,7 +37,7 @@ func (k Keyring) Hold(generation, token string) error {
 	return bootstrap.SaveSecret(k.heldPath(generation), token)
 }
 
-// Held returns the tokens that have been held and not adopted, by generation. It passes over what it cannot read, as another user's.
+// Held returns the tokens that are held, by generation. It passes over what it cannot read, as another user's.
 func (k Keyring) Held() map[string]string {
 	held := make(map[string]string)
 	files, _ := os.ReadDir(filepath.Dir(k.File))
@@ -82,5 +82,13 @@ func (k Keyring) Adopt(ctx context.Context, generation string) error {
 			return err
 		}
 	}
-	return os.Remove(k.heldPath(generation))
+	return nil
+}
+
+// Finish is a command's last step. Until then the token stays held, which tells the next run to finish this one.
+func (k Keyring) Finish(generation string) error {
+	if err := os.Remove(k.heldPath(generation)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -26,11 +26,14 @@ func TestNoTokenIsLostBetweenGenerations(t *testing.T) {
 	must(k.Hold("01", "founded"))
 	want("init", "", 1)
 	must(k.Adopt(t.Context(), "01"))
+	want("founded", "init", 1)
+	must(k.Finish("01"))
 	want("founded", "init", 0)
 
 	// Two salvages run at once, and the first wins.
 	must(k.Hold("02", "won"))
 	must(k.Hold("03", "lost"))
 	must(k.Adopt(t.Context(), "02"))
+	must(k.Finish("02"))
 	want("won", "init", 1)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -40,20 +41,35 @@ const (
 )
 
 // Keyring keeps a generation's first token. Hold comes before any node saves the generation, and Adopt once one has begun it.
+// The token stays held until the caller has seen the first elections through.
 type Keyring interface {
 	Hold(generation, token string) error
 	Held() map[string]string
 	Adopt(ctx context.Context, generation string) error
 }
 
+// Founding is what only the operator can give homeward found.
+type Founding struct {
+	Patience time.Duration // For the nodes to start.
+	Again    bool          // The operator's cluster file has had a generation's token.
+	GiveUp   []string      // Names of copies.Doubt.
+}
+
 // Found waits until every node answers, and starts a ledger on them. It returns the generation.
-func (o Operator) Found(ctx context.Context, keys Keyring, patience time.Duration) (string, error) {
+func (o Operator) Found(ctx context.Context, keys Keyring, founding Founding) (string, error) {
 	o.Held = keys.Held()
-	s, err := o.awaitFounders(ctx, patience)
+	s, err := o.awaitFounders(ctx, founding.Patience)
 	if err != nil {
 		return "", err
 	}
 	run := newRun(ctx, o, keys, s.Answering())
+	hold := run.Agree
+	run.Agree = func(plan *generation.Plan, found generation.Survey) error {
+		if err := run.requireNewStores(founding); err != nil {
+			return err
+		}
+		return hold(plan, found)
+	}
 	return run.finish(run.Found)
 }
 
@@ -92,7 +108,9 @@ func (o Operator) awaitFounders(ctx context.Context, patience time.Duration) (*s
 
 // Salvage is what only the operator can give a salvage.
 type Salvage struct {
-	Without []string // Sites and nodes.
+	Without []string         // Sites and nodes.
+	From    []*copies.Source // Backups, and stores that this machine reads itself.
+	GiveUp  []string         // Names of copies.Doubt.
 	// Agree is shown a new plan, and the survey from before the nodes were stopped. An error refuses it.
 	Agree func(*generation.Plan, generation.Survey, *survey.Survey) error
 	// Keep saves entries that the plan cuts off.
@@ -125,6 +143,7 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 		run.Keep = func(cut generation.CutOff, entries []shard.Entry) error { return salvage.Keep(plan, cut, entries) }
 		return hold(plan, found)
 	}
+	run.OpenCopies = func(found generation.Remains) (generation.Copies, error) { return run.openCopies(found, salvage) }
 	return run.finish(run.Salvage)
 }
 
@@ -160,7 +179,7 @@ func newRun(ctx context.Context, o Operator, keys Keyring, nodes []survey.Node) 
 	return r
 }
 
-// finish takes the steps, unless an earlier run took them all and was cut short before it had adopted its token.
+// finish takes the steps, unless an earlier run took them all and was cut short while it still held its token.
 func (r *run) finish(takeSteps func() (*generation.Plan, error)) (id string, err error) {
 	if id, err = r.unadopted(); err != nil {
 		return "", err

@@ -25,14 +25,22 @@ func (o Operator) Mend(ctx context.Context, from *generation.Lender) (patches []
 		}
 		patches = append(patches, generation.PatchesFor(id, reply.Holes)...)
 	}
+	for i := range patches {
+		if p := &patches[i]; from.Locate != nil {
+			var reply generation.Reply
+			if reply, p.Err = r.call(p.Node, generation.Request{Step: generation.Flank, Shard: p.Shard, First: p.First, Last: p.Last}); p.Err == nil {
+				from.Locate(p.Hole, reply.Flanks)
+			}
+		}
+	}
 	generation.Mend(patches, from.Read, r.call)
 	return patches, nil
 }
 
 // descends is all that tells the entries of two clusters apart, if they are from before the hash chain.
 func descends(plan *generation.Plan, from *generation.Lender) bool {
-	if plan.IsFor(from.Cluster) {
-		return true
+	if same := plan.IsFor(from.Cluster); same || len(from.Lineage) == 0 {
+		return same
 	}
 	copied := from.Lineage[len(from.Lineage)-1].Generation
 	return slices.ContainsFunc(plan.Lineage(), func(s generation.Summary) bool { return s.Generation == copied })

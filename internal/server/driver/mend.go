@@ -7,6 +7,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/storage/archive"
+	"github.com/kestrel-odds/homeward/internal/storage/copies"
 )
 
 const (
@@ -49,8 +51,8 @@ func (d *Driver) mendFrom(region topology.Site) bool {
 }
 
 func (d *Driver) patchFrom(ctx context.Context, region topology.Site) ([]generation.Patch, error) {
-	remains, err := d.openRemains(region) // Not a salvage's, which must stay as that has inspected it.
-	if remains == nil {
+	store, err := d.storeOf(region)
+	if store == nil {
 		return nil, err
 	}
 	obey := func(_ topology.NodeID, req generation.Request) (generation.Reply, error) { return d.Obey(ctx, req) }
@@ -58,7 +60,15 @@ func (d *Driver) patchFrom(ctx context.Context, region topology.Site) ([]generat
 	if err != nil || own.Current == nil {
 		return nil, err
 	}
+	contents, err := archive.InspectFolder(ctx, topology.StoreOf(region).String(), store, d.Config.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	set, err := copies.JoinTo(own.Current, d.Config.Shards, []*copies.Source{&contents.Source}, nil)
+	if err != nil {
+		return nil, err
+	}
 	patches := generation.PatchesFor(d.Self, own.Holes)
-	generation.Mend(patches, remains.Copy(ctx, own.Current.Lineage()), obey)
+	generation.Mend(patches, set.Lend(ctx), obey)
 	return patches, nil
 }

@@ -9,33 +9,35 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 )
 
-// storePatience is less than a salvage waits for a step, so that it learns of a store that hangs, and goes on.
+// storePatience is for one request. It is less than a command waits for a step, so that it learns of a store that hangs.
 const storePatience = 10 * time.Second
 
-// obeyForStore takes a salvage's step about either region's store. The node's loop has no part in it.
+// obeyForStore reads either region's store for a command. The node's loop has no part in it.
 func (d *Driver) obeyForStore(ctx context.Context, req generation.Request) (generation.Reply, error) {
-	remains, opened := d.remains.Load(req.Store)
-	if !opened {
-		fresh, err := d.openRemains(req.Store)
-		if fresh == nil {
-			return generation.Reply{}, err
-		}
-		remains, _ = d.remains.LoadOrStore(req.Store, fresh)
+	store, err := d.storeOf(req.Store)
+	if err != nil {
+		return generation.Reply{}, err
+	} else if store == nil {
+		return generation.Reply{Store: generation.StoreNotConfigured}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
-	return remains.(*archive.Remains).Obey(ctx, req)
+	return archive.Serve(ctx, store, d.Config.Cluster, req)
 }
 
-// openRemains returns nil if the region has no store.
-func (d *Driver) openRemains(region topology.Site) (*archive.Remains, error) {
-	address, ok := d.Config.Archive[region]
-	if !ok {
+// storeOf returns nil if the region has no store.
+func (d *Driver) storeOf(region topology.Site) (archive.Store, error) {
+	address, configured := d.Config.Archive[region]
+	if !configured {
 		return nil, nil
 	}
-	store, err := address.Open(d.Self.String())
-	if err != nil {
-		return nil, err
+	store, opened := d.remains.Load(region)
+	if !opened {
+		fresh, err := address.Open(d.Self.String())
+		if err != nil {
+			return nil, err
+		}
+		store, _ = d.remains.LoadOrStore(region, fresh)
 	}
-	return &archive.Remains{Store: store, Cluster: d.Config.Cluster, Shards: d.Config.Shards}, nil
+	return store.(archive.Store), nil
 }

@@ -18,7 +18,7 @@ const maxParted = 16
 // acknowledge writes a receipt, with the time of the newest goal that the store has reached. Before it has
 // reached any there is nothing to say, and the receipt from the node's last boot stays.
 func (h *holding) acknowledge(ctx context.Context, lineage []generation.Summary) error {
-	r := Receipt{Cluster: h.Cluster, Shards: h.Shards, Shard: volume.Folder(h.id), End: h.reach, Boundary: h.boundary, Through: h.receipt.Through, Lineage: lineage}
+	r := Receipt{Cluster: h.Cluster, Shards: h.Shards, Shard: volume.Folder(h.id), By: h.Self.String(), End: h.reach, Boundary: h.boundary, Through: h.receipt.Through, Lineage: lineage}
 	rest := h.goals
 	for ; len(rest) > 0 && rest[0].index <= r.End.Index; rest = rest[1:] {
 		r.Through = rest[0].at.UTC()

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
+	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
@@ -74,8 +75,12 @@ func (r *region) rounds(count int) {
 }
 
 // read returns the flaws of a store that has exactly the logs.
-func (r *region) read() (*archive.Contents, error) {
-	c, err := archive.Inspect(r.Context(), r.store)
+func (r *region) read() (*copies.Set, error) {
+	contents, err := archive.Inspect(r.Context(), "the store", r.store)
+	if err != nil {
+		return nil, err
+	}
+	c, err := copies.Join([]*copies.Source{&contents.Source}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -93,15 +98,19 @@ func (r *region) read() (*archive.Contents, error) {
 			return nil, errors.New("the store has another log")
 		}
 	}
-	flaws, err := c.Flaws(r.Context())
+	flaws, err := contents.Flaws(r.Context())
 	return c, errors.Join(append(flaws, err)...)
+}
+
+func through(c *copies.Set) time.Time {
+	return slices.MinFunc(c.Logs, func(a, b *copies.Log) int { return a.Through.Compare(b.Through) }).Through
 }
 
 func (r *region) wantWhole() {
 	r.Helper()
 	c, err := r.read()
-	if must(r.T, err); !c.Through().Equal(r.now) {
-		r.Fatalf("the store is whole through %v, and it is %v", c.Through(), r.now)
+	if must(r.T, err); !through(c).Equal(r.now) {
+		r.Fatalf("the store is whole through %v, and it is %v", through(c), r.now)
 	}
 }
 
@@ -275,6 +284,15 @@ func TestAnotherShardsReceiptIsFound(t *testing.T) {
 	mustSay(t, err, "is not the receipt that its name says")
 }
 
+func TestAnotherNodesReceiptIsFound(t *testing.T) {
+	r := newRegion(t)
+	r.rounds(2)
+	names := r.store.Names("receipts/north-0.")
+	r.store.Files[names[0]] = r.store.Files[names[1]]
+	_, err := r.read()
+	mustSay(t, err, "is not the receipt that its name says")
+}
+
 func TestAStoreThatHasLostAFileIsNotCalledWhole(t *testing.T) {
 	for _, kind := range []string{".volume", ".piece"} {
 		r := newRegion(t)
@@ -313,8 +331,8 @@ func TestTimePassesOnlyOnAnOwnersWord(t *testing.T) {
 	r.grow(2)
 	r.rounds(2)
 	c, err := r.read()
-	if must(t, err); !c.Through().Equal(before) {
-		t.Errorf("it is whole through %v, and no owner has spoken since %v", c.Through(), before)
+	if must(t, err); !through(c).Equal(before) {
+		t.Errorf("it is whole through %v, and no owner has spoken since %v", through(c), before)
 	}
 }
 
@@ -345,7 +363,7 @@ func TestAHistoryThatWasGivenUpIsNeverTaken(t *testing.T) {
 		r.rounds(1)
 		for id, log := range r.logs {
 			log.Entries = log.Entries[:24]
-			log.Abort(ledger.Key{Market: id.Pin("$salvage"), Account: "a", RequestID: "r"})
+			log.Entries = append(log.Entries, shard.Link(log.End(), 1_500_000, ledger.Opening(id, "halt", 0, 1)))
 		}
 		r.grow(grown)
 		r.lineage = append(r.lineage, generation.Summary{Generation: 3, Parent: 7})
@@ -356,7 +374,7 @@ func TestAHistoryThatWasGivenUpIsNeverTaken(t *testing.T) {
 		for _, name := range r.store.Names(r.lineage[1].Generation.String()) {
 			r.store.Rot(name)
 		}
-		if _, err := archive.Inspect(t.Context(), r.store); err == nil {
+		if _, err := r.read(); err == nil {
 			t.Error("without its receipts, the store goes back to the generation before")
 		}
 	}

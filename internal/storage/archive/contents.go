@@ -6,78 +6,83 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"iter"
+	"io"
 	"maps"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
-// Contents is the ledger that a store's receipts promise. It needs no cluster.
+// Contents is what a store holds of one cluster. It needs no cluster, and is for one goroutine.
 type Contents struct {
-	// Receipts has the furthest of each shard, in the order of topology.Shards. All are of the store's newest generation.
-	Receipts []Receipt
+	copies.Source
 
-	store   Store
-	folder  string           // The cluster's.
-	fetched map[string]error // By path.
-	flaws   []error          // Of the identity and the receipts.
-	lender  *Contents        // See Borrow.
+	store      Store
+	folder     string                      // The cluster's.
+	boundaries map[topology.ShardID]uint64 // The last entry that some receipt says is in a volume.
+	fetched    map[string]error            // By path.
+	flaws      []error                     // Of the identity and the receipts.
+
+	small      map[string][]byte // Sound files, by path.
+	smallBytes int
 }
 
+const (
+	// A file of up to maxSmallBytes is fetched once, until such files come to maxKeptBytes. A salvage
+	// reads its last few pieces several times, and each part of a file would take three requests.
+	maxSmallBytes, maxKeptBytes = 256 << 10, 32 << 20
+	// foldersBack is how many folders of pieces are listed, of those that begin by the entry that is wanted. Older ones only
+	// repeat the volumes, and may have millions of files. The last piece of one may reach into the next.
+	foldersBack = 2
+)
+
 // Inspect reads the receipts of the one cluster in a store. The store may also be a cluster's own folder.
-func Inspect(ctx context.Context, s Store) (_ *Contents, err error) {
-	c := &Contents{store: s, fetched: map[string]error{}}
-	if c.folder, err = findCluster(ctx, s); err != nil {
+func Inspect(ctx context.Context, name string, s Store) (*Contents, error) {
+	folder, err := findCluster(ctx, s)
+	if err != nil {
 		return nil, err
 	}
-	if _, err := readIdentity(ctx, s, c.folder); errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+	return InspectFolder(ctx, name, s, folder)
+}
+
+// InspectFolder is Inspect for one who knows the cluster's folder. That may be empty.
+func InspectFolder(ctx context.Context, name string, s Store, folder string) (*Contents, error) {
+	c := &Contents{store: &impatient{Store: s}, folder: folder, boundaries: map[topology.ShardID]uint64{}, fetched: map[string]error{}, small: map[string][]byte{}}
+	c.Source = copies.Source{Name: name, Unread: map[string]error{}, List: c.list}
+	switch id, err := readIdentity(ctx, c.store, folder); {
+	case err == nil:
+		c.Cluster, c.ShardsPerHome = id.Cluster, id.Shards
+		c.Region, _ = topology.ParseSite(id.Region)
+	case id.Format > formatVersion:
+		return nil, err
+	default:
 		c.flaws = append(c.flaws, err)
-	} else if err != nil {
-		return nil, err
 	}
-	all, err := c.readReceipts(ctx)
-	if err != nil {
-		return nil, err
-	}
-	newest, err := all.newestGeneration()
-	if err != nil {
-		return nil, err
-	}
-	shards := 1
-	for _, r := range all[newest] {
-		shards = r.Shards
-	}
-	for _, id := range topology.Shards(shards) {
-		r, ok := all[newest][volume.Folder(id)]
-		if !ok {
-			return nil, errors.Join(append(c.flaws, fmt.Errorf("the store has no receipt for shard %v in generation %s: wait until homeward status says that it is whole", id, newest))...)
-		}
-		c.Receipts = append(c.Receipts, r)
-	}
-	return c, nil
+	return c, c.readReceipts(ctx)
 }
 
 func findCluster(ctx context.Context, s Store) (string, error) {
+	if own, err := HoldsLedger(ctx, s, ""); own || err != nil {
+		return "", err
+	}
 	top, err := s.List(ctx, "", "")
 	if err != nil {
 		return "", err
 	}
 	var clusters []string
-	for _, o := range append(top, Object{IsFolder: true}) {
-		if !o.IsFolder {
+	for _, o := range top {
+		if !o.IsFolder || o.Name == "lost+found" {
 			continue
 		}
-		receipts, err := s.List(ctx, path.Join(o.Name, receiptsFolder), "")
-		if err != nil && !errors.Is(err, fs.ErrPermission) { // Such as that of lost+found.
-			return "", err
-		} else if len(receipts) > 0 {
+		if holds, err := HoldsLedger(ctx, s, o.Name); err != nil {
+			return "", fmt.Errorf("cannot tell whether the folder %s holds a cluster (%w): run this as a user who may read it, or add the cluster's id to the URL's path", o.Name, err)
+		} else if holds {
 			clusters = append(clusters, o.Name)
 		}
 	}
@@ -90,175 +95,155 @@ func findCluster(ctx context.Context, s Store) (string, error) {
 	return "", fmt.Errorf("the store holds the clusters %s: add one of those to the URL's path", strings.Join(clusters, ", "))
 }
 
-// receipts are the furthest, by generation and then by shard, as their names spell those.
-type receipts map[string]map[string]Receipt
+// HoldsLedger reports whether nodes that had a ledger have ever written to a cluster's folder.
+func HoldsLedger(ctx context.Context, s Store, folder string) (bool, error) {
+	objects, err := s.List(ctx, folder, "")
+	return slices.ContainsFunc(objects, func(o Object) bool {
+		return o.IsFolder && (o.Name == receiptsFolder || o.Name == "volumes" || o.Name == "pieces")
+	}), err
+}
 
-// readReceipts counts a generation even if its receipts are damaged, so that the one before it is never taken for the newest.
-func (c *Contents) readReceipts(ctx context.Context) (receipts, error) {
-	folder, all := path.Join(c.folder, receiptsFolder), receipts{}
+// readReceipts notes a generation even if its receipts cannot be read, so that the one before it is never taken for the newest.
+func (c *Contents) readReceipts(ctx context.Context) error {
+	folder := path.Join(c.folder, receiptsFolder)
 	objects, err := c.store.List(ctx, folder, "")
+	if err != nil {
+		return fmt.Errorf("list %s: %w", folder, err)
+	}
 	for _, o := range objects {
 		parts := strings.Split(o.Name, ".")
-		if len(parts) != 4 || parts[3] != "json" {
+		if len(parts) < 4 || parts[len(parts)-1] != "json" {
 			continue
 		}
-		id, g := parts[0], parts[1]
-		if all[g] == nil {
-			all[g] = map[string]Receipt{}
-		}
-		var r Receipt
-		switch err := readNote(ctx, c.store, path.Join(folder, o.Name), &r); {
-		case errors.Is(err, ErrDamaged):
-			c.flaws = append(c.flaws, err)
-		case err != nil:
-			return nil, err
-		case r.Shard != id || len(r.Lineage) == 0 || r.generation().Generation.String() != g || r.Shards < 1 || r.Shards > topology.MaxNumber+1:
-			c.flaws = append(c.flaws, damaged("%s is not the receipt that its name says", o.Name))
-		default:
-			all[g][id] = further(r, all[g][id])
+		if err := c.readReceipt(ctx, path.Join(folder, o.Name), parts[0], parts[1], parts[2]); err != nil {
+			c.flaws, c.Unread[parts[1]] = append(c.flaws, err), err
 		}
 	}
-	return all, err
+	return ctx.Err()
 }
 
-// further joins two receipts of one log. The longer holds all that the shorter does, and so is whole through the time of either.
-func further(a, b Receipt) Receipt {
-	if b.End.Index > a.End.Index || b.End.Index == a.End.Index && b.Boundary > a.Boundary {
-		a, b = b, a
+func (c *Contents) readReceipt(ctx context.Context, name, shardName, generation, by string) error {
+	var r Receipt
+	if err := readNote(ctx, c.store, name, &r); err != nil {
+		return err
 	}
-	if b.Through.After(a.Through) {
-		a.Through = b.Through
+	ids := topology.Shards(min(max(r.Shards, 0), topology.MaxNumber+1))
+	slot := slices.IndexFunc(ids, func(id topology.ShardID) bool { return volume.Folder(id) == r.Shard })
+	if r.Shard != shardName || cmp.Or(r.By, by) != by || slot < 0 || len(r.Lineage) == 0 || r.generation().Generation.String() != generation {
+		return damaged("%s is not the receipt that its name says", path.Base(name))
 	}
-	return a
-}
-
-// newestGeneration goes by descent, and not by any clock.
-func (all receipts) newestGeneration() (string, error) {
-	childless := maps.Clone(all)
-	for _, shards := range all {
-		for _, r := range shards {
-			for _, g := range r.Lineage[:len(r.Lineage)-1] {
-				delete(childless, g.Generation.String())
-			}
-		}
-	}
-	names := slices.Sorted(maps.Keys(childless))
-	if len(names) != 1 {
-		return "", fmt.Errorf("the store has receipts of the generations %v, and none comes down from all the others: remove the receipts of those that were given up", names)
-	}
-	return names[0], nil
-}
-
-// Through returns the time before which every record that was acknowledged is in the store.
-func (c *Contents) Through() time.Time {
-	return slices.MinFunc(c.Receipts, func(a, b Receipt) int { return a.Through.Compare(b.Through) }).Through
-}
-
-func (c *Contents) shards() []topology.ShardID { return topology.Shards(len(c.Receipts) / 2) }
-
-// EachEntry visits every shard's log, from its start to its receipt. It holds one file in memory, and visit must keep none of it.
-func (c *Contents) EachEntry(ctx context.Context, visit func(slot int, e shard.Entry) error) error {
-	for slot, id := range c.shards() {
-		r := c.Receipts[slot]
-		all, err := c.list(ctx, id, r)
-		if err != nil {
-			return err
-		}
-		onward, gapEnd := routes(all, r)
-		if gapEnd > 0 {
-			return damaged("the file with entry %d of shard %v is missing", gapEnd, id)
-		}
-		for at := headOf(shard.Root); at != headOf(r.End); {
-			visitNew := func(e shard.Entry) error {
-				if e.Index <= at.index {
-					return nil
-				}
-				return visit(slot, e)
-			}
-			if at, err = c.readOneOf(ctx, id, waysOn(onward, at), visitNew); err != nil {
-				return err
-			}
-		}
-	}
+	c.Cluster, c.ShardsPerHome = r.Cluster, len(ids)/2
+	c.Claims = append(c.Claims, copies.Claim{Shard: ids[slot], End: r.End, Through: r.Through, Lineage: r.Lineage})
+	c.boundaries[ids[slot]] = max(c.boundaries[ids[slot]], r.Boundary)
 	return nil
 }
 
-// routes works back from a receipt's end, and returns the files that lead towards it from each place. So those of
-// any other history are left out. Unless they go back to the start of the log, it also returns where they stop.
-func routes(all []file, r Receipt) (onward map[head][]file, gapEnd uint64) {
-	onward, gapEnd = map[head][]file{}, r.End.Index
-	for _, f := range slices.Backward(all) {
-		if f.end == headOf(r.End) || onward[f.end] != nil {
-			onward[f.prev], gapEnd = append(onward[f.prev], f), f.prev.index
-		}
+// list takes the pieces first, and the newest of those. Nodes may be writing, and a file that is listed must not begin beyond those listed after it.
+func (c *Contents) list(ctx context.Context, id topology.ShardID, from uint64) (all []copies.File, _ error) {
+	parent := path.Dir(piecesFolder(c.folder, id, 0))
+	objects, failure := c.store.List(ctx, parent, "")
+	if failure != nil {
+		failure = fmt.Errorf("list %s: %w", parent, failure)
 	}
-	return onward, gapEnd
-}
-
-// waysOn yields the files that begin at a place, and then those that pass over it. Two replicas may have cut their
-// pieces differently, and they do not repair a spoiled one whose entries are in another.
-func waysOn(onward map[head][]file, at head) iter.Seq[file] {
-	return func(yield func(file) bool) {
-		for _, f := range onward[at] {
-			if !yield(f) {
-				return
-			}
-		}
-		all := slices.Concat(slices.Collect(maps.Values(onward))...)
-		slices.SortFunc(all, func(a, b file) int { return bytes.Compare(a.sum[:], b.sum[:]) }) // So that a seed replays.
-		for _, f := range all {
-			if passesOver := f.prev.index < at.index && at.index < f.end.index; passesOver && !yield(f) {
-				return
-			}
-		}
-	}
-}
-
-// readOneOf visits the entries of the first sound file, and returns where that ends.
-func (c *Contents) readOneOf(ctx context.Context, id topology.ShardID, choices iter.Seq[file], visit func(shard.Entry) error) (head, error) {
-	err := damaged("the files of shard %v do not begin where a log does", id)
-	for f := range choices {
-		content := make([]byte, 0, min(f.size, volume.DefaultBytes))
-		err = fetch(ctx, c.storeOf(f), f, func(part []byte) { content = append(content, part...) })
-		if c.fetched[f.path()] = err; errors.Is(err, ErrDamaged) {
+	var folders []string
+	back := 0
+	for _, o := range slices.Backward(objects) {
+		boundary, err := strconv.ParseUint(o.Name, 10, 64)
+		if err != nil || !o.IsFolder || back == foldersBack {
 			continue
-		} else if err != nil {
-			break
 		}
-		f.size = int64(len(content))
-		r, err := openVolume(bytes.NewReader(content), id, f)
-		if err == nil {
-			err = r.Prove(visit).Run()
+		if folders = append(folders, path.Join(parent, o.Name)); boundary <= from {
+			back++
 		}
-		if errors.Is(err, volume.ErrCorrupt) {
-			err = damaged("%s: %v", f.path(), err)
-		}
-		return f.end, err
 	}
-	return head{}, err
+	for _, folder := range append(folders, volumesFolder(c.folder, id)) {
+		listed, err := listFiles(ctx, c.store, folder, 0)
+		failure = cmp.Or(failure, err)
+		for _, f := range listed {
+			stored := storedFile{c, f}
+			found := copies.Volume(id, f.prev.exported(), f.end.exported(), stored)
+			found.Content = storedContent{found.Content, stored}
+			all = append(all, found)
+		}
+	}
+	return all, failure
 }
 
-// Flaws follows EachEntry, and returns the damage that it did without. It reads the volumes that were not needed.
-func (c *Contents) Flaws(ctx context.Context) ([]error, error) {
-	for _, id := range c.shards() {
+func (h head) exported() copies.Head { return copies.Head{Index: h.index, Hash: h.hash} }
+
+// storedContent blames a part that cannot be read on the whole file's failure, if that is known. Every command then says the same of it.
+type storedContent struct {
+	copies.Content
+	file storedFile
+}
+
+func (s storedContent) Entries(ctx context.Context, first, last uint64) ([]shard.Entry, error) {
+	entries, err := s.Content.Entries(ctx, first, last)
+	if err != nil {
+		return nil, cmp.Or(s.file.in.fetched[s.file.path()], err)
+	}
+	return entries, nil
+}
+
+// storedFile implements copies.Bytes.
+type storedFile struct {
+	in *Contents
+	file
+}
+
+func (f storedFile) String() string { return f.path() }
+func (f storedFile) Size() int64    { return f.size }
+
+func (f storedFile) Open(ctx context.Context) io.ReaderAt {
+	if f.size <= maxSmallBytes && f.in.fetched[f.path()] == nil {
+		if content, err := f.All(ctx); err == nil {
+			return bytes.NewReader(content)
+		}
+	}
+	return ranges{ctx, f.in.store, f.path()} // Most parts of a damaged file are sound.
+}
+
+func (f storedFile) All(ctx context.Context) ([]byte, error) {
+	c, name := f.in, f.path()
+	if content, kept := c.small[name]; kept {
+		return content, nil
+	}
+	content := make([]byte, 0, min(f.size, volume.DefaultBytes))
+	err := fetch(ctx, c.store, f.file, func(part []byte) { content = append(content, part...) })
+	if c.fetched[name] = err; err == nil && len(content) <= maxSmallBytes && c.smallBytes < maxKeptBytes {
+		c.small[name], c.smallBytes = content, c.smallBytes+len(content)
+	}
+	return content, err
+}
+
+// Damage returns that which has been met so far.
+func (c *Contents) Damage() []error {
+	flaws := slices.DeleteFunc(slices.Collect(maps.Values(c.fetched)), func(err error) bool { return err == nil })
+	slices.SortFunc(flaws, func(a, b error) int { return cmp.Compare(a.Error(), b.Error()) })
+	return append(flaws, c.flaws...)
+}
+
+// Flaws follows a reading of the ledger, and returns the damage that it did without. It reads the volumes that were not needed.
+func (c *Contents) Flaws(ctx context.Context) (missing []error, _ error) {
+	for _, id := range topology.Shards(c.ShardsPerHome) {
 		volumes, err := listFiles(ctx, c.store, volumesFolder(c.folder, id), 0)
 		if err != nil {
 			return nil, err
 		}
+		var reach uint64
 		for _, f := range volumes {
-			if _, done := c.fetched[f.path()]; done {
-				continue
+			if _, done := c.fetched[f.path()]; !done {
+				c.fetched[f.path()] = fetch(ctx, c.store, f, func([]byte) {})
 			}
-			err := fetch(ctx, c.store, f, func([]byte) {})
-			if c.fetched[f.path()] = err; err != nil && !errors.Is(err, ErrDamaged) {
-				return nil, err
+			if f.prev.index <= reach {
+				reach = max(reach, f.end.index)
 			}
 		}
-		c.forgetReplaced(volumes)
+		if c.forgetReplaced(volumes); reach < c.boundaries[id] { // Pieces have stood in for it, and may expire.
+			missing = append(missing, damaged("the volume with entry %d of shard %v is missing", reach+1, id))
+		}
 	}
-	flaws := slices.DeleteFunc(slices.Collect(maps.Values(c.fetched)), func(err error) bool { return err == nil })
-	slices.SortFunc(flaws, func(a, b error) int { return cmp.Compare(a.Error(), b.Error()) })
-	return append(flaws, c.flaws...), nil
+	return append(missing, c.Damage()...), ctx.Err()
 }
 
 // forgetReplaced passes over each damaged volume that has been repaired under another name. A later release may compress the
@@ -273,4 +258,32 @@ func (c *Contents) forgetReplaced(volumes []file) {
 			c.fetched[f.path()] = nil
 		}
 	}
+}
+
+// impatient fails at once when so many calls in a row have timed out. Otherwise a store that hangs would cost a time-out for each of its files.
+type impatient struct {
+	Store
+	timeouts int
+	last     error
+}
+
+const maxTimeouts = 3
+
+func unlessHung[T any](s *impatient, call func() (T, error)) (result T, _ error) {
+	if s.timeouts < maxTimeouts {
+		if result, s.last = call(); errors.Is(s.last, context.DeadlineExceeded) {
+			s.timeouts++
+		} else {
+			s.timeouts = 0
+		}
+	}
+	return result, s.last
+}
+
+func (s *impatient) List(ctx context.Context, folder, after string) ([]Object, error) {
+	return unlessHung(s, func() ([]Object, error) { return s.Store.List(ctx, folder, after) })
+}
+
+func (s *impatient) Read(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+	return unlessHung(s, func() ([]byte, error) { return s.Store.Read(ctx, name, offset, size) })
 }

@@ -33,10 +33,9 @@ func spanOf(s volume.Summary) span { return span{headOf(s.Prev), headOf(s.End)} 
 type file struct {
 	folder string
 	span
-	sum      [sha256.Size]byte
-	kind     string // "volume" or "piece".
-	size     int64
-	borrowed bool // See Contents.Borrow.
+	sum  [sha256.Size]byte
+	kind string // "volume" or "piece".
+	size int64
 }
 
 const indexFormat, nameFormat = "%013d", "%013d-%013d-%x-%x-%x.%s"

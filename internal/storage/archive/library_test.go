@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
+	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
 )
@@ -159,9 +160,14 @@ func TestARestoreTakesWhatOneStoreLacksFromTheOther(t *testing.T) {
 			if _, err := north.read(); err == nil || !strings.Contains(err.Error(), "damaged") {
 				t.Fatalf("with %s %s, North alone gives %v", name, harm, err)
 			}
-			c, err := archive.Inspect(t.Context(), north.store)
+			var both []*copies.Source
+			for _, r := range []*region{north, south} {
+				contents, err := archive.Inspect(t.Context(), "a store", r.store)
+				must(t, err)
+				both = append(both, &contents.Source)
+			}
+			c, err := copies.Join(both, nil)
 			must(t, err)
-			must(t, c.Borrow(t.Context(), south.store))
 			count := 0
 			must(t, c.EachEntry(t.Context(), func(slot int, e shard.Entry) error {
 				if e.Place() == north.logs[topology.Shards(1)[slot]].Entries[e.Index-1].Place() {

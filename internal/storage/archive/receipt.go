@@ -45,8 +45,9 @@ func readIdentity(ctx context.Context, s Store, folder string) (id identity, err
 // Receipt is a replica's word that a store has a shard's log from its start to End.
 type Receipt struct {
 	Cluster string `json:"cluster"`
-	Shards  int    `json:"shards"` // As in the identity, which a restore can therefore do without.
-	Shard   string `json:"shard"`  // As its folders spell it.
+	Shards  int    `json:"shards"`       // As in the identity, which a restore can therefore do without.
+	Shard   string `json:"shard"`        // As its folders spell it.
+	By      string `json:"by,omitempty"` // The node, unless it ran a release before protocol 13.
 
 	End shard.Place `json:"end"`
 	// Boundary is the entry at which volumes give way to pieces.

@@ -1,101 +1,117 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
-	"sync"
+	"io/fs"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
-// Remains answers a salvage's questions about one store. The salvage checks the chain of all that it is given.
-type Remains struct {
-	Store   Store
-	Cluster string
-	Shards  int // For each home.
+// The operator's machine may have neither a store's keys nor its share. So found and salvage read a cluster's folder through a node.
 
-	mu       sync.Mutex
-	contents *Contents                   // As of the last Inspect.
-	files    map[topology.ShardID][]file // Those that lead to each receipt, once some have been read.
-}
-
-// Obey takes the step Inspect, or Read after that.
-func (r *Remains) Obey(ctx context.Context, req generation.Request) (reply generation.Reply, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	slot := slices.Index(topology.Shards(r.Shards), req.Shard)
-	switch {
-	case req.Step == generation.Inspect:
-		reply.Stored, err = r.inspect(ctx, req.Generation)
-	case req.Step == generation.Read && r.contents != nil && slot >= 0:
-		reply.Entries, err = r.read(ctx, req.Shard, r.contents.Receipts[slot], req.First, req.Last)
+// Serve is a node's side of the steps List and Fetch.
+func Serve(ctx context.Context, s Store, cluster string, req generation.Request) (reply generation.Reply, err error) {
+	if req.Path != "" && !fs.ValidPath(req.Path) {
+		return reply, fmt.Errorf("%q is not within the cluster's folder", req.Path)
+	}
+	switch name := path.Join(cluster, req.Path); {
+	case req.Step == generation.List:
+		var objects []Object
+		objects, err = s.List(ctx, name, req.After)
+		if cutShort := errors.Is(err, context.DeadlineExceeded) && len(objects) > 0; cutShort || len(objects) > generation.MaxListed {
+			objects, reply.More, err = objects[:min(len(objects), generation.MaxListed)], true, nil
+		}
+		for _, o := range objects {
+			reply.Files = append(reply.Files, generation.File{Name: o.Name, Size: o.Size, IsFolder: o.IsFolder})
+		}
+	case req.Step == generation.Fetch && req.HasRange():
+		reply.Bytes, err = s.Read(ctx, name, req.Offset, req.Size)
 	default:
-		err = errors.New("this node has not inspected that store since it started: run the command again")
+		err = fmt.Errorf("%q is not a step that this release takes for a store: use the nodes' own release", req.Step)
+	}
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return generation.Reply{Store: generation.StoreHangs}, nil
+	case minio.ToErrorResponse(err).Code == minio.NoSuchBucket:
+		return generation.Reply{Store: generation.StoreDestroyed}, nil
 	}
 	return reply, err
 }
 
-// inspect returns where each log of a generation ends. That is nowhere if it has no receipt.
-func (r *Remains) inspect(ctx context.Context, g topology.Generation) (ends []shard.Place, _ error) {
-	c := &Contents{store: r.Store, folder: r.Cluster}
-	all, err := c.readReceipts(ctx)
-	if err != nil {
-		return nil, err
-	} else if len(all) == 0 {
-		return nil, errors.New("it is empty, or out of this node's reach")
+var (
+	// ErrNotConfigured is a Remote's error if its node knows of no such store.
+	ErrNotConfigured = errors.New("it is not in that node's configuration")
+	// ErrDestroyed is a Remote's error if the store is known to hold nothing. A folder that is missing may only be unmounted.
+	ErrDestroyed = errors.New("its server says that there is no such bucket")
+)
+
+// Remote is the cluster's folder in a region's store, as one node can read it.
+type Remote struct {
+	Region topology.Site
+	Call   func(generation.Request) (generation.Reply, error)
+}
+
+func (r Remote) call(req generation.Request) (generation.Reply, error) {
+	req.Store = r.Region
+	reply, err := r.Call(req)
+	switch reply.Store {
+	case generation.StoreNotConfigured:
+		err = ErrNotConfigured
+	case generation.StoreDestroyed:
+		err = ErrDestroyed
+	case generation.StoreHangs:
+		err = fmt.Errorf("the store does not answer: %w", context.DeadlineExceeded)
 	}
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		for _, receipt := range all[name] {
-			if name != g.String() && slices.ContainsFunc(receipt.Lineage, func(s generation.Summary) bool { return s.Generation == g }) {
-				return nil, fmt.Errorf("it holds generation %s, which came after that of these disks: to keep that one, restore from the store instead", name)
+	return reply, err
+}
+
+// List implements Store.
+func (r Remote) List(_ context.Context, folder, after string) (list []Object, _ error) {
+	for {
+		reply, err := r.call(generation.Request{Step: generation.List, Path: folder, After: after})
+		for _, f := range reply.Files {
+			list, after = append(list, Object{Name: f.Name, Size: f.Size, IsFolder: f.IsFolder}), f.Name
+		}
+		if err != nil || !reply.More {
+			return list, err
+		}
+	}
+}
+
+// Read implements Store, but its error for a missing file is like any other.
+func (r Remote) Read(_ context.Context, name string, offset, size int64) ([]byte, error) {
+	return generation.FetchRange(r.call, generation.Request{Path: name}, offset, size)
+}
+
+// Write implements Store, and always fails.
+func (Remote) Write(context.Context, string, Content) error { return errors.ErrUnsupported }
+
+// Whose says which region a cluster's folder belongs to, or zero if no file does. The id tells it from another of that region, unless it is empty.
+func Whose(ctx context.Context, s Store, folder string) (_ topology.Site, id string, _ error) {
+	receipts, err := s.List(ctx, path.Join(folder, receiptsFolder), "")
+	if err != nil {
+		return 0, "", err
+	}
+	if found, err := readIdentity(ctx, s, folder); err == nil {
+		region, err := topology.ParseSite(found.Region)
+		return region, found.ID, err
+	}
+	for _, o := range receipts {
+		if parts := strings.Split(o.Name, "."); len(parts) > 3 {
+			if by, err := topology.ParseNode(parts[2]); err == nil {
+				return by.Site(), "", nil
 			}
 		}
 	}
-	for _, id := range topology.Shards(r.Shards) {
-		receipt, ok := all[g.String()][volume.Folder(id)]
-		if !ok && len(c.flaws) > 0 {
-			return nil, c.flaws[0]
-		}
-		c.Receipts, ends = append(c.Receipts, receipt), append(ends, receipt.End)
-	}
-	r.contents, r.files = c, map[topology.ShardID][]file{}
-	return ends, nil
-}
-
-// read returns some entries, from the first file that can supply any.
-func (r *Remains) read(ctx context.Context, id topology.ShardID, receipt Receipt, first, last uint64) (entries []shard.Entry, err error) {
-	if r.files[id] == nil {
-		all, err := r.contents.list(ctx, id, receipt)
-		if err != nil {
-			return nil, err
-		}
-		onward, _ := routes(all, receipt)
-		for _, from := range slices.SortedFunc(maps.Keys(onward), func(a, b head) int { return cmp.Compare(a.index, b.index) }) {
-			r.files[id] = append(r.files[id], onward[from]...)
-		}
-	}
-	err = damaged("the file with entry %d of shard %v is missing", first, id)
-	for _, f := range r.files[id] {
-		if first <= f.prev.index || first > f.end.index {
-			continue
-		}
-		var v *volume.Reader
-		if v, err = volume.Open(ranges{ctx, r.Store, f.path()}, f.size); err != nil {
-			continue
-		}
-		if entries, err = v.Entries(first, min(last, f.end.index)+1, generation.MaxReadBytes); err == nil {
-			break
-		}
-	}
-	return entries, err
+	return 0, "", nil
 }
 
 // ranges reads parts of a stored file.

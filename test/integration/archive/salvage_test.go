@@ -49,10 +49,11 @@ func TestASalvageKeepsWhatOnlyAStoreHolds(t *testing.T) {
 	harness.Run(t, exec.Command("cp", "-aT", old, disk))
 	c.Fault("start", "south")
 	c.Fault("start", "witness")
-	said := succeeds(t, "salvage", "--without", "north", "--yes", "--dir", c.Dir)
-	harness.Must(t, harness.Mentions(said, "There may be more in north's store"))
+	_, err := harness.Homeward(t, "salvage", "--without", "north", "--yes", "--dir", c.Dir)
+	harness.Must(t, harness.Expect(err != nil, "it went on past a store that it could not read"))
+	said := succeeds(t, "salvage", "--without", "north", "--yes", "--give-up", "north-store", "--dir", c.Dir)
+	harness.Must(t, harness.Mentions(said, "given up whatever cannot be kept of north-store"))
 
-	var err error
 	c.Cluster, err = client.LoadCluster(c.File())
 	harness.Must(t, err)
 	sdk = c.Client()

@@ -1,0 +1,101 @@
+package copies_test
+
+import (
+	"io/fs"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/copies"
+	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
+)
+
+func (h history) name() string { return h.lineage[len(h.lineage)-1].Generation.String() }
+
+func TestOfTwoHistoriesTheOperatorMustNameOne(t *testing.T) {
+	first := founded(10)
+	again, later, beside := first.rolledBack(4, 8), first.salvaged(2, 4, 3), first.salvaged(3, 6, 3)
+	for name, c := range map[string]struct {
+		store *store
+		a, b  history
+	}{
+		"every disk was rolled back":               {newStore("s").with(first, 0, 4, 10).claiming(first, 10).with(again, 4, 12).claiming(again, 12), first, again},
+		"and the longer receipt was overwritten":   {newStore("s").with(first, 0, 4, 10).with(again, 4, 12).claiming(again, 12), first, again},
+		"a new generation has lost every receipt":  {newStore("s").with(first, 0, 4, 10).claiming(first, 10).with(later, 4, 7), first, later},
+		"two salvages knew nothing of one another": {newStore("s").with(first, 0, 4, 10).with(later, 4, 7).claiming(later, 7).with(beside, 4, 9).claiming(beside, 9), later, beside},
+	} {
+		_, err := restore([]*store{c.store})
+		rivals := namesIn(err)
+		if len(rivals) != 2 {
+			t.Fatalf("if %s, got %v", name, err)
+		}
+		var kept [][]shard.Entry
+		for _, givenUp := range rivals {
+			log, err := restore([]*store{c.store}, givenUp)
+			if kept = append(kept, log); err != nil {
+				t.Errorf("if %s, without %s: %v", name, givenUp, err)
+			}
+		}
+		for _, h := range []history{c.a, c.b} {
+			if !slices.ContainsFunc(kept, func(log []shard.Entry) bool { return volumetest.Same(log, h.entries) }) {
+				t.Errorf("if %s, the history of %d entries cannot be chosen", name, len(h.entries))
+			}
+		}
+	}
+}
+
+func TestAGenerationThatHasLostItsReceiptsIsStillKept(t *testing.T) {
+	first := founded(10)
+	later := first.salvaged(2, 10, 3)
+	s := newStore("s").with(first, 0, 10).claiming(first, 10).with(later, 10, 13)
+	if log, err := restore([]*store{s}); err != nil || !volumetest.Same(log, later.entries) {
+		t.Errorf("a restore keeps %d entries: %v", len(log), err)
+	}
+	if _, err := salvage(first, 5, []*store{s}); len(namesIn(err)) != 1 {
+		t.Errorf("a salvage of the generation before got %v", err)
+	}
+}
+
+func TestAnEarlierGenerationIsTakenOnlyOnceTheLaterIsGivenUp(t *testing.T) {
+	first := founded(10)
+	later := first.salvaged(2, 7, 3)
+	for want, s := range map[int]*store{
+		10: newStore("s").with(first, 0, 4, 10).claiming(first, 10).with(later, 4, 10).claiming(later, 10),
+		7:  newStore("s").with(first, 0, 4).claiming(first, 4).with(later, 4, 10).claiming(later, 10),
+	} {
+		if _, err := salvage(first, 2, []*store{s}); !slices.Equal(namesIn(err), []string{later.name()}) {
+			t.Errorf("a salvage of old disks got %v", err)
+		}
+		salvaged, err := salvage(first, 2, []*store{s}, later.name())
+		restored, failure := restore([]*store{s}, later.name())
+		if err != nil || failure != nil || !volumetest.Same(salvaged, first.entries[:want]) || !volumetest.Same(restored, salvaged) {
+			t.Errorf("of %d entries, a salvage keeps %d (%v) and a restore %d (%v)", want, len(salvaged), err, len(restored), failure)
+		}
+	}
+}
+
+func TestAGenerationWhoseReceiptsCannotBeReadMayBeTheNewest(t *testing.T) {
+	s := newStore("s").with(founded(4), 0, 4).claiming(founded(4), 4)
+	s.Unread["later"] = fs.ErrPermission
+	if _, err := restore([]*store{s}); !slices.Equal(namesIn(err), []string{"later"}) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAHoleIsLentFromEitherSideOfAGap(t *testing.T) {
+	first := founded(20)
+	later := first.salvaged(2, 8, 12)
+	s := newStore("s").with(first, 0, 4, 8, 20).with(later, 8, 12, 16, 20).claiming(later, 20)
+	s.files[1].lost = true
+	set, err := copies.Join(sourcesOf([]*store{s}), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lent []shard.Entry
+	err = set.Lend(t.Context())([]generation.Hole{{Shard: busy, First: 2, Last: 3}, {Shard: busy, First: 11, Last: 13}}, func(_ topology.ShardID, e shard.Entry) { lent = append(lent, e) })
+	if err != nil || !volumetest.Same(lent, slices.Concat(later.entries[1:3], later.entries[10:13])) {
+		t.Errorf("it lent %v: %v", lent, err)
+	}
+}

@@ -1,0 +1,19 @@
+# `found` began an empty ledger beside stores that held the old one
+
+**Mended.** An accepted bet could then be accepted again, and neither ledger could be restored until receipts were removed by hand.
+
+## How it showed
+An independent test of what operators are told started every node without its disk. `status --json` gave the remedy `found`, which asked nothing.
+
+## Cause
+Both looked only at the disks.
+
+## Fix
+`found` lists both stores through every node, and refuses if either has a ledger of this cluster. If `cluster.json` has had a generation's token, a store that cannot be read stops it too, and `status` advises a restore.
+A file straight from `init` only gets a warning for such a store, since a new cluster's store need not be ready.
+
+## Test
+`TestNoLedgerIsFoundedBesideAStoreThatMayHoldOne`.
+
+## Cost
+A store that hangs delays `found` by 10 s.

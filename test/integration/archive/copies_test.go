@@ -1,0 +1,87 @@
+package archive
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+// North and the witness take a bet while South is down, and are lost. Only a backup has it.
+// The salvage is killed once its generation has begun, and before it has permitted the first elections.
+func TestASalvageKeepsWhatOnlyABackupHoldsAndIsFinishedByASecondRun(t *testing.T) {
+	c, folder := harness.Start(t, rig.Options{Nodes: 1, Copies: 1}), t.TempDir()
+	sdk := c.Client()
+	harness.Must(t, sdk.CreateMarkets(t.Context(), &client.Market{Id: market, Selections: 2}))
+	c.Fault("kill", "south")
+	first, err := sdk.PlaceBet(t.Context(), bet("only"))
+	harness.Must(t, err)
+	succeeds(t, "backup", folder, "--dir", c.Dir)
+	c.Fault("kill", "north")
+	c.Fault("wipe", "witness")
+	c.Fault("start", "south")
+	c.Fault("start", "witness")
+
+	salvage := []string{"salvage", "--without", "north", "--from", folder, "--yes", "--dir", c.Dir}
+	killed := exec.Command(harness.Binary(t), salvage...)
+	out, err := killed.StdoutPipe()
+	harness.Must(t, err)
+	harness.Must(t, killed.Start())
+	var begun string
+	for lines := bufio.NewScanner(out); !strings.Contains(begun, "has begun") && lines.Scan(); {
+		begun = lines.Text()
+	}
+	_ = killed.Process.Kill()
+	_ = killed.Wait()
+	harness.Must(t, harness.Mentions(begun, "has begun"))
+	if status, _ := harness.Homeward(t, "status", "--dir", c.Dir); !strings.Contains(status, "is not finished") {
+		t.Log("the first run finished before the kill reached it") // The retry below then shows whether it had.
+	} else {
+		harness.Must(t, harness.Mentions(succeeds(t, salvage...), begun))
+	}
+
+	c.Cluster, err = client.LoadCluster(c.File())
+	harness.Must(t, err)
+	again, err := c.Client().PlaceBet(t.Context(), bet("only"))
+	harness.Must(t, err)
+	harness.Must(t, harness.Expect(proto.Equal(again.Record, first.Record), "a retry got %v, and not %v", again, first))
+}
+
+func TestNoLedgerIsFoundedBesideAStoreThatMayHoldOne(t *testing.T) {
+	north, south := filepath.Join(t.TempDir(), "store"), t.TempDir()
+	harness.Must(t, os.Mkdir(north, 0o700))
+	c := harness.Start(t, rig.Options{Nodes: 1, Copies: 1, Archive: "north=file://" + north + ",south=file://" + south})
+	harness.Await(t, "North's store to be whole", func() error {
+		_, err := harness.Homeward(t, "verify", "file://"+north)
+		return err
+	})
+	sites := []string{"north", "south", "witness"}
+	for _, site := range sites {
+		c.Fault("wipe", site)
+	}
+	harness.Must(t, os.RemoveAll(south))
+	harness.Must(t, os.Mkdir(south, 0o700))
+	for _, site := range sites {
+		c.Fault("start", site)
+	}
+	harness.Await(t, "the status to advise a restore", func() error {
+		out, _ := harness.Homeward(t, "status", "--dir", c.Dir)
+		return harness.Mentions(out, "Put the disks back")
+	})
+	refuses := func(phrase string) {
+		out, err := exec.Command(harness.Binary(t), "found", "--dir", c.Dir).CombinedOutput()
+		harness.Must(t, harness.Expect(err != nil, "it founded a second ledger: %s", out))
+		harness.Must(t, harness.Mentions(string(out), phrase))
+	}
+	refuses("north's store holds it")
+	harness.Must(t, os.Rename(north, north+".unmounted"))
+	refuses("--give-up 'north-store'")
+}
