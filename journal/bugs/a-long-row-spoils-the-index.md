@@ -23,7 +23,7 @@ A closed market is a row of the index, of up to 1.4 KB. An item's size had one b
 ## Test
 
 `TestRowsOfEveryLengthSurviveAMerge`, `TestAClosedMarketWithManyRemovedSelectionsHidesNoOther`, `TestAMalformedPageWithAGoodChecksumIsDamage` and `TestALogWithStraysGivesTheOriginalRecords`.
-`TestDisksWithSpoiledIndexesOpenWhole` opens real disks of `2920495c`.
+`TestDisksWithSpoiledIndexesOpenWhole` opens real disks of `2920495c`. `TestRecordsAtTheirBoundsOutliveEveryChangeOfStorage` looks for other fields that are too narrow.
 
 ## Cost
 

@@ -98,26 +98,28 @@ type recording struct {
 func forEachOldVersion(t *testing.T, test func(*testing.T, recording)) {
 	t.Parallel()
 	for _, version := range oldVersions {
-		t.Run(version, func(t *testing.T) {
-			archive, err := zip.OpenReader(filepath.Join("testdata", version+".zip"))
-			must(t, err)
-			defer archive.Close()
-			old := recording{dir: t.TempDir(), ledgers: make(map[string][]*pb.Record)}
-			must(t, os.CopyFS(old.dir, archive))
-			text, err := os.ReadFile(filepath.Join(old.dir, "records.jsonl"))
-			must(t, err)
-			for line := range strings.Lines(string(text)) {
-				r := new(pb.Record)
-				must(t, protojson.Unmarshal([]byte(line), r))
-				if r.Kind = pb.RecordKind_RECORD_KIND_BET; r.Account == "" { // No release before protocol 12 showed the kind.
-					r.Kind = pb.RecordKind_RECORD_KIND_CHANGE
-				}
-				old.ledgers[r.Market] = append(old.ledgers[r.Market], r)
-			}
-			must(t, expect(len(old.ledgers) > 10, "the archive has only %d markets", len(old.ledgers)))
-			test(t, old)
-		})
+		t.Run(version, func(t *testing.T) { test(t, unpack(t, version)) })
 	}
+}
+
+func unpack(t *testing.T, version string) recording {
+	archive, err := zip.OpenReader(filepath.Join("testdata", version+".zip"))
+	must(t, err)
+	defer archive.Close()
+	old := recording{dir: t.TempDir(), ledgers: make(map[string][]*pb.Record)}
+	must(t, os.CopyFS(old.dir, archive))
+	text, err := os.ReadFile(filepath.Join(old.dir, "records.jsonl"))
+	must(t, err)
+	for line := range strings.Lines(string(text)) {
+		r := new(pb.Record)
+		must(t, protojson.Unmarshal([]byte(line), r))
+		if r.Kind = pb.RecordKind_RECORD_KIND_BET; r.Account == "" { // No release before protocol 12 showed the kind.
+			r.Kind = pb.RecordKind_RECORD_KIND_CHANGE
+		}
+		old.ledgers[r.Market] = append(old.ledgers[r.Market], r)
+	}
+	must(t, expect(len(old.ledgers) > 10, "the archive has only %d markets", len(old.ledgers)))
+	return old
 }
 
 // cluster gives the old configuration and disks new ports, certificates and an admin token.
