@@ -121,6 +121,8 @@ These, and all below, are mended.
 - [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
 
 ## Stalls
+- [A rebuild waited for a store that it should not need](a-rebuild-waits-for-a-store.md)
+- [A node that lost its stubs filled its disk for good](lost-stubs-fill-the-disk.md)
 - [Two slow voters and a dead owner elected nobody](a-slow-vote-looks-free.md)
 - [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
 - [A dead newcomer blocks the election after a power cut](a-dead-newcomer-blocks-the-election.md)

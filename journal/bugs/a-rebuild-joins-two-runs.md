@@ -27,6 +27,7 @@ For the runs that were already joined, see [format 6](../runs-of-format-6.md).
 ## Test
 
 `TestHalfEachOfTwoRunsIsNoRun`, `TestADamagedRunIsNeitherGivenNorTaken`, `TestOnlyTheRunsThatAreOfferedAreKept` and `TestAMergeTakesLeavesOutOfOrderForDamage`.
+In the simulator, `TestWhatBefallsADonorInMidCopySpoilsNoIndex` kills, restarts, rolls back, rots and mends the donor. Its rot is the story of seed 5001189.
 
 ## Cost
 

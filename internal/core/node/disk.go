@@ -72,6 +72,7 @@ type DiskState struct {
 	// Unindexed are entries that cannot be left to a store until the index has a checkpoint past them.
 	Unindexed []Hole
 	Unstored  map[topology.ShardID]uint64 // See shard.Upkeep.SetUnstored.
+	Evicted   map[topology.ShardID]uint64 // See shard.Upkeep.SetEvicted.
 }
 
 // Hole is a range of one shard's entries that cannot be read.
@@ -129,6 +130,8 @@ func (n *Node) watchDisk() {
 		r.Upkeep().SetExhausted(d.state.Exhausted)
 		r.Upkeep().SetSpare(d.state.Spare, len(n.replicas))
 		r.Upkeep().SetUnstored(d.state.Unstored[r.ID()])
+		r.Upkeep().SetEvicted(d.state.Evicted[r.ID()])
+		n.rebuilder.askForLoans(r)
 	}
 	d.saveMarks(&n.neighbors, n.now.Mono)
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {

@@ -89,6 +89,7 @@ type rebuild struct {
 	// indexed means that that answer was the index. It covers the log up to indexedTo.
 	indexed   bool
 	indexedTo uint64
+	bestIndex uint64 // The furthest that any donor's has reached.
 }
 
 // listing is a question to a donor, and with files its answer.
@@ -198,6 +199,16 @@ func (b *rebuild) onList(from topology.NodeID, answer listing) {
 		return
 	}
 	b.listing, b.restsTil = nil, 0
+	var reach uint64
+	for _, f := range answer.files {
+		reach = f.Last
+	}
+	if answer.after == IndexOnly {
+		if b.bestIndex = max(b.bestIndex, reach); b.hopesForMoreThan(reach) {
+			b.fail(ErrPoorIndex)
+			return
+		}
+	}
 	var lacking []File
 	b.run(func(h History, id topology.ShardID) (err error) {
 		lacking, err = h.Select(id, answer.files)
@@ -207,11 +218,15 @@ func (b *rebuild) onList(from topology.NodeID, answer listing) {
 		if len(lacking) > 0 {
 			b.transfer = &transfer{files: lacking}
 		}
-		b.indexed, b.indexedTo = answer.after == IndexOnly, 0
-		for _, f := range answer.files {
-			b.indexedTo = f.Last
-		}
+		b.indexed, b.indexedTo = answer.after == IndexOnly, reach
 	})
+}
+
+// hopesForMoreThan reports whether to ask the other donors once, before settling for an index that ends at an entry. One that
+// is mending or replaying has only a beginning to offer, and to replay the rest would take longer than to copy another whole.
+func (b *rebuild) hopesForMoreThan(reach uint64) bool {
+	donors, _ := b.donors()
+	return reach < b.bestIndex-b.bestIndex/8 && b.unanswered < len(donors)-1
 }
 
 func (b *rebuild) graft(gap shard.Gap) {

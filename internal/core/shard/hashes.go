@@ -21,10 +21,17 @@ func (h *hashFinder) find(log *replicaLog, out *Effects, index uint64) (p Place,
 	h.reading = true
 	unread := p
 	out.readEntries(ReadReplay, log.disk, index, index+1, 0, func(entries []Entry, err error) bool {
-		if h.found, h.reading = unread, false; err == nil { // The log reports its own damage.
+		if h.reading = false; err == nil {
 			h.found = entries[0].Place()
+		} else if !h.has(index) { // The log reports its own damage.
+			h.found = unread
 		}
 		return false
 	})
 	return p, false
 }
+
+func (h *hashFinder) has(index uint64) bool { return h.found.Index == index && h.found.Hash.Known() }
+
+// learn takes a place of this log that has come from elsewhere.
+func (h *hashFinder) learn(p Place) { h.found = p }

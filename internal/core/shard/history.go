@@ -28,6 +28,8 @@ type history struct {
 	now    lease.Instant
 	chunks []*chunk
 	wanted int // See readAtLeast.
+	// afterLoan is the entry after the last that was borrowed. The next read from there does not wait for a store again.
+	afterLoan uint64
 }
 
 // chunk is the entries of one read.
@@ -36,7 +38,9 @@ type chunk struct {
 	cuts    uint64  // See replicaLog.cuts.
 	entries []Entry // Nil while it is loading, or if they are damaged.
 	loading bool
-	usedAt  lease.Instant
+	// unreadable means that no store has given them, and that no witness has been asked yet. See loan.go.
+	unreadable bool
+	usedAt     lease.Instant
 }
 
 func (h *history) setTime(now lease.Instant) { h.now = now }
@@ -94,11 +98,15 @@ func (h *history) load(kind ReadKind, lo uint64) {
 		newer = h.log.fromTail(hi, h.log.last+1, catchUpBytes)
 	}
 	maxBytes = max(maxBytes, h.wanted)
+	if lo == h.afterLoan {
+		disk, h.afterLoan = withoutStores{disk}, 0
+	}
 	h.out.readEntries(kind, disk, lo, hi, maxBytes, func(entries []Entry, err error) bool {
 		c.loading, c.usedAt = false, h.now
 		if c.cuts != h.log.cuts || lo <= h.log.base.Index {
 			return false // The entries were overwritten or trimmed during the read, so ignore even an error.
 		}
+		c.unreadable = errors.Is(err, ErrNoStore) && c.entries == nil
 		// A damaged entry that is committed has a copy on a peer, so wait for it to be healed. Any
 		// lasting error stops the node.
 		if lo <= *h.committed && mending(err) {
@@ -117,6 +125,25 @@ func (h *history) load(kind ReadKind, lo uint64) {
 		c.entries = entries
 		return true
 	})
+}
+
+// takeUnreadable returns where each such chunk begins, once. It is read again after tick has freed it.
+func (h *history) takeUnreadable() (firsts []uint64) {
+	for _, c := range h.chunks {
+		if c.unreadable {
+			firsts, c.unreadable = append(firsts, c.first), false
+		}
+	}
+	return firsts
+}
+
+// borrow fills the chunk that waits for some committed entries.
+func (h *history) borrow(entries []Entry) {
+	for _, c := range h.chunks {
+		if c.first == entries[0].Index && c.entries == nil {
+			c.entries, c.usedAt, h.afterLoan = entries, h.now, c.first+uint64(len(entries))
+		}
+	}
 }
 
 // tick frees the chunks that are no longer used. One that was damaged will then be read again.

@@ -33,7 +33,7 @@ func (r *release) rebuilding() bool { return !r.raft.cfg.atWitness() && !r.hasLe
 // that takes a single entry can no longer skip, so an empty one is kept waiting a little for a point, unless the shard needs it.
 func (p *progress) chooseSkip(f *followers) (chosen bool) {
 	empty := p.node.Site().IsRegion() && p.reported && p.standing.End.Index == 0
-	if !empty || !f.release.hasLedger() || f.cfg.SkipFrom == 0 || f.raft.committed < f.cfg.SkipFrom {
+	if !empty || !f.release.hasLedger() || f.cfg.SkipFrom == 0 || f.raft.committed < leastSkip(f) {
 		return true
 	}
 	if p.skipBy == 0 {
@@ -51,6 +51,14 @@ func (p *progress) chooseSkip(f *followers) (chosen bool) {
 	return p.skipTo != nil || f.now.Mono >= p.skipBy || !f.group.members.Majority(helpsMeanwhile)
 }
 
+// leastSkip returns the fewest entries that are worth skipping. A short log is quicker to send, unless that would need a store.
+func leastSkip(f *followers) uint64 {
+	if f.release.evicted > 0 {
+		return 1
+	}
+	return f.cfg.SkipFrom
+}
+
 // skipPoint returns the trim point, or the witness's own base if the loss of this replica's region has stopped the trimming.
 func skipPoint(f *followers) *TrimPoint {
 	place := f.trimPlace()
@@ -60,7 +68,7 @@ func skipPoint(f *followers) *TrimPoint {
 	if inherited := f.cfg.Start.InBoth; place.Index < inherited.Index && inherited.Index <= f.raft.committed {
 		place = inherited // That is where a salvage has an empty witness begin.
 	}
-	if !place.Hash.Known() || place.Index < max(f.cfg.SkipFrom, f.group.membersAt) {
+	if !place.Hash.Known() || place.Index < max(leastSkip(f), f.group.membersAt) {
 		return nil
 	}
 	return f.raft.trimPointAt(place)
@@ -119,6 +127,11 @@ func (r *release) setLedger(books *ledger.Ledger) {
 }
 
 func (r *release) setUnstored(through uint64) { r.unstored = through }
+
+// SetEvicted says up to which entry the disk has left volumes to a store.
+func (u Upkeep) SetEvicted(through uint64) { u.release.setEvicted(through) }
+
+func (r *release) setEvicted(through uint64) { r.evicted = through }
 
 func (sv *service) setLedger(books *ledger.Ledger) {
 	sv.ledger = books

@@ -99,9 +99,19 @@ var caughtBy = map[string]tests{
 	"Confirm the registry by a read begun on an empty disk": {"core/node", "TestAReadBegunOnAnEmptyDisk"},
 	"Finish a step of a salvage with entries unwritten":     {"lab/sim", "TestAStarvedNodeSaysWhatItHolds"},
 	"Wait for a node of another generation to come back":    loss("the region that was given up is needed"),
+
+	"Know a run by its name and size alone":    {"lab/sim", "TestWhatBefallsADonor"},
+	"Copy a run unchecked":                     {"lab/sim", "TestWhatBefallsADonor.*/it_rots"},
+	"Let two runs share their checksums":       {"lab/sim", "TestWhatBefallsADonor.*/it_is"},
+	"Write a long row as one item":             {"storage/index", "TestAClosedMarketWithManyRemoved"},
+	"Stop a replay at a stray":                 {"storage/index", "TestALogWithStrays"},
+	"Borrow no entries from the witness":       {"lab/sim", "TestARegionThatWasLongAway"},
+	"Borrow no hash from the witness":          {"lab/sim", "TestARegionThatWasLongAway"},
+	"Skip no short log, even if it is evicted": {"lab/sim", "TestAShortLogIsRebuilt"},
+	"Evict nothing while a stub is lost":       {"lab/sim", "TestANodeThatHasLostItsStubs"},
 }
 
-var bugs = slices.Concat(plainBugs, fundsBugs, repairBugs)
+var bugs = slices.Concat(plainBugs, rebuildBugs, fundsBugs, repairBugs)
 
 var plainBugs = []bug{
 	{
@@ -581,8 +591,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Evict a volume on the word of a listing", "storage/archive/evict.go",
-		"err := h.checkInFull(ctx, held[v.span], v); {",
-		"err := error(nil); {",
+		"return h.checkInFull(ctx, held[v.span], v)",
+		"return nil",
 	},
 	{
 		"Take an evicted key for absent", "core/ledger/search.go",

@@ -195,6 +195,7 @@ func (s *Storage) Inspect() node.DiskState {
 	}
 	if s.indexes != nil {
 		state.Unstored, state.Unindexed = s.disk.Shelf().Unstored(), s.awaitedCheckpoints()
+		state.Evicted = s.disk.Shelf().Evicted()
 		state.Failure = cmp.Or(state.Failure, s.indexes.Err())
 		if state.DamagedRuns = s.indexes.DamagedRuns(); s.indexes.NeedsRoom() && !slices.ContainsFunc(state.Holes, s.wouldReplay) {
 			state.Postponed = fmt.Errorf("the disk has no room to mend it while the node runs: %w", index.ErrDamaged)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -36,10 +37,11 @@ func (h *holding) pastKeeping(v ownVolume) bool {
 	return h.Now().Sub(time.UnixMicro(int64(v.newest))) > h.KeepLocal
 }
 
-// tidy evicts some of the volumes that are past keeping, and recalls some of those that are not.
+// tidy evicts some of the volumes that are past keeping, and recalls some of those that are not. It does so
+// up to any that is being mended: the node may be fetching more history than its disk can hold at once.
 func (h *holding) tidy(ctx context.Context, horizon uint64) (more bool, _ error) {
 	own, err := h.ownVolumes(horizon)
-	if err != nil {
+	if err != nil && !errors.Is(err, ledger.ErrMending) {
 		return false, err
 	}
 	var due, wanted []ownVolume

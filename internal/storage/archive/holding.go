@@ -104,7 +104,7 @@ func (h *holding) attend(ctx context.Context, r Replica, lineage []generation.Su
 	if more, err = h.supply(ctx, r); err == nil && h.votes {
 		err = h.acknowledge(ctx, lineage)
 	}
-	if err != nil && !errors.Is(err, errNotRecalled) {
+	if err != nil && !errors.Is(err, errNotRecalled) && !errors.Is(err, ledger.ErrMending) {
 		return false, err
 	}
 	untidy, failure := h.tidy(ctx, r.Horizon)
@@ -163,10 +163,7 @@ func (h *holding) uploadSome(ctx context.Context, horizon uint64) error {
 // so one of a history that a salvage gave up is passed over.
 func (h *holding) survey(ctx context.Context, horizon uint64) error {
 	own, err := h.ownVolumes(horizon)
-	if err == nil {
-		err = h.refresh(ctx, &h.volumes, h.boundary)
-	}
-	if err != nil {
+	if err = cmp.Or(h.refresh(ctx, &h.volumes, h.boundary), err); err != nil { // tidy needs the listing in any case.
 		return err
 	}
 	held, reach, bytes := h.heldVolumes(), shard.Root, int64(0)
@@ -292,7 +289,7 @@ func (h *holding) ownVolumes(horizon uint64) (list []ownVolume, _ error) {
 		if !known {
 			summary, size, err := h.Disk.Describe(h.id, name)
 			if err != nil {
-				return nil, fmt.Errorf("the node's own %v: %w", name, err)
+				return list, fmt.Errorf("the node's own %v: %w", name, err)
 			}
 			v = ownVolume{span: spanOf(summary), last: summary.End, size: size, newest: summary.Newest}
 			h.own[name.AsStub(false)] = v

@@ -101,10 +101,21 @@ func (t *task) step() (done bool, err error) {
 // needRoom lets mending, and packing for a rebuild, go further into the reserve, since they make up for a lost copy.
 func (t *task) needRoom(bytes int64) error {
 	room := t.shelf.Space()
-	if room.Lends(bytes) || (t.damaged != nil || t.shelf.wantedThrough(t.shard) > t.shelf.log.Packed(t.shard)) && room.Fits(bytes) {
+	urgent := t.shelf.wantedThrough(t.shard) > t.shelf.log.Packed(t.shard)
+	if t.damaged != nil {
+		urgent = !t.mayAwaitEviction()
+	}
+	if room.Lends(bytes) || urgent && room.Fits(bytes) {
 		return nil
 	}
 	return errNoRoom
+}
+
+// mayAwaitEviction reports whether the task makes up for lost stubs, and follows a volume that has yet to become one again.
+// Such a gap may be far larger than the disk.
+func (t *task) mayAwaitEviction() bool {
+	before := t.shelf.find(t.shard, t.name.After)
+	return t.damaged.missing && t.name.After < t.shelf.EvictedThrough(t.shard) && before != nil && before.Whole && !before.Stub
 }
 
 // lookAhead spares the compressing of a piece that would be given up at a boundary.

@@ -9,12 +9,13 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
-// Volumes lists the volumes and stubs on which a shard's log relies, from its start. It fails while a lost one is being made again.
+// Volumes lists the volumes and stubs on which a shard's log relies, from its start. While a lost one is being
+// made again, it returns those before it, and an error that wraps ledger.ErrMending.
 func (s *Shelf) Volumes(id topology.ShardID) (names []volume.Name, _ error) {
 	c := s.chain(id).through(s.log.Packed(id))
 	for _, f := range c[:len(c)-len(c.pieces())] {
 		if f.missing || !f.Whole {
-			return nil, fmt.Errorf("the node has lost the volume with entry %d: %w", f.Last, ledger.ErrMending)
+			return names, fmt.Errorf("the node has lost the volume with entry %d: %w", f.Last, ledger.ErrMending)
 		}
 		names = append(names, f.Name)
 	}
