@@ -39,7 +39,8 @@ type Feed struct {
 	// Entries asks for the entries of funded accounts' statements too. They come in each page's Entries.
 	Entries bool
 	// Books goes with FromNow. The first page then sums up each shard's funded money until then, and lists
-	// some of the debts of the accounts whose names follow DebtsAfter.
+	// some of the debts of the accounts whose names follow DebtsAfter. With many shards that takes several pages, of
+	// which only the last has a cursor. If a shard's books come twice, the later ones count.
 	Books      bool
 	DebtsAfter string
 

@@ -2858,8 +2858,9 @@ definitions:
         items:
           type: object
           $ref: '#/definitions/ShardBooks'
-        description: 'Only if the request asked for them: the books of each shard
-          that the stream reads, exactly as they stood before its first record.'
+        description: |-
+          Only if the request asked for them: the books of each shard that the stream reads, exactly as they stood before its first record.
+          Beyond 2 MiB they take several messages, of which only the last has a cursor.
   ReadItem:
     type: object
     properties:

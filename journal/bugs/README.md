@@ -121,6 +121,7 @@ These, and all below, are mended.
 - [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
 
 ## Stalls
+- [`books check` killed the owners of a cluster with many shards](the-books-overfill-a-frame.md)
 - [A rebuild waited for a store that it should not need](a-rebuild-waits-for-a-store.md)
 - [A node that lost its stubs filled its disk for good](lost-stubs-fill-the-disk.md)
 - [Two slow voters and a dead owner elected nobody](a-slow-vote-looks-free.md)
@@ -292,6 +293,7 @@ These, and all below, are mended.
 - [An error quoted a long header whole, and could so hold up bets behind HAProxy](an-error-quotes-a-long-header.md)
 
 ## Commands and repairs
+- [A `books check` that was paused reported lost money](a-paused-check-reports-lost-money.md)
 - [A salvage that was interrupted after "has begun" was refused when run again](a-salvage-forgets-it-is-unfinished.md)
 - [A restore replaced a node's linked folder, and could never fill a mount point](a-restore-replaces-a-link.md)
 - [The backup from before an upgrade lost its way back, and could mend nothing](a-backup-from-before-an-upgrade.md)

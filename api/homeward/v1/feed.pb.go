@@ -190,6 +190,7 @@ type ReadFeedResponse struct {
 	// gap or repeat. They have no order against records. The cursor stands for these too.
 	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Only if the request asked for them: the books of each shard that the stream reads, exactly as they stood before its first record.
+	// Beyond 2 MiB they take several messages, of which only the last has a cursor.
 	Books         []*ShardBooks `protobuf:"bytes,7,rep,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -43,9 +43,12 @@ func Check(ctx context.Context, cluster Cluster, interrupted func(error)) (*Repo
 	}
 	left := maps.Clone(c.unproven)
 	var deadline time.Time
-	for last := false; len(left) > 0 && !last; c.passes++ {
-		// Only a pass that begins after the deadline is sure to have all that arrived in time, however slow its reader.
-		last = c.passes > 0 && time.Now().After(deadline)
+	// Only a pass that begins after the deadline is sure to have all that arrived in time, however
+	// slow its reader. The receipts in that pass count once another has followed it.
+	for late := 0; len(left) > 0 && late < 2; c.passes++ {
+		if c.passes > 0 && time.Now().After(deadline) {
+			late++
+		}
 		if err := c.readPass(ctx); err != nil {
 			return nil, err
 		}
@@ -122,8 +125,9 @@ func (c *liveCheck) readSums(ctx context.Context) error {
 // then they have gaps that are about to close, and lack the debts which that will make.
 func (c *liveCheck) awaitReconciled(ctx context.Context) (*client.FeedPage, error) {
 	for began := time.Now(); ; {
+		last := time.Since(began) > patience // An answer may be much older than the moment at which it is read.
 		page, err := c.askForSums(ctx, "")
-		if err != nil || time.Since(began) > patience || !slices.ContainsFunc(page.Books, (*pb.ShardBooks).GetReconciling) {
+		if err != nil || last || !slices.ContainsFunc(page.Books, (*pb.ShardBooks).GetReconciling) {
 			return page, err
 		}
 		if err := pause.For(ctx, passPause); err != nil {
@@ -132,11 +136,20 @@ func (c *liveCheck) awaitReconciled(ctx context.Context) (*client.FeedPage, erro
 	}
 }
 
+// askForSums joins the messages that have the books, up to the first cursor. If the feed begins again at another node, the newer books count.
 func (c *liveCheck) askForSums(ctx context.Context, debtsAfter string) (*client.FeedPage, error) {
 	ask := client.Feed{FromNow: true, AllKinds: true, Entries: true, Books: true, DebtsAfter: debtsAfter, Interrupted: c.interrupted}
+	books := map[string]*pb.ShardBooks{}
 	for page, err := range c.cluster.ReadFeed(ctx, ask) {
-		if err != nil || len(page.Books) > 0 {
-			return page, err
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range page.Books {
+			books[m.Shard] = m
+		}
+		if page.Cursor != "" && len(books) > 0 {
+			page.Books = slices.Collect(maps.Values(books))
+			return page, nil
 		}
 	}
 	return nil, errors.New("the cluster sent no books: it runs a release that has no funded accounts")

@@ -60,7 +60,7 @@ func record(kind ledger.Kind, id string, amount int64) ledger.Record {
 
 // ReadFeed gives the sums, or one pass. Either way the cluster runs on between the two shards.
 func (b *busy) ReadFeed(_ context.Context, feed client.Feed) iter.Seq2[*client.FeedPage, error] {
-	page := new(client.FeedPage)
+	page := &client.FeedPage{Cursor: "any"}
 	for _, slot := range b.luck.Perm(2) {
 		b.run(b.luck.IntN(30))
 		if feed.Books {
@@ -191,5 +191,59 @@ func TestReconcilingIsWaitedForAndThenFailsTheCheck(t *testing.T) {
 		if r := check(t, 1, func(b *busy) { b.reconciledAt = time.Now().Add(takes) }); (r.Err() == nil) != passes {
 			t.Errorf("if it takes %v: %+v", takes, r)
 		}
+	}
+}
+
+// script is a cluster that gives each call of ReadFeed the pages that a function returns. Calls count from 0.
+type script struct {
+	calls int
+	pages func(call int) []*client.FeedPage
+}
+
+func (s *script) ReadFeed(context.Context, client.Feed) iter.Seq2[*client.FeedPage, error] {
+	s.calls++
+	return func(yield func(*client.FeedPage, error) bool) {
+		for _, page := range s.pages(s.calls - 1) {
+			if !yield(page, nil) {
+				return
+			}
+		}
+	}
+}
+
+func TestACheckThatIsPausedCountsWhatArrivedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b busy
+		b.write(record(ledger.KindDebit, "x", 400))
+		r, err := Check(t.Context(), &script{pages: func(call int) []*client.FeedPage {
+			page := &client.FeedPage{Cursor: "any"}
+			switch call {
+			case 0:
+				page.Books = []*pb.ShardBooks{b.sums(0, ""), b.sums(1, "")}
+			case 2:
+				time.Sleep(2 * patience)
+			case 3:
+				show(page, []ledger.Record{record(ledger.KindBet, "x", 400)})
+			}
+			return []*client.FeedPage{page}
+		}}, nil)
+		if err != nil || r.Err() != nil {
+			t.Fatalf("got %+v and %v", r, err)
+		}
+	})
+}
+
+func TestBooksMayComeInPartsAndBeginAgain(t *testing.T) {
+	sound, stale := new(busy), &busy{over: 1}
+	r, err := Check(t.Context(), &script{pages: func(int) []*client.FeedPage {
+		return []*client.FeedPage{
+			{Books: []*pb.ShardBooks{stale.sums(0, "")}},
+			{Books: []*pb.ShardBooks{sound.sums(0, "")}},
+			{Books: []*pb.ShardBooks{sound.sums(1, "")}},
+			{Cursor: "any"},
+		}
+	}}, nil)
+	if err != nil || r.Err() != nil || r.Deposited != 1e6 {
+		t.Fatalf("got %+v and %v", r, err)
 	}
 }

@@ -7,10 +7,21 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
-// maxDebts is shared evenly by the shards. It keeps the debts in one message under 1 MiB.
-const maxDebts = 1 << 13
+const (
+	// maxDebts is shared evenly by the shards. It keeps the debts in one message under 1 MiB.
+	maxDebts = 1 << 13
+	// maxFlowsBytes is the most that a shard's books take for each other shard. So a cluster's books grow with the square of its shards.
+	maxFlowsBytes = 160
+	// fullBooks is the size at which books are sent without waiting for the rest. It keeps a message
+	// under the 4 MiB that gRPC clients accept by default, and a stream within the memory that it has paid for.
+	fullBooks = 2 << 20
+)
+
+// booksPerFetch returns how many shards' books are sure to fit one frame between nodes.
+func booksPerFetch(shards int) int { return max(peer.MaxPayload/2/(shards*maxFlowsBytes), 1) }
 
 // WantBooks asks an owner for its shard's funded money. The zero value does not.
 type WantBooks struct {
@@ -49,12 +60,26 @@ func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
 
 func encodeFlow(f ledger.Flow) *pb.Flow { return &pb.Flow{Count: f.Count, Sum: f.Sum, Hash: f.Hash} }
 
-// TellBooks is for Send. The first time, it returns the books that were asked for, as they stood where the stream began.
+// keepBooks holds a shard's books for TellBooks. If that makes a message's worth, it sends them with no
+// cursor: a reader who is cut off before it has every shard's books must begin again.
+func (s *Stream) keepBooks(p *progress, books []byte) error {
+	p.books = books
+	if s.booksBytes += len(books); s.booksBytes < fullBooks {
+		return nil
+	}
+	return s.Send(nil, "")
+}
+
+// TellBooks is for Send. It returns each shard's books once, as they stood where the stream began.
 func (s *Stream) TellBooks() (all []*pb.ShardBooks, err error) {
+	if s.booksBytes == 0 {
+		return nil, nil
+	}
+	s.booksBytes = 0
 	for i := range s.shards {
 		p := &s.shards[i]
 		if p.books == nil {
-			break
+			continue
 		}
 		books := new(pb.ShardBooks)
 		if err := books.UnmarshalVT(p.books); err != nil {

@@ -226,13 +226,17 @@ func (f *Fetcher) answered(id uint64, excerpts []Excerpt) {
 
 // fitFrame drops the entries that would overfill a frame. Each shard gives at least
 // one, and hundreds of shards can add up to that. The reader sees from the
-// horizon that there is more, and asks again.
+// horizon that there is more, and asks again. Books that do not fit are asked for again too.
 func fitFrame(excerpts []Excerpt) []Excerpt {
 	size := 0
 	for i := range excerpts {
 		if size > peer.MaxPayload/2 {
 			excerpts[i].Entries = nil
+			if excerpts[i].Books != nil {
+				excerpts[i] = Excerpt{Problem: "its books did not fit beside those of other shards"}
+			}
 		}
+		size += len(excerpts[i].Books)
 		for _, e := range excerpts[i].Entries {
 			size += len(e.Data)
 		}

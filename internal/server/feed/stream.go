@@ -59,6 +59,7 @@ type Stream struct {
 	fetched       bool          // The present round has been to the Source.
 	page          []Entry
 	pageBytes     int
+	booksBytes    int // Of those that have yet to be told.
 	began, sentAt time.Time
 	toldEnd       bool
 }
@@ -192,6 +193,10 @@ func (s *Stream) ask(ctx context.Context, answers []answer, open []*progress, en
 	var wants []Want
 	now := time.Now()
 	for _, p := range open {
+		if s.Books != (WantBooks{}) && len(wants) == booksPerFetch(len(s.Cursor.Places)) {
+			p.answeredAt = now // It is waiting for its turn, and is not stuck.
+			continue
+		}
 		want := Want{Generation: s.Generation, Shard: p.id, After: p.at, Proven: p.proven, End: end, Placed: s.FromNow, Books: s.Books}
 		if s.wake != nil {
 			if x, ok := s.Tail.answer(want, now); ok {
@@ -253,7 +258,9 @@ func (s *Stream) takeEnd(p *progress, x Excerpt) (more bool, err error) {
 	p.end = x.Horizon
 	if s.FromNow {
 		s.Cursor.Places[p.slot], p.at, p.proven = x.Place, x.Place, true
-		p.books = x.Books
+		if err := s.keepBooks(p, x.Books); err != nil {
+			return false, err
+		}
 	}
 	if len(s.EarlierEnd.Places) != len(s.Cursor.Places) || s.EarlierEnd.Generation != s.Generation {
 		return true, nil
