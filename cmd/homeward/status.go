@@ -24,7 +24,7 @@ func newStatus() *cobra.Command {
 		Short: "Show the nodes, who owns what, and what waits for whom",
 		Long: `Show the nodes, who owns what, and what waits for whom. Then each trouble with its cure,
 and what one more failure would stop. It exits 0 only if every shard takes bets, and
-the archive has not lost a volume in both regions.`,
+it can say that bets are safe.`,
 		Example: `  homeward status
   homeward status --url https://10.0.1.1:7401 --ca ca.crt --json`,
 		Args: wantArgs(0, 0),
@@ -33,11 +33,14 @@ the archive has not lost a volume in both regions.`,
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		s, err := takeSettled(cmd, f)
-		if err != nil {
+		if err != nil && *asJSON {
+			return errors.Join(err, printAsJSON(cmd.OutOrStdout(), statusJSON{Diagnosis: survey.Unreachable(err)}))
+		} else if err != nil {
 			return err
 		}
+		diagnosis := s.Diagnose(false)
 		if *asJSON {
-			err = printAsJSON(cmd.OutOrStdout(), statusJSON{s, s.Diagnose(false)})
+			err = printAsJSON(cmd.OutOrStdout(), statusJSON{s, diagnosis})
 		} else {
 			printSurvey(cmd.OutOrStdout(), s)
 		}
@@ -50,11 +53,11 @@ the archive has not lost a volume in both regions.`,
 		if halted := s.Halted(); err == nil && halted > 0 {
 			return fmt.Errorf("%d of %d shards are halted, and reject every bet", halted, len(s.Shards))
 		}
-		if err == nil && len(s.PartedReceipts()) > 0 {
-			return errors.New("the ledger has lost entries that the archive has")
-		}
 		if lost := s.ShardsWithLostVolumes(); err == nil && lost > 0 {
 			return fmt.Errorf("%d of %d shards have lost volumes", lost, len(s.Shards))
+		}
+		if err == nil && diagnosis.Safe != survey.Safe {
+			return fmt.Errorf("bets are not known to be safe. %s", diagnosis.Bets.Detail)
 		}
 		return err
 	}

@@ -255,6 +255,15 @@ groups:
           summary: "{{ $labels.node }} has found damage on its disk, and has yet to mend it."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskdamaged
 
+      # Damage that a peer can mend is gone in seconds.
+      - alert: HomewardNoSoundCopy
+        expr: count(max by (site) (homeward_log_damaged_entries) > 0) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Two sites have damaged entries that no peer or store has mended.
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnosoundcopy
+
       - alert: HomewardDiskWasRepaired
         expr: homeward_disk_found{condition!~"intact|empty"}
         labels: {severity: ticket}

@@ -413,6 +413,18 @@ tests:
           - {labels: '{alertname="HomewardArchiveBehind", node="north-1"}', value: 1}
           - {labels: '{alertname="HomewardArchiveLost"}', value: 1}
 
+  - name: An entry rots in both regions.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
+      - {series: 'homeward_log_damaged_entries{node="north-1", site="north"}', values: 1x5}
+      - {series: 'homeward_log_damaged_entries{node="south-1", site="south"}', values: 0 1x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="HomewardNoSoundCopy"}', value: 1}
+
   - name: Every disk is put back to a snapshot.
     interval: 1m
     input_series:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 func TestANodesFileCannotRaiseTheProtocolOfARunningCluster(t *testing.T) {
@@ -46,4 +48,19 @@ func TestANodeOutwaitsADeadNameServerButNotAWrongName(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestTheCheckRefusesStubsWithNoStore(t *testing.T) {
+	me := config.Node{ID: topology.Node(topology.North, 1), DataDir: t.TempDir()}
+	if err := checkStubs(&config.Config{}, me); err != nil {
+		t.Fatal(err)
+	}
+	folder := filepath.Join(store.VolumesDir(me.DataDir), "north-0")
+	stub := filepath.Join(folder, volume.Name{Last: 9, Whole: true, Stub: true}.String())
+	if err := errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(stub, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if checkStubs(&config.Config{}, me) == nil {
+		t.Error("the node would pass its check, and then not start")
+	}
 }

@@ -119,7 +119,7 @@ func (n *Node) Notes() (notes []string) {
 }
 
 // FillingUp reports whether a witness node has spent half of its disk budget.
-func (n *Node) FillingUp() bool { return n.BudgetBytes > 0 && n.LogBytes >= n.BudgetBytes/2 }
+func (n *Node) FillingUp() bool { return n.BudgetBytes > 0 && 2*n.LogBytes >= n.BudgetBytes }
 
 // hears reports whether the node answered, and said that it hears the named one.
 func (n *Node) hears(name string) bool { return n.peer(name).GetHeard() }

@@ -100,8 +100,8 @@ func (e examination) storeTrouble() string {
 	return ""
 }
 
-// PartedReceipts lists the receipts, in either store, of entries that the ledger lacks.
-func (s *Survey) PartedReceipts() (paths []string) {
+// partedReceipts lists the receipts, in either store, of entries that the ledger lacks.
+func (s *Survey) partedReceipts() (paths []string) {
 	for _, shard := range s.Shards {
 		for _, held := range s.holdings(shard) {
 			if held.PartedReceipt != "" {
@@ -113,7 +113,7 @@ func (s *Survey) PartedReceipts() (paths []string) {
 }
 
 func (e examination) ledgerWentBack() []Trouble {
-	receipts := e.PartedReceipts()
+	receipts := e.partedReceipts()
 	if len(receipts) == 0 {
 		return nil
 	}

@@ -249,8 +249,8 @@ func (e examination) entriesInDoubt() []Trouble {
 	return []Trouble{{
 		Level:    Alarm,
 		Happened: Answer{damaged.saying("has damaged entries", "have damaged entries"), "No node that answers is known to have a sound copy."},
-		Do:       Answer{"Erase no disk", "Bring back every silent node with its disk. It may hold the last sound copy."},
-		Alert:    "HomewardShortOfACopy",
+		Do:       Answer{"Erase no disk", "Bring back every silent node with its disk. It may hold the last sound copy. Otherwise run homeward mend on the newest backup."},
+		Alert:    "HomewardNoSoundCopy",
 	}}
 }
 

@@ -369,6 +369,8 @@ These, and all below, are mended.
 - [Refunds of over 9 × 10¹⁸ wrapped a balance while shards reconciled](huge-refunds-wrap-a-balance.md)
 - [Three wrong beliefs about S3 servers](s3-as-it-is.md)
 - [`node restart` began although a store was down](a-restart-beside-a-dead-store.md)
+- [`status` exited 0 in doubt, and lost bets paged nobody](doubt-exits-zero.md)
+- [Three checks passed, and the step after them stopped a node or every bet](checks-that-passed-wrongly.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -203,7 +203,7 @@ func (n *Nemesis) status() {
 			Troubles []struct{ Happened, Do words }
 		}
 	}
-	_ = json.Unmarshal(out, &got) // when no node answers, it may print nothing
+	_ = json.Unmarshal(out, &got) // it prints nothing if it is cut short
 	whole, advice := len(got.Shards) > 0, ""
 	for _, node := range got.Nodes {
 		whole = whole && node.Heard

@@ -185,7 +185,7 @@ type Report struct {
 type ShardReport struct{ Owner, Waiting string }
 
 func (r *Rig) report() (report Report) {
-	out, _ := r.output(20*time.Second, "status", "--json") // It is printed whatever the exit status, unless no node answers.
+	out, _ := r.output(20*time.Second, "status", "--json") // It is printed whatever the exit status.
 	_ = json.Unmarshal(out, &report)
 	return report
 }

@@ -62,8 +62,11 @@ type Storage struct {
 	unindexed map[topology.ShardID]uint64 // The checkpoints that the archiver waits for.
 }
 
-const archiveRemoved = `%s has left old volumes to a store, and the configuration names none: put archive.%v back. ` +
-	`To do without an archive, first run with keep_local = "forever" until no node has a .stub file`
+// ArchiveRemoved refuses a disk that has stubs, in a site with no store.
+func ArchiveRemoved(dir string, site topology.Site) error {
+	return fmt.Errorf(`%s has left old volumes to a store, and the configuration names none: put archive.%v back. `+
+		`To do without an archive, first run with keep_local = "forever" until no node has a .stub file`, dir, site)
+}
 
 func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	so := o.Storage
@@ -72,7 +75,7 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 		return nil, err
 	}
 	if so.Stores == nil && len(s.disk.Shelf().Evicted()) > 0 {
-		return nil, errors.Join(fmt.Errorf(archiveRemoved, so.Dir, o.Node.Self.Site()), s.disk.Close())
+		return nil, errors.Join(ArchiveRemoved(so.Dir, o.Node.Self.Site()), s.disk.Close())
 	}
 	if found := s.disk.Found(); found != store.Intact {
 		o.Log.Warn("unless the cluster is new, this node will rebuild itself from its peers before it votes or answers", "disk", found.String())

@@ -48,7 +48,7 @@ func checkS3(u *url.URL) error {
 	if options.Has("credentials") && !path.IsAbs(options.Get("credentials")) {
 		return errors.New("credentials must be a file's whole path, such as /etc/homeward/s3.keys")
 	}
-	_, err = endpointOf(options)
+	_, err = openS3(u)
 	return err
 }
 

@@ -50,3 +50,8 @@ func TestAnUploadHasTheChecksumThatObjectLockRequires(t *testing.T) {
 	})
 	must(t, s.Write(t.Context(), "file", archive.Bytes(content)))
 }
+
+func TestAnAddressThatCouldNotBeOpenedIsRefused(t *testing.T) {
+	_, err := archive.ParseAddress("s3://ledger?endpoint=http://:9000")
+	mustSay(t, err, "Endpoint")
+}

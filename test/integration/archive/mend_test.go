@@ -93,6 +93,10 @@ func TestABackupMendsWhatHasRottedOnEveryDisk(t *testing.T) {
 	succeeds(t, "backup", late, "--dir", c.Dir)
 	harness.Must(t, harness.Mentions(succeeds(t, "mend", late, "--dir", c.Dir), "Nothing was changed"))
 	c.rot()
+	harness.Await(t, "status to fail", func() error {
+		said, err := harness.Homeward(t, "status", "--dir", c.Dir)
+		return harness.Expect(err != nil && harness.Mentions(said, "not known to be safe") == nil, "it said %s", said)
+	})
 	harness.Await(t, "the early backup to be refused", func() error {
 		said, err := harness.Homeward(t, "mend", early, "--dir", c.Dir)
 		return harness.Expect(err != nil && harness.Mentions(said, "north-1", "south-1", "the copy lacks entry") == nil, "it said %s", said)
