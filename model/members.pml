@@ -195,7 +195,7 @@ inline retire() {
  * be a majority of the seats.
  *
  * A registry may be so old that it wants no newcomer, so the covered faults are checked with no such wait. The
- * wait is for OLD_ANYWHERE, where every voter may be put back to a snapshot whose registry names the newcomers. */
+ * wait is for OLD_ANYWHERE, where every voter may be put back to a snapshot from after it had heard the newcomers. */
 #if defined(OLD_ANYWHERE) && !defined(NO_ASKING)
 #define WAITS MAJORITY(ahead & PLACED(NEWEST_REGISTRY) & ~VOTING(known))
 #else

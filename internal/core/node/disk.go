@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -32,9 +33,10 @@ type Disk interface {
 	SaveRegistry([]byte) error
 	// Earmark says how many markets the reserve must have the room to stop. It never overlaps Inspect.
 	Earmark(markets int)
-	// PeerMarks returns what SavePeerMarks had last saved when the node started, or nil.
+	// PeerMarks returns what KeepPeerMarks had last saved when the node started, or nil.
 	PeerMarks() []byte
-	SavePeerMarks([]byte) error
+	// KeepPeerMarks saves in the background. It alone never waits, so it needs no Job.
+	KeepPeerMarks([]byte)
 	// Inspect is never called twice at once.
 	Inspect() DiskState
 	// Unjoined lists some of the volumes that a rebuild has copied, after an entry. A salvage may find them nowhere else.
@@ -107,7 +109,6 @@ type diskWatch struct {
 
 	old                      bool // A peer has seen this disk further on than it booted.
 	inspecting, reclaiming   bool
-	marksDue, savingMarks    bool // See saveMarks.
 	copyJobs, round          int
 	inspections, heals, warn every
 	marketCounts             every
@@ -133,7 +134,6 @@ func (n *Node) watchDisk() {
 		r.Upkeep().SetEvicted(d.state.Evicted[r.ID()])
 		n.rebuilder.askForLoans(r)
 	}
-	d.saveMarks(&n.neighbors, n.now.Mono)
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {
 		return
 	}
@@ -223,21 +223,31 @@ func (d *diskWatch) renewIfOld(earlier diskMark, boot topology.Boot, then func(t
 	})
 }
 
-// saveMarks puts the peers' marks on disk after a change of members, so that a power cut does not make everybody forget them.
-// A disk from before it gained a replica looks as if it had been erased, and stops an election by everyone until it is
-// told that it is only old. A failure costs no more than that.
-func (d *diskWatch) saveMarks(heard *neighbors, now lease.Instant) {
-	if !d.marksDue || d.savingMarks {
+// saveMarks puts the peers' marks and boots on disk. Otherwise a power cut would make everybody forget them, and a disk that was put
+// back meanwhile would pass for intact in a recovery. So would one from before it gained a replica pass for erased.
+func (n *Node) saveMarks() {
+	ns := &n.neighbors
+	if n.lineage.empty() {
 		return
 	}
-	d.marksDue, d.savingMarks = false, true
-	marks := heard.encodeMarks()
-	var err error
-	d.jobs.start(identityLane, func() { err = d.disk.SavePeerMarks(marks) }, func() {
-		if d.savingMarks = false; err != nil && d.warn.due(now, warnEvery) {
-			d.out.log(Warn, "cannot save how far the other nodes' disks have come", "error", err)
-		}
-	})
+	if due := ns.saves.due(n.now.Mono, saveMarksEvery); !due && !ns.saveSoon {
+		return
+	}
+	ns.saveSoon = false
+	if marks := ns.encodeMarks(); !bytes.Equal(marks, ns.saved) {
+		ns.saved = marks
+		n.disk.disk.KeepPeerMarks(marks)
+	}
+}
+
+// noteCaughtUp ends the last boot in which this disk lacked nothing, once that is so again. If the disk was copied during
+// that boot and put back, it has now made good whatever it forgot. So a peer that remembers a higher mark from then proves nothing.
+func (n *Node) noteCaughtUp() {
+	own := &n.neighbors.get(n.cfg.Self).boots
+	if own.current != n.cfg.Boot && !n.view.Of(n.cfg.Self).CatchingUp && !slices.ContainsFunc(n.replicas, (*replica).mayBeOld) {
+		own.succeed(n.cfg.Boot)
+		n.neighbors.saveSoon = true
+	}
 }
 
 func (n *Node) reincarnate(incarnation topology.Incarnation) {

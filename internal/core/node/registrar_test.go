@@ -23,13 +23,14 @@ type fakeDisk struct {
 	registry []byte
 	lost     bool
 	state    DiskState
+	marks    []byte
 }
 
 func (d *fakeDisk) Registry() []byte                     { return d.registry }
 func (d *fakeDisk) RegistryLost() bool                   { return d.lost }
 func (d *fakeDisk) SaveRegistry(b []byte) error          { d.registry = b; return nil }
-func (d *fakeDisk) PeerMarks() []byte                    { return nil }
-func (d *fakeDisk) SavePeerMarks([]byte) error           { return nil }
+func (d *fakeDisk) PeerMarks() []byte                    { return d.marks }
+func (d *fakeDisk) KeepPeerMarks(marks []byte)           { d.marks = marks }
 func (d *fakeDisk) Inspect() DiskState                   { return d.state }
 func (d *fakeDisk) Earmark(int)                          {}
 func (d *fakeDisk) Reclaim() error                       { return nil }

@@ -137,8 +137,9 @@ func (v *View) judgeChosen() {
 // sharesSlowLinks reports whether a neighbour finds every path to the other sites late. That includes
 // the path by way of this node, which would find the same once it had the neighbour's load.
 // It does not if the link to that neighbour was lately cut: the trouble is then the neighbour's own. Nor can a clock that runs wrong time a link.
+// A neighbour that turned slow as it came back may stay so for seconds, on its detours, so it is not believed until it has been well again.
 func (v *View) sharesSlowLinks(p *Peer) bool {
-	steady := p.InTouch && v.now.Awake.Since(p.InTouchSince) > steadyAfter
+	steady := p.InTouch && v.now.Awake.Since(p.InTouchSince) > steadyAfter && !p.slowSinceCut
 	return p.ID.Site() == v.self.Site() && steady && !p.ClockOff && !p.Late && p.Via == 0 && p.Slow == SlowLinks && p.Delay-p.ownDelay() > slowBy
 }
 

@@ -62,6 +62,8 @@ type Peer struct {
 	out                departures
 
 	doubtedUntil lease.Instant // By Time.Awake. See doubtFor.
+	wasCut       bool          // This boot of it has been out of touch, after being in touch.
+	slowSinceCut bool          // It has found its links slow ever since just after it came back. See sharesSlowLinks.
 }
 
 // Facts is the verdict on one node. The zero value describes a node that was never heard.
@@ -243,6 +245,7 @@ func (p *Peer) setInTouch(inTouch bool, now lease.Instant) {
 		p.InTouchSince = now
 	}
 	if p.InTouch && !inTouch {
+		p.wasCut = true
 		p.congestion.away = now.Since(p.InTouchSince) > congestedFor && !p.Congested
 	}
 	p.InTouch = inTouch
@@ -253,6 +256,7 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 	if p.boot != boot {
 		p.lose(v.now.Awake)
 		p.boot = boot
+		p.wasCut = false
 		p.pace = lease.Pace{}
 		p.in = [Channels]arrivals{}
 		p.Stale = false
@@ -293,6 +297,8 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 		p.Hears[i] = c.Node
 	}
 	p.setInTouch(slices.Contains(p.Hears, v.self), now.Awake)
+	justBack := p.wasCut && now.Awake.Since(p.InTouchSince) <= steadyAfter
+	p.slowSinceCut = p.Slow == SlowLinks && (p.slowSinceCut || justBack)
 
 	p.pace.Compare(m.Mono, now.Mono, SilentAfter)
 	p.ClockOff = p.pace.Off()

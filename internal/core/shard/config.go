@@ -29,6 +29,8 @@ type Config struct {
 	// MaxLiveMarkets bounds the markets that are open or suspended, or hold funded money, since each is
 	// in every replica's memory. MaxAccounts does the same for funded accounts. Zero means no bound.
 	MaxLiveMarkets, MaxAccounts int
+	// NeverRan reports whether this node is sure that it has never heard another, in any boot. Nil means no.
+	NeverRan func(topology.NodeID) bool
 	// Revoked reports whether the node takes a request's bearer to be revoked. Nil means no.
 	Revoked func(bearer uint64) bool
 	// TokensLapsed reports whether the node's lease on its tokens has run out, so that it may have missed a revocation. Nil means no.

@@ -183,3 +183,25 @@ func TestAFullReplicaIsNeverStranded(t *testing.T) {
 	r.Upkeep().setLedger(newSouthRig(t).release.ledger)
 	r.want("stranded", r.outlook.stranded(), false)
 }
+
+func TestAReplicaSavesTheCommitsThatItHearsOf(t *testing.T) {
+	for name, word := range map[string]Body{
+		"a peer's commit index": &Report{End: Point{9, 1}, Committed: Point{9, 1}},
+		"a peer's floor":        &Report{Floor: Point{9, 1}},
+		"a witness's base":      &Report{End: Point{9, 1}, Settled: Point{9, 1}},
+		"an owner's renewal":    &Renewal{Serving: true, Cursors: Cursors{Committed: 9}},
+	} {
+		r := newFollowerRig(t, south)
+		r.trust.level = lease.Suspect
+		r.pass(lease.Longest)
+		r.hear(north, word)
+		r.Tick(r.now)
+		r.sync()
+		r.want(name+": the saved floor", r.saved().floor, Point{9, 1})
+		for end, votes := range []int{8: 0, 9: 1} {
+			r.hearIn(2, south2, &VoteRequest{End: Point{uint64(end), 1}, Length: r.cfg.Lease, Unanimous: true})
+			r.sync()
+			r.want(name+": votes", len(receivers[*Vote](r)), votes)
+		}
+	}
+}

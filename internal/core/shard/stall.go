@@ -48,9 +48,7 @@ func (o *outlook) votesAwaitSlowDisk() bool {
 	if c == nil {
 		return false
 	}
-	voted := func(n topology.NodeID) bool {
-		return slices.ContainsFunc(c.votes, func(v castVote) bool { return v.from == n })
-	}
+	voted := c.hasVoteOf
 	if !voted(o.cfg.Self) { // Its requests wait for the same write.
 		stuck := o.saver.stuckFor(o.now.Awake) // It starts again as an earlier write ends.
 		return stuck > 0 && max(stuck, o.group.node(o.cfg.Self).LastSync) > o.cfg.stallTimeout() && !o.group.hung(o.saver)

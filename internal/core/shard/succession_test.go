@@ -234,3 +234,34 @@ func TestACandidateWaitsForItsOwnVoteBehindAnEarlierWrite(t *testing.T) {
 	r.pass(RenewEvery)
 	r.want("it waits", r.outlook.votesAwaitSlowDisk(), true)
 }
+
+// Seed 77000020669 found this. The campaign allows for a disk that was slow a moment ago, and one request is lost.
+func TestACampaignEndsOnceAVoteThatItNeedsIsKnownToBeLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		hope           lease.Mandate
+		voted, missing []topology.NodeID
+		change         func(*said)
+		goesOn         bool
+	}{
+		"everyone is needed":        {lease.Unanimous, []topology.NodeID{north, north2, witness}, []topology.NodeID{south2}, func(*said) {}, false},
+		"the others are dead":       {lease.Majority, []topology.NodeID{witness}, []topology.NodeID{south2}, func(*said) {}, false},
+		"the voter is still saving": {lease.Majority, []topology.NodeID{witness}, []topology.NodeID{south2}, func(m *said) { m.BoundFor = RenewEvery }, true},
+		"its path is late":          {lease.Majority, []topology.NodeID{witness}, []topology.NodeID{south2}, func(m *said) { m.Late = true }, true},
+	} {
+		r := newReplicaRig(t, south)
+		r.reports(nil, r.others()...)
+		r.cfg.Lease = lease.Longest
+		r.node(south).LastSync = 4 * time.Second
+		r.stand(c.hope)
+		r.sync()
+		for _, n := range c.voted {
+			r.hear(n, &Vote{For: r.cfg.Boot})
+		}
+		for waited, want := range []bool{true, true, c.goesOn} {
+			r.reports(only(c.change, c.missing...), c.missing...)
+			r.election.expire(r.now.Mono, r.raft.epoch)
+			r.want(fmt.Sprintf("%s: it stands after %d s", name, 2*waited), r.election.campaign != nil, want)
+			r.pass(2 * time.Second)
+		}
+	}
+}

@@ -716,8 +716,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Count an emptied replica again without a floor", "core/shard/vouch.go",
-		"\t\tt.floor = entry\n",
-		"",
+		"\t\tt.raiseFloor(entry)\n\t\tt.noteIntact()",
+		"\t\tt.noteIntact()",
 	},
 	{
 		"Never give an emptied replica a floor", "core/shard/vouch.go",

@@ -96,16 +96,10 @@ func (s *storm) withhold(home topology.Site) {
 	s.client.nearby = s.site(home) // The other region's replicas would never see their requests decided.
 	s.customers.rush(markets)
 	s.client.nearby, s.network.intercept = nil, nil
-	// The witness may be the only one left to notice that a region's disk has gone back. See the fault model.
-	for _, n := range s.where(func(n *machine) bool { return n.id.Site() == topology.Witness || n.isOldUnawares() }) {
+	for _, n := range s.site(topology.Witness) {
 		s.restart(n)
 		n.wipe()
 	}
-}
-
-// isOldUnawares reports whether the disk has lost something that it has not got back, and may pass for sound.
-func (n *machine) isOldUnawares() bool {
-	return n.damaged && !slices.ContainsFunc(n.replicas, (*replica).lostData)
 }
 
 // missingOwner is empty once a replica has an owner that has vouched for every voter that is up.

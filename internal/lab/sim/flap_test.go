@@ -69,3 +69,28 @@ func TestBetsGoRoundALinkThatFlapsInStepWithTheBeat(t *testing.T) {
 		}
 	}
 }
+
+// Seed 10025628 found this. North-1 comes back from each cut with its frames on detours, and calls its links slow for seconds.
+func TestANodeThatWasCutOffDrivesNoShardFromItsNeighbour(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes about a second")
+	}
+	t.Parallel()
+	for seed := range uint64(16) {
+		c := newCluster(drawShape(newDice(10025628)), newDice(seed), nil)
+		c.requireRest()
+		w := newWorkload(c)
+		w.gap, w.left = 50*ms, 300
+		w.run()
+		north := c.site(topology.North)
+		newStorm(c).flap(north[:1], c.allBut(north[:1]), 2*time.Second, c.now+10*time.Second)
+		for range 140 {
+			if c.runFor(100 * ms); c.violation != nil {
+				t.Fatal(c.violation)
+			} else if cause := north[1].process.host.Status().Slow; cause != peers.Well {
+				t.Errorf("seed %d: at %v, north-2 has stepped aside for its %v", seed, c.now, cause)
+				break
+			}
+		}
+	}
+}

@@ -88,16 +88,28 @@ func TestAReplicaMayBeOldUntilItsNodeHasSavedWhatTheOwnerToldIt(t *testing.T) {
 // Only the witness saw how far south-1's disk had come, and it is out of touch while that disk is rolled back and catches up.
 // At its next boot the disk lacks nothing, so it must not count as old.
 func TestAPeerThatMissedACatchUpLeavesASoundDiskAlone(t *testing.T) {
+	requireSoundAfterAMissedCatchUp(t, "backup south-1")
+}
+
+// The copy knows nothing of the boot whose mark the witness remembers, so it cannot tell that it has caught up since.
+func TestAPeerThatMissedARestartAndACatchUpLeavesASoundDiskAlone(t *testing.T) {
 	if knownissue.StillFails(t, "a-mark-from-before-a-catch-up", "found old") {
 		return
 	}
+	requireSoundAfterAMissedCatchUp(t, "kill south-1 \n backup south-1 \n start south-1 \n run 1s \n bets 100 at north-1", "north-1", "north-2", "south-2")
+}
+
+// requireSoundAfterAMissedCatchUp erases some nodes in turn, so that they forget the marks that they saw.
+func requireSoundAfterAMissedCatchUp(t *testing.T, backup string, erased ...string) {
 	s := &story{T: t}
-	s.play(`cluster 2+2+1
-		backup south-1
+	s.play("cluster 2+2+1 \n" + backup + `
 		drop everything from south-1 to north,south-2
 		bets 100 at north-1
-		drop everything from south-1 to all
-		pause witness
+		drop everything from south-1 to all`)
+	for _, n := range erased {
+		s.play("wipe " + n + "\n start " + n + "\n run 5s")
+	}
+	s.play(`pause witness
 		restore south-1
 		stop holding
 		cut witness from all

@@ -111,7 +111,9 @@ func (r *replica) knowsItsVouch() bool {
 // lossOnDisk returns what a boot from the disk as it is now would lack.
 func (r *replica) lossOnDisk() dataLoss {
 	madeWhole := r.commits.vouched && slices.Equal(r.synced.state, r.written.state)
-	hasFloor := r.floor.Index > 0 && readState(r.synced.state).floor == r.floor
+	// It may have heard of a floor as high before it was vouched for, so the write must also have changed the incarnation.
+	saved := readState(r.synced.state)
+	hasFloor := r.floor.Index > 0 && !precedes(saved.floor, r.floor) && saved.incarnation != r.lostIncarnation
 	if r.referee.members.has(r.id) && (madeWhole || hasFloor) {
 		return noLoss
 	}
@@ -145,9 +147,10 @@ func (r *replica) wouldVoteFor(candidate *replica) bool {
 
 // savedState is what the referee reads of a replica's state.
 type savedState struct {
-	epoch     topology.Epoch
-	committed uint64
-	floor     shard.Point
+	epoch       topology.Epoch
+	committed   uint64
+	incarnation uint64
+	floor       shard.Point
 }
 
 func readState(stored []byte) (st savedState) {
@@ -156,7 +159,7 @@ func readState(stored []byte) (st savedState) {
 	st.committed = r.Uint()
 	_, _, _ = r.Uint(), quorum.Read(&r), r.Uint()      // How far both regions have come, and the members.
 	_, _, _ = r.Uint(), r.Uint(), quorum.ReadNodes(&r) // The grant.
-	_ = r.Word()                                       // The incarnation.
+	st.incarnation = r.Word()
 	st.floor = shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
 	return st
 }

@@ -29,7 +29,8 @@ type replica struct {
 	loss   dataLoss
 	conduct
 
-	floor shard.Point // The committed entry that it was told of while its data was lost.
+	floor           shard.Point // The committed entry that it was told of while its data was lost.
+	lostIncarnation uint64      // The one in its state at that moment.
 }
 
 func newReplica(n *machine, ref *referee) *replica {

@@ -32,9 +32,10 @@ type StorageOptions struct {
 	// Stores is nil if the node's site has no store.
 	Stores shelf.Stores
 
-	FS     files.FS
-	Runner background.Runner // Also runs the node's jobs.
-	Random func() uint64
+	FS          files.FS
+	Runner      background.Runner // Also runs the node's jobs.
+	ChoreRunner background.Runner // See store.Options.
+	Random      func() uint64
 	// These are left at zero, except by tests and the simulator.
 	LogTuning   store.Tuning
 	IndexTuning index.Tuning
@@ -70,7 +71,7 @@ func ArchiveRemoved(dir string, site topology.Site) error {
 
 func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	so := o.Storage
-	s := &Storage{options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning, Volumes: so.Volumes, Stores: so.Stores}}
+	s := &Storage{options: store.Options{FS: so.FS, Runner: so.Runner, ChoreRunner: so.ChoreRunner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning, Volumes: so.Volumes, Stores: so.Stores}}
 	if s.disk, err = store.Open(so.Dir, so.Charter, o.Node.Self, s.options); err != nil {
 		return nil, err
 	}
@@ -148,8 +149,8 @@ func (s *Storage) SaveRegistry(line []byte) error {
 // PeerMarks implements node.Disk.
 func (s *Storage) PeerMarks() []byte { return s.disk.PeerMarks() }
 
-// SavePeerMarks implements node.Disk.
-func (s *Storage) SavePeerMarks(marks []byte) error { return s.disk.SavePeerMarks(marks) }
+// KeepPeerMarks implements node.Disk.
+func (s *Storage) KeepPeerMarks(marks []byte) { s.disk.KeepPeerMarks(marks) }
 
 // Renew implements node.Disk.
 func (s *Storage) Renew() (topology.Incarnation, error) {

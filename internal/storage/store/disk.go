@@ -42,6 +42,7 @@ type Disk struct {
 	shelf        *shelf.Shelf
 	queue        *queue
 	markFile     *markFile
+	peerFile     *peerFile
 	tasks        *background.Group
 	scrubber     *background.Job // Of the small files. The log has its own.
 
@@ -219,6 +220,7 @@ func (d *Disk) Close() error {
 		return nil
 	}
 	d.closed = true
+	d.peerFile.close()
 	return errors.Join(d.markFile.close(), d.log.Close(), d.lock.Close())
 }
 

@@ -108,6 +108,7 @@ func (dir directory) open(want identity) (*Disk, error) {
 	}
 	d := &Disk{dir: dir, lock: lock, logger: dir.logger, inherited: map[topology.ShardID]uint64{}}
 	d.queue = newQueue(dir.runner, d.append)
+	d.peerFile = newPeerFile(d)
 	if err := d.loadLines(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}

@@ -17,6 +17,8 @@ import (
 type Options struct {
 	FS     files.FS
 	Runner background.Runner
+	// ChoreRunner runs the tasks that nothing waits for. Nil means Runner.
+	ChoreRunner background.Runner
 	// Random draws incarnations and the salts of checksums. It must be safe for
 	// concurrent use if the Runner is concurrent.
 	Random  func() uint64
@@ -37,11 +39,14 @@ func (o Options) at(path string) directory {
 	if o.Runner == nil {
 		o.Runner = background.Goroutines{}
 	}
+	if o.ChoreRunner == nil {
+		o.ChoreRunner = o.Runner
+	}
 	if o.Random == nil {
 		o.Random = rand.Uint64
 	}
 	return directory{
-		fs: o.FS, path: path, runner: o.Runner, random: o.Random, tuning: o.Tuning, volumes: o.Volumes, stores: o.Stores,
+		fs: o.FS, path: path, runner: o.Runner, choreRunner: o.ChoreRunner, random: o.Random, tuning: o.Tuning, volumes: o.Volumes, stores: o.Stores,
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 	}
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/hex"
 	"fmt"
 	"slices"
 
@@ -51,17 +50,6 @@ func (dir directory) readLine(name string) ([]byte, error) {
 
 // SaveRegistry durably keeps one line of text.
 func (d *Disk) SaveRegistry(line []byte) error { return d.saveLine(registryName, line) }
-
-// PeerMarks is to SavePeerMarks as Registry is to SaveRegistry.
-func (d *Disk) PeerMarks() []byte {
-	marks, _ := hex.AppendDecode(nil, d.peerMarks)
-	return marks
-}
-
-// SavePeerMarks durably keeps how far the other nodes' disks were seen to come.
-func (d *Disk) SavePeerMarks(marks []byte) error {
-	return d.saveLine(peersName, hex.AppendEncode(nil, marks))
-}
 
 func (d *Disk) saveLine(name string, line []byte) error {
 	d.identityMu.Lock() // They share the scratch file.

@@ -41,7 +41,8 @@ func TestRotInTheRegistryIsMendedOrElseReported(t *testing.T) {
 		p := newPatient(t, 1)
 		p.open()
 		must(t, p.SaveRegistry([]byte("revocations")))
-		must(t, p.SavePeerMarks([]byte("marks")))
+		p.KeepPeerMarks([]byte("marks"))
+		p.clock.Advance(0)
 		for _, name := range []string{registryName, peersName} {
 			must(t, p.dir.mem().FlipBit(p.dir.join(name), 5, 0))
 		}

@@ -1,0 +1,137 @@
+package node
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
+)
+
+// A machine that drops off the network may be replaced while it still runs. If it comes back, there are two copies of one voter,
+// and both are vouched for. Each could make a majority with a different region, and both regions would then take bets.
+//
+// So a node that has been in touch with a later boot of a peer takes nothing more from the earlier ones. A new boot is vouched for by
+// a majority without it. Any majority with the old boot in it needs one of those nodes, so the old boot counts for nothing. model/twice.pml checks
+// this. It assumes that those nodes have been in touch with the new boot by then, directly or by a relay, which takes two heartbeats.
+//
+// A copy that restarts is only one more boot on an old disk, and must be vouched for like any other.
+
+// ErrSuperseded stops a process whose peers have been in touch with a later one under the same name.
+var ErrSuperseded = errors.New("another copy of this node has started since this one did, so its peers refuse this one: keep only one machine running under this name")
+
+const (
+	// maxEndedBoots bounds those that are remembered of one node. A replacement may restart often before the old machine returns.
+	maxEndedBoots = 64
+	// tellsOfEndedBoots is the first protocol with itemEndedBoot. Before it, a node still refuses those that it knows of.
+	tellsOfEndedBoots protocol.Version = 13
+	// beyondAnyMark is told to a disk whose node has since been vouched for on another. It is old however far it had come.
+	beyondAnyMark = topology.Mark(math.MaxInt64)
+)
+
+// boots is the order in which one node's processes are known to have run. It is saved with the marks.
+type boots struct {
+	current topology.Boot
+	ended   []topology.Boot // Oldest first.
+
+	claimant      topology.Boot // The view takes it for the newest,
+	claimantSince lease.Instant // and has since then, by Time.Awake.
+}
+
+// endedBoot says that a node has run a later boot than this one.
+type endedBoot struct {
+	node topology.NodeID
+	boot topology.Boot
+}
+
+func (b *boots) hasEnded(boot topology.Boot) bool {
+	return boot != b.current && slices.Contains(b.ended, boot)
+}
+
+func (b *boots) end(boot topology.Boot) {
+	if boot == b.current {
+		b.current = 0
+	}
+	if boot != 0 && !b.hasEnded(boot) {
+		b.ended = append(b.ended[max(0, len(b.ended)+1-maxEndedBoots):], boot)
+	}
+}
+
+func (b *boots) succeed(boot topology.Boot) {
+	b.end(b.current)
+	b.current = boot
+}
+
+// follow is called after each of a peer's heartbeats, and reports whether it has proved a new boot.
+//
+// Boots are random numbers, so only an exchange shows which is later: the claimant must confirm a frame that was sent after it
+// was first heard. One heartbeat is not enough. It may be a dead boot's, and confirm a stamp from this node's own previous boot.
+func (b *boots) follow(p *peers.Peer, from topology.Boot, now lease.Instant) bool {
+	switch {
+	case from != p.NewestBoot:
+	case from != b.claimant:
+		b.claimant, b.claimantSince = from, now
+	case from != b.current && p.Confirmed() >= b.claimantSince:
+		b.succeed(from)
+		return true
+	}
+	return false
+}
+
+// refuses reports whether a sender's boot has been superseded.
+func (n *Node) refuses(from Sender) bool { return n.neighbors.get(from.Node).boots.hasEnded(from.Boot) }
+
+// dismiss answers the heartbeats of a superseded boot, so that it stops if it is still running.
+func (n *Node) dismiss(f *Frame) {
+	if f.heartbeat == nil {
+		return
+	}
+	if n.neighbors.get(f.From.Node).dismissals.due(n.now.Mono, warnEvery) {
+		n.out.log(Warn, "refusing frames from an earlier process of a peer; if this goes on, two machines run under its name", "peer", f.From.Node)
+	}
+	n.tellOfEnded(f.From.Node, endedBoot{f.From.Node, f.From.Boot})
+}
+
+func (n *Node) tellOfEnded(to topology.NodeID, e endedBoot) {
+	if n.roster.InForce() >= tellsOfEndedBoots {
+		n.out.Outbox.addEndedBoot(to, e)
+	}
+}
+
+// followBoots takes in what a heartbeat shows of its sender's boot and disk.
+func (n *Node) followBoots(p *peers.Peer, f *Frame) {
+	nb := n.neighbors.get(p.ID)
+	if nb.boots.follow(p, f.From.Boot, n.now.Awake) {
+		n.neighbors.saveSoon = true
+		if last := len(nb.disks) - 1; last > 0 && !nb.disks[last-1].latest.incarnation.SameLineage(f.From.Incarnation) {
+			n.passOnEnded(p.ID)
+		}
+	}
+	if f.From.Boot == nb.boots.current && f.heartbeat.vouched() {
+		nb.outdateOtherLineages(f.From.Incarnation)
+	}
+}
+
+// passOnEnded is for a peer on a new disk, which would otherwise take a replaced machine for the newest.
+func (n *Node) passOnEnded(to topology.NodeID) {
+	for _, nb := range n.neighbors.all {
+		for _, boot := range nb.boots.ended {
+			n.tellOfEnded(to, endedBoot{nb.id, boot})
+		}
+	}
+}
+
+func (n *Node) hearOfEnded(ended []endedBoot) {
+	for _, e := range ended {
+		if e.node != n.cfg.Self {
+			n.neighbors.get(e.node).boots.end(e.boot)
+			n.neighbors.saveSoon = true
+		} else if e.boot == n.cfg.Boot {
+			invariant.Must(ErrSuperseded)
+		}
+	}
+}
