@@ -1,6 +1,6 @@
 # `status` advises a salvage for a moment, while only the witnesses know of a swap
 
-**Open.** The shard elects an owner by itself, and nothing is lost.
+**Mended.** The shard elected an owner by itself, and nothing was lost.
 
 ## How it showed
 
@@ -9,16 +9,17 @@ A quarter of a second later, everyone elected the new witness.
 
 ## Cause
 
-Not traced. Both regions still took the old witness for a voter, and `status` may have judged by their account.
+Both regions still took the old witness for a voter. None of the voters that they knew had all that the new witness had committed, so they asked for a salvage.
+A replica leaves that verdict to a peer that knows of later voters, but it counted only peers in a region.
 
 ## Fix
 
-None yet.
+It also counts a witness that placement wants, and that it does not know as a voter.
 
 ## Test
 
-`TestStatusAdvisesNoSalvageWhileOnlyTheWitnessesKnowOfASwap`, which is expected to fail. It replays that seed, so a change to the simulator's dice needs a script in its place.
+`TestStatusAdvisesNoSalvageWhileOnlyTheWitnessesKnowOfASwap`. It used to replay that seed, which other changes have redrawn. It now tells the story itself, and fails without the fix.
 
 ## Cost
 
-An operator who acted on one look would halt the cluster needlessly, and by a restore would give up the bets since the backup.
+None.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // The plan is saved in the log, and a repair that cannot pin its damage down takes the whole log back to before that.
@@ -58,12 +59,29 @@ func TestASalvageKeepsTheVolumesThatARebuildHasCopied(t *testing.T) {
 	}
 }
 
-// In this seed the witness is replaced while South is down, and North's disk then goes back to before that.
+// Seed 11021634 found this. The witness is replaced while South is down, and North's disk then goes back to before that.
+// Only the new witness can be elected, and its requests are lost for a while. No look at the status may call an operator meanwhile.
 func TestStatusAdvisesNoSalvageWhileOnlyTheWitnessesKnowOfASwap(t *testing.T) {
-	if knownissue.StillFails(t, "only-the-witnesses-know-of-a-swap", "status advises recover only if it is needed") {
-		return
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		bets 5 at north-1
+		backup north-1
+		crash south
+		swap witness-1
+		run 4s
+		bets 5 at north-1
+		restore north-1
+		drop VoteRequest from all to all
+		start north,south
+		run 2s`)
+	if way := s.c.referees[0].wayOn(); way != "witness-2 could be elected by everyone" {
+		t.Fatalf("the way on is %q", way)
 	}
-	if r := Run(11021634, nil); r.Violation != nil {
-		t.Error(r.Violation)
+	for range 30 {
+		s.play("run 200ms")
+		if diagnosis := s.survey().Diagnose(false); diagnosis.LastResort().Action == survey.Salvage {
+			t.Fatalf("at %v, status says: %v", s.c.now, diagnosis.Do)
+		}
 	}
+	s.play("rest")
 }

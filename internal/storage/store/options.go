@@ -39,9 +39,6 @@ func (o Options) at(path string) directory {
 	if o.Runner == nil {
 		o.Runner = background.Goroutines{}
 	}
-	if o.ChoreRunner == nil {
-		o.ChoreRunner = o.Runner
-	}
 	if o.Random == nil {
 		o.Random = rand.Uint64
 	}

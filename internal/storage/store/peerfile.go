@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/hex"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,7 @@ type peerFile struct {
 }
 
 func newPeerFile(d *Disk) *peerFile {
-	f := &peerFile{disk: d, tasks: background.NewGroup(d.dir.choreRunner)}
+	f := &peerFile{disk: d, tasks: background.NewGroup(cmp.Or(d.dir.choreRunner, d.dir.runner))}
 	f.job = f.tasks.NewJob(f.save)
 	return f
 }
