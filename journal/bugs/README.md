@@ -17,7 +17,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
-- [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 
 ## Requirements
@@ -28,6 +27,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
+- [`recover` lost bets that the remaining nodes had known of](evidence-of-a-commit-is-forgotten.md)
+- [A replaced machine that came back let both regions accept one key](a-replaced-machine-comes-back.md)
 - [A restore left out bets that its stores held, and exited 0](a-restore-drops-what-the-stores-hold.md)
 - [A salvage gave up bets that a store, a backup or a rebuilding node held](a-salvage-passes-over-copies.md)
 - [`found` began an empty ledger beside stores that held the old one](found-beside-an-earlier-ledger.md)
@@ -121,6 +122,9 @@ These, and all below, are mended.
 - [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
 
 ## Stalls
+- [Two added nodes that never ran stopped shards after a power cut](adds-that-never-ran-block-a-start.md)
+- [One lost request for a vote held up an election for 9 s](a-lost-vote-holds-up-an-election.md)
+- [A node that had been cut off drove its neighbour's shards away](a-neighbour-back-from-a-cut.md)
 - [`books check` killed the owners of a cluster with many shards](the-books-overfill-a-frame.md)
 - [A rebuild waited for a store that it should not need](a-rebuild-waits-for-a-store.md)
 - [A node that lost its stubs filled its disk for good](lost-stubs-fill-the-disk.md)
@@ -293,6 +297,7 @@ These, and all below, are mended.
 - [An error quoted a long header whole, and could so hold up bets behind HAProxy](an-error-quotes-a-long-header.md)
 
 ## Commands and repairs
+- [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)
 - [A `books check` that was paused reported lost money](a-paused-check-reports-lost-money.md)
 - [A salvage that was interrupted after "has begun" was refused when run again](a-salvage-forgets-it-is-unfinished.md)
 - [A restore replaced a node's linked folder, and could never fill a mount point](a-restore-replaces-a-link.md)
