@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
@@ -83,32 +84,38 @@ func (b *boots) follow(p *peers.Peer, from topology.Boot, now lease.Instant) boo
 }
 
 // refuses reports whether a sender's boot has been superseded.
-func (n *Node) refuses(from Sender) bool { return n.neighbors.get(from.Node).boots.hasEnded(from.Boot) }
+func (ns *neighbors) refuses(from Sender) bool { return ns.get(from.Node).boots.hasEnded(from.Boot) }
+
+// bootWatch keeps the neighbours' boots and marks up to date and on disk, and tells others of those that have ended.
+type bootWatch struct{ node *Node }
 
 // dismiss answers the heartbeats of a superseded boot, so that it stops if it is still running.
-func (n *Node) dismiss(f *Frame) {
+func (w bootWatch) dismiss(f *Frame) {
+	n := w.node
 	if f.heartbeat == nil {
 		return
 	}
 	if n.neighbors.get(f.From.Node).dismissals.due(n.now.Mono, warnEvery) {
 		n.out.log(Warn, "refusing frames from an earlier process of a peer; if this goes on, two machines run under its name", "peer", f.From.Node)
 	}
-	n.tellOfEnded(f.From.Node, endedBoot{f.From.Node, f.From.Boot})
+	w.tellOfEnded(f.From.Node, endedBoot{f.From.Node, f.From.Boot})
 }
 
-func (n *Node) tellOfEnded(to topology.NodeID, e endedBoot) {
+func (w bootWatch) tellOfEnded(to topology.NodeID, e endedBoot) {
+	n := w.node
 	if n.roster.InForce() >= tellsOfEndedBoots {
 		n.out.Outbox.addEndedBoot(to, e)
 	}
 }
 
 // followBoots takes in what a heartbeat shows of its sender's boot and disk.
-func (n *Node) followBoots(p *peers.Peer, f *Frame) {
+func (w bootWatch) followBoots(p *peers.Peer, f *Frame) {
+	n := w.node
 	nb := n.neighbors.get(p.ID)
 	if nb.boots.follow(p, f.From.Boot, n.now.Awake) {
 		n.neighbors.saveSoon = true
 		if last := len(nb.disks) - 1; last > 0 && !nb.disks[last-1].latest.incarnation.SameLineage(f.From.Incarnation) {
-			n.passOnEnded(p.ID)
+			w.passOnEnded(p.ID)
 		}
 	}
 	if f.From.Boot == nb.boots.current && f.heartbeat.vouched() {
@@ -117,15 +124,17 @@ func (n *Node) followBoots(p *peers.Peer, f *Frame) {
 }
 
 // passOnEnded is for a peer on a new disk, which would otherwise take a replaced machine for the newest.
-func (n *Node) passOnEnded(to topology.NodeID) {
+func (w bootWatch) passOnEnded(to topology.NodeID) {
+	n := w.node
 	for _, nb := range n.neighbors.all {
 		for _, boot := range nb.boots.ended {
-			n.tellOfEnded(to, endedBoot{nb.id, boot})
+			w.tellOfEnded(to, endedBoot{nb.id, boot})
 		}
 	}
 }
 
-func (n *Node) hearOfEnded(ended []endedBoot) {
+func (w bootWatch) hearOfEnded(ended []endedBoot) {
+	n := w.node
 	for _, e := range ended {
 		if e.node != n.cfg.Self {
 			n.neighbors.get(e.node).boots.end(e.boot)
@@ -133,5 +142,34 @@ func (n *Node) hearOfEnded(ended []endedBoot) {
 		} else if e.boot == n.cfg.Boot {
 			invariant.Must(ErrSuperseded)
 		}
+	}
+}
+
+// saveMarks puts the peers' marks and boots on disk. Otherwise a power cut would make everybody forget them, and a disk that was put
+// back meanwhile would pass for intact in a recovery. So would one from before it gained a replica pass for erased.
+func (w bootWatch) saveMarks() {
+	n := w.node
+	ns := &n.neighbors
+	if n.lineage.empty() {
+		return
+	}
+	if due := ns.saves.due(n.now.Mono, saveMarksEvery); !due && !ns.saveSoon {
+		return
+	}
+	ns.saveSoon = false
+	if marks := ns.encodeMarks(); !bytes.Equal(marks, ns.saved) {
+		ns.saved = marks
+		n.disk.disk.KeepPeerMarks(marks)
+	}
+}
+
+// noteCaughtUp ends the last boot in which this disk lacked nothing, once that is so again. If the disk was copied during
+// that boot and put back, it has now made good whatever it forgot. So a peer that remembers a higher mark from then proves nothing.
+func (w bootWatch) noteCaughtUp() {
+	n := w.node
+	own := &n.neighbors.get(n.cfg.Self).boots
+	if own.current != n.cfg.Boot && !n.view.Of(n.cfg.Self).CatchingUp && !slices.ContainsFunc(n.replicas, (*replica).mayBeOld) {
+		own.succeed(n.cfg.Boot)
+		n.neighbors.saveSoon = true
 	}
 }

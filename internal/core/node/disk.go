@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -221,33 +220,6 @@ func (d *diskWatch) renewIfOld(earlier diskMark, boot topology.Boot, then func(t
 		invariant.Must(err)
 		then(incarnation)
 	})
-}
-
-// saveMarks puts the peers' marks and boots on disk. Otherwise a power cut would make everybody forget them, and a disk that was put
-// back meanwhile would pass for intact in a recovery. So would one from before it gained a replica pass for erased.
-func (n *Node) saveMarks() {
-	ns := &n.neighbors
-	if n.lineage.empty() {
-		return
-	}
-	if due := ns.saves.due(n.now.Mono, saveMarksEvery); !due && !ns.saveSoon {
-		return
-	}
-	ns.saveSoon = false
-	if marks := ns.encodeMarks(); !bytes.Equal(marks, ns.saved) {
-		ns.saved = marks
-		n.disk.disk.KeepPeerMarks(marks)
-	}
-}
-
-// noteCaughtUp ends the last boot in which this disk lacked nothing, once that is so again. If the disk was copied during
-// that boot and put back, it has now made good whatever it forgot. So a peer that remembers a higher mark from then proves nothing.
-func (n *Node) noteCaughtUp() {
-	own := &n.neighbors.get(n.cfg.Self).boots
-	if own.current != n.cfg.Boot && !n.view.Of(n.cfg.Self).CatchingUp && !slices.ContainsFunc(n.replicas, (*replica).mayBeOld) {
-		own.succeed(n.cfg.Boot)
-		n.neighbors.saveSoon = true
-	}
 }
 
 func (n *Node) reincarnate(incarnation topology.Incarnation) {
