@@ -119,3 +119,23 @@ func TestARollKeepsTheOperatorsOwnAuthorityInTheClientFile(t *testing.T) {
 		t.Errorf("the file trusts\n%s\nand not the new authority and the operator's:\n%s", cluster.CA, want)
 	}
 }
+
+func TestNoSwitchFollowsAnAddThatWasCutShort(t *testing.T) {
+	for _, undo := range []func(*roll, string){
+		func(r *roll, _ string) {
+			r.must(saveCertificates(filepath.Join(r.config.Nodes[1].Credentials, credentials.CAFile), r.leaked.certificate))
+		},
+		func(r *roll, path string) {
+			cluster, err := client.LoadCluster(path)
+			r.must(err)
+			cluster.CA = string(encodeCertificates(r.leaked.certificate))
+			r.must(SaveSecret(path, cluster))
+		},
+	} {
+		r := beginRoll(t)
+		undo(r, filepath.Join(r.dir, ClientFile))
+		r.wantRefused(SwitchAuthority)
+		r.must(AddAuthority(r.dir, r.config))
+		r.finish()
+	}
+}

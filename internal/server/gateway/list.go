@@ -16,7 +16,11 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-const defaultListLimit = 1000
+const (
+	defaultListLimit = 1000
+	// maxListedRemovals ends a page early, so that its markets' removed selections cannot take it over the 4 MiB that gRPC clients accept.
+	maxListedRemovals = 50_000
+)
 
 func (s marketService) ListMarkets(ctx context.Context, req *connect.Request[pb.ListMarketsRequest]) (_ *connect.Response[pb.ListMarketsResponse], err error) {
 	defer s.metrics.observeCall(ledger.List, time.Now(), &err)
@@ -42,6 +46,7 @@ type listing struct {
 	limit        int
 	allowPartial bool
 	skip         []string
+	removals     int // On the page.
 	page         pb.ListMarketsResponse
 }
 
@@ -134,10 +139,11 @@ func (l *listing) add(markets []*ledger.Listed, end string) {
 		if !strings.HasPrefix(m.ID, l.prefix) {
 			return
 		}
-		if len(l.page.Markets) == l.limit {
-			l.page.NextAfter = l.page.Markets[l.limit-1].Id
+		if len(l.page.Markets) == l.limit || l.removals >= maxListedRemovals {
+			l.page.NextAfter = l.page.Markets[len(l.page.Markets)-1].Id
 			return
 		}
+		l.removals += m.Rules.Removed.Len()
 		l.page.Markets = append(l.page.Markets, encodeMarket(m))
 	}
 	l.page.NextAfter = end

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -29,5 +30,19 @@ func TestAMergedListEndsWhereAnyShardMayHaveMore(t *testing.T) {
 	}, 2)
 	if end != "north.c" || len(markets) != 3 {
 		t.Errorf("it has %d markets, and ends at %q", len(markets), end)
+	}
+}
+
+func TestAListOfMarketsWithManyRemovedSelectionsFitsStockClients(t *testing.T) {
+	var markets []*ledger.Listed
+	for rules := mostRemoved(); len(markets) < 4096; {
+		m := &ledger.Listed{ID: fmt.Sprintf("north.m%04d", len(markets))}
+		m.Rules = rules
+		markets = append(markets, m)
+	}
+	l := &listing{limit: maxBatch}
+	l.add(markets, "")
+	if last := l.page.Markets[len(l.page.Markets)-1]; l.page.SizeVT() > 4<<20 || l.page.NextAfter != last.Id {
+		t.Errorf("the page has %d bytes, ends at %s, and goes on after %q", l.page.SizeVT(), last.Id, l.page.NextAfter)
 	}
 }

@@ -97,3 +97,25 @@ func TestOneMessageCannotPileUpPagesThatNobodyReads(t *testing.T) {
 		t.Errorf("the gateway read %d pages for a client that took none", taken.Load())
 	}
 }
+
+func mostRemoved() (rules ledger.Rules) {
+	for n := range uint32(ledger.MaxRemoved) {
+		rules.Removed = ledger.SelectionsOf(append(rules.Removed.List(), 300_000_000+n)...)
+	}
+	return rules
+}
+
+func TestReadsOfAMarketWithManyRemovedSelectionsFitStockClients(t *testing.T) {
+	rules := mostRemoved()
+	for _, r := range []reply{
+		{reading: &shard.Reading{View: ledger.View{Rules: rules}}},
+		{reading: &shard.Reading{View: ledger.View{Records: slices.Repeat([]ledger.Record{{Rules: rules}}, 9)}}},
+		{record: ledger.Record{Rules: rules}},
+	} {
+		const longestVarint = 5
+		sets := len(fillMessage(slices.Repeat([]reply{r}, maxBatch))) * max(1, int(r.records())-1)
+		if size := sets * ledger.MaxRemoved * longestVarint; size > 2<<20 {
+			t.Errorf("one message has %d bytes of selections", size)
+		}
+	}
+}
