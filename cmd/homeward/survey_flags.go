@@ -32,7 +32,7 @@ func (f *surveyFlags) surveyor() (survey.Surveyor, error) {
 	cluster, err := f.cluster()
 	surveyor := survey.Surveyor{Cluster: cluster, Timeout: f.timeout, NeverAsOperator: f.givenToken() != ""}
 	if keys, missing := f.keyring(); missing == nil && len(f.urls) == 0 && f.givenToken() == "" {
-		surveyor.Held = keys.Held()
+		surveyor.Held, surveyor.Former = keys.Held(), keys.Former()
 	}
 	return surveyor, err
 }

@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +65,7 @@ func (refusing) RoundTrip(*http.Request) (*http.Response, error) { return nil, e
 
 // tokens lists all that the operator has. A token belongs to one generation, and an empty disk knows only the operator's.
 func (s Surveyor) tokens() []string {
-	tokens := append([]string{s.Cluster.Token}, slices.Sorted(maps.Values(s.Held))...)
+	tokens := slices.Concat([]string{s.Cluster.Token}, slices.Sorted(maps.Values(s.Held)), s.Former)
 	if s.Cluster.OperatorToken != "" && !s.NeverAsOperator { // It may do the least, so it comes last.
 		tokens = append(tokens, s.Cluster.OperatorToken)
 	}
@@ -74,15 +75,21 @@ func (s Surveyor) tokens() []string {
 // WithAnyToken makes a call to a node, and makes it again with the next token for as long as the node refuses to know one.
 func (s Surveyor) WithAnyToken(n *Node, call func() error) (err error) {
 	count := len(s.tokens())
+	var denied error
 	for range count {
 		err = call()
-		// A node that is out of touch says that it is unavailable, since the token may be new.
-		if code := connect.CodeOf(err); !connect.IsWireError(err) || code != connect.CodeUnauthenticated && code != connect.CodeUnavailable {
+		switch code := connect.CodeOf(err); {
+		case !connect.IsWireError(err):
+			return err
+		case code == connect.CodeUnauthenticated, code == connect.CodeUnavailable: // A node that is out of touch says the second, since the token may be new.
+		case code == connect.CodePermissionDenied && n.spare != 0: // An empty node may since have joined, and learnt the cluster's own.
+			denied = err
+		default:
 			return err
 		}
 		n.spare = (n.spare + 1) % count
 	}
-	return err
+	return cmp.Or(denied, err)
 }
 
 // ask starts the node's time once its name is known, since a slow name server is not a silent node.

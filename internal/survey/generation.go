@@ -100,7 +100,7 @@ func presentGeneration(all []Node) Generation {
 		return Generation{}
 	}
 	chosen := slices.MinFunc(candidates, func(a, b Node) int {
-		return cmp.Or(cmp.Compare(a.spare, b.spare), b.generation().GetMadeAt().AsTime().Compare(a.generation().GetMadeAt().AsTime()))
+		return cmp.Or(cmp.Compare(min(a.spare, 1), min(b.spare, 1)), b.generation().GetMadeAt().AsTime().Compare(a.generation().GetMadeAt().AsTime()))
 	})
 	return chosen.generation()
 }

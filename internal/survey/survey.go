@@ -130,6 +130,8 @@ type Surveyor struct {
 	Timeout time.Duration  // How long to wait for each node.
 	// Held has the tokens, by generation, that a found or a salvage made and has yet to put in the cluster file.
 	Held map[string]string
+	// Former has the tokens of earlier generations, for nodes that are still of those.
+	Former []string
 	// NeverAsOperator has the cluster's OperatorToken only countersign, and never stand in for a token that a node refuses.
 	NeverAsOperator bool
 }

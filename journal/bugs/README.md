@@ -236,6 +236,7 @@ These, and all below, are mended.
 - [Beside an exhausted witness, one restart stopped shards for up to 18 s](a-restart-beside-an-exhausted-witness.md)
 - [Beside two wild clocks, a shard changes owners again and again](wild-clocks-move-a-shard.md)
 - [A node's graceful stop hung or ended a TypeScript program](typescript-meets-a-goaway.md)
+- [Reads of a market with many removed selections broke a stock gRPC stream](removed-selections-burst-a-message.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
@@ -376,6 +377,7 @@ These, and all below, are mended.
 - [`node restart` began although a store was down](a-restart-beside-a-dead-store.md)
 - [`status` exited 0 in doubt, and lost bets paged nobody](doubt-exits-zero.md)
 - [Three checks passed, and the step after them stopped a node or every bet](checks-that-passed-wrongly.md)
+- [`certificate roll switch` went on after a `roll add` that had failed](a-switch-follows-a-failed-add.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

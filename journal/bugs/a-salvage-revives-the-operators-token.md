@@ -12,8 +12,10 @@ The new generation kept every configured token that no remaining node knew to be
 Each node tells the salvage which tokens its configuration has, and the new registry puts them all in doubt. Such a token can see the status, and change nothing. A hash that is added later is a full operator's.
 We did not revoke them outright: after a second salvage, `status` would have no token with which to see that nodes which were given up still take bets.
 
+The first form of this fix broke the `histories` check. A region that was left in an earlier salvaged generation accepted no token that the operator still had. So a salvage now keeps the token that it replaces, in `former-tokens.json`.
+
 ## Test
-`TestEveryCallByEveryHolderAtANodeInEveryState`, in `test/e2e`.
+`TestDisksOfAnEarlierSalvageCanBeSalvagedAgain` and `TestEveryCallByEveryHolderAtANodeInEveryState`, in `test/e2e`.
 
 ## Cost
 After a salvage, only the folder that it ran in can administer the cluster, until that makes more tokens.

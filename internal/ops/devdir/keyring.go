@@ -76,6 +76,9 @@ func (k Keyring) Adopt(ctx context.Context, generation string) error {
 			return err
 		}
 		if cluster.Token != token {
+			if err := k.retire(cluster); err != nil {
+				return err
+			}
 			cluster.Token, cluster.OperatorToken = token, cmp.Or(cluster.OperatorToken, cluster.Token)
 		}
 		if err := bootstrap.SaveSecret(path, cluster); err != nil {
@@ -83,6 +86,29 @@ func (k Keyring) Adopt(ctx context.Context, generation string) error {
 		}
 	}
 	return nil
+}
+
+// formerFile lists the tokens that Adopt has replaced, newest first. A disk of an earlier generation may be all
+// that is left one day. If a salvage began that one, it lets the operator's token do nothing but look.
+const (
+	formerFile = "former-tokens.json"
+	maxFormer  = 16
+)
+
+// Former returns those tokens. Like Held, it passes over a file that it cannot read.
+func (k Keyring) Former() (tokens []string) {
+	if text, err := input.ReadFile(filepath.Join(filepath.Dir(k.File), formerFile)); err != nil || json.Unmarshal(text, &tokens) != nil {
+		return nil
+	}
+	return tokens
+}
+
+func (k Keyring) retire(cluster client.Cluster) error {
+	if cluster.OperatorToken == "" { // It is init's.
+		return nil
+	}
+	tokens := slices.Compact(append([]string{cluster.Token}, k.Former()...))
+	return bootstrap.SaveSecret(filepath.Join(filepath.Dir(k.File), formerFile), tokens[:min(len(tokens), maxFormer)])
 }
 
 // Finish is a command's last step. Until then the token stays held, which tells the next run to finish this one.

@@ -36,4 +36,7 @@ func TestNoTokenIsLostBetweenGenerations(t *testing.T) {
 	must(k.Adopt(t.Context(), "02"))
 	must(k.Finish("02"))
 	want("won", "init", 1)
+	if former := k.Former(); len(former) != 1 || former[0] != "founded" {
+		t.Errorf("the former tokens are %q", former)
+	}
 }
