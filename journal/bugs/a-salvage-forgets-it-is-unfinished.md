@@ -9,10 +9,10 @@ An independent test pressed Ctrl-C at that line. Earlier, 2 of 43 restores that 
 The held token is the only sign of an unfinished run. It was deleted as it went into `cluster.json`, before the first elections were permitted, or the halt printed.
 
 ## Fix
-It is deleted as each command's last step.
+It is deleted as each command's last step. A run that is interrupted while a node is stopping now frees that node too.
 
 ## Test
-`TestASalvageKeepsWhatOnlyABackupHoldsAndIsFinishedByASecondRun`.
+`TestASalvageKeepsWhatOnlyABackupHoldsAndIsFinishedByASecondRun` and `TestANodeIsFreedThoughItsAnswerToStopWasLost`.
 
 ## Cost
 `status` goes on asking for the command until some run has ended.

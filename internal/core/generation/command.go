@@ -67,10 +67,10 @@ func (c *Command) run(kind Kind, makePlan func() (*Plan, []verdict, error)) (_ *
 	defer c.release()
 	for _, n := range taking {
 		reply, err := c.call(n, Request{Step: Stop})
+		c.stopped = append(c.stopped, answer{n, reply}) // It may have stopped even if its answer was lost.
 		if err != nil {
 			return nil, err
 		}
-		c.stopped = append(c.stopped, answer{n, reply})
 	}
 	if plan, err := admit(kind, c.stopped); err != nil {
 		return nil, err

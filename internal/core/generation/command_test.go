@@ -321,6 +321,22 @@ func TestWhatIsRefusedBeforeAnyNodeIsStopped(t *testing.T) {
 	}
 }
 
+func TestANodeIsFreedThoughItsAnswerToStopWasLost(t *testing.T) {
+	fs := fakes{s1: holding("1 |"), s2: holding("1 |"), w1: holding("1 [")}
+	cmd := fs.command(1)
+	call := cmd.Call
+	cmd.Call = func(n topology.NodeID, req Request) (Reply, error) {
+		reply, err := call(n, req)
+		if req.Step == Stop && n == s2 {
+			return Reply{}, errors.New("the command is interrupted")
+		}
+		return reply, err
+	}
+	if _, err := cmd.Salvage(); err == nil || fs[s1].run != 0 || fs[s2].run != 0 {
+		t.Errorf("it ended with %v, and left a node stopped", err)
+	}
+}
+
 func TestEveryMemberMustTakePartOrBeNamed(t *testing.T) {
 	for name, run := range map[string]func(*Command) (*Plan, error){"-": (*Command).Found, "1 |": (*Command).Salvage} {
 		cmd := fakes{n1: holding(name), s1: holding(name), s2: holding(name), w1: holding(name)}.command(1)

@@ -31,6 +31,9 @@ func TestOfTwoHistoriesTheOperatorMustNameOne(t *testing.T) {
 		if len(rivals) != 2 {
 			t.Fatalf("if %s, got %v", name, err)
 		}
+		if log, err := restore([]*store{c.store}, rivals...); err == nil {
+			t.Errorf("if %s, and both are given up, it keeps %d entries and says nothing", name, len(log))
+		}
 		var kept [][]shard.Entry
 		for _, givenUp := range rivals {
 			log, err := restore([]*store{c.store}, givenUp)

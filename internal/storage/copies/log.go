@@ -287,6 +287,9 @@ func (l *Log) fallShortOf(source *Source, index uint64) {
 func (l *Log) accountForBranches(ctx context.Context) {
 	rivals := slices.DeleteFunc(slices.Clone(l.others), func(r route) bool { return l.isOfOtherGeneration(ctx, r.last()) })
 	l.Forked = slices.ContainsFunc(rivals, func(r route) bool { return l.set.gaveUp(l.nameOf(r)) })
+	if l.Forked && l.route == nil {
+		l.doubt(l.End.Index, errors.New("every history that goes on from there has been given up, with all that they share: keep one"))
+	}
 	if rivals = slices.DeleteFunc(rivals, func(r route) bool { return l.isGivenUp(ctx, r) }); len(rivals) > 0 && l.route != nil {
 		rivals = append(rivals, l.route)
 	}

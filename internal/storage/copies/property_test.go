@@ -149,10 +149,13 @@ func restore(stores []*store, givenUp ...string) (log []shard.Entry, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	err = set.EachEntry(context.Background(), func(_ int, e shard.Entry) error {
-		log = append(log, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
-		return nil
-	})
+	for reading := 0; reading < 2 && err == nil; reading++ {
+		log = nil
+		err = set.EachEntry(context.Background(), func(_ int, e shard.Entry) error {
+			log = append(log, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
+			return nil
+		})
+	}
 	return log, err
 }
 
@@ -169,10 +172,17 @@ func salvage(h history, onDisk int, stores []*store, givenUp ...string) ([]shard
 	}
 	kept := history{entries: slices.Clone(h.entries[:onDisk])}
 	has := func(index uint64, hash []byte) bool { return copies.HeadOf(h.place(int(index))).Hash == [16]byte(hash) }
-	_, err = all.Follow(busy, generation.Base{End: h.place(onDisk), Has: has}, func(e shard.Entry) error {
+	tail, err := all.Follow(busy, generation.Base{End: h.place(onDisk), Has: has}, func(e shard.Entry) error {
 		kept.entries = append(kept.entries, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
 		return nil
 	})
+	// A salvage reads them again, to copy them.
+	end := uint64(len(kept.entries))
+	for kept.entries = kept.entries[:onDisk]; err == nil && uint64(len(kept.entries)) < end; {
+		var entries []shard.Entry
+		entries, err = tail.Entries(uint64(len(kept.entries))+1, end)
+		kept.entries = append(kept.entries, entries...)
+	}
 	if err != nil {
 		return nil, err
 	}
