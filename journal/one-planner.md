@@ -29,7 +29,8 @@ The property test found two faults that the scripts on real processes had all pa
 - Seed 102: a route read its first file to the end, although the next began inside it. The rest of that file was the history that a salvage had given up.
 - Seed 318: after a failure, the new plan reached the entries already read by way of a file that could not be read, and then doubted a receipt there. A log now remembers the files that it came from.
 
-After those, 60,000 seeds passed, each in six orders.
+After those, 60,000 seeds passed, each in six orders. Six old faults were then put back, one at a time, and each failed it: joining only end to start,
+taking the first source's generation, stopping at a file that cannot be read, and saying nothing of a gap, of a failed listing, or of a receipt that is not reached.
 
 ## When to decide again
 A restore lists only the newest folders of pieces, unless it finds a gap. A fork that lies wholly in older ones, and has no receipt and no volume, goes unseen. Nodes now keep such receipts, so that takes a store written by `2920495c`.
