@@ -54,7 +54,10 @@ whichever backup or store has it, and exits 1 if any is left.`,
 			}
 			fmt.Fprintf(w, "%v, entries %d to %d of %v: %s\n", p.Node, p.First, p.Last, p.Shard, outcome)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return operate.Operator{Surveyor: surveyor}.AwaitMended(cmd.Context())
 	}
 	return cmd
 }

@@ -378,6 +378,7 @@ These, and all below, are mended.
 - [`status` exited 0 in doubt, and lost bets paged nobody](doubt-exits-zero.md)
 - [Three checks passed, and the step after them stopped a node or every bet](checks-that-passed-wrongly.md)
 - [`certificate roll switch` went on after a `roll add` that had failed](a-switch-follows-a-failed-add.md)
+- [`mend` could not bring back five lost volumes](mend-sees-only-four-volumes.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

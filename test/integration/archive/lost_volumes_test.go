@@ -1,0 +1,54 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+func TestABackupBringsBackARunOfVolumesThatBothStoresHaveLost(t *testing.T) {
+	t.Parallel()
+	const lost = 6
+	north, south := t.TempDir(), t.TempDir()
+	c := harness.Start(t, rig.Options{Nodes: 1, Copies: 1, Shards: 1, VolumeBytes: "4KiB", KeepLocal: "0s", Archive: "north=file://" + north + ",south=file://" + south})
+	sdk := c.Client()
+	harness.Must(t, sdk.CreateMarkets(t.Context(), &client.Market{Id: market, Selections: 2}))
+	bets := 0
+	place := func() {
+		_, err := sdk.PlaceBet(t.Context(), bet(client.NewRequestID()))
+		harness.Must(t, err)
+		bets++
+	}
+	for range 800 {
+		place()
+	}
+	for _, n := range c.Nodes {
+		harness.Await(t, n.Name+" to evict", func() error {
+			place()
+			stubs, _ := filepath.Glob(filepath.Join(store.VolumesDir(n.DataDir), "north-0", "*.stub"))
+			return harness.Expect(len(stubs) > lost || n.Site == "witness", "it has %d stubs", len(stubs))
+		})
+	}
+	backup := t.TempDir()
+	succeeds(t, "backup", backup, "--dir", c.Dir)
+	for _, folder := range []string{north, south} {
+		volumes, _ := filepath.Glob(filepath.Join(folder, "*", "volumes", "north-0", "*.volume"))
+		for _, name := range volumes[:lost] {
+			harness.Must(t, os.Remove(name))
+		}
+	}
+	harness.Await(t, "the loss to be noticed", func() error {
+		said, _ := harness.Homeward(t, "status", "--dir", c.Dir)
+		return harness.Mentions(said, "have lost volumes")
+	})
+
+	succeeds(t, "mend", backup, "--dir", c.Dir)
+	exported := strings.Count(succeeds(t, "export", "--dir", c.Dir), `"bet":`)
+	harness.Must(t, harness.Expect(exported == bets, "the export has %d bets of %d", exported, bets))
+}
