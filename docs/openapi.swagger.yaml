@@ -401,9 +401,8 @@ paths:
     post:
       summary: |-
         SetMarketStatus suspends, reopens or closes a market, and bumps its version.
-        Once a suspension is acknowledged, no later bet gets in until it is reopened.
-        A reopen names the version that it reopens, so a delayed one cannot undo a
-        later suspension.
+        Once a suspension is acknowledged, no later bet gets in until that very one is ended.
+        A reopen ends the one whose version it names, and the market opens when none is left.
       operationId: MarketService_SetMarketStatus
       responses:
         "200":
@@ -820,7 +819,7 @@ paths:
       summary: |-
         SetAccountStatus excludes, freezes or reopens an account, and bumps its version. A bet
         that is first sent after an exclusion or a freeze was answered is never accepted. A reopen
-        names the version that it reopens, so a delayed one cannot undo a later change.
+        ends the one exclusion or freeze whose version it names, and the account opens when none is left.
       operationId: AccountService_SetAccountStatus
       responses:
         "200":
@@ -1737,7 +1736,9 @@ definitions:
           of the token that asked for it first.'
       status:
         $ref: '#/definitions/AccountStatus'
-        description: 'For a change of status: the status that was asked for.'
+        description: |-
+          For a change of status: the status that was asked for, except that a reopen which
+          leaves another exclusion or freeze in force has the status that is left.
       version:
         type: string
         format: uint64
@@ -1775,6 +1776,14 @@ definitions:
         type: boolean
         description: No client asked for this entry. After a salvage or a restore,
           it was written to agree with the market.
+      beginsStop:
+        type: boolean
+        description: 'For an accepted exclusion or freeze: as Record.begins_stop.'
+      endsStop:
+        type: string
+        format: uint64
+        description: 'For an accepted change of status after which the account is
+          not open: as Record.ends_stop.'
     description: Entry is one line of a funded account's statement. It never changes.
   EntryKind:
     type: string
@@ -2315,6 +2324,10 @@ definitions:
           type: string
         description: The shards whose markets are missing from this page, such as
           north/7.
+      listedAt:
+        type: string
+        format: date-time
+        description: When the page was complete, by the clock of the node that answered.
   ListTokensRequest:
     type: object
   ListTokensResponse:
@@ -2391,9 +2404,8 @@ definitions:
         description: Set in answers, and ignored in requests.
       blanket:
         type: boolean
-        description: |-
-          Set in a list, if the market is suspended and its newest change was a blanket
-          suspension. Ignored in requests.
+        description: Set in a list, if the newest of the market's suspensions is a
+          blanket one. Ignored in requests.
       halted:
         type: boolean
         description: Set in a list, if the market is suspended only because of a halt.
@@ -2408,6 +2420,13 @@ definitions:
       fundedOnly:
         type: boolean
         description: Reject bets from plain accounts.
+      suspensions:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Suspension'
+        description: 'Set in a list: see ReadMarketResponse.suspensions. Ignored in
+          requests.'
     description: Market is a market's id and rules. A limit of zero is no limit.
   MarketStatus:
     type: string
@@ -2726,6 +2745,13 @@ definitions:
         type: boolean
         description: 'It has had a deposit, and so can be paid. A name may have a
           statement before that: it may have been excluded, or misspelt in a withdrawal.'
+      restrictions:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Restriction'
+        description: 'The exclusions and freezes in force, oldest first. Empty if
+          the only one is from before protocol 13: version ends that.'
   ReadAccountsRequest:
     type: object
     properties:
@@ -2986,6 +3012,14 @@ definitions:
         format: int64
         description: The part of escrow that came from funded accounts, and can go
           only to them.
+      suspensions:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Suspension'
+        description: |-
+          The suspensions in force, oldest first. Empty if the only one is from the market's
+          creation, or from before protocol 13: version ends that.
   ReadMarketsRequest:
     type: object
     properties:
@@ -3111,8 +3145,8 @@ definitions:
       status:
         $ref: '#/definitions/MarketStatus'
         description: |-
-          For a creation or a change of status: the status that was asked for. For an
-          amendment: the status that the market kept.
+          For a creation or a change of status: the status that was asked for, except that a reopen
+          which leaves another suspension in force says suspended. For an amendment: the status that the market kept.
       version:
         type: string
         format: uint64
@@ -3174,6 +3208,17 @@ definitions:
         type: boolean
         description: No client asked for this record. After a salvage or a restore,
           it was written to agree with a funded account's statement.
+      beginsStop:
+        type: boolean
+        description: |-
+          For an accepted suspension: it stands beside any others, until a reopen names its version.
+          Before protocol 13 it took their place, and this is not set.
+      endsStop:
+        type: string
+        format: uint64
+        description: |-
+          For an accepted change of status after which the market is still suspended: the version in
+          the record of the suspension that it ended, if any. Without begins_stop, it is a reopen.
     description: |-
       Record is one decision about one market. It never changes, and it is kept for
       ever under its key: kind, market, account and request id.
@@ -3465,6 +3510,23 @@ definitions:
     description: |-
       RestoredShard says how much of a shard was restored: all of its records up to
       one of them, and none after it.
+  Restriction:
+    type: object
+    properties:
+      version:
+        type: string
+        format: uint64
+      status:
+        $ref: '#/definitions/AccountStatus'
+      requestId:
+        type: string
+      askedBy:
+        type: string
+      since:
+        type: string
+        format: date-time
+    description: Restriction is an exclusion or a freeze that is in force. But for
+      status, its fields are those of Suspension.
   ResumeRequest:
     type: object
     properties:
@@ -3613,9 +3675,8 @@ definitions:
         type: string
         format: uint64
         description: |-
-          The version to change. If the account is at any other, the change is rejected.
-          A reopen without it is invalid_argument: give the version in the entry of the
-          change that you mean to end. An exclusion or a freeze may leave it out.
+          For a reopen, which is invalid_argument without it: the version in the entry of the
+          exclusion or freeze to end. Those may leave it out, and are otherwise rejected unless the account is at this version.
   SetMarketStatusRequest:
     type: object
     properties:
@@ -3631,23 +3692,22 @@ definitions:
         type: string
         format: uint64
         description: |-
-          The version to change. If the market is at any other, the change is rejected.
-          A reopen without it is invalid_argument: give the version in the record of the
-          suspension that you mean to end. A suspension or a close may leave it out.
+          For a reopen, which is invalid_argument without it: the version in the record of the
+          suspension to end. A suspension or a close may leave it out, and is otherwise
+          rejected unless the market is at this version.
       blanket:
         type: boolean
         description: |-
-          Marks a suspension as one of many, to be ended together: ListMarkets shows the
-          mark until the market's next change. It is rejected if the market is suspended
-          already, unless it has the mark and market_version names it. So a trader's own
-          suspension never gets the mark. A retry repeats it.
+          Marks a suspension as one of many, to be ended together. With market_version, it takes the
+          place of the newest suspension, if that is a blanket one of the same token. A retry repeats it.
   SetMarketStatusResponse:
     type: object
     properties:
       record:
         $ref: '#/definitions/Record'
-        description: Rejected if the market is unknown or closed, or its version has
-          changed.
+        description: |-
+          Rejected if the market is unknown or closed, or market_version no longer fits.
+          An accepted reopen has the status suspended if another suspension is still in force.
       durableIn:
         type: array
         items:
@@ -3760,6 +3820,27 @@ definitions:
         type: string
         description: How long an event waits because the node is not running, likewise.
     description: Speed is what a node says of how fast it is.
+  Suspension:
+    type: object
+    properties:
+      version:
+        type: string
+        format: uint64
+        description: What a reopen names to end it. Zero for a merged one, until the
+          others have ended.
+      blanket:
+        type: boolean
+      requestId:
+        type: string
+        description: This and the next two are from its record. A merged one may lack
+          them, as does one from the market's creation or from before protocol 13.
+      askedBy:
+        type: string
+      since:
+        type: string
+        format: date-time
+    description: Suspension is a suspension that is in force. A market keeps up to
+      8 apart, and then merges the oldest.
   Token:
     type: object
     properties:

@@ -156,7 +156,7 @@ func newAccountChange(f *requestFlags, status client.AccountStatus, short string
 		change := client.AccountChange{Account: args[0], RequestID: requestID(), Status: status, AccountVersion: *version}
 		if status == client.AccountOpen && change.AccountVersion == 0 {
 			return fmt.Errorf("a reopen needs --account-version, or it could end an exclusion that you have not seen: give the version "+
-				"that homeward account read %s shows, or for a repeat the one that the first attempt named", change.Account)
+				"that homeward account read %s shows for the one to end, or for a repeat the one that the first attempt named", change.Account)
 		}
 		receipt, err := c.SetAccountStatus(ctx, change)
 		if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {

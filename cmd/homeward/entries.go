@@ -49,6 +49,7 @@ func (f *requestFlags) printAccount(w io.Writer, name string, a *client.Account)
 		return printAsJSON(w, a)
 	}
 	fmt.Fprintf(w, "%s is %s, at version %d\n", name, enumWords(a.Status, "ACCOUNT_STATUS_"), a.Version)
+	printRestrictions(w, name, a.Restrictions)
 	fmt.Fprintf(w, "balance %d and held %d %s\n", a.Balance, a.Held, describeSource(a))
 	if !a.Opened {
 		fmt.Fprintln(w, "it has had no deposit, so a payout to it is rejected")
@@ -78,6 +79,8 @@ var accountVerbs = map[client.AccountStatus]string{client.AccountOpen: "reopen",
 
 func describeEntry(e *client.Entry) string {
 	switch {
+	case e.EndsStop != 0 && !e.BeginsStop:
+		return fmt.Sprintf("end the stop of version %d, but the account stays %s", e.EndsStop, enumWords(e.Status, "ACCOUNT_STATUS_"))
 	case e.Kind == pb.EntryKind_ENTRY_KIND_STATUS_CHANGE:
 		return accountVerbs[e.Status] + " the account"
 	case e.Kind == pb.EntryKind_ENTRY_KIND_RESOLVE:

@@ -263,10 +263,10 @@ func TestARepeatedReopenCommandCannotUndoALaterSuspension(t *testing.T) {
 	// The reopen "lost" was meant for version 4, and never arrived.
 	c.expect("market reopen north.final --request-id lost", "", "error: a reopen needs --market-version")
 	for range 2 {
-		c.expect("market reopen north.final --request-id lost --market-version 4", "", "rejected (version changed)", "position 6", "error: north.final did not change")
+		c.expect("market reopen north.final --request-id lost --market-version 4", "", "end the suspension of version 4, but another keeps the market suspended", "position 6")
 	}
 	c.expect("market reopen north.final --request-id lost --market-version 5", "", "error: already exists")
-	c.expect("market read north.final", "", "is suspended, at version 5")
+	c.expect("market read north.final", "", "is suspended, at version 6", "market reopen north.final --market-version 5")
 }
 
 func TestReopenAllEndsJustTheHaltThatItNames(t *testing.T) {
@@ -300,6 +300,7 @@ func TestOneCommandEndsTheBlanketSuspensionsOfAnEarlierRelease(t *testing.T) {
 	c.expect("market create north.swept north.traders", "")
 	c.expect("market suspend north.traders", "")
 	c.mu.Lock()
+	c.draft.KeepOneStatus(true)
 	c.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.swept", RequestID: "all"}, Status: ledger.Suspended, Cause: ledger.Cause{Blanket: true}})
 	c.mu.Unlock()
 	c.expect("market list", "", "north.swept suspended (blanket) 2", "would reopen 1")

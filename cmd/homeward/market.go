@@ -109,6 +109,7 @@ func printReading(w io.Writer, market string, r *client.Reading) error {
 	} else {
 		fmt.Fprintf(w, "%s is %s, at version %d: %s\n", market, enumWords(r.Status, "MARKET_STATUS_"), r.Version, describeRules(r.Rules))
 	}
+	printSuspensions(w, market, r.Suspensions)
 	if r.Halted {
 		fmt.Fprintln(w, "only a halt suspends it: see homeward market reopen --all")
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -76,9 +77,12 @@ func printMarkets(w io.Writer, markets []*client.Market) error {
 			halted++
 			status += " (halt)"
 		}
-		if m.Blanket {
+		if m.Blanket && !slices.ContainsFunc(m.Suspensions, func(s *client.Suspension) bool { return !s.Blanket }) {
 			blanket++
 			status += " (blanket)"
+		}
+		if n := len(m.Suspensions); n > 1 {
+			status += fmt.Sprintf(" %d times", n)
 		}
 		rules := &pb.Rules{Selections: m.Selections, MinStake: m.MinStake, MaxStake: m.MaxStake, MaxLiability: m.MaxLiability, RemovedSelections: m.RemovedSelections}
 		fmt.Fprintf(t, "%s\t%s\t%d\t%s\n", m.Id, status, m.Version, describeRules(rules))

@@ -19,8 +19,10 @@ var statusParticiples = map[client.MarketStatus]string{client.Open: "reopened", 
 // addPrefix gives market suspend, reopen or close the flag --prefix.
 func addPrefix(cmd *cobra.Command, f *requestFlags, status client.MarketStatus) {
 	help := statusVerbs[status] + " every market whose id starts with this `text`, such as those of one match"
+	var suspension string
 	if status == client.Open {
-		help = "reopen the markets that suspend --prefix suspended, if their ids start with this `text`"
+		help = "end the suspensions that suspend --prefix has so far made with this `text`"
+		cmd.Flags().StringVar(&suspension, "suspension", "", "with --prefix, end only the suspension with this `id`")
 	}
 	prefix := cmd.Flags().String("prefix", "", help+triesForAll)
 	cmd.Example += "\n  homeward market " + statusVerbs[status] + " --prefix north.cup-final."
@@ -29,44 +31,78 @@ func addPrefix(cmd *cobra.Command, f *requestFlags, status client.MarketStatus) 
 			cmd.MarkFlagsMutuallyExclusive("prefix", other)
 		}
 	}
-	given := func() bool { return cmd.Flags().Changed("prefix") }
-	runInstead(cmd, f, "prefix", given, func(ctx context.Context, c *client.Client, w io.Writer) error {
-		swept, err := c.SetStatusByPrefix(ctx, *prefix, status)
+	given := func() bool { return cmd.Flags().Changed("prefix") || cmd.Flags().Changed("suspension") }
+	runInstead(cmd, f, "prefix", given, func(ctx context.Context, c *client.Client, w io.Writer) (err error) {
+		var swept client.Swept
 		switch {
-		case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrInvalid):
-			return err
-		case err != nil:
-			return fmt.Errorf("%s %s, but did not finish (%w): it is safe to run again", statusParticiples[status], words.Count(len(swept.Changed), "market"), err)
+		case !cmd.Flags().Changed("suspension"):
+			swept, err = c.SetStatusByPrefix(ctx, *prefix, status)
+		case *prefix == "":
+			return errors.New("--suspension needs --prefix, as suspend --prefix printed it")
+		default:
+			swept, err = c.ReopenSuspension(ctx, *prefix, suspension)
 		}
-		if err := f.printSwept(w, swept, status); err != nil {
+		if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
+			return fmt.Errorf("%s %s, but did not finish, and others may yet change (%v): it is safe to run again",
+				statusParticiples[status], words.Count(len(changedTo(swept, status)), "market"), doubt.Cause)
+		}
+		if err != nil {
+			if !f.json {
+				printLeft(w, swept.Left)
+			}
+			return fmt.Errorf("no market changed: %w", err)
+		}
+		if err := f.printSwept(w, swept, *prefix, status); err != nil {
 			return err
 		}
 		// A script that misspells the prefix must not believe that it stopped the bets.
-		if stoppedAlready := status == client.Suspended && len(swept.Left) > 0; len(swept.Changed) == 0 && !stoppedAlready {
+		if len(swept.Changed) == 0 {
 			return fmt.Errorf("no market changed: homeward market list --prefix %s shows those that are open or suspended", *prefix)
 		}
 		return nil
 	})
 }
 
-func (f *requestFlags) printSwept(w io.Writer, swept client.Swept, status client.MarketStatus) error {
-	slices.SortFunc(swept.Changed, func(a, b *client.Record) int { return cmp.Compare(a.Market, b.Market) })
+// changedTo returns the changes that left their markets with a status, in the order of the markets.
+func changedTo(swept client.Swept, status client.MarketStatus) []*client.Record {
+	changed := slices.DeleteFunc(slices.Clone(swept.Changed), func(r *client.Record) bool { return r.Status != status })
+	slices.SortFunc(changed, func(a, b *client.Record) int { return cmp.Compare(a.Market, b.Market) })
+	return changed
+}
+
+func (f *requestFlags) printSwept(w io.Writer, swept client.Swept, prefix string, status client.MarketStatus) error {
+	records := changedTo(swept, status)
 	if f.json {
 		changed, left := []string{}, []string{}
-		for _, r := range swept.Changed {
+		for _, r := range records {
 			changed = append(changed, r.Market)
 		}
 		for _, m := range swept.Left {
 			left = append(left, m.Id)
 		}
-		return printAsJSON(w, map[string][]string{"changed": changed, "left": left})
+		shown := map[string]any{"changed": changed, "left": left}
+		if status == client.Suspended {
+			shown["suspension"] = swept.Suspension
+		}
+		return printAsJSON(w, shown)
 	}
-	for _, r := range swept.Changed {
+	for _, r := range records {
 		fmt.Fprintf(w, "%s %s, at version %d\n", statusParticiples[status], r.Market, r.Version)
 	}
-	for _, m := range swept.Left {
-		fmt.Fprintf(w, "left %s, which has a suspension of its own: to end that, run homeward market reopen %[1]s --market-version %d\n", m.Id, m.Version)
+	printLeft(w, swept.Left)
+	if status == client.Suspended && len(records) > 0 && records[0].BeginsStop {
+		fmt.Fprintf(w, "to end this suspension alone: homeward market reopen --prefix %s --suspension %s\n", prefix, swept.Suspension)
 	}
-	_, err := fmt.Fprintf(w, "%s %s\n", statusParticiples[status], words.Count(len(swept.Changed), "market"))
+	_, err := fmt.Fprintf(w, "%s %s\n", statusParticiples[status], words.Count(len(records), "market"))
 	return err
+}
+
+func printLeft(w io.Writer, left []*client.Market) {
+	for _, m := range left {
+		fmt.Fprintf(w, "left %s suspended:\n", m.Id)
+		if len(m.Suspensions) == 0 {
+			printSuspensions(w, m.Id, []*client.Suspension{{Version: m.Version, Blanket: m.Blanket}})
+		}
+		printSuspensions(w, m.Id, m.Suspensions)
+	}
 }

@@ -119,6 +119,8 @@ func describeRequest(r *client.Record) string {
 		return "amend the market: " + describeAmendment(r.Amendment)
 	case r.Rules != nil:
 		return "create the market"
+	case r.EndsStop != 0 && !r.BeginsStop:
+		return fmt.Sprintf("end the suspension of version %d, but another keeps the market suspended", r.EndsStop)
 	case r.Blanket:
 		return "suspend the market, with others"
 	default:

@@ -59,7 +59,7 @@ func TestABetsLaterLifeByCommand(t *testing.T) {
 	c.shows("market list --prefix north.cup.", "stakes up to 50", "without selection 3")
 
 	c.operate("market create north.cup.corners --suspended")
-	c.shows("market suspend --prefix north.cup."+trader, "suspended 2 markets")
+	c.shows("market suspend --prefix north.cup."+trader, "suspended 3 markets")
 	c.operate("market suspend north.cup.goals")
 	c.shows("market reopen --prefix north.cup."+trader, "reopened north.cup.win", "left north.cup.goals", "left north.cup.corners")
 	c.mustRefuse("market close --prefix=", "prefix is empty")

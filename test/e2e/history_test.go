@@ -110,6 +110,9 @@ func (h *recorder) perform(r request, random *rand.Rand) {
 		h.replies[r.market]++
 		h.versions[r.market] = max(h.versions[r.market], got.version)
 		h.historyMu.Unlock()
+		if got.othersLeft { // Otherwise suspensions would pile up, and few bets would be accepted.
+			h.perform(request{market: r.market, verb: verbReopen, key: fmt.Sprint("after-", got.version), version: got.version}, random)
+		}
 		return
 	}
 }
@@ -117,7 +120,7 @@ func (h *recorder) perform(r request, random *rand.Rand) {
 func (h *recorder) send(ctx context.Context, node string, r request) (reply, error) {
 	replyOf := func(answer interface{ GetRecord() *pb.Record }, err error) (reply, error) {
 		record := answer.GetRecord()
-		return reply{position: record.GetPosition(), outcome: record.GetOutcome(), version: record.GetVersion()}, err
+		return reply{position: record.GetPosition(), outcome: record.GetOutcome(), version: record.GetVersion(), othersLeft: record.GetEndsStop() != 0}, err
 	}
 	bet := &pb.PlaceBetRequest{
 		Market: r.market, Account: "ana", RequestId: r.key,

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/anishathalye/porcupine"
@@ -27,20 +28,21 @@ const (
 )
 
 type reply struct {
-	position  uint64
-	outcome   pb.Outcome // Of a write.
-	escrow    int64      // Of a read, as is suspended.
-	suspended bool
-	version   uint64 // Of a read, a suspension or a reopen.
+	position   uint64
+	outcome    pb.Outcome // Of a write.
+	escrow     int64      // Of a read, as is suspended.
+	suspended  bool
+	version    uint64 // Of a read, a suspension or a reopen.
+	othersLeft bool   // An accepted reopen left the market suspended.
 }
 
 // market is what one machine that never fails would hold. It shares no code with the ledger.
 type market struct {
-	position  uint64
-	escrow    int64
-	suspended bool
-	version   uint64
-	records   *decision
+	position    uint64
+	escrow      int64
+	suspensions []uint64 // Their versions, oldest first, or zero for those that were merged.
+	version     uint64
+	records     *decision
 }
 
 // decision is a market's records, newest first. The checker keeps every state that it has
@@ -71,7 +73,7 @@ func (d *decision) equal(other *decision) bool {
 
 func (m market) step(r request) (market, reply) {
 	if r.verb == verbRead {
-		return m, reply{position: m.position, escrow: m.escrow, suspended: m.suspended, version: m.version}
+		return m, reply{position: m.position, escrow: m.escrow, suspended: len(m.suspensions) > 0, version: m.version}
 	}
 	if record, ok := m.records.find(r.key); ok {
 		return m, record
@@ -81,19 +83,33 @@ func (m market) step(r request) (market, reply) {
 	switch {
 	case r.verb == verbResolve:
 		record.outcome = pb.Outcome_OUTCOME_ABORTED
-	case r.verb == verbReopen && r.version != m.version:
+	case r.verb == verbReopen && r.version != m.version && !slices.Contains(m.suspensions, r.version):
 		record.outcome, record.version = pb.Outcome_OUTCOME_REJECTED, m.version
 	case r.verb != verbPlace:
-		m.suspended = r.verb == verbSuspend
 		m.version++
-		record.version = m.version
-	case m.suspended:
+		m.suspensions = m.suspensionsAfter(r)
+		record.version, record.othersLeft = m.version, r.verb == verbReopen && len(m.suspensions) > 0
+	case len(m.suspensions) > 0:
 		record.outcome = pb.Outcome_OUTCOME_REJECTED
 	default:
 		m.escrow += r.stake
 	}
 	m.records = &decision{r.key, record, m.records}
 	return m, record
+}
+
+// suspensionsAfter takes an accepted change. All come from one token, so the current version names the newest suspension.
+func (m market) suspensionsAfter(r request) []uint64 {
+	all := slices.Clone(m.suspensions)
+	switch i := slices.Index(all, r.version); {
+	case r.verb == verbSuspend && len(all) == 8:
+		return slices.Concat([]uint64{0}, all[2:], []uint64{m.version})
+	case r.verb == verbSuspend:
+		return append(all, m.version)
+	case i >= 0:
+		return slices.Delete(all, i, i+1)
+	}
+	return all[:max(len(all)-1, 0)]
 }
 
 var marketModel = porcupine.Model{
@@ -115,7 +131,7 @@ var marketModel = porcupine.Model{
 	},
 	Equal: func(a, b any) bool {
 		x, y := a.(market), b.(market)
-		return x.escrow == y.escrow && x.suspended == y.suspended && x.version == y.version && x.records.equal(y.records)
+		return x.escrow == y.escrow && slices.Equal(x.suspensions, y.suspensions) && x.version == y.version && x.records.equal(y.records)
 	},
 }
 

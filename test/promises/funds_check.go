@@ -86,7 +86,7 @@ func (c *booksChecker) holds(t *Try) bool {
 func (c *booksChecker) fits(a Ask) bool {
 	if entries := c.entries[a.key()]; a.Kind == kindEntry && len(entries) > 0 {
 		e := entries[0]
-		return uint8(e.Outcome) == aborted || e.Kind == a.EntryKind && e.Amount == a.Amount && e.Status == a.AccountStatus && e.AccountVersion == a.AccountVersion
+		return uint8(e.Outcome) == aborted || e.Kind == a.EntryKind && e.Amount == a.Amount && statusAsked(e) == a.AccountStatus && e.AccountVersion == a.AccountVersion
 	}
 	r := c.records[a.key()]
 	if r.GetRebuilt() && a.Kind == kindRelease && a.Amount == 0 { // All that was left is what its credit says, which halves-match holds it to.

@@ -82,6 +82,7 @@ func (c *booksChecker) replayAccount(a *pb.ReadAccountResponse) (paidIn int64) {
 	}
 	s := standing{status: accountOpen}
 	var before, lastChange *pb.Entry
+	var inForce []*pb.Entry
 	for i, e := range a.Entries {
 		c.expect("no-gaps", e.Position == uint64(i+1), "{%v} follows {%v}", e, before)
 		c.expect("epochs-rise", e.Epoch >= before.GetEpoch(), "{%v} follows {%v}", e, before)
@@ -93,7 +94,7 @@ func (c *booksChecker) replayAccount(a *pb.ReadAccountResponse) (paidIn int64) {
 		switch {
 		case uint8(e.Outcome) != accepted:
 		case e.Kind == statusChange:
-			c.judgeChange(e, lastChange)
+			inForce = c.judgeChange(e, lastChange, inForce)
 			s.status, lastChange = e.Status, e
 		case e.Market == "":
 			paidIn += gain(e)
@@ -129,10 +130,45 @@ func (c *booksChecker) judgeSpending(e *pb.Entry, before standing) {
 }
 
 // judgeChange is for an accepted change of status. Between generations a version leaps, so it may name more than the last.
-func (c *booksChecker) judgeChange(e, last *pb.Entry) {
+// It takes and returns the exclusions and freezes in force.
+func (c *booksChecker) judgeChange(e, last *pb.Entry, inForce []*pb.Entry) []*pb.Entry {
 	named := e.AccountVersion == last.GetVersion() || e.AccountVersion > last.GetVersion() && (last == nil || !c.Began.IsZero())
-	needsNone := e.AccountVersion == 0 && e.Status != accountOpen
-	c.expect("stale-reopen-fails", (named || needsNone) && e.Version > max(last.GetVersion(), e.AccountVersion), "{%v} follows {%v}", e, last)
+	needsNone := e.AccountVersion == 0 && statusAsked(e) != accountOpen
+	ended := slices.IndexFunc(inForce, func(stop *pb.Entry) bool { return stop.Version == e.AccountVersion && statusAsked(e) == accountOpen })
+	c.expect("stale-reopen-fails", (named || needsNone || ended >= 0) && e.Version > max(last.GetVersion(), e.AccountVersion), "{%v} follows {%v}", e, last)
+	switch n := len(inForce); {
+	case ended >= 0:
+		inForce = slices.Delete(inForce, ended, ended+1)
+	case statusAsked(e) == accountOpen:
+		inForce = inForce[:max(n-1, 0)]
+	case !e.BeginsStop: // It is from before protocol 13.
+		inForce = []*pb.Entry{e}
+	case e.Status == excluded && last.GetStatus() == frozen:
+		inForce = append(inForce[:max(n-2, 0)], e)
+	default:
+		inForce = append(inForce, e)
+	}
+	for i := 1; len(inForce) > 8; i++ { // The oldest two of a kind become one, which has no version.
+		if inForce[i].Status == inForce[i-1].Status {
+			inForce = slices.Replace(inForce, i-1, i+1, &pb.Entry{Status: inForce[i].Status})
+		}
+	}
+	want := accountOpen
+	for _, stop := range inForce {
+		if want != frozen {
+			want = stop.Status
+		}
+	}
+	c.expect("stale-reopen-fails", e.Status == want, "{%v} leaves %v in force", e, inForce)
+	return inForce
+}
+
+// statusAsked tells a reopen that left another stop in force from a new stop.
+func statusAsked(e *pb.Entry) pb.AccountStatus {
+	if e.EndsStop != 0 && !e.BeginsStop {
+		return accountOpen
+	}
+	return e.Status
 }
 
 func (c *booksChecker) replayMarket(m *pb.ReadMarketResponse) {

@@ -22,7 +22,8 @@ type exchange struct {
 	ids     []string // In order.
 	ledgers map[topology.ShardID]*shardLedger
 	// refuses, if set, says which requests are undecided.
-	refuses func(topology.ShardID, *ledger.Request) bool
+	refuses   func(topology.ShardID, *ledger.Request) bool
+	oneStatus bool // See ledger.Draft.KeepOneStatus.
 }
 
 type shardLedger struct {
@@ -79,7 +80,8 @@ func (x *exchange) answer(r *ledger.Request) *shard.Answer {
 	if found {
 		return &shard.Answer{Record: record, DurableIn: topology.BothRegions}
 	}
-	l.draft.Decide(r, 1)
+	l.draft.KeepOneStatus(x.oneStatus)
+	l.draft.Decide(r, ledger.Micros(time.Now().UnixMicro()))
 	l.log = append(l.log, l.draft.Seal(nil))
 	must(x.t, l.Apply(uint64(len(l.log)), ledgertest.Epoch, l.log[len(l.log)-1], nil))
 	return x.answer(r)

@@ -9,6 +9,7 @@ package homewardv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -153,9 +154,8 @@ type SetAccountStatusRequest struct {
 	// A retry repeats it, with the same status and version.
 	RequestId string        `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Status    AccountStatus `protobuf:"varint,3,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
-	// The version to change. If the account is at any other, the change is rejected.
-	// A reopen without it is invalid_argument: give the version in the entry of the
-	// change that you mean to end. An exclusion or a freeze may leave it out.
+	// For a reopen, which is invalid_argument without it: the version in the entry of the
+	// exclusion or freeze to end. Those may leave it out, and are otherwise rejected unless the account is at this version.
 	AccountVersion uint64 `protobuf:"varint,4,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -513,7 +513,9 @@ type ReadAccountResponse struct {
 	// What the account has spent of money that a salvage or a restore lost. Money that comes in pays it first.
 	Debt int64 `protobuf:"varint,10,opt,name=debt,proto3" json:"debt,omitempty"`
 	// It has had a deposit, and so can be paid. A name may have a statement before that: it may have been excluded, or misspelt in a withdrawal.
-	Opened        bool `protobuf:"varint,11,opt,name=opened,proto3" json:"opened,omitempty"`
+	Opened bool `protobuf:"varint,11,opt,name=opened,proto3" json:"opened,omitempty"`
+	// The exclusions and freezes in force, oldest first. Empty if the only one is from before protocol 13: version ends that.
+	Restrictions  []*Restriction `protobuf:"bytes,12,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +627,90 @@ func (x *ReadAccountResponse) GetOpened() bool {
 	return false
 }
 
+func (x *ReadAccountResponse) GetRestrictions() []*Restriction {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+// Restriction is an exclusion or a freeze that is in force. But for status, its fields are those of Suspension.
+type Restriction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Status        AccountStatus          `protobuf:"varint,2,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
+	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	AskedBy       string                 `protobuf:"bytes,4,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restriction) Reset() {
+	*x = Restriction{}
+	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restriction) ProtoMessage() {}
+
+func (x *Restriction) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
+func (*Restriction) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Restriction) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Restriction) GetStatus() AccountStatus {
+	if x != nil {
+		return x.Status
+	}
+	return AccountStatus_ACCOUNT_STATUS_UNSPECIFIED
+}
+
+func (x *Restriction) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *Restriction) GetAskedBy() string {
+	if x != nil {
+		return x.AskedBy
+	}
+	return ""
+}
+
+func (x *Restriction) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 type ReadAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
@@ -635,7 +721,7 @@ type ReadAccountsRequest struct {
 
 func (x *ReadAccountsRequest) Reset() {
 	*x = ReadAccountsRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	mi := &file_homeward_v1_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +733,7 @@ func (x *ReadAccountsRequest) String() string {
 func (*ReadAccountsRequest) ProtoMessage() {}
 
 func (x *ReadAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	mi := &file_homeward_v1_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +746,7 @@ func (x *ReadAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadAccountsRequest) GetItems() []*ReadAccountItem {
@@ -685,7 +771,7 @@ type ReadAccountItem struct {
 
 func (x *ReadAccountItem) Reset() {
 	*x = ReadAccountItem{}
-	mi := &file_homeward_v1_account_proto_msgTypes[10]
+	mi := &file_homeward_v1_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +783,7 @@ func (x *ReadAccountItem) String() string {
 func (*ReadAccountItem) ProtoMessage() {}
 
 func (x *ReadAccountItem) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[10]
+	mi := &file_homeward_v1_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +796,7 @@ func (x *ReadAccountItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountItem.ProtoReflect.Descriptor instead.
 func (*ReadAccountItem) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadAccountItem) GetAccount() string {
@@ -757,7 +843,7 @@ type ReadAccountsResponse struct {
 
 func (x *ReadAccountsResponse) Reset() {
 	*x = ReadAccountsResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[11]
+	mi := &file_homeward_v1_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +855,7 @@ func (x *ReadAccountsResponse) String() string {
 func (*ReadAccountsResponse) ProtoMessage() {}
 
 func (x *ReadAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[11]
+	mi := &file_homeward_v1_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +868,7 @@ func (x *ReadAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadAccountsResponse) GetAnswers() []*ReadAccountAnswer {
@@ -805,7 +891,7 @@ type ReadAccountAnswer struct {
 
 func (x *ReadAccountAnswer) Reset() {
 	*x = ReadAccountAnswer{}
-	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	mi := &file_homeward_v1_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +903,7 @@ func (x *ReadAccountAnswer) String() string {
 func (*ReadAccountAnswer) ProtoMessage() {}
 
 func (x *ReadAccountAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	mi := &file_homeward_v1_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +916,7 @@ func (x *ReadAccountAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAccountAnswer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadAccountAnswer) GetReading() *ReadAccountResponse {
@@ -858,7 +944,7 @@ var File_homeward_v1_account_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_account_proto_rawDesc = "" +
 	"\n" +
-	"\x19homeward/v1/account.proto\x12\vhomeward.v1\x1a\x15homeward/v1/bet.proto\x1a\x17homeward/v1/entry.proto\x1a\x18homeward/v1/market.proto\"a\n" +
+	"\x19homeward/v1/account.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15homeward/v1/bet.proto\x1a\x17homeward/v1/entry.proto\x1a\x18homeward/v1/market.proto\"a\n" +
 	"\x0eDepositRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -893,7 +979,7 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xe0\x02\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\x9e\x03\n" +
 	"\x13ReadAccountResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x03R\abalance\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x03R\x04held\x122\n" +
@@ -906,7 +992,15 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\aentries\x18\t \x03(\v2\x12.homeward.v1.EntryR\aentries\x12\x12\n" +
 	"\x04debt\x18\n" +
 	" \x01(\x03R\x04debt\x12\x16\n" +
-	"\x06opened\x18\v \x01(\bR\x06opened\"I\n" +
+	"\x06opened\x18\v \x01(\bR\x06opened\x12<\n" +
+	"\frestrictions\x18\f \x03(\v2\x18.homeward.v1.RestrictionR\frestrictions\"\xc7\x01\n" +
+	"\vRestriction\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x1a.homeward.v1.AccountStatusR\x06status\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x19\n" +
+	"\basked_by\x18\x04 \x01(\tR\aaskedBy\x120\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"I\n" +
 	"\x13ReadAccountsRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.homeward.v1.ReadAccountItemR\x05items\"\xa5\x01\n" +
 	"\x0fReadAccountItem\x12\x18\n" +
@@ -942,7 +1036,7 @@ func file_homeward_v1_account_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_account_proto_rawDescData
 }
 
-var file_homeward_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_homeward_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_homeward_v1_account_proto_goTypes = []any{
 	(*DepositRequest)(nil),          // 0: homeward.v1.DepositRequest
 	(*WithdrawRequest)(nil),         // 1: homeward.v1.WithdrawRequest
@@ -953,46 +1047,51 @@ var file_homeward_v1_account_proto_goTypes = []any{
 	(*GetEntryResponse)(nil),        // 6: homeward.v1.GetEntryResponse
 	(*ReadAccountRequest)(nil),      // 7: homeward.v1.ReadAccountRequest
 	(*ReadAccountResponse)(nil),     // 8: homeward.v1.ReadAccountResponse
-	(*ReadAccountsRequest)(nil),     // 9: homeward.v1.ReadAccountsRequest
-	(*ReadAccountItem)(nil),         // 10: homeward.v1.ReadAccountItem
-	(*ReadAccountsResponse)(nil),    // 11: homeward.v1.ReadAccountsResponse
-	(*ReadAccountAnswer)(nil),       // 12: homeward.v1.ReadAccountAnswer
-	(AccountStatus)(0),              // 13: homeward.v1.AccountStatus
-	(*Entry)(nil),                   // 14: homeward.v1.Entry
-	(Consistency)(0),                // 15: homeward.v1.Consistency
-	(*ItemError)(nil),               // 16: homeward.v1.ItemError
+	(*Restriction)(nil),             // 9: homeward.v1.Restriction
+	(*ReadAccountsRequest)(nil),     // 10: homeward.v1.ReadAccountsRequest
+	(*ReadAccountItem)(nil),         // 11: homeward.v1.ReadAccountItem
+	(*ReadAccountsResponse)(nil),    // 12: homeward.v1.ReadAccountsResponse
+	(*ReadAccountAnswer)(nil),       // 13: homeward.v1.ReadAccountAnswer
+	(AccountStatus)(0),              // 14: homeward.v1.AccountStatus
+	(*Entry)(nil),                   // 15: homeward.v1.Entry
+	(Consistency)(0),                // 16: homeward.v1.Consistency
+	(*timestamppb.Timestamp)(nil),   // 17: google.protobuf.Timestamp
+	(*ItemError)(nil),               // 18: homeward.v1.ItemError
 }
 var file_homeward_v1_account_proto_depIdxs = []int32{
-	13, // 0: homeward.v1.SetAccountStatusRequest.status:type_name -> homeward.v1.AccountStatus
-	14, // 1: homeward.v1.EntryReceipt.entry:type_name -> homeward.v1.Entry
-	14, // 2: homeward.v1.GetEntryResponse.entry:type_name -> homeward.v1.Entry
-	15, // 3: homeward.v1.ReadAccountRequest.consistency:type_name -> homeward.v1.Consistency
-	13, // 4: homeward.v1.ReadAccountResponse.status:type_name -> homeward.v1.AccountStatus
-	14, // 5: homeward.v1.ReadAccountResponse.entries:type_name -> homeward.v1.Entry
-	10, // 6: homeward.v1.ReadAccountsRequest.items:type_name -> homeward.v1.ReadAccountItem
-	15, // 7: homeward.v1.ReadAccountItem.consistency:type_name -> homeward.v1.Consistency
-	12, // 8: homeward.v1.ReadAccountsResponse.answers:type_name -> homeward.v1.ReadAccountAnswer
-	8,  // 9: homeward.v1.ReadAccountAnswer.reading:type_name -> homeward.v1.ReadAccountResponse
-	16, // 10: homeward.v1.ReadAccountAnswer.error:type_name -> homeward.v1.ItemError
-	0,  // 11: homeward.v1.AccountService.Deposit:input_type -> homeward.v1.DepositRequest
-	1,  // 12: homeward.v1.AccountService.Withdraw:input_type -> homeward.v1.WithdrawRequest
-	2,  // 13: homeward.v1.AccountService.SetAccountStatus:input_type -> homeward.v1.SetAccountStatusRequest
-	3,  // 14: homeward.v1.AccountService.ResolveEntry:input_type -> homeward.v1.ResolveEntryRequest
-	5,  // 15: homeward.v1.AccountService.GetEntry:input_type -> homeward.v1.GetEntryRequest
-	7,  // 16: homeward.v1.AccountService.ReadAccount:input_type -> homeward.v1.ReadAccountRequest
-	9,  // 17: homeward.v1.AccountService.ReadAccounts:input_type -> homeward.v1.ReadAccountsRequest
-	4,  // 18: homeward.v1.AccountService.Deposit:output_type -> homeward.v1.EntryReceipt
-	4,  // 19: homeward.v1.AccountService.Withdraw:output_type -> homeward.v1.EntryReceipt
-	4,  // 20: homeward.v1.AccountService.SetAccountStatus:output_type -> homeward.v1.EntryReceipt
-	4,  // 21: homeward.v1.AccountService.ResolveEntry:output_type -> homeward.v1.EntryReceipt
-	6,  // 22: homeward.v1.AccountService.GetEntry:output_type -> homeward.v1.GetEntryResponse
-	8,  // 23: homeward.v1.AccountService.ReadAccount:output_type -> homeward.v1.ReadAccountResponse
-	11, // 24: homeward.v1.AccountService.ReadAccounts:output_type -> homeward.v1.ReadAccountsResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 0: homeward.v1.SetAccountStatusRequest.status:type_name -> homeward.v1.AccountStatus
+	15, // 1: homeward.v1.EntryReceipt.entry:type_name -> homeward.v1.Entry
+	15, // 2: homeward.v1.GetEntryResponse.entry:type_name -> homeward.v1.Entry
+	16, // 3: homeward.v1.ReadAccountRequest.consistency:type_name -> homeward.v1.Consistency
+	14, // 4: homeward.v1.ReadAccountResponse.status:type_name -> homeward.v1.AccountStatus
+	15, // 5: homeward.v1.ReadAccountResponse.entries:type_name -> homeward.v1.Entry
+	9,  // 6: homeward.v1.ReadAccountResponse.restrictions:type_name -> homeward.v1.Restriction
+	14, // 7: homeward.v1.Restriction.status:type_name -> homeward.v1.AccountStatus
+	17, // 8: homeward.v1.Restriction.since:type_name -> google.protobuf.Timestamp
+	11, // 9: homeward.v1.ReadAccountsRequest.items:type_name -> homeward.v1.ReadAccountItem
+	16, // 10: homeward.v1.ReadAccountItem.consistency:type_name -> homeward.v1.Consistency
+	13, // 11: homeward.v1.ReadAccountsResponse.answers:type_name -> homeward.v1.ReadAccountAnswer
+	8,  // 12: homeward.v1.ReadAccountAnswer.reading:type_name -> homeward.v1.ReadAccountResponse
+	18, // 13: homeward.v1.ReadAccountAnswer.error:type_name -> homeward.v1.ItemError
+	0,  // 14: homeward.v1.AccountService.Deposit:input_type -> homeward.v1.DepositRequest
+	1,  // 15: homeward.v1.AccountService.Withdraw:input_type -> homeward.v1.WithdrawRequest
+	2,  // 16: homeward.v1.AccountService.SetAccountStatus:input_type -> homeward.v1.SetAccountStatusRequest
+	3,  // 17: homeward.v1.AccountService.ResolveEntry:input_type -> homeward.v1.ResolveEntryRequest
+	5,  // 18: homeward.v1.AccountService.GetEntry:input_type -> homeward.v1.GetEntryRequest
+	7,  // 19: homeward.v1.AccountService.ReadAccount:input_type -> homeward.v1.ReadAccountRequest
+	10, // 20: homeward.v1.AccountService.ReadAccounts:input_type -> homeward.v1.ReadAccountsRequest
+	4,  // 21: homeward.v1.AccountService.Deposit:output_type -> homeward.v1.EntryReceipt
+	4,  // 22: homeward.v1.AccountService.Withdraw:output_type -> homeward.v1.EntryReceipt
+	4,  // 23: homeward.v1.AccountService.SetAccountStatus:output_type -> homeward.v1.EntryReceipt
+	4,  // 24: homeward.v1.AccountService.ResolveEntry:output_type -> homeward.v1.EntryReceipt
+	6,  // 25: homeward.v1.AccountService.GetEntry:output_type -> homeward.v1.GetEntryResponse
+	8,  // 26: homeward.v1.AccountService.ReadAccount:output_type -> homeward.v1.ReadAccountResponse
+	12, // 27: homeward.v1.AccountService.ReadAccounts:output_type -> homeward.v1.ReadAccountsResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_account_proto_init() }
@@ -1009,7 +1108,7 @@ func file_homeward_v1_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_account_proto_rawDesc), len(file_homeward_v1_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

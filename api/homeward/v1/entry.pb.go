@@ -180,7 +180,8 @@ type Entry struct {
 	Bet *Bet `protobuf:"bytes,12,opt,name=bet,proto3" json:"bet,omitempty"`
 	// For a deposit, a withdrawal or a change of status: the name of the token that asked for it first.
 	AskedBy string `protobuf:"bytes,13,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
-	// For a change of status: the status that was asked for.
+	// For a change of status: the status that was asked for, except that a reopen which
+	// leaves another exclusion or freeze in force has the status that is left.
 	Status AccountStatus `protobuf:"varint,14,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
 	// For a change of status: the account's version afterwards.
 	Version uint64 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
@@ -199,7 +200,11 @@ type Entry struct {
 	// What the account owed afterwards. If this is not zero, balance is.
 	Debt int64 `protobuf:"varint,23,opt,name=debt,proto3" json:"debt,omitempty"`
 	// No client asked for this entry. After a salvage or a restore, it was written to agree with the market.
-	Rebuilt       bool `protobuf:"varint,24,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	Rebuilt bool `protobuf:"varint,24,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	// For an accepted exclusion or freeze: as Record.begins_stop.
+	BeginsStop bool `protobuf:"varint,25,opt,name=begins_stop,json=beginsStop,proto3" json:"begins_stop,omitempty"`
+	// For an accepted change of status after which the account is not open: as Record.ends_stop.
+	EndsStop      uint64 `protobuf:"varint,26,opt,name=ends_stop,json=endsStop,proto3" json:"ends_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,11 +407,25 @@ func (x *Entry) GetRebuilt() bool {
 	return false
 }
 
+func (x *Entry) GetBeginsStop() bool {
+	if x != nil {
+		return x.BeginsStop
+	}
+	return false
+}
+
+func (x *Entry) GetEndsStop() uint64 {
+	if x != nil {
+		return x.EndsStop
+	}
+	return 0
+}
+
 var File_homeward_v1_entry_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x17homeward/v1/entry.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/record.proto\"\xe7\x06\n" +
+	"\x17homeward/v1/entry.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/record.proto\"\xa5\a\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -435,7 +454,10 @@ const file_homeward_v1_entry_proto_rawDesc = "" +
 	"\x0emarket_version\x18\x15 \x01(\x04R\rmarketVersion\x127\n" +
 	"\tnot_after\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12\x12\n" +
 	"\x04debt\x18\x17 \x01(\x03R\x04debt\x12\x18\n" +
-	"\arebuilt\x18\x18 \x01(\bR\arebuilt*\xed\x01\n" +
+	"\arebuilt\x18\x18 \x01(\bR\arebuilt\x12\x1f\n" +
+	"\vbegins_stop\x18\x19 \x01(\bR\n" +
+	"beginsStop\x12\x1b\n" +
+	"\tends_stop\x18\x1a \x01(\x04R\bendsStop*\xed\x01\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +

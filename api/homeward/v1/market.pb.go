@@ -9,6 +9,7 @@ package homewardv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -181,15 +182,16 @@ type Market struct {
 	Status MarketStatus `protobuf:"varint,6,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// Set in answers, and ignored in requests.
 	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
-	// Set in a list, if the market is suspended and its newest change was a blanket
-	// suspension. Ignored in requests.
+	// Set in a list, if the newest of the market's suspensions is a blanket one. Ignored in requests.
 	Blanket bool `protobuf:"varint,8,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	// Set in a list, if the market is suspended only because of a halt. Ignored in requests.
 	Halted bool `protobuf:"varint,9,opt,name=halted,proto3" json:"halted,omitempty"`
 	// Set in a list: the selections that amendments have removed. A request must leave it out.
 	RemovedSelections []uint32 `protobuf:"varint,10,rep,packed,name=removed_selections,json=removedSelections,proto3" json:"removed_selections,omitempty"`
 	// Reject bets from plain accounts.
-	FundedOnly    bool `protobuf:"varint,11,opt,name=funded_only,json=fundedOnly,proto3" json:"funded_only,omitempty"`
+	FundedOnly bool `protobuf:"varint,11,opt,name=funded_only,json=fundedOnly,proto3" json:"funded_only,omitempty"`
+	// Set in a list: see ReadMarketResponse.suspensions. Ignored in requests.
+	Suspensions   []*Suspension `protobuf:"bytes,12,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,20 +303,104 @@ func (x *Market) GetFundedOnly() bool {
 	return false
 }
 
+func (x *Market) GetSuspensions() []*Suspension {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
+}
+
+// Suspension is a suspension that is in force. A market keeps up to 8 apart, and then merges the oldest.
+type Suspension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What a reopen names to end it. Zero for a merged one, until the others have ended.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Blanket bool   `protobuf:"varint,2,opt,name=blanket,proto3" json:"blanket,omitempty"`
+	// This and the next two are from its record. A merged one may lack them, as does one from the market's creation or from before protocol 13.
+	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	AskedBy       string                 `protobuf:"bytes,4,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_homeward_v1_market_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Suspension) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Suspension) GetBlanket() bool {
+	if x != nil {
+		return x.Blanket
+	}
+	return false
+}
+
+func (x *Suspension) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *Suspension) GetAskedBy() string {
+	if x != nil {
+		return x.AskedBy
+	}
+	return ""
+}
+
+func (x *Suspension) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 type SetMarketStatusRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
 	// [A-Za-z0-9_.:-]{1,64}. A retry repeats it, with the same status and version.
 	RequestId string       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Status    MarketStatus `protobuf:"varint,3,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
-	// The version to change. If the market is at any other, the change is rejected.
-	// A reopen without it is invalid_argument: give the version in the record of the
-	// suspension that you mean to end. A suspension or a close may leave it out.
+	// For a reopen, which is invalid_argument without it: the version in the record of the
+	// suspension to end. A suspension or a close may leave it out, and is otherwise
+	// rejected unless the market is at this version.
 	MarketVersion uint64 `protobuf:"varint,4,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
-	// Marks a suspension as one of many, to be ended together: ListMarkets shows the
-	// mark until the market's next change. It is rejected if the market is suspended
-	// already, unless it has the mark and market_version names it. So a trader's own
-	// suspension never gets the mark. A retry repeats it.
+	// Marks a suspension as one of many, to be ended together. With market_version, it takes the
+	// place of the newest suspension, if that is a blanket one of the same token. A retry repeats it.
 	Blanket       bool `protobuf:"varint,5,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -322,7 +408,7 @@ type SetMarketStatusRequest struct {
 
 func (x *SetMarketStatusRequest) Reset() {
 	*x = SetMarketStatusRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[3]
+	mi := &file_homeward_v1_market_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +420,7 @@ func (x *SetMarketStatusRequest) String() string {
 func (*SetMarketStatusRequest) ProtoMessage() {}
 
 func (x *SetMarketStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[3]
+	mi := &file_homeward_v1_market_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +433,7 @@ func (x *SetMarketStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMarketStatusRequest.ProtoReflect.Descriptor instead.
 func (*SetMarketStatusRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetMarketStatusRequest) GetMarket() string {
@@ -387,7 +473,8 @@ func (x *SetMarketStatusRequest) GetBlanket() bool {
 
 type SetMarketStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rejected if the market is unknown or closed, or its version has changed.
+	// Rejected if the market is unknown or closed, or market_version no longer fits.
+	// An accepted reopen has the status suspended if another suspension is still in force.
 	Record        *Record  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	DurableIn     []string `protobuf:"bytes,2,rep,name=durable_in,json=durableIn,proto3" json:"durable_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -396,7 +483,7 @@ type SetMarketStatusResponse struct {
 
 func (x *SetMarketStatusResponse) Reset() {
 	*x = SetMarketStatusResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[4]
+	mi := &file_homeward_v1_market_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +495,7 @@ func (x *SetMarketStatusResponse) String() string {
 func (*SetMarketStatusResponse) ProtoMessage() {}
 
 func (x *SetMarketStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[4]
+	mi := &file_homeward_v1_market_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +508,7 @@ func (x *SetMarketStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMarketStatusResponse.ProtoReflect.Descriptor instead.
 func (*SetMarketStatusResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{4}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetMarketStatusResponse) GetRecord() *Record {
@@ -448,7 +535,7 @@ type SetMarketStatusesRequest struct {
 
 func (x *SetMarketStatusesRequest) Reset() {
 	*x = SetMarketStatusesRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[5]
+	mi := &file_homeward_v1_market_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +547,7 @@ func (x *SetMarketStatusesRequest) String() string {
 func (*SetMarketStatusesRequest) ProtoMessage() {}
 
 func (x *SetMarketStatusesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[5]
+	mi := &file_homeward_v1_market_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +560,7 @@ func (x *SetMarketStatusesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMarketStatusesRequest.ProtoReflect.Descriptor instead.
 func (*SetMarketStatusesRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{5}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetMarketStatusesRequest) GetChanges() []*SetMarketStatusRequest {
@@ -493,7 +580,7 @@ type SetMarketStatusesResponse struct {
 
 func (x *SetMarketStatusesResponse) Reset() {
 	*x = SetMarketStatusesResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[6]
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +592,7 @@ func (x *SetMarketStatusesResponse) String() string {
 func (*SetMarketStatusesResponse) ProtoMessage() {}
 
 func (x *SetMarketStatusesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[6]
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +605,7 @@ func (x *SetMarketStatusesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMarketStatusesResponse.ProtoReflect.Descriptor instead.
 func (*SetMarketStatusesResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetMarketStatusesResponse) GetAnswers() []*Answer {
@@ -551,7 +638,7 @@ type AmendMarketRequest struct {
 
 func (x *AmendMarketRequest) Reset() {
 	*x = AmendMarketRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +650,7 @@ func (x *AmendMarketRequest) String() string {
 func (*AmendMarketRequest) ProtoMessage() {}
 
 func (x *AmendMarketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +663,7 @@ func (x *AmendMarketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendMarketRequest.ProtoReflect.Descriptor instead.
 func (*AmendMarketRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AmendMarketRequest) GetMarket() string {
@@ -645,7 +732,7 @@ type AmendMarketsRequest struct {
 
 func (x *AmendMarketsRequest) Reset() {
 	*x = AmendMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +744,7 @@ func (x *AmendMarketsRequest) String() string {
 func (*AmendMarketsRequest) ProtoMessage() {}
 
 func (x *AmendMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +757,7 @@ func (x *AmendMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendMarketsRequest.ProtoReflect.Descriptor instead.
 func (*AmendMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AmendMarketsRequest) GetAmendments() []*AmendMarketRequest {
@@ -690,7 +777,7 @@ type AmendMarketsResponse struct {
 
 func (x *AmendMarketsResponse) Reset() {
 	*x = AmendMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +789,7 @@ func (x *AmendMarketsResponse) String() string {
 func (*AmendMarketsResponse) ProtoMessage() {}
 
 func (x *AmendMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +802,7 @@ func (x *AmendMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendMarketsResponse.ProtoReflect.Descriptor instead.
 func (*AmendMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AmendMarketsResponse) GetAnswers() []*Answer {
@@ -739,7 +826,7 @@ type PayOutRequest struct {
 
 func (x *PayOutRequest) Reset() {
 	*x = PayOutRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	mi := &file_homeward_v1_market_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +838,7 @@ func (x *PayOutRequest) String() string {
 func (*PayOutRequest) ProtoMessage() {}
 
 func (x *PayOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	mi := &file_homeward_v1_market_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +851,7 @@ func (x *PayOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayOutRequest.ProtoReflect.Descriptor instead.
 func (*PayOutRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PayOutRequest) GetMarket() string {
@@ -815,7 +902,7 @@ type ListMarketsRequest struct {
 
 func (x *ListMarketsRequest) Reset() {
 	*x = ListMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[11]
+	mi := &file_homeward_v1_market_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +914,7 @@ func (x *ListMarketsRequest) String() string {
 func (*ListMarketsRequest) ProtoMessage() {}
 
 func (x *ListMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[11]
+	mi := &file_homeward_v1_market_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +927,7 @@ func (x *ListMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMarketsRequest.ProtoReflect.Descriptor instead.
 func (*ListMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListMarketsRequest) GetPrefix() string {
@@ -885,14 +972,16 @@ type ListMarketsResponse struct {
 	// Where the next page starts. Empty on the last page.
 	NextAfter string `protobuf:"bytes,2,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"`
 	// The shards whose markets are missing from this page, such as north/7.
-	Unreachable   []string `protobuf:"bytes,3,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []string `protobuf:"bytes,3,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// When the page was complete, by the clock of the node that answered.
+	ListedAt      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMarketsResponse) Reset() {
 	*x = ListMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[12]
+	mi := &file_homeward_v1_market_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +993,7 @@ func (x *ListMarketsResponse) String() string {
 func (*ListMarketsResponse) ProtoMessage() {}
 
 func (x *ListMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[12]
+	mi := &file_homeward_v1_market_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1006,7 @@ func (x *ListMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMarketsResponse.ProtoReflect.Descriptor instead.
 func (*ListMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListMarketsResponse) GetMarkets() []*Market {
@@ -941,6 +1030,13 @@ func (x *ListMarketsResponse) GetUnreachable() []string {
 	return nil
 }
 
+func (x *ListMarketsResponse) GetListedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ListedAt
+	}
+	return nil
+}
+
 type ReadMarketRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -958,7 +1054,7 @@ type ReadMarketRequest struct {
 
 func (x *ReadMarketRequest) Reset() {
 	*x = ReadMarketRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[13]
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1066,7 @@ func (x *ReadMarketRequest) String() string {
 func (*ReadMarketRequest) ProtoMessage() {}
 
 func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[13]
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1079,7 @@ func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{13}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadMarketRequest) GetMarket() string {
@@ -1043,14 +1139,17 @@ type ReadMarketResponse struct {
 	// The sum of the accepted payouts up to position.
 	PaidOut int64 `protobuf:"varint,11,opt,name=paid_out,json=paidOut,proto3" json:"paid_out,omitempty"`
 	// The part of escrow that came from funded accounts, and can go only to them.
-	FundedEscrow  int64 `protobuf:"varint,12,opt,name=funded_escrow,json=fundedEscrow,proto3" json:"funded_escrow,omitempty"`
+	FundedEscrow int64 `protobuf:"varint,12,opt,name=funded_escrow,json=fundedEscrow,proto3" json:"funded_escrow,omitempty"`
+	// The suspensions in force, oldest first. Empty if the only one is from the market's
+	// creation, or from before protocol 13: version ends that.
+	Suspensions   []*Suspension `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadMarketResponse) Reset() {
 	*x = ReadMarketResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	mi := &file_homeward_v1_market_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1161,7 @@ func (x *ReadMarketResponse) String() string {
 func (*ReadMarketResponse) ProtoMessage() {}
 
 func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	mi := &file_homeward_v1_market_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1174,7 @@ func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{14}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadMarketResponse) GetStatus() MarketStatus {
@@ -1162,6 +1261,13 @@ func (x *ReadMarketResponse) GetFundedEscrow() int64 {
 	return 0
 }
 
+func (x *ReadMarketResponse) GetSuspensions() []*Suspension {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
+}
+
 type ReadMarketsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
@@ -1172,7 +1278,7 @@ type ReadMarketsRequest struct {
 
 func (x *ReadMarketsRequest) Reset() {
 	*x = ReadMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[15]
+	mi := &file_homeward_v1_market_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1290,7 @@ func (x *ReadMarketsRequest) String() string {
 func (*ReadMarketsRequest) ProtoMessage() {}
 
 func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[15]
+	mi := &file_homeward_v1_market_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1303,7 @@ func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{15}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadMarketsRequest) GetItems() []*ReadItem {
@@ -1223,7 +1329,7 @@ type ReadItem struct {
 
 func (x *ReadItem) Reset() {
 	*x = ReadItem{}
-	mi := &file_homeward_v1_market_proto_msgTypes[16]
+	mi := &file_homeward_v1_market_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1341,7 @@ func (x *ReadItem) String() string {
 func (*ReadItem) ProtoMessage() {}
 
 func (x *ReadItem) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[16]
+	mi := &file_homeward_v1_market_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1354,7 @@ func (x *ReadItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
 func (*ReadItem) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{16}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadItem) GetMarket() string {
@@ -1302,7 +1408,7 @@ type ReadMarketsResponse struct {
 
 func (x *ReadMarketsResponse) Reset() {
 	*x = ReadMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[17]
+	mi := &file_homeward_v1_market_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1420,7 @@ func (x *ReadMarketsResponse) String() string {
 func (*ReadMarketsResponse) ProtoMessage() {}
 
 func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[17]
+	mi := &file_homeward_v1_market_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1433,7 @@ func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{17}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadMarketsResponse) GetAnswers() []*ReadAnswer {
@@ -1350,7 +1456,7 @@ type ReadAnswer struct {
 
 func (x *ReadAnswer) Reset() {
 	*x = ReadAnswer{}
-	mi := &file_homeward_v1_market_proto_msgTypes[18]
+	mi := &file_homeward_v1_market_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1468,7 @@ func (x *ReadAnswer) String() string {
 func (*ReadAnswer) ProtoMessage() {}
 
 func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[18]
+	mi := &file_homeward_v1_market_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1481,7 @@ func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAnswer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{18}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadAnswer) GetReading() *ReadMarketResponse {
@@ -1403,11 +1509,11 @@ var File_homeward_v1_market_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_market_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x15homeward/v1/bet.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"E\n" +
+	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15homeward/v1/bet.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"E\n" +
 	"\x14CreateMarketsRequest\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"F\n" +
 	"\x15CreateMarketsResponse\x12-\n" +
-	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xe6\x02\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xa1\x03\n" +
 	"\x06Market\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1423,7 +1529,16 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x12removed_selections\x18\n" +
 	" \x03(\rR\x11removedSelections\x12\x1f\n" +
 	"\vfunded_only\x18\v \x01(\bR\n" +
-	"fundedOnly\"\xc3\x01\n" +
+	"fundedOnly\x129\n" +
+	"\vsuspensions\x18\f \x03(\v2\x17.homeward.v1.SuspensionR\vsuspensions\"\xac\x01\n" +
+	"\n" +
+	"Suspension\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\ablanket\x18\x02 \x01(\bR\ablanket\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x19\n" +
+	"\basked_by\x18\x04 \x01(\tR\aaskedBy\x120\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xc3\x01\n" +
 	"\x16SetMarketStatusRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1d\n" +
 	"\n" +
@@ -1473,18 +1588,19 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12#\n" +
 	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\x12\x12\n" +
-	"\x04skip\x18\x05 \x03(\tR\x04skip\"\x85\x01\n" +
+	"\x04skip\x18\x05 \x03(\tR\x04skip\"\xbe\x01\n" +
 	"\x13ListMarketsResponse\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\x12\x1d\n" +
 	"\n" +
 	"next_after\x18\x02 \x01(\tR\tnextAfter\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\xb0\x01\n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable\x127\n" +
+	"\tlisted_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\blistedAt\"\xb0\x01\n" +
 	"\x11ReadMarketRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\tall_kinds\x18\x06 \x01(\bR\ballKinds\"\x9f\x03\n" +
+	"\tall_kinds\x18\x06 \x01(\bR\ballKinds\"\xda\x03\n" +
 	"\x12ReadMarketResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1498,7 +1614,8 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x06halted\x18\n" +
 	" \x01(\bR\x06halted\x12\x19\n" +
 	"\bpaid_out\x18\v \x01(\x03R\apaidOut\x12#\n" +
-	"\rfunded_escrow\x18\f \x01(\x03R\ffundedEscrow\"A\n" +
+	"\rfunded_escrow\x18\f \x01(\x03R\ffundedEscrow\x129\n" +
+	"\vsuspensions\x18\r \x03(\v2\x17.homeward.v1.SuspensionR\vsuspensions\"A\n" +
 	"\x12ReadMarketsRequest\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\"\xb9\x01\n" +
 	"\bReadItem\x12\x16\n" +
@@ -1550,99 +1667,105 @@ func file_homeward_v1_market_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_market_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_homeward_v1_market_proto_goTypes = []any{
 	(Consistency)(0),                  // 0: homeward.v1.Consistency
 	(*CreateMarketsRequest)(nil),      // 1: homeward.v1.CreateMarketsRequest
 	(*CreateMarketsResponse)(nil),     // 2: homeward.v1.CreateMarketsResponse
 	(*Market)(nil),                    // 3: homeward.v1.Market
-	(*SetMarketStatusRequest)(nil),    // 4: homeward.v1.SetMarketStatusRequest
-	(*SetMarketStatusResponse)(nil),   // 5: homeward.v1.SetMarketStatusResponse
-	(*SetMarketStatusesRequest)(nil),  // 6: homeward.v1.SetMarketStatusesRequest
-	(*SetMarketStatusesResponse)(nil), // 7: homeward.v1.SetMarketStatusesResponse
-	(*AmendMarketRequest)(nil),        // 8: homeward.v1.AmendMarketRequest
-	(*AmendMarketsRequest)(nil),       // 9: homeward.v1.AmendMarketsRequest
-	(*AmendMarketsResponse)(nil),      // 10: homeward.v1.AmendMarketsResponse
-	(*PayOutRequest)(nil),             // 11: homeward.v1.PayOutRequest
-	(*ListMarketsRequest)(nil),        // 12: homeward.v1.ListMarketsRequest
-	(*ListMarketsResponse)(nil),       // 13: homeward.v1.ListMarketsResponse
-	(*ReadMarketRequest)(nil),         // 14: homeward.v1.ReadMarketRequest
-	(*ReadMarketResponse)(nil),        // 15: homeward.v1.ReadMarketResponse
-	(*ReadMarketsRequest)(nil),        // 16: homeward.v1.ReadMarketsRequest
-	(*ReadItem)(nil),                  // 17: homeward.v1.ReadItem
-	(*ReadMarketsResponse)(nil),       // 18: homeward.v1.ReadMarketsResponse
-	(*ReadAnswer)(nil),                // 19: homeward.v1.ReadAnswer
-	(MarketStatus)(0),                 // 20: homeward.v1.MarketStatus
-	(*Record)(nil),                    // 21: homeward.v1.Record
-	(*Answer)(nil),                    // 22: homeward.v1.Answer
-	(*Rules)(nil),                     // 23: homeward.v1.Rules
-	(*ItemError)(nil),                 // 24: homeward.v1.ItemError
-	(*ResolveRequest)(nil),            // 25: homeward.v1.ResolveRequest
-	(*PlaceBetsRequest)(nil),          // 26: homeward.v1.PlaceBetsRequest
-	(*HaltRequest)(nil),               // 27: homeward.v1.HaltRequest
-	(*ResumeRequest)(nil),             // 28: homeward.v1.ResumeRequest
-	(*ListHaltsRequest)(nil),          // 29: homeward.v1.ListHaltsRequest
-	(*Receipt)(nil),                   // 30: homeward.v1.Receipt
-	(*PlaceBetsResponse)(nil),         // 31: homeward.v1.PlaceBetsResponse
-	(*HaltResponse)(nil),              // 32: homeward.v1.HaltResponse
-	(*ResumeResponse)(nil),            // 33: homeward.v1.ResumeResponse
-	(*ListHaltsResponse)(nil),         // 34: homeward.v1.ListHaltsResponse
+	(*Suspension)(nil),                // 4: homeward.v1.Suspension
+	(*SetMarketStatusRequest)(nil),    // 5: homeward.v1.SetMarketStatusRequest
+	(*SetMarketStatusResponse)(nil),   // 6: homeward.v1.SetMarketStatusResponse
+	(*SetMarketStatusesRequest)(nil),  // 7: homeward.v1.SetMarketStatusesRequest
+	(*SetMarketStatusesResponse)(nil), // 8: homeward.v1.SetMarketStatusesResponse
+	(*AmendMarketRequest)(nil),        // 9: homeward.v1.AmendMarketRequest
+	(*AmendMarketsRequest)(nil),       // 10: homeward.v1.AmendMarketsRequest
+	(*AmendMarketsResponse)(nil),      // 11: homeward.v1.AmendMarketsResponse
+	(*PayOutRequest)(nil),             // 12: homeward.v1.PayOutRequest
+	(*ListMarketsRequest)(nil),        // 13: homeward.v1.ListMarketsRequest
+	(*ListMarketsResponse)(nil),       // 14: homeward.v1.ListMarketsResponse
+	(*ReadMarketRequest)(nil),         // 15: homeward.v1.ReadMarketRequest
+	(*ReadMarketResponse)(nil),        // 16: homeward.v1.ReadMarketResponse
+	(*ReadMarketsRequest)(nil),        // 17: homeward.v1.ReadMarketsRequest
+	(*ReadItem)(nil),                  // 18: homeward.v1.ReadItem
+	(*ReadMarketsResponse)(nil),       // 19: homeward.v1.ReadMarketsResponse
+	(*ReadAnswer)(nil),                // 20: homeward.v1.ReadAnswer
+	(MarketStatus)(0),                 // 21: homeward.v1.MarketStatus
+	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
+	(*Record)(nil),                    // 23: homeward.v1.Record
+	(*Answer)(nil),                    // 24: homeward.v1.Answer
+	(*Rules)(nil),                     // 25: homeward.v1.Rules
+	(*ItemError)(nil),                 // 26: homeward.v1.ItemError
+	(*ResolveRequest)(nil),            // 27: homeward.v1.ResolveRequest
+	(*PlaceBetsRequest)(nil),          // 28: homeward.v1.PlaceBetsRequest
+	(*HaltRequest)(nil),               // 29: homeward.v1.HaltRequest
+	(*ResumeRequest)(nil),             // 30: homeward.v1.ResumeRequest
+	(*ListHaltsRequest)(nil),          // 31: homeward.v1.ListHaltsRequest
+	(*Receipt)(nil),                   // 32: homeward.v1.Receipt
+	(*PlaceBetsResponse)(nil),         // 33: homeward.v1.PlaceBetsResponse
+	(*HaltResponse)(nil),              // 34: homeward.v1.HaltResponse
+	(*ResumeResponse)(nil),            // 35: homeward.v1.ResumeResponse
+	(*ListHaltsResponse)(nil),         // 36: homeward.v1.ListHaltsResponse
 }
 var file_homeward_v1_market_proto_depIdxs = []int32{
 	3,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
 	3,  // 1: homeward.v1.CreateMarketsResponse.markets:type_name -> homeward.v1.Market
-	20, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
-	20, // 3: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
-	21, // 4: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
-	4,  // 5: homeward.v1.SetMarketStatusesRequest.changes:type_name -> homeward.v1.SetMarketStatusRequest
-	22, // 6: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
-	8,  // 7: homeward.v1.AmendMarketsRequest.amendments:type_name -> homeward.v1.AmendMarketRequest
-	22, // 8: homeward.v1.AmendMarketsResponse.answers:type_name -> homeward.v1.Answer
-	3,  // 9: homeward.v1.ListMarketsResponse.markets:type_name -> homeward.v1.Market
-	0,  // 10: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
-	20, // 11: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
-	21, // 12: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
-	23, // 13: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
-	17, // 14: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
-	0,  // 15: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
-	19, // 16: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
-	15, // 17: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
-	24, // 18: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
-	1,  // 19: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
-	4,  // 20: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
-	6,  // 21: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
-	8,  // 22: homeward.v1.MarketService.AmendMarket:input_type -> homeward.v1.AmendMarketRequest
-	9,  // 23: homeward.v1.MarketService.AmendMarkets:input_type -> homeward.v1.AmendMarketsRequest
-	25, // 24: homeward.v1.MarketService.ResolveAmendment:input_type -> homeward.v1.ResolveRequest
-	11, // 25: homeward.v1.MarketService.PayOut:input_type -> homeward.v1.PayOutRequest
-	25, // 26: homeward.v1.MarketService.ResolvePayout:input_type -> homeward.v1.ResolveRequest
-	26, // 27: homeward.v1.MarketService.MoveFunds:input_type -> homeward.v1.PlaceBetsRequest
-	27, // 28: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
-	28, // 29: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
-	29, // 30: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
-	12, // 31: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
-	14, // 32: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
-	16, // 33: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
-	2,  // 34: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
-	5,  // 35: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
-	7,  // 36: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
-	30, // 37: homeward.v1.MarketService.AmendMarket:output_type -> homeward.v1.Receipt
-	10, // 38: homeward.v1.MarketService.AmendMarkets:output_type -> homeward.v1.AmendMarketsResponse
-	30, // 39: homeward.v1.MarketService.ResolveAmendment:output_type -> homeward.v1.Receipt
-	30, // 40: homeward.v1.MarketService.PayOut:output_type -> homeward.v1.Receipt
-	30, // 41: homeward.v1.MarketService.ResolvePayout:output_type -> homeward.v1.Receipt
-	31, // 42: homeward.v1.MarketService.MoveFunds:output_type -> homeward.v1.PlaceBetsResponse
-	32, // 43: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
-	33, // 44: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
-	34, // 45: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
-	13, // 46: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
-	15, // 47: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
-	18, // 48: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	21, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
+	4,  // 3: homeward.v1.Market.suspensions:type_name -> homeward.v1.Suspension
+	22, // 4: homeward.v1.Suspension.since:type_name -> google.protobuf.Timestamp
+	21, // 5: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
+	23, // 6: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
+	5,  // 7: homeward.v1.SetMarketStatusesRequest.changes:type_name -> homeward.v1.SetMarketStatusRequest
+	24, // 8: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
+	9,  // 9: homeward.v1.AmendMarketsRequest.amendments:type_name -> homeward.v1.AmendMarketRequest
+	24, // 10: homeward.v1.AmendMarketsResponse.answers:type_name -> homeward.v1.Answer
+	3,  // 11: homeward.v1.ListMarketsResponse.markets:type_name -> homeward.v1.Market
+	22, // 12: homeward.v1.ListMarketsResponse.listed_at:type_name -> google.protobuf.Timestamp
+	0,  // 13: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
+	21, // 14: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
+	23, // 15: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
+	25, // 16: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
+	4,  // 17: homeward.v1.ReadMarketResponse.suspensions:type_name -> homeward.v1.Suspension
+	18, // 18: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
+	0,  // 19: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
+	20, // 20: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
+	16, // 21: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
+	26, // 22: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
+	1,  // 23: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
+	5,  // 24: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
+	7,  // 25: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
+	9,  // 26: homeward.v1.MarketService.AmendMarket:input_type -> homeward.v1.AmendMarketRequest
+	10, // 27: homeward.v1.MarketService.AmendMarkets:input_type -> homeward.v1.AmendMarketsRequest
+	27, // 28: homeward.v1.MarketService.ResolveAmendment:input_type -> homeward.v1.ResolveRequest
+	12, // 29: homeward.v1.MarketService.PayOut:input_type -> homeward.v1.PayOutRequest
+	27, // 30: homeward.v1.MarketService.ResolvePayout:input_type -> homeward.v1.ResolveRequest
+	28, // 31: homeward.v1.MarketService.MoveFunds:input_type -> homeward.v1.PlaceBetsRequest
+	29, // 32: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
+	30, // 33: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
+	31, // 34: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
+	13, // 35: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
+	15, // 36: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
+	17, // 37: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
+	2,  // 38: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
+	6,  // 39: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
+	8,  // 40: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
+	32, // 41: homeward.v1.MarketService.AmendMarket:output_type -> homeward.v1.Receipt
+	11, // 42: homeward.v1.MarketService.AmendMarkets:output_type -> homeward.v1.AmendMarketsResponse
+	32, // 43: homeward.v1.MarketService.ResolveAmendment:output_type -> homeward.v1.Receipt
+	32, // 44: homeward.v1.MarketService.PayOut:output_type -> homeward.v1.Receipt
+	32, // 45: homeward.v1.MarketService.ResolvePayout:output_type -> homeward.v1.Receipt
+	33, // 46: homeward.v1.MarketService.MoveFunds:output_type -> homeward.v1.PlaceBetsResponse
+	34, // 47: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
+	35, // 48: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
+	36, // 49: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
+	14, // 50: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
+	16, // 51: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
+	19, // 52: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
+	38, // [38:53] is the sub-list for method output_type
+	23, // [23:38] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_market_proto_init() }
@@ -1653,14 +1776,14 @@ func file_homeward_v1_market_proto_init() {
 	file_homeward_v1_bet_proto_init()
 	file_homeward_v1_halt_proto_init()
 	file_homeward_v1_record_proto_init()
-	file_homeward_v1_market_proto_msgTypes[7].OneofWrappers = []any{}
+	file_homeward_v1_market_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_market_proto_rawDesc), len(file_homeward_v1_market_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -463,8 +463,8 @@ type Record struct {
 	// While no majority agrees with that clock, it is the median of the replicas' clocks, which can be
 	// early by as long as their messages took.
 	DecidedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
-	// For a creation or a change of status: the status that was asked for. For an
-	// amendment: the status that the market kept.
+	// For a creation or a change of status: the status that was asked for, except that a reopen
+	// which leaves another suspension in force says suspended. For an amendment: the status that the market kept.
 	Status MarketStatus `protobuf:"varint,11,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// For a change to the market: its version afterwards.
 	Version uint64 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
@@ -498,7 +498,13 @@ type Record struct {
 	// For a release: it was part of voiding the whole market.
 	WholeMarket bool `protobuf:"varint,25,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
 	// No client asked for this record. After a salvage or a restore, it was written to agree with a funded account's statement.
-	Rebuilt       bool `protobuf:"varint,26,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	Rebuilt bool `protobuf:"varint,26,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	// For an accepted suspension: it stands beside any others, until a reopen names its version.
+	// Before protocol 13 it took their place, and this is not set.
+	BeginsStop bool `protobuf:"varint,27,opt,name=begins_stop,json=beginsStop,proto3" json:"begins_stop,omitempty"`
+	// For an accepted change of status after which the market is still suspended: the version in
+	// the record of the suspension that it ended, if any. Without begins_stop, it is a reopen.
+	EndsStop      uint64 `protobuf:"varint,28,opt,name=ends_stop,json=endsStop,proto3" json:"ends_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +719,20 @@ func (x *Record) GetRebuilt() bool {
 		return x.Rebuilt
 	}
 	return false
+}
+
+func (x *Record) GetBeginsStop() bool {
+	if x != nil {
+		return x.BeginsStop
+	}
+	return false
+}
+
+func (x *Record) GetEndsStop() uint64 {
+	if x != nil {
+		return x.EndsStop
+	}
+	return 0
 }
 
 // Bet holds a bet's terms. A retry must repeat them exactly.
@@ -957,7 +977,7 @@ var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb0\a\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\a\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -987,7 +1007,10 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\tremaining\x18\x17 \x01(\x03R\tremaining\x124\n" +
 	"\tamendment\x18\x18 \x01(\v2\x16.homeward.v1.AmendmentR\tamendment\x12!\n" +
 	"\fwhole_market\x18\x19 \x01(\bR\vwholeMarket\x12\x18\n" +
-	"\arebuilt\x18\x1a \x01(\bR\arebuilt\"v\n" +
+	"\arebuilt\x18\x1a \x01(\bR\arebuilt\x12\x1f\n" +
+	"\vbegins_stop\x18\x1b \x01(\bR\n" +
+	"beginsStop\x12\x1b\n" +
+	"\tends_stop\x18\x1c \x01(\x04R\bendsStop\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +

@@ -12,8 +12,9 @@ import "github.com/kestrel-odds/homeward/internal/base/wire"
 //	extras    = flags ref? market-version? not-after? total?
 //
 //	creation  = status version rules cause?
-//	change    = status version note? (market-version cause?)?    The note is only on the market of notes.
+//	change    = status version note? (market-version (cause effect?)?)?    The note is only on the market of notes.
 //	amendment = 4|status version market-version amends rules selections cause
+//	effect    = begins ends
 //	halt      = leap cause                                       And so is a resume.
 //
 // escrow is what the record leaves in the escrow that its account draws on. not-after is counted from the record's time.
@@ -183,13 +184,14 @@ func (s *stored) appendChange(b []byte) []byte {
 	} else if s.Market == NotesMarket {
 		b = wire.Bytes(b, s.Note)
 	}
-	if s.MarketVersion != 0 || s.hasCause() && !s.IsCreation() {
+	withCause := s.hasCause() || s.hasEffect()
+	if s.MarketVersion != 0 || withCause && !s.IsCreation() {
 		b = wire.Uint(b, s.MarketVersion)
 	}
-	if s.hasCause() {
+	if withCause {
 		b = appendCause(b, &s.Cause)
 	}
-	return b
+	return s.appendEffect(b)
 }
 
 func (s *stored) readChange(r *wire.Reader) {
@@ -210,7 +212,26 @@ func (s *stored) readChange(r *wire.Reader) {
 	if r.Len() > 0 {
 		s.Cause = readCause(r)
 	}
+	s.readEffect(r)
 	if s.Status == 0 || s.Blanket && s.Status != Suspended {
+		r.Fail()
+	}
+}
+
+func (s *stored) appendEffect(b []byte) []byte {
+	if !s.hasEffect() {
+		return b
+	}
+	return wire.Uint(wire.Bool(b, s.Begins), s.Ends)
+}
+
+func (s *stored) readEffect(r *wire.Reader) {
+	if r.Len() == 0 {
+		return
+	}
+	s.Begins, s.Ends = r.Bool(), r.Uint()
+	leavesAStop := s.Status == Suspended || s.OnStatement() && s.Status > Open
+	if !s.hasEffect() || !leavesAStop {
 		r.Fail()
 	}
 }

@@ -10,7 +10,7 @@ import (
 // A balance has a sign. A batch may also hold settlements, which begin as no key can.
 //
 //	entry          = balance (cashier | debit | refund | payout-credit | release-credit)
-//	cashier        = op amount (status version account-version)? cause
+//	cashier        = op amount (status version account-version)? cause effect?
 //	debit          = stamp selection side price stake extras?
 //	refund         = stamp amount extras?                          And so is a payout-credit.
 //	release-credit = stamp bet-request-id cause<<2|whole-market<<1|all-left amount extras?
@@ -26,7 +26,7 @@ func (s *stored) appendEntry(b []byte) []byte {
 		if s.Op == SetAccountStatus {
 			b = wire.Uint(wire.Uint(wire.Uint(b, s.Status), s.Version), s.MarketVersion)
 		}
-		return appendCause(b, &s.Cause)
+		return s.appendEffect(appendCause(b, &s.Cause))
 	}
 	b = AppendStamp(b, s.Needs)
 	switch s.Tagged {
@@ -48,6 +48,7 @@ func (s *stored) readEntry(r *wire.Reader) {
 			s.Status, s.Version, s.MarketVersion = Status(r.UintUpTo(uint64(Excluded))), r.Uint(), r.Uint()
 		}
 		s.Cause = readCause(r)
+		s.readEffect(r)
 		return
 	}
 	s.Needs = ReadStamp(r)

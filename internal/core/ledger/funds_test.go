@@ -40,6 +40,7 @@ func northAt(serial uint64) ledger.Stamp { return ledger.Stamp{Shard: north, Epo
 // everyTransfer has two shards write each shape of money record.
 func everyTransfer(t testing.TB) *ledgertest.Shards {
 	s := ledgertest.NewShards(t, 1)
+	s.OneStatus = true
 	s.Decide(ledger.Request{Op: ledger.Create, Key: create.Key, Rules: ledger.Rules{Selections: 2, FundedOnly: true}})
 	s.Bet(anas("early"), 1, 10).Take(3)
 	s.Cash(ledger.Deposit, ana, "d", 100)

@@ -18,14 +18,18 @@ const (
 	drawnBit
 	voidedBit
 	fundedBit
+	stopsBit
 
 	statusMask = blanketBit - 1
-	knownBits  = fundedBit<<1 - 1
+	knownBits  = stopsBit<<1 - 1
 )
 
 func appendMarket(b []byte, m *market) []byte {
-	status := uint8(m.status) | flag(m.blanket, blanketBit) | flag(m.raised != 0, raisedBit) |
-		flag(m.rules.Removed != "", removedBit) | flag(m.drawn, drawnBit) | flag(m.voided, voidedBit) | flag(m.funded != 0, fundedBit)
+	status := uint64(uint8(m.status) | flag(m.blanket, blanketBit) | flag(m.raised != 0, raisedBit) |
+		flag(m.rules.Removed != "", removedBit) | flag(m.drawn, drawnBit) | flag(m.voided, voidedBit) | flag(m.funded != 0, fundedBit))
+	if m.stops != "" {
+		status |= stopsBit
+	}
 	b = wire.Uint(wire.Uint(wire.Uint(appendRules(b, m.rules), status), m.version), m.escrow)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.position), m.entry), m.time), m.first)
 	if m.raised != 0 {
@@ -39,6 +43,9 @@ func appendMarket(b []byte, m *market) []byte {
 	}
 	if m.funded != 0 {
 		b = wire.Uint(b, m.funded)
+	}
+	if m.stops != "" {
+		b = wire.Bytes(b, m.stops)
 	}
 	return b
 }
@@ -61,6 +68,9 @@ func readMarket(r *wire.Reader) (m market) {
 	}
 	if status&fundedBit != 0 {
 		m.funded = readAmount(r)
+	}
+	if status&stopsBit != 0 {
+		m.stops = readStops(r)
 	}
 	return m
 }

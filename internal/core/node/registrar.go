@@ -125,6 +125,8 @@ func (g *registrar) adopt(r *registry.Registry) {
 	}
 }
 
+func (g *registrar) protocolInForce() protocol.Version { return g.newest.InForce() }
+
 // savePause follows a save that met ErrSaveLater.
 const savePause = 100 * time.Millisecond
 

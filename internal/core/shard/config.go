@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
@@ -35,6 +36,8 @@ type Config struct {
 	Revoked func(bearer uint64) bool
 	// TokensLapsed reports whether the node's lease on its tokens has run out, so that it may have missed a revocation. Nil means no.
 	TokensLapsed func() bool
+	// Protocol returns the version that the node knows to be in force. Nil means the newest.
+	Protocol func() protocol.Version
 	// Gathering, if set, reports whether new requests should wait to be forwarded with others in a later turn.
 	Gathering func() bool
 }

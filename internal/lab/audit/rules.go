@@ -84,6 +84,8 @@ type state struct {
 	escrow  int64
 	funds   int64 // An account's balance, or the part of escrow that came from funded accounts.
 	blanket bool  // Its newest change was a blanket suspension.
+	inForce *stop // Newest first.
+	apart   bool  // Its newest change of status kept stops apart, as none does before protocol 13.
 	paidOut bool
 	voided  bool
 
@@ -201,7 +203,7 @@ func conflicts(r *request, rec *history.Record) bool {
 	case history.Resolve:
 		return false
 	default:
-		return rec.Status != statusAsked[r.Op] || rec.MarketVersion != r.MarketVersion || rec.Blanket != r.Blanket
+		return rec.Asked() != statusAsked[r.Op] || rec.MarketVersion != r.MarketVersion || rec.Blanket != r.Blanket
 	}
 }
 
@@ -217,6 +219,8 @@ func couldCause(r *request, rec *history.Record, before state) bool {
 		return false
 	case rec.NotAfter != 0 && rec.NotAfter != r.NotAfter, rec.MarketVersion != 0 && rec.MarketVersion != r.MarketVersion:
 		return false // The record keeps the conditions of the attempt that was decided, unless it is older than that rule.
+	case before.reopensAStop(rec):
+		return true // Its version is a term, and explainsReopen judges that.
 	}
 	if rec.Outcome == history.Accepted {
 		return before.againstVersion(r) == 0

@@ -87,10 +87,14 @@ func (s state) explainsEntry(entry *history.Record) bool {
 	case history.Withdrawn:
 		return named && entry.Amount > 0 && s.againstTaking(entry).allow(entry)
 	case history.StatusChanged:
+		if s.reopensAStop(entry) {
+			return named && entry.Amount == 0 && s.explainsReopen(entry)
+		}
+		freezes := s.inForce.count(func(o *stop) bool { return o.status == history.Frozen })
 		stale := when(entry.MarketVersion != 0 && entry.MarketVersion != s.version, homewardv1.Reason_REASON_VERSION_CHANGED)
-		liftsFreeze := s.status == history.Frozen && entry.Status == history.Excluded && entry.MarketVersion == 0
+		liftsFreeze := s.status == history.Frozen && entry.Status == history.Excluded && (entry.MarketVersion == 0 || freezes > 1)
 		against := stale | when(liftsFreeze, homewardv1.Reason_REASON_ACCOUNT_FROZEN)
-		return named && entry.Amount == 0 && against.allow(entry) && (against != 0 || entry.Version == s.version+1)
+		return named && entry.Amount == 0 && against.allow(entry) && (against != 0 || entry.Version == s.version+1 && s.keepsStops(entry))
 	case history.Claimed:
 		return entry.Outcome == history.Aborted && entry.Amount == 0
 	case history.Debit:
@@ -109,6 +113,7 @@ func (s state) afterEntry(entry *history.Record) state {
 	case entry.Line == history.StatusChanged && entry.Outcome == history.Accepted:
 		s.status = entry.Status
 		s.version = entry.Version
+		s = s.afterStatus(entry)
 	default:
 		s.funds += moved(entry)
 	}

@@ -24,6 +24,8 @@ func RecordOf(r *homewardv1.Record) Record {
 
 		MarketVersion: r.GetMarketVersion(),
 		Blanket:       r.GetBlanket(),
+		BeginsStop:    r.GetBeginsStop(),
+		EndsStop:      r.GetEndsStop(),
 		AskedBy:       r.GetAskedBy(),
 	}
 }

@@ -69,6 +69,8 @@ func LineOf(e *homewardv1.Entry) Record {
 		Details:  Details{Ref: e.GetRef(), BetRequestID: e.GetBetRequestId(), Cause: uint8(e.GetCause())}.Pack(),
 
 		MarketVersion: max(e.GetMarketVersion(), e.GetAccountVersion()),
+		BeginsStop:    e.GetBeginsStop(),
+		EndsStop:      e.GetEndsStop(),
 		AskedBy:       e.GetAskedBy(),
 	}
 }

@@ -14,7 +14,7 @@ type Record struct {
 	Outcome   Outcome
 	Reason    Reason
 	Line      Line
-	Status    Status // On a change of status: what was asked for.
+	Status    Status // On a change of status: what it left, or if it was rejected, what it asked for.
 	Bet       Bet
 	Liability int64
 	DecidedAt int64  // Microseconds since 1970.
@@ -27,7 +27,17 @@ type Record struct {
 
 	MarketVersion uint64 // On a bet or a change: the version that it named, if any.
 	Blanket       bool   // On a suspension: it was one of many.
+	BeginsStop    bool   // On a suspension, an exclusion or a freeze: it stands beside the others.
+	EndsStop      uint64 // The version of the stop that it ended, unless it opened its book.
 	AskedBy       string // On a change, a deposit or a withdrawal: the name of the token that asked for it.
+}
+
+// Asked returns the status that a change asked for.
+func (r *Record) Asked() Status {
+	if r.EndsStop != 0 && !r.BeginsStop {
+		return Open
+	}
+	return r.Status
 }
 
 // Key identifies a request. A change to a market has no account, and a write to an account no market.

@@ -26,6 +26,7 @@ type standing struct {
 	*posting
 	balance int64 // Below zero it is a debt.
 	status  ledger.Status
+	stops   stopsInForce
 	changes uint64 // Of its status.
 	leaps   uint64 // The shard's, by then.
 	// Settlements have no position, so what is held falls from the most to the least before the next entry.
@@ -80,6 +81,7 @@ func (m *moneyLog) enter(p *posting, held int64) {
 	line.mostHeld = line.leastHeld
 	if p.Op == ledger.SetAccountStatus && p.Outcome == ledger.Accepted {
 		line.status = p.Status
+		line.stops, _ = line.stops.after(&p.Record)
 		line.changes++
 	}
 	s.lines = append(s.lines, line)
@@ -144,7 +146,15 @@ func (ref *referee) checkVerdict(p *posting, before standing) {
 	spends := bets || p.Op == ledger.Withdraw
 	version := 1 + before.changes + ref.money.leaps
 	// An excluded account may withdraw, so a customer must not be able to swap a freeze for that.
-	liftsAFreezeUnseen := p.MarketVersion == 0 && p.Status == ledger.Excluded && before.status == ledger.Frozen
+	seesEveryFreeze := p.MarketVersion != 0 && before.stops.count(ledger.Frozen) == 1
+	liftsAFreezeUnseen := !seesEveryFreeze && statusAskedBy(&p.Record) == ledger.Excluded && before.status == ledger.Frozen
+	// No version from before a loss ends a stop.
+	endsItsStop := before.stops.areNamedBy(&p.Record) && p.MarketVersion > ref.money.leaps
+	if setsStatus && p.Outcome == ledger.Accepted {
+		if left, fits := before.stops.after(&p.Record); !fits {
+			ref.fail(freezesHold, "%v leaves %d exclusions and freezes", p, len(left))
+		}
+	}
 
 	var want ledger.Reason
 	check := statementsAddUp
@@ -157,7 +167,7 @@ func (ref *referee) checkVerdict(p *posting, before standing) {
 		ref.checkShortfall(p, before)
 	case spends:
 		check = rejectionsAreTrue
-	case setsStatus && p.MarketVersion != 0 && p.MarketVersion != version:
+	case setsStatus && p.MarketVersion != 0 && p.MarketVersion != version && !endsItsStop:
 		want, check = ledger.VersionChanged, freezesHold
 	case setsStatus && liftsAFreezeUnseen:
 		want, check = ledger.AccountFrozen, freezesHold

@@ -27,6 +27,8 @@ func (m *entryMessage) encode(r *ledger.Record) *pb.Entry {
 		AskedBy:      r.AskedBy,
 		Status:       pb.AccountStatus(r.Status),
 		Version:      r.Version,
+		BeginsStop:   r.Begins,
+		EndsStop:     r.Ends,
 		BetRequestId: r.BetRequestID,
 		Cause:        pb.ReleaseCause(r.ReleaseCause),
 		Ref:          r.Ref,
@@ -85,5 +87,6 @@ func encodeAccount(r *shard.Reading) *pb.ReadAccountResponse {
 		ServedBy:      r.ServedBy.String(),
 		Authoritative: r.Authoritative,
 		Entries:       entries,
+		Restrictions:  encodeRestrictions(r.Stops),
 	}
 }

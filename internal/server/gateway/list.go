@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -36,6 +37,7 @@ func (s marketService) ListMarkets(ctx context.Context, req *connect.Request[pb.
 			}
 		}
 	}
+	l.page.ListedAt = timestamppb.Now()
 	return connect.NewResponse(&l.page), nil
 }
 

@@ -64,7 +64,7 @@ type AccountServiceClient interface {
 	Withdraw(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// SetAccountStatus excludes, freezes or reopens an account, and bumps its version. A bet
 	// that is first sent after an exclusion or a freeze was answered is never accepted. A reopen
-	// names the version that it reopens, so a delayed one cannot undo a later change.
+	// ends the one exclusion or freeze whose version it names, and the account opens when none is left.
 	SetAccountStatus(context.Context, *connect.Request[v1.SetAccountStatusRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal or a change of status.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
@@ -196,7 +196,7 @@ type AccountServiceHandler interface {
 	Withdraw(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// SetAccountStatus excludes, freezes or reopens an account, and bumps its version. A bet
 	// that is first sent after an exclusion or a freeze was answered is never accepted. A reopen
-	// names the version that it reopens, so a delayed one cannot undo a later change.
+	// ends the one exclusion or freeze whose version it names, and the account opens when none is left.
 	SetAccountStatus(context.Context, *connect.Request[v1.SetAccountStatusRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal or a change of status.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)

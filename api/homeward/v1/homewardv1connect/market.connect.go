@@ -82,9 +82,8 @@ type MarketServiceClient interface {
 	// that was created with other rules or another status is already_exists.
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
-	// Once a suspension is acknowledged, no later bet gets in until it is reopened.
-	// A reopen names the version that it reopens, so a delayed one cannot undo a
-	// later suspension.
+	// Once a suspension is acknowledged, no later bet gets in until that very one is ended.
+	// A reopen ends the one whose version it names, and the market opens when none is left.
 	SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error)
 	// SetMarketStatuses is SetMarketStatus for up to 1,000 markets. If any change is
 	// malformed, none is made. Otherwise each is made on its own, and has its own
@@ -349,9 +348,8 @@ type MarketServiceHandler interface {
 	// that was created with other rules or another status is already_exists.
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
-	// Once a suspension is acknowledged, no later bet gets in until it is reopened.
-	// A reopen names the version that it reopens, so a delayed one cannot undo a
-	// later suspension.
+	// Once a suspension is acknowledged, no later bet gets in until that very one is ended.
+	// A reopen ends the one whose version it names, and the market opens when none is left.
 	SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error)
 	// SetMarketStatuses is SetMarketStatus for up to 1,000 markets. If any change is
 	// malformed, none is made. Otherwise each is made on its own, and has its own

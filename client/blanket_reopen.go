@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// Suspension is one of a market's suspensions that are in force.
+type Suspension = v1.Suspension
+
+// ReopenSuspension ends one suspension that [Client.SetStatusByPrefix] made, on the markets whose ids start with prefix.
+// id is its Swept.Suspension. However long the call is delayed, it ends no other.
+func (c *Client) ReopenSuspension(ctx context.Context, prefix, id string) (Swept, error) {
+	if id == "" {
+		return Swept{}, fmt.Errorf("%w: the suspension's id is empty", ErrInvalid)
+	}
+	markets, err := c.listSuspended(ctx, prefix)
+	if err != nil {
+		return Swept{}, err
+	}
+	return c.endSuspensions(ctx, prefix, markets, func(s *Suspension) bool { return s.Blanket && s.RequestId == id })
+}
+
+// ReopenBlanket ends every blanket suspension that was made before it was called, whatever its prefix or
+// its token, and returns how many markets that reopened. It ends no halt.
+func (c *Client) ReopenBlanket(ctx context.Context) (reopened int, err error) {
+	swept, err := c.reopenEarlier(ctx, "")
+	for _, r := range swept.Changed {
+		if r.Status == Open {
+			reopened++
+		}
+	}
+	return reopened, err
+}
+
+// reopenEarlier is a reopen that names no suspension. Its list may be held up for any
+// time, and so may show suspensions that its caller cannot have meant. Their times tell those apart.
+func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error) {
+	called := time.Now()
+	markets, err := c.listSuspended(ctx, prefix)
+	if err != nil {
+		return Swept{}, err
+	}
+	if called, err = c.byClustersClock(ctx, called); err != nil {
+		return Swept{}, err
+	}
+	meant := func(s *Suspension) bool {
+		otherPrefix := prefix != "" && strings.HasPrefix(s.RequestId, blanketTagStart) && !strings.HasPrefix(s.RequestId, blanketTag(prefix))
+		return s.Blanket && !otherPrefix && !s.Since.AsTime().After(called)
+	}
+	if prefix != "" {
+		if err := checkOneToken(markets, meant); err != nil {
+			return Swept{Left: markets}, err
+		}
+	}
+	return c.endSuspensions(ctx, prefix, markets, meant)
+}
+
+// byClustersClock returns what a node's clock showed at an earlier moment. It goes by this
+// machine's clock, unless one call proves that wrong.
+func (c *Client) byClustersClock(ctx context.Context, moment time.Time) (time.Time, error) {
+	atLeast := time.Since(moment)
+	r := c.await(ctx, listQuery{prefix: "."}) // No market's id starts so, and the node answers without asking a shard.
+	atMost := time.Since(moment)
+	if r.Err != nil || r.listed.ListedAt == nil { // An earlier release's node gives no time, and nor do its suspensions.
+		return moment, r.Err
+	}
+	if now := r.listed.ListedAt.AsTime(); now.Sub(moment) < atLeast || now.Sub(moment) > atMost {
+		return now.Add(-atMost), nil // The earliest that it can have been: to end too little is the safe mistake.
+	}
+	return moment, nil
+}
+
+func checkOneToken(markets []*Market, meant func(*Suspension) bool) error {
+	first := ""
+	for _, m := range markets {
+		for _, s := range m.Suspensions {
+			switch {
+			case !meant(s), s.AskedBy == "":
+			case first == "":
+				first = s.AskedBy
+			case s.AskedBy != first:
+				return fmt.Errorf("%w: both %s and %s have suspended these markets, so name the suspension to end", ErrConflict, first, s.AskedBy)
+			}
+		}
+	}
+	return nil
+}
+
+// listSuspended returns the markets that have a suspension. A halt is none.
+func (c *Client) listSuspended(ctx context.Context, prefix string) (markets []*Market, _ error) {
+	for m, err := range c.ListMarkets(ctx, prefix) {
+		if err != nil {
+			return nil, err
+		}
+		if m.Status == Suspended && !m.Halted {
+			markets = append(markets, m)
+		}
+	}
+	return markets, nil
+}
+
+// endSuspensions ends those that are meant, starting from a list of the suspended markets. If one of them
+// stays suspended, it lists them again: a halt may have changed the version to name.
+func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*Market, meant func(*Suspension) bool) (swept Swept, err error) {
+	for first := true; ; first = false {
+		var reopens statusChanges
+		swept.Left = nil
+		for _, m := range markets {
+			suspensions := m.Suspensions
+			if len(suspensions) == 0 && first { // It has no identity, so in a later list it may be another.
+				suspensions = []*Suspension{{Version: m.Version, Blanket: m.Blanket}}
+			}
+			before := len(reopens)
+			for _, s := range suspensions {
+				if meant(s) {
+					reopens = append(reopens, &v1.SetMarketStatusRequest{Market: m.Id, RequestId: NewRequestID(), Status: Open, MarketVersion: s.Version})
+				}
+			}
+			if len(reopens) == before {
+				swept.Left = append(swept.Left, m)
+			}
+		}
+		unopened := len(markets) - len(swept.Left)
+		err = c.changeAll(ctx, reopens, func(r *Record) *v1.SetMarketStatusRequest {
+			if r.Outcome == Accepted {
+				swept.Changed = append(swept.Changed, r)
+				if r.Status == Open {
+					unopened--
+				}
+			}
+			return nil
+		})
+		if err == nil && unopened > 0 {
+			markets, err = c.listSuspended(ctx, prefix)
+		}
+		if err != nil && len(swept.Changed) > 0 {
+			err = unfinished(reopens.key(), err)
+		}
+		if err != nil || unopened == 0 {
+			return swept, err
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package ledgertest
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// This file is the model's part in suspensions, exclusions and freezes.
+
+// modelStop is a stop in force.
+type modelStop struct {
+	ledger.Stop
+	era   uint64 // Of its book when it began.
+	leaps uint64 // Likewise.
+	count int    // More than one once it has been merged.
+}
+
+// stopBook is a market or an account, as far as its stops go.
+type stopBook struct {
+	stops   []modelStop
+	listed  bool // A view shows them.
+	version uint64
+	era     uint64 // It changes whenever the version rises with no record.
+	leaps   uint64
+}
+
+// take takes in an accepted change of status.
+func (b *stopBook) take(rec ledger.Record, era uint64) {
+	begun := modelStop{ledger.Stop{Version: rec.Version, Status: rec.Status, Blanket: rec.Blanket}, era, b.leaps, 1}
+	if b.listed = rec.Begins || rec.Ends != 0; !b.listed {
+		b.stops = nil
+		if rec.Status == ledger.Suspended || rec.OnStatement() && rec.Status != ledger.Open {
+			b.stops = []modelStop{begun}
+		}
+		return
+	}
+	b.stops = slices.DeleteFunc(b.stops, func(s modelStop) bool { return s.Version == rec.Ends })
+	if !rec.Begins {
+		return
+	}
+	begun.RequestID, begun.AskedBy, begun.Since = rec.RequestID, rec.AskedBy, rec.DecidedAt
+	if rec.OnStatement() && rec.Ends != 0 && len(b.stops) > 0 {
+		b.stops[len(b.stops)-1] = begun
+		return
+	}
+	b.stops = append(b.stops, begun)
+	for i := 1; len(b.stops) > ledger.MaxStops; i++ {
+		if older, newer := &b.stops[i-1], b.stops[i]; older.Status == newer.Status {
+			older.count, older.Blanket, older.RequestID = older.count+newer.count, false, ""
+			if older.AskedBy != newer.AskedBy {
+				older.AskedBy = ""
+			}
+			b.stops = slices.Delete(b.stops, i, i+1)
+		}
+	}
+}
+
+// names returns the versions by which a reopen can end the i'th stop.
+func (b *stopBook) names(i int) (versions []uint64) {
+	s := b.stops[i]
+	if lastOfAnEarlierEra := len(b.stops) == 1 && s.era != b.era; s.count == 1 && !lastOfAnEarlierEra {
+		if b.leaps-s.leaps >= 1<<32 {
+			s.Version += b.leaps + 1<<32
+		}
+		versions = append(versions, s.Version)
+	}
+	rival := func(o modelStop) bool {
+		return o.Status == s.Status && (o.AskedBy != s.AskedBy || o.Blanket != s.Blanket)
+	}
+	if i == len(b.stops)-1 && !slices.ContainsFunc(b.stops, rival) {
+		versions = append(versions, b.version)
+	}
+	return versions
+}
+
+func (b *stopBook) view() ledger.Stops {
+	if !b.listed {
+		return ""
+	}
+	var shown []ledger.Stop
+	for i, s := range b.stops {
+		s.Version = append(b.names(i), 0)[0]
+		shown = append(shown, s.Stop)
+	}
+	return ledger.StopsOf(shown)
+}
+
+// reopen fills in what a reopen does, and reports whether it names a stop.
+func (b *stopBook) reopen(rec *ledger.Record) bool {
+	for i, s := range b.stops {
+		if !slices.Contains(b.names(i), rec.MarketVersion) {
+			continue
+		}
+		for j, other := range b.stops {
+			if j != i && rec.Status != ledger.Frozen {
+				rec.Status, rec.Ends = other.Status, s.Version
+			}
+		}
+		return true
+	}
+	return false
+}
+
+func (b *stopBook) with(status ledger.Status) []modelStop {
+	return slices.DeleteFunc(slices.Clone(b.stops), func(s modelStop) bool { return s.Status != status })
+}
+
+// stopsOf returns the stops of the account that has these entries after so many halts.
+func (m *model) stopsOf(entries []ledger.Record, halts int) (b stopBook) {
+	b.version = 1
+	for _, e := range entries {
+		if e.Op == ledger.SetAccountStatus && e.Outcome == ledger.Accepted {
+			b.version++
+			b.leaps = e.Version - b.version
+			b.take(e, b.leaps)
+		}
+	}
+	b.era = m.sum(nil, halts, "").leaps
+	b.version, b.leaps = b.version+b.era, b.era
+	return b
+}

@@ -1,0 +1,194 @@
+package ledger_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+)
+
+func ofProtocol12(d *ledger.Draft) *ledger.Draft {
+	d.KeepOneStatus(true)
+	return d
+}
+
+// desk plays steps such as "reopen 2 by risk: suspended" on one market or one account. What follows the
+// colon is the status afterwards, or "rejected". A step that starts with "old" is decided by an owner that takes protocol 12
+// to be in force. The ledger restarts from a checkpoint after each.
+type desk struct {
+	*replica
+	t       *testing.T
+	index   *ledgertest.MemIndex
+	account bool
+}
+
+func newDesk(t *testing.T, account bool) *desk {
+	d := &desk{replica: &replica{}, t: t, index: ledgertest.NewMemIndex(), account: account}
+	d.Ledger, _ = ledger.Load(d.index, &d.log)
+	d.commit(seal(d.BeginDraft(2), create))
+	return d
+}
+
+func (d *desk) commit(batch []byte) {
+	d.DropDraft()
+	err := d.apply(batch)
+	if err == nil {
+		d.checkpoint(d.t, d.index)
+		d.index = d.index.Crash()
+		d.Ledger, err = ledger.Load(d.index, &d.log)
+	}
+	if err != nil || d.Applied() != uint64(len(d.log)) {
+		d.t.Fatalf("the checkpoint does not hold every entry: %v", err)
+	}
+}
+
+// view returns the book as another node would be sent it.
+func (d *desk) view() (got ledger.View) {
+	v, _ := d.Head(final)
+	if d.account {
+		v = d.Funds.Account(ana)
+	}
+	r := wire.NewReader(ledger.AppendView(nil, &v))
+	if ledger.ReadView(&r, &got); r.Close() != nil {
+		d.t.Fatal(r.Err())
+	}
+	return got
+}
+
+var statusWords = map[string]ledger.Status{
+	"reopen": ledger.Open, "open": ledger.Open, "suspend": ledger.Suspended, "blanket": ledger.Suspended, "suspended": ledger.Suspended,
+	"freeze": ledger.Frozen, "frozen": ledger.Frozen, "exclude": ledger.Excluded, "excluded": ledger.Excluded,
+}
+
+func (d *desk) play(steps ...string) {
+	d.t.Helper()
+	for _, step := range steps {
+		action, want, _ := strings.Cut(step, ": ")
+		action, old := strings.CutPrefix(action, "old ")
+		action, by, _ := strings.Cut(action, " by ")
+		verb, number, _ := strings.Cut(action, " ")
+		id := fmt.Sprint("r", len(d.log))
+		req := setStatus(id, statusWords[verb])
+		switch {
+		case verb == "halt":
+			d.commit(seal(d.BeginDraft(2), halting(ledger.Halt, ledger.HaltID(id))))
+			req = halting(ledger.Resume, ledger.HaltID(id))
+		case verb == "loss":
+			d.commit(ledger.Opening(ledgertest.Shard, ledger.HaltID(id), ledger.LeapFrom(77), 1))
+			req = halting(ledger.Resume, ledger.HaltID(id))
+		case verb == "amend":
+			req = remove(id, 0, 1)
+		case d.account:
+			req = setAccount(id, statusWords[verb], 0)
+		}
+		req.MarketVersion, _ = strconv.ParseUint(number, 10, 64)
+		req.Blanket, req.AskedBy = verb == "blanket", "desk"+by
+		draft := d.BeginDraft(2)
+		draft.KeepOneStatus(old)
+		d.commit(seal(draft, req))
+		rec, _, _, _ := d.Find(req.Key)
+		if rejected := rec.Outcome == ledger.Rejected; rejected != (want == "rejected") {
+			d.t.Fatalf("%q got %+v", step, rec)
+		} else if v := d.view(); !rejected && want != "" && (v.Status != statusWords[want] || rec.Status != v.Status) {
+			d.t.Fatalf("%q got %+v, and left status %d with %+v", step, rec, v.Status, v.Stops.List())
+		}
+		if req.Conflicts(&rec) {
+			d.t.Fatalf("a retry of %q conflicts with its record", step)
+		}
+	}
+}
+
+func TestASuspensionStaysUntilThatVeryOneIsEnded(t *testing.T) {
+	for name, story := range map[string]string{
+		"two traders":                    "suspend; suspend; reopen 3: suspended; reopen 3: rejected; reopen 2: open",
+		"the earlier ends first":         "suspend; suspend by risk; reopen 2: suspended; reopen 2: rejected; reopen 3: open",
+		"a trader within a match":        "blanket; suspend; reopen 3: suspended; reopen 2: open",
+		"a late reopen":                  "suspend; blanket; reopen 2: suspended; reopen 3: open",
+		"two goals":                      "blanket; blanket; reopen 2: suspended; reopen 3: open",
+		"a renewal":                      "blanket; blanket 2; reopen 2: rejected; reopen 3: open",
+		"another token renews nothing":   "blanket; blanket 2 by risk; reopen 3: suspended",
+		"a trader's own is not renewed":  "suspend; blanket 2; reopen 3: suspended; suspend 4; reopen 5: suspended",
+		"an amendment":                   "suspend; amend 2; reopen 3: open",
+		"the version could mean either":  "suspend; blanket; amend 3; reopen 4: rejected; reopen 2: suspended; reopen 5: open",
+		"or another token's":             "suspend; suspend by risk; amend 3; reopen 4: rejected",
+		"a halt":                         "suspend; blanket; halt; reopen 2: suspended; reopen 3: rejected; reopen 6: open",
+		"one from before the upgrade":    "old suspend; old suspend; blanket; reopen 4: suspended; reopen 2: rejected; reopen 3: open",
+		"during the upgrade":             "old suspend; old blanket: rejected; old suspend; old reopen 2: rejected; old reopen 3: open",
+		"an owner that is late to learn": "suspend; old suspend; old reopen 3: suspended; old reopen 2: open",
+	} {
+		t.Run(name, func(t *testing.T) { newDesk(t, false).play(strings.Split(story, "; ")...) })
+	}
+}
+
+func TestAnExclusionOrAFreezeStaysUntilThatVeryOneIsEnded(t *testing.T) {
+	for name, story := range map[string]string{
+		"an inquiry":                  "exclude; freeze: frozen; reopen 3: excluded; reopen 3: rejected; reopen 2: open",
+		"the exclusion ends first":    "exclude; freeze; reopen 2: frozen; reopen 3: open",
+		"two exclusions":              "exclude; exclude; reopen 3: excluded; reopen 2: open",
+		"two freezes":                 "freeze; freeze by risk; exclude 3: rejected; reopen 3: frozen; reopen 2: open",
+		"excluded again":              "exclude; freeze; exclude: rejected; exclude 3: excluded; reopen 2: rejected; reopen 4: open",
+		"one from before the upgrade": "old exclude; freeze; reopen 3: excluded; reopen 2: open",
+		"a freeze from before it":     "old freeze; exclude 2: excluded; reopen 3: open",
+	} {
+		t.Run(name, func(t *testing.T) { newDesk(t, true).play(strings.Split(story, "; ")...) })
+	}
+}
+
+// endAll ends the stops by the versions that a reader is shown, and returns how many reopens that took.
+func (d *desk) endAll() (reopens int) {
+	for ; d.view().Status != ledger.Open; reopens++ {
+		stops := d.view().Stops.List()
+		d.play(fmt.Sprint("reopen ", stops[len(stops)-1].Version))
+	}
+	return reopens
+}
+
+func TestBeyondTheirBoundStopsAreMergedAndNoneIsLifted(t *testing.T) {
+	for account, verb := range map[bool]string{false: "suspend", true: "freeze"} {
+		d := newDesk(t, account)
+		for i := range ledger.MaxStops + 2 {
+			d.play(fmt.Sprint(verb, " by ", i))
+		}
+		d.play("reopen 2: rejected", "reopen 3: rejected", "reopen 4: rejected")
+		if n := d.endAll(); n != ledger.MaxStops {
+			t.Errorf("it took %d reopens", n)
+		}
+	}
+}
+
+func TestAfterALossEachStopHasANewVersion(t *testing.T) {
+	for account, verb := range map[bool]string{false: "suspend", true: "freeze"} {
+		d := newDesk(t, account)
+		d.play(verb, verb+" by risk", "loss", "reopen 2: rejected", "reopen 3: rejected")
+		if n := d.endAll(); n != 2 {
+			t.Errorf("it took %d reopens", n)
+		}
+	}
+}
+
+func TestANewOwnerInheritsTheStopsInFlight(t *testing.T) {
+	batch := seal(newReplica().BeginDraft(2), setAccount("e", ledger.Excluded, 0), setAccount("f", ledger.Frozen, 0))
+	r := newReplica()
+	d := r.BeginDraft(2)
+	if ok, err := d.Inherit(3, batch); !ok || err != nil {
+		t.Fatal(ok, err)
+	}
+	if err := r.apply(batch, seal(d, setAccount("r", ledger.Open, 3))); err != nil || r.Funds.Account(ana).Status != ledger.Excluded {
+		t.Errorf("the account is %+v, with error %v", r.Funds.Account(ana), err)
+	}
+}
+
+// Logs are kept for ever. If this test fails, add a format instead of changing it.
+func TestBatchFormat7IsFixed(t *testing.T) {
+	const want = "078080e2c4f2a29903170b6e6f7274682e66696e616c0000010100010103000064180b6e6f7274682e66696e616c000173010202020200010100180b6e6f7274682e66696e616c000174010304020300000100180b6e6f7274682e66696e616c0001720104060204020000021a09736f7574682e616e61480001660101080003000202000001001a09736f7574682e616e614800016501020a000300030302000102"
+	batch := seal(newReplica().BeginDraft(2), create, blanket("s"), setStatus("t", ledger.Suspended), reopen("r", 2),
+		setAccount("f", ledger.Frozen, 0), setAccount("e", ledger.Excluded, 2))
+	if got := hex.EncodeToString(batch); got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}

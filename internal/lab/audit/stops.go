@@ -1,0 +1,133 @@
+package audit
+
+import (
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// stop is a suspension, an exclusion or a freeze in force, and the head of the list of the older ones.
+// States share the lists, so none is ever changed.
+type stop struct {
+	version uint64 // Zero if its record began no stop of its own. The server then gives it a version when it needs one.
+	status  history.Status
+	blanket bool
+	askedBy string
+	met     int  // state.met when it began.
+	merged  bool // It stands for several.
+	older   *stop
+}
+
+// stopsKeptApart is the bound that the API states.
+const stopsKeptApart = 8
+
+func (s *stop) count(fits func(*stop) bool) (n int) {
+	for ; s != nil; s = s.older {
+		if fits(s) {
+			n++
+		}
+	}
+	return n
+}
+
+// find returns the stop that a record's EndsStop means, or nil.
+func (s *stop) find(version uint64) *stop {
+	for s != nil && s.version != version && s.version != 0 {
+		s = s.older
+	}
+	return s
+}
+
+// replace returns the list with another tail from one of its stops on.
+func (s *stop) replace(from, tail *stop) *stop {
+	if s == from {
+		return tail
+	}
+	copied := *s
+	copied.older = s.older.replace(from, tail)
+	return &copied
+}
+
+// after returns the stops that an accepted change of status leaves.
+func (s *stop) after(rec *history.Record, met int) *stop {
+	if !rec.BeginsStop && rec.EndsStop == 0 {
+		if rec.Status == history.Open || rec.Status == history.Closed {
+			return nil
+		}
+		return &stop{status: rec.Status, blanket: rec.Blanket}
+	}
+	if ended := s.find(rec.EndsStop); rec.EndsStop != 0 && ended != nil {
+		if s = s.replace(ended, ended.older); s != nil && rec.BeginsStop && rec.Status == history.Excluded {
+			s = s.older // It is excluded again.
+		}
+	}
+	if !rec.BeginsStop {
+		return s
+	}
+	s = &stop{version: rec.Version, status: rec.Status, blanket: rec.Blanket, askedBy: rec.AskedBy, met: met, older: s}
+	if s.count(func(*stop) bool { return true }) <= stopsKeptApart {
+		return s
+	}
+	var newer *stop
+	for at := s; at.older != nil; at = at.older {
+		if at.status == at.older.status {
+			newer = at
+		}
+	}
+	both := *newer.older
+	if both.merged, both.blanket = true, false; both.askedBy != newer.askedBy {
+		both.askedBy = ""
+	}
+	return s.replace(newer, &both)
+}
+
+// reopensAStop reports whether a record is of a reopen that met a stop of protocol 13, or one that was left by those.
+func (s state) reopensAStop(rec *history.Record) bool {
+	return s.apart && rec.Asked() == history.Open && rec.Details == ""
+}
+
+// explainsReopen is for a record of which reopensAStop is true. It may end only the stop that it names, and must leave the status of the others.
+func (s state) explainsReopen(rec *history.Record) bool {
+	newest := s.inForce
+	alone := newest.older == nil
+	unlike := newest.count(func(o *stop) bool {
+		return o.status == newest.status && (o.blanket != newest.blanket || o.askedBy != newest.askedBy)
+	})
+	named := newest.find(rec.MarketVersion)
+	certain := named != nil && named.version != 0
+	switch {
+	case rec.MarketVersion == s.version && unlike == 0:
+		named, certain = newest, true
+	case rec.EndsStop != 0 && rec.EndsStop <= s.leaps && rec.MarketVersion > s.version: // A list gave it a new name after a loss.
+		named = newest.find(rec.EndsStop)
+	case named == nil, named.merged, rec.MarketVersion <= s.leaps, certain && alone && named.met != s.met, !certain && rec.MarketVersion >= s.version:
+		named, certain = nil, false
+	}
+	switch {
+	case rec.Outcome != history.Accepted:
+		return !certain && rec.Reason == history.Reason(homewardv1.Reason_REASON_VERSION_CHANGED)
+	case named == nil, rec.Version != s.version+1:
+		return false
+	case alone:
+		return rec.Status == history.Open && rec.EndsStop == 0
+	}
+	return rec.EndsStop != 0 && newest.find(rec.EndsStop) == named && rec.Status == newest.replace(named, named.older).status
+}
+
+// keepsStops reports whether an accepted suspension, exclusion or freeze leaves alone those that it may not replace.
+func (s state) keepsStops(rec *history.Record) bool {
+	if rec.EndsStop == 0 {
+		return rec.BeginsStop || !s.apart || rec.Status == history.Closed || rec.Details != ""
+	}
+	newest := s.inForce
+	if newest == nil || newest.find(rec.EndsStop) != newest || rec.MarketVersion != s.version {
+		return false
+	}
+	renews := rec.Blanket && newest.blanket && (newest.askedBy == rec.AskedBy || newest.askedBy == "")
+	thaws := rec.Status == history.Excluded && newest.status == history.Frozen
+	return renews || thaws
+}
+
+func (s state) afterStatus(rec *history.Record) state {
+	s.inForce, s.apart = s.inForce.after(rec, s.met), rec.BeginsStop || rec.EndsStop != 0
+	return s
+}

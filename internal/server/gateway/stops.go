@@ -1,0 +1,29 @@
+package gateway
+
+import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+func encodeSuspensions(stops ledger.Stops) (all []*pb.Suspension) {
+	for _, s := range stops.List() {
+		all = append(all, &pb.Suspension{Version: s.Version, Blanket: s.Blanket, RequestId: s.RequestID, AskedBy: s.AskedBy, Since: encodeSince(s)})
+	}
+	return all
+}
+
+func encodeRestrictions(stops ledger.Stops) (all []*pb.Restriction) {
+	for _, s := range stops.List() {
+		all = append(all, &pb.Restriction{Version: s.Version, Status: pb.AccountStatus(s.Status), RequestId: s.RequestID, AskedBy: s.AskedBy, Since: encodeSince(s)})
+	}
+	return all
+}
+
+func encodeSince(s ledger.Stop) *timestamppb.Timestamp {
+	if s.Since == 0 {
+		return nil
+	}
+	return encodeTime(s.Since)
+}

@@ -1,0 +1,108 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+const cup, cupGoals, cupWinner = "north.cup.", "north.cup.goals", "north.cup.winner"
+
+func withAMatch(t *testing.T, test func(*testing.T, *exchange, *client.Client)) {
+	withMarkets(t, 0, func(t *testing.T, x *exchange, c *client.Client) {
+		must(t, c.CreateMarkets(t.Context(), &client.Market{Id: cupGoals, Selections: 2}, &client.Market{Id: cupWinner, Selections: 2}))
+		test(t, x, c)
+	})
+}
+
+func sweep(t *testing.T, c *client.Client, prefix string, status client.MarketStatus) client.Swept {
+	t.Helper()
+	swept, err := c.SetStatusByPrefix(t.Context(), prefix, status)
+	must(t, err)
+	return swept
+}
+
+func (x *exchange) suspendAsOneOfMany(market, id, token string) {
+	x.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: id}, Status: ledger.Suspended, Cause: ledger.Cause{Blanket: true, AskedBy: token}})
+}
+
+func TestALateReopenDoesNotGetPastASuspensionByPrefix(t *testing.T) {
+	for _, oneStatus := range []bool{false, true} {
+		withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+			x.oneStatus = oneStatus
+			x.change(cupWinner, ledger.Suspended, 0)
+			x.suspendAsOneOfMany(cupGoals, "first", "")
+			sweep(t, c, cup, client.Suspended)
+			x.reopenLate(cupWinner, 2)
+			x.reopenLate(cupGoals, 2)
+			wantOpen(t, c)
+			if swept := sweep(t, c, cup, client.Open); oneStatus != (len(swept.Left) == 1) {
+				t.Errorf("with one status %t, the reopen left %v", oneStatus, swept.Left)
+			}
+		})
+	}
+}
+
+func TestAReopenByPrefixThatIsHeldUpEndsNoNewerSuspension(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		sweep(t, c, cup, client.Suspended)
+		sweep(t, c, cup, client.Suspended) // It is safe to run again.
+		began := time.Now()
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+			held := time.Since(began) < time.Second
+			if !held && r.Op == ledger.List {
+				x.suspendAsOneOfMany(cupWinner, "second-goal", "")
+			}
+			return held
+		})
+		if swept := sweep(t, c, cup, client.Open); len(swept.Left) != 1 || len(swept.Left[0].Suspensions) != 1 {
+			t.Errorf("it left %v", swept.Left)
+		}
+		wantOpen(t, c, cupGoals)
+	})
+}
+
+func TestAReopenByPrefixEndsOnlyItsOwnSuspensions(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		first, second := sweep(t, c, cup, client.Suspended), sweep(t, c, cup, client.Suspended)
+		for range 2 {
+			_, err := c.ReopenSuspension(t.Context(), cup, second.Suspension)
+			must(t, err)
+		}
+		wantOpen(t, c)
+
+		x.suspendAsOneOfMany(cupWinner, "theirs", "risk")
+		if swept, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !errors.Is(err, client.ErrConflict) || len(swept.Changed) > 0 {
+			t.Errorf("with two tokens' suspensions it changed %v, with the error %v", swept.Changed, err)
+		}
+		_, err := c.ReopenSuspension(t.Context(), cup, "theirs")
+		must(t, err)
+
+		sweep(t, c, "north.", client.Suspended)
+		if swept := sweep(t, c, cup, client.Open); len(swept.Changed) != 2 || swept.Changed[0].EndsStop != first.Changed[0].Version {
+			t.Errorf("under a wider suspension it changed %v", swept.Changed)
+		}
+		wantOpen(t, c)
+		sweep(t, c, "north.", client.Suspended)
+		reopenAll(t, c, suspendAll(t, c))
+		sweep(t, c, "north.", client.Open)
+		wantOpen(t, c, cupGoals, cupWinner)
+	})
+}
+
+func TestAChangeByPrefixThatIsHalfMadeIsInDoubt(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool { return r.Market == cupWinner })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		swept, err := c.SetStatusByPrefix(ctx, cup, client.Closed)
+		if _, inDoubt := errors.AsType[*client.InDoubtError](err); !inDoubt || len(swept.Changed) != 1 {
+			t.Errorf("it changed %v, with the error %v", swept.Changed, err)
+		}
+	})
+}
