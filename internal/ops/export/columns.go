@@ -20,10 +20,11 @@ var columns = []string{
 	"market_version", "asked_by", "blanket",
 	"kind", "ref", "not_after", "bet_request_id", "cause", "amount", "remaining", "whole_market", "amendment",
 	"funded_only", "rebuilt",
+	"begins_stop", "ends_stop",
 }
 
-// firstColumns is how many columns the CSV of the earliest builds had, and columnsBeforeKind how many the last without kind had.
-const firstColumns, columnsBeforeKind = 19, 22
+// firstColumns is how many columns the CSV of the earliest builds had, and the others how many the last without kind, or begins_stop, had.
+const firstColumns, columnsBeforeKind, columnsBeforeStops = 19, 22, 33
 
 // appendRow appends a record's value for each column: a string, an int64, a bool, a
 // time.Time, a namedVersion, or nil where the column does not apply.
@@ -44,7 +45,8 @@ func appendRow(row []any, r *client.Record) []any {
 	return append(row, unlessZero(namedVersion(r.MarketVersion)), unlessZero(r.AskedBy), unlessZero(r.Blanket),
 		word(r.Kind, "RECORD_KIND_"), unlessZero(r.Ref), onlyIf(r.NotAfter != nil, r.NotAfter.AsTime()),
 		unlessZero(r.BetRequestId), word(r.Cause, "RELEASE_CAUSE_"), unlessZero(r.Amount), onlyIf(r.Cause != 0, r.Remaining), unlessZero(r.WholeMarket),
-		onlyIf(r.Amendment != nil, terms(r.Amendment)), unlessZero(r.Rules.GetFundedOnly()), unlessZero(r.Rebuilt))
+		onlyIf(r.Amendment != nil, terms(r.Amendment)), unlessZero(r.Rules.GetFundedOnly()), unlessZero(r.Rebuilt),
+		unlessZero(r.BeginsStop), unlessZero(int64(r.EndsStop)))
 }
 
 func appendBet(row []any, b *pb.Bet) []any {

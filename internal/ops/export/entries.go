@@ -18,6 +18,7 @@ var entryColumns = []string{
 	"selection", "side", "price", "stake", "ref", "market_version", "not_after",
 	"bet_request_id", "cause",
 	"status", "version", "account_version", "asked_by", "rebuilt",
+	"begins_stop", "ends_stop",
 }
 
 // appendEntryRow is appendRow for an entry.
@@ -27,12 +28,17 @@ func appendEntryRow(row []any, e *pb.Entry) []any {
 		unlessZero(e.Market), word(e.RecordKind, "RECORD_KIND_"))
 	return append(appendBet(row, e.Bet), unlessZero(e.Ref), unlessZero(namedVersion(e.MarketVersion)), onlyIf(e.NotAfter != nil, e.NotAfter.AsTime()),
 		unlessZero(e.BetRequestId), word(e.Cause, "RELEASE_CAUSE_"),
-		word(e.Status, "ACCOUNT_STATUS_"), unlessZero(int64(e.Version)), unlessZero(namedVersion(e.AccountVersion)), unlessZero(e.AskedBy), unlessZero(e.Rebuilt))
+		word(e.Status, "ACCOUNT_STATUS_"), unlessZero(int64(e.Version)), unlessZero(namedVersion(e.AccountVersion)), unlessZero(e.AskedBy), unlessZero(e.Rebuilt),
+		unlessZero(e.BeginsStop), unlessZero(int64(e.EndsStop)))
 }
 
-// entryLines is lines for entries.
-func (f Format) entryLines(entries []*pb.Entry, beginning bool) ([]byte, error) {
-	return linesOf(f, entries, beginning, entryColumns, appendEntryRow)
+// entryLines is lines for entries. width is that of the records beside them, and so says which build began the export.
+func (f Format) entryLines(entries []*pb.Entry, beginning bool, width int) ([]byte, error) {
+	kept := entryColumns
+	if width <= columnsBeforeStops {
+		kept = kept[:slices.Index(kept, "begins_stop")]
+	}
+	return linesOf(f, entries, beginning, kept, appendEntryRow)
 }
 
 func copyEntries(ctx context.Context, tx pgx.Tx, entries []*pb.Entry) error {

@@ -112,7 +112,7 @@ func (f *file) Write(_ context.Context, page *client.FeedPage) error {
 	if err != nil {
 		return err
 	}
-	entries, err := at.Format.entryLines(page.Entries, at.Entries.Bytes == 0 && len(page.Entries) > 0)
+	entries, err := at.Format.entryLines(page.Entries, at.Entries.Bytes == 0 && len(page.Entries) > 0, at.Columns)
 	if err != nil {
 		return err
 	}

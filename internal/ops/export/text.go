@@ -153,7 +153,7 @@ func (p *pipe) Write(_ context.Context, page *client.FeedPage) error {
 
 func (p *pipe) lines(page *client.FeedPage) ([]byte, error) {
 	if p.entries {
-		return p.format.entryLines(page.Entries, p.cursor == "")
+		return p.format.entryLines(page.Entries, p.cursor == "", len(columns))
 	}
 	return p.format.lines(page.Records, p.cursor == "", len(columns))
 }

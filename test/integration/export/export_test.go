@@ -177,6 +177,8 @@ type row struct {
 	NotAfter                         *time.Time
 	Amount, Remaining                *int64
 	WholeMarket                      *bool
+	BeginsStop                       *bool
+	EndsStop                         *uint64
 	FundedOnly, Rebuilt              *bool
 	Amendment                        *string
 }
@@ -198,6 +200,7 @@ func (r row) record() *pb.Record {
 		Liability: r.Liability, DecidedAt: timestamppb.New(r.DecidedAt),
 		Status: pb.MarketStatus(enum(pb.MarketStatus_value, "MARKET_STATUS_", r.Status)), Version: orZero(r.Version),
 		MarketVersion: orZero(r.MarketVersion), AskedBy: orZero(r.AskedBy), Blanket: orZero(r.Blanket),
+		BeginsStop: orZero(r.BeginsStop), EndsStop: orZero(r.EndsStop),
 		Kind: pb.RecordKind(enum(pb.RecordKind_value, "RECORD_KIND_", r.Kind)), Ref: orZero(r.Ref), BetRequestId: orZero(r.BetRequestID),
 		Cause:  pb.ReleaseCause(enum(pb.ReleaseCause_value, "RELEASE_CAUSE_", r.Cause)),
 		Amount: orZero(r.Amount), Remaining: orZero(r.Remaining), WholeMarket: orZero(r.WholeMarket),

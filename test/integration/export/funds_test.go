@@ -13,7 +13,7 @@ import (
 
 // dropFunds takes the tables back to version 5.
 const dropFunds = `DROP TABLE homeward.entries CASCADE; DROP FUNCTION homeward.movement_of;
-	ALTER TABLE homeward.records DROP funded_only, DROP rebuilt; UPDATE homeward.feed_cursor SET version = 5;`
+	ALTER TABLE homeward.records DROP funded_only, DROP rebuilt, DROP begins_stop, DROP ends_stop; UPDATE homeward.feed_cursor SET version = 5;`
 
 func TestAnExportFromBeforeFundsGainsTheirStatementsAndBalances(t *testing.T) {
 	db, c, w := startPostgres(t), harness.Start(t, rig.Options{}), mixed(3*time.Second)
