@@ -47,7 +47,7 @@ any length. Bets and changes have none, since their keys are hashed in indexes o
 A version used to leap at a market's next change, to a floor that came from the epoch's era. An `Opening` now adds a random number, from 2^32 to 2^48, to every market of the shard at once,
 and to those that it creates later. Old records say that they leapt, and replay as they did.
 
-One case is given up. A market that had not changed between an earlier release's loss and the upgrade no longer leaps at its next change. To matter, a reopen would have to name a version of the lost history, and be delayed across the upgrade's stop.
+One case is given up. A market that had not changed between an earlier release's loss and the upgrade no longer leaps at its next change. To matter, a reopen would have to name a version of the lost history, and be delayed across the upgrade's stop. That was [mended later](bugs/an-upgrade-forgets-a-leap.md).
 
 ## One table for each operation
 `service.decide` had a `switch` of eight cases, whose order hid that two of them spent allowances. `core/shard/policy.go` has a row for each operation. It asks first whether the key is in flight,

@@ -7,8 +7,7 @@ type Cause struct {
 	// Blanket marks a suspension that is one of many, made without a look at each market,
 	// such as those of one sport. They can later be reopened together.
 	Blanket bool
-	// Leaps marks a change that raises the version past a floor, and not by one. Only logs
-	// from before protocol 12 have it: an Opening now does that for a whole shard.
+	// Leaps marks a change that raises the version past a floor, and not by one. See floor.go.
 	Leaps bool
 	// AskedBy is the name of the token that asked for it. It is no term: a retry with another token
 	// gets the first record.

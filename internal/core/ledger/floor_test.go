@@ -1,0 +1,25 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+func TestAReopenThatAnEarlierReleaseLostEndsNoNewSuspension(t *testing.T) {
+	const afterTheLoss = 2_000_000_000_000_000
+	r := newReplica()
+	if err := r.apply(seal(r.BeginDraft(2), create)); err != nil {
+		t.Fatal(err)
+	}
+	d := r.BeginDraft(2)
+	d.SetEpoch(afterTheLoss + 7)
+	if err := r.apply(seal(d, setStatus("penalty", ledger.Suspended), reopen("of-a-lost-goal", 2))); err != nil {
+		t.Fatal(err)
+	}
+	wantHead(t, r, final, ledger.Suspended, afterTheLoss+1)
+	if err := r.apply(seal(d, reopen("saved", afterTheLoss+1))); err != nil {
+		t.Fatal(err)
+	}
+	wantHead(t, r, final, ledger.Open, afterTheLoss+2)
+}
