@@ -1,0 +1,34 @@
+package audit
+
+import (
+	"testing"
+
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+func TestAChangeMayEndOnlyTheStopThatItNames(t *testing.T) {
+	key, stale := history.Key{RequestID: "s"}, history.Reason(homewardv1.Reason_REASON_VERSION_CHANGED)
+	s := state{status: history.Open, version: 1}
+	for range 2 {
+		s = s.after(&history.Record{Key: key, Outcome: history.Accepted, Status: history.Suspended, Version: s.version + 1, BeginsStop: true})
+	}
+	for name, c := range map[string]struct {
+		history.Record
+		right bool
+	}{
+		"it ends its own":              {history.Record{MarketVersion: 2, EndsStop: 2, Status: history.Suspended}, true},
+		"it ends the other":            {history.Record{MarketVersion: 2, EndsStop: 3, Status: history.Suspended}, false},
+		"it ends both":                 {history.Record{MarketVersion: 3, Status: history.Open}, false},
+		"it names none":                {history.Record{MarketVersion: 1, Status: history.Open, Reason: stale}, true},
+		"it is rejected for no reason": {history.Record{MarketVersion: 2, Status: history.Open, Reason: stale}, false},
+		"a suspension replaces both":   {history.Record{Status: history.Suspended}, false},
+	} {
+		if c.Key, c.Outcome, c.Version = key, history.Accepted, 4; c.Reason != 0 {
+			c.Outcome, c.Version = history.Rejected, 3
+		}
+		if s.explains(&c.Record, rules{}, 0) != c.right {
+			t.Errorf("the audit misjudges this: %s", name)
+		}
+	}
+}
