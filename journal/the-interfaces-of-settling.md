@@ -46,7 +46,7 @@ The one damage that the file alone cannot show is an account that has lost its l
 ## `--prefix`
 
 A reopen must name a version, so that it cannot end a suspension that its sender has not seen. `reopen --prefix` has to list the versions itself. So `suspend --prefix` makes blanket suspensions, and it ends only those.
-A market that a trader suspended for a reason of its own survives the reopen after a goal. Two `suspend --prefix` of one match are not told apart.
+A market that a trader suspended for a reason of its own survives the reopen after a goal. Two `suspend --prefix` of one match were not told apart until [each stop stood by itself](each-stop-by-itself.md).
 
 ## Measured
 

@@ -47,6 +47,9 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [The TypeScript SDK believed errors and requests that it should not have](typescript-believes-too-much.md)
 These, and all below, are mended.
 
+- [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
+- [Ending a freeze lifted a self-exclusion](ending-a-freeze-lifts-an-exclusion.md)
+- [An upgrade forgot the leap that an earlier loss owed](an-upgrade-forgets-a-leap.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [`recover` said that nothing was lost, on former voters with old disks](an-old-file-recovers-former-voters.md)
 - [A renewal from an old copy of the folder forgot that a founder was added again](an-old-folder-forgets-an-add.md)
