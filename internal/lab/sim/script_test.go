@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -41,6 +42,9 @@ func playScript(t *testing.T, path string) {
 	for paragraph := range strings.SplitSeq(strings.TrimSpace(string(script)), "\n\n") {
 		commands, _, _ := strings.Cut(paragraph, "\n----")
 		got := commands + s.play(commands)
+		if matches(got, paragraph) {
+			got = paragraph
+		}
 		if played = append(played, got); got != paragraph && !*rewrite {
 			t.Fatalf("got:\n%s\n\nwant:\n%s", got, paragraph)
 		}
@@ -50,6 +54,13 @@ func playScript(t *testing.T, path string) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// matches lets a line give each of the outcomes of a race, with " | " between them.
+func matches(got, want string) bool {
+	return slices.EqualFunc(strings.Split(got, "\n"), strings.Split(want, "\n"), func(got, want string) bool {
+		return got == want || slices.Contains(strings.Split(want, " | "), got)
+	})
 }
 
 // play runs a paragraph's commands, and returns the rest of the paragraph.
