@@ -111,9 +111,9 @@ func (r *replica) knowsItsVouch() bool {
 // lossOnDisk returns what a boot from the disk as it is now would lack.
 func (r *replica) lossOnDisk() dataLoss {
 	madeWhole := r.commits.vouched && slices.Equal(r.synced.state, r.written.state)
-	// It may have heard of a floor as high before it was vouched for, so the write must also have changed the incarnation.
+	// It may have heard of a floor as high before it was vouched for, so the state must also name the disk's incarnation.
 	saved := readState(r.synced.state)
-	hasFloor := r.floor.Index > 0 && !precedes(saved.floor, r.floor) && saved.incarnation != r.lostIncarnation
+	hasFloor := r.floor.Index > 0 && !precedes(saved.floor, r.floor) && saved.incarnation == r.floorOn
 	if r.referee.members.has(r.id) && (madeWhole || hasFloor) {
 		return noLoss
 	}
@@ -149,7 +149,7 @@ func (r *replica) wouldVoteFor(candidate *replica) bool {
 type savedState struct {
 	epoch       topology.Epoch
 	committed   uint64
-	incarnation uint64
+	incarnation topology.Incarnation
 	floor       shard.Point
 }
 
@@ -159,7 +159,7 @@ func readState(stored []byte) (st savedState) {
 	st.committed = r.Uint()
 	_, _, _ = r.Uint(), quorum.Read(&r), r.Uint()      // How far both regions have come, and the members.
 	_, _, _ = r.Uint(), r.Uint(), quorum.ReadNodes(&r) // The grant.
-	st.incarnation = r.Word()
+	st.incarnation = topology.Incarnation(r.Word())
 	st.floor = shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
 	return st
 }

@@ -29,8 +29,8 @@ type replica struct {
 	loss   dataLoss
 	conduct
 
-	floor           shard.Point // The committed entry that it was told of while its data was lost.
-	lostIncarnation uint64      // The one in its state at that moment.
+	floor   shard.Point          // The committed entry that it was told of while its data was lost.
+	floorOn topology.Incarnation // That of its disk at that moment.
 }
 
 func newReplica(n *machine, ref *referee) *replica {
