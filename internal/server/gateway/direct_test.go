@@ -57,6 +57,9 @@ func (c *framedConn) answer() (text string) {
 		if err != nil {
 			return text + "no answer"
 		}
+		if last, ok := f.(*http2.GoAwayFrame); ok && last.ErrCode == http2.ErrCodeProtocol { // The library's, at the body of a malformed request.
+			return forbidden
+		}
 		if f.Header().StreamID != uint32(c.stream) {
 			continue
 		}

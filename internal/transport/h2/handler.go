@@ -110,7 +110,7 @@ type body struct{ *stream }
 func (b body) Read(p []byte) (int, error) {
 	b.conn.mu.Lock()
 	defer b.conn.mu.Unlock()
-	if b.head.expectsContinue {
+	if b.head.expectsContinue && !b.headersSent {
 		b.sendStatus(http.StatusContinue, false)
 	}
 	for len(b.unread) == 0 {

@@ -154,7 +154,7 @@ func (st *stream) send(r *Response, last bool) {
 		return
 	}
 	if len(r.Header) > 0 {
-		st.head.expectsContinue, st.answering = false, r.Header[0].Value != "100"
+		st.headersSent, st.answering = true, r.Header[0].Value != "100"
 		nothingElse := last && len(r.Body)+len(r.Trailer) == 0
 		if st.sendFields(r.Header, nothingElse); nothingElse {
 			return

@@ -38,12 +38,13 @@ type stream struct {
 	bodyEnded bool
 	bodyErr   error // What a reader gets after unread. Once it is set, whatever else arrives is dropped.
 
-	answering bool  // The headers of its answer have been sent.
-	credit    int64 // The client's window, less its initial size.
-	unsent    []byte
-	trailer   []Field
-	last      bool          // The stream ends after unsent and trailer.
-	stalled   *list.Element // Its place among those that wait for the connection, or nil.
+	headersSent bool  // Some have, if only a 100 Continue.
+	answering   bool  // The headers of its answer have been sent.
+	credit      int64 // The client's window, less its initial size.
+	unsent      []byte
+	trailer     []Field
+	last        bool          // The stream ends after unsent and trailer.
+	stalled     *list.Element // Its place among those that wait for the connection, or nil.
 }
 
 // beliesLength reports whether n more bytes, which may be the last, make the body other than its head said (RFC 9113, 8.1.1).
