@@ -185,10 +185,8 @@ func (s *Store) Release(id topology.ShardID) error {
 	if x == nil {
 		return nil
 	}
-	x.mu.Lock()
-	busy := x.writing > 0
-	x.mu.Unlock()
-	if busy {
+	mends := func(b *rebuild) bool { return b.index == x && b.scratch != nil && b.scratch.isWriting() }
+	if x.isWriting() || slices.ContainsFunc(s.scrubber.rebuilds, mends) {
 		return fmt.Errorf("the index of shard %v is still being written", id)
 	}
 	s.mu.Lock()
@@ -196,6 +194,12 @@ func (s *Store) Release(id topology.ShardID) error {
 	s.mu.Unlock()
 	s.scrubber.forget(x)
 	return x.close()
+}
+
+func (x *shardIndex) isWriting() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.writing > 0
 }
 
 func (sc *scrubber) forget(x *shardIndex) {

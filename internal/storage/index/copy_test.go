@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 )
 
 // A replica that boots in the middle of its rebuild opens no index, so nothing else would make the folder again.
@@ -98,4 +99,18 @@ func TestOnlyTheRunsThatAreOfferedAreKept(t *testing.T) {
 	if lacking, err := receiver.store.Select(x.id, second); err != nil || !slices.Equal(lacking, second) || len(receiver.files()) > 0 {
 		t.Errorf("of another donor's runs it lacks %v, with error %v", lacking, err)
 	}
+}
+
+func TestAnIndexIsNotReleasedWhileItsMendIsWriting(t *testing.T) {
+	r := newReplica(t)
+	r.grow(90)
+	_ = r.index.runs[0].markDamaged(errChecksum)
+	for r.store.Scrub(); !r.store.scrubber.rebuilds[0].scratch.isWriting(); {
+		r.store.Scrub()
+	}
+	if r.store.Release(r.index.id) == nil {
+		t.Fatal("the scratch index was deleted under its writer")
+	}
+	r.tasks.Advance(time.Minute)
+	must(t, r.store.Release(r.index.id))
 }
