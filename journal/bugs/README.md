@@ -4,6 +4,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
+- [A market that `2920495c` opened again may not know its earlier bets](a-market-that-began-again.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // decideBlindly adds to the log what an owner decides whose index has hidden every market from it.
@@ -88,4 +89,16 @@ func TestAMarketThatWasOpenedAgainKeepsBothItsSetsOfKeys(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMarketThatIsOpenAgainKnowsItsEarlierKeys(t *testing.T) {
+	if knownissue.StillFails(t, "a-market-that-began-again", "a retry got error <nil>") {
+		return
+	}
+	o := newThinOwner(t, nil)
+	first := o.send(opening("m"), betOn("m", 1), betOn("m", 0))
+	o.send(closing("m"))
+	o.forget()
+	o.decideBlindly(o.rest, opening("m"))
+	o.retry(betOn("m", 0), first)
 }
