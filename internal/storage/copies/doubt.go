@@ -41,7 +41,7 @@ func (r Refusal) Error() string {
 			fmt.Fprintf(&flags, " --give-up '%s'", d.Name)
 		}
 	}
-	text.WriteString("Mend what is named, or add a store or a backup that has it, and run the command again. Running nodes repair a store's file within minutes once it is removed.")
+	text.WriteString("Delete none of those files. Mend what is named, or add a store or a backup that has it, and run the command again.")
 	if slices.ContainsFunc(r, func(d Doubt) bool { return d.Rival }) {
 		text.WriteString("\nOf histories that differ, only one can be kept: name each of the others with --give-up.")
 	}
