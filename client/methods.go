@@ -50,7 +50,8 @@ func (c *Client) CreateMarkets(ctx context.Context, markets ...*Market) error {
 	return nil
 }
 
-// SetMarketStatus suspends, reopens or closes a market.
+// SetMarketStatus suspends, reopens or closes a market. It opens once each of its suspensions has
+// been ended: until then, an accepted reopen has the status Suspended.
 //
 // A reopen must name the version of the suspension that it ends, or it is [ErrInvalid]. Take that from
 // the suspension's receipt, or from the reading on which the decision to reopen was made: a fresh one

@@ -3068,6 +3068,7 @@ definitions:
       Reason says why a request was rejected. Overload and handover never are one.
 
        - REASON_VERSION_CHANGED: The market was not at the request's market_version, or the account at its account_version.
+      For a reopen: that version names no suspension, exclusion or freeze in force.
        - REASON_TOO_LATE: The request's not_after had passed.
        - REASON_ESCROW_FULL: The market's escrow would pass 2^63 - 1, or the bet's liability is over 10^12
       and the escrow would pass 2^62. That keeps room for ordinary bets, whatever

@@ -260,6 +260,7 @@ const (
 	Reason_REASON_MARKET_SUSPENDED Reason = 2
 	Reason_REASON_MARKET_CLOSED    Reason = 3
 	// The market was not at the request's market_version, or the account at its account_version.
+	// For a reopen: that version names no suspension, exclusion or freeze in force.
 	Reason_REASON_VERSION_CHANGED Reason = 4
 	// The request's not_after had passed.
 	Reason_REASON_TOO_LATE           Reason = 5

@@ -105,9 +105,9 @@ var fundsBugs = []bug{
 		"a.status == Excluded:",
 	},
 	{
-		"Funds: let a late reopen end a later exclusion", "core/ledger/account.go",
-		"req.MarketVersion != a.version(h)",
-		"req.MarketVersion > a.version(h)",
+		"Funds: let a late reopen end a later exclusion", "core/ledger/stops.go",
+		"case len(s.inForce) == 1:",
+		"case len(s.inForce) >= 1:",
 	},
 	{
 		"Funds: let a withdrawal pass a halt", "core/shard/policy.go",

@@ -1,0 +1,39 @@
+package upgrade
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+func TestStopsFromTheLastReleaseOutlastLaterOnes(t *testing.T) {
+	older, newer := buildRelease(t, lastRelease), harness.Binary(t)
+	c := start(t, older)
+	c.operateWith(older, "market create north.cup.winner north.cup.goals")
+	c.operateWith(older, "account exclude north.ana")
+
+	t.Log("While the releases run side by side, a market has one suspension, which the older must be able to read.")
+	c.install(newer)
+	c.operate("node restart north")
+	c.operate("market suspend north.cup.winner")
+	c.operate("market suspend --prefix north.cup.", "suspended 2 markets")
+	c.refuse(newer, "market reopen north.cup.winner --market-version 2", "version changed")
+
+	c.operate("node restart south witness")
+	harness.Await(t, "the new protocol", func() error {
+		said, _ := c.run(newer, "status --json")
+		return harness.Mentions(said, `"protocol": 13`)
+	})
+	c.operate("node restart north") // By the end of this, every owner has heard.
+
+	c.operate("account freeze north.ana")
+	c.operate("account reopen north.ana --account-version 3", "the account stays excluded")
+	c.operate("market suspend north.cup.goals")
+	c.operate("market reopen north.cup.goals --market-version 3", "another keeps the market suspended")
+
+	t.Log("The older commands still work.")
+	c.operateWith(older, "market suspend --prefix north.cup.")
+	c.operateWith(older, "market reopen --prefix north.cup.", "reopened north.cup.goals", "left north.cup.winner")
+	c.operateWith(older, "market reopen north.cup.winner --market-version 3")
+	c.operate("market list --prefix north.cup.", "2 open, 0 suspended")
+}
