@@ -35,7 +35,7 @@ func TestRecoverStopsRepeatingOnceItMightLoseAndSaysWhatToDo(t *testing.T) {
 	cmd.SetOut(&said)
 	f := &lostFlags{wait: 7 * time.Second} // Time for two repeats.
 	err := f.awaitOwners(cmd, cluster.serve(t), func(*survey.Survey) []string { return []string{"north"} })
-	if repeats := cluster.repeats.Load(); repeats > 1 || err == nil || repeats == 1 && !strings.Contains(said.String(), "run homeward salvage --without north") {
+	if repeats := cluster.repeats.Load(); repeats != 1 || err == nil || !strings.Contains(said.String(), "run homeward salvage --without north") {
 		t.Errorf("%s was told %d times, and recover ended with %v:\n%s", restarter, repeats, err, &said)
 	}
 }

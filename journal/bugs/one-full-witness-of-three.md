@@ -32,4 +32,4 @@ The first of those three replaces `TestBetsDoNotSpendAFullWitnessWhoseDiskHangs`
 It could pass only if the bets had been refused, which is this bug. The new test plays the same faults. It requires that bets are taken, that the witness gets no entry of that shard, that another shard is suspended meanwhile, and that this one is once there is room.
 
 ## Cost
-A shard that has taken many bets without the full witness, and then loses so many voters that it needs it, takes no suspension either until a voter returns or the witness has room. A dead witness would cost the same.
+A shard that has taken many bets without the full witness, and then loses so many voters that it needs it, takes no suspension either until a voter returns or the witness has room. A dead witness would cost the same. [That is open](a-full-witness-is-needed-again.md).

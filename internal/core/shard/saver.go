@@ -133,3 +133,11 @@ func (sv *saver) stuckFor(now lease.Instant) time.Duration {
 	}
 	return now.Since(max(sv.pending.At(0).since, sv.syncedAt))
 }
+
+// idleFor returns how long the disk has had nothing to do for this replica.
+func (sv *saver) idleFor(now lease.Instant) time.Duration {
+	if sv.pending.Len() > 0 {
+		return 0
+	}
+	return now.Since(sv.syncedAt)
+}

@@ -105,3 +105,14 @@ func TestTheCommitIndexIsSavedNowAndThenAndReadBackAtBoot(t *testing.T) {
 	s, err := New(r.cfg, stored, nil, ledgertest.NewMemIndex(), Time{}, new(Effects))
 	r.want("released at boot", []any{s.release.released, err}, "[6 <nil>]")
 }
+
+func TestAQuietReplicaSavesItsCommitIndexOnce(t *testing.T) {
+	r := newFollowerRig(t, south)
+	for range 3 * quietAfter / RenewEvery {
+		r.pass(RenewEvery)
+		r.hear(north, r.renewal(Cursors{Committed: 5, Released: 5, InBoth: 5}))
+		r.Tick(r.now)
+		r.sync()
+	}
+	r.want("the saved commit index, and the writes", []any{r.saved().committed.Index, len(r.effects.Writes)}, []int{5, 1})
+}

@@ -24,6 +24,17 @@ func (g *group) hung(disk *saver) bool {
 	return stuck > g.cfg.longestSync() || g.othersSyncWithin(quicker)
 }
 
+// freeCallsIfHung answers the calls that wait for a record as undecided, so that their clients try another node at once.
+// This replica can apply nothing until its disk moves, and would only hold them until they expired.
+func (s *Shard) freeCallsIfHung() {
+	c := &s.service.calls
+	if c.waiting.calls.Len() == 0 || !s.group.hung(s.saver) {
+		return
+	}
+	why := s.outlook.whyWaiting()
+	c.waiting.sweep(s.now.Mono, func(call *waiter) { c.undecided(call.Ticket, Unavailable, why) })
+}
+
 // othersSyncWithin reports whether the other voters may have a majority whose writes take no longer than limit. In doubt they have.
 func (g *group) othersSyncWithin(limit time.Duration) bool {
 	return g.members.Majority(func(n topology.NodeID) bool {

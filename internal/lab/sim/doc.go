@@ -44,7 +44,7 @@
 // Anything may happen to processes, links and clocks. Any disk may be slow, full or failing,
 // and any index may rot. But logs come back old, empty or damaged in only one site at a time.
 // The plots that go beyond that leave some node to notice: old disks in every site lose bets in silence.
-// No salvage keeps a full replica's log that has rotted, since only a backup mends the last copy of an entry.
+// A shard may stay stopped only after a salvage that has named an entry as rotten on every remaining disk.
 //
 // # Time
 //

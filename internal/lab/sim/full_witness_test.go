@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func requireBetsBesideAWitnessWith(t *testing.T, free int64) {
@@ -178,6 +179,30 @@ func TestABacklogDoesNotSpendAFullWitness(t *testing.T) {
 			s.play("rest")
 		})
 	}
+}
+
+// The same faults. Four voters of seven are up, so the shard that made the backlog should still take a suspension.
+func TestAShardThatNeedsAFullWitnessAgainTakesASuspension(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-full-witness-is-needed-again", "the suspension got") {
+		return
+	}
+	s := &story{T: t}
+	s.play("cluster 2+2+3 \n crash north-2 \n run 2s")
+	s.nodes("witness-1")[0].leaveFree(3350 << 10)
+	s.play(`run 1s
+		stall witness-1
+		tokens 1
+		run 2s
+		bets 5000 at north-1
+		heal witness-1
+		run 10s
+		crash witness-2,witness-3
+		run 5s`)
+	s.requireSuspension("north-1")
 }
 
 func TestANodeIsReplacedBesideAFullWitness(t *testing.T) {

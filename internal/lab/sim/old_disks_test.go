@@ -134,3 +134,22 @@ func TestStatusSaysToRestoreABackupWhenNoLogIsLeft(t *testing.T) {
 		t.Errorf("it says %q", do)
 	}
 }
+
+// As the script marks-outlast-a-power-cut, but the copy is made after North has died. No remaining disk has any sign of the bet.
+func TestARecoveryKeepsABetOfWhichNoRemainingDiskHasASign(t *testing.T) {
+	if knownissue.StillFails(t, "no-remaining-disk-has-a-sign", `run 3s: "(one owner per epoch|nothing acknowledged is lost)"`) {
+		return
+	}
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		crash north
+		run 2s
+		backup south
+		bet b1 at south-1
+		wipe witness
+		restore south
+		start all
+		run 4s
+		recover without witness
+		run 3s`)
+}

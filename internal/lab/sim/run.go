@@ -18,6 +18,9 @@ import (
 // patience is how long a cluster gets to make progress.
 const patience = 10 * time.Second
 
+// progressAtRest is the promise that it then does.
+const progressAtRest = "progress once faults end"
+
 // scrubTime is how long a node may take to read all of a small log and its index again.
 const scrubTime = 3 * time.Second
 
@@ -61,6 +64,11 @@ func playSeed(seed uint64, funds, stores bool, trace io.Writer) Result {
 
 func play(seed uint64, c *cluster) Result {
 	c.play()
+	// No empty node can catch up past such a hole, so the shard may never return. Every other promise still holds.
+	if v := c.violation; v != nil && c.namedHole && (v.Check == statusCures || v.Check == progressAtRest) {
+		c.violation = nil
+		c.reach(StoppedByANamedHole)
+	}
 	for _, n := range c.installed {
 		c.hash ^= bits.RotateLeft64(n.disk.fs.Digest(), n.number)
 	}
@@ -134,7 +142,7 @@ func (c *cluster) requireRest() {
 		return c.unfinished()
 	})
 	if what != "" {
-		c.fail("progress once faults end", "after %v, %s", patience, what)
+		c.fail(progressAtRest, "after %v, %s", patience, what)
 	}
 }
 
@@ -296,7 +304,7 @@ func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request
 		switch {
 		case a.Code == shard.NotFound && newest == 0:
 		case a.Code == shard.Unavailable && (req.Local || r.leads && r.epoch == epoch) && !r.machine.hasStubMissingFrom(itsVolumes, topology.North, topology.South):
-			c.fail("progress once faults end", "%v cannot read %s: %s", r, req.Book(), a.Detail)
+			c.fail(progressAtRest, "%v cannot read %s: %s", r, req.Book(), a.Detail)
 		case a.Code == shard.Unavailable:
 			c.client.undecided++
 			c.after(50*ms, func() {

@@ -22,10 +22,6 @@ func (s *storm) schism() {
 	s.gather()
 	s.runFor(s.upTo(2 * time.Second))
 	s.abandoned = everySite
-	for _, n := range s.where(func(n *machine) bool { return n.id.Site().IsRegion() && n.hasBadDisk() && n.disk.rotten }) {
-		s.restart(n)
-		n.wipe() // See the fault model.
-	}
 	s.disturbCommands()
 	for range 1 + s.IntN(3) {
 		reached := s.anySide()

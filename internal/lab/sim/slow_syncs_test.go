@@ -124,7 +124,7 @@ func TestAHungOwnerGivesWayInTimeForAClientThatDoesNotHedge(t *testing.T) {
 	}{
 		{"south-1", 0, 2 * time.Second},
 		{"witness-1", 0, 2 * time.Second},
-		{"north-1", 0, 2600 * ms}, // It holds the call for two seconds, and the client then waits for up to 400 ms.
+		{"north-1", 0, 2 * time.Second},
 		{"south-1", 1300 * ms, stallLimit},
 		{"witness-1", 1300 * ms, stallLimit},
 		{"north-1", 1300 * ms, stallLimit},

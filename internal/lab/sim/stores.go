@@ -101,7 +101,12 @@ type archivingNode struct {
 func (n archivingNode) Confirm(_ context.Context, ids []topology.ShardID) map[topology.ShardID]archive.Confirmation {
 	ends := map[topology.ShardID]archive.Confirmation{}
 	for _, id := range ids {
-		ends[id] = archive.Confirmation{End: lastShown(n.p.replica(id).referee).Index, Redundant: true}
+		ref := n.p.replica(id).referee
+		saysRedundant := func(owner *replica) bool {
+			status := owner.process.host.Status().Replica(id)
+			return status != nil && status.Redundant
+		}
+		ends[id] = archive.Confirmation{End: lastShown(ref).Index, Redundant: slices.ContainsFunc(ref.leaders(), saysRedundant)}
 	}
 	return ends
 }

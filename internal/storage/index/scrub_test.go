@@ -580,7 +580,19 @@ func TestRunsKeepTheirOldFormatUntilTheProtocolAllowsAnEpoch(t *testing.T) {
 		t.Fatal("the runs are not of both formats")
 	}
 	for _, run := range runs {
-		if old := run.last <= upgraded; old != (run.epoch == 0) {
+		if old := run.footer; run.last <= upgraded { // This build writes only its own format.
+			old.version = formatWithoutEpoch
+			f, err := r.fs.OpenReadWrite(run.path)
+			must(t, err)
+			_, err = f.WriteAt(old.encode(), int64(run.footerAt()))
+			must(t, errors.Join(err, f.Close()))
+		}
+	}
+	if r.boot(); len(r.index.runs) != len(runs) {
+		t.Fatalf("it kept %d runs of %d", len(r.index.runs), len(runs))
+	}
+	for _, run := range r.index.runs {
+		if old := run.last <= upgraded; old != (run.version == formatWithoutEpoch) || old != (run.epoch == 0) {
 			t.Errorf("%s has format %d, and epoch %d", run.path, run.version, run.epoch)
 		}
 		r.hole = run.last

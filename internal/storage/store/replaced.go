@@ -29,6 +29,7 @@ type replacedRecord struct {
 	Shard string
 	Entry uint64
 	*ledger.Record
+	Unreadable string `json:",omitempty"` // In place of a record: why the entry's, or the rest of them, are missing.
 }
 
 // keepReplaced must come before ws is stored. A failure is only logged, since the
@@ -58,20 +59,26 @@ func (d *Disk) keepReplaced(ws []shard.Write) {
 	}
 }
 
-// describe passes over entries that cannot be read.
+// describe gives each record a line, and each entry that cannot be read.
 func (d *Disk) describe(lines *bytes.Buffer, id topology.ShardID, first, last uint64) {
 	encoder := json.NewEncoder(lines)
 	for index := first; index <= last && lines.Len() < maxReplacedBytes; index++ {
-		if entries, err := d.log.Entries(id, index, index+1, 0); err == nil && entries[0].Batch() != nil {
-			_ = ledger.Scan(entries[0].Epoch, entries[0].Batch(), func(r *ledger.Record) { _ = encoder.Encode(replacedRecord{id.String(), index, r}) })
+		entries, err := d.log.Entries(id, index, index+1, 0)
+		if err == nil && entries[0].Batch() != nil {
+			err = ledger.Scan(entries[0].Epoch, entries[0].Batch(), func(r *ledger.Record) {
+				_ = encoder.Encode(replacedRecord{Shard: id.String(), Entry: index, Record: r})
+			})
+		}
+		if err != nil {
+			_ = encoder.Encode(replacedRecord{Shard: id.String(), Entry: index, Unreadable: err.Error()})
 		}
 	}
 }
 
 func (d *Disk) appendReplaced(path string, lines []byte) error {
 	dir := d.dir
-	if d.Space().NearlyFull() {
-		return errors.New("the disk is nearly full")
+	if !d.Space().Lends(int64(len(lines))) {
+		return errors.New("what is left of the disk is kept for suspensions")
 	}
 	if err := durable.MakeDir(dir.fs, filepath.Dir(path)); err != nil {
 		return err

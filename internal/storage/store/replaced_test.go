@@ -43,8 +43,11 @@ func withAnsweredLog(t *testing.T) directory {
 // copiedOut returns the keys on the lines of replaced.jsonl that can be parsed.
 func copiedOut(t *testing.T, dir directory) (keys []string) {
 	for line := range strings.Lines(contentsOf(t, dir.fs, dir.path)[filepath.Join(dir.join(asideName), replacedName)]) {
-		var record struct{ RequestID string }
+		var record struct{ RequestID, Unreadable string }
 		if json.Unmarshal([]byte(line), &record) == nil {
+			if record.Unreadable != "" {
+				record.RequestID = "(unreadable)"
+			}
 			keys = append(keys, record.RequestID)
 		}
 	}
@@ -89,7 +92,7 @@ func TestATailWithARottenEntryHasItsOtherRecordsCopiedOut(t *testing.T) {
 	d := mustOpen(t, dir)
 	must(t, write(d, rivalLog))
 	must(t, d.Close())
-	if kept := fmt.Sprint(copiedOut(t, dir)); kept != "[first third]" {
+	if kept := fmt.Sprint(copiedOut(t, dir)); kept != "[first (unreadable) third]" {
 		t.Errorf("it has kept %s", kept)
 	}
 }
@@ -107,5 +110,20 @@ func TestATailThatCannotBeCopiedOutHoldsNoOwnerUp(t *testing.T) {
 	must(t, write(d, rivalLog))
 	if im, err := readImage(d, shards[0]); err != nil || !sameEntries(im.entries, rivalLog.Entries) {
 		t.Errorf("it holds %v, %v", im.entries, err)
+	}
+}
+
+func TestANearlyFullDiskStillCopiesOutAShortTail(t *testing.T) {
+	dir := withAnsweredLog(t)
+	d := mustOpen(t, dir)
+	putFile(t, dir.fs, "/ballast", make([]byte, 1<<20))
+	s := d.Space()
+	if dir.mem().SetCapacity((s.Size - s.Free) * 100 / 85); !d.Space().NearlyFull() {
+		t.Fatalf("the disk has %+v", d.Space())
+	}
+	must(t, write(d, rivalLog))
+	must(t, d.Close())
+	if kept := copiedOut(t, dir); !slices.Equal(kept, answeredKeys) {
+		t.Errorf("it has kept %s", kept)
 	}
 }

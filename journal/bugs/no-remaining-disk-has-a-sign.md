@@ -1,0 +1,26 @@
+# `recover` goes ahead on old disks that no remaining node can tell from sound ones
+
+**Open.** It takes bad disks in two sites, which no promise covers. No fix from the disks alone exists.
+
+## How it showed
+
+Two independent tests of `recover`. In one, South's disk is put back to a copy that was made while North was down, and the witness is wiped. The bets since the copy are lost.
+In the other, [nodes that were replaced long ago](an-old-file-recovers-former-voters.md) are started from old copies, with an old `cluster.json`. They begin a second ledger.
+
+## Cause
+
+Every trace of the later bets is on a disk that is out of reach, erased or put back.
+
+## Fix
+
+Nodes now [save all that they hear](evidence-of-a-commit-is-forgotten.md), which mends every case in which a remaining one had been told. For the rest, `model/check.sh blind NO_GOOD_DISKS` gives two runs with the same disks, of which only one has lost a bet.
+
+Only evidence from outside could tell them apart. `recover` does not read the stores' receipts or saved heads. That was not built.
+
+## Test
+
+`TestARecoveryKeepsABetOfWhichNoRemainingDiskHasASign`, which is expected to fail.
+
+## Cost
+
+Accepted bets are lost, and their keys can be decided again. `recover` prints through what time it has verified each shard, so an operator who knows of a later bet can stop.
