@@ -26,7 +26,7 @@ func (g *group) hung(disk *saver) bool {
 
 // freeCallsIfHung answers the calls that wait for a record as undecided, so that their clients try another node at once.
 // This replica can apply nothing until its disk moves, and would only hold them until they expired.
-func (s *Shard) freeCallsIfHung() {
+func freeCallsIfHung(s *Shard) {
 	c := &s.service.calls
 	if c.waiting.calls.Len() == 0 || !s.group.hung(s.saver) {
 		return
