@@ -65,8 +65,3 @@ func (r *roster) talksTo(id topology.NodeID) bool { return slices.Contains(r.con
 
 // keeps reports whether a node should keep a shard.
 func (r *roster) keeps(id topology.NodeID, slot int) bool { return slices.Contains(r.ranks[slot], id) }
-
-// outOfService reports whether an operator wants clients kept away from a node.
-func (r *roster) outOfService(id topology.NodeID) bool {
-	return r.Node(id).State != registry.Active || id.Site() == r.Emptied
-}
