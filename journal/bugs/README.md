@@ -19,6 +19,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
+- [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
+- [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -241,6 +243,8 @@ These, and all below, are mended.
 - [Beside two wild clocks, a shard changes owners again and again](wild-clocks-move-a-shard.md)
 - [A node's graceful stop hung or ended a TypeScript program](typescript-meets-a-goaway.md)
 - [Reads of a market with many removed selections broke a stock gRPC stream](removed-selections-burst-a-message.md)
+- [A node whose disk had hung held its calls for 2 s](a-hung-disk-holds-its-calls.md)
+- [An emptied region took over, but none of its nodes was ready](an-emptied-region-is-never-ready.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
