@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"syscall"
@@ -87,7 +88,7 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	}
 	s.indexes, err = index.Open(s.disk.IndexDir(), index.Options{
 		FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Shards: 2 * o.Node.ShardsPerRegion, Tuning: so.IndexTuning,
-		Boot: o.Node.Boot, ThinThrough: s.disk.Shelf().EvictedThrough,
+		Boot: o.Node.Boot, ThinThrough: s.disk.Shelf().EvictedThrough, LostThrough: s.disk.Shelf().LostThrough,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.disk.Close())
@@ -252,8 +253,21 @@ func Repairable(err error) bool {
 	if errors.Is(err, shard.ErrTwoLedgers) {
 		return false
 	}
-	return errors.Is(err, index.ErrDamaged) || condemnsIndex(err) ||
+	return errors.Is(err, index.ErrDamaged) || condemnsIndex(err) || AwaitsStore(err) ||
 		errors.Is(err, store.ErrDamaged) || errors.Is(err, node.ErrNewGeneration) || OutOfSpace(err) || files.OutOfDescriptors(err)
+}
+
+// AwaitsStore reports whether err comes from a start that cannot go on until a store answers.
+func AwaitsStore(err error) bool { return errors.Is(err, index.ErrAwaitsStore) }
+
+// canReplay reports whether the stores are known to have all that the disk has left to them.
+func (s *Storage) canReplay() bool {
+	for _, id := range slices.Sorted(maps.Keys(s.disk.Shelf().Evicted())) {
+		if lost, err := s.disk.Shelf().LostThrough(id); lost > 0 || err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func condemnsIndex(err error) bool {
@@ -273,7 +287,8 @@ func (s *Storage) close(cause error) error {
 	if s.indexes != nil {
 		errs = append(errs, s.indexes.Close())
 	}
-	if condemnsIndex(cause) {
+	// An index that fails one call is better than none, if it cannot be made again.
+	if errors.Is(cause, shard.ErrIndexAhead) || errors.Is(cause, ledger.ErrBadIndex) && s.canReplay() {
 		errs = append(errs, index.Erase(s.options.FS, s.disk.IndexDir()))
 	}
 	if errors.Is(cause, store.ErrDamaged) {

@@ -47,7 +47,7 @@ const (
 	shardBits = 16
 	// Format 6 has dense leaves. A run that was merged from those of format 4 still has no epoch.
 	// Its build let the size of a long row overflow, and could copy half each of two runs. Once such a run has been
-	// merged, only the log shows what it lacks. So no run of this format is used, and the log is replayed in its place.
+	// merged, only the log shows what it lacks. So the log is replayed in its place, wherever it can be: see mayKeepUntrusted.
 	untrustedFormat = 6
 	// Format 7 cuts long rows into pieces, and keeps a nonce above the versionBits of the version's word.
 	formatVersion = 7
@@ -216,8 +216,6 @@ func decodeFooter(b *[footerSize]byte) (footer, error) {
 		return footer{}, fmt.Errorf("%w in the footer, or an older format", errChecksum)
 	case f.version < oldestFormatVersion || f.version > formatVersion:
 		return footer{}, fmt.Errorf("it has format %d, and this build reads format %d", f.version, formatVersion)
-	case f.version == untrustedFormat:
-		return footer{}, errors.New("it was written by build 2920495c, whose runs may lack keys")
 	case f.tier > thinTier || f.pageSize < minPageBytes || f.pageSize > maxPageBytes ||
 		f.linkPages > maxPages || f.rowPages > maxPages || f.stateSize > maxStateSize:
 		return footer{}, errors.New("its footer is out of range")

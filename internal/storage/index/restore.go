@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -29,10 +30,11 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	})
 
 	var states [][]byte
+	lostThrough := sync.OnceValues(func() (uint64, error) { return x.store.LostThrough(x.id) })
 	for _, name := range names {
 		path := filepath.Join(x.dir, name)
 		if s, ok := parseFileName(name); ok && s.after == x.saved {
-			state, err := x.extend(path, s)
+			state, err := x.extend(path, s, lostThrough)
 			if err == nil {
 				states = append(states, state)
 				continue
@@ -69,19 +71,38 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 var errUnsound = errors.New("the run is unsound")
 
 // extend adds a run to the end of the chain, and returns its state.
-func (x *shardIndex) extend(path string, s span) ([]byte, error) {
+func (x *shardIndex) extend(path string, s span, lostThrough func() (uint64, error)) ([]byte, error) {
 	r, state, err := openRun(x.store, path)
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && !files.Unreadable(err) && errno != syscall.EISDIR {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnsound, err)
 	}
-	if err := x.checkNext(r, s); err != nil {
+	if err = x.checkNext(r, s); err == nil && r.version == untrustedFormat {
+		err = x.mayKeepUntrusted(r, lostThrough)
+	}
+	if err != nil {
 		r.release()
 		return nil, err
 	}
 	x.runs, x.salt, x.saved = append(x.runs, r), r.salt, r.last
 	return state, nil
+}
+
+// ErrAwaitsStore means that Restore has left an old index as it is, until a store shows whether it can be made again.
+var ErrAwaitsStore = errors.New("the index of build 2920495c must be made again from the archive")
+
+// mayKeepUntrusted keeps a run of format 6 only if a replay could never get past it. The run is then
+// all that is left of some entries, and without it the replica would serve nothing for ever.
+func (x *shardIndex) mayKeepUntrusted(r *run, lostThrough func() (uint64, error)) error {
+	switch lost, err := lostThrough(); {
+	case err != nil:
+		return fmt.Errorf("%w: %v", ErrAwaitsStore, err)
+	case lost == 0 || r.after > lost:
+		return fmt.Errorf("%w: it was written by build 2920495c, whose runs may lack keys", errUnsound)
+	}
+	x.store.Log.Warn("keeping an index run of build 2920495c, which cannot be made again since the stores have lost a volume", "file", r.path)
+	return nil
 }
 
 // checkNext checks that a run, whose name gives the span s, can be the next in the chain.

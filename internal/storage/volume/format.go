@@ -48,6 +48,9 @@ const (
 // ErrCorrupt is wrapped by the error for bytes that are not what was written.
 var ErrCorrupt = errors.New("the volume is corrupt")
 
+// ErrLost is wrapped by the error of stores that all answer, and have other volumes of a shard, but not the one that is wanted.
+var ErrLost = errors.New("the volume is lost")
+
 func corrupt(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
 }
