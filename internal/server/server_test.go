@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -62,5 +63,11 @@ func TestTheCheckRefusesStubsWithNoStore(t *testing.T) {
 	}
 	if checkStubs(&config.Config{}, me) == nil {
 		t.Error("the node would pass its check, and then not start")
+	}
+	for folder, exists := range map[string]bool{t.TempDir(): true, filepath.Join(t.TempDir(), "not-mounted"): false} {
+		address, _ := archive.ParseAddress("file://" + folder)
+		if err := checkStubs(&config.Config{Archive: map[topology.Site]archive.Address{topology.North: address}}, me); (err == nil) != exists {
+			t.Errorf("with its store at %s: %v", folder, err)
+		}
 	}
 }

@@ -16,8 +16,11 @@ Refusing to write any receipt would have been simpler, but the bets taken after 
 
 Receipts are also read back now. A store that dropped every upload had still been called whole through the present.
 
+An independent test broke the first version twice. A store that said `SlowDown` for 25 s had its receipts taken for rotten, and replaced. One that took no upload raised no alarm, since receipts were compared only just before a write.
+A receipt that will not read is now passed over until two of the node's own have read back beside it, and the comparison waits only for an owner's word.
+
 ## Test
-`TestAReceiptOfALostLogIsNeverReplaced`, `TestAReceiptOfEntriesThatHaveSinceBeenEvictedIsReplaced`, `TestNoTimePassesOnAReceiptThatTheStoreDropped` and `TestALedgerThatIsBehindItsArchiveIsNotCalledSafe`.
+`TestAStoreInTroubleHidesNoRollback`, `TestAReceiptOfALostLogIsNeverReplaced`, `TestAReceiptOfEntriesThatHaveSinceBeenEvictedIsReplaced`, `TestNoTimePassesOnAReceiptThatTheStoreDropped` and `TestALedgerThatIsBehindItsArchiveIsNotCalledSafe`.
 
 ## Cost
 One more request for each replica every 15 s. The cluster does not halt by itself, since no bet may wait for a store.

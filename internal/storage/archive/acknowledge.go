@@ -1,12 +1,13 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -23,14 +24,8 @@ func (h *holding) acknowledge(ctx context.Context, lineage []generation.Summary)
 	for ; len(rest) > 0 && rest[0].index <= r.End.Index; rest = rest[1:] {
 		r.Through = rest[0].at.UTC()
 	}
-	if r.Through.IsZero() || r.End.Index < h.receipt.End.Index {
+	if r.Through.IsZero() || r.End.Index < h.receipt.End.Index || h.receiptPath == "" {
 		return nil
-	}
-	followsOurLast := len(h.receipt.Lineage) == len(lineage) && h.parted == ""
-	if !followsOurLast {
-		if err := h.placeReceipt(ctx, r); err != nil {
-			return err
-		}
 	}
 	if err := writeNote(ctx, h.Store, h.receiptPath, r); err != nil {
 		return err
@@ -41,40 +36,65 @@ func (h *holding) acknowledge(ctx context.Context, lineage []generation.Summary)
 	} else if stored.End != r.End || !stored.Through.Equal(r.Through) {
 		return damaged("%s is not what it was just given", h.receiptPath)
 	}
-	h.receipt, h.goals = r, rest
+	h.receipt, h.goals, h.receipts = r, rest, h.receipts+1
 	return nil
 }
 
-// placeReceipt finds a name under which a receipt replaces only what it includes. If every disk has been put back to
+// placeReceipt finds a name under which a receipt replaces only what the log includes. If every disk has been put back to
 // a snapshot, the receipt from before is the only proof that the ledger once had more.
-func (h *holding) placeReceipt(ctx context.Context, r Receipt) error {
+func (h *holding) placeReceipt(ctx context.Context, horizon uint64, g topology.Generation) error {
+	nameOf := func(number int) string {
+		return path.Join(h.Cluster, receiptsFolder, receiptName(h.id, g, h.Self, number))
+	}
+	if h.receiptPath == nameOf(0) {
+		return nil
+	}
+	h.receiptPath = ""
+	if hasAllThatWasReleased := len(h.goals) > 0 && h.goals[0].index <= horizon; !hasAllThatWasReleased {
+		return nil
+	}
 	var parted string
 	for number := range maxParted {
-		name := path.Join(h.Cluster, receiptsFolder, receiptName(h.id, r.generation().Generation, h.Self, number))
+		name := nameOf(number)
 		var old Receipt
 		flaw, err := h.examine(ctx, func() error { return readNote(ctx, h.Store, name, &old) })
-		free := flaw != nil
-		if err == nil && !free {
-			free, err = h.includes(old.End)
+		free := errors.Is(flaw, fs.ErrNotExist)
+		if err == nil && flaw == nil {
+			delete(h.unreadSince, name)
+			free, err = h.includes(old.End, horizon)
+		} else if err == nil && !free {
+			free = h.isPastReading(ctx, name)
 		}
 		if err != nil {
 			return err
 		} else if free {
+			delete(h.unreadSince, name)
 			h.receiptPath, h.parted = name, parted
 			return nil
 		}
-		if parted = cmp.Or(parted, name); h.parted != parted {
-			h.parted = parted
-			h.Log.Error("the store has entries that the ledger has lost", "receipt", name, "last_entry", old.End.Index)
+		if flaw == nil && parted == "" {
+			if parted = name; h.parted != name {
+				h.parted = name
+				h.Log.Error("the store has entries that the ledger has lost", "receipt", name, "last_entry", old.End.Index)
+			}
 		}
 	}
-	return fmt.Errorf("%s and %d more receipts are of entries that the ledger has lost", parted, maxParted-1)
+	return fmt.Errorf("%s and %d more receipts cannot be read, or are of entries that the ledger has lost", nameOf(0), maxParted-1)
 }
 
-// includes reports whether a place is on the log that the store now has. That has reached a goal, and so has all that was released before.
-func (h *holding) includes(p shard.Place) (bool, error) {
-	if p.Index == 0 || p.Index >= h.reach.Index {
-		return p.Index == 0 || p == h.reach, nil
+// isPastReading follows a failed read of a receipt. A store that is only busy must not get it replaced. So it must have
+// the wrong bytes again, or have gone on failing while the node wrote and read back two of its own beside it.
+func (h *holding) isPastReading(ctx context.Context, name string) bool {
+	if _, known := h.unreadSince[name]; !known {
+		h.unreadSince[name] = h.receipts
+	}
+	return h.receipts >= h.unreadSince[name]+2 || errors.Is(readNote(ctx, h.Store, name, &Receipt{}), ErrDamaged)
+}
+
+// includes reports whether a place is on the log, up to its horizon.
+func (h *holding) includes(p shard.Place, horizon uint64) (bool, error) {
+	if p.Index == 0 || p.Index > horizon {
+		return p.Index == 0, nil
 	}
 	entries, err := h.Disk.Entries(h.id, p.Index, p.Index+1, 0)
 	if errors.Is(err, shard.ErrArchived) {

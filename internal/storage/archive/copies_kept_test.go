@@ -214,3 +214,25 @@ func TestNoTimePassesOnAReceiptThatTheStoreDropped(t *testing.T) {
 		t.Errorf("the node says %+v", r.nodes[0].Status())
 	}
 }
+
+func TestAStoreInTroubleHidesNoRollback(t *testing.T) {
+	for _, takesNoUpload := range []bool{false, true} {
+		r := newRegion(t)
+		r.nodes = r.nodes[:1]
+		r.rounds(1)
+		name := r.store.Names("receipts/north-0")[0]
+		before := r.store.Files[name]
+		r.logs[firstShard].Entries = r.logs[firstShard].Entries[:25]
+		r.nodes[0] = r.boot(r.nodes[0].Self)
+		if takesNoUpload {
+			r.store.Forgets = 1
+		} else {
+			r.store.BreaksOff[name] = true
+		}
+		r.rounds(2)
+		clear(r.store.BreaksOff)
+		if r.rounds(1); !slices.Equal(r.store.Files[name], before) || r.nodes[0].Status().Shards[0].Parted != name {
+			t.Errorf("the node says %+v, and the receipt %s", r.nodes[0].Status(), r.store.Files[name])
+		}
+	}
+}

@@ -53,6 +53,8 @@ type holding struct {
 	receipt  Receipt   // The last that was written, while it is still true.
 	// receiptPath is where that goes, once it is known to replace no receipt of another log. parted is the first that it would have.
 	receiptPath, parted string
+	receipts            int            // How many have been written, and read back.
+	unreadSince         map[string]int // That count, when each receipt that cannot be read first failed.
 }
 
 type ownVolume struct {
@@ -84,7 +86,8 @@ func (l *listing) isDueWhole(now time.Time) bool {
 
 func newHolding(a *Archiver, id topology.ShardID) *holding {
 	return &holding{
-		Archiver: a, id: id, own: map[volume.Name]ownVolume{}, spoiled: map[string]bool{}, notRecalledAt: map[volume.Name]time.Time{},
+		Archiver: a, id: id, own: map[volume.Name]ownVolume{}, spoiled: map[string]bool{},
+		unreadSince: map[string]int{}, notRecalledAt: map[volume.Name]time.Time{},
 		volumes: listing{folder: volumesFolder(a.Cluster, id)}, reach: shard.Root, helpedAt: a.Now(),
 	}
 }
@@ -101,7 +104,11 @@ func (h *holding) aimAt(g goal) { h.goals = append(h.goals[:min(len(h.goals), ma
 
 // attend is one shard's part of a round.
 func (h *holding) attend(ctx context.Context, r Replica, lineage []generation.Summary) (more bool, err error) {
-	if more, err = h.supply(ctx, r); err == nil && h.votes {
+	more, err = h.supply(ctx, r)
+	if h.votes && !errors.Is(err, context.DeadlineExceeded) { // A store that takes no upload may still show that the ledger has gone back.
+		err = cmp.Or(err, h.placeReceipt(ctx, r.Horizon, lineage[len(lineage)-1].Generation))
+	}
+	if err == nil && h.votes {
 		err = h.acknowledge(ctx, lineage)
 	}
 	if err != nil && !errors.Is(err, errNotRecalled) && !errors.Is(err, ledger.ErrMending) {
