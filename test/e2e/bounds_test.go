@@ -102,6 +102,12 @@ func (x exchange) askAt(c *cluster, node string) (answer fields) {
 	for _, passing := range []string{"durableIn", "servedBy", "epoch", "version", "markets"} {
 		delete(answer, passing)
 	}
+	for _, name := range []string{"suspensions", "restrictions"} { // Their versions leap at a restore, as their market's or account's does.
+		inForce, _ := answer[name].([]any)
+		for _, stop := range inForce {
+			delete(stop.(fields), "version")
+		}
+	}
 	return answer
 }
 
