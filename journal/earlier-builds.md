@@ -12,7 +12,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | A restore [left out bets that its stores held](bugs/a-restore-drops-what-the-stores-hold.md), or a salvage [passed over a store, a backup or copied volumes](bugs/a-salvage-passes-over-copies.md). Its verified time [could be too late](bugs/a-repeated-time-dates-a-log.md) | Restore the old stores and backups into a spare cluster with this build, giving up any later generation, and compare the exports |
 | `found` [began an empty ledger beside the old one's stores](bugs/found-beside-an-earlier-ledger.md), or [nodes that a salvage gave up went on taking bets](bugs/given-up-nodes-go-on.md) | `homeward verify` with both stores names any generation that has other bets |
 | [Backups succeeded over a rotten part](bugs/backups-over-a-rotten-part.md), and cannot be restored whole | `homeward backup --verify` |
-| An accepted bet was not found, and was decided again, after a market with [many removed selections](bugs/a-long-row-spoils-the-index.md) had closed, or [a node had been rebuilt](bugs/a-rebuild-joins-two-runs.md) | `homeward backup --verify` on a new backup names each such key, or its market |
+| An accepted bet was not found, and was decided again, after a market with [many removed selections](bugs/a-long-row-spoils-the-index.md) had closed, or [a node had been rebuilt](bugs/a-rebuild-joins-two-runs.md). A closed market could be [opened again](bugs/a-market-that-began-again.md) | `homeward backup --verify` on a new backup names each such key, or its market |
 | `recover` [lost bets](bugs/evidence-of-a-commit-is-forgotten.md), if a remaining disk had been put back to a copy | Resolve the bets from between that copy and the recovery |
 | [A replaced machine came back](bugs/a-replaced-machine-comes-back.md) while the regions were cut apart, and both took bets | A node stopped with `homeward.hold` once the cut had healed |
 | After a salvage or a restore, [a rejected bet was accepted with nothing paid](bugs/reconciling-passes-over-a-bad-entry.md) | Reconciling never ended, and funded requests stayed undecided. Restore again from the same source |

@@ -4,7 +4,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
-- [A market that `2920495c` opened again may not know its earlier bets](a-market-that-began-again.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)
@@ -40,6 +39,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A time from a clock that ran ahead hid what a salvage gave up](a-repeated-time-dates-a-log.md)
 - [A closed market with many removed selections hid others, or crashed its shard](a-long-row-spoils-the-index.md)
 - [A rebuild copied half each of two index runs](a-rebuild-joins-two-runs.md)
+- [A market that `2920495c` opened again did not know its earlier bets](a-market-that-began-again.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)

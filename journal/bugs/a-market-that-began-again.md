@@ -1,27 +1,28 @@
-# A market that `2920495c` opened again may not know its earlier bets
+# A market that `2920495c` opened again did not know its earlier bets
 
-**Open.** While such a market stays open, a retry of a bet from before its first close can be accepted again. This build opens no market twice.
+**Mended.** After the upgrade, a retry on such a market could be accepted again, or get the second of its key's two records. No release had this.
 
 ## How it showed
 
-In a test of the replay that follows [the upgrade](../runs-of-format-6.md). The old build's index had [hidden a closed market](a-long-row-spoils-the-index.md), and a client then repeated its creation, which was accepted.
+The old build's index had [hidden a closed market](a-long-row-spoils-the-index.md), and it then accepted a repeat of the creation. An independent test of upgrades found that one replica missed all the earlier bets, and that answers changed once the index was thinned.
 
 ## Cause
 
-A replica applies a creation without reading its disk. If the market is still in its cache of closed ones, it keeps the earlier keys. If not, the creation looks like any other, and searches go back only as far as that.
+A replica applies a creation without reading its disk, and took one at position 1 for its market's first record. And a search tried the links that a thin index had kept before the older ones that it had dropped.
 
 ## Fix
 
-In part. Once the market is closed, and has been loaded from its rows, all of its keys are found. `backup --verify` fails for a ledger with such a market, so the operator can close it and restart the nodes.
+Such a creation leaves its market in doubt, unless the index's filters rule out an earlier row. The doubt is saved with the market, and the first call ends it by a search. Thinning leaves a pointer to the earlier records, and searches try dropped links first.
 
-Every creation that is replayed could leave its market in doubt until a search, as a rejection at position 1 does. That was not built. After the upgrade it would hold for every live market of every cluster, and the first
-failover would search the disk for each of them.
+This was at first left open, since a follower that makes no searches has no filters in memory, and would have doubted every market. A run's writer now puts them in the cache.
 
 ## Test
 
-`TestAMarketThatIsOpenAgainKnowsItsEarlierKeys`, which is expected to fail. `TestAMarketThatWasOpenedAgainKeepsBothItsSetsOfKeys` passes.
+`TestAMarketThatIsOpenAgainKnowsItsEarlierKeys` and `TestAMarketThatWasOpenedAgainGivesItsFirstRecords`.
 
 ## Cost
 
-Two more effects of the old build's second records follow from the code, and have not been run. A retry gets the second record for as long as that is among the newest entries, which a replica keeps in memory.
+A replica that doubts a market reads its disk at the first call about it. A retry on a market with dropped links may need a store, although its own link was kept.
+
+Two effects of the old build's second records follow from the code, and have not been run. A retry gets the second record for as long as that is among the newest entries, which a replica keeps in memory.
 And the export to PostgreSQL, whose key is a market and a position, stops at a position that repeats.

@@ -172,7 +172,11 @@ func (l *Ledger) cache(hash uint64, id string, m market) *book {
 // book returns a market's book, or nil if it would take the disk to make it
 // complete. A market that is known to have no records gets an empty one.
 func (l *Ledger) book(hash uint64, id string) *book {
-	switch b := l.books.find(hash, id); {
+	b := l.books.find(hash, id)
+	if b != nil && b.doubtful {
+		b.doubtful = l.index.MayHaveRow(hash) // Another market's search may have cached the pages that tell.
+	}
+	switch {
 	case b != nil && b.complete():
 		if !b.used { // A store would dirty the cache line for every bet.
 			b.used = true

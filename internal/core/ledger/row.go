@@ -19,9 +19,10 @@ const (
 	voidedBit
 	fundedBit
 	stopsBit
+	doubtfulBit
 
 	statusMask = blanketBit - 1
-	knownBits  = stopsBit<<1 - 1
+	knownBits  = doubtfulBit<<1 - 1
 )
 
 func appendMarket(b []byte, m *market) []byte {
@@ -29,6 +30,9 @@ func appendMarket(b []byte, m *market) []byte {
 		flag(m.rules.Removed != "", removedBit) | flag(m.drawn, drawnBit) | flag(m.voided, voidedBit) | flag(m.funded != 0, fundedBit))
 	if m.stops != "" {
 		status |= stopsBit
+	}
+	if m.doubtful {
+		status |= doubtfulBit
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(appendRules(b, m.rules), status), m.version), m.escrow)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.position), m.entry), m.time), m.first)
@@ -54,7 +58,7 @@ func readMarket(r *wire.Reader) (m market) {
 	m.rules = readRules(r)
 	status := r.UintUpTo(knownBits)
 	m.status = Status(status & statusMask)
-	m.blanket, m.voided = status&blanketBit != 0, status&voidedBit != 0
+	m.blanket, m.voided, m.doubtful = status&blanketBit != 0, status&voidedBit != 0, status&doubtfulBit != 0
 	m.version, m.escrow = r.Uint(), readAmount(r)
 	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), Micros(r.Uint()), r.Uint()
 	if status&raisedBit != 0 {

@@ -10,8 +10,8 @@ package ledger
 //   - A stray creation opens the market afresh, since the records after it rely on that.
 //   - Any other stray leaves its market as it was. It moved no money.
 //
-// market.over gives the same result from rows. But a replica that meets a stray creation with no book for its market
-// cannot tell it from any other, and finds the earlier keys only once the market has closed and left its memory.
+// market.over gives the same result from rows. A replica that has no book for a market cannot tell a stray from a true first
+// record. So unless the index's filters rule out an earlier row, the new book is doubtful, and answers nothing until a job has looked.
 
 // admit readies a market for a record that may be a stray, and reports whether to add the record to it.
 func (m *market) admit(rec *stored) bool {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -21,8 +22,8 @@ import (
 
 // Thinning says what to keep of one part of an index. Any one goroutine may use it.
 type Thinning struct {
-	after                 uint64          // The entries up to here have been thinned before.
-	wasResident, resident map[string]bool // At that entry, and at the part's end.
+	after                 uint64            // The entries up to here have been thinned before.
+	wasResident, resident map[string]uint64 // Each one's first entry, at that entry and at the part's end.
 	residentTags          map[Tag]bool
 }
 
@@ -40,11 +41,11 @@ func NewThinning(salt, ignoredHashBits uint64, states [][]byte, few int, after u
 	return t, err
 }
 
-func residentAfter(states [][]byte) (map[string]bool, error) {
+func residentAfter(states [][]byte) (map[string]uint64, error) {
 	markets, _, err := readStates(0, states)
-	ids := make(map[string]bool, len(markets))
+	ids := make(map[string]uint64, len(markets))
 	for i := range markets {
-		ids[markets[i].id] = true
+		ids[markets[i].id] = markets[i].first
 	}
 	return ids, err
 }
@@ -61,15 +62,17 @@ func (t *Thinning) Row(id string, value []byte) (keep bool, pointerValue []byte,
 	if strings.ContainsRune(id, tallySeparator) {
 		return false, nil, nil
 	}
-	if t.resident[id] {
-		return true, nil, nil
-	}
 	m, err := decodeRow(value)
+	first, resident := t.resident[id]
+	// A market that a stray has opened again may not know of its earlier records. Its next pointer would then leave them out.
+	if resident && first <= cmp.Or(m.first, m.entry) {
+		return true, nil, err
+	}
 	p := pointer{Span: Span{max(m.first, t.after+1), m.entry}}
-	if t.wasResident[id] {
+	if _, was := t.wasResident[id]; was {
 		p.First = max(m.first, 1) // Its earlier links were kept, and may now go.
 	}
-	p.isRow = m.first > t.after && m.position <= maxRecordsWithoutRow
+	p.isRow = !resident && m.first > t.after && m.position <= maxRecordsWithoutRow
 	return !p.isRow, p.encode(), err
 }
 

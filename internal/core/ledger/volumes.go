@@ -214,10 +214,10 @@ func (j *job) scanUnlinked(within Span, maxBlocks int, visit func(entry uint64, 
 	return err
 }
 
-// droppedRows returns the pointers that may stand for the market's first row, which its other rows do not cover.
+// droppedRows returns the pointers that may stand for a row of the market's, which its other rows do not cover.
 func (j *job) droppedRows() ([]pointer, error) {
-	err, covered := j.loadPointers(), cmp.Or(j.stored.first, math.MaxUint64)
-	return slices.DeleteFunc(slices.Clone(j.pointers), func(p pointer) bool { return !p.isRow || p.Last >= covered }), err
+	err, covered := j.loadPointers(), Span{cmp.Or(j.stored.first, math.MaxUint64), j.stored.entry}
+	return slices.DeleteFunc(slices.Clone(j.pointers), func(p pointer) bool { return !p.isRow || covered.Contains(p.Last) }), err
 }
 
 // addUpDroppedRow completes the stored market from its first records, if their row has gone.

@@ -821,7 +821,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Point only at a closed market's newest links", "core/ledger/thin.go",
-		"if t.wasResident[id] {",
+		"if _, was := t.wasResident[id]; was {",
 		"if false {",
 	},
 	{

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // decideBlindly adds to the log what an owner decides whose index has hidden every market from it.
@@ -71,34 +70,65 @@ func TestALogWithStraysGivesTheOriginalRecords(t *testing.T) {
 	}
 }
 
-func TestAMarketThatWasOpenedAgainKeepsBothItsSetsOfKeys(t *testing.T) {
-	for name, forget := range waysToForget {
-		t.Run(name, func(t *testing.T) {
-			o := newThinOwner(t, func(t *Tuning) { t.MarketCacheBytes = 1 << 20 })
-			older := o.send(opening("m"), betOn("m", 0))
-			o.send(closing("m"))
-			forget(o)
-			newer := o.decideBlindly(o.rest, opening("m"), betOn("m", 1))[1]
-			again := closing("m")
-			again.RequestID = "again"
-			o.send(again)
-			for _, step := range []func(){o.forget, o.age} {
-				step()
-				o.retry(betOn("m", 0), older)
-				o.retry(betOn("m", 1), newer)
+func TestAMarketThatWasOpenedAgainGivesItsFirstRecords(t *testing.T) {
+	for first, before := range waysToForget {
+		for second, after := range waysToForget {
+			for _, bets := range []int{3, 60} { // Only the larger market keeps its row.
+				for _, asked := range []bool{false, true} { // While it is open.
+					t.Run(fmt.Sprint(first, "-", second, "-", bets, "-", asked), func(t *testing.T) {
+						o := newThinOwner(t, func(t *Tuning) { t.MarketCacheBytes = 1 << 20 })
+						o.send(opening("m"))
+						want := map[int]ledger.Record{}
+						for i := range bets {
+							want[i] = o.send(betOn("m", i))
+						}
+						retryAll := func() {
+							for _, i := range []int{2, 1, 0, -1} {
+								o.retry(betOn("m", i), want[i])
+							}
+						}
+						o.send(closing("m"))
+						before(o)
+						again, left := closing("m"), 5
+						again.RequestID = "again"
+						o.decideBlindly(func() {
+							if left--; left > 1 {
+								return
+							}
+							must(t, ledger.Scan(ledgertest.Epoch, o.Log[len(o.Log)-1], func(rec *ledger.Record) {
+								if rec.Account != "" {
+									want[-1] = *rec
+								}
+							}))
+							for range 20 { // The newest entries are answered from memory.
+								o.commit()
+							}
+							if after(o); asked {
+								retryAll()
+							}
+						}, betOn("m", 1), opening("m"), betOn("m", 2), betOn("m", -1), again)
+						for range 40 {
+							o.thin()
+						}
+						o.restart()
+						retryAll()
+					})
+				}
 			}
-		})
+		}
 	}
 }
 
 func TestAMarketThatIsOpenAgainKnowsItsEarlierKeys(t *testing.T) {
-	if knownissue.StillFails(t, "a-market-that-began-again", "a retry got error <nil>") {
-		return
+	for _, before := range waysToForget {
+		for _, after := range waysToForget {
+			o := newThinOwner(t, nil)
+			first := o.send(opening("m"), betOn("m", 1), betOn("m", 0))
+			o.send(closing("m"))
+			o.forget()
+			before(o)
+			o.decideBlindly(func() { after(o) }, opening("m"))
+			o.retry(betOn("m", 0), first)
+		}
 	}
-	o := newThinOwner(t, nil)
-	first := o.send(opening("m"), betOn("m", 1), betOn("m", 0))
-	o.send(closing("m"))
-	o.forget()
-	o.decideBlindly(o.rest, opening("m"))
-	o.retry(betOn("m", 0), first)
 }

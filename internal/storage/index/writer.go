@@ -107,6 +107,9 @@ func (w *writer) appendPage(level int) {
 		w.chunk = append(binary.LittleEndian.AppendUint16(append(w.chunk, byte(level)), uint16(len(page))), page...)
 	}
 	w.chunk = append(w.chunk, make([]byte, start+int(w.pageSize)-wordSize-len(w.chunk))...)
+	if w.inRows && level > 0 { // A follower asks their filters about each new market, and may make no search that would read them.
+		w.store.pages.Add(pageID{w.run, w.ended}, slices.Clone(w.chunk[start:]))
+	}
 	w.chunk = wire.Word(w.chunk, w.checksum(w.chunk[start:], w.ended*w.pageSize))
 	w.levels[level], w.ended = page[:0], w.ended+1
 }
