@@ -175,7 +175,10 @@ func (c *cluster) mustKeepOut(older, newer string) {
 	c.install(older)
 	c.refuse(newer, "node restart --all", "no node was touched", "north-1", "witness-1")
 	c.Fault("kill", "north-2")
-	c.refuse(older, "serve --node north-2 --config "+c.configFile(), "run the version that wrote it")
+	// It meets the protocol first, if the nodes have raised that by now, and otherwise the format.
+	said, err := c.run(older, "serve --node north-2 --config "+c.configFile())
+	isTooOld := strings.Contains(said, "install a newer release") || strings.Contains(said, "run the version that wrote it")
+	harness.Must(c.t, harness.Expect(err != nil && isTooOld, "the old program ended with %v: %s", err, said))
 	c.install(newer)
 	c.Fault("start", "north-2")
 	c.AwaitEveryCopy()
