@@ -14,6 +14,8 @@ An error was final by its code alone, and Connect makes up `InvalidArgument` for
 Only a code that came in a `grpc-status` is final. Every write is held to its schema in one place, which retires the checks of single fields: an unknown field, a null and an inexact number are refused. So is an unknown kind.
 `read` of a method that records something now ends in doubt, as `write` does.
 
+An independent test got past the first version with a `Date` for a timestamp, which went as 1970, a null request id, which drew a new one, and a number for an account. Those are refused too.
+
 ## Test
 The last two of `sdk/typescript/test/goaway.ts`.
 

@@ -89,7 +89,7 @@ export class Homeward {
    * @throws {InDoubtError} if it has no final answer in time.
    */
   async placeBet(bet: MessageInitShape<typeof PlaceBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    const request = { ...bet, requestId: bet.requestId || randomUUID() };
+    const request = withRequestId(bet);
     return receipt(await this.write(BetService.method.placeBet, request, options), keyOf(request));
   }
 
@@ -98,7 +98,7 @@ export class Homeward {
    * A cancel with no request id is given one.
    */
   async cancelBet(cancel: MessageInitShape<typeof CancelBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    const request = { ...cancel, requestId: cancel.requestId || randomUUID() };
+    const request = withRequestId(cancel);
     return receipt(await this.write(BetService.method.cancelBet, request, options), keyOf(request, RecordKind.CANCEL));
   }
 
@@ -117,7 +117,7 @@ export class Homeward {
 
   /** Changes a market's rules, if it is at `marketVersion`. An amendment with no request id is given one. */
   async amendMarket(amendment: MessageInitShape<typeof AmendMarketRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    const request = { ...amendment, requestId: amendment.requestId || randomUUID() };
+    const request = withRequestId(amendment);
     return receipt(await this.write(MarketService.method.amendMarket, request, options), keyOf(request, RecordKind.CHANGE));
   }
 
@@ -150,7 +150,7 @@ export class Homeward {
 
   /** Excludes, freezes or reopens a funded account. A reopen needs `accountVersion`. A change with no request id is given one. */
   async setAccountStatus(change: MessageInitShape<typeof SetAccountStatusRequestSchema>, options?: CallOptions): Promise<EntryReceipt> {
-    const request = { ...change, requestId: change.requestId || randomUUID() };
+    const request = withRequestId(change);
     return entryReceipt(await this.write(AccountService.method.setAccountStatus, request, options), request);
   }
 
@@ -226,7 +226,7 @@ export class Homeward {
     this.requireOpen(signal);
     if (this.calls.size >= this.options.maxInFlight) throw new HomewardError("busy", "too many calls in flight: wait for some to finish");
 
-    if (key !== undefined) requireExact(method.input, init);
+    if (key !== undefined) requireExact(method.input, init, key.kind ?? RecordKind.BET);
     const request = snapshot(method.input, init);
     const call = new Call(this.router, this.hedges, this.pacer, {
       attempt: (endpoint, timeoutMs) => endpoint.call(method, request, timeoutMs),
@@ -261,6 +261,11 @@ function stopped(failure: keyof typeof reasons): HomewardError {
 function onAbort(signal: AbortSignal | undefined, listener: () => void): () => void {
   signal?.addEventListener("abort", listener);
   return () => signal?.removeEventListener("abort", listener);
+}
+
+/** A null is an id that went missing, and is left to be refused. */
+function withRequestId<Request extends { requestId?: string }>(request: Request): Request {
+  return request.requestId === undefined || request.requestId === "" ? { ...request, requestId: randomUUID() } : request;
 }
 
 function keyOf(request: object, kind = RecordKind.BET): Key {

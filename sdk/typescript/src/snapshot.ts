@@ -26,27 +26,30 @@ export function snapshot<I extends DescMessage>(schema: I, init: MessageInitShap
  * Refuses what encoding would drop or round, in a write that the compiler has not checked.
  * A release whose amount was misspelt, or null, would otherwise release all that is left.
  */
-export function requireExact(schema: DescMessage, init: object): void {
+export function requireExact(schema: DescMessage, init: object, kind?: number): void {
   for (const [name, value] of Object.entries(init)) {
     const field = schema.fields.find(({ localName }) => localName === name);
-    const saysNothing = value === undefined || value === "";
-    const isOfKeyOrMessage = name === "kind" || name.startsWith("$");
-    if (field !== undefined && value !== undefined) {
-      for (const item of Array.isArray(value) ? value : [value]) requireExactValue(field, item);
-    } else if (!saysNothing && !isOfKeyOrMessage) {
-      throw new HomewardError("invalid", `${schema.name} has no field ${name}`);
+    if (value === undefined || name.startsWith("$")) continue;
+    if (field === undefined) {
+      const isOfItsKey = value === "" || (name === "kind" && value === kind);
+      if (!isOfItsKey) throw new HomewardError("invalid", `${schema.name} has no field ${name}`);
+    } else {
+      for (const item of field.fieldKind === "list" && Array.isArray(value) ? value : [value]) requireExactValue(field, item);
     }
   }
 }
 
 function requireExactValue(field: DescField, value: unknown): void {
-  const is64Bits = field.scalar === ScalarType.INT64 || field.scalar === ScalarType.UINT64;
-  if (field.message !== undefined) {
-    requireExact(field.message, value ?? {});
-  } else if (is64Bits && !isExactInteger(field, value)) {
-    throw new HomewardError("invalid", `a number cannot hold 64 bits: give the ${field.localName} as a bigint`);
-  } else if (value === null) {
-    throw new HomewardError("invalid", `${field.localName} is null: give it a value, or leave it out`);
+  const { localName: name, scalar, message } = field;
+  if (value === null) {
+    throw new HomewardError("invalid", `${name} is null: give it a value, or leave it out`);
+  } else if (message !== undefined) {
+    if (typeof value !== "object" || value instanceof Date) throw new HomewardError("invalid", `give ${name} as a ${message.name}`);
+    requireExact(message, value);
+  } else if ((scalar === ScalarType.INT64 || scalar === ScalarType.UINT64) && !isExactInteger(field, value)) {
+    throw new HomewardError("invalid", `a number cannot hold 64 bits: give the ${name} as a bigint`);
+  } else if (scalar === ScalarType.STRING && typeof value !== "string") {
+    throw new HomewardError("invalid", `give ${name} as a string`);
   }
 }
 

@@ -63,6 +63,11 @@ test("a write that would be sent as another is refused", async (t) => {
   for (const mistake of [{ kind: "7" }, { kind: "RECORD_KIND_PAYOUT" }, { kind: 7n }, { kind: 99 }] as object[]) {
     await assert.rejects(homeward.resolveBet({ ...key, ...mistake }, soon), { failure: "invalid" });
   }
+  const bet = { selection: 1, side: Side.BACK, price: 250, stake: 10n };
+  const ofBets = [{ notAfter: new Date() }, { notAfter: 5 }, { notAfter: null }, { requestId: null }, { requestId: 0 }, { account: 7 }];
+  for (const mistake of [...ofBets, { marketVersion: [] }, { kind: 7 }] as object[]) {
+    await assert.rejects(homeward.placeBet({ ...key, bet, ...mistake }, soon), { failure: "invalid" });
+  }
   await assert.rejects(homeward.read(BetService.method.releaseBet, release, soon), InDoubtError);
 });
 
