@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // homecoming is the back-off for a shard's return to a node that placement prefers. A return fails
@@ -19,7 +20,8 @@ type homecoming struct {
 	owner  topology.NodeID
 	losses map[topology.NodeID]loss
 
-	returnedIn topology.Epoch // This replica ended that epoch by giving the shard back, so its grant is old news.
+	firstWasWell bool           // See watchFirstChoice.
+	returnedIn   topology.Epoch // This replica ended that epoch by giving the shard back, so its grant is old news.
 }
 
 // loss is what is remembered of a node that once lost the shard to one that placement likes less.
@@ -59,6 +61,19 @@ func (h *homecoming) observe(owner topology.NodeID, rank []topology.NodeID, now 
 		}
 	}
 	h.losses[previous] = loss{displaced: true, dueAt: now.Add(h.settle << failures), failures: failures}
+}
+
+// watchFirstChoice is for a replica that has restarted since placement's first choice lost the shard, and so has forgotten its failed
+// returns. If it sees that node turn slow anew, it assumes one. Otherwise it would make those returns again, only to count them.
+func (h *homecoming) watchFirstChoice(first topology.NodeID, node *peers.Facts) {
+	turnedSlow := h.firstWasWell && node.Slow != peers.Well
+	h.firstWasWell = node.Alive && node.Slow == peers.Well
+	if !turnedSlow || h.owner == 0 || h.owner == first {
+		return
+	}
+	if _, remembered := h.losses[first]; !remembered {
+		h.losses[first] = loss{failures: 1}
+	}
 }
 
 func (h *homecoming) displaced(node topology.NodeID) bool { return h.losses[node].displaced }

@@ -43,3 +43,14 @@ func TestAShardAnswersWithin335MillisecondsOfLosingItsRegion(t *testing.T) {
 		}
 	})
 }
+
+// North-2 owns the shard when it restarts, and so forgets that north-1 has already failed one return.
+func TestARestartBesideABurstyDiskRepeatsNoFailedReturn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a few seconds")
+	}
+	t.Parallel()
+	if result := mustFindCell(t, "2+2+1/bursty-disk@north-1/restarted@north-2").Play(0, nil); !result.Passed() {
+		t.Errorf("%v, with %v", result.Phases, result.Violation)
+	}
+}
