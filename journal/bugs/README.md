@@ -245,6 +245,7 @@ These, and all below, are mended.
 - [Reads of a market with many removed selections broke a stock gRPC stream](removed-selections-burst-a-message.md)
 - [A node whose disk had hung held its calls for 2 s](a-hung-disk-holds-its-calls.md)
 - [An emptied region took over, but none of its nodes was ready](an-emptied-region-is-never-ready.md)
+- [After a restart, an owner gave a shard back to a node that kept turning slow](a-restart-forgets-failed-returns.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
