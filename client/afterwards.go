@@ -22,7 +22,7 @@ type Release struct {
 	Market  string
 	Account string
 	// RequestID is the release's own, and is required: a program that repeats its work after a
-	// crash must repeat the id too. Derive it from the cause, such as the position of the cancel.
+	// crash must repeat the id too. Derive it from the cause, such as the request id of the cancel.
 	RequestID    string
 	BetRequestID string
 	Cause        ReleaseCause

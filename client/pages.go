@@ -50,6 +50,9 @@ func readPages[M any, P page[M]](ctx context.Context, c *Client, feed Feed, kind
 		if feed.FromNow && feed.After == "" {
 			t.slack = hedgeLasts // The first page waits for a word from every owner.
 		}
+		if d := c.detour.Load(); d != nil && !feed.Follow && time.Now().Before(d.until) {
+			t.turns = d.turns
+		}
 		t.current = t.visit(t.nextNode())
 		for yieldedAt := (time.Time{}); ; {
 			m, err := t.next()
@@ -90,6 +93,13 @@ type tour[M any] struct {
 	returnAt      time.Time     // Zero unless the reader may be away from its region.
 }
 
+// detour is where a client's reads begin for a while after a node has failed one. A program that
+// makes many short reads would otherwise wait for the same dead node in each.
+type detour struct {
+	turns int
+	until time.Time
+}
+
 // next returns the page that follows t.after, or io.EOF, or a final error.
 func (t *tour[M]) next() (*M, error) {
 	for t.goHomeIfDue(); ; t.current = t.visit(t.nextNode()) {
@@ -108,6 +118,7 @@ func (t *tour[M]) next() (*M, error) {
 			return nil, fmt.Errorf("no node has got any further for %v: %w", patience, t.why)
 		}
 		t.interrupt(err, awayAfterError)
+		t.client.detour.Store(&detour{t.turns, time.Now().Add(awayAfterError)})
 		sleep(t.ctx, feedPause)
 	}
 }

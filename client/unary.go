@@ -87,6 +87,12 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 		}
 		m, err := unary(ctx, s.markets.Halt, &v1.HaltRequest{Halt: r.id, AllowPartial: true})
 		return Result{undecided: m.GetUndecided(), Err: err}
+	case resentWithdrawal:
+		m, err := unary(ctx, s.accounts.ResendWithdrawal, &v1.WithdrawRequest{Account: r.Account, RequestId: r.RequestID, Amount: r.Amount})
+		return Result{Entry: EntryReceipt{m.GetEntry(), m.GetDurableIn()}, Err: err}
+	case resumeFunds:
+		_, err := unary(ctx, s.accounts.ResumeFunds, &v1.ResumeFundsRequest{})
+		return Result{Err: err}
 	case haltQuery:
 		m, err := unary(ctx, s.markets.ListHalts, &v1.ListHaltsRequest{})
 		return Result{halts: m, Err: err}

@@ -864,6 +864,56 @@ paths:
             $ref: '#/definitions/ResolveEntryRequest'
       tags:
         - AccountService
+  /homeward.v1.AccountService/ResendWithdrawal:
+    post:
+      summary: |-
+        ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
+        a new withdrawal, it is decided while funds are on hold. It needs the role admin.
+      operationId: AccountService_ResendWithdrawal
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/EntryReceipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/WithdrawRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/ResumeFunds:
+    post:
+      summary: |-
+        ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
+        It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
+      operationId: AccountService_ResumeFunds
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ResumeFundsResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResumeFundsRequest'
+      tags:
+        - AccountService
   /homeward.v1.AccountService/GetEntry:
     post:
       summary: GetEntry is GetBet for such a key. Its not_found is never final.
@@ -1573,8 +1623,8 @@ definitions:
       refunded:
         type: string
         format: int64
-        description: All that it was ever refunded for accepted bets which could not
-          be rebuilt.
+        description: All that it was ever refunded for bets which were accepted, or
+          may have been, and could not be rebuilt.
       reversed:
         type: string
         format: int64
@@ -2505,6 +2555,16 @@ definitions:
       Outcome is what became of a request. Every outcome is final.
 
        - OUTCOME_ABORTED: A resolve claimed the key before any bet did, so no bet ever will.
+  Overdraft:
+    type: object
+    properties:
+      market:
+        type: string
+      amount:
+        type: string
+        format: int64
+    description: Overdraft is what a market has paid out beyond the stakes that a
+      salvage or a restore has left it.
   PayOutRequest:
     type: object
     properties:
@@ -3441,6 +3501,14 @@ definitions:
         type: boolean
         description: 'From the owner only: since a salvage or a restore, its funds
           have yet to agree with every other shard''s.'
+      reconcilingInVain:
+        type: boolean
+        description: 'From the owner only: it has offered the others all that it can
+          read, and their funds still differ.'
+      fundsOnHold:
+        type: boolean
+        description: 'From the owner only: it has funded accounts, whose bets and
+          withdrawals wait for AccountService.ResumeFunds.'
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object
@@ -3528,6 +3596,10 @@ definitions:
         format: date-time
     description: Restriction is an exclusion or a freeze that is in force. But for
       status, its fields are those of Suspension.
+  ResumeFundsRequest:
+    type: object
+  ResumeFundsResponse:
+    type: object
   ResumeRequest:
     type: object
     properties:
@@ -3781,6 +3853,17 @@ definitions:
         type: boolean
         description: 'After a salvage or a restore: it has yet to agree with every
           other shard.'
+      onHold:
+        type: boolean
+        description: It has reconciled, and accepts no funded bet or withdrawal until
+          AccountService.ResumeFunds.
+      overdrafts:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Overdraft'
+        description: The markets whose funded escrows are in debt. They are paged
+          with debts, where each one's name has a Debt that may be empty.
     description: ShardBooks sums up the funded money of one shard, at one place in
       its log.
   Side:

@@ -45,6 +45,21 @@ On real processes, 170,000 lost halves were reconciled in 5.7 s, on three cores.
 - **A payout of 2,000,001 was reversed in silence,** because a bet of 1 had been lost from both logs. The books balanced, and nobody was in debt. `books check` now names every account with a reversal or such a refund.
   To rebuild part of a payout would have changed a record's terms under its key.
 
+## The hold on funds
+Added 2027-01-09. Five manual steps guarded the money of a lost withdrawal, and [three checks tripped on them](bugs/a-loss-lets-money-be-spent-twice.md). Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| One command that takes the five steps, excluding accounts meanwhile | Whoever ends the halt without it is as unsafe as before, and a new withdrawal can still overtake a lost one |
+| Refuse to end the halt until the operator has spoken | The lost payouts and withdrawals would have to pass the halt, which every checker holds that nothing does. Plain accounts would wait too |
+| Hold only if something was lost | Nothing that is left can tell |
+| Begin the hold in the opening | Every node makes that entry from the plan, which would need to say which protocol is in force |
+| **Begin it in the entry that ends reconciling** | Built. Reconciling holds the same requests until then, and old entries mean what they did |
+
+At first the hold left funded bets undecided. Their retries could then have been accepted an hour later, at old odds, so it rejects them as a halt does.
+
+`books resend` refuses a request id that a spreadsheet may have made of one in the ledger, unless it is given `--allow-lookalikes`. `books check` names single requests only during the hold or with `--keys`, because that reads history, and the check is run every few minutes.
+
 ## How it was checked
 A seed of the simulator seldom loses half of a transfer. So `TestNoLossesMakeOrDestroyMoney` joins two real owners by errands that are late, lost and repeated, and cuts their logs six times a run, half of them before they have come to rest.
 Its first 1,500 runs ended with 6,729 repairs in their logs, of all nine kinds, and no money made or lost. `make mutants` plants twelve bugs in these rules.

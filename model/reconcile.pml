@@ -20,8 +20,8 @@ bool reconciling[2];
 
 hidden byte  newest, closed, stakesAgree, payoutsAgree, unrepaired, owes;
 hidden short taken, staked, credited, paidOut;
-hidden byte  no_retry_moves_money_twice, no_escrow_is_negative, the_books_balance_at_rest, reconciling_ends,
-             nothing_owed_is_withdrawn, no_needless_reversal, halves_match_once_reconciled;
+hidden byte  no_retry_moves_money_twice, only_a_loss_leaves_an_escrow_in_debt, the_books_balance_at_rest, reconciling_ends,
+             nothing_owed_is_withdrawn, halves_match_once_reconciled;
 
 /* While the audit is trying a step, that only notes that it had something to write. */
 hidden byte trying, atRest;
@@ -220,16 +220,6 @@ inline notePaid(id, n) {
 
 /* ---- The market is offered the account's halves ---- */
 
-#ifdef NO_STAKES_FIRST
-#define STAKES_ARE_IN true
-#else
-#define STAKES_ARE_IN stakesAgree
-#endif
-#ifdef NO_ESCROW_CHECK
-#define CAN_PAY true
-#else
-#define CAN_PAY (escrow > 0)
-#endif
 #ifdef NO_BORN_PAID
 #define ITS_CREDIT(n) 0
 #else
@@ -248,21 +238,14 @@ inline rebuildBet(id, n, able) {
 	fi
 }
 
-inline rebuildPayout(id, n) {
+/* Likewise a payout. Whatever the escrow has, it is no reason: that may be left in debt. */
+inline rebuildPayout(id, n, able) {
 	compareFlows(n, market.length);
-	unrepaired = false;
-	for (s : 1 .. BETS) {
-		readBet(s, market.length);
-		readDebits(s, statement.length);
-		unrepaired = unrepaired || !found && taken && closed
-	}
 	readPayout(id, market.length);
 	readCredits(id, n);
-	addUpMarket(market.length);
 	if
-	:: !found && credited && STAKES_ARE_IN ->
-		check(no_needless_reversal, CAN_PAY || !unrepaired);
-		need = (CAN_PAY -> accepted : rejected);
+	:: !found && credited && stakesAgree ->
+		need = (able -> accepted : rejected);
 		write(MARKET, payout, id, 1, need, ITS_CREDIT(n))
 	:: else
 	fi
@@ -371,7 +354,7 @@ inline audit() {
 	}
 	for (each : 1 .. PAYOUTS) {
 		takeCredit(each, market.length);
-		rebuildPayout(each, statement.length);
+		rebuildPayout(each, statement.length, true);
 		agreeWithPayout(each, market.length)
 	}
 	trying = false;
@@ -381,7 +364,7 @@ inline audit() {
 
 	addUpStatement(statement.length);
 	addUpMarket(market.length);
-	check(no_escrow_is_negative, escrow >= 0);
+	check(only_a_loss_leaves_an_escrow_in_debt, escrow >= 0 || epoch > 1);
 	check(the_books_balance_at_rest, !atRest || paidIn == balance + escrow);
 	checkNothingIsLeft()
 }
@@ -411,7 +394,7 @@ end:
 	choosing(A_PAYOUT, payOut(key))
 	choosing(A_PAYOUT; OF_MARKET, takeCredit(key, seen))
 	choosing(A_PAYOUT; OF_ACCOUNT, notePaid(key, seen))
-	choosing(A_PAYOUT; OF_ACCOUNT, rebuildPayout(key, seen))
+	choosing(A_PAYOUT; OF_ACCOUNT; select(also : 0 .. 1), rebuildPayout(key, seen, also))
 	choosing(A_PAYOUT; OF_MARKET, agreeWithPayout(key, seen))
 	choosing(OF_MARKET, resume(ACCOUNT, statement.length, seen))
 	choosing(OF_ACCOUNT, resume(MARKET, seen, market.length))

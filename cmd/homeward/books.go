@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -11,8 +12,8 @@ import (
 )
 
 func newBooks() *cobra.Command {
-	cmd := newNoun("books", "Check that no funded money has been made or lost", `  homeward books check`)
-	cmd.AddCommand(newBooksCheck())
+	cmd := newNoun("books", "Check the funded money, and put it right after a loss", `  homeward books check`)
+	cmd.AddCommand(newBooksCheck(), newBooksResend())
 	return cmd
 }
 
@@ -24,6 +25,7 @@ func newBooksCheck() *cobra.Command {
 what each shard has sent to another has arrived. It exits 1 if money was made or lost,
 and names each account with a debt, and each pair of shards that disagree. It also names
 each account whose bets or payouts a salvage or a restore could not keep.
+Until homeward books resend has been run after such a loss, it exits 1 and names each request.
 
 A running cluster is checked under any load, without reading its history. That needs a
 token with the role read. A backup or a store is read whole, and needs no cluster.`,
@@ -33,8 +35,12 @@ token with the role read. A backup or a store is read whole, and needs no cluste
 	}
 	target := addClusterFlags(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print the findings as JSON")
+	// --keys is off because it may read the whole history (journal/reconciling.md).
+	keys := cmd.Flags().Bool("keys", false, "name each request that was undone or has only one half, from the cluster's history")
 	check := func(args []string) (*books.Report, error) {
-		if len(args) > 0 {
+		if len(args) > 0 && *keys {
+			return nil, errors.New("--keys is for a running cluster: leave it out")
+		} else if len(args) > 0 {
 			return checkCopy(cmd, args[0])
 		}
 		sdk, err := target.connect("")
@@ -42,17 +48,27 @@ token with the role read. A backup or a store is read whole, and needs no cluste
 			return nil, err
 		}
 		defer sdk.Close()
-		return books.Check(cmd.Context(), sdk, printInterruption(cmd))
+		report, err := books.Check(cmd.Context(), sdk, printInterruption(cmd))
+		if err != nil || !*keys && !report.OnHold {
+			return report, err
+		}
+		if err = report.NameUndone(cmd.Context(), sdk); err == nil && *keys {
+			err = report.NameGaps(cmd.Context(), sdk, printInterruption(cmd))
+		}
+		if err != nil {
+			err = fmt.Errorf("cannot name every request: %w", err)
+		}
+		return report, err
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		report, err := check(args)
-		if err != nil {
+		if report == nil {
 			return err
 		}
 		if *asJSON {
-			return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(report), report.Err())
+			return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(report), report.Err(), err)
 		}
-		return errors.Join(report.Print(cmd.OutOrStdout()), report.Err())
+		return errors.Join(report.Print(cmd.OutOrStdout()), report.Err(), err)
 	}
 	return cmd
 }

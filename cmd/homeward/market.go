@@ -114,7 +114,7 @@ func printReading(w io.Writer, market string, r *client.Reading) error {
 		fmt.Fprintln(w, "only a halt suspends it: see homeward market reopen --all")
 	}
 	fmt.Fprintf(w, "escrow %d %s\n", r.Escrow, describeSource(r))
-	if r.FundedEscrow > 0 {
+	if r.FundedEscrow != 0 {
 		fmt.Fprintf(w, "%d of that is from funded accounts\n", r.FundedEscrow)
 	}
 	if r.PaidOut > 0 {

@@ -76,8 +76,8 @@ Every other node must answer. If it is interrupted, run it again.`,
 const afterSalvage = `
 Generation %s has begun, halted. Its token is in %s.
 Give each client a new token, and check the ledger against your own records.
-If you have funded accounts, send the newest deposits, freezes and self-exclusions again:
-see docs/funds.md, also for withdrawals. Then:
+If you have funded accounts, their money is on hold until you run homeward books resend,
+which ends the halt too: see docs/funds.md. Otherwise:
 
   homeward market reopen --all --halt %s
 

@@ -375,3 +375,18 @@ groups:
         annotations:
           summary: "The funds of {{ $value }} shards have yet to agree, so funded bets and withdrawals are undecided."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardreconciling
+
+      - alert: HomewardReconcilingInVain
+        expr: sum(homeward_shards_reconciling_in_vain) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have compared all that they can read, and their funds still differ."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardreconcilinginvain
+
+      - alert: HomewardFundsOnHold
+        expr: sum(homeward_shards_with_funds_on_hold) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Nothing is staked or withdrawn until homeward books resend has been run."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardfundsonhold

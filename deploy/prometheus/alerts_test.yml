@@ -442,6 +442,8 @@ tests:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x30}
       - {series: 'homeward_oldest_transfer_seconds{node="north-1", site="north"}', values: 0 30 0 30+60x20}
       - {series: 'homeward_shards_reconciling{node="north-1", site="north"}', values: 2x20}
+      - {series: 'homeward_shards_reconciling_in_vain{node="north-1", site="north"}', values: 0x3 1x20}
+      - {series: 'homeward_shards_with_funds_on_hold{node="north-1", site="north"}', values: 1x20}
       - {series: 'homeward_accounts_in_debt{node="north-1", site="north"}', values: 0x3 1x20}
       - {series: 'homeward_shard_fullest_ratio{node="north-1", site="north", of="accounts"}', values: 0.9x20}
       - {series: 'homeward_shard_fullest_ratio{node="north-1", site="north", of="markets"}', values: 0.7x20}
@@ -454,5 +456,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="HomewardMoneyHeldUp"}', value: 1}
           - {labels: '{alertname="HomewardReconciling"}', value: 1}
+          - {labels: '{alertname="HomewardReconcilingInVain"}', value: 1}
+          - {labels: '{alertname="HomewardFundsOnHold"}', value: 1}
           - {labels: '{alertname="HomewardAccountsInDebt"}', value: 1}
           - {labels: '{alertname="HomewardShardFillingUp"}', value: 1}

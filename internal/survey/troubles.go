@@ -31,7 +31,7 @@ func (e examination) troubles() []Trouble {
 	if len(found) == 0 {
 		found = e.unexplained()
 	}
-	found = slices.Concat(found, e.halts(), e.reconciling(), e.disksNearlyFull(), e.storesBehind())
+	found = slices.Concat(found, e.fundsOnHold(), e.halts(), e.reconciling(), e.disksNearlyFull(), e.storesBehind())
 	for i := range found {
 		found[i].Happened.Short = words.Sentence(found[i].Happened.Short)
 	}

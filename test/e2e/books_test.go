@@ -31,6 +31,10 @@ func TestTheBooksBalanceUnderLoadAndInABackupAndAfterItsRestore(t *testing.T) {
 	succeeds(t, []string{"restore", folder, "--config", restored.configFile()}, "Restored")
 	restored.launch()
 	t.Cleanup(restored.finish)
+	await(t, "the hold on funds to be ended", func() error {
+		out, _ := harness.Homeward(t, "books", "resend", "--nothing", "--dir", restored.options.Dir)
+		return harness.Mentions(out, "money can be staked")
+	})
 	var atRest books.Report
 	await(t, "the transfers that were open to end", func() error {
 		atRest = balanced(t, "--dir", restored.options.Dir)
@@ -39,9 +43,11 @@ func TestTheBooksBalanceUnderLoadAndInABackupAndAfterItsRestore(t *testing.T) {
 	if want := backedUp.Balances + backedUp.Escrow + backedUp.InTransit; atRest.Balances+atRest.Escrow != want || atRest.Accounts < w.Accounts {
 		t.Errorf("the backup had %+v, and its restore has %+v", backedUp, atRest)
 	}
-	// A closed cut leaves nothing to reconcile.
+	// A closed cut leaves no half to rebuild. Only the refunds of its open debits are marked, since their bets may have been accepted.
 	for _, command := range []string{"export", "export --entries"} {
-		must(t, expect(!strings.Contains(restored.operate(command, "north.a0"), "rebuilt"), "%s shows something that had to be rebuilt", command))
+		for line := range strings.Lines(restored.operate(command, "north.a0")) {
+			must(t, expect(!strings.Contains(line, "rebuilt") || strings.Contains(line, "ENTRY_KIND_REFUND"), "%s shows something that had to be rebuilt: %s", command, line))
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -129,6 +130,22 @@ func judgeBooksCheck(b *Books, printed string, passed bool, expect expecter) {
 		if a.Debt > 0 {
 			expect("shortfalls-are-named", named[account], "%s owes %d, and books check says %s", account, a.Debt, lastLines(printed, 4))
 		}
+	}
+	onHold := !b.Began.IsZero() && !b.Resent
+	for account, a := range b.Accounts {
+		for _, e := range a.Entries {
+			if undone := e.Rebuilt && (e.Kind == refund || e.Kind == reversal); undone && onHold {
+				expect("shortfalls-are-named", strings.Contains(printed, e.RequestId+" of "+account+" on "+e.Market), "books check does not name {%v}", e)
+			}
+		}
+	}
+	for market, m := range b.Markets {
+		expect("shortfalls-are-named", m.FundedEscrow >= 0 || named[market], "%s has an escrow of %d, and books check says %s", market, m.FundedEscrow, lastLines(printed, 4))
+	}
+	if onHold {
+		onlyForTheHold := strings.Contains(printed, "funds are on hold") && !strings.Contains(printed, "do not balance")
+		expect("sound-books-pass", !passed && onlyForTheHold, "%s", lastLines(printed, 6))
+		return
 	}
 	expect("sound-books-pass", passed || b.debtors() > 0, "%s", lastLines(printed, 6))
 }

@@ -18,6 +18,7 @@ type Books struct {
 	Began   time.Time
 	Earlier []*Try // those of every generation before it
 	Owed    []*Try // the answers among those that it must have kept
+	Resent  bool   // books resend has succeeded
 
 	// The ledger at rest. Each reading has all of its entries or records.
 	Accounts map[string]*pb.ReadAccountResponse
@@ -183,8 +184,10 @@ func (c *booksChecker) replayMarket(m *pb.ReadMarketResponse) {
 			continue
 		}
 		escrows[isFunded(r.Account)] += r.Liability - r.Amount
-		c.expect("escrow-is-never-negative", escrows[true]+escrows[false] >= 0, "it is %d after {%v}", escrows[true]+escrows[false], r)
-		c.expect("escrows-are-apart", escrows[true] >= 0 && escrows[false] >= 0, "%d is funded and %d plain after {%v}", escrows[true], escrows[false], r)
+		// Only a release or a payout that is rebuilt may take a funded escrow into debt, or further into it.
+		covered := escrows[isFunded(r.Account)] >= 0 || isFunded(r.Account) && (r.Rebuilt || r.Amount == 0)
+		c.expect("escrow-is-never-negative", covered || escrows[true]+escrows[false] >= 0, "it is %d after {%v}", escrows[true]+escrows[false], r)
+		c.expect("escrows-are-apart", covered, "%d is funded and %d plain after {%v}", escrows[true], escrows[false], r)
 		switch r.Kind {
 		case kindBet:
 			left[fullKey(r)] = r.Liability

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,8 +19,7 @@ type customer struct {
 	receipts []Ask // what was accepted
 	balance  int64
 	status   pb.AccountStatus
-	inDoubt  bool   // its withdrawal was lost
-	barredAt uint64 // the version of the exclusion that guards that withdrawal's money
+	inDoubt  bool // its withdrawal was lost
 }
 
 const customerRole = "recorded"
@@ -69,61 +71,92 @@ func (s *fundsStory) cashOut(part, parts int) {
 	})
 }
 
-// followTheSteps ends a generation's first halt by the five steps of docs/funds.md, while every customer tries to stake more than is theirs.
+// followTheSteps does what docs/funds.md asks after a loss, while every customer tries to stake or withdraw more than is theirs.
 func (s *fundsStory) followTheSteps() {
 	if len(s.customers) == 0 {
-		s.reopen()
+		s.resend("--nothing")
 		return
 	}
 	f := s.load
 	stop := repeatedly(32, 10*time.Millisecond, func() {
 		c := anyOf(s.customers)
-		t := f.settle(f.back(c.bet.Market, c.bet.Account, c.balance+1), place)
-		s.expect("withdrawn-money-is-not-staked", !t.accepted(), "with %d of its own: {%v}", c.balance, t.Record)
+		t := f.settle(anyOf([]Ask{f.back(c.bet.Market, c.bet.Account, c.balance+1), f.move(withdrawal, c.bet.Account, c.balance+1)}), place)
+		s.expect("withdrawn-money-is-not-staked", !t.accepted(), "with %d of its own: {%v%v}", c.balance, t.Record, t.Entry)
 	})
-	isFreeze := func(a Ask) bool { return a.AccountStatus == frozen }
-	isWithdrawal := func(a Ask) bool { return a.EntryKind == withdrawal }
-
 	s.eachCustomer(func(c *customer) {
-		s.resend(c, func(a Ask) bool { return a.EntryKind == deposit || a.AccountStatus == excluded })
-		i := slices.IndexFunc(c.receipts, isWithdrawal)
+		i := slices.IndexFunc(c.receipts, func(a Ask) bool { return a.EntryKind == withdrawal })
 		c.inDoubt = i >= 0 && f.settle(c.receipts[i], lookup).Code == "not_found"
-		if !c.inDoubt {
-			s.resend(c, isFreeze)
-		} else if s.standingOf(c).Status == accountOpen {
-			c.barredAt = f.insistOn(f.setStatus(c.bet.Account, excluded, 0)).Entry.GetVersion()
-		}
 	})
-	s.reopen()
-	s.eachCustomer(func(c *customer) {
-		s.resend(c, func(a Ask) bool { return a.Kind == kindRelease || a.Kind == kindPayout })
-		s.resend(c, isWithdrawal)
-		s.resend(c, isFreeze)
-		if c.barredAt != 0 {
-			f.insistOn(f.setStatus(c.bet.Account, accountOpen, c.barredAt))
-		}
-	})
+	sent := f.now()
+	s.resend(s.writeReceipts())
 	stop()
 
 	s.eachCustomer(func(c *customer) {
 		a := s.standingOf(c)
 		s.expect("the-steps-restore-accounts", a.Balance+a.Held == c.balance && a.Debt == 0 && a.Status == c.status, "%s had %d and was %v, and is now {%v}", c.bet.Account, c.balance, c.status, a)
+		s.confirmReceipts(c, sent)
 	})
 	if slices.ContainsFunc(s.customers, func(c *customer) bool { return c.inDoubt }) {
 		s.verdict.Met = append(s.verdict.Met, "lost-withdrawal")
 	}
 }
 
-// resend sends some of a customer's receipts again, under their first request ids and without versions.
-func (s *fundsStory) resend(c *customer, which func(Ask) bool) {
+// resend repeats the command, since a node may be down or the shards still reconciling.
+func (s *fundsStory) resend(what string) {
+	var out string
+	within(mendLimit, func() (ok bool) {
+		out, ok = s.try("books resend " + what)
+		s.load.books.Resent = ok
+		return ok
+	})
+	if !s.expect("the-steps-restore-accounts", s.load.books.Resent, "%s", lastLines(out, 6)) {
+		s.abandon(errors.New("funds are on hold"))
+	}
+	s.reopen()
+}
+
+// confirmReceipts notes what the command has sent for a customer, which names no versions, and requires that each was accepted.
+func (s *fundsStory) confirmReceipts(c *customer, sent Tick) {
+	f := s.load
 	for _, ask := range c.receipts {
-		if which(ask) {
-			hadVersion := ask.AccountVersion != 0
-			ask.AccountVersion = 0
-			t := s.load.insistOn(ask)
-			s.expect("the-steps-restore-accounts", t.accepted() || hadVersion && t.Code == "already_exists", "{%v} got %s {%v%v}", ask, t.Code, t.Record, t.Entry)
+		hadVersion := ask.AccountVersion != 0
+		ask.AccountVersion = 0
+		byTheCommand := &Try{Ask: ask, How: place, Node: "books resend", Sent: sent, At: f.now(), Code: "unavailable"}
+		f.keep(func() { f.books.Tries = append(f.books.Tries, byTheCommand) })
+		t := f.insistOn(ask)
+		s.expect("the-steps-restore-accounts", t.accepted() || hadVersion && t.Code == "already_exists", "{%v} got %s {%v%v}", ask, t.Code, t.Record, t.Entry)
+	}
+}
+
+// writeReceipts lists them all in no order, whether they were lost or not, and returns the file's path.
+func (s *fundsStory) writeReceipts() string {
+	var lines []string
+	for _, c := range s.customers {
+		for _, a := range c.receipts {
+			kind, amount, cause := "", fmt.Sprint(a.Amount), ""
+			switch {
+			case a.AccountStatus == excluded:
+				kind, amount = "exclude", ""
+			case a.AccountStatus == frozen:
+				kind, amount = "freeze", ""
+			case a.EntryKind == deposit:
+				kind = "deposit"
+			case a.EntryKind == withdrawal:
+				kind = "withdrawal"
+			case a.Kind == kindPayout:
+				kind = "payout"
+			case a.Kind == kindRelease:
+				kind, cause = "release", strings.TrimPrefix(a.Cause.String(), "RELEASE_CAUSE_")
+			default:
+				continue
+			}
+			lines = append(lines, strings.Join([]string{kind, a.Market, a.Account, a.RequestId, amount, a.BetRequestId, cause}, ",")+"\n")
 		}
 	}
+	rand.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	path := filepath.Join(s.work, "receipts.csv")
+	must(os.WriteFile(path, []byte("kind,market,account,request_id,amount,bet_request_id,cause\n"+strings.Join(lines, "")), 0o644))
+	return path
 }
 
 func (s *fundsStory) standingOf(c *customer) *pb.ReadAccountResponse {

@@ -325,6 +325,78 @@ func (x *EntryReceipt) GetDurableIn() []string {
 	return nil
 }
 
+type ResumeFundsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeFundsRequest) Reset() {
+	*x = ResumeFundsRequest{}
+	mi := &file_homeward_v1_account_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeFundsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeFundsRequest) ProtoMessage() {}
+
+func (x *ResumeFundsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_account_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeFundsRequest.ProtoReflect.Descriptor instead.
+func (*ResumeFundsRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{5}
+}
+
+type ResumeFundsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeFundsResponse) Reset() {
+	*x = ResumeFundsResponse{}
+	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeFundsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeFundsResponse) ProtoMessage() {}
+
+func (x *ResumeFundsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeFundsResponse.ProtoReflect.Descriptor instead.
+func (*ResumeFundsResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{6}
+}
+
 type GetEntryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -335,7 +407,7 @@ type GetEntryRequest struct {
 
 func (x *GetEntryRequest) Reset() {
 	*x = GetEntryRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[5]
+	mi := &file_homeward_v1_account_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +419,7 @@ func (x *GetEntryRequest) String() string {
 func (*GetEntryRequest) ProtoMessage() {}
 
 func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[5]
+	mi := &file_homeward_v1_account_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +432,7 @@ func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryRequest.ProtoReflect.Descriptor instead.
 func (*GetEntryRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{5}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetEntryRequest) GetAccount() string {
@@ -386,7 +458,7 @@ type GetEntryResponse struct {
 
 func (x *GetEntryResponse) Reset() {
 	*x = GetEntryResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	mi := &file_homeward_v1_account_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +470,7 @@ func (x *GetEntryResponse) String() string {
 func (*GetEntryResponse) ProtoMessage() {}
 
 func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	mi := &file_homeward_v1_account_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +483,7 @@ func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryResponse.ProtoReflect.Descriptor instead.
 func (*GetEntryResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetEntryResponse) GetEntry() *Entry {
@@ -435,7 +507,7 @@ type ReadAccountRequest struct {
 
 func (x *ReadAccountRequest) Reset() {
 	*x = ReadAccountRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[7]
+	mi := &file_homeward_v1_account_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +519,7 @@ func (x *ReadAccountRequest) String() string {
 func (*ReadAccountRequest) ProtoMessage() {}
 
 func (x *ReadAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[7]
+	mi := &file_homeward_v1_account_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +532,7 @@ func (x *ReadAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountRequest.ProtoReflect.Descriptor instead.
 func (*ReadAccountRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadAccountRequest) GetAccount() string {
@@ -522,7 +594,7 @@ type ReadAccountResponse struct {
 
 func (x *ReadAccountResponse) Reset() {
 	*x = ReadAccountResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[8]
+	mi := &file_homeward_v1_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +606,7 @@ func (x *ReadAccountResponse) String() string {
 func (*ReadAccountResponse) ProtoMessage() {}
 
 func (x *ReadAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[8]
+	mi := &file_homeward_v1_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +619,7 @@ func (x *ReadAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountResponse.ProtoReflect.Descriptor instead.
 func (*ReadAccountResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadAccountResponse) GetBalance() int64 {
@@ -648,7 +720,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	mi := &file_homeward_v1_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +732,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	mi := &file_homeward_v1_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +745,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Restriction) GetVersion() uint64 {
@@ -721,7 +793,7 @@ type ReadAccountsRequest struct {
 
 func (x *ReadAccountsRequest) Reset() {
 	*x = ReadAccountsRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[10]
+	mi := &file_homeward_v1_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +805,7 @@ func (x *ReadAccountsRequest) String() string {
 func (*ReadAccountsRequest) ProtoMessage() {}
 
 func (x *ReadAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[10]
+	mi := &file_homeward_v1_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +818,7 @@ func (x *ReadAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadAccountsRequest) GetItems() []*ReadAccountItem {
@@ -771,7 +843,7 @@ type ReadAccountItem struct {
 
 func (x *ReadAccountItem) Reset() {
 	*x = ReadAccountItem{}
-	mi := &file_homeward_v1_account_proto_msgTypes[11]
+	mi := &file_homeward_v1_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +855,7 @@ func (x *ReadAccountItem) String() string {
 func (*ReadAccountItem) ProtoMessage() {}
 
 func (x *ReadAccountItem) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[11]
+	mi := &file_homeward_v1_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +868,7 @@ func (x *ReadAccountItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountItem.ProtoReflect.Descriptor instead.
 func (*ReadAccountItem) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadAccountItem) GetAccount() string {
@@ -843,7 +915,7 @@ type ReadAccountsResponse struct {
 
 func (x *ReadAccountsResponse) Reset() {
 	*x = ReadAccountsResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	mi := &file_homeward_v1_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +927,7 @@ func (x *ReadAccountsResponse) String() string {
 func (*ReadAccountsResponse) ProtoMessage() {}
 
 func (x *ReadAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	mi := &file_homeward_v1_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +940,7 @@ func (x *ReadAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadAccountsResponse) GetAnswers() []*ReadAccountAnswer {
@@ -891,7 +963,7 @@ type ReadAccountAnswer struct {
 
 func (x *ReadAccountAnswer) Reset() {
 	*x = ReadAccountAnswer{}
-	mi := &file_homeward_v1_account_proto_msgTypes[13]
+	mi := &file_homeward_v1_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +975,7 @@ func (x *ReadAccountAnswer) String() string {
 func (*ReadAccountAnswer) ProtoMessage() {}
 
 func (x *ReadAccountAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[13]
+	mi := &file_homeward_v1_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +988,7 @@ func (x *ReadAccountAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAccountAnswer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{13}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadAccountAnswer) GetReading() *ReadAccountResponse {
@@ -968,7 +1040,9 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\fEntryReceipt\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.homeward.v1.EntryR\x05entry\x12\x1d\n" +
 	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn\"J\n" +
+	"durable_in\x18\x02 \x03(\tR\tdurableIn\"\x14\n" +
+	"\x12ResumeFundsRequest\"\x15\n" +
+	"\x13ResumeFundsResponse\"J\n" +
 	"\x0fGetEntryRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -1014,12 +1088,14 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\x11ReadAccountAnswer\x12:\n" +
 	"\areading\x18\x01 \x01(\v2 .homeward.v1.ReadAccountResponseR\areading\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12,\n" +
-	"\x05error\x18\x03 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error2\xd1\x04\n" +
+	"\x05error\x18\x03 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error2\xfa\x05\n" +
 	"\x0eAccountService\x12F\n" +
 	"\aDeposit\x12\x1b.homeward.v1.DepositRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12H\n" +
 	"\bWithdraw\x12\x1c.homeward.v1.WithdrawRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12X\n" +
 	"\x10SetAccountStatus\x12$.homeward.v1.SetAccountStatusRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12P\n" +
-	"\fResolveEntry\x12 .homeward.v1.ResolveEntryRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12L\n" +
+	"\fResolveEntry\x12 .homeward.v1.ResolveEntryRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12P\n" +
+	"\x10ResendWithdrawal\x12\x1c.homeward.v1.WithdrawRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12U\n" +
+	"\vResumeFunds\x12\x1f.homeward.v1.ResumeFundsRequest\x1a .homeward.v1.ResumeFundsResponse\"\x03\x90\x02\x02\x12L\n" +
 	"\bGetEntry\x12\x1c.homeward.v1.GetEntryRequest\x1a\x1d.homeward.v1.GetEntryResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\vReadAccount\x12\x1f.homeward.v1.ReadAccountRequest\x1a .homeward.v1.ReadAccountResponse\"\x03\x90\x02\x02\x12\\\n" +
 	"\fReadAccounts\x12 .homeward.v1.ReadAccountsRequest\x1a!.homeward.v1.ReadAccountsResponse\"\x03\x90\x02\x02(\x010\x01B=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
@@ -1036,59 +1112,65 @@ func file_homeward_v1_account_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_account_proto_rawDescData
 }
 
-var file_homeward_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_homeward_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_homeward_v1_account_proto_goTypes = []any{
 	(*DepositRequest)(nil),          // 0: homeward.v1.DepositRequest
 	(*WithdrawRequest)(nil),         // 1: homeward.v1.WithdrawRequest
 	(*SetAccountStatusRequest)(nil), // 2: homeward.v1.SetAccountStatusRequest
 	(*ResolveEntryRequest)(nil),     // 3: homeward.v1.ResolveEntryRequest
 	(*EntryReceipt)(nil),            // 4: homeward.v1.EntryReceipt
-	(*GetEntryRequest)(nil),         // 5: homeward.v1.GetEntryRequest
-	(*GetEntryResponse)(nil),        // 6: homeward.v1.GetEntryResponse
-	(*ReadAccountRequest)(nil),      // 7: homeward.v1.ReadAccountRequest
-	(*ReadAccountResponse)(nil),     // 8: homeward.v1.ReadAccountResponse
-	(*Restriction)(nil),             // 9: homeward.v1.Restriction
-	(*ReadAccountsRequest)(nil),     // 10: homeward.v1.ReadAccountsRequest
-	(*ReadAccountItem)(nil),         // 11: homeward.v1.ReadAccountItem
-	(*ReadAccountsResponse)(nil),    // 12: homeward.v1.ReadAccountsResponse
-	(*ReadAccountAnswer)(nil),       // 13: homeward.v1.ReadAccountAnswer
-	(AccountStatus)(0),              // 14: homeward.v1.AccountStatus
-	(*Entry)(nil),                   // 15: homeward.v1.Entry
-	(Consistency)(0),                // 16: homeward.v1.Consistency
-	(*timestamppb.Timestamp)(nil),   // 17: google.protobuf.Timestamp
-	(*ItemError)(nil),               // 18: homeward.v1.ItemError
+	(*ResumeFundsRequest)(nil),      // 5: homeward.v1.ResumeFundsRequest
+	(*ResumeFundsResponse)(nil),     // 6: homeward.v1.ResumeFundsResponse
+	(*GetEntryRequest)(nil),         // 7: homeward.v1.GetEntryRequest
+	(*GetEntryResponse)(nil),        // 8: homeward.v1.GetEntryResponse
+	(*ReadAccountRequest)(nil),      // 9: homeward.v1.ReadAccountRequest
+	(*ReadAccountResponse)(nil),     // 10: homeward.v1.ReadAccountResponse
+	(*Restriction)(nil),             // 11: homeward.v1.Restriction
+	(*ReadAccountsRequest)(nil),     // 12: homeward.v1.ReadAccountsRequest
+	(*ReadAccountItem)(nil),         // 13: homeward.v1.ReadAccountItem
+	(*ReadAccountsResponse)(nil),    // 14: homeward.v1.ReadAccountsResponse
+	(*ReadAccountAnswer)(nil),       // 15: homeward.v1.ReadAccountAnswer
+	(AccountStatus)(0),              // 16: homeward.v1.AccountStatus
+	(*Entry)(nil),                   // 17: homeward.v1.Entry
+	(Consistency)(0),                // 18: homeward.v1.Consistency
+	(*timestamppb.Timestamp)(nil),   // 19: google.protobuf.Timestamp
+	(*ItemError)(nil),               // 20: homeward.v1.ItemError
 }
 var file_homeward_v1_account_proto_depIdxs = []int32{
-	14, // 0: homeward.v1.SetAccountStatusRequest.status:type_name -> homeward.v1.AccountStatus
-	15, // 1: homeward.v1.EntryReceipt.entry:type_name -> homeward.v1.Entry
-	15, // 2: homeward.v1.GetEntryResponse.entry:type_name -> homeward.v1.Entry
-	16, // 3: homeward.v1.ReadAccountRequest.consistency:type_name -> homeward.v1.Consistency
-	14, // 4: homeward.v1.ReadAccountResponse.status:type_name -> homeward.v1.AccountStatus
-	15, // 5: homeward.v1.ReadAccountResponse.entries:type_name -> homeward.v1.Entry
-	9,  // 6: homeward.v1.ReadAccountResponse.restrictions:type_name -> homeward.v1.Restriction
-	14, // 7: homeward.v1.Restriction.status:type_name -> homeward.v1.AccountStatus
-	17, // 8: homeward.v1.Restriction.since:type_name -> google.protobuf.Timestamp
-	11, // 9: homeward.v1.ReadAccountsRequest.items:type_name -> homeward.v1.ReadAccountItem
-	16, // 10: homeward.v1.ReadAccountItem.consistency:type_name -> homeward.v1.Consistency
-	13, // 11: homeward.v1.ReadAccountsResponse.answers:type_name -> homeward.v1.ReadAccountAnswer
-	8,  // 12: homeward.v1.ReadAccountAnswer.reading:type_name -> homeward.v1.ReadAccountResponse
-	18, // 13: homeward.v1.ReadAccountAnswer.error:type_name -> homeward.v1.ItemError
+	16, // 0: homeward.v1.SetAccountStatusRequest.status:type_name -> homeward.v1.AccountStatus
+	17, // 1: homeward.v1.EntryReceipt.entry:type_name -> homeward.v1.Entry
+	17, // 2: homeward.v1.GetEntryResponse.entry:type_name -> homeward.v1.Entry
+	18, // 3: homeward.v1.ReadAccountRequest.consistency:type_name -> homeward.v1.Consistency
+	16, // 4: homeward.v1.ReadAccountResponse.status:type_name -> homeward.v1.AccountStatus
+	17, // 5: homeward.v1.ReadAccountResponse.entries:type_name -> homeward.v1.Entry
+	11, // 6: homeward.v1.ReadAccountResponse.restrictions:type_name -> homeward.v1.Restriction
+	16, // 7: homeward.v1.Restriction.status:type_name -> homeward.v1.AccountStatus
+	19, // 8: homeward.v1.Restriction.since:type_name -> google.protobuf.Timestamp
+	13, // 9: homeward.v1.ReadAccountsRequest.items:type_name -> homeward.v1.ReadAccountItem
+	18, // 10: homeward.v1.ReadAccountItem.consistency:type_name -> homeward.v1.Consistency
+	15, // 11: homeward.v1.ReadAccountsResponse.answers:type_name -> homeward.v1.ReadAccountAnswer
+	10, // 12: homeward.v1.ReadAccountAnswer.reading:type_name -> homeward.v1.ReadAccountResponse
+	20, // 13: homeward.v1.ReadAccountAnswer.error:type_name -> homeward.v1.ItemError
 	0,  // 14: homeward.v1.AccountService.Deposit:input_type -> homeward.v1.DepositRequest
 	1,  // 15: homeward.v1.AccountService.Withdraw:input_type -> homeward.v1.WithdrawRequest
 	2,  // 16: homeward.v1.AccountService.SetAccountStatus:input_type -> homeward.v1.SetAccountStatusRequest
 	3,  // 17: homeward.v1.AccountService.ResolveEntry:input_type -> homeward.v1.ResolveEntryRequest
-	5,  // 18: homeward.v1.AccountService.GetEntry:input_type -> homeward.v1.GetEntryRequest
-	7,  // 19: homeward.v1.AccountService.ReadAccount:input_type -> homeward.v1.ReadAccountRequest
-	10, // 20: homeward.v1.AccountService.ReadAccounts:input_type -> homeward.v1.ReadAccountsRequest
-	4,  // 21: homeward.v1.AccountService.Deposit:output_type -> homeward.v1.EntryReceipt
-	4,  // 22: homeward.v1.AccountService.Withdraw:output_type -> homeward.v1.EntryReceipt
-	4,  // 23: homeward.v1.AccountService.SetAccountStatus:output_type -> homeward.v1.EntryReceipt
-	4,  // 24: homeward.v1.AccountService.ResolveEntry:output_type -> homeward.v1.EntryReceipt
-	6,  // 25: homeward.v1.AccountService.GetEntry:output_type -> homeward.v1.GetEntryResponse
-	8,  // 26: homeward.v1.AccountService.ReadAccount:output_type -> homeward.v1.ReadAccountResponse
-	12, // 27: homeward.v1.AccountService.ReadAccounts:output_type -> homeward.v1.ReadAccountsResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
+	1,  // 18: homeward.v1.AccountService.ResendWithdrawal:input_type -> homeward.v1.WithdrawRequest
+	5,  // 19: homeward.v1.AccountService.ResumeFunds:input_type -> homeward.v1.ResumeFundsRequest
+	7,  // 20: homeward.v1.AccountService.GetEntry:input_type -> homeward.v1.GetEntryRequest
+	9,  // 21: homeward.v1.AccountService.ReadAccount:input_type -> homeward.v1.ReadAccountRequest
+	12, // 22: homeward.v1.AccountService.ReadAccounts:input_type -> homeward.v1.ReadAccountsRequest
+	4,  // 23: homeward.v1.AccountService.Deposit:output_type -> homeward.v1.EntryReceipt
+	4,  // 24: homeward.v1.AccountService.Withdraw:output_type -> homeward.v1.EntryReceipt
+	4,  // 25: homeward.v1.AccountService.SetAccountStatus:output_type -> homeward.v1.EntryReceipt
+	4,  // 26: homeward.v1.AccountService.ResolveEntry:output_type -> homeward.v1.EntryReceipt
+	4,  // 27: homeward.v1.AccountService.ResendWithdrawal:output_type -> homeward.v1.EntryReceipt
+	6,  // 28: homeward.v1.AccountService.ResumeFunds:output_type -> homeward.v1.ResumeFundsResponse
+	8,  // 29: homeward.v1.AccountService.GetEntry:output_type -> homeward.v1.GetEntryResponse
+	10, // 30: homeward.v1.AccountService.ReadAccount:output_type -> homeward.v1.ReadAccountResponse
+	14, // 31: homeward.v1.AccountService.ReadAccounts:output_type -> homeward.v1.ReadAccountsResponse
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1108,7 +1190,7 @@ func file_homeward_v1_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_account_proto_rawDesc), len(file_homeward_v1_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,7 +44,11 @@ type ShardBooks struct {
 	// More of those follow than one message has room for.
 	MoreDebts bool `protobuf:"varint,10,opt,name=more_debts,json=moreDebts,proto3" json:"more_debts,omitempty"`
 	// After a salvage or a restore: it has yet to agree with every other shard.
-	Reconciling   bool `protobuf:"varint,11,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
+	Reconciling bool `protobuf:"varint,11,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
+	// It has reconciled, and accepts no funded bet or withdrawal until AccountService.ResumeFunds.
+	OnHold bool `protobuf:"varint,12,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	// The markets whose funded escrows are in debt. They are paged with debts, where each one's name has a Debt that may be empty.
+	Overdrafts    []*Overdraft `protobuf:"bytes,13,rep,name=overdrafts,proto3" json:"overdrafts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +160,73 @@ func (x *ShardBooks) GetReconciling() bool {
 	return false
 }
 
+func (x *ShardBooks) GetOnHold() bool {
+	if x != nil {
+		return x.OnHold
+	}
+	return false
+}
+
+func (x *ShardBooks) GetOverdrafts() []*Overdraft {
+	if x != nil {
+		return x.Overdrafts
+	}
+	return nil
+}
+
+// Overdraft is what a market has paid out beyond the stakes that a salvage or a restore has left it.
+type Overdraft struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Market        string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	Amount        int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overdraft) Reset() {
+	*x = Overdraft{}
+	mi := &file_homeward_v1_books_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overdraft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overdraft) ProtoMessage() {}
+
+func (x *Overdraft) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_books_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overdraft.ProtoReflect.Descriptor instead.
+func (*Overdraft) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_books_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Overdraft) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *Overdraft) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // Flows sums up one shard's halves of its transfers with another. When none is open,
 // the stakes of each equal the debits of the other, and its draws the other's credits.
 type Flows struct {
@@ -176,7 +247,7 @@ type Flows struct {
 
 func (x *Flows) Reset() {
 	*x = Flows{}
-	mi := &file_homeward_v1_books_proto_msgTypes[1]
+	mi := &file_homeward_v1_books_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +259,7 @@ func (x *Flows) String() string {
 func (*Flows) ProtoMessage() {}
 
 func (x *Flows) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_books_proto_msgTypes[1]
+	mi := &file_homeward_v1_books_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +272,7 @@ func (x *Flows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flows.ProtoReflect.Descriptor instead.
 func (*Flows) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_books_proto_rawDescGZIP(), []int{1}
+	return file_homeward_v1_books_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Flows) GetShard() string {
@@ -252,7 +323,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_homeward_v1_books_proto_msgTypes[2]
+	mi := &file_homeward_v1_books_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +335,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_books_proto_msgTypes[2]
+	mi := &file_homeward_v1_books_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +348,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_books_proto_rawDescGZIP(), []int{2}
+	return file_homeward_v1_books_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Flow) GetCount() uint64 {
@@ -307,7 +378,7 @@ type Debt struct {
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// What it owes now, having spent money that was lost.
 	Amount int64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	// All that it was ever refunded for accepted bets which could not be rebuilt.
+	// All that it was ever refunded for bets which were accepted, or may have been, and could not be rebuilt.
 	Refunded int64 `protobuf:"varint,3,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	// All that was ever taken back from it, of releases and payouts which could not be.
 	Reversed      int64 `protobuf:"varint,4,opt,name=reversed,proto3" json:"reversed,omitempty"`
@@ -317,7 +388,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_homeward_v1_books_proto_msgTypes[3]
+	mi := &file_homeward_v1_books_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +400,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_books_proto_msgTypes[3]
+	mi := &file_homeward_v1_books_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +413,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_books_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_books_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Debt) GetAccount() string {
@@ -377,7 +448,7 @@ var File_homeward_v1_books_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_books_proto_rawDesc = "" +
 	"\n" +
-	"\x17homeward/v1/books.proto\x12\vhomeward.v1\"\xe9\x02\n" +
+	"\x17homeward/v1/books.proto\x12\vhomeward.v1\"\xba\x03\n" +
 	"\n" +
 	"ShardBooks\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
@@ -392,7 +463,14 @@ const file_homeward_v1_books_proto_rawDesc = "" +
 	"\n" +
 	"more_debts\x18\n" +
 	" \x01(\bR\tmoreDebts\x12 \n" +
-	"\vreconciling\x18\v \x01(\bR\vreconciling\"\xc9\x01\n" +
+	"\vreconciling\x18\v \x01(\bR\vreconciling\x12\x17\n" +
+	"\aon_hold\x18\f \x01(\bR\x06onHold\x126\n" +
+	"\n" +
+	"overdrafts\x18\r \x03(\v2\x16.homeward.v1.OverdraftR\n" +
+	"overdrafts\";\n" +
+	"\tOverdraft\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xc9\x01\n" +
 	"\x05Flows\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12)\n" +
 	"\x06stakes\x18\x02 \x01(\v2\x11.homeward.v1.FlowR\x06stakes\x12)\n" +
@@ -421,25 +499,27 @@ func file_homeward_v1_books_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_books_proto_rawDescData
 }
 
-var file_homeward_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_homeward_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_homeward_v1_books_proto_goTypes = []any{
 	(*ShardBooks)(nil), // 0: homeward.v1.ShardBooks
-	(*Flows)(nil),      // 1: homeward.v1.Flows
-	(*Flow)(nil),       // 2: homeward.v1.Flow
-	(*Debt)(nil),       // 3: homeward.v1.Debt
+	(*Overdraft)(nil),  // 1: homeward.v1.Overdraft
+	(*Flows)(nil),      // 2: homeward.v1.Flows
+	(*Flow)(nil),       // 3: homeward.v1.Flow
+	(*Debt)(nil),       // 4: homeward.v1.Debt
 }
 var file_homeward_v1_books_proto_depIdxs = []int32{
-	1, // 0: homeward.v1.ShardBooks.flows:type_name -> homeward.v1.Flows
-	3, // 1: homeward.v1.ShardBooks.debts:type_name -> homeward.v1.Debt
-	2, // 2: homeward.v1.Flows.stakes:type_name -> homeward.v1.Flow
-	2, // 3: homeward.v1.Flows.debits:type_name -> homeward.v1.Flow
-	2, // 4: homeward.v1.Flows.draws:type_name -> homeward.v1.Flow
-	2, // 5: homeward.v1.Flows.credits:type_name -> homeward.v1.Flow
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: homeward.v1.ShardBooks.flows:type_name -> homeward.v1.Flows
+	4, // 1: homeward.v1.ShardBooks.debts:type_name -> homeward.v1.Debt
+	1, // 2: homeward.v1.ShardBooks.overdrafts:type_name -> homeward.v1.Overdraft
+	3, // 3: homeward.v1.Flows.stakes:type_name -> homeward.v1.Flow
+	3, // 4: homeward.v1.Flows.debits:type_name -> homeward.v1.Flow
+	3, // 5: homeward.v1.Flows.draws:type_name -> homeward.v1.Flow
+	3, // 6: homeward.v1.Flows.credits:type_name -> homeward.v1.Flow
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_books_proto_init() }
@@ -453,7 +533,7 @@ func file_homeward_v1_books_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_books_proto_rawDesc), len(file_homeward_v1_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

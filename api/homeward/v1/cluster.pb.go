@@ -1207,7 +1207,11 @@ type Replica struct {
 	// While it is rebuilding: how many of the entries up to base it has copied.
 	Copied uint64 `protobuf:"varint,33,opt,name=copied,proto3" json:"copied,omitempty"`
 	// From the owner only: since a salvage or a restore, its funds have yet to agree with every other shard's.
-	Reconciling   bool `protobuf:"varint,41,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
+	Reconciling bool `protobuf:"varint,41,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
+	// From the owner only: it has offered the others all that it can read, and their funds still differ.
+	ReconcilingInVain bool `protobuf:"varint,50,opt,name=reconciling_in_vain,json=reconcilingInVain,proto3" json:"reconciling_in_vain,omitempty"`
+	// From the owner only: it has funded accounts, whose bets and withdrawals wait for AccountService.ResumeFunds.
+	FundsOnHold   bool `protobuf:"varint,51,opt,name=funds_on_hold,json=fundsOnHold,proto3" json:"funds_on_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1459,20 @@ func (x *Replica) GetCopied() uint64 {
 func (x *Replica) GetReconciling() bool {
 	if x != nil {
 		return x.Reconciling
+	}
+	return false
+}
+
+func (x *Replica) GetReconcilingInVain() bool {
+	if x != nil {
+		return x.ReconcilingInVain
+	}
+	return false
+}
+
+func (x *Replica) GetFundsOnHold() bool {
+	if x != nil {
+		return x.FundsOnHold
 	}
 	return false
 }
@@ -2267,7 +2285,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
 	"\x06placed\x18\x06 \x01(\bR\x06placed\x12\x1b\n" +
 	"\tplaced_in\x18\a \x03(\tR\bplacedIn\x12\x18\n" +
-	"\areaders\x18\b \x03(\tR\areaders\"\xf7\a\n" +
+	"\areaders\x18\b \x03(\tR\areaders\"\xcb\b\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -2303,7 +2321,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04cure\x18\x1f \x01(\x0e2\x11.homeward.v1.CureR\x04cure\x12)\n" +
 	"\x05floor\x18  \x01(\v2\x13.homeward.v1.LogEndR\x05floor\x12\x16\n" +
 	"\x06copied\x18! \x01(\x04R\x06copied\x12 \n" +
-	"\vreconciling\x18) \x01(\bR\vreconcilingJ\x04\b\x19\x10\x1d\"2\n" +
+	"\vreconciling\x18) \x01(\bR\vreconciling\x12.\n" +
+	"\x13reconciling_in_vain\x182 \x01(\bR\x11reconcilingInVain\x12\"\n" +
+	"\rfunds_on_hold\x183 \x01(\bR\vfundsOnHoldJ\x04\b\x19\x10\x1d\"2\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"K\n" +

@@ -71,7 +71,7 @@ func (s *stored) readBody(r *wire.Reader) {
 		s.readRelease(r)
 	case KindPayout:
 		if s.Amount = readAmount(r); s.Outcome == Accepted {
-			s.escrow, s.paidOut = readAmount(r), readAmount(r)
+			s.escrow, s.paidOut = readEscrow(r), readAmount(r)
 		}
 	}
 	if s.MovesFunds() {
@@ -126,7 +126,7 @@ func (s *stored) readRelease(r *wire.Reader) {
 	s.readReleaseTerms(r)
 	s.Amount, s.Remaining = readAmount(r), readAmount(r)
 	if s.Outcome == Accepted {
-		s.escrow = readAmount(r)
+		s.escrow = readEscrow(r)
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 //	A half on a market      becomes an Agree, which makes the statement's newest entry for the transfer match it.
 //
 // Either may be repeated, lost or late. Each record that they make is Rebuilt, and opens no transfer, since its other
-// half exists. An account may be left in debt, but an escrow never is. model/reconcile.pml checks this.
+// half exists. An account or an escrow may be left in debt, so what is rebuilt does not depend on the order of the
+// offers. model/reconcile.pml checks this.
 
 // Reconciling reports whether the shard may hold or lack half of a transfer, as applied.
 func (f *Funds) Reconciling() bool { return f.reconciling }
@@ -28,16 +29,22 @@ func (f *Funds) OpenedAt() uint64 { return f.openedAt }
 // OpenedSerial returns how many money records come before that entry.
 func (f *Funds) OpenedSerial() uint64 { return f.openedSerial }
 
+// BeganSinceOpening reports whether a market is known to have no record from before that entry.
+func (l *Ledger) BeganSinceOpening(market string) bool {
+	b := l.bookOf(market)
+	return b != nil && (b.applied.position == 0 || b.applied.first > l.Funds.openedAt)
+}
+
 func (f *Funds) beginGeneration(entry uint64) {
 	f.openedAt, f.openedSerial, f.reconciling = entry, f.serial, true
 	f.transfers.forgetClosed()
 }
 
-// settlesAll is the serial in the settlement that ends a shard's reconciling.
+// settlesAll is the serial in the settlement that ended a shard's reconciling, before HoldProtocol.
 const settlesAll = math.MaxUint64
 
-// EndReconciling is for an owner that has seen its flows agree with every shard's. It is safe to repeat.
-func (d *Draft) EndReconciling(now Micros) { d.writeSettlement(settlesAll, Stamp{}, now) }
+// EndReconciling is for an owner that has seen its flows agree with every shard's. It begins the hold, and is safe to repeat.
+func (d *Draft) EndReconciling(now Micros) { d.writeSettlement(settlesAndHolds, Stamp{}, now) }
 
 // CompareRequest asks a shard's owner for its Standing with another.
 func CompareRequest(from, to topology.ShardID) Request {
@@ -138,6 +145,21 @@ func (d *Draft) Agree(req *Request, newest *Record, now Micros, allowed func() b
 	d.writeConsequence(a, &rec, req.Heard.Stamp, now)
 	return false
 }
+
+// mayHaveBeenAccepted reports whether a loss may have taken the acceptance of an open debit's bet, which is now aborted.
+// Its refund is then Rebuilt, so that the books name it.
+func (f *Funds) mayHaveBeenAccepted(debit *Transfer, heard Verdict) bool {
+	return f.reconciling && debit.Serial <= f.openedSerial && heard.Outcome == Aborted
+}
+
+// covers reports whether an escrow can pay for a release or a payout. A Rebuilt one has been credited
+// already, so it stands even if the stakes that paid for it were lost from both logs.
+func covers(escrow, amount int64, req *Request) bool {
+	return amount <= escrow || req.Rebuilt && fits(max(-escrow, 0), amount, math.MaxInt64)
+}
+
+// readEscrow reads one that may be in debt. A decoder from before HoldProtocol refuses those.
+func readEscrow(r *wire.Reader) int64 { return int64(r.Uint()) }
 
 func appendStanding(b []byte, s *Standing) []byte {
 	return wire.Bool(wire.Bool(s.Flows.append(b), s.HasStakes), s.Reconciled)

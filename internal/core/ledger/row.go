@@ -71,7 +71,7 @@ func readMarket(r *wire.Reader) (m market) {
 		m.paidOut = readAmount(r)
 	}
 	if status&fundedBit != 0 {
-		m.funded = readAmount(r)
+		m.funded = readEscrow(r)
 	}
 	if status&stopsBit != 0 {
 		m.stops = readStops(r)

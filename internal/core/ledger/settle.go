@@ -39,7 +39,7 @@ func (m *market) decideRelease(req *Request, g grounds, rec *stored) {
 		rec.Reason = MarketPaidOut
 	case amount == 0 || amount > g.bet.remaining:
 		rec.Reason = OverRelease
-	case amount > escrow:
+	case !covers(escrow, amount, req):
 		rec.Reason = InsufficientEscrow
 	default:
 		rec.Amount, rec.Remaining, rec.escrow = amount, g.bet.remaining-amount, escrow-amount
@@ -56,7 +56,7 @@ func (m *market) decidePayout(req *Request, rec *stored) {
 		rec.Reason = UnknownMarket
 	case req.Heard.Outcome == Rejected:
 		rec.Reason = req.Heard.Reason
-	case req.Amount > escrow:
+	case !covers(escrow, req.Amount, req):
 		rec.Reason = InsufficientEscrow
 	case m.voided:
 		// The bets that are still to be released would find their money gone.

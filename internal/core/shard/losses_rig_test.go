@@ -139,9 +139,12 @@ func (r *lossesRig) step() {
 	}
 }
 
-// reopen ends every halt, as an operator might before the shards have reconciled.
+// reopen ends every halt and hold, as an operator might before the shards have reconciled.
 func (r *lossesRig) reopen() {
 	for _, o := range r.owners {
+		if funds := &o.service.ledger.Funds; funds.Reconciling() || funds.OnHold() {
+			r.send(ledger.ResumeFundsRequest(o.cfg.Shard, topology.Generation(r.epoch)))
+		}
 		for _, halt := range o.service.ledger.Halts() {
 			r.send(ledger.HaltRequest(ledger.Resume, o.cfg.Shard, halt.ID))
 		}

@@ -62,8 +62,10 @@ var policies = [ledger.Ops]policy{
 	ledger.Resume:    {urgent: true, flow: vital, allowed: haltIsInForce, whileClosed: rationOther},
 
 	ledger.Deposit:          {yields: true, allowed: hasRoomForAccount, whileOpen: paceOpening, whileClosed: refuseBet},
-	ledger.Withdraw:         {yields: true, allowed: both(mayWithdraw, hasRoomForAccount), whileClosed: refuseBet},
+	ledger.Withdraw:         {yields: true, allowed: both(notOnHold, both(mayWithdraw, hasRoomForAccount)), whileClosed: refuseBet},
 	ledger.SetAccountStatus: {urgent: true, flow: vital, allowed: hasRoomForAccount, whileClosed: rationAccountChange},
+	// There is one for each generation, so it needs no ration.
+	ledger.ResumeFunds: {urgent: true, flow: vital},
 	// A debit has its bet's credit.
 	ledger.Debit: {flow: unmetered, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
 	// A credit's money has left its market, so it goes on after bets have stopped. But another shard

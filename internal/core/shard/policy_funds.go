@@ -9,6 +9,7 @@ var (
 	marketBehind    = &Refusal{Code: Unavailable, Detail: "the market's shard has yet to decide earlier bets that were paid for: see `homeward status`, and send this again"}
 	accountBehind   = &Refusal{Code: Unavailable, Detail: "the account's shard has yet to credit earlier releases and payouts: see `homeward status`, and send this again"}
 	haltedAccount   = &Refusal{Code: Unavailable, Detail: "this account's shard is halted, so nothing is withdrawn: end the halt (see `homeward market reopen --all`), and send this again"}
+	fundsOnHold     = &Refusal{Code: Unavailable, Detail: "since a salvage or a restore, nothing is withdrawn until the operator has run `homeward books resend`: send this again"}
 	ownerIsFull     = &Refusal{Code: Overloaded, Detail: "the market's owner takes no bets, because a disk is full or a witness has spent its budget: see `homeward status`"}
 )
 
@@ -32,6 +33,11 @@ func hasRoomForAccount(sv *service, req *ledger.Request) *Refusal {
 // paceOpening counts a new account as a market, since the reserve must have room to freeze it.
 func paceOpening(sv *service, req *ledger.Request) *Refusal {
 	return unless(!sv.draft.AddsAccount(req) || sv.creations.take(sv.now.Awake), tooManyCreations)
+}
+
+// notOnHold keeps in an account what may have been withdrawn already.
+func notOnHold(sv *service, req *ledger.Request) *Refusal {
+	return unless(!sv.ledger.Funds.OnHold() || req.Resent, fundsOnHold)
 }
 
 func mayWithdraw(sv *service, _ *ledger.Request) *Refusal {

@@ -20,6 +20,9 @@ const (
 	firstDepth = 256
 	// unreadFor so long, an entry ends its pass. The books may need only newer entries, which the next pass offers again.
 	unreadFor = time.Second
+	// inVainAfter so long without a change in any flow, a pass that has gone as far back as it can raises the alarm.
+	// It outlasts an election, and the sweep of an open debit.
+	inVainAfter = 10 * time.Second
 	// A pass reads no more while maxOffers are unanswered. One read takes up to passEntries, or replayBytes.
 	maxOffers, passEntries = 1 << 10, 256
 )
@@ -40,6 +43,10 @@ type reconciler struct {
 	offers  int // Unanswered.
 	// full has the accounts with no room for a refund. The stakes cannot agree without that, so their credits must not wait for the stakes.
 	full map[string]bool
+
+	movedAt   lease.Instant // When a flow last changed, or a shard was found to be stopped.
+	exhausted bool          // Since then, a pass has reached the first entry, or one that cannot be read.
+	ended     bool          // It has written so.
 }
 
 // pair is what the owner knows of its books with one shard.
@@ -49,6 +56,7 @@ type pair struct {
 	asking     bool
 	theirs     *ledger.Standing // Nil unless it has answered the last question.
 	unanswered int              // Questions in a row.
+	seen       [2]ledger.Flows  // Ours and theirs, when they were last compared.
 	// Once flows have agreed, neither shard has a half without its other, and no repair can give it one.
 	stakesAgreed, agreed bool
 }
@@ -65,7 +73,7 @@ type pass struct {
 }
 
 func newReconciler(owner *service) *reconciler {
-	r := &reconciler{owner: owner, depth: firstDepth, full: map[string]bool{}}
+	r := &reconciler{owner: owner, depth: firstDepth, full: map[string]bool{}, movedAt: owner.now.Mono}
 	for _, id := range topology.Shards(max(1, owner.cfg.Shards/2)) {
 		r.pairs = append(r.pairs, pair{with: id})
 	}
@@ -84,11 +92,13 @@ func (sv *service) heldBack(req *ledger.Request) bool {
 	switch {
 	case !sv.ledger.Funds.Reconciling() && !sv.beforeOpening():
 		return false
+	case req.Op == ledger.ResumeFunds:
+		return true
 	case req.Tagged == ledger.KindCashier:
 		return req.Op == ledger.Withdraw
 	case req.Op == ledger.Create, req.Op == ledger.SetStatus && req.Status == ledger.Closed:
 		// Either would decide, by when it happened to come, which of its market's bets were rebuilt.
-		return !ledger.IsInternal(req.Market) && sv.reconciler.expectsStakes()
+		return !ledger.IsInternal(req.Market) && sv.reconciler.expectsStakes(req)
 	}
 	return ledger.Funded(req.Account) && !req.Rebuilt && !sweeps(req) && req.Op != ledger.Credit
 }
@@ -100,7 +110,7 @@ func (sv *service) reconcile() {
 		sv.reconciler = nil
 	case sv.reconciler == nil:
 		sv.reconciler = newReconciler(sv)
-	case !sv.reconciler.done():
+	case !sv.reconciler.ended:
 		sv.reconciler.step()
 	}
 }
@@ -113,14 +123,20 @@ func (r *reconciler) hasStakes() bool {
 	return r != nil && !slices.ContainsFunc(r.pairs, func(p pair) bool { return !p.stakesAgreed })
 }
 
-// expectsStakes is the opposite of hasStakes, except that a shard with no sign of funds does without a stopped one once the
-// operator has ended the halt. A cluster with only plain accounts must not lose its other shards to that.
-func (r *reconciler) expectsStakes() bool {
+// expectsStakes is the opposite of hasStakes, for the close of a market that survived: a log with no sign of funds may only
+// have lost them all. Any other market has no bets that are sure to come back. For those, such a shard does without a stopped
+// one once the operator has ended the halt. A cluster with only plain accounts must not lose its other shards to that.
+func (r *reconciler) expectsStakes(req *ledger.Request) bool {
 	if r == nil {
 		return true
 	}
-	patient := r.owner.ledger.Funds.Serial() > 0 || len(r.owner.ledger.Halts()) > 0
-	return slices.ContainsFunc(r.pairs, func(p pair) bool { return !p.stakesAgreed && (patient || p.unanswered < stoppedAfter) })
+	survived := req.Op != ledger.Create && !r.owner.ledger.BeganSinceOpening(req.Market)
+	patient := survived || r.owner.ledger.Funds.Serial() > 0 || len(r.owner.ledger.Halts()) > 0
+	return slices.ContainsFunc(r.pairs, func(p pair) bool {
+		// A lost market's stakes are refunded, so its payouts must be reversed too before it can be created again.
+		settled := p.agreed || p.stakesAgreed && req.Op != ledger.Create
+		return !settled && (patient || p.unanswered < stoppedAfter)
+	})
 }
 
 // standing answers another shard's Compare.
@@ -137,7 +153,8 @@ func (r *reconciler) step() {
 		owesAny = owesAny || slices.ContainsFunc(halves, func(kind ledger.Kind) bool { return r.owes(p, kind) })
 	}
 	switch {
-	case r.done():
+	case r.done() && sv.mayHold():
+		r.ended = true
 		sv.draft.EndReconciling(sv.intakeNow().now)
 		sv.seal()
 	case !owesAny:
@@ -150,6 +167,17 @@ func (r *reconciler) step() {
 	r.readOn()
 }
 
+// mayHold reports whether every node knows of the hold, and of escrows in debt. Reconciling waits for
+// that, or its outcome would depend on when this node heard that an upgrade had finished.
+func (sv *service) mayHold() bool {
+	return sv.cfg.Protocol == nil || sv.cfg.Protocol() >= ledger.HoldProtocol
+}
+
+// inVain reports whether every shard answers, all that can be read has been offered, and the books still differ. The passes go on.
+func (r *reconciler) inVain() bool {
+	return r != nil && r.exhausted && r.owner.now.Mono.Since(r.movedAt) >= inVainAfter
+}
+
 // compare judges a pair by the last answer, and asks again.
 func (r *reconciler) compare(p *pair) {
 	sv := r.owner
@@ -157,6 +185,11 @@ func (r *reconciler) compare(p *pair) {
 		ours, mirror := sv.ledger.Funds.Flows(p.with), p.theirs.Flows.Mirror()
 		p.agreed = p.agreed || p.theirs.Reconciled || ours == mirror
 		p.stakesAgreed = p.stakesAgreed || p.agreed || ours.Stakes == mirror.Stakes
+		if seen := [2]ledger.Flows{ours, mirror}; seen != p.seen {
+			p.seen, r.movedAt, r.exhausted = seen, sv.now.Mono, false
+		}
+	} else if p.unanswered >= stoppedAfter { // It has an alarm of its own.
+		r.movedAt = sv.now.Mono
 	}
 	if p.agreed || p.asking || sv.now.Mono < p.askAt {
 		return
@@ -213,7 +246,7 @@ func (r *reconciler) readOn() {
 				p.restsUntil, stuck = sv.now.Mono.Add(compareEvery), sv.now.Mono >= p.readAt.Add(unreadFor)
 			}
 			if p.next, p.serial = next, serial; next < p.last || stuck {
-				r.pass = nil
+				r.pass, r.exhausted = nil, r.exhausted || stuck || next == 0
 			}
 			for i := range found {
 				r.consider(p, &found[i])
@@ -301,8 +334,9 @@ var (
 	noRepair    = &Refusal{Code: Unavailable, Detail: "the shard is not ready for that repair"}
 )
 
-// mayRepair holds a release or a payout until the stakes are in. It might otherwise find too little escrow, and be reversed for nothing.
+// mayRepair holds a release or a payout until the stakes are in. A release might otherwise find no bet, and be reversed for nothing.
 func mayRepair(sv *service, req *ledger.Request) *Refusal {
 	draws := req.Op == ledger.Release || req.Op == ledger.PayOut
-	return unless(sv.reconciler != nil && (!draws || req.Urgent || sv.reconciler.hasStakes()), noRepair)
+	mayDraw := sv.mayHold() && (req.Urgent || sv.reconciler.hasStakes())
+	return unless(sv.reconciler != nil && (!draws || mayDraw), noRepair)
 }

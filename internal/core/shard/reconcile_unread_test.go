@@ -69,3 +69,64 @@ func TestReconcilingDoesNotWaitForAnEntryThatItDoesNotNeed(t *testing.T) {
 		})
 	}
 }
+
+func TestReconcilingThatCannotEndSaysSo(t *testing.T) {
+	r, sound := newLosingRig(t)
+	debit := uint64(len(r.owners[0].kept)) + 1
+	r.settle(onSouth(fundedBet("accepted", 7)))
+	r.cutSouthTo(sound)
+	account := r.owners[0]
+	disk := &failingLog{Log: account, index: debit, err: ErrNoStore, times: 1 << 30}
+	account.log.disk = disk
+	for _, inVain := range []bool{false, true} {
+		for range 3 * inVainAfter / 4 / RenewEvery {
+			r.step()
+		}
+		account.want("the alarm", account.Status().ReconcilingInVain, inVain)
+	}
+	disk.times = 0
+	r.comeToRest()
+	account.want("the alarm, once the entry is back", account.Status().ReconcilingInVain, false)
+	r.wantBalance(1000 - 50 - 7)
+}
+
+func TestWithAnyEntriesUnreadableReconcilingEndsOrSaysThatItCannot(t *testing.T) {
+	seeds, alarms := uint64(200), 0
+	if testing.Short() {
+		seeds = 15
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := newLossesRig(t, seed)
+			for range 100 {
+				r.send(r.anyRequest())
+				r.step()
+			}
+			r.lose([2]int{r.dice.IntN(40), r.dice.IntN(40)})
+			for _, o := range r.owners {
+				err := []error{ledger.ErrMending, ErrReadLater, ErrNoStore}[r.dice.IntN(3)]
+				o.log.disk = &failingLog{Log: o, index: 1 + r.dice.Uint64N(o.cfg.Start.End.Index), err: err, times: math.MaxInt}
+			}
+			for steps := 0; ; steps++ {
+				r.step()
+				a, b := r.owners[0].Status(), r.owners[1].Status()
+				if a.ReconcilingInVain || b.ReconcilingInVain {
+					alarms++
+					break
+				} else if a.FundsOnHold && b.FundsOnHold {
+					break
+				} else if steps > int(3*inVainAfter/RenewEvery) {
+					t.Fatal("reconciling neither ends nor raises its alarm")
+				}
+			}
+			for _, o := range r.owners {
+				o.log.disk = o
+			}
+			r.comeToRest()
+			r.audit()
+		})
+	}
+	if t.Log(alarms, "alarms"); alarms == 0 {
+		t.Error("no entry that was needed was ever unreadable")
+	}
+}

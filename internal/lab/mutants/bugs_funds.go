@@ -165,13 +165,13 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: refund a debit because a lookup found no bet", "core/shard/sweeper.go",
-		"if a.Code == OK && s.owner",
-		"if !a.Code.Undecided() && s.owner",
+		"if a.Code == OK && s.mayClose",
+		"if !a.Code.Undecided() && s.mayClose",
 	},
 	{
 		"Funds: close a transfer on an undecided answer", "core/shard/sweeper.go",
-		"if a.Code == OK && s.owner",
-		"if a.Code != NotFound && s.owner",
+		"if a.Code == OK && s.mayClose",
+		"if a.Code != NotFound && s.mayClose",
 	},
 	{
 		"Funds: close a transfer whose closing is in flight", "core/ledger/draft_funds.go",
@@ -247,8 +247,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: pay a funded account from plain escrow", "core/ledger/settle.go",
-		"case req.Amount > escrow:",
-		"case req.Amount > m.escrow+m.funded:",
+		"case !covers(escrow, req.Amount, req):",
+		"case !covers(m.escrow+m.funded, req.Amount, req):",
 	},
 	{
 		"Funds: take a plain bet on a funded-only market", "core/ledger/market.go",

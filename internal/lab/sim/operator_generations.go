@@ -159,13 +159,17 @@ func (o *operator) salvageAmong(reached []*machine) error {
 	return o.salvage(reached, ids(o.allBut(reached)))
 }
 
-// reopen ends the halts that salvages have begun, in each shard that has an owner. It reports whether there were none.
+// reopen ends the halts and the holds on funds that salvages have begun, in each shard that has an owner. It reports whether there were none.
 func (o *operator) reopen() (none bool) {
 	none = true
 	for _, ref := range o.referees {
 		for _, owner := range ref.leaders() {
 			st := owner.core().Status()
 			none = none && st.Applied >= ref.opening.Index
+			if st.FundsOnHold {
+				o.client.call(owner.machine, ledger.ResumeFundsRequest(ref.shard, ref.plan.Generation), nil)
+			}
+			none = none && !st.Reconciling && !st.FundsOnHold
 			for _, halt := range st.Halts {
 				if halt.AskedBy == ledger.OpenedBy {
 					none = false

@@ -31,9 +31,10 @@ type moneyLog struct {
 	halts int    // In force.
 	leaps uint64 // Of all the halts so far.
 
-	reconciling bool
+	reconciling, onHold bool
 	// live has the markets that are open or suspended, and salvaged those that were when the generation began.
 	live, salvaged map[string]bool
+	survived       map[string]bool // It is salvaged, without what noteChange excuses.
 }
 
 // posting is an entry on a statement, or a funded account's bet, release or payout.
@@ -41,6 +42,7 @@ type posting struct {
 	ledger.Record
 	entry  shard.Point
 	serial uint64
+	onHold bool // The shard's funds were.
 }
 
 func newMoneyLog() moneyLog {
@@ -140,7 +142,7 @@ func (ref *referee) readMoney(entry shard.Point) {
 		case rec.Kind() == ledger.KindChange:
 			m.noteChange(rec)
 		case movesFunds(rec.Key):
-			p := &posting{Record: *rec, entry: entry, serial: uint64(len(m.postings) + 1)}
+			p := &posting{Record: *rec, entry: entry, serial: uint64(len(m.postings) + 1), onHold: m.onHold}
 			if isNew {
 				ref.checkPosting(p)
 			}
@@ -156,11 +158,13 @@ func (ref *referee) readMoney(entry shard.Point) {
 func (m *moneyLog) noteHalt(rec *ledger.Record) {
 	switch {
 	case rec.Outcome != ledger.Accepted:
+		m.onHold = m.onHold && !strings.HasPrefix(rec.RequestID, "funds.")
 	case rec.Kind() == ledger.KindHalt:
 		m.halts++
 		m.leaps += rec.Leap
 		if rec.Leap > 0 {
-			m.reconciling, m.salvaged = true, maps.Clone(m.live)
+			m.reconciling, m.onHold = true, true
+			m.salvaged, m.survived = maps.Clone(m.live), maps.Clone(m.live)
 		}
 	default:
 		m.halts--
@@ -172,7 +176,7 @@ func (m *moneyLog) noteChange(rec *ledger.Record) {
 		return
 	}
 	m.live[rec.Market] = rec.IsCreation()
-	if m.reconciling && len(m.postings) == 0 && m.halts == 0 { // A shard with no sign of funds, and no halt, need not wait for the others, as docs/funds.md says.
+	if !m.survived[rec.Market] && m.reconciling && len(m.postings) == 0 && m.halts == 0 { // A shard with no sign of funds, and no halt, need not wait for the others, as docs/funds.md says.
 		m.salvaged[rec.Market] = rec.IsCreation()
 	}
 }

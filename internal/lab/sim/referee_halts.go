@@ -15,7 +15,7 @@ func (ref *referee) sawHalt(r *replica, c *call, a *shard.Answer) {
 	case a.Code == shard.Conflict && c.Op == ledger.Halt && sentToEndIt:
 		ref.reach(HaltCameLate)
 		return
-	case a.Code != shard.OK || rec.Key != c.Key || rec.Outcome != ledger.Accepted && c.Op != ledger.AbortHalt:
+	case a.Code != shard.OK || rec.Key != c.Key || rec.Outcome != ledger.Accepted && c.Op != ledger.AbortHalt && c.Op != ledger.ResumeFunds:
 		ref.fail("answers fit their calls", "%v answers %v with %s", r, c, outcome(a))
 	case key.record != nil && *key.record != rec:
 		ref.fail("one record per key", "%v shows %+v, after a client saw %+v", r, rec, *key.record)

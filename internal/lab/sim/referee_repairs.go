@@ -17,8 +17,8 @@ const (
 	betsComeBack = "a bet comes back if its market survived"
 )
 
-// settlesAll is the serial in the settlement by which a shard says that it has reconciled.
-const settlesAll = math.MaxUint64
+// settlesAll is the serial in the settlement by which a shard says that it has reconciled, and puts its funds on hold.
+const settlesAll = math.MaxUint64 - 1
 
 // checkRepair judges a Rebuilt record.
 func (ref *referee) checkRepair(p *posting) {
@@ -79,6 +79,25 @@ func (ref *referee) checkNotARetryTooSoon(p *posting) {
 			}
 		}
 	}
+}
+
+// checkHold requires that nothing is staked or withdrawn after a salvage, until the operator has resumed funds.
+func (ref *referee) checkHold(p *posting) {
+	if p.onHold && (p.Op == ledger.Withdraw || p.Kind() == ledger.KindBet && p.Outcome == ledger.Accepted) {
+		ref.fail("a salvage puts funds on hold", "%v has %v", ref.shard, p)
+	}
+}
+
+// metTheHold reports whether a bet was rejected for that.
+func (ref *referee) metTheHold(rec *ledger.Record) bool {
+	p := ref.money.byKey[rec.Key]
+	return p != nil && p.onHold && rec.Reason == ledger.MarketSuspended
+}
+
+// mayHaveBeenAccepted is for a debit that is being closed. If a salvage may have lost its bet's
+// acceptance, it must be settled and then refunded as Rebuilt, so that the books name it.
+func (ref *referee) mayHaveBeenAccepted(debit, bet *posting) bool {
+	return ref.money.reconciling && debit != nil && bet != nil && bet.Outcome == ledger.Aborted && debit.Kind() == ledger.KindDebit
 }
 
 // lacksAHalf reports whether a transfer is out of balance, and no sweep will mend that.

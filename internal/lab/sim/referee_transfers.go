@@ -28,6 +28,7 @@ func (ref *referee) checkPosting(p *posting) {
 		ref.checkRepair(p)
 	} else {
 		ref.checkNotARetryTooSoon(p)
+		ref.checkHold(p)
 		ref.checkFollows(p)
 	}
 	if p.OnStatement() {
@@ -158,6 +159,8 @@ func (ref *referee) checkRefund(p *posting) {
 	}
 	if bet := ref.requireReleased(p.Mirror(), p.Needs, p); bet.gain() == p.Amount {
 		ref.fail(conserved, "%v returns the money for %v", p, bet)
+	} else if !p.Rebuilt && ref.mayHaveBeenAccepted(ref.money.byKey[p.As(ledger.KindDebit)], bet) {
+		ref.fail("the books name every shortfall", "%v follows from %v, and is not marked", p, bet)
 	}
 }
 
@@ -183,7 +186,7 @@ func (ref *referee) checkSettlement(serial uint64, needs ledger.Stamp) {
 		return
 	}
 	other := ref.requireReleased(p.Mirror(), needs, settlementOf{p})
-	if p.gain() != 0 && other.gain() == 0 {
+	if p.gain() != 0 && other.gain() == 0 && !ref.mayHaveBeenAccepted(p, other) { // checkReconciled requires that one's refund.
 		ref.fail(conserved, "%v is settled, and its other half is %v", p, other)
 	}
 }

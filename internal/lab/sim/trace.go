@@ -66,7 +66,7 @@ func kindOf(body shard.Body) string { return strings.TrimPrefix(fmt.Sprintf("%T"
 
 var (
 	opNames = [ledger.Ops]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read",
-		ledger.Halt: "halt", ledger.AbortHalt: "abort-halt", ledger.Resume: "resume",
+		ledger.Halt: "halt", ledger.AbortHalt: "abort-halt", ledger.Resume: "resume", ledger.ResumeFunds: "resume-funds",
 		ledger.Cancel: "cancel", ledger.Release: "release", ledger.PayOut: "pay-out", ledger.Amend: "amend",
 		ledger.Deposit: "deposit", ledger.Withdraw: "withdraw", ledger.SetAccountStatus: "set-account-status", ledger.Debit: "post", ledger.Credit: "post", ledger.Settle: "settle",
 		ledger.Agree: "agree", ledger.Compare: "compare"}

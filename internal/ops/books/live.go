@@ -76,6 +76,7 @@ type liveCheck struct {
 
 type loneHalf struct {
 	half
+	key  ledger.Key
 	pass int // In which it came.
 }
 
@@ -107,6 +108,9 @@ func (c *liveCheck) readSums(ctx context.Context) error {
 		for _, m := range page.Books {
 			for _, d := range m.Debts {
 				decodeDebt(c.shards[ids[m.Shard]], d)
+			}
+			for _, o := range m.Overdrafts {
+				c.shards[ids[m.Shard]].SetOverdrawn(o.Market, o.Amount)
 			}
 			if m.MoreDebts && (listedUpTo == "" || m.Debts[len(m.Debts)-1].Account < listedUpTo) {
 				listedUpTo = m.Debts[len(m.Debts)-1].Account
@@ -158,7 +162,7 @@ func (c *liveCheck) askForSums(ctx context.Context, debtsAfter string) (*client.
 func decodeBooks(m *pb.ShardBooks, ids map[string]topology.ShardID) *ledger.Books {
 	b := &ledger.Books{
 		Accounts: int(m.Accounts), OpenTransfers: int(m.OpenTransfers), Deposited: m.Deposited, Withdrawn: m.Withdrawn,
-		Balances: m.Balances, Escrow: m.Escrow, Reconciling: m.Reconciling,
+		Balances: m.Balances, Escrow: m.Escrow, Reconciling: m.Reconciling, OnHold: m.OnHold,
 		Flows: map[topology.ShardID]ledger.Flows{}, Debts: map[string]int64{},
 	}
 	flow := func(f *pb.Flow) ledger.Flow {
@@ -208,7 +212,7 @@ func (c *liveCheck) take(page *client.FeedPage) {
 	}
 	for _, e := range page.Entries {
 		if sent := sentBy[e.Kind]; sent != 0 && e.Outcome == client.Accepted {
-			c.see(ledger.Key{Market: e.Market, Account: e.Account, RequestID: e.RequestId}.As(ledger.Kind(e.RecordKind)), e.Amount, sent)
+			c.see(transferOf(e), e.Amount, sent)
 		}
 	}
 	c.cursor = page.Cursor
@@ -221,7 +225,7 @@ func (c *liveCheck) see(key ledger.Key, amount, sent int64) {
 	}
 	lone := c.lone[h.flow.Hash]
 	if lone == nil {
-		c.lone[h.flow.Hash] = &loneHalf{h, c.passes}
+		c.lone[h.flow.Hash] = &loneHalf{h, key, c.passes}
 	} else if lone.sent += sent; lone.sent == 0 {
 		delete(c.lone, h.flow.Hash)
 	}

@@ -75,6 +75,7 @@ func leaveOut(ctx context.Context, logs Logs, open map[uint64]bool, g gaps) erro
 type replay struct {
 	ledger.Books
 	balances map[string]*int64 // As each account's newest entry states it.
+	escrows  map[string]int64  // The funded ones that are not empty.
 	serial   uint64            // Of the last money record.
 	// The open transfers that moved money: each one's serial by its hash, and the other way round.
 	serials, hashes map[uint64]uint64
@@ -83,7 +84,7 @@ type replay struct {
 func newReplay() *replay {
 	return &replay{
 		Books:    ledger.Books{Flows: map[topology.ShardID]ledger.Flows{}, Debts: map[string]int64{}},
-		balances: map[string]*int64{}, serials: map[uint64]uint64{}, hashes: map[uint64]uint64{},
+		balances: map[string]*int64{}, escrows: map[string]int64{}, serials: map[uint64]uint64{}, hashes: map[uint64]uint64{},
 	}
 }
 
@@ -113,6 +114,9 @@ func (r *replay) addHalf(rec *ledger.Record) {
 	r.Flows[rec.Needs.Shard] = flows
 	if !rec.OnStatement() {
 		r.Escrow += rec.Liability - rec.Amount
+		if r.escrows[strings.Clone(rec.Market)] += rec.Liability - rec.Amount; r.escrows[rec.Market] == 0 {
+			delete(r.escrows, rec.Market)
+		}
 	}
 	switch rec.Kind() {
 	case ledger.KindDebit, ledger.KindRelease, ledger.KindPayout:
@@ -136,6 +140,11 @@ func (r *replay) finish() *ledger.Books {
 	for account, balance := range r.balances {
 		if r.Balances += *balance; *balance < 0 {
 			r.Debts[account] = -*balance
+		}
+	}
+	for market, escrow := range r.escrows {
+		if escrow < 0 {
+			r.SetOverdrawn(market, -escrow)
 		}
 	}
 	return &r.Books

@@ -27,11 +27,26 @@ type Report struct {
 	InTransit int64 `json:"in_transit,string"`
 	// Reconciling counts the shards that have yet to agree with the others, after a salvage or a restore.
 	Reconciling int `json:"reconciling"`
+	// OnHold means that funded accounts wait for homeward books resend. Until then, deposits and withdrawals may be missing.
+	OnHold bool `json:"on_hold"`
 
 	Debts      []Debt      `json:"debts"`
 	Undone     []Undone    `json:"undone"`
 	Gaps       []Gap       `json:"gaps"`
 	Imbalances []Imbalance `json:"imbalances"`
+	Overdrafts []Overdraft `json:"overdrafts"`
+	// Unmatched has the transfers that make the Gaps. Each amount is sent less received. See NameGaps.
+	Unmatched []Request `json:"unmatched,omitempty"`
+
+	shards map[topology.ShardID]*ledger.Books
+	left   gaps
+}
+
+// Overdraft is what a market has paid out of stakes that a salvage or a restore lost. Their accounts have that money
+// back. The books balance with it, and nothing can be paid into a closed market, so it fails no check.
+type Overdraft struct {
+	Market string `json:"market"`
+	Amount int64  `json:"amount,string"`
 }
 
 // Debt is money that an account has spent, and that a salvage or a restore lost.
@@ -46,6 +61,8 @@ type Undone struct {
 	Account  string `json:"account"`
 	Refunded int64  `json:"refunded,string"`
 	Reversed int64  `json:"reversed,string"`
+	// Requests has each of them. See NameUndone.
+	Requests []Request `json:"requests,omitempty"`
 }
 
 // Gap is a difference between what one shard has sent and another has received. Both numbers are sent less received.
@@ -65,10 +82,11 @@ type Imbalance struct {
 }
 
 func newReport(shards map[topology.ShardID]*ledger.Books, left gaps) *Report {
-	r := &Report{Debts: []Debt{}, Undone: []Undone{}, Gaps: []Gap{}, Imbalances: []Imbalance{}}
+	r := &Report{Debts: []Debt{}, Undone: []Undone{}, Gaps: []Gap{}, Imbalances: []Imbalance{}, Overdrafts: []Overdraft{}, shards: shards, left: left}
 	for _, id := range slices.Sorted(maps.Keys(shards)) {
 		r.add(id, shards[id])
 	}
+	r.OnHold = r.OnHold && r.Accounts > 0
 	for _, f := range gapsBetween(shards) {
 		r.InTransit += int64(f.Sum)
 	}
@@ -98,11 +116,15 @@ func (r *Report) add(id topology.ShardID, b *ledger.Books) {
 	if b.Reconciling {
 		r.Reconciling++
 	}
+	r.OnHold = r.OnHold || b.OnHold
+	for _, market := range slices.Sorted(maps.Keys(b.Overdrawn)) {
+		r.Overdrafts = append(r.Overdrafts, Overdraft{market, b.Overdrawn[market]})
+	}
 	for account, amount := range b.Debts {
 		r.Debts = append(r.Debts, Debt{account, amount})
 	}
 	for account, u := range b.Undone {
-		r.Undone = append(r.Undone, Undone{account, u.Refunded, u.Reversed})
+		r.Undone = append(r.Undone, Undone{Account: account, Refunded: u.Refunded, Reversed: u.Reversed})
 	}
 	balances, escrow := b.Deposited-b.Withdrawn, uint64(0)
 	for _, f := range b.Flows {
@@ -128,6 +150,8 @@ func (r *Report) Err() error {
 	}
 	if r.Reconciling > 0 {
 		reasons = append(reasons, "reconciling has not ended")
+	} else if r.OnHold {
+		reasons = append(reasons, "deposits and withdrawals may be missing since a salvage or a restore, so funds are on hold: run homeward books resend")
 	}
 	if len(reasons) == 0 {
 		return nil
@@ -143,13 +167,22 @@ func (r *Report) Print(w io.Writer) error {
 	fmt.Fprintf(table, "Escrows\t%d\n", r.Escrow)
 	fmt.Fprintf(table, "In transit\t%d, with %s\n\n", r.InTransit, words.Count(r.OpenTransfers, "open transfer"))
 	for _, u := range r.Undone {
-		fmt.Fprintf(table, "After a loss, %s had %d of releases and payouts reversed, and %d of accepted stakes refunded.\n", u.Account, u.Reversed, u.Refunded)
+		fmt.Fprintf(table, "After a loss, %s had %d of releases and payouts reversed, and %d of accepted or undecided stakes refunded.\n", u.Account, u.Reversed, u.Refunded)
+		for _, request := range u.Requests {
+			fmt.Fprintf(table, "  Undone: %v.\n", request)
+		}
+	}
+	for _, o := range r.Overdrafts {
+		fmt.Fprintf(table, "After a loss, the escrow of %s has a debt of %d: it had paid out stakes that were lost.\n", o.Market, o.Amount)
 	}
 	for _, d := range r.Debts {
 		fmt.Fprintf(table, "%s has a debt of %d.\n", d.Account, d.Amount)
 	}
 	for _, g := range r.Gaps {
 		fmt.Fprintf(table, "The %s that %s sent are not those that %s received: %s.\n", g.Of, g.From, g.To, g.outcome())
+	}
+	for _, request := range r.Unmatched {
+		fmt.Fprintf(table, "  Only one half: %v.\n", request)
 	}
 	for _, i := range r.Imbalances {
 		fmt.Fprintf(table, "The %s of %s differ by %+d from what went in and out of them.\n", i.In, i.Shard, i.Amount)

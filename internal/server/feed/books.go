@@ -38,7 +38,7 @@ func BooksFrom(debtsAfter string, shardsPerHome int) WantBooks {
 func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
 	m := &pb.ShardBooks{
 		Shard: id.String(), Accounts: uint64(b.Accounts), OpenTransfers: uint64(b.OpenTransfers),
-		Deposited: b.Deposited, Withdrawn: b.Withdrawn, Balances: b.Balances, Escrow: b.Escrow, Reconciling: b.Reconciling,
+		Deposited: b.Deposited, Withdrawn: b.Withdrawn, Balances: b.Balances, Escrow: b.Escrow, Reconciling: b.Reconciling, OnHold: b.OnHold,
 	}
 	for _, with := range slices.Sorted(maps.Keys(b.Flows)) {
 		f := b.Flows[with]
@@ -47,12 +47,16 @@ func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
 		})
 	}
 	debtors := slices.AppendSeq(slices.Collect(maps.Keys(b.Debts)), maps.Keys(b.Undone))
+	debtors = slices.AppendSeq(debtors, maps.Keys(b.Overdrawn))
 	slices.Sort(debtors)
 	debtors = slices.DeleteFunc(slices.Compact(debtors), func(account string) bool { return account <= want.DebtsAfter })
 	m.MoreDebts = len(debtors) > want.MaxDebts
-	for _, account := range debtors[:min(len(debtors), want.MaxDebts)] {
-		undone := b.Undone[account]
-		m.Debts = append(m.Debts, &pb.Debt{Account: account, Amount: b.Debts[account], Refunded: undone.Refunded, Reversed: undone.Reversed})
+	for _, name := range debtors[:min(len(debtors), want.MaxDebts)] {
+		undone := b.Undone[name] // A market's name gets an empty Debt, since a reader pages on from the last of those.
+		m.Debts = append(m.Debts, &pb.Debt{Account: name, Amount: b.Debts[name], Refunded: undone.Refunded, Reversed: undone.Reversed})
+		if debt := b.Overdrawn[name]; debt != 0 {
+			m.Overdrafts = append(m.Overdrafts, &pb.Overdraft{Market: name, Amount: debt})
+		}
 	}
 	encoded, _ := m.MarshalVT() // It has nothing that could fail.
 	return encoded

@@ -168,10 +168,13 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Lag:            r.Lag,
 		ClockDisputed:  r.ClockDisputed,
 		Reconciling:    r.Reconciling,
-		Halts:          each(r.Halts, haltID),
-		Exhausted:      r.Wait.Reason == shard.DiskFull,
-		Cure:           cures[r.Wait.Cure],
-		DiskHung:       r.DiskHung,
+
+		ReconcilingInVain: r.ReconcilingInVain,
+		FundsOnHold:       r.HoldsAccounts(),
+		Halts:             each(r.Halts, haltID),
+		Exhausted:         r.Wait.Reason == shard.DiskFull,
+		Cure:              cures[r.Wait.Cure],
+		DiskHung:          r.DiskHung,
 	}
 	if r.Floor.Index > 0 {
 		m.Floor = &pb.LogEnd{Last: r.Floor.Index, Epoch: uint64(r.Floor.Epoch)}

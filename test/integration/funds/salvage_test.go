@@ -56,5 +56,6 @@ func TestAfterASalvageNoRetryMovesMoneyTwiceAndNoOldReopenEndsAnExclusion(t *tes
 		}
 		seen[key] = true
 	}
+	b.command(succeeds, "books resend --nothing")
 	b.command(succeeds, "books check")
 }

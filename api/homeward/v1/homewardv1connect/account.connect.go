@@ -43,6 +43,12 @@ const (
 	// AccountServiceResolveEntryProcedure is the fully-qualified name of the AccountService's
 	// ResolveEntry RPC.
 	AccountServiceResolveEntryProcedure = "/homeward.v1.AccountService/ResolveEntry"
+	// AccountServiceResendWithdrawalProcedure is the fully-qualified name of the AccountService's
+	// ResendWithdrawal RPC.
+	AccountServiceResendWithdrawalProcedure = "/homeward.v1.AccountService/ResendWithdrawal"
+	// AccountServiceResumeFundsProcedure is the fully-qualified name of the AccountService's
+	// ResumeFunds RPC.
+	AccountServiceResumeFundsProcedure = "/homeward.v1.AccountService/ResumeFunds"
 	// AccountServiceGetEntryProcedure is the fully-qualified name of the AccountService's GetEntry RPC.
 	AccountServiceGetEntryProcedure = "/homeward.v1.AccountService/GetEntry"
 	// AccountServiceReadAccountProcedure is the fully-qualified name of the AccountService's
@@ -68,6 +74,12 @@ type AccountServiceClient interface {
 	SetAccountStatus(context.Context, *connect.Request[v1.SetAccountStatusRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal or a change of status.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
+	// a new withdrawal, it is decided while funds are on hold. It needs the role admin.
+	ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
+	// It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
+	ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error)
 	// GetEntry is GetBet for such a key. Its not_found is never final.
 	GetEntry(context.Context, *connect.Request[v1.GetEntryRequest]) (*connect.Response[v1.GetEntryResponse], error)
 	// ReadAccount returns an account and one page of its statement, or not_found.
@@ -115,6 +127,20 @@ func NewAccountServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		resendWithdrawal: connect.NewClient[v1.WithdrawRequest, v1.EntryReceipt](
+			httpClient,
+			baseURL+AccountServiceResendWithdrawalProcedure,
+			connect.WithSchema(accountServiceMethods.ByName("ResendWithdrawal")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		resumeFunds: connect.NewClient[v1.ResumeFundsRequest, v1.ResumeFundsResponse](
+			httpClient,
+			baseURL+AccountServiceResumeFundsProcedure,
+			connect.WithSchema(accountServiceMethods.ByName("ResumeFunds")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		getEntry: connect.NewClient[v1.GetEntryRequest, v1.GetEntryResponse](
 			httpClient,
 			baseURL+AccountServiceGetEntryProcedure,
@@ -145,6 +171,8 @@ type accountServiceClient struct {
 	withdraw         *connect.Client[v1.WithdrawRequest, v1.EntryReceipt]
 	setAccountStatus *connect.Client[v1.SetAccountStatusRequest, v1.EntryReceipt]
 	resolveEntry     *connect.Client[v1.ResolveEntryRequest, v1.EntryReceipt]
+	resendWithdrawal *connect.Client[v1.WithdrawRequest, v1.EntryReceipt]
+	resumeFunds      *connect.Client[v1.ResumeFundsRequest, v1.ResumeFundsResponse]
 	getEntry         *connect.Client[v1.GetEntryRequest, v1.GetEntryResponse]
 	readAccount      *connect.Client[v1.ReadAccountRequest, v1.ReadAccountResponse]
 	readAccounts     *connect.Client[v1.ReadAccountsRequest, v1.ReadAccountsResponse]
@@ -168,6 +196,16 @@ func (c *accountServiceClient) SetAccountStatus(ctx context.Context, req *connec
 // ResolveEntry calls homeward.v1.AccountService.ResolveEntry.
 func (c *accountServiceClient) ResolveEntry(ctx context.Context, req *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error) {
 	return c.resolveEntry.CallUnary(ctx, req)
+}
+
+// ResendWithdrawal calls homeward.v1.AccountService.ResendWithdrawal.
+func (c *accountServiceClient) ResendWithdrawal(ctx context.Context, req *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error) {
+	return c.resendWithdrawal.CallUnary(ctx, req)
+}
+
+// ResumeFunds calls homeward.v1.AccountService.ResumeFunds.
+func (c *accountServiceClient) ResumeFunds(ctx context.Context, req *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error) {
+	return c.resumeFunds.CallUnary(ctx, req)
 }
 
 // GetEntry calls homeward.v1.AccountService.GetEntry.
@@ -200,6 +238,12 @@ type AccountServiceHandler interface {
 	SetAccountStatus(context.Context, *connect.Request[v1.SetAccountStatusRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal or a change of status.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
+	// a new withdrawal, it is decided while funds are on hold. It needs the role admin.
+	ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
+	// It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
+	ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error)
 	// GetEntry is GetBet for such a key. Its not_found is never final.
 	GetEntry(context.Context, *connect.Request[v1.GetEntryRequest]) (*connect.Response[v1.GetEntryResponse], error)
 	// ReadAccount returns an account and one page of its statement, or not_found.
@@ -243,6 +287,20 @@ func NewAccountServiceHandler(svc AccountServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	accountServiceResendWithdrawalHandler := connect.NewUnaryHandler(
+		AccountServiceResendWithdrawalProcedure,
+		svc.ResendWithdrawal,
+		connect.WithSchema(accountServiceMethods.ByName("ResendWithdrawal")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	accountServiceResumeFundsHandler := connect.NewUnaryHandler(
+		AccountServiceResumeFundsProcedure,
+		svc.ResumeFunds,
+		connect.WithSchema(accountServiceMethods.ByName("ResumeFunds")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	accountServiceGetEntryHandler := connect.NewUnaryHandler(
 		AccountServiceGetEntryProcedure,
 		svc.GetEntry,
@@ -274,6 +332,10 @@ func NewAccountServiceHandler(svc AccountServiceHandler, opts ...connect.Handler
 			accountServiceSetAccountStatusHandler.ServeHTTP(w, r)
 		case AccountServiceResolveEntryProcedure:
 			accountServiceResolveEntryHandler.ServeHTTP(w, r)
+		case AccountServiceResendWithdrawalProcedure:
+			accountServiceResendWithdrawalHandler.ServeHTTP(w, r)
+		case AccountServiceResumeFundsProcedure:
+			accountServiceResumeFundsHandler.ServeHTTP(w, r)
 		case AccountServiceGetEntryProcedure:
 			accountServiceGetEntryHandler.ServeHTTP(w, r)
 		case AccountServiceReadAccountProcedure:
@@ -303,6 +365,14 @@ func (UnimplementedAccountServiceHandler) SetAccountStatus(context.Context, *con
 
 func (UnimplementedAccountServiceHandler) ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResolveEntry is not implemented"))
+}
+
+func (UnimplementedAccountServiceHandler) ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResendWithdrawal is not implemented"))
+}
+
+func (UnimplementedAccountServiceHandler) ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResumeFunds is not implemented"))
 }
 
 func (UnimplementedAccountServiceHandler) GetEntry(context.Context, *connect.Request[v1.GetEntryRequest]) (*connect.Response[v1.GetEntryResponse], error) {

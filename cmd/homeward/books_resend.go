@@ -1,0 +1,81 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/ops/books"
+	"github.com/kestrel-odds/homeward/internal/ops/resend"
+)
+
+func newBooksResend() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resend (FILE | --nothing)",
+		Short: "After a salvage or a restore, send again what was lost, and let money move",
+		Long: `After a salvage or a restore, nothing is staked or withdrawn until this has succeeded. It
+sends the file's requests in a safe order, and ends the halt and then the hold on funds.
+None that survived is made twice, and it is safe to run again. It needs the role admin.
+
+List all that your own records have as accepted, from a little before the loss, under its
+first request ids. The file is CSV, with the columns ` + resend.Header + `.
+A kind is ` + resend.Kinds + `.
+A release needs the columns bet_request_id and cause, and no amount if it asked for all.`,
+		Example: `  homeward books resend since-noon.csv
+  homeward books resend --nothing`,
+		Args: wantArgs(0, 1),
+	}
+	target := addClusterFlags(cmd)
+	nothing := cmd.Flags().Bool("nothing", false, "say that no such request was lost")
+	// --allow-lookalikes is off because such a line could move its money twice (journal/reconciling.md).
+	lookalikes := cmd.Flags().Bool("allow-lookalikes", false, "send a line although the ledger has a request id like its own, such as 007 for 7")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *nothing == (len(args) > 0) {
+			return errors.New("give a file of the requests that may have been lost, or --nothing if there are none")
+		}
+		file, err := readResent(args)
+		if err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		file.AllowLookalikes = *lookalikes
+		sdk, err := target.connect("")
+		if err != nil {
+			return err
+		}
+		defer sdk.Close()
+		report, err := books.Check(cmd.Context(), sdk, printInterruption(cmd))
+		switch {
+		case err != nil:
+			return fmt.Errorf("nothing was sent: %w", err)
+		case report.Reconciling > 0:
+			return errors.New("nothing was sent, because the shards have yet to reconcile: see homeward status")
+		case len(report.Gaps)+len(report.Imbalances) > 0:
+			return errors.New("nothing was sent, because the books do not balance: see homeward books check")
+		}
+		if err := file.Send(cmd.Context(), sdk); err != nil {
+			return fmt.Errorf("%w\nthe hold on funds has not been ended, and it is safe to run this again", err)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The ledger has the %s that you listed. The loss's halt is over, and money can be staked and withdrawn.\n", words.Count(file.Lines(), "request"))
+		return err
+	}
+	return cmd
+}
+
+func readResent(args []string) (*resend.File, error) {
+	if len(args) == 0 {
+		return new(resend.File), nil
+	}
+	source, err := os.Open(args[0])
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	file, err := resend.Read(source)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", args[0], err)
+	}
+	return file, nil
+}

@@ -1,0 +1,25 @@
+package ledger
+
+import "testing"
+
+func TestACheckpointKeepsTheHoldAndAnEscrowsDebt(t *testing.T) {
+	for _, onHold := range []bool{false, true} {
+		saved, loaded := newFunds(1, &noHalts), newFunds(1, &noHalts)
+		saved.onHold = onHold
+		if err := loaded.load([][]byte{saved.checkpoint()}); err != nil || loaded.OnHold() != onHold {
+			t.Errorf("a hold of %v came back as %v, with %v", onHold, loaded.OnHold(), err)
+		}
+	}
+	inDebt := market{status: Closed, drawn: true, funded: -1, position: 3, first: 1}
+	if got, err := decodeRow(encodeRow(&inDebt)); err != nil || got != inDebt || !got.resident() {
+		t.Errorf("got %+v and %v", got, err)
+	}
+}
+
+func TestAnOldEndOfReconcilingBeginsNoHold(t *testing.T) {
+	f := newFunds(1, &noHalts)
+	f.beginGeneration(1)
+	if err := f.applySettlement(&stored{settles: settlesAll}, nil, 0); err != nil || f.Reconciling() || f.OnHold() {
+		t.Errorf("got %v, reconciling %v and on hold %v", err, f.Reconciling(), f.OnHold())
+	}
+}

@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// endHalts is reopen by an operator who has yet to send anything again.
+func (r *lossesRig) endHalts() {
+	for _, o := range r.owners {
+		for _, halt := range o.service.ledger.Halts() {
+			r.settle(ledger.HaltRequest(ledger.Resume, o.cfg.Shard, halt.ID))
+		}
+	}
+}
+
+func TestAfterALossOnlyAResentWithdrawalTakesMoneyUntilFundsAreResumed(t *testing.T) {
+	r, _ := newLosingRig(t)
+	r.lose([2]int{})
+	r.comeToRest()
+	r.endHalts()
+	resent := cashier(ledger.Withdraw, ana, "lost", 900)
+	resent.Resent = true
+	fresh := cashier(ledger.Withdraw, ana, "new", 20)
+	r.settle(fresh, onSouth(fundedBet("early", 3)), resent)
+	r.wantBalance(1000 - 50 - 900)
+
+	r.reopen()
+	r.settle(fresh, onSouth(fundedBet("new", 7)))
+	r.wantBalance(1000 - 50 - 900 - 20 - 7)
+}
+
+func TestReconcilingWritesNothingNewUntilEveryNodeCanReadIt(t *testing.T) {
+	r, _ := newLosingRig(t)
+	r.lose([2]int{})
+	version := ledger.HoldProtocol - 1
+	r.owners[0].cfg.Protocol = func() protocol.Version { return version }
+	for range 200 {
+		r.step()
+	}
+	funds := &r.owners[0].service.ledger.Funds
+	r.owners[0].want("reconciling, and on hold", []bool{funds.Reconciling(), funds.OnHold()}, []bool{true, false})
+	version++
+	r.comeToRest()
+	r.owners[0].want("on hold, after the upgrade", funds.OnHold(), true)
+}
+
+func TestALostPennyReversesNoPayout(t *testing.T) {
+	r, _ := newLosingRig(t)
+	r.settle(cashier(ledger.Deposit, "south.bo", "d", 10))
+	sound, penny := len(r.owners[1].kept), onSouth(fundedBet("penny", 1))
+	penny.Account = "south.bo"
+	r.settle(penny, onSouth(payout(ana, "p", 30)), onSouth(payout(ana, "q", 21)))
+	r.cutSouthTo(sound)
+	r.comeToRest()
+	r.wantBalance(1001)
+	market := r.owners[1]
+	market.want("the escrows in debt", market.service.ledger.Books().Overdrawn, map[string]int64{"south.m": 1})
+
+	r.reopen()
+	r.settle(onSouth(payout(ana, "more", 1)), penny)
+	r.wantBalance(1001)
+	market.want("those, once the bet is back", len(market.service.ledger.Books().Overdrawn), 0)
+}
+
+func TestTheBooksNameADebitThatALossLeftUndecided(t *testing.T) {
+	r, sound := newLosingRig(t)
+	undecided := onSouth(fundedBet("undecided", 20))
+	r.send(undecided.DebitRequest(r.owners[1].service.stamp()))
+	r.turn(r.owners[0])
+	r.turn(r.owners[0])
+	r.cutSouthTo(sound)
+	r.comeToRest()
+	r.wantBalance(1000 - 50)
+	books := r.owners[0].service.ledger.Books()
+	r.owners[0].want("what is undone, and held", []int64{books.Undone[ana].Refunded, books.Held}, []int64{20, 0})
+}
+
+func TestAMarketThatLostEverySignOfFundsIsNotClosedBeforeItsBetsAreBack(t *testing.T) {
+	r := newLossesRig(t, 1)
+	r.settle(creation("south.m"), cashier(ledger.Deposit, ana, "d", 1000))
+	sound := len(r.owners[1].kept)
+	r.settle(onSouth(fundedBet("only", 50)))
+	r.cutSouthTo(sound)
+	market := r.owners[1]
+	for range 20 * stoppedAfter { // The account's shard is stopped.
+		r.turn(market)
+		for _, e := range r.errands {
+			e.ticket.Caller.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+		}
+		r.errands = nil
+		r.reopen()
+		r.send(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "south.m", RequestID: "close"}, Status: ledger.Closed})
+	}
+	r.comeToRest()
+	r.wantBalance(1000 - 50)
+}

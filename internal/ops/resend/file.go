@@ -1,0 +1,110 @@
+// Package resend gives a ledger back what a salvage or a restore may have lost, from the operator's own records.
+//
+// It sends each request under its first key, so that none which survived is made twice. The order is its own,
+// and not the file's. It ends the hold on funds only once every line is in the ledger.
+package resend
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/input"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/ops/payments"
+)
+
+const (
+	// Header names the columns that a file must have. A release needs bet_request_id and cause too.
+	Header = "kind,market,account,request_id,amount"
+	// Kinds lists what a line may be.
+	Kinds = "close, suspend, exclude, freeze, deposit, release, payout or withdrawal"
+)
+
+var table = input.Table{Columns: strings.Split(Header, ","), Optional: []string{"bet_request_id", "cause", "outcome"}, Figure: "amount"}
+
+// File is requests that were answered as accepted. The zero value has none.
+type File struct {
+	// AllowLookalikes sends even the lines whose request ids a spreadsheet may have changed.
+	AllowLookalikes bool
+
+	byKind map[string][]client.Request
+	lines  map[client.Key]int
+}
+
+// row is one line's fields.
+type row struct{ kind, market, account, requestID, amount, bet, cause, outcome string }
+
+// Read reads a file as a spreadsheet saves it, and holds it in memory. An error names its line.
+func Read(from io.Reader) (*File, error) {
+	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}}
+	err := table.EachRow(from, func(line int, fields []string) error {
+		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]}
+		request, err := r.parse()
+		if err != nil {
+			return err
+		}
+		if first, repeated := f.lines[keyOf(request)]; repeated {
+			return fmt.Errorf("it has the key of line %d, and only one of them can have been accepted", first)
+		}
+		f.lines[keyOf(request)], f.byKind[r.kind] = line, append(f.byKind[r.kind], request)
+		return nil
+	})
+	if err == nil && len(f.lines) == 0 {
+		err = errors.New("it has no request below its header: if nothing was lost, give --nothing")
+	}
+	return f, err
+}
+
+// parse holds a line to the rules that the cluster will.
+func (r row) parse() (request client.Request, err error) {
+	if r.outcome != "" && strings.TrimPrefix(strings.ToLower(r.outcome), "outcome_") != "accepted" {
+		return nil, fmt.Errorf("its outcome is %.40q: list only what was accepted", r.outcome)
+	}
+	var amount int64
+	if r.amount != "" {
+		if amount, err = payments.ParseAmount(r.amount); err != nil {
+			return nil, err
+		}
+	}
+	check := ledger.Request{Key: ledger.Key{Market: r.market, Account: r.account, RequestID: r.requestID}, Amount: amount}
+	switch r.kind {
+	case "close":
+		check.Op, check.Status = ledger.SetStatus, ledger.Closed
+		request = client.StatusChange{Market: r.market, RequestID: r.requestID, Status: client.Closed}
+	case "suspend":
+		check.Op, check.Status = ledger.SetStatus, ledger.Suspended
+		request = client.StatusChange{Market: r.market, RequestID: r.requestID, Status: client.Suspended}
+	case "exclude":
+		check.Op, check.Status = ledger.SetAccountStatus, ledger.Excluded
+		request = client.AccountChange{Account: r.account, RequestID: r.requestID, Status: client.AccountExcluded}
+	case "freeze":
+		check.Op, check.Status = ledger.SetAccountStatus, ledger.Frozen
+		request = client.AccountChange{Account: r.account, RequestID: r.requestID, Status: client.AccountFrozen}
+	case "deposit":
+		check.Op, request = ledger.Deposit, client.Deposit{Account: r.account, RequestID: r.requestID, Amount: amount}
+	case "withdrawal":
+		check.Op, request = ledger.Withdraw, client.Withdrawal{Account: r.account, RequestID: r.requestID, Amount: amount}
+	case "payout":
+		check.Op, request = ledger.PayOut, client.Payout{Market: r.market, Account: r.account, RequestID: r.requestID, Amount: amount}
+	case "release":
+		cause := client.ReleaseCause(pb.ReleaseCause_value["RELEASE_CAUSE_"+strings.ToUpper(r.cause)])
+		check.Op, check.BetRequestID, check.ReleaseCause = ledger.Release, r.bet, ledger.ReleaseCause(cause)
+		request = client.Release{Market: r.market, Account: r.account, RequestID: r.requestID, BetRequestID: r.bet, Cause: cause, Amount: amount, All: amount == 0}
+	default:
+		return nil, fmt.Errorf("kind %.40q is not valid: use %s", r.kind, Kinds)
+	}
+	check.Tagged = check.Op.Tag()
+	return request, check.Validate()
+}
+
+// keyOf takes what parse returns.
+func keyOf(request client.Request) client.Key {
+	if change, ok := request.(client.StatusChange); ok {
+		return client.Key{Market: change.Market, RequestID: change.RequestID, Kind: client.KindChange}
+	}
+	return request.(interface{ Key() client.Key }).Key()
+}

@@ -1,0 +1,205 @@
+package resend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// withdrawalsAtOnce is low because each is a call of its own.
+const withdrawalsAtOnce = 64
+
+// Lines returns how many requests the file has.
+func (f *File) Lines() int { return len(f.lines) }
+
+// Send puts every line in the ledger, and ends the halt and the hold that the loss began. The shards
+// must have reconciled. After an error funds may still be on hold, and it is safe to call again.
+func (f *File) Send(ctx context.Context, c *client.Client) error {
+	s := &sender{File: f, client: c, faults: map[int]error{}}
+	send := func(kinds ...string) func(context.Context) error {
+		return func(ctx context.Context) error { return s.send(ctx, kinds) }
+	}
+	for _, step := range []func(context.Context) error{
+		s.findLookalikes,
+		send("close", "suspend", "exclude", "deposit"), // Plain accounts can bet as soon as the halt ends.
+		s.endHalts,      // No money leaves a market or an account until then.
+		send("release"), // A payout could take the escrow that one of these needs.
+		send("payout"),
+		s.withdraw,     // It may need all the money above.
+		send("freeze"), // It would have had a withdrawal rejected for good.
+		c.ResumeFunds,
+	} {
+		if err := errors.Join(step(ctx), s.err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type sender struct {
+	*File
+	client *client.Client
+	faults map[int]error // By line. A step goes on after one, so that the operator can mend them all at once.
+}
+
+func (s *sender) fault(key client.Key, err error) {
+	if err != nil {
+		s.faults[s.lines[key]] = err
+	}
+}
+
+func (s *sender) err() error {
+	var all []error
+	for _, line := range slices.Sorted(maps.Keys(s.faults)) {
+		all = append(all, fmt.Errorf("line %d: %w", line, s.faults[line]))
+	}
+	return errors.Join(all...)
+}
+
+func (s *sender) send(ctx context.Context, kinds []string) error {
+	var requests []client.Request
+	for _, kind := range kinds {
+		requests = append(requests, s.byKind[kind]...)
+	}
+	return s.client.SendAll(ctx, slices.Values(requests), func(request client.Request, r client.Result) error {
+		switch key := keyOf(request); {
+		case errors.Is(r.Err, client.ErrConflict):
+			s.fault(key, s.judgeConflict(ctx, request, r.Err))
+		case r.Err != nil:
+			return fmt.Errorf("line %d: %w", s.lines[key], r.Err)
+		case key.Kind == client.KindEntry:
+			s.fault(key, whyNotAccepted(r.Entry.Outcome, r.Entry.Reason))
+		case key.Kind == client.KindChange && r.Receipt.Reason == pb.Reason_REASON_MARKET_CLOSED: // It takes no bets, which is all that was asked.
+		default:
+			s.fault(key, whyNotAccepted(r.Receipt.Outcome, r.Receipt.Reason))
+		}
+		return nil
+	})
+}
+
+// judgeConflict excuses a change of status that survived, and differs only in having named a version.
+func (s *sender) judgeConflict(ctx context.Context, request client.Request, conflict error) error {
+	switch change := request.(type) {
+	case client.AccountChange:
+		if e, err := s.client.GetEntry(ctx, change.Key()); err != nil || e.Outcome == client.Accepted && e.Status == change.Status {
+			return err
+		}
+	case client.StatusChange:
+		if m, err := s.client.ReadMarket(ctx, client.Read{Market: change.Market}); err != nil || m.Status == client.Closed || m.Status == change.Status && !m.Halted {
+			return err
+		}
+	}
+	return conflict
+}
+
+func whyNotAccepted(outcome pb.Outcome, reason pb.Reason) error {
+	switch outcome {
+	case client.Accepted:
+		return nil
+	case client.Rejected:
+		return fmt.Errorf("it is rejected with %v, which is final for its request id", reason)
+	}
+	return errors.New("a resolve has aborted it, which is final: give it a new request id")
+}
+
+// endHalts leaves those that a trader began.
+func (s *sender) endHalts(ctx context.Context) error {
+	halts, unreachable, err := s.client.ListHalts(ctx)
+	if err != nil {
+		return err
+	} else if len(unreachable) > 0 {
+		return fmt.Errorf("shard %s could not be asked for its halts: see homeward status", unreachable[0])
+	}
+	for _, halt := range halts {
+		if halt.AskedBy != ledger.OpenedBy {
+			continue
+		}
+		if _, err := s.client.ReopenAll(ctx, halt.Id, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withdraw sends none unless all would be accepted, since a rejection would use up a key under which money
+// has been handed over. Nothing else can take money from an account during the hold.
+func (s *sender) withdraw(ctx context.Context) error {
+	lost, err := s.lostWithdrawals(ctx)
+	if err == nil {
+		err = s.checkAccounts(ctx, lost)
+	}
+	if err != nil || len(s.faults) > 0 {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(withdrawalsAtOnce)
+	for _, withdrawals := range lost {
+		for _, w := range withdrawals {
+			group.Go(func() error {
+				receipt, err := s.client.ResendWithdrawal(ctx, w)
+				if err == nil {
+					err = whyNotAccepted(receipt.Outcome, receipt.Reason)
+				}
+				if err != nil {
+					return fmt.Errorf("line %d: %w", s.lines[w.Key()], err)
+				}
+				return nil
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// lostWithdrawals returns those whose keys have no entry, by account.
+func (s *sender) lostWithdrawals(ctx context.Context) (map[string][]client.Withdrawal, error) {
+	lost, byLookup := map[string][]client.Withdrawal{}, map[client.Request]client.Withdrawal{}
+	for _, request := range s.byKind["withdrawal"] {
+		byLookup[client.Lookup(keyOf(request))] = request.(client.Withdrawal)
+	}
+	return lost, s.client.SendAll(ctx, maps.Keys(byLookup), func(lookup client.Request, r client.Result) error {
+		switch w := byLookup[lookup]; {
+		case errors.Is(r.Err, client.ErrNotFound):
+			lost[w.Account] = append(lost[w.Account], w)
+		case r.Err != nil:
+			return fmt.Errorf("line %d: %w", s.lines[w.Key()], r.Err)
+		case r.Entry.Outcome != client.Accepted:
+			s.fault(w.Key(), whyNotAccepted(r.Entry.Outcome, r.Entry.Reason))
+		case r.Entry.Kind != pb.EntryKind_ENTRY_KIND_WITHDRAWAL || r.Entry.Amount != w.Amount:
+			s.fault(w.Key(), fmt.Errorf("the ledger has another entry under its key: see position %d of %s", r.Entry.Position, w.Account))
+		}
+		return nil
+	})
+}
+
+func (s *sender) checkAccounts(ctx context.Context, lost map[string][]client.Withdrawal) error {
+	var reads []client.Request
+	for account := range lost {
+		reads = append(reads, client.AccountRead{Account: account})
+	}
+	return s.client.SendAll(ctx, slices.Values(reads), func(read client.Request, r client.Result) error {
+		if r.Err != nil && !errors.Is(r.Err, client.ErrNotFound) {
+			return r.Err
+		}
+		account, sum := read.(client.AccountRead).Account, int64(0)
+		for _, w := range lost[account] {
+			sum += min(w.Amount, math.MaxInt64-sum)
+		}
+		switch first := lost[account][0].Key(); {
+		case r.Account.GetBalance()+r.Account.GetHeld() < sum: // What is held is about to be refunded.
+			s.fault(first, fmt.Errorf("%s has %d, and its lost withdrawals come to %d: add the deposits and payouts that paid for them, or a deposit that writes the rest off",
+				account, r.Account.GetBalance()-r.Account.GetDebt(), sum))
+		case r.Account.Status == client.AccountFrozen:
+			s.fault(first, fmt.Errorf("%s is frozen: end that with homeward account reopen, and add a freeze with a new request id if it should stay so", account))
+		}
+		return nil
+	})
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// This file has the two calls that end the hold on funds after a salvage or a restore. See ledger/hold.go.
+
+func (s accountService) ResendWithdrawal(ctx context.Context, req *connect.Request[pb.WithdrawRequest]) (_ *entryReceipt, err error) {
+	defer s.metrics.observeCall(ledger.Withdraw, time.Now(), &err)
+	var withdrawal ledger.Request
+	if err := decodeCash(&withdrawal, ledger.Withdraw, req.Msg, req.Msg.Amount); err != nil {
+		return nil, invalid(err)
+	}
+	withdrawal.Resent = true
+	answers, err := s.submitDuringHold(ctx, withdrawal)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(encodeEntryReceipt(&answers[0])), nil
+}
+
+func (s accountService) ResumeFunds(ctx context.Context, _ *connect.Request[pb.ResumeFundsRequest]) (_ *connect.Response[pb.ResumeFundsResponse], err error) {
+	defer s.metrics.observeCall(ledger.ResumeFunds, time.Now(), &err)
+	plan := s.backend.Status().Plan
+	if plan == nil {
+		return nil, noLedgerYet.err()
+	}
+	resume := func(id topology.ShardID) ledger.Request { return ledger.ResumeFundsRequest(id, plan.Generation) }
+	if _, err := s.submitDuringHold(ctx, each(topology.Shards(s.config.Shards), resume)...); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(new(pb.ResumeFundsResponse)), nil
+}
+
+// submitDuringHold fails unless every request is decided. A node of the last release could read none of them.
+func (s accountService) submitDuringHold(ctx context.Context, requests ...ledger.Request) ([]shard.Answer, error) {
+	upgrading := func() bool {
+		r, _ := s.backend.Registry()
+		return r.InForce() < ledger.HoldProtocol
+	}
+	if upgrading() {
+		if err := s.backend.ConfirmRegistry(ctx); err != nil {
+			return nil, undecided(connect.CodeUnavailable, "cannot tell whether every node has been upgraded: "+err.Error(), 0).err()
+		} else if upgrading() {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("the cluster's upgrade has yet to finish: see homeward status"))
+		}
+	}
+	answers, err := marketService(s).submitChanges(ctx, requests)
+	if err != nil {
+		return nil, err
+	}
+	for i := range answers {
+		if answers[i].Code != shard.OK {
+			return nil, failureOf(&answers[i]).err()
+		}
+	}
+	return answers, nil
+}
