@@ -21,6 +21,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | An evicted volume [rotted or was lost in a store, unnoticed](bugs/a-store-that-fails-counts-as-a-copy.md) | `homeward verify` on each store |
 | After every disk was put back to a snapshot, [the stores' receipts went back too](bugs/a-rollback-replaces-longer-receipts.md) | Resolve the bets from before you did that |
 | Behind a proxy, the TypeScript SDK [called a write invalid that had committed](bugs/typescript-believes-too-much.md) | Look in your logs for `incomplete envelope`, and send those requests again |
+| After a salvage or a restore, [money was withdrawn or staked twice](bugs/a-loss-lets-money-be-spent-twice.md), [a payout was reversed](bugs/a-lost-penny-reverses-a-payout.md), or [accepted bets were refunded](bugs/refunds-after-a-loss-go-unnamed.md) | Look up the withdrawals and self-exclusions from just before the loss, and resolve its bets. `homeward books check --keys` names the reversals |
 
 ## Could harm a ledger, up to `ccb1f64`
 

@@ -48,6 +48,9 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A store that could not be read still counted as a copy](a-store-that-fails-counts-as-a-copy.md)
 - [Nodes that were rolled back replaced the stores' longer receipts](a-rollback-replaces-longer-receipts.md)
 - [The TypeScript SDK believed errors and requests that it should not have](typescript-believes-too-much.md)
+- [After a loss, money that had been handed over could be spent again](a-loss-lets-money-be-spent-twice.md)
+- [A lost bet of 1 reversed a payout of 2,000,001](a-lost-penny-reverses-a-payout.md)
+- [After a loss, accepted bets were refunded and not named](refunds-after-a-loss-go-unnamed.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -388,6 +391,8 @@ These, and all below, are mended.
 - [Three checks passed, and the step after them stopped a node or every bet](checks-that-passed-wrongly.md)
 - [`certificate roll switch` went on after a `roll add` that had failed](a-switch-follows-a-failed-add.md)
 - [`mend` could not bring back five lost volumes](mend-sees-only-four-volumes.md)
+- [Reconciling that could not end said only "Wait"](reconciling-cannot-fail.md)
+- [`books check` waited for the same dead node again and again](each-short-read-waits-for-a-dead-node.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
