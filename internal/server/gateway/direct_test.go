@@ -50,6 +50,9 @@ func (c *framedConn) post(path string, body []byte, headers ...string) {
 // forbidden is the answer to a malformed request, which a server may give as a 400, a reset or both.
 const forbidden = "forbidden by HTTP/2"
 
+// hungUp is the library's answer to the body of a malformed request. Ours must never end a connection for one stream's fault.
+const hungUp = "a GOAWAY"
+
 // answer returns all of the last call's answer, but for its date and length.
 func (c *framedConn) answer() (text string) {
 	for {
@@ -57,8 +60,8 @@ func (c *framedConn) answer() (text string) {
 		if err != nil {
 			return text + "no answer"
 		}
-		if last, ok := f.(*http2.GoAwayFrame); ok && last.ErrCode == http2.ErrCodeProtocol { // The library's, at the body of a malformed request.
-			return forbidden
+		if last, ok := f.(*http2.GoAwayFrame); ok && last.ErrCode == http2.ErrCodeProtocol {
+			return hungUp
 		}
 		if f.Header().StreamID != uint32(c.stream) {
 			continue
@@ -172,6 +175,9 @@ func FuzzDirectCalls(f *testing.F) {
 		}
 		got, gotAsked := call(h.url)
 		want, wantAsked := call(library)
+		if want == hungUp {
+			want = forbidden
+		}
 		// A body that belies its length has its stream reset, and the refusal of its headers may or may not leave first.
 		if name == "content-length" && len(wantAsked) == 0 && (strings.Contains(got+want, "no answer") || got == forbidden || want == forbidden) {
 			got = want
