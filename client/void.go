@@ -21,7 +21,8 @@ type Voided struct {
 }
 
 // VoidMarket closes a market, and releases all that is left of every bet. If it returns nil, the
-// escrow is zero. After an error or a crash it is safe to call again, and even at the same time:
+// escrow is zero, and every funded account has its money.
+// After an error or a crash it is safe to call again, and even at the same time:
 // the ledger gives no bet back more than its liability.
 //
 // A market is either voided or paid out. If a payout was accepted first, the error is [ErrPaidOut],
@@ -30,19 +31,32 @@ type Voided struct {
 // It needs the role funds. Closing needs trading, so unless the market is closed already it needs admin.
 // progress, if it is not nil, is called after each release, on the caller's goroutine.
 func (c *Client) VoidMarket(ctx context.Context, market string, progress func(Voided)) (Voided, error) {
-	head, err := c.closeUnlessPaidOut(ctx, market)
-	if err != nil || head.Escrow == 0 {
-		return Voided{}, err
+	var voided Voided
+	for {
+		head, err := c.closeUnlessPaidOut(ctx, market)
+		if err != nil {
+			return voided, err
+		}
+		voided.Escrow = max(voided.Escrow, head.Escrow)
+		if overtaken, err := c.releaseAll(ctx, market, head.Position, &voided, progress); err != nil || !overtaken {
+			return voided, err
+		}
 	}
+}
+
+// releaseAll makes one pass over a closed market, after which no bet has anything left. It was overtaken if
+// somebody else released one meanwhile. That money may still be on its way, so it takes one more pass to wait for it.
+func (c *Client) releaseAll(ctx context.Context, market string, position uint64, voided *Voided, progress func(Voided)) (overtaken bool, err error) {
 	var readErr error
-	voided := Voided{Escrow: head.Escrow}
-	err = c.SendAll(ctx, c.releasesToVoid(ctx, market, head.Position, &readErr), func(_ Request, r Result) error {
+	err = c.SendAll(ctx, c.releasesToVoid(ctx, market, position, &readErr), func(request Request, r Result) error {
+		_, madeBefore := request.(Resolve)
 		switch {
-		case r.Err != nil:
+		case r.Err != nil || madeBefore:
 			return r.Err
 		case r.Receipt.Reason == v1.Reason_REASON_MARKET_PAID_OUT:
 			return ErrPaidOut
-		case r.Receipt.Reason == v1.Reason_REASON_OVER_RELEASE: // Somebody else has released it meanwhile.
+		case r.Receipt.Reason == v1.Reason_REASON_OVER_RELEASE:
+			overtaken = overtaken || Funded(request.key().Account)
 			return nil
 		case r.Receipt.Outcome != Accepted:
 			return fmt.Errorf("the release at position %d was not accepted: %v", r.Receipt.Position, r.Receipt.Reason)
@@ -50,15 +64,18 @@ func (c *Client) VoidMarket(ctx context.Context, market string, progress func(Vo
 		voided.Bets++
 		voided.Amount += r.Receipt.Amount
 		if progress != nil {
-			progress(voided)
+			progress(*voided)
 		}
 		return nil
 	})
-	return voided, cmp.Or(err, readErr)
+	return overtaken, cmp.Or(err, readErr)
 }
 
 // releasesToVoid yields a release for each bet that has any liability left. Meanwhile it holds
 // the key of each bet that has none, from the release that says so until it reaches the bet.
+//
+// It also yields a resolve of each earlier release to a funded account. The record shows only that the money
+// has left the market, and the resolve is answered once the account has it.
 //
 // Each call has new request ids. That is safe, since a second release of all that is left finds nothing.
 // With fixed ids, anybody who had resolved one of them would have blocked the void for ever.
@@ -71,8 +88,13 @@ func (c *Client) releasesToVoid(ctx context.Context, market string, position uin
 			case err != nil:
 				*readErr = err
 			case r.Outcome != Accepted:
-			case r.Kind == KindRelease && r.Remaining == 0:
-				spent[betKey{r.Account, r.BetRequestId}] = true
+			case r.Kind == KindRelease:
+				if r.Remaining == 0 {
+					spent[betKey{r.Account, r.BetRequestId}] = true
+				}
+				if Funded(r.Account) && !yield(Resolve{Market: market, Account: r.Account, RequestID: r.RequestId, Kind: KindRelease}) {
+					return
+				}
 			case r.Kind != KindBet:
 			case spent[betKey{r.Account, r.RequestId}]:
 				delete(spent, betKey{r.Account, r.RequestId})

@@ -25,8 +25,18 @@ func EachRow(from io.Reader, header string, add func(fields []string) error) err
 	})
 }
 
-// eachLine gives add the trimmed fields of each row that has any. Its error gains the line's number.
+// eachLine is eachRecord, with the fields trimmed.
 func eachLine(text io.Reader, separator rune, add func(line int, fields []string) error) error {
+	return eachRecord(text, separator, func(line int, fields []string) error {
+		for i := range fields {
+			fields[i] = strings.TrimSpace(fields[i])
+		}
+		return add(line, fields)
+	})
+}
+
+// eachRecord gives add the fields of each row that is not blank. Its error gains the line's number.
+func eachRecord(text io.Reader, separator rune, add func(line int, fields []string) error) error {
 	rows := csv.NewReader(text)
 	rows.Comma, rows.ReuseRecord, rows.FieldsPerRecord = separator, true, -1
 	rows.TrimLeadingSpace = separator != '\t' // That would swallow an empty field.
@@ -36,9 +46,6 @@ func eachLine(text io.Reader, separator rune, add func(line int, fields []string
 			return nil
 		} else if err != nil {
 			return err
-		}
-		for i := range fields {
-			fields[i] = strings.TrimSpace(fields[i])
 		}
 		if len(dropSpare(fields, 0)) == 0 {
 			continue
@@ -52,7 +59,7 @@ func eachLine(text io.Reader, separator rune, add func(line int, fields []string
 
 // dropSpare drops the empty fields at the end, but keeps as many fields as there are columns.
 func dropSpare(fields []string, columns int) []string {
-	for len(fields) > columns && fields[len(fields)-1] == "" {
+	for len(fields) > columns && strings.TrimSpace(fields[len(fields)-1]) == "" {
 		fields = fields[:len(fields)-1]
 	}
 	return fields

@@ -62,8 +62,8 @@ applies to each deposit.`,
 	return cmd
 }
 
-func (f *requestFlags) depositFile(cmd *cobra.Command, _ []string, path string, source io.Reader) error {
-	file, err := payments.ReadDeposits(source)
+func (f *requestFlags) depositFile(cmd *cobra.Command, _ []string, path string, source io.Reader, options payments.Options) error {
+	file, err := payments.ReadDeposits(source, options)
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %s: %w", path, err)
 	}

@@ -36,7 +36,10 @@ A rejection is a decision like any other: it is printed, and the exit code is 0.
 		Example: `  homeward bet place north.final ana b7 --selection 1 --price 250 --stake 3000
   homeward bet place north.final bo --selection 2 --side lay --price 410 --stake 500 --via south`,
 		Args: wantArgs(2, 3),
-		PreRunE: func(*cobra.Command, []string) error {
+		PreRunE: func(_ *cobra.Command, args []string) error {
+			if len(args) == 3 && args[2] == "" { // A script's unset variable must not turn each retry into a new bet.
+				return errors.New("nothing was sent: the request id is empty: give one, or leave the argument out")
+			}
 			sides := map[string]client.Side{"back": client.Back, "lay": client.Lay}
 			if bet.Side = sides[side]; bet.Side == 0 {
 				return fmt.Errorf("--side is %q: use back or lay", side)

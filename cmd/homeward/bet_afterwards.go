@@ -40,7 +40,8 @@ func newBetRelease(f *requestFlags) *cobra.Command {
 		Short: "Give back some or all of a bet's liability",
 		Long: `Give back some or all of a bet's liability, whatever the market's status. A bet's releases
 never add up to more than its liability. The same request id is released once, however often
-you run this. The exit code is 0 only if the release was accepted. It needs the role funds.`,
+you run this, and --amount needs one. The exit code is 0 only if the release was accepted.
+It needs the role funds.`,
 		Example: `  homeward bet release north.final ana b7 --cause void
   homeward bet release north.final ana b7 --cause lapsed --amount 1200 --request-id lapse-1`,
 		Args: wantArgs(3, 3),
@@ -50,6 +51,13 @@ you run this. The exit code is 0 only if the release was accepted. It needs the 
 	cobra.CheckErr(cmd.MarkFlagRequired("cause"))
 	var amount *int64
 	addAmountFlag(cmd, &amount, "amount", "how much, in minor `units` (default all that is left)")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		// A second release of all that is left finds nothing, so only that one may have its id drawn.
+		if amount != nil && !cmd.Flags().Changed("request-id") {
+			return errors.New("nothing was sent: --amount needs --request-id, so that it is released once however often you run this")
+		}
+		return nil
+	}
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 		release := client.Release{Market: args[0], Account: args[1], RequestID: requestID(), BetRequestID: args[2], Cause: *cause, All: amount == nil}
 		if amount != nil {

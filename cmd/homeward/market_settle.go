@@ -43,9 +43,9 @@ safe to stop, and to run again. --timeout then applies to each payout.`,
 	return cmd
 }
 
-func (f *requestFlags) payFile(cmd *cobra.Command, args []string, path string, source io.Reader) error {
+func (f *requestFlags) payFile(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error {
 	market := args[0]
-	file, err := payments.ReadPayouts(source, market)
+	file, err := payments.ReadPayouts(source, market, options)
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %s: %w", path, err)
 	}

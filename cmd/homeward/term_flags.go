@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/ops/payments"
 )
 
 // addRequestIDFlag returns a function that gives the flag's value, or else a new id.
@@ -42,9 +43,16 @@ func addPaymentIDFlag(cmd *cobra.Command, noun string) *string {
 
 // addPaymentsFile adds --file to a command that makes one payment, and has its RunE and its --request-id already.
 // The file stands for the account and the amount, which come after so many other arguments.
-func addPaymentsFile(cmd *cobra.Command, plural string, others int, payAll func(cmd *cobra.Command, args []string, path string, source io.Reader) error) {
+func addPaymentsFile(cmd *cobra.Command, plural string, others int, payAll func(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error) {
 	path := cmd.Flags().String("file", "", "a CSV `file` of "+plural+", or - for standard input")
-	cmd.MarkFlagsMutuallyExclusive("file", "request-id")
+	var options payments.Options
+	addAmountFlag(cmd, &options.Total, "total", "refuse the file unless its amounts add up to so many minor `units`, as one that is cut off does not")
+	// --allow-lookalikes spares sending many lines singly. It is off because a payment cannot be undone. Give it once you
+	// know that the lines which a refusal names are new (journal/repeats-in-files.md).
+	cmd.Flags().BoolVar(&options.AllowLookalikes, "allow-lookalikes", false, "pay the file's lines even if a spreadsheet may have changed their names")
+	for _, flag := range []string{"file", "total", "allow-lookalikes"} {
+		cmd.MarkFlagsMutuallyExclusive(flag, "request-id")
+	}
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if *path != "" {
 			return wantArgs(others, others)(cmd, args)
@@ -57,14 +65,14 @@ func addPaymentsFile(cmd *cobra.Command, plural string, others int, payAll func(
 		case "":
 			return payOne(cmd, args)
 		case "-":
-			return payAll(cmd, args, *path, cmd.InOrStdin())
+			return payAll(cmd, args, *path, cmd.InOrStdin(), options)
 		}
 		file, err := os.Open(*path)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		return payAll(cmd, args, *path, file)
+		return payAll(cmd, args, *path, file, options)
 	}
 }
 

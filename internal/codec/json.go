@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 
@@ -44,7 +45,37 @@ func ReadJSON(b []byte, message proto.Message) error {
 	if !json.Valid(b) { // protojson reads the number 1e as 1.
 		return errors.New("a number in it is malformed")
 	}
+	if releasesNull(b, message) {
+		return errors.New("amount is null: give a positive one, or leave it out to release all that is left")
+	}
 	return nil
+}
+
+// releasesNull reports whether a message that was read from b has a release whose amount is null there. JavaScript
+// writes that for a sum that is not a number. Protobuf takes it for no amount, which would release the whole bet.
+func releasesNull(b []byte, message proto.Message) bool {
+	const null = "null"
+	type terms struct{ Amount json.RawMessage }
+	var text struct {
+		terms
+		Items []terms
+	}
+	if !bytes.Contains(b, []byte(null)) || json.Unmarshal(b, &text) != nil {
+		return false
+	}
+	switch m := message.(type) {
+	case *pb.ReleaseBetRequest:
+		return string(text.Amount) == null
+	case *pb.Item:
+		return m.Kind == pb.RecordKind_RECORD_KIND_RELEASE && string(text.Amount) == null
+	case *pb.PlaceBetsRequest:
+		for i, item := range text.Items {
+			if string(item.Amount) == null && m.Items[i].Kind == pb.RecordKind_RECORD_KIND_RELEASE {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func readPlain(b []byte, bet *pb.PlaceBetRequest) bool {

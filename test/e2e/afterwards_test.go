@@ -45,7 +45,8 @@ func TestABetsLaterLifeByCommand(t *testing.T) {
 	c.shows(release+"60 --via north"+cashier, "accepted: release 60", "remaining 40")
 	c.shows(release+"60 --via south"+cashier, "accepted: release 60", "remaining 40")
 	c.mustRefuse(release+"10", "already exists")
-	c.mustRefuse("bet release north.cup.win ana b:1 --cause void --amount 41", "over release")
+	c.mustRefuse("bet release north.cup.win ana b:1 --cause void --amount 41 --request-id much", "over release")
+	c.mustRefuse("bet release north.cup.win ana b:1 --cause void --amount 1", "nothing was sent", "--request-id")
 	c.shows("bet get north.cup.win ana r1 --kind release"+bettor, "release 60 of bet b:1, as cancelled")
 	c.shows("bet place north.cup.win ana b2 --stake 60"+odds, "accepted") // The release made room under the cap.
 

@@ -16,12 +16,12 @@ type Deposits struct{ file }
 type Deposited struct {
 	Deposits int   `json:"deposits"`
 	Amount   int64 `json:"amount,string"` // The sum of those.
-	Opened   int   `json:"opened"`        // Those that were their account's first entry, as one to a misspelt name is.
+	Opened   int   `json:"opened"`        // The accounts that they opened, as a deposit to a misspelt name does.
 }
 
 // ReadDeposits reads a file as a spreadsheet saves it. An error names its line.
-func ReadDeposits(from io.Reader) (*Deposits, error) {
-	f, err := readFile(from, "deposit", func(r row) error {
+func ReadDeposits(from io.Reader, options Options) (*Deposits, error) {
+	f, err := readFile(from, "deposit", options, func(r row, _ string) error {
 		request := ledger.Request{Op: ledger.Deposit, Amount: r.amount}
 		request.Key = ledger.Key{Account: r.account, RequestID: r.requestID, Tagged: ledger.Deposit.Tag()}
 		return request.Validate()
@@ -32,7 +32,8 @@ func ReadDeposits(from io.Reader) (*Deposits, error) {
 // Make sends every deposit, since one that an earlier run made is only answered again. It stops at
 // the first that is not accepted. It calls report very often, on the caller's goroutine.
 func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progress)) (d Deposited, err error) {
-	if err := f.check(ctx, c, report); err != nil {
+	accounts, err := f.check(ctx, c, report)
+	if err != nil {
 		return d, fmt.Errorf("nothing was sent: %w", err)
 	}
 	all := func(yield func(client.Request) bool) {
@@ -42,6 +43,7 @@ func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progr
 			}
 		}
 	}
+	opened := map[string]bool{}
 	err = c.SendAll(ctx, all, func(request client.Request, result client.Result) error {
 		deposit := request.(client.Deposit)
 		if err := f.whyNotPaid(key{deposit.Account, deposit.RequestID}, result.Entry, result.Err); err != nil {
@@ -49,8 +51,9 @@ func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progr
 		}
 		d.Deposits++
 		d.Amount += deposit.Amount
-		if result.Entry.Position == 1 {
-			d.Opened++
+		if result.Entry.Position == 1 || !accounts[deposit.Account].opened { // A name can have entries before it is opened.
+			opened[deposit.Account] = true
+			d.Opened = len(opened)
 		}
 		report(Progress{Done: d.Deposits, Total: len(f.rows)})
 		return nil

@@ -20,16 +20,26 @@ import (
 // Header names a file's columns.
 const Header = "account,request_id,amount"
 
+// table has the columns that are paid, and those that could say that a line must not be.
+var table = input.Table{Columns: strings.Split(Header, ","), Optional: []string{"market", "kind", "outcome"}, Figure: "amount"}
+
+// Options say what a file cannot.
+type Options struct {
+	// Total, unless it is nil, is what the amounts must add up to. Nothing else shows that a file has lost its last lines or digits.
+	Total *int64
+	// AllowLookalikes pays the lines that may repeat an earlier payment.
+	AllowLookalikes bool
+}
+
 // file is the valid lines of a file, no two of which have the same key.
 type file struct {
+	Options
 	noun  string // What each line is.
 	rows  []row
 	byKey map[key]int // Places in rows.
 }
 
 type key struct{ account, requestID string }
-
-func (k key) asSaved() key { return key{k.account, asSaved(k.requestID)} }
 
 type row struct {
 	key
@@ -39,14 +49,17 @@ type row struct {
 }
 
 // readFile reads a file as a spreadsheet saves it. An error names its line.
-func readFile(from io.Reader, noun string, validate func(row) error) (file, error) {
-	f, total := file{noun: noun, byKey: map[key]int{}}, int64(0)
-	err := input.EachTableRow(from, strings.Split(Header, ","), func(line int, fields []string) (err error) {
+func readFile(from io.Reader, noun string, options Options, validate func(r row, market string) error) (file, error) {
+	f, total := file{Options: options, noun: noun, byKey: map[key]int{}}, int64(0)
+	err := table.EachRow(from, func(line int, fields []string) (err error) {
+		if err := checkLabels(noun, fields[4], fields[5]); err != nil {
+			return err
+		}
 		r := row{key: key{fields[0], fields[1]}, line: line}
 		if r.amount, err = ParseAmount(fields[2]); err != nil {
 			return err
 		}
-		if err := validate(r); err != nil {
+		if err := validate(r, fields[3]); err != nil {
 			return err
 		}
 		// The cluster would take the second for a retry of the first, and the account would be paid too little.
@@ -60,10 +73,30 @@ func readFile(from io.Reader, noun string, validate func(row) error) (file, erro
 		f.byKey[r.key], f.rows = len(f.rows), append(f.rows, r)
 		return nil
 	})
-	if err == nil && len(f.rows) == 0 {
+	switch {
+	case err != nil:
+	case len(f.rows) == 0:
 		err = fmt.Errorf("it has no %s below its header", noun)
+	case f.Total != nil && *f.Total != total:
+		err = fmt.Errorf("line %d: the file ends here with a total of %d, and --total is %d: it may be cut off", f.rows[len(f.rows)-1].line, total, *f.Total)
 	}
 	return f, err
+}
+
+// checkLabels refuses a line that calls itself something else in the ledger's own words, as a debit or a
+// rejected payout in an export does. Any other words, such as "commission" or "won", are the user's own.
+func checkLabels(noun, kind, outcome string) error {
+	isOther := func(label, want, prefix string, names map[string]int32) bool {
+		label = strings.TrimPrefix(strings.ToUpper(label), prefix)
+		return names[prefix+label] != 0 && !strings.EqualFold(label, want)
+	}
+	if isOther(kind, noun, "RECORD_KIND_", pb.RecordKind_value) || isOther(kind, noun, "ENTRY_KIND_", pb.EntryKind_value) {
+		return fmt.Errorf("its kind is %s, and it would be made as a %s: leave the line out", kind, noun)
+	}
+	if isOther(outcome, "accepted", "OUTCOME_", pb.Outcome_value) {
+		return fmt.Errorf("its outcome is %s, and it would be paid all the same: leave the line out", outcome)
+	}
+	return nil
 }
 
 // ParseAmount reads a positive amount of minor units. It takes only digits: 12.00 and 1,250 may each be meant in two ways.
@@ -98,6 +131,20 @@ func (f *file) whyNotPaid(k key, d decision, err error) error {
 		fate = "rejected with " + d.GetReason().String()
 	}
 	return fmt.Errorf("line %d: the %s %s to %s was %s, which is final: to try again, give it a new request id", line, f.noun, k.requestID, k.account, fate)
+}
+
+// notePaid takes what the ledger holds under a line's key, and refuses anything but that line's payment.
+func (f *file) notePaid(p payment, d decision) error {
+	if err := f.whyNotPaid(p.key, d, nil); err != nil {
+		return err
+	}
+	r := &f.rows[f.byKey[p.key]]
+	if p.amount != r.amount {
+		return fmt.Errorf("line %d: its key already exists, since %s has been paid %d under the request id %s, and not %d: pay any difference under a new one",
+			r.line, r.account, p.amount, r.requestID, r.amount)
+	}
+	r.paid = true
+	return nil
 }
 
 // unfinished adds to the error of a run how far it got.

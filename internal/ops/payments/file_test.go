@@ -15,10 +15,10 @@ func TestAFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"account,request_id,amount\nana,w1,250\nbo,w:2,7",
 		"\ufeffAccount,Request ID,Amount,,\r\nana,w1,250,,\r\n,,,,\r\n\"bo\", \"w:2\",\"7\"\r\n",
 		"sep=;\r\nCup \"final\";;\r\namount;requestId;account\r\n250;w1;ana\r\n7;w:2;bo\r\n",
-		"account,request_id,amount,note\rana,w1,250,\"two\rlines\"\rbo,w:2,7\r",
+		"account,request_id,amount,note\rana,w1,250,\"two\rlines\"\rbo,w:2,7,\r",
 		unicodeText,
 	} {
-		f, err := ReadPayouts(strings.NewReader(text), "north.final")
+		f, err := ReadPayouts(strings.NewReader(text), "north.final", Options{})
 		if err != nil {
 			t.Errorf("%q: %v", text, err)
 			continue
@@ -52,7 +52,7 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		Header + ",amount\nana,w1,2,3":      "line 1: the header has two columns",
 		Header:                              "no payout",
 	} {
-		if _, err := ReadPayouts(strings.NewReader(text), "north.final"); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ReadPayouts(strings.NewReader(text), "north.final", Options{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -16,11 +17,14 @@ type Payouts struct {
 }
 
 // ReadPayouts reads a file as a spreadsheet saves it. An error names its line.
-func ReadPayouts(from io.Reader, market string) (*Payouts, error) {
+func ReadPayouts(from io.Reader, market string, options Options) (*Payouts, error) {
 	if err := (&ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}}).Validate(); err != nil {
 		return nil, err
 	}
-	f, err := readFile(from, "payout", func(r row) error {
+	f, err := readFile(from, "payout", options, func(r row, named string) error {
+		if named != "" && !strings.EqualFold(named, market) {
+			return fmt.Errorf("its market is %.70q, and it would be paid from %s: give each market a file of its own, with its id in that column", named, market)
+		}
 		request := ledger.Request{Op: ledger.PayOut, Amount: r.amount}
 		request.Key = ledger.Key{Market: market, Account: r.account, RequestID: r.requestID, Tagged: ledger.KindPayout}
 		return request.Validate()
@@ -48,22 +52,28 @@ func (f *Payouts) Pay(ctx context.Context, c *client.Client, report func(Progres
 		return t, fmt.Errorf("nothing was sent: %w", err)
 	}
 	report(Progress{Total: len(f.rows)})
-	unpaid := func(yield func(client.Request) bool) {
+	due := func(yield func(client.Request) bool) {
 		for _, r := range f.rows {
-			if r.paid {
+			// A record shows only that the money has left the market. The answer to a retry waits until a funded account has it.
+			if r.paid && !client.Funded(r.account) {
 				t.PaidBefore++
 			} else if !yield(client.Payout{Market: f.market, Account: r.account, RequestID: r.requestID, Amount: r.amount}) {
 				return
 			}
 		}
 	}
-	err = c.SendAll(ctx, unpaid, func(request client.Request, result client.Result) error {
+	err = c.SendAll(ctx, due, func(request client.Request, result client.Result) error {
 		payout := request.(client.Payout)
-		if err := f.whyNotPaid(key{payout.Account, payout.RequestID}, result.Receipt, result.Err); err != nil {
+		k := key{payout.Account, payout.RequestID}
+		if err := f.whyNotPaid(k, result.Receipt, result.Err); err != nil {
 			return err
 		}
-		t.Paid++
-		t.Amount += result.Receipt.Amount
+		if f.rows[f.byKey[k]].paid {
+			t.PaidBefore++
+		} else {
+			t.Paid++
+			t.Amount += result.Receipt.Amount
+		}
 		report(Progress{Done: t.Paid + t.PaidBefore, Total: len(f.rows)})
 		return nil
 	})

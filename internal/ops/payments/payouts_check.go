@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,33 +15,38 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 	if err != nil {
 		return err
 	}
-	bettors, strangers := numberedAccounts{}, f.fundedAccounts()
-	others := map[key]key{} // The payouts that have numbers for request ids and are not in the file, by their keys as saved.
+	bettors, strangers := map[string]bool{}, f.fundedAccounts()
+	var others []payment // The payouts that are not in the file.
 	for r, err := range c.RecordsBackward(ctx, f.market, head.Position) {
 		switch {
 		case err != nil:
 			return err
 		case r.Kind == client.KindPayout:
-			if err := f.notePayout(r, others); err != nil {
-				return err
+			p := payment{key{r.Account, r.RequestId}, r.Amount}
+			if _, inFile := f.byKey[p.key]; inFile {
+				if err := f.notePaid(p, r); err != nil {
+					return err
+				}
+			} else if r.Outcome == client.Accepted && (isValue(p.account) || isValue(p.requestID)) {
+				others = append(others, p)
 			}
 		case r.Outcome != client.Accepted:
 		case r.Kind == client.KindBet:
-			bettors.add(r.Account)
+			if isValue(r.Account) {
+				bettors[r.Account] = true
+			}
 			delete(strangers, r.Account) // It has paid for a bet, so it exists.
 		case r.WholeMarket:
 			return fmt.Errorf("%s has been voided, and so pays nothing out", f.market)
 		}
 		report(Progress{Checking: true, Done: int(head.Position - r.Position + 1), Total: int(head.Position)})
 	}
-	for r := range f.unpaid {
-		if meant := bettors.mangledInto(r.account); meant != "" {
-			return fmt.Errorf("line %d: account %s has no bet on this market, but %s has, and a spreadsheet saves that as %[2]s: format the column as text",
-				r.line, r.account, meant)
-		}
-		if twin, found := others[r.asSaved()]; found {
-			return f.hasTwin(r, twin)
-		}
+	search := f.findRepeats()
+	for _, p := range others {
+		search.compare(p)
+	}
+	if err := cmp.Or(checkBettors(search, bettors), search.err()); err != nil {
+		return err
 	}
 	if err := f.checkEscrow(head); err != nil {
 		return err
@@ -112,43 +118,21 @@ func checkAccounts(ctx context.Context, c *client.Client, lines map[string]int) 
 	})
 }
 
-func (f *Payouts) notePayout(payout *client.Record, others map[key]key) error {
-	k := key{payout.Account, payout.RequestId}
-	i, inFile := f.byKey[k]
-	if !inFile {
-		if isNumber(k.requestID) {
-			others[k.asSaved()] = k
+// checkBettors refuses a line for an account with no bet, if a bettor's account is the same number. It may be somebody else's.
+func checkBettors(lines *repeats, bettors map[string]bool) error {
+	for bettor := range bettors {
+		n, numbered := parseNumber(bettor)
+		if !numbered {
+			continue
 		}
-		return nil
+		for _, rounded := range n.roundings() {
+			for _, i := range lines.byNumber[rounded] {
+				if r := lines.rows[i]; !bettors[r.account] {
+					return fmt.Errorf("line %d: account %s has no bet on this market, but %s has, and a spreadsheet saves that as %[2]s: format the column as text",
+						r.line, r.account, bettor)
+				}
+			}
+		}
 	}
-	r := &f.rows[i]
-	if err := f.whyNotPaid(r.key, payout, nil); err != nil {
-		return err
-	}
-	if payout.Amount != r.amount {
-		return fmt.Errorf("line %d: %s has been paid %d under the request id %s, and not %d: pay any difference under a new one",
-			r.line, r.account, payout.Amount, r.requestID, r.amount)
-	}
-	r.paid = true
 	return nil
-}
-
-// numberedAccounts holds the accounts that are all digits, by what a spreadsheet makes of each. That may be somebody else's account.
-type numberedAccounts map[string]string
-
-func (n numberedAccounts) add(account string) {
-	if !isNumber(account) {
-		return
-	}
-	if saved := asSaved(account); n[saved] != saved { // An account that has a bet under that very name is not in doubt.
-		n[saved] = account
-	}
-}
-
-// mangledInto returns the other account that a spreadsheet would save as this one, or "".
-func (n numberedAccounts) mangledInto(account string) string {
-	if n[account] == account {
-		return ""
-	}
-	return n[account]
 }

@@ -27,7 +27,7 @@ func TestACashiersDay(t *testing.T) {
 		b.command(succeeds, "account deposit --file "+b.file("north.ana;old;1000\r\nsouth.bo;old;500\r\n"), "1500 in 2 deposits", "opened 2 accounts")
 		b.command(succeeds, "account deposit south.bo 100 --request-id card", "accepted: deposit of 100", "600")
 	}
-	b.command(fails, "account deposit --file "+b.file("north.ana;old;1001\r\n"), "line 2", "already exists")
+	b.command(fails, "account deposit --file "+b.file("north.ana;old;1001\r\nsouth.bo;new;1\r\n"), "nothing was sent", "line 2", "already exists")
 	b.command(fails, "account deposit south.bo 100", "nothing was sent", "--request-id")
 	b.command(fails, "account withdraw south.bo 601 --request-id much", "insufficient funds")
 	b.command(succeeds, "account resolve south.bo late", "aborted")
@@ -52,6 +52,11 @@ func TestACashiersDay(t *testing.T) {
 	b.command(succeeds, "account withdraw north.ana 600 --request-id bank")
 	b.command(succeeds, "account exclude north.anna", "did not exist until this request")
 	b.command(fails, "market payout north.final --file "+b.file("north.anna;win;100\r\n"), "nothing was sent", "no account north.anna")
+	for _, used := range []string{"south.bo;late;5", "north.ana;bank;600"} {
+		b.command(fails, "account deposit --file "+b.file("north.anna;card;5\r\n"+used), "nothing was sent", "line 3")
+	}
+	b.command(fails, "account deposit --total 50 --file "+b.file("north.anna;card;5"), "nothing was sent", "cut off")
+	b.command(succeeds, "account deposit --total 50 --file "+b.file("north.anna;card;50"), "opened 1 account")
 }
 
 func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
@@ -65,14 +70,15 @@ func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
 		}
 		original := file("007", "8", "1.10", "123456789012345678")
 		b.command(succeeds, original)
-		for _, changed := range []string{"7", "0008", "8.0", "1.1", "123456789012345000"} {
+		for _, changed := range []string{"7", "0008", "8.0", "1.1", "123456789012345000", "01-Oct"} {
 			b.command(fails, file("new", changed), "nothing was sent", "line 3", changed, "spreadsheet")
 		}
 		b.command(succeeds, file("007", "07", "9"))
 		b.command(succeeds, pay+" north.ana 10 --request-id 7")
 		b.command(succeeds, file("7", "70"))
+		b.command(succeeds, file("070")+" --allow-lookalikes")
 	}
-	b.command(succeeds, "account read north.ana", "balance 160")
+	b.command(succeeds, "account read north.ana", "balance 180")
 }
 
 func TestMoneyComesBackOnlyOnceAndOnlyToItsOwner(t *testing.T) {

@@ -1,0 +1,201 @@
+package payments
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// savedAs has names, and what one spreadsheet or another makes of each.
+var savedAs = map[string][]string{
+	"0042":                        {"42", "42.00"},
+	"007.10":                      {"7.1", "07.Okt"},
+	"4e2":                         {"400", "4.00E+02"},
+	"1799459356.123456":           {"1799459356.12346", "1799459356"},
+	"999999999999999999":          {"1000000000000000000", "999999999999999000"},
+	"000000000000000000000012345": {"12345"},
+	"3-12":                        {"12-Mar", "12-mrt", "2027-03-12", "46458", "03.12.2027"},
+	"sept2":                       {"02-Sep", "Sep-02"},
+	"10-2027":                     {"okt-27"},
+	"2027-01-09T10:30:00":         {"46396.4375"},
+	"9:5":                         {"09:05:00", "0.378472222222222"},
+	"true":                        {"TRUE", "1"},
+}
+
+// sheet is a file's cells, with the header first until it is sorted.
+type sheet struct {
+	*rand.Rand
+	columns   []string
+	rows      [][]string
+	separator string
+	want      map[key]int64
+	total     int64
+}
+
+func oneOf[T any](dice *rand.Rand, all ...T) T { return all[dice.IntN(len(all))] }
+
+func newSheet(seed uint64, funded bool) *sheet {
+	s := &sheet{Rand: rand.New(rand.NewPCG(seed, 0)), want: map[key]int64{}}
+	s.separator = oneOf(s.Rand, ",", ";", "\t", "|")
+	s.columns = []string{"account", "request_id", "amount", "note", "name"}[:3+s.IntN(3)]
+	s.Shuffle(len(s.columns), func(i, j int) { s.columns[i], s.columns[j] = s.columns[j], s.columns[i] })
+	s.rows = [][]string{s.columns}
+	values := slices.Sorted(maps.Keys(savedAs))
+	for n := range 2 + s.IntN(5) {
+		k := key{fmt.Sprint("north.c", n), oneOf(s.Rand, fmt.Sprint("win-", n), oneOf(s.Rand, values...))}
+		if !funded && s.IntN(2) == 0 {
+			k.account = values[(int(seed)+n)%len(values)]
+		}
+		s.want[k] = 1000 + s.Int64N(9000)
+		s.total += s.want[k]
+		cells := map[string]string{
+			"account": k.account, "request_id": k.requestID, "amount": strconv.FormatInt(s.want[k], 10),
+			"note": oneOf(s.Rand, "", "phoned in", "\"phoned in\non Friday\""), "name": "J Smith",
+		}
+		var row []string
+		for _, column := range s.columns {
+			row = append(row, cells[column])
+		}
+		s.rows = append(s.rows, row)
+	}
+	return s
+}
+
+func (s *sheet) text() (text string) {
+	for _, row := range s.rows {
+		text += strings.Join(row, s.separator) + "\n"
+	}
+	return text
+}
+
+// damage makes one mistake. If it cuts the file off, only the total can tell.
+func (s *sheet) damage() (text string, options Options) {
+	at, amount := 1+s.IntN(len(s.rows)-1), slices.Index(s.columns, "amount")
+	row, cell := s.rows[at], s.IntN(len(s.columns))
+	switch s.IntN(7) {
+	case 0:
+		row[amount] = row[amount][:1] + oneOf(s.Rand, s.separator, ",", ".", " ") + row[amount][1:]
+	case 1:
+		s.rows[at] = slices.Delete(row, cell, cell+1)
+	case 2:
+		s.rows[at] = slices.Insert(row, cell, oneOf(s.Rand, "", "10", "John"))
+	case 3:
+		for range 1 + s.IntN(3) {
+			row := oneOf(s.Rand, s.rows[1:]...)
+			row[cell] = oneOf(s.Rand, `"`, `"`+row[cell], row[cell]+`"`)
+		}
+	case 4:
+		s.Shuffle(len(s.rows), func(i, j int) { s.rows[i], s.rows[j] = s.rows[j], s.rows[i] })
+	case 5:
+		s.rows[at] = []string{strings.Join(row, oneOf(s.Rand, ",", ";", "\t", " "))}
+	case 6:
+		return s.text()[:s.IntN(len(s.text()))], Options{Total: &s.total}
+	}
+	return s.text(), Options{}
+}
+
+func readEither(text string, deposits bool, options Options) (*file, error) {
+	if deposits {
+		f, err := ReadDeposits(strings.NewReader(text), options)
+		return &f.file, err
+	}
+	f, err := ReadPayouts(strings.NewReader(text), "north.final", options)
+	return &f.file, err
+}
+
+func (f *file) amounts() map[key]int64 {
+	amounts := map[key]int64{}
+	for _, r := range f.rows {
+		amounts[r.key] = r.amount
+	}
+	return amounts
+}
+
+// against returns why the file is refused by a ledger that has made some payments.
+func (f *file) against(ledger map[key]int64) error {
+	for i, r := range f.rows {
+		_, f.rows[i].paid = ledger[r.key]
+	}
+	search := f.findRepeats()
+	for k, amount := range ledger {
+		search.compare(payment{k, amount})
+	}
+	return search.err()
+}
+
+var namesALine = regexp.MustCompile(`line \d+|below its header`)
+
+func TestADamagedFilePaysWhatTheCleanOneDoesOrNothing(t *testing.T) {
+	for seed := range uint64(6000) {
+		deposits := seed%2 == 0
+		s := newSheet(seed, deposits)
+		if f, err := readEither(s.text(), deposits, Options{Total: &s.total}); err != nil || !maps.Equal(f.amounts(), s.want) {
+			t.Fatalf("seed %d: the clean file %q pays %v, %v", seed, s.text(), f.amounts(), err)
+		}
+		text, options := s.damage()
+		f, err := readEither(text, deposits, options)
+		if err == nil && !maps.Equal(f.amounts(), s.want) || err != nil && !namesALine.MatchString(err.Error()) {
+			t.Fatalf("seed %d: %q pays %v, %v; want %v, or an error that names a line", seed, text, f.amounts(), err, s.want)
+		}
+	}
+}
+
+func TestEveryRespeltLineOfAPaidFileIsNamed(t *testing.T) {
+	for seed := range uint64(2000) {
+		deposits := seed%2 == 0
+		s := newSheet(seed, deposits)
+		for _, row := range s.rows {
+			for i, cell := range row {
+				if forms := savedAs[cell]; forms != nil && s.IntN(2) == 0 {
+					row[i] = oneOf(s.Rand, forms...)
+				}
+			}
+		}
+		f, err := readEither(s.text(), deposits, Options{})
+		if err != nil && namesALine.MatchString(err.Error()) {
+			continue
+		}
+		err = f.against(s.want)
+		for _, r := range f.rows {
+			if named := strings.Contains(fmt.Sprint(err), fmt.Sprintf("line %d:", r.line)); named == r.paid {
+				t.Fatalf("seed %d: after %v, line %d of %q gets %v", seed, s.want, r.line, s.text(), err)
+			}
+		}
+	}
+}
+
+func TestASecondPaymentOfTheSameAmountIsMade(t *testing.T) {
+	for _, pair := range [][2]key{
+		{{"ana", "win-11"}, {"ana", "win-12"}},
+		{{"ana", "1001"}, {"ana", "1000"}},
+		{{"ana", "opening"}, {"ana", "1001"}},
+		{{"ana", "2027-03-12"}, {"ana", "2027-03-13"}},
+		{{"ana", "123456789012345678"}, {"ana", "123456789012345679"}},
+		{{"41", "win"}, {"42", "win"}},
+		{{"0042", "fee"}, {"42", "win"}},
+	} {
+		f, err := readEither(fmt.Sprintf("%s\n%s,%s,500", Header, pair[1].account, pair[1].requestID), false, Options{})
+		if err == nil {
+			err = f.against(map[key]int64{pair[0]: 500})
+		}
+		if err != nil {
+			t.Errorf("%v after %v: %v", pair[1], pair[0], err)
+		}
+	}
+}
+
+func TestALineThatCallsItselfSomethingElseIsNotPaid(t *testing.T) {
+	for labels, refused := range map[string]bool{
+		"north.final,payout,accepted": false, ",commission,won": false,
+		"north.semi,,": true, ",release,": true, ",debit,": true, ",payout,rejected": true,
+	} {
+		if _, err := readEither("Market,Kind,Outcome,"+Header+"\n"+labels+",ana,w,5\n", false, Options{}); (err != nil) != refused {
+			t.Errorf("%s: got %v", labels, err)
+		}
+	}
+}

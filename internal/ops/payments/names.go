@@ -1,0 +1,130 @@
+package payments
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A spreadsheet leaves text alone. But it takes a name such as 007, 4e2 or 3-12 for a value, and saves that in a form of
+// its own, which depends on its maker, its language and the cell's format. Those forms cannot be listed.
+// So any two names that read as values count as one, unless they can be shown to differ.
+
+// mayBecome reports whether a spreadsheet could have saved one name as another.
+func mayBecome(was, now string) bool {
+	switch {
+	case was == now:
+		return true
+	case isNumber(was) && isNumber(now):
+		return sameNumber(was, now)
+	}
+	return isValue(was) && mayBeSaved(now) && !inOneSeries(was, now)
+}
+
+var (
+	numberForm = regexp.MustCompile(`^(-?)(\d*)\.?(\d*)(?:[eE](-?\d{1,3}))?$`)
+	letters    = regexp.MustCompile(`[a-z]+`)
+	numerals   = regexp.MustCompile(`\d+`)
+	// These are dates with a month in any language, such as 12-mrt and okt-27.
+	dayAndMonth  = regexp.MustCompile(`^\d\d?[-.][a-z]{3,5}\.?(?:[-.]\d+)?$`)
+	monthAndYear = regexp.MustCompile(`^[A-Za-z]{3,5}\.?-\d\d$`)
+)
+
+// isValue reports whether a name could be read as a number, a date, a time or a truth value.
+func isValue(name string) bool {
+	name = strings.ToLower(name)
+	if name == "true" || name == "false" || isNumber(name) || dayAndMonth.MatchString(name) {
+		return true
+	}
+	isText := func(word string) bool {
+		marksTime := slices.Contains([]string{"t", "z", "am", "pm"}, word) && !strings.HasPrefix(name, word)
+		return !marksTime && !isMonth(word)
+	}
+	return numerals.MatchString(name) && !slices.ContainsFunc(letters.FindAllString(name, -1), isText)
+}
+
+// mayBeSaved reports whether a name could be what a spreadsheet has made of another.
+func mayBeSaved(name string) bool { return isValue(name) || monthAndYear.MatchString(name) }
+
+func isMonth(word string) bool {
+	for month := time.January; month <= time.December; month++ {
+		if name := month.String(); len(word) >= 3 && len(word) <= len(name) && strings.EqualFold(name[:len(word)], word) {
+			return true
+		}
+	}
+	return false
+}
+
+// inOneSeries reports whether two names are laid out alike and differ in just one number, as 2027-03-12 and 2027-03-13
+// do. A new form of the same value would have another layout, or numbers that had changed places.
+func inOneSeries(a, b string) bool {
+	if len(a) != len(b) || !slices.Equal(numerals.Split(a, -1), numerals.Split(b, -1)) {
+		return false
+	}
+	differ, others := 0, numerals.FindAllString(b, -1)
+	for i, n := range numerals.FindAllString(a, -1) {
+		if n != others[i] {
+			differ++
+		}
+	}
+	return differ == 1
+}
+
+// number is the value 0.digits × 10^point. Its digits neither begin nor end with 0, so equal values are equal numbers.
+type number struct {
+	sign, digits string
+	point        int
+}
+
+func newNumber(sign, digits string, point int) number {
+	significant := strings.TrimLeft(digits, "0")
+	if significant == "" {
+		return number{}
+	}
+	return number{sign, strings.TrimRight(significant, "0"), point - len(digits) + len(significant)}
+}
+
+func parseNumber(name string) (_ number, ok bool) {
+	parts := numberForm.FindStringSubmatch(name)
+	if parts == nil || parts[2]+parts[3] == "" {
+		return number{}, false
+	}
+	exponent, _ := strconv.Atoi(parts[4]) // None is 0.
+	return newNumber(parts[1], parts[2]+parts[3], len(parts[2])+exponent), true
+}
+
+func isNumber(name string) bool {
+	_, ok := parseNumber(name)
+	return ok
+}
+
+const (
+	exactDigits = 11 // A whole number of up to so many digits is never rounded.
+	floatDigits = 17 // No more than these survive in a spreadsheet's floating point.
+)
+
+// roundings returns the number, and all that it could become by losing its last digits.
+func (n number) roundings() []number {
+	all, fewest := []number{n}, max(n.point, 1)
+	if n.point > exactDigits {
+		fewest = 3 // As in 1.23E+17.
+	}
+	for keep := fewest; keep < len(n.digits) && keep <= floatDigits; keep++ {
+		kept, _ := strconv.ParseUint(n.digits[:keep], 10, 64)
+		all = append(all, newNumber(n.sign, n.digits[:keep], n.point))
+		if n.digits[keep] >= '5' {
+			all = append(all, newNumber(n.sign, fmt.Sprintf("%0*d", keep+1, kept+1), n.point+1))
+		}
+	}
+	return all
+}
+
+// sameNumber reports whether two names are numbers, and are equal but for rounding.
+func sameNumber(a, b string) bool {
+	x, isX := parseNumber(a)
+	y, isY := parseNumber(b)
+	return isX && isY && (slices.Contains(x.roundings(), y) || slices.Contains(y.roundings(), x))
+}

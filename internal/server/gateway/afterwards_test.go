@@ -1,0 +1,23 @@
+package gateway
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+func TestANullAmountReleasesNothing(t *testing.T) {
+	const release = keyJSON + `, "betRequestId": "b", "cause": "RELEASE_CAUSE_LAPSED"`
+	wantError(t, start(t, accept).post("BetService/ReleaseBet", `{`+release+`, "amount": null}`), "invalid_argument", "amount is null")
+
+	const item = `{"kind": "RECORD_KIND_RELEASE", ` + release
+	var batch pb.PlaceBetsRequest
+	must(t, jsonCodec{}.Unmarshal([]byte(`{"items": [`+item+`, "notAfter": null}, `+item+`, "amount": null}]}`), &batch))
+	for i, want := range []bool{false, true} {
+		if why := whyInvalid(batch.Items[i], errors.New("it was read")); strings.Contains(why.Error(), "amount is null") != want {
+			t.Errorf("item %d of a stream: %v", i, why)
+		}
+	}
+}
