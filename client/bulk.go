@@ -32,15 +32,18 @@ func shareOf(request Request) int {
 // Both requests and done run on the caller's goroutine. done sees the request id that was drawn.
 func (c *Client) SendAll(ctx context.Context, requests iter.Seq[Request], done func(Request, Result) error) error {
 	b := bulk{client: c, done: done, open: make(map[uint64]*pendingCall), ended: make(chan endedCall, maxBulk*wholeShare/halfShare)}
+	if b.stopped(ctx) {
+		return b.err
+	}
 	for request := range requests {
+		b.send(ctx, request)
 		// Results that are ready go first, so that a slow source still shows its progress.
 		for len(b.ended) > 0 || b.full() {
 			b.collect(ctx)
 		}
-		if b.stopped(ctx) {
+		if b.stopped(ctx) { // Before it takes another, which would have no result.
 			break
 		}
-		b.send(request)
 	}
 	for len(b.open) > 0 {
 		b.collect(ctx)
@@ -68,7 +71,12 @@ func (b *bulk) full() bool {
 	return b.shares >= maxBulk*wholeShare || len(b.open) >= b.client.options.MaxInFlight
 }
 
-func (b *bulk) send(request Request) {
+func (b *bulk) send(ctx context.Context, request Request) {
+	if err := ctx.Err(); err != nil { // It ended while the source was making this one.
+		b.stop(err)
+		b.stop(b.done(request, Result{Err: err}))
+		return
+	}
 	number := b.sent
 	b.sent++
 	p, err := b.client.start(Call{Request: request, Done: func(r Result) { b.ended <- endedCall{number, r} }})

@@ -46,6 +46,9 @@ type InDoubtError struct {
 }
 
 func (e *InDoubtError) Error() string {
+	if e.Key == (Key{RequestID: e.Key.RequestID}) {
+		return fmt.Sprintf("the call about halt %s is in doubt: some shards may have recorded it, so repeat it with the same id (%v)", e.Key.RequestID, e.Cause)
+	}
 	if e.Key.Market != "" && e.Key.RequestID == "" {
 		return fmt.Sprintf("the creation of %s, and of any markets with it, is in doubt: it may have committed, and is safe to repeat (%v)", e.Key.Market, e.Cause)
 	}

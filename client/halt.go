@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ func (c *Client) SuspendAll(ctx context.Context, report func(Progress)) (Progres
 // Halt stops the bets on every market, including any that is created or reopened later, until
 // [Client.ReopenAll] names the same id. It returns nil once every shard has recorded that.
 //
-// A shard that cannot answer holds up no other, and is tried until ctx ends. After an error, some shards may be
+// A shard that cannot answer holds up no other, and is tried until ctx ends. After an [*InDoubtError], some shards may be
 // halted: call it again with the same id. An id whose halt has been ended is [ErrConflict].
 //
 // If report is not nil, it is called after each try that leaves some shards out.
@@ -75,6 +76,10 @@ func (c *Client) tellEveryShard(ctx context.Context, request haltRequest, report
 	for via := c.firstRegion(); ; via = via.other() {
 		r := c.awaitVia(ctx, via.String(), request)
 		if r.Err != nil && len(p.Unreachable) > 0 {
+			// An earlier pass may have been recorded, whatever became of this one. Only the halt's end settles that.
+			if !errors.Is(r.Err, ErrConflict) {
+				r.Err = inDoubt(request.key(), r.Err)
+			}
 			return p, fmt.Errorf("%w; these shards gave no answer: %v", r.Err, p.Unreachable)
 		} else if r.Err != nil {
 			return p, r.Err
@@ -92,6 +97,14 @@ func (c *Client) tellEveryShard(ctx context.Context, request haltRequest, report
 		}
 		sleep(ctx, passPause)
 	}
+}
+
+// inDoubt is for a call of several steps, which fails after one of them may have been recorded.
+func inDoubt(key Key, err error) error {
+	if _, already := errors.AsType[*InDoubtError](err); already {
+		return err
+	}
+	return &InDoubtError{Key: key, Cause: err}
 }
 
 // firstRegion returns the region in which a call about every shard begins.

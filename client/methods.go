@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -38,14 +39,18 @@ func (c *Client) GetBet(ctx context.Context, key Key) (*Record, error) {
 // maxMarketsPerCall is the API's limit.
 const maxMarketsPerCall = 10_000
 
-// CreateMarkets creates any number of markets. After an error some of them may
-// exist, and it is safe to repeat. If a batch has no final answer, the error is an [*InDoubtError].
+// CreateMarkets creates any number of markets, 10,000 at a time, and is safe to repeat. If a batch has
+// no final answer, or is refused after an earlier one was created, the error is an [*InDoubtError].
 func (c *Client) CreateMarkets(ctx context.Context, markets ...*Market) error {
+	created := 0
 	for batch := range slices.Chunk(markets, maxMarketsPerCall) {
-		// An attempt may outlive this call, and with it the caller's markets.
-		if r := c.await(ctx, cloneMarkets(batch)); r.Err != nil {
+		request := cloneMarkets(batch) // An attempt may outlive this call, and with it the caller's markets.
+		if r := c.await(ctx, request); r.Err != nil && created > 0 {
+			return fmt.Errorf("the first %d markets exist, and of the rest, %w", created, inDoubt(request.key(), r.Err))
+		} else if r.Err != nil {
 			return r.Err
 		}
+		created += len(batch)
 	}
 	return nil
 }

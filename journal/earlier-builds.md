@@ -9,6 +9,13 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| A file of payouts or deposits [was misread](bugs/a-damaged-file-pays-the-wrong-money.md), or [paid again after a spreadsheet had saved it](bugs/a-respelt-file-pays-again.md) | Compare an export's payouts and deposits with the source of each file |
+| [An empty or drawn id bet or released twice, or a null amount released a whole bet](bugs/nothing-is-taken-for-a-default.md) | Compare an export's bets and releases with your own records |
+| A withdrawal was rejected for want of [money that a repeated settlement said it had paid](bugs/a-settlement-succeeds-before-its-credits.md) | The statement has the rejection just before the credit |
+| [A refused file of deposits, or list of markets, was made in part](bugs/a-refused-list-is-half-made.md) | Look for its lines in an export |
+| A client without an SDK [took an accepted bet for a refused one](bugs/a-stock-retry-hides-an-accepted-bet.md), as its token was revoked | Resolve the keys that it sent at that time |
+| After a full disk, [an export's next file repeated records](bugs/an-export-beside-its-cursor.md) | The old file is longer than the `bytes` in its `.cursor` |
+| [Markets took bets after a halt had succeeded](bugs/an-ended-halt-succeeds.md) under an id that had been used before | An export's halts show when each was in force |
 | A restore [left out bets that its stores held](bugs/a-restore-drops-what-the-stores-hold.md), or a salvage [passed over a store, a backup or copied volumes](bugs/a-salvage-passes-over-copies.md). Its verified time [could be too late](bugs/a-repeated-time-dates-a-log.md) | Restore the old stores and backups into a spare cluster with this build, giving up any later generation, and compare the exports |
 | `found` [began an empty ledger beside the old one's stores](bugs/found-beside-an-earlier-ledger.md), or [nodes that a salvage gave up went on taking bets](bugs/given-up-nodes-go-on.md) | `homeward verify` with both stores names any generation that has other bets |
 | [Backups succeeded over a rotten part](bugs/backups-over-a-rotten-part.md), and cannot be restored whole | `homeward backup --verify` |

@@ -17,6 +17,8 @@ type Table struct {
 	Columns  []string // The header must have these,
 	Optional []string // and may have these.
 	Figure   string   // The one of Columns that holds a number, which tells a row from a title or a note.
+	// NoCutText refuses a file that ends in one of the other Columns, with no line end to show that the field is whole.
+	NoCutText bool
 }
 
 // EachRow gives add the fields of the table's columns and then of its optional ones, wherever the file has them. It holds the
@@ -38,6 +40,9 @@ func (t Table) EachRow(from io.Reader, add func(line int, fields []string) error
 	h, err := t.findHeader(text)
 	if err != nil {
 		return err
+	}
+	if last := h.named - 1; t.NoCutText && last != h.figure && slices.Contains(h.places, last) && !bytes.HasSuffix(text, []byte("\n")) {
+		return fmt.Errorf("line %d: it has no line end, so its last field may be cut off: check that, and end the line", 1+bytes.Count(text, []byte("\n")))
 	}
 	places := slices.Concat(h.places, h.optional)
 	picked := make([]string, len(places))
@@ -99,18 +104,23 @@ func (h header) checkRow(fields []string) error {
 		}
 		return fmt.Errorf("it has %d fields, and the header has %d: look for a separator that is stray or missing, or a file that is cut off", len(fields), h.width)
 	}
-	rows := 0
-	if slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") }) {
-		for line := range strings.Lines(strings.Join(fields, string(h.separator))) {
-			if h.hasFigure(line) {
-				rows++
-			}
+	for place, field := range fields {
+		if strings.Contains(field, "\n") && h.joinsRows(field, place) {
+			return errors.New("a quote on it joins lines that each look like a row: remove the quote, or put the note on one line")
 		}
 	}
-	if rows > 1 {
-		return fmt.Errorf("a quote on it joins %d lines that each look like a row: remove the quote, or put the note on one line", rows)
-	}
 	return nil
+}
+
+// joinsRows reports whether a field of several lines holds a row, or the end of one and the start of another.
+func (h header) joinsRows(field string, place int) bool {
+	separator := string(h.separator)
+	lines := strings.Split(strings.Repeat(separator, place)+field+strings.Repeat(separator, max(0, h.named-1-place)), "\n")
+	fewest := 1
+	if strings.Count(field, separator) < h.named-1 { // Too few for a whole row, so look only for a short one between the ends.
+		lines, fewest = lines[1:len(lines)-1], len(h.places)
+	}
+	return slices.ContainsFunc(lines, func(line string) bool { return h.hasFigure(line, fewest) })
 }
 
 // checkTitle refuses a row above the header, where sorting a sheet may have put it. Skipping it would lose it.
@@ -118,18 +128,22 @@ func (h header) checkTitle(lines []string) error {
 	for i, line := range lines {
 		fields := split(line, h.separator)
 		lacksField := slices.ContainsFunc(h.places, func(place int) bool { return place >= len(fields) || fields[place] == "" })
-		if !lacksField || h.hasFigure(line) {
+		fewest := len(h.places)
+		if fields == nil { // It may be part of a row whose note has a line break.
+			fewest = 1
+		}
+		if !lacksField || h.hasFigure(line, fewest) {
 			return fmt.Errorf("line %d: it looks like a row, but the header is on line %d: put the header first", i+1, h.line)
 		}
 	}
 	return nil
 }
 
-// hasFigure reports whether a line, whose quotes cannot be trusted, has a number where a row would.
+// hasFigure reports whether a line, whose quotes cannot be trusted, has at least so many fields, and a number where a row would.
 // It counts from both ends, since a note on either side may hold separators.
-func (h header) hasFigure(line string) bool {
+func (h header) hasFigure(line string, fewest int) bool {
 	fields := strings.Split(line, string(h.separator))
-	return len(fields) >= len(h.places) && slices.ContainsFunc([]int{h.figure, h.figure + len(fields) - h.width}, func(place int) bool {
+	return len(fields) >= fewest && slices.ContainsFunc([]int{h.figure, h.figure + len(fields) - h.width}, func(place int) bool {
 		if place < 0 || place >= len(fields) {
 			return false
 		}

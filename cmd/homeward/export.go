@@ -59,6 +59,7 @@ The statements of funded accounts go into a table of their own, or FILE.entries.
 	flags.Uint32Var(&wanted.Part, "part", 0, "only this one of --parts, counting from 0")
 	flags.Uint32Var(&wanted.Parts, "parts", 0, "how many parts to split the markets into")
 	region := flags.String("via", "", "the `region` to read from first (default north)")
+	refuseEmpty(cmd, "out", "postgres", "after", "schema")
 	cmd.MarkFlagsMutuallyExclusive("out", "postgres", "entries")
 	cmd.MarkFlagsMutuallyExclusive("after", "postgres")
 	cmd.MarkFlagsMutuallyExclusive("from-now", "postgres") // Its trial balance needs each market whole.

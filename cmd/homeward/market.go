@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
 func newMarket() *cobra.Command {
@@ -49,7 +50,11 @@ was created, and neither reopens it nor undoes an amendment.`,
 			if suspended {
 				status = client.Suspended
 			}
-			for _, id := range ids {
+			for i, id := range ids {
+				// A node checks only its own batch, by when those before it have been created.
+				if err := (&ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: id}}).Validate(); err != nil {
+					return fmt.Errorf("nothing was sent: %w: id %d of %d: %w", client.ErrInvalid, i+1, len(ids), err)
+				}
 				markets = append(markets, &client.Market{
 					Id: id, Selections: rules.Selections, MinStake: rules.MinStake, MaxStake: rules.MaxStake, MaxLiability: rules.MaxLiability,
 					Status: status, FundedOnly: rules.FundedOnly,

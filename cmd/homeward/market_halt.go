@@ -18,6 +18,7 @@ import (
 // addSuspendAll gives market suspend the flag --all.
 func addSuspendAll(cmd *cobra.Command, f *requestFlags) {
 	halt := cmd.Flags().String("halt", "", "with --all, finish the halt with this `id` (default a new one)")
+	refuseEmpty(cmd, "halt")
 	cmd.Example += "\n  homeward market suspend --all"
 	insteadOfOneMarket(cmd, f, "all", "halt every market, and print the halt's id", func(ctx context.Context, c *client.Client, w io.Writer) error {
 		id := cmp.Or(*halt, client.NewRequestID())

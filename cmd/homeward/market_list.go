@@ -84,7 +84,7 @@ func printMarkets(w io.Writer, markets []*client.Market) error {
 		if n := len(m.Suspensions); n > 1 {
 			status += fmt.Sprintf(" %d times", n)
 		}
-		rules := &pb.Rules{Selections: m.Selections, MinStake: m.MinStake, MaxStake: m.MaxStake, MaxLiability: m.MaxLiability, RemovedSelections: m.RemovedSelections}
+		rules := &pb.Rules{Selections: m.Selections, MinStake: m.MinStake, MaxStake: m.MaxStake, MaxLiability: m.MaxLiability, RemovedSelections: m.RemovedSelections, FundedOnly: m.FundedOnly}
 		fmt.Fprintf(t, "%s\t%s\t%d\t%s\n", m.Id, status, m.Version, describeRules(rules))
 	}
 	fmt.Fprintf(t, "\n%d open, %d suspended", open, len(markets)-open)

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/client"
@@ -19,14 +20,26 @@ import (
 
 // addRequestIDFlag returns a function that gives the flag's value, or else a new id.
 func addRequestIDFlag(cmd *cobra.Command, noun string) func() string {
-	var id string
-	cmd.Flags().Func("request-id", "the "+noun+"'s own `id`, which makes it safe to repeat (default a new one)", func(text string) error {
-		if id = text; id == "" { // A script's unset variable must not turn each retry into a new request.
-			return errors.New("it is empty: give an id, or leave the flag out")
-		}
-		return nil
-	})
-	return func() string { return cmp.Or(id, client.NewRequestID()) }
+	id := cmd.Flags().String("request-id", "", "the "+noun+"'s own `id`, which makes it safe to repeat (default a new one)")
+	refuseEmpty(cmd, "request-id")
+	return func() string { return cmp.Or(*id, client.NewRequestID()) }
+}
+
+// refuseEmpty is for flags that mean something else when they are left out, which a script's unset variable must not do.
+func refuseEmpty(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		flag := cmd.Flags().Lookup(name)
+		flag.Value = notEmpty{flag.Value}
+	}
+}
+
+type notEmpty struct{ pflag.Value }
+
+func (v notEmpty) Set(text string) error {
+	if text == "" {
+		return errors.New("it is empty: give a value, or leave the flag out")
+	}
+	return v.Value.Set(text)
 }
 
 // addPaymentIDFlag is for money that cannot be taken back. A drawn id would have a repeated line pay twice.

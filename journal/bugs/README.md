@@ -56,6 +56,14 @@ These, and all below, are mended.
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
 - [Ending a freeze lifted a self-exclusion](ending-a-freeze-lifts-an-exclusion.md)
 - [An upgrade forgot the leap that an earlier loss owed](an-upgrade-forgets-a-leap.md)
+- [A damaged file of payments paid the wrong money](a-damaged-file-pays-the-wrong-money.md)
+- [A file that a spreadsheet had saved paid again](a-respelt-file-pays-again.md)
+- [An empty id or a null amount was taken for the default](nothing-is-taken-for-a-default.md)
+- [A repeated settlement succeeded before the money had arrived](a-settlement-succeeds-before-its-credits.md)
+- [A refused file of deposits, or list of markets, was half made](a-refused-list-is-half-made.md)
+- [The answer to a halt could be wrong either way](an-ended-halt-succeeds.md)
+- [A stock client's retry hid an accepted bet](a-stock-retry-hides-an-accepted-bet.md)
+- [An export's files could differ from what its cursor said](an-export-beside-its-cursor.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [`recover` said that nothing was lost, on former voters with old disks](an-old-file-recovers-former-voters.md)
 - [A renewal from an old copy of the folder forgot that a founder was added again](an-old-folder-forgets-an-add.md)
@@ -311,6 +319,7 @@ These, and all below, are mended.
 
 ## Commands and repairs
 - [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)
+- [`market list` left out that a market was for funded accounts only](the-list-hides-funded-only.md)
 - [A `books check` that was paused reported lost money](a-paused-check-reports-lost-money.md)
 - [A salvage that was interrupted after "has begun" was refused when run again](a-salvage-forgets-it-is-unfinished.md)
 - [A restore replaced a node's linked folder, and could never fill a mount point](a-restore-replaces-a-link.md)

@@ -65,7 +65,8 @@ func TestAStoppedShardHoldsUpNoOtherShardsHalt(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		p, err := c.SuspendAll(ctx, nil)
-		if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "north/1") {
+		doubt, inDoubt := errors.AsType[*client.InDoubtError](err)
+		if !inDoubt || !errors.Is(doubt.Cause, context.DeadlineExceeded) || !strings.Contains(err.Error(), "north/1") {
 			t.Fatalf("got the error %v, want one that names the shard", err)
 		}
 		for m, err := range c.ListMarkets(t.Context(), "north") {

@@ -80,6 +80,9 @@ func (x *exchange) answer(r *ledger.Request) *shard.Answer {
 	if found {
 		return &shard.Answer{Record: record, DurableIn: topology.BothRegions}
 	}
+	if r.Op == ledger.Get {
+		return &shard.Answer{Code: shard.NotFound}
+	}
 	l.draft.KeepOneStatus(x.oneStatus)
 	l.draft.Decide(r, ledger.Micros(time.Now().UnixMicro()))
 	l.log = append(l.log, l.draft.Seal(nil))

@@ -76,6 +76,9 @@ var policies = [ledger.Ops]policy{
 // registryPolicy refuses nothing, since the token at fault is revoked through the registry.
 var registryPolicy = policy{urgent: true, flow: vital}
 
+// haltLookupPolicy is a halt's own, since a halt is not answered without its lookups.
+var haltLookupPolicy = policy{urgent: true, flow: vital}
+
 func policyOf(req *ledger.Request) *policy {
 	switch {
 	case req.Market == registry.Market:
@@ -84,6 +87,8 @@ func policyOf(req *ledger.Request) *policy {
 		return &repairPolicy
 	case sweeps(req):
 		return &sweepPolicy
+	case req.Op == ledger.Get && req.IsOfHalt():
+		return &haltLookupPolicy
 	}
 	return &policies[req.Op]
 }

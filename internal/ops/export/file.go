@@ -32,8 +32,9 @@ type bookmark struct {
 	Columns int `json:"columns"`
 	// Entries is zero until the first entry, since a ledger with no funds needs no file for them.
 	Entries extent `json:"entries,omitzero"`
-	// HaltBytes is how much of the file of halts comes before the cursor.
-	HaltBytes int `json:"halt_bytes,omitempty"`
+	Halts   extent `json:"halts,omitzero"` // Likewise.
+	// HaltBytes is all that an earlier release kept of Halts.
+	HaltBytes int64 `json:"halt_bytes,omitempty"`
 }
 
 // ToFile returns a sink that carries on where the last export to path stopped. Only an empty file may begin after a cursor.
@@ -42,7 +43,7 @@ func ToFile(path string, format Format, after string) (Sink, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s (%w): check its folder, and that no other export writes to it", path, err)
 	}
-	f := &file{path: path, lock: lock, bookmark: bookmark{Format: format, Columns: firstColumns}}
+	f := &file{path: path, lock: lock}
 	if err := f.resume(format, after); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -57,30 +58,52 @@ func (f *file) entries() output {
 	return output{f.path + ".entries", f.bookmarkPath(), f.bookmark.Entries.Bytes}
 }
 
+func (f *file) halts() output {
+	return output{f.path + ".halts", f.bookmarkPath(), f.bookmark.Halts.Bytes}
+}
+
+// part is an output, and its place in a bookmark.
+type part struct {
+	output
+	at *extent
+}
+
+// parts returns the records, the entries and the halts.
+func (f *file) parts(b *bookmark) []part {
+	return []part{{f.records(), &b.extent}, {f.entries(), &b.Entries}, {f.halts(), &b.Halts}}
+}
+
 func (f *file) resume(format Format, after string) error {
+	f.bookmark = bookmark{Format: format, Columns: firstColumns}
 	text, err := os.ReadFile(f.bookmarkPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return f.begin(after)
 	case err != nil:
 		return err
-	case json.Unmarshal(text, &f.bookmark) != nil || min(f.bookmark.Bytes, f.bookmark.Entries.Bytes) < 0:
+	case json.Unmarshal(text, &f.bookmark) != nil || min(f.bookmark.Bytes, f.bookmark.Entries.Bytes, f.bookmark.HaltBytes) < 0:
 		return fmt.Errorf("%s is damaged: export again, to another file", f.bookmarkPath())
 	case f.bookmark.Format != format:
 		return fmt.Errorf("%s was begun with --format %s: keep to that, or choose another file", f.path, f.bookmark.Format)
 	case f.bookmark.Columns < firstColumns || f.bookmark.Columns > len(columns):
 		return fmt.Errorf("%s was begun by a newer homeward: run that, or choose another file", f.path)
-	case after != "" && f.bookmark.Bytes+f.bookmark.Entries.Bytes+int64(f.bookmark.HaltBytes) > 0:
+	case after != "" && f.bookmark.Bytes+f.bookmark.Entries.Bytes+f.bookmark.HaltBytes > 0:
 		return fmt.Errorf("%s has begun, and keeps its own cursor: leave out --after", f.path)
 	case after != "": // The one that it was first given may have been refused.
 		f.bookmark.Cursor = after
 	}
 	next := f.bookmark
-	if next.extent, err = f.records().cutBack(next.extent); err != nil {
-		return err
+	if next.Halts.Bytes != next.HaltBytes {
+		next.Halts = extent{Bytes: next.HaltBytes}
 	}
-	if next.Entries != (extent{}) {
-		if next.Entries, err = f.entries().cutBack(next.Entries); err != nil {
+	// An earlier release announced no halts, so it may have been killed just after it wrote its first.
+	_, err = os.Lstat(f.halts().path)
+	begun := []bool{true, next.Entries != extent{}, next.Halts != extent{} || err == nil && next.Sum == nil}
+	for i, p := range f.parts(&next) {
+		if !begun[i] {
+			continue
+		}
+		if *p.at, err = p.cutBack(*p.at); err != nil {
 			return err
 		}
 	}
@@ -93,7 +116,7 @@ func (f *file) begin(after string) error {
 	if err != nil {
 		return err
 	}
-	for _, beside := range []string{f.haltsPath(), f.entries().path} {
+	for _, beside := range []string{f.halts().path, f.entries().path} {
 		if _, err := os.Lstat(beside); err == nil {
 			return fmt.Errorf("%s is left from an earlier export: move it away too", beside)
 		}
@@ -116,42 +139,55 @@ func (f *file) Write(_ context.Context, page *client.FeedPage) error {
 	if err != nil {
 		return err
 	}
-	if len(entries) > 0 && at.Entries == (extent{}) {
-		if at.Entries, err = f.entries().create(); err != nil {
-			return err
-		}
-	}
-	if err := f.announce(at, len(records), len(entries)); err != nil {
+	halts, err := haltLines(page.Halts)
+	if err != nil {
 		return err
 	}
-	if at.extent, err = f.records().add(at.extent, records); err != nil {
+	texts := [][]byte{records, entries, halts}
+	if err := f.announce(texts); err != nil {
 		return err
 	}
-	if len(entries) > 0 {
-		if at.Entries, err = f.entries().add(at.Entries, entries); err != nil {
-			return err
-		}
+	if err = f.add(texts, page.Cursor); err == nil {
+		return nil
 	}
-	if at.HaltBytes, err = f.addHalts(page.Halts); err != nil {
-		return err
+	// The operator may carry on in another file, after this one's cursor. So nothing may stay beyond that.
+	if f.resume(at.Format, "") != nil {
+		return fmt.Errorf("%w\n%s may hold records beyond its cursor, until an export to it has cut them off", err, f.path)
 	}
-	at.Cursor = page.Cursor
-	return f.save(at)
+	return err
 }
 
-// announce saves the lengths that are about to be appended. It looks at the outputs first, or
+// announce saves the lengths that are about to be appended to the parts. It looks at them first, or
 // the next run would take what another program had added for half of this write, and cut it off.
-func (f *file) announce(at bookmark, records, entries int) error {
-	if err := f.records().check(at.extent); err != nil {
-		return err
+func (f *file) announce(texts [][]byte) (err error) {
+	next := f.bookmark
+	for i, p := range f.parts(&next) {
+		if *p.at != (extent{}) {
+			err = p.check(*p.at)
+		} else if len(texts[i]) > 0 {
+			*p.at, err = p.create()
+		}
+		if err != nil {
+			return err
+		}
+		p.at.Writing = int64(len(texts[i]))
 	}
-	if entries > 0 {
-		if err := f.entries().check(at.Entries); err != nil {
+	return f.save(next)
+}
+
+// add makes the write that has been announced.
+func (f *file) add(texts [][]byte, cursor string) (err error) {
+	next := f.bookmark
+	for i, p := range f.parts(&next) {
+		if len(texts[i]) == 0 {
+			continue
+		}
+		if *p.at, err = p.add(*p.at, texts[i]); err != nil {
 			return err
 		}
 	}
-	at.Writing, at.Entries.Writing = int64(records), int64(entries)
-	return f.save(at)
+	next.Cursor, next.HaltBytes = cursor, next.Halts.Bytes
+	return f.save(next)
 }
 
 // canTellApart refuses a record that would look like a bet, in a CSV file that was begun with no column for its kind.

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -108,6 +110,37 @@ func TestAFileThatAnotherProgramHasTouchedIsLeftAsItIsUntilItIsPutBack(t *testin
 	}
 }
 
+func TestAnEditFarFromTheEndIsNoticed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	f := fileWith(t, path, 0)
+	must(t, errors.Join(f.Write(t.Context(), &client.FeedPage{Records: slices.Repeat(records, 100), Cursor: "1"}), f.Close()))
+	text, err := os.ReadFile(path)
+	must(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(text), "ana", "eve", 1)), 0o600)))
+	if _, err := ToFile(path, CSV, ""); !strings.Contains(fmt.Sprint(err), "changed or replaced") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWriteThatRunsOutOfRoomLeavesNothingBeyondTheCursor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	f := fileWith(t, path, len(records))
+	defer f.Close()
+	var usual syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 20, Max: usual.Max}))
+	err := f.Write(t.Context(), &client.FeedPage{Records: slices.Repeat(records, 5000), Cursor: "far"})
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual))
+	if text, _ := os.ReadFile(path); err == nil || string(text) != asCSV {
+		t.Errorf("got %v, and %d bytes where there were %d", err, len(text), len(asCSV))
+	}
+}
+
+func TestAnIdIsNoFormulaInTheCSV(t *testing.T) {
+	if got := string(appendCSV(nil, []any{"-A1", "a-1", int64(-1)})); got != "'-A1,a-1,-1" {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestTheCursorStaysIfAFileIsTouchedDuringAWrite(t *testing.T) {
 	for name, d := range disturbances {
 		if name == "edited" {
@@ -119,7 +152,7 @@ func TestTheCursorStaysIfAFileIsTouchedDuringAWrite(t *testing.T) {
 		must(t, errors.Join(err, d.do(path)))
 		n, err := out.WriteString("a row\n")
 		must(t, err)
-		_, err = f.records().measure(out, f.bookmark.Bytes+int64(n))
+		_, err = f.records().measure(out, f.bookmark.Bytes+int64(n), 0)
 		if text, _ := os.ReadFile(path); err == nil || f.Cursor() != "2" || strings.Contains(string(text), "\x00") {
 			t.Errorf("%s: got %v, the cursor %s, and %q", name, err, f.Cursor(), text)
 		}

@@ -1,19 +1,11 @@
 package export
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/codec"
-	"github.com/kestrel-odds/homeward/internal/storage/durable"
-	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // Halts go into a table or a file of their own, so that no reader takes one for a record.
@@ -30,30 +22,10 @@ func copyHalts(ctx context.Context, tx pgx.Tx, halts []*client.HaltRecord) error
 	return err
 }
 
-func (f *file) haltsPath() string { return f.path + ".halts" }
-
-// addHalts returns the new length of the file of halts, which has a line of JSON for each. It is small, so it is
-// replaced whole. What follows the bookmark's part is from a write that never finished, and comes again.
-func (f *file) addHalts(halts []*client.HaltRecord) (length int, err error) {
-	kept := f.bookmark.HaltBytes
-	if len(halts) == 0 {
-		return kept, nil
-	}
-	text, err := os.ReadFile(f.haltsPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
-	}
-	if len(text) < kept {
-		return 0, fmt.Errorf("%s is missing, or shorter than the last export left it: put it back", f.haltsPath())
-	}
-	text = text[:kept]
+// haltLines returns a line of JSON for each halt, whatever the format of the records.
+func haltLines(halts []*client.HaltRecord) ([]byte, error) {
 	for _, h := range halts {
 		h.AfterRecords = 0 // It counts from the start of a message, which no export shows.
-		line, err := codec.AppendJSON(nil, h)
-		if err != nil {
-			return 0, err
-		}
-		text = append(append(text, bytes.ReplaceAll(line, []byte(" "), nil)...), '\n') // See Format.lines.
 	}
-	return len(text), durable.Replace(files.OS, f.haltsPath(), f.haltsPath()+".tmp", text)
+	return linesOf(JSON, halts, false, nil, nil)
 }

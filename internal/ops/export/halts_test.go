@@ -1,6 +1,7 @@
 package export
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,8 +16,9 @@ func TestEachHaltIsExportedOnceAndBesideTheRecords(t *testing.T) {
 	sink, err := ToFile(path, CSV, "")
 	must(t, err)
 	must(t, sink.Write(t.Context(), &client.FeedPage{Records: records, Cursor: "1", Halts: []*client.HaltRecord{halt}}))
-	_, err = sink.(*file).addHalts([]*client.HaltRecord{resume}) // It crashes before the bookmark moves.
-	must(t, err)
+	const unfinished = `{"shard":"north/0","halt":"h","resume":true}` + "\n" // It crashes before the bookmark moves.
+	must(t, sink.(*file).announce([][]byte{nil, nil, []byte(unfinished)}))
+	must(t, appendTo(path+".halts", unfinished))
 	must(t, sink.Close())
 
 	sink, err = ToFile(path, CSV, "")
@@ -31,8 +33,30 @@ func TestEachHaltIsExportedOnceAndBesideTheRecords(t *testing.T) {
 		t.Errorf("got %v and the records:\n%s", err, text)
 	}
 
+	must(t, appendTo(path+".halts", "a note\n"))
+	err = sink.Write(t.Context(), &client.FeedPage{Cursor: "3", Halts: []*client.HaltRecord{halt}})
+	if text, _ := os.ReadFile(path + ".halts"); err == nil || string(text) != want+"a note\n" {
+		t.Errorf("after a note was added, got %v and the halts:\n%s", err, text)
+	}
 	must(t, os.Remove(path+".halts"))
 	if err := sink.Write(t.Context(), &client.FeedPage{Cursor: "3", Halts: []*client.HaltRecord{halt}}); err == nil || !strings.Contains(err.Error(), "put it back") {
 		t.Errorf("with its halts gone, the export got the error %v", err)
+	}
+}
+
+func TestTheHaltsOfAnEarlierReleaseCarryOn(t *testing.T) {
+	const line = `{"halt":"h"}` + "\n"
+	for kept := range 2 { // It was killed after it had written one more.
+		path := filepath.Join(t.TempDir(), "records.json")
+		must(t, os.WriteFile(path, nil, 0o600))
+		must(t, os.WriteFile(path+".halts", []byte(strings.Repeat(line, kept+1)), 0o600))
+		must(t, os.WriteFile(path+".cursor", fmt.Appendf(nil, `{"format":"json","cursor":"1","halt_bytes":%d}`, kept*len(line)), 0o600))
+		sink, err := ToFile(path, JSON, "")
+		must(t, err)
+		must(t, sink.Write(t.Context(), &client.FeedPage{Cursor: "2", Halts: []*client.HaltRecord{{Halt: "h"}}}))
+		must(t, sink.Close())
+		if text, err := os.ReadFile(path + ".halts"); string(text) != strings.Repeat(line, kept+1) {
+			t.Errorf("with %d kept, got %v and the halts:\n%s", kept, err, text)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -22,12 +23,14 @@ type extent struct {
 	Bytes int64 `json:"bytes"`
 	// Ending is the SHA-256 of the endingBytes before Bytes. The bookmarks of earlier releases have none.
 	Ending string `json:"ending"`
+	// Sum is the CRC-32 of all that is before Bytes. Those of earlier releases lack this too.
+	Sum *uint32 `json:"sum,omitempty"`
 	// Writing is the length of a write that may have begun at Bytes.
 	Writing int64 `json:"writing,omitempty"`
 }
 
 // endingBytes covers several records, whose times tell this file from any other.
-// A hash of the whole would have every run read all that was ever exported.
+// Each write checks those. The whole is read only once in a run, at its start.
 const endingBytes = 4096
 
 // create takes a file that is new or empty.
@@ -45,20 +48,26 @@ func (o output) create() (extent, error) {
 	case info.Size() > 0:
 		return extent{}, fmt.Errorf("%s is not empty, and no %s says how far it reaches: choose another file", o.path, o.bookmarkPath)
 	}
-	return o.measure(out, 0)
+	return o.measure(out, 0, 0)
 }
 
-// cutBack drops what a crash may have left half written.
+// cutBack checks the whole output, and drops what a crash may have left half written.
 func (o output) cutBack(to extent) (extent, error) {
 	out, err := o.open(to)
 	if err != nil {
 		return to, err
 	}
 	defer out.Close()
+	sum := crc32.NewIEEE()
+	if _, err := io.Copy(sum, io.NewSectionReader(out, 0, to.Bytes)); err != nil {
+		return to, err
+	} else if to.Sum != nil && *to.Sum != sum.Sum32() {
+		return to, o.disturbed(changed)
+	}
 	if err := errors.Join(out.Truncate(to.Bytes), out.Sync()); err != nil {
 		return to, err
 	}
-	return o.measure(out, to.Bytes)
+	return o.measure(out, to.Bytes, sum.Sum32())
 }
 
 // check fails unless the output is as at describes it.
@@ -81,12 +90,12 @@ func (o output) add(at extent, text []byte) (extent, error) {
 	if err := errors.Join(err, out.Sync()); err != nil {
 		return at, err
 	}
-	return o.measure(out, at.Bytes+int64(len(text)))
+	return o.measure(out, at.Bytes+int64(len(text)), crc32.Update(*at.Sum, crc32.IEEETable, text))
 }
 
 // measure returns an extent with no write under way, if the file of that name is still out and has this size.
-func (o output) measure(out *os.File, size int64) (at extent, err error) {
-	at.Bytes = size
+func (o output) measure(out *os.File, size int64, sum uint32) (at extent, err error) {
+	at.Bytes, at.Sum = size, &sum
 	if at.Ending, err = endingOf(out, size); err != nil {
 		return at, err
 	}
@@ -123,12 +132,14 @@ func (o output) compare(out *os.File, b extent) error {
 	case err != nil:
 		return err
 	case ending != b.Ending:
-		return o.disturbed("has been changed or replaced since the export wrote it")
+		return o.disturbed(changed)
 	case info.Size() > b.Bytes+b.Writing:
 		return fmt.Errorf("another program has added to %s: take out what follows its first %d bytes, and export again", o.path, o.settled)
 	}
 	return nil
 }
+
+const changed = "has been changed or replaced since the export wrote it"
 
 func (o output) disturbed(how string) error {
 	return fmt.Errorf("%s %s: put it back, or move it and %s away to begin again", o.path, how, o.bookmarkPath)

@@ -68,6 +68,10 @@ func appendCSV(text []byte, row []any) []byte {
 		}
 		switch value := value.(type) {
 		case string:
+			// A spreadsheet takes this for a formula. No id has an apostrophe, or begins with the other signs that do that.
+			if strings.HasPrefix(value, "-") {
+				text = append(text, '\'')
+			}
 			text = append(text, value...)
 		case int64:
 			text = strconv.AppendInt(text, value, 10)

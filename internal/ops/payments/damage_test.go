@@ -48,8 +48,8 @@ func newSheet(seed uint64, funded bool) *sheet {
 	values := slices.Sorted(maps.Keys(savedAs))
 	for n := range 2 + s.IntN(5) {
 		k := key{fmt.Sprint("north.c", n), oneOf(s.Rand, fmt.Sprint("win-", n), oneOf(s.Rand, values...))}
-		if !funded && s.IntN(2) == 0 {
-			k.account = values[(int(seed)+n)%len(values)]
+		if plain := values[(int(seed/2)+n)%len(values)]; !funded && !strings.ContainsAny(plain, ".:") {
+			k.account = plain
 		}
 		s.want[k] = 1000 + s.Int64N(9000)
 		s.total += s.want[k]

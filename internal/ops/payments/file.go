@@ -20,9 +20,6 @@ import (
 // Header names a file's columns.
 const Header = "account,request_id,amount"
 
-// table has the columns that are paid, and those that could say that a line must not be.
-var table = input.Table{Columns: strings.Split(Header, ","), Optional: []string{"market", "kind", "outcome"}, Figure: "amount"}
-
 // Options say what a file cannot.
 type Options struct {
 	// Total, unless it is nil, is what the amounts must add up to. Nothing else shows that a file has lost its last lines or digits.
@@ -51,6 +48,12 @@ type row struct {
 // readFile reads a file as a spreadsheet saves it. An error names its line.
 func readFile(from io.Reader, noun string, options Options, validate func(r row, market string) error) (file, error) {
 	f, total := file{Options: options, noun: noun, byKey: map[key]int{}}, int64(0)
+	table := input.Table{
+		Columns:   strings.Split(Header, ","),
+		Optional:  []string{"market", "kind", "outcome"}, // These could say that a line must not be paid.
+		Figure:    "amount",
+		NoCutText: options.Total != nil, // The one cut that a total cannot show.
+	}
 	err := table.EachRow(from, func(line int, fields []string) (err error) {
 		if err := checkLabels(noun, fields[4], fields[5]); err != nil {
 			return err

@@ -17,13 +17,31 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
+// Halt counts a shard as halted once it has the halt's record, and its owner has no record of the halt's end.
+// The first never changes, so any replica may give it. The second may, so a replica that lags would be wrong.
 func (s marketService) Halt(ctx context.Context, req *connect.Request[pb.HaltRequest]) (_ *connect.Response[pb.HaltResponse], err error) {
 	defer s.metrics.observeCall(ledger.Halt, time.Now(), &err)
 	call := haltCall{marketService: s, id: ledger.HaltID(req.Msg.Halt)}
-	if _, err := call.ask(ctx, ledger.Halt, topology.Shards(s.config.Shards)); err != nil {
+	if err := call.validate(); err != nil {
 		return nil, err
 	}
-	if len(call.undecided) > 0 && !req.Msg.AllowPartial {
+	shards := topology.Shards(s.config.Shards)
+	if call.knownToHaveEnded(ctx, shards) {
+		return nil, haltEnded.err()
+	}
+	halted, err := call.ask(ctx, ledger.Halt, shards)
+	if err != nil {
+		return nil, err
+	}
+	resumed, err := call.askOwnersForEnd(ctx, halted)
+	switch ended := call.ended || len(resumed) > 0; {
+	case err != nil:
+		return nil, err
+	case ended && len(resumed) < len(halted): // This call may have halted those, so it cannot say that it recorded nothing.
+		return nil, haltHalfEnded.err()
+	case ended:
+		return nil, haltEnded.err()
+	case len(call.undecided) > 0 && !req.Msg.AllowPartial:
 		return nil, call.unfinished()
 	}
 	return connect.NewResponse(&pb.HaltResponse{Undecided: call.undecided}), nil
@@ -33,6 +51,9 @@ func (s marketService) Halt(ctx context.Context, req *connect.Request[pb.HaltReq
 func (s marketService) Resume(ctx context.Context, req *connect.Request[pb.ResumeRequest]) (_ *connect.Response[pb.ResumeResponse], err error) {
 	defer s.metrics.observeCall(ledger.Resume, time.Now(), &err)
 	call := haltCall{marketService: s, id: ledger.HaltID(req.Msg.Halt)}
+	if err := call.validate(); err != nil {
+		return nil, err
+	}
 	halted, err := call.ask(ctx, ledger.AbortHalt, topology.Shards(s.config.Shards))
 	if err != nil {
 		return nil, err
@@ -56,26 +77,88 @@ type haltCall struct {
 	id        ledger.HaltID
 	undecided []string // The shards that gave no answer,
 	why       failure  // and the reason of the first.
+	ended     bool     // A shard has refused the halt, since it has been ended there.
 }
 
-// ask sends a request to each of some shards at once. It returns those whose record is an accepted one.
-func (c *haltCall) ask(ctx context.Context, op ledger.Op, shards []topology.ShardID) (accepted []topology.ShardID, err error) {
-	if len(shards) == 0 {
+var (
+	haltEnded     = failure{code: connect.CodeAlreadyExists, detail: "the halt with this id has been ended: to halt again, use a new id"}
+	haltHalfEnded = failure{code: connect.CodeUnavailable, detail: "the halt with this id has been ended in only some shards: finish that with Resume, and to halt again use a new id"}
+)
+
+const (
+	// haltLookupsSince is the first protocol in which a node may look up a halt's records.
+	haltLookupsSince = 13
+	// haltGlance is the longest that a halt waits to learn whether it has been ended, before it is sent.
+	haltGlance = 100 * time.Millisecond
+)
+
+func (c *haltCall) validate() error {
+	request := ledger.HaltRequest(ledger.Halt, topology.Shard(topology.North, 0), c.id)
+	if err := request.ValidateFromNode(); err != nil {
+		return invalid(err)
+	}
+	return nil
+}
+
+func (c *haltCall) mayLookUp() bool {
+	r, _ := c.backend.Registry()
+	return r.InForce() >= haltLookupsSince
+}
+
+// lookups returns a Get, for each shard, of the record that op makes.
+func (c *haltCall) lookups(op ledger.Op, shards []topology.ShardID, local bool) []ledger.Request {
+	return each(shards, func(id topology.ShardID) ledger.Request {
+		return ledger.Request{Op: ledger.Get, Key: ledger.HaltRequest(op, id, c.id).Key, Local: local}
+	})
+}
+
+// knownToHaveEnded reports whether a replica in this region has the halt's end. To send the halt then
+// would stop the shards that neither it nor its end had reached. False proves nothing.
+func (c *haltCall) knownToHaveEnded(ctx context.Context, shards []topology.ShardID) bool {
+	if !c.mayLookUp() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, haltGlance)
+	defer cancel()
+	answers, err := c.submit(ctx, slices.Concat(c.lookups(ledger.Halt, shards, true), c.lookups(ledger.Resume, shards, true))...)
+	return err == nil && slices.ContainsFunc(answers, func(a shard.Answer) bool {
+		return a.Code == shard.OK && (a.Record.Tagged == ledger.KindResume || a.Record.Outcome == ledger.Aborted)
+	})
+}
+
+// askOwnersForEnd returns the shards in which the halt has been resumed.
+func (c *haltCall) askOwnersForEnd(ctx context.Context, shards []topology.ShardID) ([]topology.ShardID, error) {
+	if len(shards) == 0 || !c.mayLookUp() {
 		return nil, nil
 	}
-	requests := each(shards, func(id topology.ShardID) ledger.Request { return ledger.HaltRequest(op, id, c.id) })
-	if err := requests[0].ValidateFromNode(); err != nil {
-		return nil, invalid(err)
-	}
-	answers, err := c.submitChanges(ctx, requests)
+	answers, err := c.submit(ctx, c.lookups(ledger.Resume, shards, false)...)
 	if err != nil {
 		return nil, err
 	}
+	return c.tally(shards, answers)
+}
+
+// ask sends a request to each of some shards at once. It returns those whose record is an accepted one.
+func (c *haltCall) ask(ctx context.Context, op ledger.Op, shards []topology.ShardID) ([]topology.ShardID, error) {
+	if len(shards) == 0 {
+		return nil, nil
+	}
+	answers, err := c.submitChanges(ctx, each(shards, func(id topology.ShardID) ledger.Request { return ledger.HaltRequest(op, id, c.id) }))
+	if err != nil {
+		return nil, err
+	}
+	return c.tally(shards, answers)
+}
+
+func (c *haltCall) tally(shards []topology.ShardID, answers []shard.Answer) (accepted []topology.ShardID, err error) {
 	for i := range answers {
 		switch a := &answers[i]; {
 		case a.Code.Undecided():
 			c.undecided = append(c.undecided, shards[i].String())
 			c.why = cmp.Or(c.why, failureOf(a))
+		case a.Code == shard.Conflict:
+			c.ended = true
+		case a.Code == shard.NotFound:
 		case a.Code != shard.OK:
 			return nil, failureOf(a).err()
 		case a.Record.Outcome == ledger.Accepted:

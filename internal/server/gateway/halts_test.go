@@ -6,8 +6,10 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -72,4 +74,27 @@ func TestTheFeedShowsEachHaltInItsPlaceAndNoMark(t *testing.T) {
 			t.Errorf("halt %d is %v", i, h)
 		}
 	}
+}
+
+func TestAHaltThatHasBeenEndedNeitherSucceedsNorHaltsAShard(t *testing.T) {
+	first := ledger.HaltsMarket(topology.Shard(topology.North, 0))
+	h := start(t, func(r *ledger.Request) *shard.Answer {
+		seeksEnd := r.Op == ledger.Get && r.Tagged == ledger.KindResume
+		switch id := r.RequestID; {
+		case id == "known" && r.Op == ledger.Halt:
+			t.Error("a halt was sent, although one shard had its end")
+		case id == "known" && seeksEnd && r.Market == first, id == "lagging" && seeksEnd && !r.Local:
+			return &shard.Answer{Record: ledger.Record{Key: r.Key, Outcome: ledger.Accepted}}
+		case id == "cut-off" && seeksEnd && !r.Local:
+			return &shard.Answer{Code: shard.Unavailable}
+		case id == "racing" && r.Op == ledger.Halt && r.Market == first:
+			return &shard.Answer{Code: shard.Conflict}
+		}
+		return accept(r)
+	})
+	h.Begin(&generation.Plan{Registry: &registry.Registry{Protocol: haltLookupsSince}})
+	for id, code := range map[string]string{"known": "already_exists", "lagging": "already_exists", "cut-off": "unavailable", "racing": "unavailable"} {
+		wantError(t, h.post("MarketService/Halt", `{"halt": "`+id+`"}`), code, "")
+	}
+	wantJSON(t, h.post("MarketService/Halt", `{"halt": "new"}`), `{}`)
 }

@@ -126,6 +126,10 @@ func accept(r *ledger.Request) *shard.Answer {
 		rec.Version = 1
 	case ledger.Read:
 		return &shard.Answer{Code: shard.NotFound}
+	case ledger.Get:
+		if r.IsOfHalt() {
+			return &shard.Answer{Code: shard.NotFound}
+		}
 	case ledger.List:
 		return &shard.Answer{Reading: new(shard.Reading)}
 	}

@@ -1,6 +1,7 @@
 package funds
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -136,5 +137,44 @@ func TestBetsThatRaceSpendEachUnitOnceAndAreAllOnTheStatement(t *testing.T) {
 	}
 	if entries <= bets || entries != b.account(ana).Position {
 		t.Errorf("the statement has %d entries, for a deposit and %d bets", entries, bets)
+	}
+}
+
+func TestARepeatedSettlementWaitsUntilTheAccountHasTheMoney(t *testing.T) {
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
+	paid, void, account := b.nameIn("north/0"), b.nameIn("south/0"), b.nameIn("north/1") // The nodes numbered 2 keep the account.
+	b.create(paid, void)
+	b.accept(client.Deposit{Account: account, RequestID: "d", Amount: 200}, bet(paid, account, "b", 100), bet(void, account, "b", 100))
+	b.AwaitEveryCopy()
+	commands := []string{"market payout " + paid + " --file " + b.file(account+";win;100\r\n"), "market void " + void}
+	b.Fault("pause", "north-2")
+	b.Fault("pause", "south-2")
+	harness.Await(t, "the money to leave the market", func() error {
+		if b.escrow(void) == 0 {
+			return nil
+		}
+		return errors.New(b.command(fails, commands[1]+" --timeout 3s"))
+	})
+	b.command(fails, commands[1]+" --timeout 3s", "not yet void")
+	b.Fault("resume", "north-2")
+	b.Fault("resume", "south-2")
+	b.command(succeeds, commands[1]+" --timeout 1m", "is void")
+	b.AwaitEveryCopy()
+
+	// A payout must first read its account, so one of those replicas stays up, without a majority.
+	b.Fault("pause", "south-2")
+	b.Fault("pause", "witness")
+	harness.Await(t, "the payout to leave the market", func() error {
+		if b.escrow(paid) == 0 {
+			return nil
+		}
+		return errors.New(b.command(fails, commands[0]+" --timeout 3s"))
+	})
+	b.command(fails, commands[0]+" --timeout 3s")
+	b.Fault("resume", "south-2")
+	b.Fault("resume", "witness")
+	b.command(succeeds, commands[0]+" --timeout 1m", "1 had been made before")
+	if balance := b.account(account).Balance; balance != 200 {
+		t.Errorf("both commands have succeeded, and the balance is %d", balance)
 	}
 }

@@ -1,0 +1,31 @@
+# Telling a repeat in a file of payments
+
+This stands. A new line is refused if the ledger has a payment like it, under names that a spreadsheet could have changed, which no line of the file accounts for.
+The list of spellings that it replaces missed seven that [tests found](bugs/a-respelt-file-pays-again.md). Its price is a read of some statements, and some refusals of new payments.
+
+## The problem
+
+A spreadsheet saves `007` as `7` and `3-12` as `12-Mar`. Each is a new key, so a paid file pays again. The saved file is valid, and says nothing of what it was.
+
+## Options
+
+| Option | Built | Verdict |
+| --- | --- | --- |
+| Look up likely spellings | Yes, until `2920495c` | The forms depend on the program, the language and the cell. A rounded number has too many originals to ask for |
+| Refuse every id that looks like a value | No | Payment providers' references are often numbers |
+| Refuse any second payment of one amount to one account | No | Customers deposit the same amount again and again, so every run would need the override |
+| Remember each file's runs beside it | No | The saved file has another name, or is on another machine |
+| Compare with the ledger's payments, and trust only proof of a difference | Yes | Chosen |
+
+Text is left alone by a spreadsheet, so two texts differ if their bytes do. Two numbers differ unless one is the other, rounded. Any other two values,
+such as a date and a number, count as the same if the amounts are equal, unless they are laid out alike and differ in one number, as two days of a month do.
+
+## What it cannot tell
+
+- A file that was changed before its first run, unless the account's true name has a bet on the market.
+- A file that has both spellings. Those are taken for two payments.
+- An original that is a value only in another language and begins with its month, such as `okt-1`.
+
+## When to decide again
+
+If statements grow so long that reading them holds up deposits. The ledger would then need an index of each account's deposits. We have not timed that read.
