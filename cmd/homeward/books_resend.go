@@ -23,7 +23,7 @@ None that survived is made twice, and it is safe to run again. It needs the role
 List all that your own records have as accepted, from a little before the loss, under its
 first request ids. The file is CSV, with the columns ` + resend.Header + `.
 A kind is ` + resend.Kinds + `.
-Only a release fills the last two columns, and it has no amount if it asked for all.`,
+A release needs the columns bet_request_id and cause, and no amount if it asked for all.`,
 		Example: `  homeward books resend since-noon.csv
   homeward books resend --nothing`,
 		Args: wantArgs(0, 1),

@@ -18,11 +18,13 @@ import (
 )
 
 const (
-	// Header names the columns. Only a release fills the last two.
-	Header = "kind,market,account,request_id,amount,bet_request_id,cause"
+	// Header names the columns that a file must have. A release needs bet_request_id and cause too.
+	Header = "kind,market,account,request_id,amount"
 	// Kinds lists what a line may be.
 	Kinds = "close, suspend, exclude, freeze, deposit, release, payout or withdrawal"
 )
+
+var table = input.Table{Columns: strings.Split(Header, ","), Optional: []string{"bet_request_id", "cause", "outcome"}, Figure: "amount"}
 
 // File is requests that were answered as accepted. The zero value has none.
 type File struct {
@@ -34,13 +36,13 @@ type File struct {
 }
 
 // row is one line's fields.
-type row struct{ kind, market, account, requestID, amount, bet, cause string }
+type row struct{ kind, market, account, requestID, amount, bet, cause, outcome string }
 
 // Read reads a file as a spreadsheet saves it, and holds it in memory. An error names its line.
 func Read(from io.Reader) (*File, error) {
 	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}}
-	err := input.EachTableRow(from, strings.Split(Header, ","), func(line int, fields []string) error {
-		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6]}
+	err := table.EachRow(from, func(line int, fields []string) error {
+		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]}
 		request, err := r.parse()
 		if err != nil {
 			return err
@@ -59,6 +61,9 @@ func Read(from io.Reader) (*File, error) {
 
 // parse holds a line to the rules that the cluster will.
 func (r row) parse() (request client.Request, err error) {
+	if r.outcome != "" && strings.TrimPrefix(strings.ToLower(r.outcome), "outcome_") != "accepted" {
+		return nil, fmt.Errorf("its outcome is %.40q: list only what was accepted", r.outcome)
+	}
 	var amount int64
 	if r.amount != "" {
 		if amount, err = payments.ParseAmount(r.amount); err != nil {

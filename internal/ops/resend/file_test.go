@@ -5,15 +5,15 @@ import (
 	"testing"
 )
 
-const sound = Header + `
-deposit,,north.ana,card-1,5000,,
-Release,north.final,north.ana,r1,,b1,lapsed
-close,north.final,,full-time,,,
-suspend,north.cup,,rain,,,
-payout,north.final,north.ana,win,1200,,
-withdrawal,,north.ana,bank-1,5600,,
-exclude,,south.bo,self,,,
-freeze,,south.bo,inquiry,,,
+const sound = Header + `,bet_request_id,cause,outcome
+deposit,,north.ana,card-1,5000,,,accepted
+Release,north.final,north.ana,r1,,b1,lapsed,
+close,north.final,,full-time,,,,
+suspend,north.cup,,rain,,,,
+payout,north.final,north.ana,win,1200,,,
+withdrawal,,north.ana,bank-1,5600,,,
+exclude,,south.bo,self,,,,
+freeze,,south.bo,inquiry,,,,
 `
 
 func TestAFileHoldsEveryKind(t *testing.T) {
@@ -25,13 +25,14 @@ func TestAFileHoldsEveryKind(t *testing.T) {
 
 func TestAMistakeNamesItsLine(t *testing.T) {
 	for line, want := range map[string]string{
-		"bet,north.final,north.ana,b2,5,,":       "kind",
-		"withdrawal,,north.ana,card-1,5,,":       "the key of line 2",
-		"withdrawal,,north.ana,bank-2,,,":        "amount",
-		"withdrawal,,north.ana,bank-2,5.00,,":    "amount",
-		"deposit,,ana,card-2,5,,":                "funded account",
-		"close,north.oaks,,,,,":                  "requestId",
-		"release,north.final,north.ana,r2,5,b1,": "cause",
+		"bet,north.final,north.ana,b2,5,,,":        "kind",
+		"withdrawal,,north.ana,card-1,5,,,":        "the key of line 2",
+		"withdrawal,,north.ana,bank-2,,,,":         "amount",
+		"withdrawal,,north.ana,bank-2,5.00,,,":     "amount",
+		"withdrawal,,north.ana,bank-2,5,,,aborted": "outcome",
+		"deposit,,ana,card-2,5,,,":                 "funded account",
+		"close,north.oaks,,,,,,":                   "requestId",
+		"release,north.final,north.ana,r2,5,b1,,":  "cause",
 	} {
 		_, err := Read(strings.NewReader(sound + line + "\n"))
 		if err == nil || !strings.Contains(err.Error(), "line 10") || !strings.Contains(err.Error(), want) {

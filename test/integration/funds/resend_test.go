@@ -3,7 +3,6 @@ package funds
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -45,7 +44,7 @@ func TestOneCommandPutsBackWhatASalvageLost(t *testing.T) {
 
 	resend := func(lines string) string {
 		path := filepath.Join(t.TempDir(), "lost.csv")
-		if err := os.WriteFile(path, []byte("kind,market,account,request_id,amount,bet_request_id,cause\n"+strings.ReplaceAll(lines, "\n", ",,\n")), 0o600); err != nil {
+		if err := os.WriteFile(path, []byte("kind,market,account,request_id,amount\n"+lines), 0o600); err != nil {
 			t.Fatal(err)
 		}
 		return "books resend " + path
