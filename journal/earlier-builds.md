@@ -17,6 +17,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | After a full disk, [an export's next file repeated records](bugs/an-export-beside-its-cursor.md) | The old file is longer than the `bytes` in its `.cursor` |
 | [Markets took bets after a halt had succeeded](bugs/an-ended-halt-succeeds.md) under an id that had been used before | An export's halts show when each was in force |
 | A restore [left out bets that its stores held](bugs/a-restore-drops-what-the-stores-hold.md), or a salvage [passed over a store, a backup or copied volumes](bugs/a-salvage-passes-over-copies.md). Its verified time [could be too late](bugs/a-repeated-time-dates-a-log.md) | Restore the old stores and backups into a spare cluster with this build, giving up any later generation, and compare the exports |
+| A restore [took a salvage that had been abandoned](bugs/a-restore-prefers-an-abandoned-salvage.md), or [the history that a salvage gave up](bugs/a-restore-revives-a-given-up-history.md) | Restore the old stores into a spare cluster with this build. See what it asks you to give up, and compare the exports |
 | `found` [began an empty ledger beside the old one's stores](bugs/found-beside-an-earlier-ledger.md), or [nodes that a salvage gave up went on taking bets](bugs/given-up-nodes-go-on.md) | `homeward verify` with both stores names any generation that has other bets |
 | [Backups succeeded over a rotten part](bugs/backups-over-a-rotten-part.md), and cannot be restored whole | `homeward backup --verify` |
 | An accepted bet was not found, and was decided again, after a market with [many removed selections](bugs/a-long-row-spoils-the-index.md) had closed, or [a node had been rebuilt](bugs/a-rebuild-joins-two-runs.md). A closed market could be [opened again](bugs/a-market-that-began-again.md) | `homeward backup --verify` on a new backup names each such key, or its market |

@@ -19,6 +19,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
+- [With older receipts and a missing file, a restore brings back what a salvage gave up](nothing-shows-where-a-salvage-cut.md)
 - [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
 
 ## Requirements
@@ -33,6 +34,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A replaced machine that came back let both regions accept one key](a-replaced-machine-comes-back.md)
 - [A restore left out bets that its stores held, and exited 0](a-restore-drops-what-the-stores-hold.md)
 - [A salvage gave up bets that a store, a backup or a rebuilding node held](a-salvage-passes-over-copies.md)
+- [A restore took a salvage that had been abandoned, and left out every later bet](a-restore-prefers-an-abandoned-salvage.md)
+- [One rotten piece made a restore take the history that a salvage had given up](a-restore-revives-a-given-up-history.md)
 - [`found` began an empty ledger beside stores that held the old one](found-beside-an-earlier-ledger.md)
 - [Nodes that a salvage had given up heard of it, and went on taking bets](given-up-nodes-go-on.md)
 - [Backups over a rotten part succeeded, and none could be restored](backups-over-a-rotten-part.md)
@@ -140,6 +143,7 @@ These, and all below, are mended.
 
 ## Stalls
 - [Two added nodes that never ran stopped shards after a power cut](adds-that-never-ran-block-a-start.md)
+- [Each refusal of a salvage changed the name that it asked for](a-salvages-names-keep-moving.md)
 - [One lost request for a vote held up an election for 9 s](a-lost-vote-holds-up-an-election.md)
 - [A node that had been cut off drove its neighbour's shards away](a-neighbour-back-from-a-cut.md)
 - [`books check` killed the owners of a cluster with many shards](the-books-overfill-a-frame.md)

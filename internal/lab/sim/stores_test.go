@@ -116,7 +116,6 @@ func (a *archives) read(s *archivetest.Store) ([][]shard.Point, error) {
 		return nil, fmt.Errorf("it has no receipt of generation %v", a.c.plan.Generation)
 	}
 	h, logs := a.c.histories[set.Lineage[len(set.Lineage)-1].Generation], make([][]shard.Point, len(a.c.shards))
-	var foreign error
 	err = set.EachEntry(a.Context(), func(slot int, e shard.Entry) error {
 		known := false
 		for _, its := range a.c.histories { // A later generation's files come before its receipts.
@@ -124,14 +123,12 @@ func (a *archives) read(s *archivetest.Store) ([][]shard.Point, error) {
 			known = known || follows && bytes.Equal(its.referees[slot].entries[e.Point].data, e.Data)
 		}
 		if !known {
-			foreign = fmt.Errorf("a store has an entry %v of %v that is not its generation's", e.Point, a.c.shards[slot])
+			a.Fatalf("a store has an entry %v of %v that is not its generation's", e.Point, a.c.shards[slot])
 		}
 		logs[slot] = append(logs[slot], e.Point)
 		return nil
 	})
-	if err == nil && foreign != nil {
-		a.Fatal(foreign)
-	} else if err == nil && h != a.c.history {
+	if err == nil && h != a.c.history {
 		err = fmt.Errorf("it holds generation %v", h.plan.Name())
 	}
 	return logs, err

@@ -48,7 +48,7 @@ func (r *run) viewsOf(region topology.Site) (views []*storeView) {
 
 // requireNewStores refuses to found a ledger beside a store that holds one. Disks that were not mounted look just like new ones.
 //
-// A store that cannot be read stops it only if the cluster is known to have been founded before. A new cluster's need not be ready.
+// A store that is empty or cannot be read stops it only if the cluster is known to have been founded before. A new cluster's need not be ready.
 func (r *run) requireNewStores(founding Founding) error {
 	var doubts []copies.Doubt
 	for _, region := range regions {
@@ -63,6 +63,8 @@ func (r *run) requireNewStores(founding Founding) error {
 			case holds:
 				return fmt.Errorf("%w: every disk is empty, but %v holds it. Put the disks back, or run homeward init for a new cluster, and homeward restore with both stores",
 					generation.ErrHasLedger, topology.StoreOf(cmp.Or(v.owner, region)))
+			case err == nil && founding.Again:
+				trouble = cmp.Or(trouble, fmt.Errorf("%v finds no ledger in %v, although the cluster has had one: it is empty, or is not mounted there", v.via, topology.StoreOf(region)))
 			case err == nil || errors.Is(err, archive.ErrDestroyed):
 				seen = seen || v.via.Site() == region || v.owner == region
 			default:

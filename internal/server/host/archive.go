@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
@@ -17,10 +18,14 @@ func (h *Host) Replicas() (list []archive.Replica, _ []generation.Summary) {
 	if st.Plan == nil {
 		return nil, nil
 	}
+	inherited := map[topology.ShardID]shard.Place{}
+	for _, p := range st.Plan.Shards {
+		inherited[p.Shard] = p.End
+	}
 	for _, r := range st.Replicas {
 		near := slices.DeleteFunc(r.Members.All(), func(id topology.NodeID) bool { return id.Site() != st.Node.Site() || !r.Members.IsVoter(id) })
 		if hasLog := r.Base == 0 && r.Horizon.Index > 0; hasLog && slices.Contains(near, st.Node) {
-			list = append(list, archive.Replica{Shard: r.Shard, Horizon: r.Horizon.Index, First: near[r.Shard.Number()%len(near)] == st.Node})
+			list = append(list, archive.Replica{Shard: r.Shard, Horizon: r.Horizon.Index, Inherited: inherited[r.Shard], First: near[r.Shard.Number()%len(near)] == st.Node})
 		}
 	}
 	return list, st.Plan.Lineage()

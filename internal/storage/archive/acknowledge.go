@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
+	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
@@ -18,8 +20,8 @@ const maxParted = 16
 
 // acknowledge writes a receipt, with the time of the newest goal that the store has reached. Before it has
 // reached any there is nothing to say, and the receipt from the node's last boot stays.
-func (h *holding) acknowledge(ctx context.Context, lineage []generation.Summary) error {
-	r := Receipt{Cluster: h.Cluster, Shards: h.Shards, Shard: volume.Folder(h.id), By: h.Self.String(), End: h.reach, Boundary: h.boundary, Through: h.receipt.Through, Lineage: lineage}
+func (h *holding) acknowledge(ctx context.Context, inherited shard.Place, lineage []generation.Summary) error {
+	r := Receipt{Cluster: h.Cluster, Shards: h.Shards, Shard: volume.Folder(h.id), By: h.Self.String(), End: h.reach, Inherited: inherited, Boundary: h.boundary, Through: h.receipt.Through, Lineage: lineage}
 	rest := h.goals
 	for ; len(rest) > 0 && rest[0].index <= r.End.Index; rest = rest[1:] {
 		r.Through = rest[0].at.UTC()
@@ -80,6 +82,50 @@ func (h *holding) placeReceipt(ctx context.Context, horizon uint64, g topology.G
 		}
 	}
 	return fmt.Errorf("%s and %d more receipts cannot be read, or are of entries that the ledger has lost", nameOf(0), maxParted-1)
+}
+
+// lookForSuccessors finds a receipt, for entries that the log lacks, of a generation that comes down from the log's.
+// There is one if the cluster has gone back to its disks from before a salvage.
+func (h *holding) lookForSuccessors(ctx context.Context, horizon uint64, lineage []generation.Summary) error {
+	own, folder := lineage[len(lineage)-1].Generation, path.Join(h.Cluster, receiptsFolder)
+	if h.newest == own.String() {
+		return nil
+	}
+	objects, err := h.Store.List(ctx, folder, "")
+	if err != nil {
+		return fmt.Errorf("list %s: %w", folder, err)
+	}
+	readAll := true
+	for _, o := range objects {
+		rest, ofShard := strings.CutPrefix(o.Name, volume.Folder(h.id)+".")
+		isItsGeneration := func(g generation.Summary) bool { return strings.HasPrefix(rest, g.Generation.String()+".") }
+		if !ofShard || path.Ext(rest) != ".json" || slices.ContainsFunc(lineage, isItsGeneration) {
+			continue
+		}
+		var r Receipt
+		name := path.Join(folder, o.Name)
+		flaw, err := h.examine(ctx, func() error { return readNote(ctx, h.Store, name, &r) })
+		if err != nil {
+			return err
+		}
+		readAll = readAll && flaw == nil
+		if flaw != nil || !slices.ContainsFunc(r.Lineage, func(g generation.Summary) bool { return g.Generation == own }) {
+			continue
+		}
+		if included, err := h.includes(r.End, horizon); err != nil {
+			return err
+		} else if !included {
+			if h.successor != name {
+				h.Log.Error("the store has entries of a later generation, which the ledger lacks", "receipt", name, "last_entry", r.End.Index)
+			}
+			h.successor = name
+			return nil
+		}
+	}
+	if readAll {
+		h.successor, h.newest = "", own.String()
+	}
+	return nil
 }
 
 // isPastReading follows a failed read of a receipt. A store that is only busy must not get it replaced. So it must have

@@ -63,6 +63,8 @@ type Confirmation struct {
 type Replica struct {
 	Shard   topology.ShardID
 	Horizon uint64 // The last entry that may be shown.
+	// Inherited is the end of the shard in its generation's plan, if that has one.
+	Inherited shard.Place
 	// First is true of one replica in each region. The others upload only what it has left undone.
 	First bool
 }

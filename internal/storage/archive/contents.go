@@ -133,7 +133,7 @@ func (c *Contents) readReceipt(ctx context.Context, name, shardName, generation,
 		return damaged("%s is not the receipt that its name says", path.Base(name))
 	}
 	c.Cluster, c.ShardsPerHome = r.Cluster, len(ids)/2
-	c.Claims = append(c.Claims, copies.Claim{Shard: ids[slot], End: r.End, Through: r.Through, Lineage: r.Lineage})
+	c.Claims = append(c.Claims, copies.Claim{Shard: ids[slot], End: r.End, Through: r.Through, Inherited: r.Inherited, Lineage: r.Lineage})
 	c.boundaries[ids[slot]] = max(c.boundaries[ids[slot]], r.Boundary)
 	return nil
 }

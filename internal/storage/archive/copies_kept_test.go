@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
@@ -234,5 +235,27 @@ func TestAStoreInTroubleHidesNoRollback(t *testing.T) {
 		if r.rounds(1); !slices.Equal(r.store.Files[name], before) || r.nodes[0].Status().Shards[0].Parted != name {
 			t.Errorf("the node says %+v, and the receipt %s", r.nodes[0].Status(), r.store.Files[name])
 		}
+	}
+}
+
+func TestAReturnToAnEarlierGenerationRaisesTheAlarm(t *testing.T) {
+	r := newRegion(t)
+	r.nodes = r.nodes[:1]
+	r.rounds(1)
+	r.lineage = append(r.lineage, generation.Summary{Generation: 8})
+	r.logs[firstShard].Grow(3)
+	if r.rounds(1); r.nodes[0].Status().Shards[0].Parted != "" {
+		t.Fatal("a salvage raised it")
+	}
+	later := r.store.Names("receipts/north-0")[1]
+	r.lineage, r.logs[firstShard].Entries = r.lineage[:1], r.logs[firstShard].Entries[:35]
+	r.nodes[0] = r.boot(topology.Node(topology.North, 2))
+	r.rounds(2)
+	if st := r.nodes[0].Status().Shards; st[0].Parted != later || st[1].Parted != "" || !st[0].Through.Equal(r.now) {
+		t.Fatalf("the node says %+v", st)
+	}
+	delete(r.store.Files, later)
+	if r.rounds(1); r.nodes[0].Status().Shards[0].Parted != "" {
+		t.Error("the alarm outlasts the receipt")
 	}
 }

@@ -55,6 +55,8 @@ type holding struct {
 	receiptPath, parted string
 	receipts            int            // How many have been written, and read back.
 	unreadSince         map[string]int // That count, when each receipt that cannot be read first failed.
+	// successor is the path of a later generation's receipt. newest is the last generation that was found to have none.
+	successor, newest string
 }
 
 type ownVolume struct {
@@ -95,7 +97,7 @@ func newHolding(a *Archiver, id topology.ShardID) *holding {
 func (h *holding) shardStatus() ShardStatus {
 	return ShardStatus{
 		Shard: h.id, Entries: h.reach.Index, Through: h.receipt.Through, ListedAt: h.volumes.wholeAt,
-		Bytes: h.bytes, LackingBytes: h.lackingBytes, EvictedBytes: h.evictedBytes, Lost: h.lost, Parted: h.parted,
+		Bytes: h.bytes, LackingBytes: h.lackingBytes, EvictedBytes: h.evictedBytes, Lost: h.lost, Parted: cmp.Or(h.parted, h.successor),
 	}
 }
 
@@ -108,8 +110,11 @@ func (h *holding) attend(ctx context.Context, r Replica, lineage []generation.Su
 	if h.votes && !errors.Is(err, context.DeadlineExceeded) { // A store that takes no upload may still show that the ledger has gone back.
 		err = cmp.Or(err, h.placeReceipt(ctx, r.Horizon, lineage[len(lineage)-1].Generation))
 	}
+	if h.votes && !errors.Is(err, context.DeadlineExceeded) {
+		err = cmp.Or(err, h.lookForSuccessors(ctx, r.Horizon, lineage))
+	}
 	if err == nil && h.votes {
-		err = h.acknowledge(ctx, lineage)
+		err = h.acknowledge(ctx, r.Inherited, lineage)
 	}
 	if err != nil && !errors.Is(err, errNotRecalled) && !errors.Is(err, ledger.ErrMending) {
 		return false, err

@@ -50,6 +50,8 @@ type Receipt struct {
 	By      string `json:"by,omitempty"` // The node, unless it ran a release before protocol 13.
 
 	End shard.Place `json:"end"`
+	// Inherited is where the salvage or restore that began the generation cut the log. A release before protocol 13 leaves it out.
+	Inherited shard.Place `json:"inherited,omitzero"`
 	// Boundary is the entry at which volumes give way to pieces.
 	Boundary uint64 `json:"boundary"`
 	// Every record that was acknowledged before Through is at or before End.

@@ -11,12 +11,14 @@
 //
 // Nothing else is passed over in silence. Whatever cannot be listed, lies beyond a gap, is claimed and not found, or is on another
 // branch, is a Doubt. The only exception is a branch that a salvage gave up, since an operator has agreed to that already.
+// That does not hold for a generation whose claims are newer than those of its successors.
 //
 //	source.go     what a source provides
 //	volume.go     files in the format of volumes
 //	set.go        the choice of a generation, and the reading of all shards
 //	inventory.go  one shard's files, and the branches that they form
 //	log.go        the choice of a branch, and the doubts about the rest
+//	succession.go where one generation gave way to the next, and whether it did
 //	doubt.go      the refusal that names them
 //	salvage.go    the joining of all that to the disks
 package copies

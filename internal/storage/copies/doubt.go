@@ -3,6 +3,7 @@ package copies
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -14,6 +15,25 @@ type Doubt struct {
 	Rival bool
 }
 
+// goesWith reports whether a name gives it up. A shard from one entry on includes that shard from any later one.
+// A salvage needs that, since each refusal frees the nodes, and their logs then grow.
+func (d Doubt) goesWith(name string) bool {
+	shard, first := tailIn(d.Name)
+	named, from := tailIn(name)
+	return name == d.Name || named == shard && 0 < from && from <= first
+}
+
+// tailIn reads a name such as north/0:41-. For any other, first is zero.
+func tailIn(name string) (shard string, first uint64) {
+	shard, rest, _ := strings.Cut(name, ":")
+	digits, isTail := strings.CutSuffix(rest, "-")
+	first, err := strconv.ParseUint(digits, 10, 64)
+	if !isTail || err != nil {
+		return "", 0
+	}
+	return shard, first
+}
+
 // Refusal is the error for doubts that the operator has not named.
 type Refusal []Doubt
 
@@ -22,7 +42,7 @@ func Refuse(doubts []Doubt, givenUp []string) error {
 	var r Refusal
 	for _, d := range doubts {
 		repeated := slices.ContainsFunc(r, func(other Doubt) bool { return other.Name == d.Name })
-		if !repeated && !slices.Contains(givenUp, d.Name) {
+		if !repeated && !slices.ContainsFunc(givenUp, d.goesWith) {
 			r = append(r, d)
 		}
 	}

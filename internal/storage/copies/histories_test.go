@@ -1,6 +1,7 @@
 package copies_test
 
 import (
+	"fmt"
 	"io/fs"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
 )
@@ -100,5 +102,72 @@ func TestAHoleIsLentFromEitherSideOfAGap(t *testing.T) {
 	err = set.Lend(t.Context())([]generation.Hole{{Shard: busy, First: 2, Last: 3}, {Shard: busy, First: 11, Last: 13}}, func(_ topology.ShardID, e shard.Entry) { lent = append(lent, e) })
 	if err != nil || !volumetest.Same(lent, slices.Concat(later.entries[1:3], later.entries[10:13])) {
 		t.Errorf("it lent %v: %v", lent, err)
+	}
+}
+
+// restoreDespite gives up what a first attempt names.
+func restoreDespite(s *store) (log []shard.Entry, names []string, err error) {
+	_, err = restore([]*store{s})
+	names = namesIn(err)
+	log, err = restore([]*store{s}, names...)
+	return log, names, err
+}
+
+func TestADamagedFilesNameShowsWhereAHistoryWasGivenUp(t *testing.T) {
+	first := founded(20)
+	second := first.salvaged(2, 8, 22)
+	for _, newest := range []history{second.grown(30, 5), second.salvaged(3, 30, 5)} {
+		for damaged, want := range map[int]int{1: 4, 5: 8} { // One is before the cut, and the other begins there.
+			s := newStore("s").with(first, 0, 2, 6, 8, 20).with(first, 0, 4).with(newest, 8, 25, 30, 35).claiming(first, 20).claiming(newest, 35)
+			if newest.name() == second.name() {
+				s.Claims[2].Inherited = shard.Place{} // As an earlier release wrote it.
+			}
+			s.files[damaged].refusal = fs.ErrPermission
+			log, names, err := restoreDespite(s)
+			if err != nil || !volumetest.Same(log, first.entries[:want]) || !slices.Equal(names, []string{fmt.Sprintf("%v:%d-", busy, want+1)}) {
+				t.Errorf("without file %d and %v, it keeps %d entries, and not %d: %v", damaged, names, len(log), want, err)
+			}
+		}
+	}
+}
+
+func TestAnAncestorsReceiptShowsWhereAHistoryWasGivenUp(t *testing.T) {
+	first := founded(20)
+	second := first.salvaged(2, 8, 22)
+	third := second.salvaged(3, 30, 5)
+	s := newStore("s").with(first, 0, 8, 20).with(third, 25, 30, 35).claiming(second, 30).claiming(third, 35)
+	if log, _, err := restoreDespite(s); err != nil || !volumetest.Same(log, first.entries[:8]) {
+		t.Errorf("it keeps %d entries: %v", len(log), err)
+	}
+}
+
+func TestAMissingFileRevivesNothingBesideAnOlderReceipt(t *testing.T) {
+	if knownissue.StillFails(t, "nothing-shows-where-a-salvage-cut", `it keeps 20 entries`) {
+		return
+	}
+	first := founded(20)
+	second := first.salvaged(2, 8, 22)
+	s := newStore("s").with(first, 0, 8, 20).with(second, 25, 30).claiming(second, 30)
+	s.Claims[0].Inherited = shard.Place{}
+	if log, _, err := restoreDespite(s); err != nil || !volumetest.Same(log, first.entries[:8]) {
+		t.Errorf("it keeps %d entries: %v", len(log), err)
+	}
+}
+
+func TestANameHoldsWhileTheDisksLogGrows(t *testing.T) {
+	lost := founded(12)
+	again := lost.rolledBack(2, 14)
+	stores := []*store{newStore("s").with(lost, 0, 7, 12)}
+	_, err := salvage(again, 4, stores)
+	names := namesIn(err)
+	for onDisk := 4; onDisk <= len(again.entries); onDisk++ {
+		if log, err := salvage(again, onDisk, stores, names...); err != nil || !volumetest.Same(log, again.entries[:onDisk]) {
+			t.Errorf("with %d entries on the disk, and without %v, it keeps %d: %v", onDisk, names, len(log), err)
+		}
+	}
+	for _, name := range []string{busy.String() + ":6-", idle.String() + ":1-", busy.String() + ":5", busy.String()} {
+		if _, err := salvage(again, 4, stores, name); err == nil {
+			t.Errorf("%s gave up %v", name, names)
+		}
 	}
 }

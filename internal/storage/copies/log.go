@@ -32,6 +32,7 @@ type Log struct {
 	route    route   // It may be empty.
 	others   []route // The branches that were not chosen.
 	stranded []*link
+	limit    uint64 // See lastInherited.
 	// atLeap means that the route goes on, into a later generation.
 	atLeap bool
 	doubts []Doubt
@@ -113,6 +114,7 @@ func (l *Log) choose(ctx context.Context) {
 			l.route = slices.MaxFunc(candidates, func(a, b route) int { return l.compare(ctx, a, b) })
 		}
 		l.others = slices.DeleteFunc(all, func(r route) bool { return l.route != nil && r.last() == l.route.last() })
+		l.limit = l.lastInherited(ctx)
 
 		unmet := func(c Claim) bool { return !l.holds(ctx, l.route, HeadOf(c.End)) }
 		fallsShort := len(l.beyondGaps(ctx)) > 0 || slices.ContainsFunc(l.claims(l.set.isKept), unmet)
@@ -232,10 +234,10 @@ func (l *Log) readLink(ctx context.Context, k *link, last uint64, visit func(sha
 	return nil
 }
 
-// isBeyondGeneration reports whether an entry is of a later one, or is one that the salvage which began it gave up.
+// isBeyondGeneration reports whether an entry is of a later one, or is one that a salvage may have given up.
 func (l *Log) isBeyondGeneration(e shard.Entry) bool {
 	inherited, inherits := l.set.inherited[l.id]
-	wasGivenUp := inherits && e.Index > inherited.Index && generation.Leaps(e.Epoch, l.set.epoch)
+	wasGivenUp := e.Index > l.limit || inherits && e.Index > inherited.Index && generation.Leaps(e.Epoch, l.set.epoch)
 	return wasGivenUp || l.set.pinned && generation.Leaps(l.set.epoch, e.Epoch)
 }
 
@@ -323,6 +325,8 @@ func (l *Log) accountForClaims(ctx context.Context) (claimed bool) {
 				l.Through = later(l.Through, c.Through)
 			case kept && !l.isOnAnyBranch(ctx, HeadOf(c.End)):
 				l.fallShortOf(source, c.End.Index)
+			case !kept && !leftBehind && outlasts(c, source) && !l.keeps(ctx, HeadOf(c.End)):
+				l.doubtSuccession(source, c)
 			case !kept && leftBehind && !l.keeps(ctx, HeadOf(c.End)):
 				why := fmt.Errorf("%s has this generation through %s, with entries of shard %v that generation %s lacks", source.Name, clock(c.Through), l.id, l.set.generation())
 				l.doubts = append(l.doubts, Doubt{Name: c.generation(), Why: why})

@@ -31,6 +31,7 @@ type history struct {
 	epoch     topology.Epoch
 	inherited int
 	entries   []shard.Entry
+	since     int64 // When it came into use. Each entry takes a second.
 }
 
 func founded(length int) history {
@@ -48,12 +49,19 @@ func (h history) grown(kept, added int) history {
 
 func (h history) salvaged(name topology.Generation, kept, added int) history {
 	h.lineage, h.epoch, h.inherited = append(slices.Clone(h.lineage), generation.Summary{Generation: name}), h.epoch+1_000_000+topology.Epoch(name), kept
+	h.since += 1000
 	return h.grown(kept, added)
 }
 
 func (h history) rolledBack(kept, added int) history {
 	h.epoch++
 	return h.grown(kept, added)
+}
+
+// resumed goes on after a successor has been abandoned.
+func (h history) resumed(successor history, added int) history {
+	h.since = successor.since + 1000
+	return h.rolledBack(len(h.entries), added)
 }
 
 func (h history) place(index int) shard.Place {
@@ -131,8 +139,12 @@ func (s *store) with(h history, cuts ...int) *store {
 }
 
 func (s *store) claiming(h history, end int) *store {
-	through := time.Unix(int64(end)+1, 0)
-	s.Claims = append(s.Claims, copies.Claim{Shard: busy, End: h.place(end), Through: through, Lineage: h.lineage},
+	through := time.Unix(h.since+int64(end)+1, 0)
+	var inherited shard.Place
+	if len(h.lineage) > 1 {
+		inherited = h.place(h.inherited)
+	}
+	s.Claims = append(s.Claims, copies.Claim{Shard: busy, End: h.place(end), Inherited: inherited, Through: through, Lineage: h.lineage},
 		copies.Claim{Shard: idle, End: shard.Root, Through: through, Lineage: h.lineage})
 	return s
 }
@@ -319,20 +331,15 @@ func TestAllThatTheSourcesCanSupplyIsKeptOrTheCommandIsRefused(t *testing.T) {
 			if runs++; must && err == nil || !may && err != nil {
 				t.Fatalf("seed %d, order %v: %d of %d entries can be had, and it ends with %v", seed, order, len(want), len(w.newest.entries), err)
 			}
-			// Without the first entry of the new generation, nothing may show where the salvage cut the old.
-			exact := len(want) > w.newest.inherited || len(w.newest.lineage) == 1
 			if err != nil {
 				refusals++
-				if exact && len(want) < len(w.newest.entries) {
+				if len(want) < len(w.newest.entries) {
 					inTheWay := slices.DeleteFunc(w.listed(), func(f *file) bool { return !f.has(w.newest.entries[len(want)]) })
 					if len(inTheWay) > 0 && !slices.ContainsFunc(inTheWay, func(f *file) bool { return strings.Contains(err.Error(), f.name) }) {
 						t.Fatalf("seed %d, order %v: it does not name %v: %v", seed, order, inTheWay, err)
 					}
 				}
 				got, err = command(stores, namesIn(err)...)
-			}
-			if !exact {
-				got = got[:min(len(got), len(want))]
 			}
 			if err != nil || !volumetest.Same(got, want) {
 				t.Fatalf("seed %d, order %v: it keeps %d entries, and not %d: %v", seed, order, len(got), len(want), err)
@@ -341,5 +348,34 @@ func TestAllThatTheSourcesCanSupplyIsKeptOrTheCommandIsRefused(t *testing.T) {
 	}
 	if refusals < runs/10 || refusals > runs*9/10 {
 		t.Errorf("%d of %d runs were refused", refusals, runs)
+	}
+}
+
+func TestAGenerationThatWasInUseLastIsNeverPassedOver(t *testing.T) {
+	for seed := range uint64(200) {
+		w := &world{Rand: rand.New(rand.NewPCG(seed, 1))}
+		first := founded(5 + w.IntN(20))
+		abandoned := first.salvaged(2, w.IntN(len(first.entries)+1), 1+w.IntN(12))
+		resumed := first.resumed(abandoned, 1+w.IntN(12))
+		for i := range 2 {
+			s := newStore(fmt.Sprint("store", i))
+			w.fill(s, first)
+			if w.fill(s, abandoned); i == 0 || w.IntN(2) == 0 {
+				s.with(resumed, 0, len(first.entries), len(resumed.entries)).claiming(resumed, len(resumed.entries))
+			}
+			w.stores = slices.Insert(w.stores, w.IntN(i+1), s)
+		}
+		if _, err := restore(w.stores); !slices.Equal(namesIn(err), []string{resumed.name(), abandoned.name()}) {
+			t.Fatalf("seed %d: a restore got %v", seed, err)
+		}
+		if _, err := salvage(abandoned, len(abandoned.entries), w.stores); !slices.Equal(namesIn(err), []string{resumed.name()}) {
+			t.Fatalf("seed %d: a salvage got %v", seed, err)
+		}
+		for givenUp, kept := range map[string]history{abandoned.name(): resumed, resumed.name(): abandoned} {
+			w.newest = kept
+			if got, err := restore(w.stores, givenUp); err != nil || !volumetest.Same(got, kept.entries[:w.supplied(0)]) {
+				t.Fatalf("seed %d: without %s it keeps %d entries: %v", seed, givenUp, len(got), err)
+			}
+		}
 	}
 }

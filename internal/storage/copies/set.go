@@ -27,7 +27,7 @@ type Set struct {
 	epoch   topology.Epoch // Some epoch of that generation.
 	// pinned means that a log ends where any later generation begins. Otherwise it goes on into one that has lost its claims.
 	pinned      bool
-	inherited   map[topology.ShardID]shard.Place // Where the generation began, if its plan is at hand.
+	inherited   map[topology.ShardID]shard.Place // Where the generation began, if its plan or a claim says.
 	doubts      []Doubt                          // Those that are of no one shard.
 	inventories map[topology.ShardID]*inventory
 }
@@ -51,6 +51,11 @@ func Join(sources []*Source, givenUp []string) (*Set, error) {
 	if s.ShardsPerHome == 0 {
 		return nil, errors.New("no file that can be read says whose ledger this is: add the other region's store, or a backup")
 	}
+	for _, c := range claims {
+		if s.isKept(c) && c.Inherited != (shard.Place{}) {
+			s.inherited[c.Shard] = c.Inherited
+		}
+	}
 	s.pinned = slices.ContainsFunc(claims, s.isLater)
 	if err := s.admit(); err != nil || len(newest) < 2 {
 		return s, err
@@ -68,7 +73,6 @@ func Join(sources []*Source, givenUp []string) (*Set, error) {
 func JoinTo(current *generation.Plan, shardsPerHome int, sources []*Source, givenUp []string) (*Set, error) {
 	s := newSet(sources, givenUp)
 	s.Cluster, s.ShardsPerHome, s.Lineage, s.epoch, s.pinned = current.Registry.Cluster, shardsPerHome, current.Lineage(), current.Epoch, true
-	s.inherited = map[topology.ShardID]shard.Place{}
 	for _, p := range current.Shards {
 		s.inherited[p.Shard] = p.End
 	}
@@ -76,7 +80,7 @@ func JoinTo(current *generation.Plan, shardsPerHome int, sources []*Source, give
 }
 
 func newSet(sources []*Source, givenUp []string) *Set {
-	return &Set{sources: sources, givenUp: givenUp, inventories: map[topology.ShardID]*inventory{}}
+	return &Set{sources: sources, givenUp: givenUp, inherited: map[topology.ShardID]shard.Place{}, inventories: map[topology.ShardID]*inventory{}}
 }
 
 // admit sets each source against the generation that is kept.

@@ -33,6 +33,8 @@ type Claim struct {
 	Shard   topology.ShardID
 	End     shard.Place
 	Through time.Time
+	// Inherited is where the generation began, and is zero if the claim does not say.
+	Inherited shard.Place
 	// Lineage is the log's generation, after those that it comes down from.
 	Lineage []generation.Summary
 }

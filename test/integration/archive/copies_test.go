@@ -84,4 +84,8 @@ func TestNoLedgerIsFoundedBesideAStoreThatMayHoldOne(t *testing.T) {
 	refuses("north's store holds it")
 	harness.Must(t, os.Rename(north, north+".unmounted"))
 	refuses("--give-up 'north-store'")
+	harness.Must(t, os.MkdirAll(north, 0o700))
+	refuses("--give-up 'north-store' --give-up 'south-store'")
+	_, err := harness.Homeward(t, "found", "--dir", c.Dir, "--give-up", "north-store", "--give-up", "south-store")
+	harness.Must(t, err)
 }

@@ -49,8 +49,10 @@ func TestASalvageKeepsWhatOnlyAStoreHolds(t *testing.T) {
 	harness.Run(t, exec.Command("cp", "-aT", old, disk))
 	c.Fault("start", "south")
 	c.Fault("start", "witness")
-	_, err := harness.Homeward(t, "salvage", "--without", "north", "--yes", "--dir", c.Dir)
+	refusal, err := exec.Command(harness.Binary(t), "salvage", "--without", "north", "--yes", "--dir", c.Dir).CombinedOutput()
 	harness.Must(t, harness.Expect(err != nil, "it went on past a store that it could not read"))
+	harness.Must(t, harness.Mentions(string(refusal), "cannot read north's store"))
+	harness.Must(t, harness.Mentions(string(refusal), "--give-up 'north-store'"))
 	said := succeeds(t, "salvage", "--without", "north", "--yes", "--give-up", "north-store", "--dir", c.Dir)
 	harness.Must(t, harness.Mentions(said, "given up whatever cannot be kept of north-store"))
 
