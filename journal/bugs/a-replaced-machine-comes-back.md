@@ -12,9 +12,11 @@ A node took frames from any boot of a peer, in any order. The old process had be
 
 ## Fix
 
-A node that has exchanged heartbeats with a later boot of a peer refuses the earlier ones, and saves the last 64. From protocol 13 it also tells such a process, which stops, and passes the list to a peer on a new disk. A replaced machine that restarts is told that its disk is old, and must be vouched for. [The options](../remembering-peers.md).
+A node that has exchanged heartbeats with a later boot of a peer refuses the earlier ones, and saves the last 64. From protocol 13 it also tells such a process, which stops, and passes the list to each peer that starts. A replaced machine that restarts is told that its disk is old, and must be vouched for. [The options](../remembering-peers.md).
 
-A node that never met the replacement, or whose own disk was put back to before that, cannot know. Two copies that both keep restarting at one address displace each other, so the old one must still be stopped.
+The first fix passed the list only to empty disks. An independent test then forked the ledger through a node whose disk had been put back.
+
+A node that has neither met the replacement nor been told cannot know. And if the old machine has restarted and gets its address back, it displaces the replacement, which exits and must be started again. One of the two must give way, and to refuse the old disk for good would also refuse a node that is rightly put back to a copy. So the old machine must still be stopped.
 
 ## Test
 

@@ -16,7 +16,7 @@ A peer's word that an entry was committed counted only while its report was fres
 
 A replica raises its floor to every committed entry that it hears of and lacks, and saves that while it has no owner. The floor already binds its votes, `status` and a salvage's count of what is missing.
 
-A node saves its peers' marks when one starts, catches up or goes silent, and otherwise every 5 s if they have moved. So after a power cut a copy passes for intact only if it was made in the last 5 s that any remaining peer ran, or since. [The options](../remembering-peers.md).
+A node saves its peers' marks when one starts, catches up or goes silent, and otherwise every 5 s if they have moved. So after a power cut a copy passes for intact only if no remaining peer ran for 5 s after that disk next wrote. An idle disk writes nothing, so a copy from a quiet spell is not noticed. [The options](../remembering-peers.md).
 
 `withhold` again wipes only the witness.
 

@@ -15,7 +15,9 @@ Every trace of the later bets is on a disk that is out of reach, erased or put b
 
 Nodes now [save all that they hear](evidence-of-a-commit-is-forgotten.md), which mends every case in which a remaining one had been told. For the rest, `model/check.sh blind NO_GOOD_DISKS` gives two runs with the same disks, of which only one has lost a bet.
 
-Only evidence from outside could tell them apart. `recover` does not read the stores' receipts or saved heads. That was not built.
+An independent test also lost bets over a copy from a quiet spell, although North ran beside that disk for 30 s more. An idle disk's mark does not move. A write every few seconds would close that case, and was not built.
+
+Otherwise only evidence from outside could tell them apart. `recover` does not read the stores' receipts or saved heads. That was not built.
 
 ## Test
 

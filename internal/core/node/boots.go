@@ -23,7 +23,7 @@ import (
 // A copy that restarts is only one more boot on an old disk, and must be vouched for like any other.
 
 // ErrSuperseded stops a process whose peers have been in touch with a later one under the same name.
-var ErrSuperseded = errors.New("another copy of this node has started since this one did, so its peers refuse this one: keep only one machine running under this name")
+var ErrSuperseded = errors.New("this node's peers have met another copy of it since they met this one, so they refuse this process: stop the machine that was replaced for good, and restart the other")
 
 const (
 	// maxEndedBoots bounds those that are remembered of one node. A replacement may restart often before the old machine returns.
@@ -39,6 +39,7 @@ type boots struct {
 	current topology.Boot
 	ended   []topology.Boot // Oldest first.
 
+	empty         Sender        // The last that was heard with no generation, unless it has since taken one.
 	claimant      topology.Boot // The view takes it for the newest,
 	claimantSince lease.Instant // and has since then, by Time.Awake.
 }
@@ -71,12 +72,15 @@ func (b *boots) succeed(boot topology.Boot) {
 //
 // Boots are random numbers, so only an exchange shows which is later: the claimant must confirm a frame that was sent after it
 // was first heard. One heartbeat is not enough. It may be a dead boot's, and confirm a stamp from this node's own previous boot.
-func (b *boots) follow(p *peers.Peer, from topology.Boot, now lease.Instant) bool {
-	switch {
+func (b *boots) follow(p *peers.Peer, sender Sender, now lease.Instant) bool {
+	switch from := sender.Boot; {
 	case from != p.NewestBoot:
 	case from != b.claimant:
 		b.claimant, b.claimantSince = from, now
 	case from != b.current && p.Confirmed() >= b.claimantSince:
+		if b.current == b.empty.Boot && sender.Incarnation == b.empty.Incarnation {
+			b.current = 0 // Its disk was empty, so it never voted, and that same disk now runs this boot. Founding does that to every node.
+		}
 		b.succeed(from)
 		return true
 	}
@@ -112,23 +116,28 @@ func (w bootWatch) tellOfEnded(to topology.NodeID, e endedBoot) {
 func (w bootWatch) followBoots(p *peers.Peer, f *Frame) {
 	n := w.node
 	nb := n.neighbors.get(p.ID)
-	if nb.boots.follow(p, f.From.Boot, n.now.Awake) {
+	if nb.boots.follow(p, f.From, n.now.Awake) {
 		n.neighbors.saveSoon = true
-		if last := len(nb.disks) - 1; last > 0 && !nb.disks[last-1].latest.incarnation.SameLineage(f.From.Incarnation) {
-			w.passOnEnded(p.ID)
-		}
+		w.passOnEnded(p.ID)
+	}
+	if f.Generation == 0 {
+		nb.boots.empty = f.From
+	} else if f.From.Boot == nb.boots.empty.Boot {
+		nb.boots.empty = Sender{}
 	}
 	if f.From.Boot == nb.boots.current && f.heartbeat.vouched() {
 		nb.outdateOtherLineages(f.From.Incarnation)
 	}
 }
 
-// passOnEnded is for a peer on a new disk, which would otherwise take a replaced machine for the newest.
+// passOnEnded is for a peer that has just started. Its disk may be new or old, and it would then take a replaced machine for the newest.
 func (w bootWatch) passOnEnded(to topology.NodeID) {
 	n := w.node
 	for _, nb := range n.neighbors.all {
 		for _, boot := range nb.boots.ended {
-			w.tellOfEnded(to, endedBoot{nb.id, boot})
+			if nb.id != to && nb.id != n.cfg.Self {
+				w.tellOfEnded(to, endedBoot{nb.id, boot})
+			}
 		}
 	}
 }

@@ -98,3 +98,13 @@ func TestANodeOnANewDiskTakesItsPeersWordForAReplacedMachine(t *testing.T) {
 	r.receive(&Frame{From: Sender{Node: s1}, ended: []endedBoot{{w1, oldMachine.Boot}}})
 	r.want("the old machine is taken", r.exchange(oldMachine, 3), false)
 }
+
+func TestAPeerThatRestartsIsToldOfReplacedMachines(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.roster.Protocol = tellsOfEndedBoots
+	r.exchange(Sender{Node: s1, Boot: 7, Incarnation: 3, Mark: 9}, 2)
+	r.exchange(oldMachine, 2)
+	r.exchange(newMachine, 2)
+	r.exchange(Sender{Node: s1, Boot: 8, Incarnation: 3, Mark: 2}, 2)
+	r.want("it is told", r.toldOfEnded(s1, endedBoot{w1, oldMachine.Boot}), true)
+}
