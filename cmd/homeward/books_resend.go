@@ -55,8 +55,8 @@ A release needs the columns bet_request_id and cause, and no amount if it asked 
 		case len(report.Gaps)+len(report.Imbalances) > 0:
 			return errors.New("nothing was sent, because the books do not balance: see homeward books check")
 		}
-		if err := file.Send(cmd.Context(), sdk); err != nil {
-			return fmt.Errorf("%w\nthe hold on funds has not been ended, and it is safe to run this again", err)
+		if err := file.Send(cmd.Context(), sdk, report.EveryShardOnHold()); err != nil {
+			return fmt.Errorf("%w\nthis has not finished, and it is safe to run again", err)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The ledger has the %s that you listed. The loss's halt is over, and money can be staked and withdrawn.\n", words.Count(file.Lines(), "request"))
 		return err

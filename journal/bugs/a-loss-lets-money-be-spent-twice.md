@@ -14,6 +14,9 @@ Those requests have no second half, so nothing in the ledger shows that they are
 The entry that ends a shard's reconciling also puts its funds on hold. It then rejects funded bets, and decides no withdrawal but one from `ResendWithdrawal`, until `ResumeFunds`. `homeward books resend` sends the operator's file in a fixed order, and makes that call last.
 It replaces the five steps. [The options](../reconciling.md#the-hold-on-funds).
 
+An independent test of the command found four faults in its first form. It paid a plain account again under a name that a spreadsheet had changed. It ended the halt of a loss that `2920495c` had reconciled, where there is no hold: it now refuses such a file if that has a withdrawal or a freeze.
+And a release of all that was left could overtake a partial one, and a frozen account could reject a lost exclusion.
+
 ## Test
 `TestAfterALossOnlyAResentWithdrawalTakesMoneyUntilFundsAreResumed`, `TestOneCommandPutsBackWhatASalvageLost`, the simulator's *a salvage puts funds on hold*, and the scenarios `funds-resent-after-a-salvage` and `funds-resent-after-a-restore`.
 

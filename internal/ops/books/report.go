@@ -139,6 +139,11 @@ func (r *Report) add(id topology.ShardID, b *ledger.Books) {
 	}
 }
 
+// EveryShardOnHold reports whether nothing at all can be staked or withdrawn.
+func (r *Report) EveryShardOnHold() bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(r.shards)), func(b *ledger.Books) bool { return !b.OnHold })
+}
+
 // Err returns nil if no money was made or lost.
 func (r *Report) Err() error {
 	var reasons []string

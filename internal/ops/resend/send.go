@@ -23,16 +23,18 @@ func (f *File) Lines() int { return len(f.lines) }
 
 // Send puts every line in the ledger, and ends the halt and the hold that the loss began. The shards
 // must have reconciled. After an error funds may still be on hold, and it is safe to call again.
-func (f *File) Send(ctx context.Context, c *client.Client) error {
-	s := &sender{File: f, client: c, faults: map[int]error{}}
+func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool) error {
+	s := &sender{File: f, client: c, onHold: everyShardOnHold, faults: map[int]error{}}
 	send := func(kinds ...string) func(context.Context) error {
-		return func(ctx context.Context) error { return s.send(ctx, kinds) }
+		return func(ctx context.Context) error { return s.send(ctx, s.requests(kinds...)) }
 	}
 	for _, step := range []func(context.Context) error{
+		s.checkHold,
 		s.findLookalikes,
+		s.checkExclusions,
 		send("close", "suspend", "exclude", "deposit"), // Plain accounts can bet as soon as the halt ends.
-		s.endHalts,      // No money leaves a market or an account until then.
-		send("release"), // A payout could take the escrow that one of these needs.
+		s.endHalts, // No money leaves a market or an account until then.
+		s.release,  // A payout could take the escrow that one of these needs.
 		send("payout"),
 		s.withdraw,     // It may need all the money above.
 		send("freeze"), // It would have had a withdrawal rejected for good.
@@ -48,6 +50,7 @@ func (f *File) Send(ctx context.Context, c *client.Client) error {
 type sender struct {
 	*File
 	client *client.Client
+	onHold bool
 	faults map[int]error // By line. A step goes on after one, so that the operator can mend them all at once.
 }
 
@@ -65,11 +68,69 @@ func (s *sender) err() error {
 	return errors.Join(all...)
 }
 
-func (s *sender) send(ctx context.Context, kinds []string) error {
-	var requests []client.Request
+func (s *sender) requests(kinds ...string) (all []client.Request) {
 	for _, kind := range kinds {
-		requests = append(requests, s.byKind[kind]...)
+		all = append(all, s.byKind[kind]...)
 	}
+	return all
+}
+
+// checkHold refuses to end a halt that is all which guards a lost withdrawal's money. A release before the hold left it so.
+func (s *sender) checkHold(ctx context.Context) error {
+	if s.onHold || len(s.requests("withdrawal", "freeze")) == 0 {
+		return nil
+	}
+	halts, err := s.haltsOfLosses(ctx)
+	if err == nil && len(halts) > 0 {
+		err = errors.New("nothing was sent: an earlier release reconciled this loss, so funds are not on hold, and a new withdrawal could overtake a lost one. Follow the steps in that release's docs/funds.md")
+	}
+	return err
+}
+
+// checkExclusions keeps a frozen account from rejecting a lost exclusion, which would use up its key.
+func (s *sender) checkExclusions(ctx context.Context) error {
+	byRead := map[client.Request][]client.Key{}
+	for _, request := range s.requests("exclude") {
+		read := client.AccountRead{Account: keyOf(request).Account}
+		byRead[read] = append(byRead[read], keyOf(request))
+	}
+	return s.client.SendAll(ctx, maps.Keys(byRead), func(read client.Request, r client.Result) error {
+		if r.Err != nil && !errors.Is(r.Err, client.ErrNotFound) {
+			return r.Err
+		}
+		isFreeze := func(r *pb.Restriction) bool { return r.Status == client.AccountFrozen }
+		if !slices.ContainsFunc(r.Account.GetRestrictions(), isFreeze) { // A debt reads as frozen too, but rejects no exclusion.
+			return nil
+		}
+		for _, key := range byRead[read] {
+			if _, err := s.client.GetEntry(ctx, key); errors.Is(err, client.ErrNotFound) {
+				s.fault(key, isFrozen(key.Account))
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func isFrozen(account string) error {
+	return fmt.Errorf("%s is frozen: end that with homeward account reopen, and add a freeze with a new request id if it should stay so", account)
+}
+
+// release sends those that ask for all that is left last, or they would take what the others need.
+func (s *sender) release(ctx context.Context) error {
+	byAll := map[bool][]client.Request{}
+	for _, request := range s.requests("release") {
+		all := request.(client.Release).All
+		byAll[all] = append(byAll[all], request)
+	}
+	if err := s.send(ctx, byAll[false]); err != nil || len(s.faults) > 0 {
+		return err
+	}
+	return s.send(ctx, byAll[true])
+}
+
+func (s *sender) send(ctx context.Context, requests []client.Request) error {
 	return s.client.SendAll(ctx, slices.Values(requests), func(request client.Request, r client.Result) error {
 		switch key := keyOf(request); {
 		case errors.Is(r.Err, client.ErrConflict):
@@ -111,18 +172,21 @@ func whyNotAccepted(outcome pb.Outcome, reason pb.Reason) error {
 	return errors.New("a resolve has aborted it, which is final: give it a new request id")
 }
 
-// endHalts leaves those that a trader began.
-func (s *sender) endHalts(ctx context.Context) error {
+// haltsOfLosses leaves out those that a trader began.
+func (s *sender) haltsOfLosses(ctx context.Context) ([]*client.Halt, error) {
 	halts, unreachable, err := s.client.ListHalts(ctx)
+	if err == nil && len(unreachable) > 0 {
+		err = fmt.Errorf("shard %s could not be asked for its halts: see homeward status", unreachable[0])
+	}
+	return slices.DeleteFunc(halts, func(h *client.Halt) bool { return h.AskedBy != ledger.OpenedBy }), err
+}
+
+func (s *sender) endHalts(ctx context.Context) error {
+	halts, err := s.haltsOfLosses(ctx)
 	if err != nil {
 		return err
-	} else if len(unreachable) > 0 {
-		return fmt.Errorf("shard %s could not be asked for its halts: see homeward status", unreachable[0])
 	}
 	for _, halt := range halts {
-		if halt.AskedBy != ledger.OpenedBy {
-			continue
-		}
 		if _, err := s.client.ReopenAll(ctx, halt.Id, nil); err != nil {
 			return err
 		}
@@ -198,7 +262,7 @@ func (s *sender) checkAccounts(ctx context.Context, lost map[string][]client.Wit
 			s.fault(first, fmt.Errorf("%s has %d, and its lost withdrawals come to %d: add the deposits and payouts that paid for them, or a deposit that writes the rest off",
 				account, r.Account.GetBalance()-r.Account.GetDebt(), sum))
 		case r.Account.Status == client.AccountFrozen:
-			s.fault(first, fmt.Errorf("%s is frozen: end that with homeward account reopen, and add a freeze with a new request id if it should stay so", account))
+			s.fault(first, isFrozen(account))
 		}
 		return nil
 	})

@@ -19,6 +19,8 @@ func TestOneCommandPutsBackWhatASalvageLost(t *testing.T) {
 	b.create(kept)
 	b.accept(client.Deposit{Account: customer, RequestID: "007", Amount: 1000})
 	b.accept(bet(lost, customer, "b1", 1000))
+	b.accept(bet(lost, "00123", "b1", 100))
+	b.accept(client.Release{Market: lost, Account: "00123", RequestID: "kept", BetRequestID: "b1", Cause: client.Lapsed, Amount: 10})
 	b.AwaitEveryCopy()
 
 	b.Fault("kill", "south-1")
@@ -52,6 +54,12 @@ func TestOneCommandPutsBackWhatASalvageLost(t *testing.T) {
 	allButThePayout := "freeze,," + customer + ",inquiry,\nwithdrawal,," + customer + ",bank-1,800\n" +
 		"deposit,," + customer + ",007,1000\nclose," + lost + ",,full-time,\n"
 	b.command(fails, resend("deposit,,"+customer+",7,1000\n"), "007")
+	releases := filepath.Join(t.TempDir(), "releases.csv")
+	respelt := "kind,market,account,request_id,amount,bet_request_id,cause\nrelease," + lost + ",123,kept,10,b1,lapsed\n"
+	if err := os.WriteFile(releases, []byte(respelt), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	b.command(fails, "books resend "+releases, "kept of 00123")
 	b.command(fails, resend(allButThePayout), "line 3: "+customer+" has -100")
 	b.command(fails, "books check", "funds are on hold")
 	b.want("MARKET_CLOSED", bet(lost, "plain", "late", 1))
