@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -30,7 +29,8 @@ const (
 type keyring struct {
 	registry *registry.Registry
 	tokens   map[[sha256.Size]byte]*registry.Token
-	accepts  map[string]bool // The same hashes, in hex.
+	accepts  map[string]bool   // The same hashes, in hex.
+	senders  map[string]uint16 // By the same. See senderOf.
 	// revokedAt is when this node first saw the registry's latest revocation, which may be when it started. Zero if there has been none.
 	// A salvage or a restore counts as one, since it ends tokens, and takes betting and trading from the configuration's.
 	revokedAt time.Time
@@ -48,12 +48,15 @@ func (s *Server) keyringOf(r *registry.Registry) *keyring {
 	} else if len(r.Tombstones)+len(r.Revoked) > 0 || r.Inherited {
 		k.revokedAt = time.Now()
 	}
+	var hashes []string
 	for _, t := range r.Accepted(s.config.TokenHashes) {
 		if hash, err := hex.DecodeString(t.Hash); err == nil && len(hash) == sha256.Size {
 			k.tokens[[sha256.Size]byte(hash)] = &t
 			k.accepts[t.Hash] = true
+			hashes = append(hashes, t.Hash)
 		}
 	}
+	k.senders = numberSenders(hashes)
 	s.keyring.Store(k)
 	go s.disownRevoked()
 	return k
@@ -135,12 +138,6 @@ func (s *Server) checkToken(x *exchange) (*registry.Token, failure) {
 		return nil, tokenUnconfirmed
 	}
 	return token, refusal
-}
-
-// shortHash tells tokens apart well enough for the rule for load. See shard.Call.
-func shortHash(t *registry.Token) uint16 {
-	n, _ := strconv.ParseUint(t.Hash[:4], 16, 16) // The keyring holds only hashes that are well formed.
-	return uint16(n)
 }
 
 // callerOf returns the name of the token that made a request.

@@ -43,7 +43,7 @@ func (s *stream[Req, Res]) write(message *Res) error {
 		answers := all.answers.Add(int64(sent.Final))
 		sent.FinalToAll, g.answersSeen = int(answers-g.answersSeen), answers
 		sent.InNode, sent.Streams = s.outbox.inNode(), int(all.open.Load())
-		statement := s.statement(shortHash(s.exchange.token))
+		statement := s.statement(s.exchange.server.senderOf(s.exchange.token))
 		m.Credits = uint32(g.Grant(statement, sent))
 		m.SilentShards = statement.Silent
 	}
