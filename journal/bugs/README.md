@@ -21,6 +21,17 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
 - [With older receipts and a missing file, a restore brings back what a salvage gave up](nothing-shows-where-a-salvage-cut.md)
 - [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
+- [Creations and changes of accounts need no credit, so a flood of them keeps others out](bulk-work-needs-no-credit.md)
+- [A sparse market whose volumes are in S3 cannot be voided, or paid out from a file](a-season-long-market-cannot-be-paid-out.md)
+- [A suspension by prefix sends one call after another](a-prefix-is-suspended-call-by-call.md)
+- [The only detour between the regions is rested for up to 16 s](the-only-detour-rests.md)
+- [A new reader of the feed hears nothing while its node waits for a dead peer](the-feed-waits-for-a-silent-peer.md)
+- [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
+- [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
+- [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)
+- [`status` says that shards which wait for room may start by themselves](stopped-for-room-may-start-by-themselves.md)
+- [During a halt, the console shows the sign that bets go on](a-halt-is-only-a-warning.md)
+- [A backup that could not be saved counts as taken](a-failed-backup-counts-as-taken.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -261,6 +272,7 @@ These, and all below, are mended.
 - [A node whose disk had hung held its calls for 2 s](a-hung-disk-holds-its-calls.md)
 - [An emptied region took over, but none of its nodes was ready](an-emptied-region-is-never-ready.md)
 - [After a restart, an owner gave a shard back to a node that kept turning slow](a-restart-forgets-failed-returns.md)
+- [Two tokens could share one allowance of credits](two-tokens-share-one-allowance.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
@@ -406,6 +418,7 @@ These, and all below, are mended.
 - [`mend` could not bring back five lost volumes](mend-sees-only-four-volumes.md)
 - [Reconciling that could not end said only "Wait"](reconciling-cannot-fail.md)
 - [`books check` waited for the same dead node again and again](each-short-read-waits-for-a-dead-node.md)
+- [Batches within the documented bounds were refused](a-full-batch-is-refused.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

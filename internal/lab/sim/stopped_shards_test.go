@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// stoppedForRoom returns a cluster whose owners refuse every bet, since they need a witness that is full.
+func stoppedForRoom(t *testing.T) *story {
+	s := &story{T: t}
+	s.play("cluster 2+2+1 \n crash north \n run 5s")
+	s.create(southsMarket)
+	s.play("fill witness-1 \n run 30s")
+	if said := s.play("bet b1 at south-1 \n bet b2-in-south at south-1"); strings.Contains(said, "accepted") {
+		t.Fatalf("bets go on: %s", said)
+	}
+	return s
+}
+
+func TestANodeThatCanGetNoBetAnsweredIsNotReady(t *testing.T) {
+	if knownissue.StillFails(t, "ready-while-no-bet-is-taken", "says that it is ready") {
+		return
+	}
+	for _, n := range stoppedForRoom(t).nodes("south-1,south-2") {
+		if n.process.host.Status().Ready {
+			t.Errorf("%v says that it is ready", n.id)
+		}
+	}
+}
+
+func TestStatusAsksForRoomWhenOwnersWaitForIt(t *testing.T) {
+	if knownissue.StillFails(t, "stopped-for-room-may-start-by-themselves", "may start again by themselves") {
+		return
+	}
+	if do := stoppedForRoom(t).survey().Diagnose(false).Do.String(); !strings.Contains(do, "room") {
+		t.Errorf("status advises: %s", do)
+	}
+}
+
+func TestALostRegionIsReplacedElsewhereWithoutStandIns(t *testing.T) {
+	if knownissue.StillFails(t, "never-cannot-replace-a-lost-region", "the registry cannot be reached") {
+		return
+	}
+	s := &story{T: t}
+	s.play("cluster 1+1+1 never \n crash north-1 \n run 5s")
+	s.addThrough(s.nodes("south-1")[0], s.nodes("north-2")[0])
+}
+
+func TestAResolveAnswersWithARecordWhoseCreditIsHeldUp(t *testing.T) {
+	if knownissue.StillFails(t, "a-resolve-withholds-its-record", "the payout has its record") {
+		return
+	}
+	s := &story{T: t}
+	s.play(`cluster 2+2+1 funded
+		deposit d1 of 100 at south-1
+		stake b1 of 40 at north-1
+		drop south:Append from all to all
+		payout p1 of 10 at north-1`)
+	key := storyKey("payout", "p1")
+	if s.c.logged(key) == nil {
+		t.Fatal("the payout was never written")
+	}
+	var answer *shard.Answer
+	s.c.client.call(s.nodes("north-1")[0], ledger.Request{Op: ledger.Resolve, Key: key}, func(a *shard.Answer) { answer = a })
+	if s.wait(func() bool { return answer != nil }); answer.Record.Outcome != ledger.Accepted {
+		t.Errorf("the payout has its record, and its resolve got %+v", answer)
+	}
+}
