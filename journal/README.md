@@ -84,6 +84,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 
 **Speed**
 - [What the fixes cost](what-the-fixes-cost.md): little at the peak or in a region's loss, and a longer wait in an overload.
+- [What the fixes after `2920495c` cost](what-the-money-fixes-cost.md): some CPU, and about 9 ms of the tail at the peak.
 - [The baseline](baseline.md), and the same runs now.
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
@@ -135,7 +136,7 @@ The bugs that are open are the [known issues](../docs/known-issues.md). These ar
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
 7. **[The archive](stores.md), [eviction](evicting-volumes.md) and [funds](funds.md) are new.** We have audited 30 million bets of history, and not years of them. No run of 300 million [reached the end of its audit](season.md). A storm of old retries delays new bets by more than its limit. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
 8. **A market with `maxLiability`** costs its owner twice the CPU a bet, and beyond 6 million accounts [a read of the disk](tallies.md) for each that returns.
-9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. CI makes [the one with a stop](one-stop.md) from the real last release, and the rolling one only from a stand-in.
+9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. The one from `2920495c` replays each node's whole log.
 10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours a revoked token of its configuration until it joins. Nothing is limited by address.
 11. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.
 12. **Seen by [the outside check](../test/promises) or a tester, and not traced.** With 1% of packets lost, the witness stood in for 6 to 10% of answers in several runs, against a limit of 5%, and for under 3% in others.
