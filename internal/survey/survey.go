@@ -101,6 +101,9 @@ type Node struct {
 // Answered reports whether the node gave its status.
 func (n *Node) Answered() bool { return n.status != nil }
 
+// Incarnation is that of its disk, or zero if it did not answer.
+func (n *Node) Incarnation() uint64 { return n.status.GetDisk().GetIncarnation() }
+
 // Silent reports whether the node neither answers nor is heard.
 func (n *Node) Silent() bool { return !n.Answered() && !n.Heard }
 

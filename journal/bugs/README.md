@@ -409,6 +409,7 @@ These, and all below, are mended.
 - [A removal waited for a move in another site](a-removal-waits-for-another-site.md)
 - [A hung disk kept the removal of a node in another site from ending](a-hung-disk-holds-up-a-removal.md)
 - [A restore that is killed as it puts the disks in place cannot be run again](a-killed-restore-cannot-go-on.md)
+- [After an interrupted salvage, the next one began nothing](a-second-salvage-only-finishes-the-first.md)
 - [Refunds of over 9 × 10¹⁸ wrapped a balance while shards reconciled](huge-refunds-wrap-a-balance.md)
 - [Three wrong beliefs about S3 servers](s3-as-it-is.md)
 - [`node restart` began although a store was down](a-restart-beside-a-dead-store.md)

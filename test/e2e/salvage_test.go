@@ -147,3 +147,30 @@ func TestASalvageThatIsCutShortIsFinishedByDoingWhatTheStatusSays(t *testing.T) 
 	must(t, expect(strings.Count(c.operate("status", "Generation "+id+" was salvaged"), "was salvaged") == 1, "the third made a generation of its own"))
 	c.mustEqual(c.place("south-1", bet).Record, original)
 }
+
+func TestASalvageThatWasNeverFinishedDoesNotStandInForTheNext(t *testing.T) {
+	skipIfShort(t)
+	c := startSmall(t, rig.Options{Nodes: 1, Copies: 1})
+	loseTwoDisks := func() {
+		c.awaitEveryCopy()
+		c.fault("wipe", "north", "witness")
+		c.fault("start", "north", "witness")
+		c.awaitFound("north", "empty")
+		c.awaitFound("witness", "empty")
+		await(t, "the status to ask for a salvage", func() error {
+			out, _ := harness.Homeward(t, on(c.options.Dir, "status")...)
+			return mentions(out, "only homeward salvage can go on")
+		})
+	}
+	loseTwoDisks()
+	first := c.salvageHalted("north,witness")
+	c.operate(first)
+	// A run that is interrupted while it waits for owners leaves its token held.
+	must(t, devdir.KeyringOf(c.options.Dir).Hold(first[strings.LastIndex(first, "-")+1:], c.rig.Cluster().Token))
+
+	loseTwoDisks()
+	second := c.salvageHalted("north,witness")
+	must(t, expect(second != first, "it began no generation"))
+	c.operate(second)
+	c.accept("south-1", derby)
+}

@@ -132,6 +132,8 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 		return "", fmt.Errorf("refusing to salvage, and nothing was changed:\n%w", err)
 	}
 	run := newRun(ctx, o, keys, taking)
+	recovery, _ := s.PlanRecovery(salvage.Without)
+	run.beyondRecovery = len(recovery.Risks) > 0
 	for _, name := range without {
 		run.Without = append(run.Without, idOf(name))
 	}
@@ -154,6 +156,8 @@ type run struct {
 	o     Operator
 	keys  Keyring
 	nodes map[topology.NodeID]*survey.Node
+	// beyondRecovery means that only a salvage can start some shard.
+	beyondRecovery bool
 }
 
 // NewOccasion draws what a generation that begins now needs, and returns the secret of its first token.
@@ -198,19 +202,25 @@ func (r *run) finish(takeSteps func() (*generation.Plan, error)) (id string, err
 }
 
 // unadopted returns a generation whose token is held, and which every node that saved it has begun, if there is one.
+// It returns none if that has since lost a disk that signed it, and needs a salvage of its own.
 func (r *run) unadopted() (id string, err error) {
 	var saved []string
+	var signers []generation.Signer
 	for _, n := range r.Nodes {
 		reply, err := r.call(n, generation.Request{Step: generation.Peek})
 		if err != nil {
 			return "", fmt.Errorf("%v: %w", n, err)
 		}
 		if current := reply.Current.Name().String(); r.o.Held[current] != "" {
-			id = current
+			id, signers = current, reply.Current.Signers
 		}
 		saved = append(saved, reply.Next.Name().String())
 	}
-	if slices.Contains(saved, id) {
+	emptied := func(s generation.Signer) bool {
+		n := r.nodes[s.Node]
+		return n != nil && n.Answered() && n.Incarnation() != uint64(s.Incarnation)
+	}
+	if slices.Contains(saved, id) || r.beyondRecovery && slices.ContainsFunc(signers, emptied) {
 		return "", nil
 	}
 	return id, nil
