@@ -273,6 +273,7 @@ These, and all below, are mended.
 - [An emptied region took over, but none of its nodes was ready](an-emptied-region-is-never-ready.md)
 - [After a restart, an owner gave a shard back to a node that kept turning slow](a-restart-forgets-failed-returns.md)
 - [Two tokens could share one allowance of credits](two-tokens-share-one-allowance.md)
+- [A call that a hung disk had freed was answered again](a-freed-call-expires-too.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
