@@ -15,6 +15,8 @@ import (
 // callsRig is a replica's calls, on a real ledger whose log is never in memory. Its
 // replica is an owner, unless the test gives it one.
 type callsRig struct {
+	appliedEpoch topology.Epoch
+
 	neverReconciles
 	*testing.T
 	calls
@@ -54,7 +56,7 @@ func (r *callsRig) ownerAlive() bool                              { return !r.ow
 func (r *callsRig) cutOff() bool                                  { return false }
 func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lease, uint64(len(r.batches)) }
 func (r *callsRig) durableIn(uint64) topology.Sites               { return topology.BothRegions }
-func (r *callsRig) reading() *Reading                             { return new(Reading) }
+func (r *callsRig) reading() *Reading                             { return &Reading{Epoch: r.appliedEpoch} }
 func (r *callsRig) revoked(*ledger.Request) bool                  { return false }
 func (r *callsRig) needsClockCheck(*ledger.Request) bool          { return false }
 func (r *callsRig) clockCheckedAfter() (lease.Instant, bool)      { return 0, false }
@@ -381,6 +383,24 @@ func TestReadersOfOldKeysCannotKeepACappedBetOut(t *testing.T) {
 	r.ask(capped(bet("new")))
 	finishReads(&r.effects)
 	r.want(r.decided, "[new]")
+}
+
+func TestALocalReadThatWaitsForTheDiskBeginsAgainInANewEpoch(t *testing.T) {
+	r := newCallsRig(t)
+	r.appliedEpoch = 1
+	r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 9, Local: true})
+	r.startLookups()
+	slow := r.effects.Reads
+	r.effects.Reads = nil
+	r.ask(bet("a"))
+	r.release()
+	r.answers()
+	r.appliedEpoch++
+	r.effects.Reads = slow
+	finishReads(&r.effects)
+	r.startLookups()
+	finishReads(&r.effects)
+	r.want(r.answers(), "[page-of-2]")
 }
 
 func TestAnOwnerReadThatWaitsForTheDiskDoesNotOutliveItsEpoch(t *testing.T) {
