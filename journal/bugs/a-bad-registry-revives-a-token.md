@@ -9,8 +9,8 @@ An independent test of damaged disks flipped the bit, and restarted that node al
 Nothing read the file back. At the next start, a damaged one counted as missing, and the node went by the tokens that its generation began with.
 
 ## Fix
-The scrub reads it every 2 s, with `homeward.peers`, and writes it again from memory. A node that starts with one that it cannot read trusts no token, until a peer's copy or a majority vouches for its registry. The operator's may see the status meanwhile.
-At first any majority would do, and the test then showed an empty witness vouching for it. One of them must now have a ledger.
+The scrub reads it every 2 s, with `homeward.peers`, and writes it again from memory. A node that starts with one that it cannot read trusts no token, until a peer's copy or the registry's owner vouches for it. The operator's may see the status meanwhile.
+At first any majority would do, and the test then showed an empty witness vouching for it. Asking that one of them have a ledger [was not enough either](lost-registries-vouch-for-each-other.md).
 
 ## Test
 `TestRotInTheRegistryIsMendedOrElseReported`, `TestANodeThatLostItsRegistryTrustsNoTokenUntilOthersVouchForIt`, and `TestEveryCallByEveryHolderAtANodeInEveryState`, in `test/e2e`.

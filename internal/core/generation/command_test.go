@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -393,7 +394,7 @@ func TestAWipedSignerIsNotGivenThePlanAgain(t *testing.T) {
 	_, _ = cmd.Salvage()
 	fs[s2] = holding("-")
 	plan, err := fs.command(2).Salvage()
-	if err != nil || fs[s1].Current != plan || fs[w1].Current != plan || fs[s2].Saved != (Saved{}) || fs[s2].run != 0 {
+	if err != nil || fs[s1].Current != plan || fs[w1].Current != plan || !reflect.DeepEqual(fs[s2].Saved, Saved{}) || fs[s2].run != 0 {
 		t.Errorf("got %v, and the wiped node has %+v", err, fs[s2])
 	}
 }

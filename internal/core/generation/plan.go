@@ -246,6 +246,23 @@ type Saved struct {
 	Next    *Plan `json:",omitempty"` // Saved, and not yet applied.
 	// Joined means that the disk was empty when it took Current from an owner.
 	Joined bool `json:",omitzero"`
+	// Brought has the hashes of the configured tokens with which it joined, and of which the salvage that began Current
+	// knew nothing. Any may have been revoked in an earlier generation, so this node doubts them too.
+	Brought []string `json:",omitempty"`
+}
+
+// Joining returns what an empty node saves as it takes an owner's plan, given the hashes in its configuration.
+func Joining(plan *Plan, configured []string) Saved {
+	s := Saved{Current: plan, Joined: true}
+	if plan.Kind != KindSalvaged {
+		return s
+	}
+	for _, t := range plan.Registry.Accepted(configured) {
+		if t.Role == registry.Steward {
+			s.Brought = append(s.Brought, t.Hash)
+		}
+	}
+	return s
 }
 
 // Slot is the id under which the log keeps Saved, as if it were a replica's state. No shard has it.

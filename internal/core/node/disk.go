@@ -28,7 +28,7 @@ type Disk interface {
 	Fetch(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error)
 	// Registry returns what SaveRegistry had last saved when the node started, or nil.
 	Registry() []byte
-	RegistryLost() bool // One had been saved, and could not be read.
+	RegistryLost() bool // One had been saved, and is gone or could not be read.
 	SaveRegistry([]byte) error
 	// Earmark says how many markets the reserve must have the room to stop. It never overlaps Inspect.
 	Earmark(markets int)

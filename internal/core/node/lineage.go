@@ -173,10 +173,10 @@ func (l *lineage) save(s generation.Saved) {
 // join need not wait for the disk. The log keeps writes in order, so nothing that follows can outlast this one.
 func (n *Node) join(plan *generation.Plan) {
 	n.out.log(Info, "this node's disk is empty, so it joins the generation of the owners that it hears", "generation", plan.Generation.String())
-	n.lineage.save(generation.Saved{Current: plan, Joined: true})
+	n.lineage.save(generation.Joining(plan, n.cfg.TokenHashes))
 	n.neighbors.forgetOtherThan(plan.Generation)
 	for _, r := range n.replicas {
 		n.wake(r).Upkeep().Join(n.lineage.Start(r.ID(), n.cfg.Self))
 	}
-	n.registrar.begin(plan)
+	n.registrar.begin(n.lineage.Saved)
 }

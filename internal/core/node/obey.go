@@ -181,7 +181,7 @@ func (f *fence) savePlan(plan *generation.Plan) error {
 	case !slices.Contains(plan.Signers, generation.Signer{Node: n.cfg.Self, Incarnation: n.disk.state.Incarnation}):
 		return errors.New("the plan was not made from this node's disk as it is now: run the command again")
 	}
-	l.save(generation.Saved{Current: l.Current, Next: plan, Joined: l.Joined})
+	l.save(generation.Saved{Current: l.Current, Next: plan, Joined: l.Joined, Brought: l.Brought})
 	n.reporter.stale = true
 	return nil
 }

@@ -36,6 +36,9 @@ type registrar struct {
 	tokens  tokenClock
 	// inDoubt is set while the node has lost its saved registry, and no other node has made that good. It has no token that can do anything but see the status.
 	inDoubt *registry.Registry
+	// brought is as in generation.Saved. If there are any, doubtingBrought is newest, with those tokens in doubt too.
+	brought         []string
+	doubtingBrought *registry.Registry
 
 	readingLocal bool
 
@@ -50,8 +53,9 @@ func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out 
 }
 
 // begin is called once the node has a generation.
-func (g *registrar) begin(plan *generation.Plan) {
-	g.load(plan)
+func (g *registrar) begin(saved generation.Saved) {
+	g.brought = saved.Brought
+	g.load(saved.Current)
 	g.publish()
 	g.makeCurrent(g.asker.now)
 }
@@ -63,10 +67,11 @@ func (g *registrar) load(plan *generation.Plan) {
 	if err != nil || r.Generation != plan.Registry.Generation {
 		r = plan.Registry
 	}
-	g.newest, g.saved, g.bearers, g.tokens.asOf = r, r, r.Bearers(), shard.Time{}
+	g.setNewest(r)
+	g.saved, g.tokens.asOf = r, shard.Time{}
 	if g.disk.RegistryLost() {
-		g.out.log(Error, "homeward.registry cannot be read, so this node trusts no token until it hears from the others. "+
-			"If they are lost for good, remove that file and restart: it then trusts the tokens that its generation began with")
+		g.out.log(Error, "homeward.registry is missing or cannot be read, so this node trusts no token until it hears from the others. "+
+			"If they are lost for good, remove that file and homeward.amended, and restart: it then trusts the tokens that its generation began with")
 		g.inDoubt = r.Doubting(g.cfg.TokenHashes)
 		g.inDoubt.Tokens = nil
 	}
@@ -82,24 +87,27 @@ func (g *registrar) endDoubt() {
 	g.save()
 }
 
-// hearsAnEqual reports whether a peer that has a ledger knows of no newer registry. Empty nodes can renew a lease, and know nothing.
-func (g *registrar) hearsAnEqual() bool {
-	for id, theirs := range g.neighbors.beating() {
-		if id != g.cfg.Self && g.neighbors.get(id).generation != 0 && !theirs.registry.Newer(g.newest.Stamp) {
-			return true
-		}
+// settleDoubt asks the registry's owner until it answers, or a peer sends a copy. That no peer
+// has a newer one proves nothing, since each may have lost its own too.
+func (g *registrar) settleDoubt() {
+	if g.inDoubt != nil {
+		g.confirm(func(error) { g.settleDoubt() })
 	}
-	return false
+}
+
+// setNewest takes a registry for the newest, with all that follows from it.
+func (g *registrar) setNewest(r *registry.Registry) {
+	g.newest, g.bearers = r, r.Bearers()
+	if len(g.brought) > 0 {
+		g.doubtingBrought = r.Doubting(g.brought)
+	}
 }
 
 // ForTokens returns the registry by which callers are judged.
 func (v *RegistryView) ForTokens() *registry.Registry { return cmp.Or(v.inDoubt, v.Registry) }
 
 func (g *registrar) publish() {
-	if leased := g.tokens.asOf != (shard.Time{}); g.inDoubt != nil && (g.current || leased && g.hearsAnEqual()) {
-		g.endDoubt()
-	}
-	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, inTouchAt: g.tokens.inTouchAt(), inDoubt: g.inDoubt}
+	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, inTouchAt: g.tokens.inTouchAt(), inDoubt: cmp.Or(g.inDoubt, g.doubtingBrought)}
 }
 
 // receiveRegistry takes the copy that a peer gossips. The peer goes on sending it until this node's is as new.
@@ -117,7 +125,7 @@ func (g *registrar) adopt(r *registry.Registry) {
 		return
 	}
 	invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
-	g.newest, g.bearers = r, r.Bearers()
+	g.setNewest(r)
 	g.endDoubt()
 	g.publish()
 	if !g.saving {
@@ -183,6 +191,7 @@ func (g *registrar) makeCurrent(agreedSince lease.Instant) {
 		g.current = true
 		g.tokens.hearsayAt = g.tokens.lastBeat()
 		g.publish()
+		g.settleDoubt()
 	})
 }
 
@@ -218,6 +227,7 @@ func (g *registrar) confirmForDoubters() {
 		if err == nil {
 			g.adopt(r)
 			g.tokens.renew(began)
+			g.endDoubt()
 			g.publish()
 		}
 		// The host publishes the new view at the end of this turn, so the doubters wait for a later one.

@@ -94,21 +94,22 @@ func TestTokensChangeAtOnceAndPlacementOnlyOnceItIsSaved(t *testing.T) {
 
 func TestANodeThatLostItsRegistryTrustsNoTokenUntilOthersVouchForIt(t *testing.T) {
 	for name, vouch := range map[string]func(*registrar){
-		"a peer's copy": func(g *registrar) { g.receiveRegistry(g.newest.With(registry.Change{}).Encode()) },
-		"a peer's word": func(g *registrar) {
-			g.neighbors.get(s1).generation = 1
-			g.publish()
-		},
+		"a peer's copy":    func(g *registrar) { g.receiveRegistry(g.newest.With(registry.Change{}).Encode()) },
+		"the owner's word": func(g *registrar) { g.answer(shard.Answer{Code: shard.NotFound}, confirmGap) },
 	} {
 		disk := &fakeDisk{lost: true}
 		g := newTestRegistrar(disk)
 		plan := g.plan()
 		plan.Registry.Tokens = []registry.Token{{Name: "first-admin"}}
-		g.load(plan)
-		g.neighbors.hear(s1, &heartbeat{}) // Its disk is empty.
+		g.begin(generation.Saved{Current: plan})
+		g.neighbors.hear(s2, &heartbeat{})                                                  // Its disk is empty.
+		g.neighbors.hear(s1, &heartbeat{replicas: []replicaState{{role: shard.Following}}}) // It has lost its registry too.
+		g.neighbors.get(s1).generation = 1
 		g.tokens.renew(shard.Time{Mono: 1})
-		g.publish()
-		if g.gossip(true); len(g.out.Registry.ForTokens().Tokens)+len(g.asker.takeCalls()) > 0 {
+		for range 20 {
+			g.answer(shard.Answer{Code: shard.Unavailable}, hearsayAfter)
+		}
+		if g.gossip(true); !g.current || len(g.out.Registry.ForTokens().Tokens) > 0 || g.readingLocal {
 			t.Error("it trusts the plan's token, or its own replica")
 		}
 		vouch(g)
@@ -153,7 +154,7 @@ func TestWithoutItsOwnerARegistryIsCurrentOnlyOnTheLastingWordOfAPeerUnderALease
 	} {
 		g := newTestRegistrar(new(fakeDisk))
 		g.neighbors.hear(s1, &c.peer)
-		for g.begin(g.plan()); g.asker.now.Since(0) < 2*hearsayAfter; g.answer(unavailable("no owner"), peers.Beat) {
+		for g.begin(generation.Saved{Current: g.plan()}); g.asker.now.Since(0) < 2*hearsayAfter; g.answer(unavailable("no owner"), peers.Beat) {
 			if g.out.Registry.Current && g.asker.now.Since(0) < hearsayAfter {
 				t.Fatalf("%s: current after %v", name, g.asker.now.Since(0))
 			}

@@ -37,6 +37,7 @@ type Disk struct {
 	registry     []byte // As Open found it.
 	peerMarks    []byte
 	registryLost bool
+	amended      bool              // The file amendedName exists.
 	lines        map[string][]byte // What the files of those two hold now, by name. identityMu guards it.
 	log          *segment.Log
 	shelf        *shelf.Shelf

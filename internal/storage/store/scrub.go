@@ -22,6 +22,11 @@ func (d *Disk) scrubSmallFiles() {
 	if err := d.markFile.check(); errors.Is(err, ErrDamaged) {
 		d.logRewrite(err, d.markFile.rewrite())
 	}
+	if d.lines[registryName] != nil && !d.amended { // An earlier release saved it.
+		if err := errors.Join(d.markAmended(), d.dir.fs.SyncDir(d.dir.path)); err != nil {
+			d.logRewrite(errors.New(amendedName+" is missing"), err)
+		}
+	}
 	for _, name := range []string{registryName, peersName} {
 		if saved := d.lines[name]; saved != nil {
 			if found, err := d.dir.readLine(name); err == nil && found == nil {

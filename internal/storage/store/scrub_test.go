@@ -53,3 +53,32 @@ func TestRotInTheRegistryIsMendedOrElseReported(t *testing.T) {
 		}
 	}
 }
+
+func TestARegistryThatIsGoneIsToldFromOneThatWasNeverSaved(t *testing.T) {
+	for _, savedByAnEarlierRelease := range []bool{false, true} {
+		p := newPatient(t, 1)
+		restartWithout := func(names ...string) {
+			p.Disk, p.dir.fs = nil, p.dir.mem().Durable()
+			for _, name := range names {
+				must(t, p.dir.fs.Remove(p.dir.join(name)))
+			}
+			must(t, p.dir.fs.SyncDir(p.dir.path))
+			p.open()
+		}
+		p.open()
+		if restartWithout(); p.RegistryLost() {
+			t.Error("it has lost a registry that it never saved")
+		}
+		must(t, p.SaveRegistry([]byte("revocations")))
+		if savedByAnEarlierRelease {
+			restartWithout(amendedName)
+			p.clock.Advance(2 * smallFileScrubInterval)
+		}
+		if restartWithout(registryName); !p.RegistryLost() {
+			t.Error("it does not miss its registry")
+		}
+		if restartWithout(amendedName); p.RegistryLost() {
+			t.Error("the operator cannot have it do without")
+		}
+	}
+}
