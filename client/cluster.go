@@ -19,7 +19,8 @@ import (
 type Cluster struct {
 	Token string `json:"token"`
 	// OperatorToken is the one that homeward init made. Operators' commands use it at a node that does not know
-	// Token, such as one with an empty disk. It can make an admin token, so a client's file must not have it. A Client never sends it.
+	// Token, such as one with an empty disk. It can make an admin token, so they keep it in a file of its own,
+	// and only a cluster.json of an earlier release has it. A Client never sends it.
 	OperatorToken string `json:"operator_token,omitempty"`
 	// CA holds, in PEM, the authorities that vouch for nodes with https URLs. If it
 	// is empty, the system's are trusted instead.

@@ -74,13 +74,13 @@ func exists(path string) bool {
 // load reads the cluster file that the flags name.
 func (f *clusterFlags) load() (client.Cluster, error) {
 	if f.file != "" {
-		return client.LoadCluster(f.file)
+		return devdir.Keyring{File: f.file}.Load()
 	}
 	dir, err := f.folder()
 	if err != nil {
 		return client.Cluster{}, err
 	}
-	cluster, err := client.LoadCluster(devdir.ClusterFile(dir))
+	cluster, err := devdir.Keyring{File: devdir.ClusterFile(dir)}.Load()
 	if errors.Is(err, fs.ErrNotExist) {
 		problem := "no cluster in " + dir + " is running"
 		if dir == devdir.Default && !exists(dir) {

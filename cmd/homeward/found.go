@@ -17,7 +17,7 @@ func newFound() *cobra.Command {
 		Use:   "found",
 		Short: "Start a new cluster's ledger, once every node is up and empty",
 		Long: `Start a new cluster's ledger, once every node is up and empty. It leaves a token
-that may do everything in cluster.json, and keeps init's there as operator_token.
+that may do everything in cluster.json. init's stays in cluster.operator-token.
 
 It refuses a cluster that has a ledger, on any disk or in either region's store.
 If it is interrupted, run it again.

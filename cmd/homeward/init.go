@@ -81,7 +81,7 @@ func printNextSteps(w io.Writer, dir string, c *config.Config) {
 
    homeward found --dir %[3]s
 
-3. Keep %[1]s. It holds the only copy of the first tokens, which may do
+3. Keep %[1]s, and cluster.operator-token beside it. Their tokens may do
    everything. Give each client a file of its own, from `+"`homeward token create --out`"+`.
 
 4. Keep %[2]s somewhere safe. No node needs it, and it can sign for any.

@@ -164,6 +164,6 @@ func (f *lostFlags) printSurvivingTokens(cmd *cobra.Command) {
 	}
 	if len(names) > 0 {
 		fmt.Fprintf(cmd.OutOrStdout(), "\nThese operator's tokens may have been revoked, so they can now only see the status: %s.\n"+
-			"Leave operator_token in cluster.json, since an empty node knows no other.\n", words.List(names))
+			"Keep cluster.operator-token, since an empty node knows no other.\n", words.List(names))
 	}
 }

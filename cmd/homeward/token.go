@@ -34,8 +34,8 @@ bets, markets and the cluster's status. Beyond that:
   admin    does all of that, takes backups, and changes the cluster
 
 With --out, it writes a cluster file for the client instead: the nodes' URLs, the
-authority's certificate, and that token alone. Never hand out your own cluster.json,
-or an edited copy of it. Each of its two tokens can make an admin token.`,
+authority's certificate, and that token alone. Never hand out your own cluster.json
+or cluster.operator-token. The token in each can make an admin token.`,
 		Example: `  homeward token create wallet --role bets --out wallet.json
   homeward token create reports --role read > reports.token`,
 		Args: wantArgs(1, 1),
@@ -45,6 +45,7 @@ or an edited copy of it. Each of its two tokens can make an admin token.`,
 	out := cmd.Flags().String("out", "", "write a new cluster `file` that has this token and no other, and print no token")
 	cobra.CheckErr(cmd.MarkFlagRequired("role"))
 	cmd.RunE = f.withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {
+		f.separateSecrets(cmd)
 		create := func() (string, error) {
 			created, err := access.CreateToken(cmd.Context(), connect.NewRequest(&pb.CreateTokenRequest{Token: &pb.Token{Name: args[0], Role: *role}}))
 			if err != nil {
@@ -71,6 +72,21 @@ or an edited copy of it. Each of its two tokens can make an admin token.`,
 		return err
 	})
 	return cmd
+}
+
+// separateSecrets comes before a token is made, which its maker might put in a copy of the cluster file.
+// A file that cannot be changed, as in a mounted secret, still works.
+func (f *clusterFlags) separateSecrets(cmd *cobra.Command) {
+	if len(f.urls) > 0 {
+		return
+	}
+	keys, err := f.keyring()
+	if err == nil {
+		err = keys.Separate(cmd.Context())
+	}
+	if err != nil {
+		cmd.PrintErrf("Give nobody a copy of %s until you have moved its operator_token to %s: %v\n", keys.File, bootstrap.OperatorFile(keys.File), err)
+	}
 }
 
 func newTokenList() *cobra.Command {

@@ -3,11 +3,13 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 )
 
 func TestAClientsFileHoldsOnlyItsOwnToken(t *testing.T) {
@@ -28,7 +30,13 @@ func TestAClientsFileHoldsOnlyItsOwnToken(t *testing.T) {
 		t.Fatal("a file was overwritten, or a role made up")
 	}
 	c.check(create(own, "wallet", "--role", "bets", "--out", wallets)) // So neither refusal left a token or a file.
-	text, err := os.ReadFile(wallets)
+	kept, err := devdir.Keyring{File: own}.Load()
+	c.check(err)
+	text, err := os.ReadFile(own)
+	if c.check(err); strings.Contains(string(text), "secret-of-init") || !reflect.DeepEqual(kept, cluster) {
+		t.Errorf("the operator's file of an earlier release now holds %s, and gives %+v", text, kept)
+	}
+	text, err = os.ReadFile(wallets)
 	c.check(err)
 	info, err := os.Stat(wallets)
 	c.check(err)

@@ -32,6 +32,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [`status` says that shards which wait for room may start by themselves](stopped-for-room-may-start-by-themselves.md)
 - [During a halt, the console shows the sign that bets go on](a-halt-is-only-a-warning.md)
 - [A backup that could not be saved counts as taken](a-failed-backup-counts-as-taken.md)
+- [A node that cannot know of a revocation obeys the revoked operator's token](a-lone-node-obeys-a-revoked-operator.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -334,6 +335,8 @@ These, and all below, are mended.
 - [With `--url` at a tunnel, the SDK gave its token to whatever listened on its own host](a-tunnel-leaks-the-token.md)
 - [During an upgrade, `token revoke` believed a node that had not waited for the others](an-older-node-confirms-a-revocation.md)
 - [An error quoted a long header whole, and could so hold up bets behind HAProxy](an-error-quotes-a-long-header.md)
+- [Nodes that had lost their registries vouched for each other's revoked tokens](lost-registries-vouch-for-each-other.md)
+- [A node that joined after a salvage brought back a revoked operator's token](a-returning-node-revives-an-operator.md)
 
 ## Commands and repairs
 - [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)

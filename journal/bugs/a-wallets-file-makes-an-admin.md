@@ -11,10 +11,11 @@ The one file that says how to reach a cluster also holds the operators' two toke
 ## Fix
 `homeward token create --out` writes a client's file, from the public fields alone and the new token. Every page now gives that to clients.
 
-`cluster.json` remains the operators' secret, with both of its tokens, since their scripts read them there. A copy of it that is edited by hand still carries the operator's token.
+A copy that was edited by hand still carried the operator's token. So that now has a file of its own, `cluster.operator-token`, which `init` writes.
+An older `cluster.json` works as it is. `token create` and `salvage` move the token out of it, and the first comes before any such copy is made. We did not have every command do so, since one that only looks should change nothing.
 
 ## Test
-`TestAClientsFileHoldsOnlyItsOwnToken`. The example wallets are tested with such a file.
+`TestAClientsFileHoldsOnlyItsOwnToken`, `TestNoTokenIsLostBetweenGenerations`, and `secrets-stay-secret` in the outside check. The example wallets are tested with such a file.
 
 ## Cost
-None.
+Operators keep one more file. A script that read `operator_token` must read that instead.

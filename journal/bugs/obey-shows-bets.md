@@ -18,4 +18,4 @@ A node that is cut off cannot tell that from being the last one left, so somethi
 `TestEveryCallByEveryHolderAtANodeInEveryState`, in `test/e2e`.
 
 ## Cost
-A salvage needs `operator_token` in its cluster file.
+A salvage needs the operator's token beside its cluster file.

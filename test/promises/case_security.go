@@ -81,7 +81,11 @@ func tokens(c *Case) {
 	eachFile(c.dir, func(path string, text []byte) {
 		operators := filepath.Base(path) == "cluster.json" || filepath.Base(path) == "dev.json"
 		for role, secret := range secrets {
-			c.expect("secrets-stay-secret", operators || !bytes.Contains(text, []byte(secret)), "%s has the token %s", path, role)
+			belongs := operators
+			if role == "operator" {
+				belongs = filepath.Base(path) == "cluster.operator-token"
+			}
+			c.expect("secrets-stay-secret", belongs || !bytes.Contains(text, []byte(secret)), "%s has the token %s", path, role)
 		}
 	})
 }

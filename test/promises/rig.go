@@ -190,16 +190,15 @@ func (r *Rig) report() (report Report) {
 	return report
 }
 
-// tokens reads the generation's first token, and the operator's, from cluster.json.
+// tokens reads the generation's first token from cluster.json, and the operator's from beside it.
 func (r *Rig) tokens() (admin, operator string) {
 	text, err := os.ReadFile(filepath.Join(r.dir, "cluster.json"))
 	must(err)
-	var file struct {
-		Token    string
-		Operator string `json:"operator_token"`
-	}
+	var file struct{ Token string }
 	must(json.Unmarshal(text, &file))
-	return file.Token, file.Operator
+	text, err = os.ReadFile(filepath.Join(r.dir, "cluster.operator-token"))
+	must(err)
+	return file.Token, strings.TrimSpace(string(text))
 }
 
 // named gives the nodes that a site, a node or "all" stands for.

@@ -111,14 +111,14 @@ func (r *Rig) attachIfReady(dir string) bool {
 
 // Reload reads cluster.json again, as after a salvage has put a new token there.
 func (r *Rig) Reload() error {
-	cluster, err := client.LoadCluster(filepath.Join(r.dir, devdir.ReadyFile))
+	cluster, err := devdir.KeyringOf(r.dir).Load()
 	if err == nil {
 		r.cluster.Store(&cluster)
 	}
 	return err
 }
 
-// Cluster returns what cluster.json holds.
+// Cluster returns what cluster.json holds, and the operator's token.
 func (r *Rig) Cluster() client.Cluster { return *r.cluster.Load() }
 
 // WithSpares is Cluster for a client that must follow the adding of a spare. Without TLS, it would not trust a URL that it had only learnt.

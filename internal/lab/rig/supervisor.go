@@ -220,12 +220,12 @@ func (s *supervisor) publish(ctx context.Context, c *config.Config) error {
 	if err != nil {
 		return err
 	}
-	return bootstrap.SaveSecret(s.path(devdir.ReadyFile), cluster)
+	return devdir.Keyring{File: s.path(devdir.ReadyFile)}.Save(cluster)
 }
 
 // access returns how clients reach the cluster in this run.
 func (s *supervisor) access(c *config.Config) (client.Cluster, error) {
-	stored, err := client.LoadCluster(s.path(devdir.StoredFile))
+	stored, err := devdir.Keyring{File: s.path(devdir.StoredFile)}.Load()
 	if err != nil {
 		return client.Cluster{}, err
 	}

@@ -30,7 +30,7 @@ const (
 )
 
 // Create makes a new cluster in dir, and fills in c's id, token hash and paths.
-// The token itself goes only into clientFile, in the format of client.Cluster.
+// The token itself goes only into clientFile, in the format of client.Cluster, and its OperatorFile.
 // Create overwrites nothing, and removes what it made if it fails.
 func Create(dir string, c *config.Config, clientFile string) error {
 	dir, err := filepath.Abs(dir)
@@ -40,7 +40,7 @@ func Create(dir string, c *config.Config, clientFile string) error {
 	token := rand.Text()
 	c.Cluster = strings.ToLower(rand.Text()[:16])
 	c.TokenHashes = []string{config.HashToken(token)}
-	names := []string{ConfigFile, CAKeyFile, credentials.CAFile, clientFile}
+	names := []string{ConfigFile, CAKeyFile, credentials.CAFile, clientFile, OperatorFile(ClientFile)}
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
 		n.DataDir, n.Credentials = folders(dir, n.ID)
@@ -99,6 +99,9 @@ func populate(dir string, c *config.Config, clientFile, token string) error {
 			cluster.Nodes = append(cluster.Nodes, clientNode(n))
 		}
 	}
+	if err := SaveOperatorToken(filepath.Join(dir, ClientFile), token); err != nil {
+		return err
+	}
 	if err := SaveSecret(filepath.Join(dir, clientFile), cluster); err != nil {
 		return err
 	}
@@ -112,6 +115,17 @@ func SaveConfig(dir string, c *config.Config) error {
 		return err
 	}
 	return replaceFile(filepath.Join(dir, ConfigFile), text, 0o644)
+}
+
+// OperatorFile names the file beside a cluster file that holds the operator's token. They are kept apart, since
+// that token can make an admin, and would go along unnoticed in a copy that was edited for a client.
+func OperatorFile(clusterFile string) string {
+	return strings.TrimSuffix(clusterFile, ".json") + ".operator-token"
+}
+
+// SaveOperatorToken replaces the OperatorFile of a cluster file.
+func SaveOperatorToken(clusterFile, token string) error {
+	return replaceFile(OperatorFile(clusterFile), []byte(token+"\n"), 0o600)
 }
 
 // SaveSecret replaces a JSON file that only its owner may read.

@@ -54,38 +54,20 @@ func (k Keyring) Held() map[string]string {
 
 // Adopt makes a generation's token the file's own. The first that it replaces is init's, which stays as the operator's token.
 func (k Keyring) Adopt(ctx context.Context, generation string) error {
-	dir := filepath.Dir(k.File)
-	unlock, err := bootstrap.Lock(ctx, dir, func(string) {})
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	token, ok := k.Held()[generation]
-	if !ok {
-		return fmt.Errorf("%s has no token of generation %s", dir, generation)
-	}
-	paths := []string{k.File}
-	if Exists(dir) && slices.Contains([]string{StoredFile, ReadyFile}, filepath.Base(k.File)) {
-		paths = []string{filepath.Join(dir, StoredFile), filepath.Join(dir, ReadyFile)}
-	}
-	for i, path := range paths {
-		cluster, err := client.LoadCluster(path)
-		if i > 0 && errors.Is(err, os.ErrNotExist) { // dev writes that file once every shard has an owner.
-			continue
-		} else if err != nil {
+	return k.edit(ctx, func(cluster *client.Cluster) error {
+		token, ok := k.Held()[generation]
+		if !ok {
+			return fmt.Errorf("%s has no token of generation %s", filepath.Dir(k.File), generation)
+		}
+		if cluster.Token == token {
+			return nil
+		}
+		if err := k.retire(*cluster); err != nil {
 			return err
 		}
-		if cluster.Token != token {
-			if err := k.retire(cluster); err != nil {
-				return err
-			}
-			cluster.Token, cluster.OperatorToken = token, cmp.Or(cluster.OperatorToken, cluster.Token)
-		}
-		if err := bootstrap.SaveSecret(path, cluster); err != nil {
-			return err
-		}
-	}
-	return nil
+		cluster.Token, cluster.OperatorToken = token, cmp.Or(cluster.OperatorToken, cluster.Token)
+		return nil
+	})
 }
 
 // formerFile lists the tokens that Adopt has replaced, newest first. A disk of an earlier generation may be all

@@ -17,7 +17,11 @@ func TestNoTokenIsLostBetweenGenerations(t *testing.T) {
 	}
 	want := func(token, operator string, held int) {
 		t.Helper()
-		cluster, err := client.LoadCluster(k.File)
+		alone, err := client.LoadCluster(k.File)
+		if must(err); alone.OperatorToken != "" {
+			t.Error("the cluster file has the operator's token too")
+		}
+		cluster, err := k.Load()
 		if must(err); cluster.Token != token || cluster.OperatorToken != operator || len(k.Held()) != held {
 			t.Errorf("the file has %q and %q, and %v are held", cluster.Token, cluster.OperatorToken, k.Held())
 		}

@@ -32,7 +32,7 @@ var reachOf = map[generation.Step]reach{
 
 var (
 	notCountersigned = failure{code: connect.CodePermissionDenied, detail: "this node is out of touch, and cannot tell whether that token was revoked, " +
-		"so it needs the operator's token too: use the cluster.json whose operator_token is in this node's token_hashes"}
+		"so it needs the operator's token too: put one from this node's token_hashes in cluster.operator-token, beside cluster.json"}
 	operatorAlone = failure{code: connect.CodePermissionDenied, detail: "this node is out of touch, and cannot tell whether the operator's token was revoked, " +
 		"so it needs an admin token too: give one in HOMEWARD_TOKEN, or if all are lost, restart the node"}
 	notInASalvage = failure{code: connect.CodePermissionDenied, detail: "the role operator may read the ledger only to salvage it: use an admin token"}

@@ -1,0 +1,126 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/test/harness"
+	"net/http"
+)
+
+// operatorsRig has a cluster, and the holders of its first two tokens.
+func operatorsRig(t *testing.T) *accessRig {
+	web := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: harness.Patience}
+	r := &accessRig{Cluster: harness.Start(t, rig.Options{Nodes: 1}), t: t, calls: everyAccessCall(t), web: web}
+	r.tokens = map[string]string{"admin": r.Token, "operator": r.OperatorToken}
+	r.AwaitEveryCopy()
+	return r
+}
+
+// revokeOperator waits until the command says something.
+func (r *accessRig) revokeOperator(says string) {
+	harness.Await(r.t, "the revocation", func() error {
+		out, _ := harness.Homeward(r.t, "token", "revoke", "init-"+config.HashToken(r.tokens["operator"])[:8], "--dir", r.Dir)
+		return harness.Mentions(out, says)
+	})
+}
+
+// mustRefuseOperator waits for a node to answer a call by the operator's first token.
+func (r *accessRig) mustRefuseOperator(node, call string) {
+	r.t.Helper()
+	var admitted bool
+	harness.Await(r.t, node+" to answer", func() (err error) {
+		admitted, err = r.admits(node, "operator", r.calls[call])
+		return err
+	})
+	if admitted {
+		r.t.Errorf("%s takes %s from the revoked token", node, call)
+	}
+}
+
+func (r *accessRig) awaitAdmitted(node, holder, call string) {
+	r.t.Helper()
+	harness.Await(r.t, node+" to admit "+holder, func() error {
+		ok, err := r.admits(node, holder, r.calls[call])
+		return harness.Expect(ok && err == nil, "got %v, %v", ok, err)
+	})
+}
+
+func TestANodeThatJoinsAfterASalvageBringsBackNoOperator(t *testing.T) {
+	slow(t)
+	r := operatorsRig(t)
+	text, err := os.ReadFile(r.File())
+	if harness.Must(t, err); bytes.Contains(text, []byte(r.OperatorToken)) {
+		t.Error("a copy of cluster.json would carry the operator's token")
+	}
+	file, first := filepath.Join(r.Dir, bootstrap.ConfigFile), config.HashToken(r.OperatorToken)
+	text, err = os.ReadFile(file)
+	harness.Must(t, err)
+	configure := func(hashes ...string) {
+		harness.Must(t, os.WriteFile(file+".new", bytes.Replace(text, []byte(first), []byte(strings.Join(hashes, `", "`)), 1), 0o644))
+		harness.Must(t, os.Rename(file+".new", file))
+	}
+	r.tokens["second"], r.tokens["third"] = strings.Repeat("S", 26), strings.Repeat("T", 26)
+
+	r.Fault("kill", "south")
+	r.revokeOperator("the revocation is recorded")
+	r.Fault("wipe", "north")
+	r.Fault("wipe", "witness")
+	configure(config.HashToken(r.tokens["second"]))
+	harness.Must(t, bootstrap.SaveOperatorToken(r.File(), r.tokens["second"]))
+	r.Fault("start", "south")
+	r.Fault("start", "witness")
+	r.awaitAdmitted("south-1", "second", "GetStatus")
+	r.awaitAdmitted("witness-1", "second", "GetStatus")
+	r.must("salvage", "--without", "north", "--yes")
+	r.Reload()
+	r.tokens["admin"] = r.Token
+
+	configure(first) // North's machine was off, and has the file that it had.
+	r.Fault("start", "north")
+	r.awaitAdmitted("north-1", "admin", "ListTokens")
+	r.mustRefuseOperator("north-1", "CreateToken")
+
+	// The doubt outlasts a restart, and a hash that is added later can still replace a lost admin.
+	r.AwaitEveryCopy()
+	r.Fault("kill", "north")
+	configure(first, config.HashToken(r.tokens["third"]))
+	r.Fault("start", "north")
+	r.awaitAdmitted("north-1", "third", "CreateToken")
+	r.mustRefuseOperator("north-1", "CreateToken")
+}
+
+func TestAnEmptyNodeObeysNoRevokedOperator(t *testing.T) {
+	slow(t)
+	if knownissue.StillFails(t, "a-lone-node-obeys-a-revoked-operator", "takes stop from the revoked token") {
+		return
+	}
+	r := operatorsRig(t)
+	r.revokeOperator("Every node refuses it")
+	r.Fault("kill", "north")
+	r.Fault("kill", "south")
+	r.Fault("wipe", "witness")
+	r.Fault("start", "witness")
+	r.mustRefuseOperator("witness-1", "stop")
+}
+
+func TestANodeThatMissedARevocationObeysNoRevokedOperator(t *testing.T) {
+	slow(t)
+	if knownissue.StillFails(t, "a-lone-node-obeys-a-revoked-operator", "takes stop from the revoked token") {
+		return
+	}
+	r := operatorsRig(t)
+	r.Fault("kill", "south")
+	r.revokeOperator("the revocation is recorded")
+	r.Fault("kill", "north")
+	r.Fault("kill", "witness")
+	r.Fault("start", "south")
+	r.mustRefuseOperator("south-1", "stop")
+}
