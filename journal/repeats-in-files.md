@@ -18,11 +18,13 @@ A spreadsheet saves `007` as `7` and `3-12` as `12-Mar`. Each is a new key, so a
 | Compare with the ledger's payments, and trust only proof of a difference | Yes | Chosen |
 
 Text is left alone by a spreadsheet, so two texts differ if their bytes do. Two numbers differ unless one is the other, rounded. Any other two values,
-such as a date and a number, count as the same if the amounts are equal, unless they are laid out alike and differ in one number, as two days of a month do.
+such as a date and a number, count as the same if the amounts are equal, unless they are laid out alike with different numbers, as two days of a year are.
+If the amounts differ, the new name must also show the old one's date. [The first rules](bugs/rounded-ids-are-paid-twice.md) were wrong in both directions.
 
 ## What it cannot tell
 
-- A file that was changed before its first run, unless the account's true name has a bet on the market.
+- A file that was changed before its first run, unless the account's true name has a bet on the market, or all its long request ids are rounded.
+- A line whose amount was corrected too, if its account became a date, its request id was a time or a truth value that became a number, or its date lost a part.
 - A file that has both spellings. Those are taken for two payments.
 - An original that is a value only in another language and begins with its month, such as `okt-1`.
 

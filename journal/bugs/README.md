@@ -67,6 +67,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A lost bet of 1 reversed a payout of 2,000,001](a-lost-penny-reverses-a-payout.md)
 - [After a loss, accepted bets were refunded and not named](refunds-after-a-loss-go-unnamed.md)
 - [A local read stated a later epoch than that of its contents](a-local-read-states-a-later-epoch.md)
+- [A file with rounded ids was paid twice, and ordinary ids were refused](rounded-ids-are-paid-twice.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)

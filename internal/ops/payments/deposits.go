@@ -21,7 +21,7 @@ type Deposited struct {
 
 // ReadDeposits reads a file as a spreadsheet saves it. An error names its line.
 func ReadDeposits(from io.Reader, options Options) (*Deposits, error) {
-	f, err := readFile(from, "deposit", options, func(r row, _ string) error {
+	f, err := readFile(from, "deposit", options, func(r row, _ []string) error {
 		request := ledger.Request{Op: ledger.Deposit, Amount: r.amount}
 		request.Key = ledger.Key{Account: r.account, RequestID: r.requestID, Tagged: ledger.Deposit.Tag()}
 		return request.Validate()

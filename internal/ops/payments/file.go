@@ -46,23 +46,23 @@ type row struct {
 }
 
 // readFile reads a file as a spreadsheet saves it. An error names its line.
-func readFile(from io.Reader, noun string, options Options, validate func(r row, market string) error) (file, error) {
+func readFile(from io.Reader, noun string, options Options, validate func(r row, markets []string) error) (file, error) {
 	f, total := file{Options: options, noun: noun, byKey: map[key]int{}}, int64(0)
 	table := input.Table{
 		Columns:   strings.Split(Header, ","),
-		Optional:  []string{"market", "kind", "outcome"}, // These could say that a line must not be paid.
+		Optional:  []string{"market", "market_id", "kind", "outcome"}, // These could say that a line must not be paid.
 		Figure:    "amount",
 		NoCutText: options.Total != nil, // The one cut that a total cannot show.
 	}
 	err := table.EachRow(from, func(line int, fields []string) (err error) {
-		if err := checkLabels(noun, fields[4], fields[5]); err != nil {
+		if err := checkLabels(noun, fields[5], fields[6]); err != nil {
 			return err
 		}
 		r := row{key: key{fields[0], fields[1]}, line: line}
 		if r.amount, err = ParseAmount(fields[2]); err != nil {
 			return err
 		}
-		if err := validate(r, fields[3]); err != nil {
+		if err := validate(r, fields[3:5]); err != nil {
 			return err
 		}
 		// The cluster would take the second for a retry of the first, and the account would be paid too little.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // A spreadsheet leaves text alone. But it takes a name such as 007, 4e2 or 3-12 for a value, and saves that in a form of
@@ -20,14 +19,26 @@ func mayBecome(was, now string) bool {
 		return true
 	case isNumber(was) && isNumber(now):
 		return sameNumber(was, now)
+	case inOneSeries(was, now) || !isValue(was):
+		return false
+	case isValue(now):
+		return true
 	}
-	return isValue(was) && mayBeSaved(now) && !inOneSeries(was, now)
+	// Only its year tells okt-27 from text such as win-27.
+	parts := dateParts(was)
+	return monthAndYear.MatchString(now) && len(parts) > 1 && slices.Contains(parts, dateParts(now)[1])
+}
+
+// sameValue asks more than mayBecome does: the new name must show the old one's number or date.
+func sameValue(was, now string) bool {
+	return was == now || sameNumber(was, now) || layout(was) != layout(now) && mayBecome(was, now) && showsDate(now, was)
 }
 
 var (
 	numberForm = regexp.MustCompile(`^(-?)(\d*)\.?(\d*)(?:[eE](-?\d{1,3}))?$`)
 	letters    = regexp.MustCompile(`[a-z]+`)
 	numerals   = regexp.MustCompile(`\d+`)
+	yearFirst  = regexp.MustCompile(`^\d{4}\D`)
 	// These are dates with a month in any language, such as 12-mrt and okt-27.
 	dayAndMonth  = regexp.MustCompile(`^\d\d?[-.][a-z]{3,5}\.?(?:[-.]\d+)?$`)
 	monthAndYear = regexp.MustCompile(`^[A-Za-z]{3,5}\.?-\d\d$`)
@@ -41,7 +52,7 @@ func isValue(name string) bool {
 	}
 	isText := func(word string) bool {
 		marksTime := slices.Contains([]string{"t", "z", "am", "pm"}, word) && !strings.HasPrefix(name, word)
-		return !marksTime && !isMonth(word)
+		return !marksTime && monthOf(word) == 0
 	}
 	return numerals.MatchString(name) && !slices.ContainsFunc(letters.FindAllString(name, -1), isText)
 }
@@ -49,28 +60,21 @@ func isValue(name string) bool {
 // mayBeSaved reports whether a name could be what a spreadsheet has made of another.
 func mayBeSaved(name string) bool { return isValue(name) || monthAndYear.MatchString(name) }
 
-func isMonth(word string) bool {
-	for month := time.January; month <= time.December; month++ {
-		if name := month.String(); len(word) >= 3 && len(word) <= len(name) && strings.EqualFold(name[:len(word)], word) {
-			return true
+// layout returns a name with 0 for each digit.
+func layout(name string) string {
+	return strings.Map(func(r rune) rune {
+		if r >= '0' && r <= '9' {
+			return '0'
 		}
-	}
-	return false
+		return r
+	}, name)
 }
 
-// inOneSeries reports whether two names are laid out alike and differ in just one number, as 2027-03-12 and 2027-03-13
-// do. A new form of the same value would have another layout, or numbers that had changed places.
+// inOneSeries reports whether two different names are different values in one layout, as 31.03.27 and 01.04.27 are.
+// A new form of the same value would have another layout, or a day and a month that had changed places, as none do after a year.
 func inOneSeries(a, b string) bool {
-	if len(a) != len(b) || !slices.Equal(numerals.Split(a, -1), numerals.Split(b, -1)) {
-		return false
-	}
-	differ, others := 0, numerals.FindAllString(b, -1)
-	for i, n := range numerals.FindAllString(a, -1) {
-		if n != others[i] {
-			differ++
-		}
-	}
-	return differ == 1
+	sorted := func(name string) []string { return slices.Sorted(slices.Values(numerals.FindAllString(name, -1))) }
+	return layout(a) == layout(b) && (yearFirst.MatchString(a) || !slices.Equal(sorted(a), sorted(b)))
 }
 
 // number is the value 0.digits × 10^point. Its digits neither begin nor end with 0, so equal values are equal numbers.

@@ -21,9 +21,11 @@ func ReadPayouts(from io.Reader, market string, options Options) (*Payouts, erro
 	if err := (&ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}}).Validate(); err != nil {
 		return nil, err
 	}
-	f, err := readFile(from, "payout", options, func(r row, named string) error {
-		if named != "" && !strings.EqualFold(named, market) {
-			return fmt.Errorf("its market is %.70q, and it would be paid from %s: give each market a file of its own, with its id in that column", named, market)
+	f, err := readFile(from, "payout", options, func(r row, markets []string) error {
+		for _, named := range markets {
+			if named != "" && !strings.EqualFold(named, market) {
+				return fmt.Errorf("its market is %.70q, and it would be paid from %s: give each market a file of its own, with its id in that column", named, market)
+			}
 		}
 		request := ledger.Request{Op: ledger.PayOut, Amount: r.amount}
 		request.Key = ledger.Key{Market: market, Account: r.account, RequestID: r.requestID, Tagged: ledger.KindPayout}

@@ -86,14 +86,32 @@ func (r row) mayRepeat(p payment) bool {
 		return mayBecome(p.account, r.account) && mayBecome(p.requestID, r.requestID)
 	}
 	// The file may have been opened to correct this very amount.
-	same := func(a, b string) bool { return a == b || sameNumber(a, b) }
-	return same(p.account, r.account) && same(p.requestID, r.requestID)
+	return sameValue(p.account, r.account) && sameValue(p.requestID, r.requestID)
 }
 
-// err names the lines that were found, if there are any.
+// shownDigits is how many digits of a long number a spreadsheet saves. It writes zeros for the rest.
+const shownDigits = 15
+
+// checkRounding refuses a file whose long request ids all look rounded. The ledger cannot show
+// that before the file's first run, and a retry under a true id would then be paid as well.
+func (f *file) checkRounding() (err error) {
+	for _, r := range f.rows {
+		switch n, _ := parseNumber(r.requestID); {
+		case n.point <= shownDigits || len(r.requestID) < n.point: // Such as the hexadecimal 12345e78.
+		case len(n.digits) > shownDigits:
+			return nil
+		case err == nil && !r.paid && !f.AllowLookalikes:
+			err = fmt.Errorf("line %d: its request id %s has only zeros after %d digits, like every long one in the file, so the %s could be made again under its true id\n%s",
+				r.line, r.requestID, shownDigits, f.noun, f.remedy())
+		}
+	}
+	return err
+}
+
+// err names the lines that were found, or else one that the file itself puts in doubt.
 func (s *repeats) err() error {
 	if len(s.found) == 0 {
-		return nil
+		return s.checkRounding()
 	}
 	var text strings.Builder
 	for _, i := range slices.Sorted(maps.Keys(s.found)) {
@@ -104,6 +122,10 @@ func (s *repeats) err() error {
 	if len(s.found) > maxNamed {
 		text.WriteString("There may be more such lines. ")
 	}
-	return errors.New(text.String() + "A spreadsheet changes names that look like numbers or dates: export the file again, with those columns as text. " +
-		"If a line is a new " + s.noun + ", send it by itself with --request-id, and then run this again. If all are, give --allow-lookalikes")
+	return errors.New(text.String() + s.remedy())
+}
+
+func (f *file) remedy() string {
+	return "A spreadsheet changes names that look like numbers or dates: export the file again, with those columns as text. " +
+		"If a line is a new " + f.noun + ", send it by itself with --request-id, and then run this again. If all are, give --allow-lookalikes"
 }
