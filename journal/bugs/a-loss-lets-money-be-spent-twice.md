@@ -15,10 +15,14 @@ The entry that ends a shard's reconciling also puts its funds on hold. It then r
 It replaces the five steps. [The options](../reconciling.md#the-hold-on-funds).
 
 An independent test of the command found four faults in its first form. It paid a plain account again under a name that a spreadsheet had changed. It ended the halt of a loss that `2920495c` had reconciled, where there is no hold: it now refuses such a file if that has a withdrawal or a freeze.
-And a release of all that was left could overtake a partial one, and a frozen account could reject a lost exclusion.
+And a release of all that was left could overtake a partial one, and a frozen account could reject a lost exclusion. Parts now go first, and the account is read before its exclusion is sent.
+
+The same test then cut a file inside its last amount. The command sent a withdrawal of 50 for 5,000, ended the hold, and exited 0. It now refuses a file with no last line end, even a whole one.
+A file that is cut exactly between two lines still cannot be told from a shorter one.
 
 ## Test
 `TestAfterALossOnlyAResentWithdrawalTakesMoneyUntilFundsAreResumed`, `TestOneCommandPutsBackWhatASalvageLost`, the simulator's *a salvage puts funds on hold*, and the scenarios `funds-resent-after-a-salvage` and `funds-resent-after-a-restore`.
+The command's own faults have `TestResendKeepsAHaltThatAloneGuardsLostWithdrawalsAndFreezes`, `TestResendReleasesAllThatIsLeftOnlyAfterEveryPart`, `TestResendKeepsAnExclusionsKeyWhileItsAccountIsFrozen` and `TestAFileThatIsCutInsideALineIsRefused`.
 
 ## Cost
 After every salvage or restore, funds wait for the operator, even if nothing was lost. A bet tests one more flag. It needs protocol 13, so a cluster that is salvaged half-way through its upgrade reconciles only once that has finished.

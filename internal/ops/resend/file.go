@@ -5,6 +5,7 @@
 package resend
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -40,8 +41,14 @@ type row struct{ kind, market, account, requestID, amount, bet, cause, outcome s
 
 // Read reads a file as a spreadsheet saves it, and holds it in memory. An error names its line.
 func Read(from io.Reader) (*File, error) {
+	text, err := io.ReadAll(input.NewReader(from))
+	if err != nil {
+		return nil, err
+	}
+	var last int
 	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}}
-	err := table.EachRow(from, func(line int, fields []string) error {
+	err = table.EachRow(bytes.NewReader(text), func(line int, fields []string) error {
+		last = line
 		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]}
 		request, err := r.parse()
 		if err != nil {
@@ -53,8 +60,12 @@ func Read(from io.Reader) (*File, error) {
 		f.lines[keyOf(request)], f.byKind[r.kind] = line, append(f.byKind[r.kind], request)
 		return nil
 	})
-	if err == nil && len(f.lines) == 0 {
+	switch {
+	case err != nil:
+	case len(f.lines) == 0:
 		err = errors.New("it has no request below its header: if nothing was lost, give --nothing")
+	case !bytes.ContainsAny(text[len(text)-1:], "\r\n"): // Table.NoCutText would pass a cut amount, which no total catches here.
+		err = fmt.Errorf("line %d: the file has no last line end, so it may be cut off: check that, and end the line", last)
 	}
 	return f, err
 }

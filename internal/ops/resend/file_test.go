@@ -40,3 +40,22 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatIsCutInsideALineIsRefused(t *testing.T) {
+	for header, line := range map[string]string{
+		Header:                                  "withdrawal,,north.ana,bank,5000",
+		"kind,market,account,amount,request_id": "deposit,,north.ana,5000,card-12",
+		"kind,market,account,request_id,bet_request_id,cause,amount": "release,north.final,north.ana,r1,b1,lapsed,30",
+	} {
+		for kept := 1; kept <= len(line); kept++ {
+			if _, err := Read(strings.NewReader(header + "\n" + line[:kept])); err == nil || !strings.Contains(err.Error(), "line 2") {
+				t.Errorf("%s: got %v", line[:kept], err)
+			}
+		}
+		for _, end := range []string{"\n", "\r\n", "\r"} {
+			if _, err := Read(strings.NewReader(header + end + line + end)); err != nil {
+				t.Errorf("%q: %v", line+end, err)
+			}
+		}
+	}
+}

@@ -10,6 +10,34 @@ import (
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
+const everyColumn = "kind,market,account,request_id,amount,bet_request_id,cause\n"
+
+// resend returns the command that sends a file of this text.
+func (b *bank) resend(text string) string {
+	path := filepath.Join(b.t.TempDir(), "lost.csv")
+	harness.Must(b.t, os.WriteFile(path, []byte(text), 0o600))
+	return "books resend " + path
+}
+
+// salvageWithoutNorth loses all that was answered since south-1 was killed, and waits for the shards to reconcile.
+func (b *bank) salvageWithoutNorth() {
+	b.Fault("wipe", "north-1")
+	b.Fault("wipe", "witness")
+	b.Fault("start", "south-1")
+	b.Fault("start", "witness")
+	awaitStatus := func(advice string) {
+		harness.Await(b.t, "the status to say "+advice, func() error {
+			out, _ := harness.Homeward(b.t, "status", "--dir", b.Dir)
+			return harness.Mentions(out, advice)
+		})
+	}
+	awaitStatus("homeward salvage --without north-1")
+	b.command(succeeds, "salvage --without north-1 --yes")
+	b.Reload()
+	b.sdk = b.Client()
+	awaitStatus("Funds are on hold")
+}
+
 // One shard loses a close, a payout, a withdrawal and a freeze. Another keeps a bet that the payout had paid for, so the account is in debt.
 func TestOneCommandPutsBackWhatASalvageLost(t *testing.T) {
 	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
@@ -28,38 +56,15 @@ func TestOneCommandPutsBackWhatASalvageLost(t *testing.T) {
 	b.accept(client.Payout{Market: lost, Account: customer, RequestID: "win", Amount: 1000})
 	b.accept(bet(kept, customer, "b2", 100), client.Withdrawal{Account: customer, RequestID: "bank-1", Amount: 800})
 	b.accept(client.AccountChange{Account: customer, RequestID: "inquiry", Status: client.AccountFrozen})
-	b.Fault("wipe", "north-1")
-	b.Fault("wipe", "witness")
-	b.Fault("start", "south-1")
-	b.Fault("start", "witness")
-	awaitStatus := func(advice string) {
-		harness.Await(t, "the status to say "+advice, func() error {
-			out, _ := harness.Homeward(t, "status", "--dir", b.Dir)
-			return harness.Mentions(out, advice)
-		})
-	}
-	awaitStatus("homeward salvage --without north-1")
-	b.command(succeeds, "salvage --without north-1 --yes")
-	b.Reload()
-	b.sdk = b.Client()
-	awaitStatus("Funds are on hold")
+	b.salvageWithoutNorth()
 
 	resend := func(lines string) string {
-		path := filepath.Join(t.TempDir(), "lost.csv")
-		if err := os.WriteFile(path, []byte("kind,market,account,request_id,amount\n"+lines), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return "books resend " + path
+		return b.resend("kind,market,account,request_id,amount\n" + lines)
 	}
 	allButThePayout := "freeze,," + customer + ",inquiry,\nwithdrawal,," + customer + ",bank-1,800\n" +
 		"deposit,," + customer + ",007,1000\nclose," + lost + ",,full-time,\n"
 	b.command(fails, resend("deposit,,"+customer+",7,1000\n"), "007")
-	releases := filepath.Join(t.TempDir(), "releases.csv")
-	respelt := "kind,market,account,request_id,amount,bet_request_id,cause\nrelease," + lost + ",123,kept,10,b1,lapsed\n"
-	if err := os.WriteFile(releases, []byte(respelt), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	b.command(fails, "books resend "+releases, "kept of 00123")
+	b.command(fails, b.resend(everyColumn+"release,"+lost+",123,kept,10,b1,lapsed\n"), "kept of 00123")
 	b.command(fails, resend(allButThePayout), "line 3: "+customer+" has -100")
 	b.command(fails, "books check", "funds are on hold")
 	b.want("MARKET_CLOSED", bet(lost, "plain", "late", 1))
@@ -72,4 +77,62 @@ func TestOneCommandPutsBackWhatASalvageLost(t *testing.T) {
 	}
 	b.want("ACCOUNT_FROZEN", bet(kept, customer, "b3", 1))
 	b.command(succeeds, "books check")
+}
+
+// An earlier release reconciles a loss with no hold. Ending the hold before the halt leaves the shards the same.
+func TestResendKeepsAHaltThatAloneGuardsLostWithdrawalsAndFreezes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a salvage")
+	}
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.create("north.m")
+	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 500})
+	b.AwaitEveryCopy()
+	b.Fault("kill", "south-1")
+	b.salvageWithoutNorth()
+	harness.Await(t, "the hold to end", func() error { return b.sdk.ResumeFunds(t.Context()) })
+
+	for _, line := range []string{"withdrawal,,north.ana,bank,500,,\n", "freeze,,north.ana,inquiry,,,\n"} {
+		b.command(fails, b.resend(everyColumn+"deposit,,north.ana,cash,1,,\n"+line), "nothing was sent", "funds are not on hold")
+	}
+	b.want("MARKET_SUSPENDED", bet("north.m", "plain", "halted", 1))
+	if a := b.account("north.ana"); a.Balance != 500 || a.Status == client.AccountFrozen {
+		t.Errorf("the refusals left %v", a)
+	}
+	b.command(succeeds, b.resend(everyColumn+"deposit,,north.ana,cash,1,,\n"))
+	b.accept(bet("north.m", "plain", "open", 1))
+}
+
+func TestResendReleasesAllThatIsLeftOnlyAfterEveryPart(t *testing.T) {
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.create("north.m")
+	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 100})
+	b.accept(bet("north.m", "north.ana", "b", 100))
+	const theRest = everyColumn + "release,north.m,north.ana,rest,,b,lapsed\n"
+
+	// A part that fails shows the order without a race: the rest must not have been sent at all.
+	b.command(fails, b.resend(theRest+"release,north.m,north.ana,slip,300,b,lapsed\n"), "line 3", "REASON_OVER_RELEASE")
+	if staked := b.escrow("north.m"); staked != 100 {
+		t.Fatalf("%d is still staked, want 100", staked)
+	}
+	b.command(succeeds, b.resend(theRest+"release,north.m,north.ana,part,30,b,lapsed\n"))
+	b.awaitBalance("north.ana", 100)
+}
+
+func TestResendKeepsAnExclusionsKeyWhileItsAccountIsFrozen(t *testing.T) {
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 100})
+	frozen := b.accept(client.AccountChange{Account: "north.ana", RequestID: "inquiry", Status: client.AccountFrozen})
+	exclude := b.resend(everyColumn + "exclude,,north.ana,self,,,\n")
+	b.command(fails, exclude, "line 2: north.ana is frozen")
+
+	b.accept(client.AccountChange{Account: "north.ana", RequestID: "cleared", Status: client.AccountOpen, AccountVersion: frozen.Entry.Version})
+	b.command(succeeds, exclude)
+	if a := b.account("north.ana"); a.Status != client.AccountExcluded {
+		t.Errorf("the account ends as %v", a)
+	}
+
+	// A later freeze is no obstacle to an exclusion that the ledger has.
+	b.accept(client.AccountChange{Account: "north.ana", RequestID: "again", Status: client.AccountFrozen})
+	b.command(succeeds, exclude)
 }
