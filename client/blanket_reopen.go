@@ -117,7 +117,7 @@ func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*M
 			}
 			before := len(reopens)
 			for _, s := range suspensions {
-				if meant(s) {
+				if meant(s) && s.Version != 0 { // A merged one gets a version once the others have ended.
 					reopens = append(reopens, &v1.SetMarketStatusRequest{Market: m.Id, RequestId: NewRequestID(), Status: Open, MarketVersion: s.Version})
 				}
 			}

@@ -145,7 +145,7 @@ func (c *booksChecker) judgeChange(e, last *pb.Entry, inForce []*pb.Entry) []*pb
 	case !e.BeginsStop: // It is from before protocol 13.
 		inForce = []*pb.Entry{e}
 	case e.Status == excluded && last.GetStatus() == frozen:
-		inForce = append(inForce[:max(n-2, 0)], e)
+		inForce = append(inForce[:max(n-1, 0)], e)
 	default:
 		inForce = append(inForce, e)
 	}

@@ -106,3 +106,33 @@ func TestAChangeByPrefixThatIsHalfMadeIsInDoubt(t *testing.T) {
 		}
 	})
 }
+
+func TestAReopenByPrefixEndsItsSuspensionsThatWereMerged(t *testing.T) {
+	withAMatch(t, func(t *testing.T, _ *exchange, c *client.Client) {
+		first := sweep(t, c, cup, client.Suspended)
+		for range ledger.MaxStops + 1 {
+			sweep(t, c, cup, client.Suspended)
+		}
+		if swept, err := c.ReopenSuspension(t.Context(), cup, first.Suspension); err != nil || len(swept.Changed) > 0 {
+			t.Errorf("the reopen of one that was merged changed %v, with the error %v", swept.Changed, err)
+		}
+		sweep(t, c, cup, client.Open)
+		wantOpen(t, c, cupGoals, cupWinner)
+	})
+}
+
+// mergeTwoPrefixes leaves a match with suspensions of which the oldest stands for a wider one too.
+func mergeTwoPrefixes(t *testing.T, c *client.Client) {
+	sweep(t, c, "north.", client.Suspended)
+	for range ledger.MaxStops {
+		sweep(t, c, cup, client.Suspended)
+	}
+}
+
+func TestAReopenByPrefixEndsNoWiderSuspensionThatWasMergedWithItsOwn(t *testing.T) {
+	withAMatch(t, func(t *testing.T, _ *exchange, c *client.Client) {
+		mergeTwoPrefixes(t, c)
+		sweep(t, c, cup, client.Open)
+		wantOpen(t, c)
+	})
+}

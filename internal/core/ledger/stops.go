@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
@@ -139,9 +140,6 @@ func (s stopping) after(rec *Record) Stops {
 	if !rec.Begins {
 		return StopsOf(left)
 	}
-	if excludesAgain := rec.Status == Excluded && rec.Ends != 0 && len(left) > 0; excludesAgain {
-		left = left[:len(left)-1] // It ends a freeze by restating the exclusion beneath, so one reopen must end both.
-	}
 	left = append(left, Stop{
 		Version: rec.Version, Status: rec.Status, Blanket: rec.Blanket,
 		RequestID: rec.RequestID, AskedBy: rec.AskedBy, Since: rec.DecidedAt, raised: s.raised,
@@ -154,16 +152,27 @@ func (s stopping) after(rec *Record) Stops {
 
 // mergeOldest makes one stop of the oldest two with the same status. So the bound never keeps
 // a new stop out, and never lifts an old one. The price is that somebody must look, and end the merged one by the current version.
+// Two blanket ones of one token and one series stay a blanket one, since whoever ends that whole series means both.
 func mergeOldest(stops []Stop) []Stop {
 	i := 0
 	for stops[i].Status != stops[i+1].Status {
 		i++
 	}
-	both := Stop{Version: stops[i].Version, Status: stops[i].Status, Since: stops[i].Since, merged: true}
-	if stops[i].AskedBy == stops[i+1].AskedBy {
-		both.AskedBy = stops[i].AskedBy
+	older, newer := stops[i], stops[i+1]
+	both := Stop{Version: older.Version, Status: older.Status, Since: older.Since, merged: true}
+	if older.AskedBy == newer.AskedBy {
+		both.AskedBy = older.AskedBy
+		if older.Blanket && newer.Blanket && older.series() == newer.series() {
+			// It has the later time, so that a reopen which began between the two leaves it alone.
+			both.Blanket, both.RequestID, both.Since = true, older.series(), newer.Since
+		}
 	}
 	return slices.Replace(stops, i, i+2, both)
+}
+
+// series returns the request id with a star, which no id has, for what follows its last colon. The suspensions of one prefix share that.
+func (s Stop) series() string {
+	return s.RequestID[:strings.LastIndexByte(s.RequestID, ':')+1] + "*"
 }
 
 // shown returns the stops for a view, each with the version that would end it.

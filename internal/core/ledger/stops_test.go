@@ -131,7 +131,8 @@ func TestAnExclusionOrAFreezeStaysUntilThatVeryOneIsEnded(t *testing.T) {
 		"the exclusion ends first":    "exclude; freeze; reopen 2: frozen; reopen 3: open",
 		"two exclusions":              "exclude; exclude; reopen 3: excluded; reopen 2: open",
 		"two freezes":                 "freeze; freeze by risk; exclude 3: rejected; reopen 3: frozen; reopen 2: open",
-		"excluded again":              "exclude; freeze; exclude: rejected; exclude 3: excluded; reopen 2: rejected; reopen 4: open",
+		"excluded again":              "exclude; freeze; exclude: rejected; exclude 3: excluded; reopen 4: excluded; reopen 2: open",
+		"another token eases its own": "exclude; freeze by risk; exclude 3 by risk; reopen 4 by risk: excluded; reopen 2: open",
 		"one from before the upgrade": "old exclude; freeze; reopen 3: excluded; reopen 2: open",
 		"a freeze from before it":     "old freeze; exclude 2: excluded; reopen 3: open",
 	} {

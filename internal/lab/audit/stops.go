@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"strings"
+
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
@@ -12,8 +14,9 @@ type stop struct {
 	status  history.Status
 	blanket bool
 	askedBy string
-	met     int  // state.met when it began.
-	merged  bool // It stands for several.
+	series  string // Its request id, as far as the last colon.
+	met     int    // state.met when it began.
+	merged  bool   // It stands for several.
 	older   *stop
 }
 
@@ -56,14 +59,13 @@ func (s *stop) after(rec *history.Record, met int) *stop {
 		return &stop{status: rec.Status, blanket: rec.Blanket}
 	}
 	if ended := s.find(rec.EndsStop); rec.EndsStop != 0 && ended != nil {
-		if s = s.replace(ended, ended.older); s != nil && rec.BeginsStop && rec.Status == history.Excluded {
-			s = s.older // It is excluded again.
-		}
+		s = s.replace(ended, ended.older)
 	}
 	if !rec.BeginsStop {
 		return s
 	}
-	s = &stop{version: rec.Version, status: rec.Status, blanket: rec.Blanket, askedBy: rec.AskedBy, met: met, older: s}
+	series := rec.RequestID[:strings.LastIndex(rec.RequestID, ":")+1]
+	s = &stop{version: rec.Version, status: rec.Status, blanket: rec.Blanket, askedBy: rec.AskedBy, series: series, met: met, older: s}
 	if s.count(func(*stop) bool { return true }) <= stopsKeptApart {
 		return s
 	}
@@ -74,8 +76,9 @@ func (s *stop) after(rec *history.Record, met int) *stop {
 		}
 	}
 	both := *newer.older
-	if both.merged, both.blanket = true, false; both.askedBy != newer.askedBy {
-		both.askedBy = ""
+	both.merged, both.blanket = true, both.blanket && newer.blanket && both.series == newer.series
+	if both.askedBy != newer.askedBy {
+		both.askedBy, both.blanket = "", false
 	}
 	return s.replace(newer, &both)
 }

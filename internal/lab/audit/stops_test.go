@@ -32,3 +32,18 @@ func TestAChangeMayEndOnlyTheStopThatItNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExclusionOutlastsAFreezeThatIsEasedAndThenEnded(t *testing.T) {
+	var s *stop
+	for _, rec := range []history.Record{
+		{Version: 2, Status: history.Excluded, BeginsStop: true},
+		{Version: 3, Status: history.Frozen, BeginsStop: true},
+		{Version: 4, Status: history.Excluded, BeginsStop: true, EndsStop: 3},
+		{Version: 5, Status: history.Excluded, EndsStop: 4},
+	} {
+		s = s.after(&rec, 0)
+	}
+	if s == nil || s.version != 2 {
+		t.Errorf("the audit takes %+v to be in force", s)
+	}
+}

@@ -47,7 +47,7 @@ func (s stopsInForce) after(rec *ledger.Record) (_ stopsInForce, fits bool) {
 	case asked == ledger.Open: // It names the current version.
 		s = s[:max(len(s)-1, 0)]
 	case rec.OnStatement() && asked == ledger.Excluded && s.count(ledger.Frozen) > 0:
-		s = append(s[:max(len(s)-2, 0)], rec) // In the place of the freeze, and of the exclusion beneath it.
+		s = append(s[:len(s)-1], rec) // In the place of the freeze.
 	default:
 		s = append(s, rec)
 	}

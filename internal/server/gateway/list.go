@@ -19,8 +19,9 @@ import (
 
 const (
 	defaultListLimit = 1000
-	// maxListedRemovals ends a page early, so that its markets' removed selections cannot take it over the 4 MiB that gRPC clients accept.
+	// These end a page early, so that its markets' removed selections and suspensions cannot take it over the 4 MiB that gRPC clients accept.
 	maxListedRemovals = 50_000
+	maxListedStops    = maxBatch
 )
 
 func (s marketService) ListMarkets(ctx context.Context, req *connect.Request[pb.ListMarketsRequest]) (_ *connect.Response[pb.ListMarketsResponse], err error) {
@@ -49,6 +50,7 @@ type listing struct {
 	allowPartial bool
 	skip         []string
 	removals     int // On the page.
+	stops        int // Likewise.
 	page         pb.ListMarketsResponse
 }
 
@@ -141,12 +143,14 @@ func (l *listing) add(markets []*ledger.Listed, end string) {
 		if !strings.HasPrefix(m.ID, l.prefix) {
 			return
 		}
-		if len(l.page.Markets) == l.limit || l.removals >= maxListedRemovals {
+		if len(l.page.Markets) == l.limit || l.removals >= maxListedRemovals || l.stops >= maxListedStops {
 			l.page.NextAfter = l.page.Markets[len(l.page.Markets)-1].Id
 			return
 		}
+		market := encodeMarket(m)
 		l.removals += m.Rules.Removed.Len()
-		l.page.Markets = append(l.page.Markets, encodeMarket(m))
+		l.stops += len(market.Suspensions)
+		l.page.Markets = append(l.page.Markets, market)
 	}
 	l.page.NextAfter = end
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -34,11 +36,23 @@ func TestAMergedListEndsWhereAnyShardMayHaveMore(t *testing.T) {
 }
 
 func TestAListOfMarketsWithManyRemovedSelectionsFitsStockClients(t *testing.T) {
+	wantAPageThatFits(t, mostRemoved(), "")
+}
+
+func TestAListOfMarketsWithManySuspensionsFitsStockClients(t *testing.T) {
+	wantAPageThatFits(t, ledger.Rules{}, longestStops())
+}
+
+func longestStops() ledger.Stops {
+	long := strings.Repeat("x", ledger.MaxIDLength)
+	return ledger.StopsOf(slices.Repeat([]ledger.Stop{{Version: 1 << 60, Status: ledger.Suspended, RequestID: long, AskedBy: long, Since: 1 << 51}}, ledger.MaxStops))
+}
+
+func wantAPageThatFits(t *testing.T, rules ledger.Rules, stops ledger.Stops) {
+	t.Helper()
 	var markets []*ledger.Listed
-	for rules := mostRemoved(); len(markets) < 4096; {
-		m := &ledger.Listed{ID: fmt.Sprintf("north.m%04d", len(markets))}
-		m.Rules = rules
-		markets = append(markets, m)
+	for i := range maxBatch {
+		markets = append(markets, &ledger.Listed{ID: fmt.Sprintf("north.m%04d", i), Rules: rules, Stops: stops})
 	}
 	l := &listing{limit: maxBatch}
 	l.add(markets, "")

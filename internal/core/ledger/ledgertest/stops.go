@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"regexp"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -25,6 +26,8 @@ type stopBook struct {
 	leaps   uint64
 }
 
+var endOfID = regexp.MustCompile(`[^:]*$`)
+
 // take takes in an accepted change of status.
 func (b *stopBook) take(rec ledger.Record, era uint64) {
 	begun := modelStop{ledger.Stop{Version: rec.Version, Status: rec.Status, Blanket: rec.Blanket}, era, b.leaps, 1}
@@ -40,14 +43,15 @@ func (b *stopBook) take(rec ledger.Record, era uint64) {
 		return
 	}
 	begun.RequestID, begun.AskedBy, begun.Since = rec.RequestID, rec.AskedBy, rec.DecidedAt
-	if rec.OnStatement() && rec.Ends != 0 && len(b.stops) > 0 {
-		b.stops[len(b.stops)-1] = begun
-		return
-	}
 	b.stops = append(b.stops, begun)
 	for i := 1; len(b.stops) > ledger.MaxStops; i++ {
 		if older, newer := &b.stops[i-1], b.stops[i]; older.Status == newer.Status {
-			older.count, older.Blanket, older.RequestID = older.count+newer.count, false, ""
+			series := endOfID.ReplaceAllString(older.RequestID, "*")
+			alike := older.Blanket && newer.Blanket && older.AskedBy == newer.AskedBy && series == endOfID.ReplaceAllString(newer.RequestID, "*")
+			older.count, older.Blanket, older.RequestID = older.count+newer.count, alike, ""
+			if alike {
+				older.RequestID, older.Since = series, newer.Since
+			}
 			if older.AskedBy != newer.AskedBy {
 				older.AskedBy = ""
 			}
