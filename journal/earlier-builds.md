@@ -24,7 +24,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | `recover` [lost bets](bugs/evidence-of-a-commit-is-forgotten.md), if a remaining disk had been put back to a copy | Resolve the bets from between that copy and the recovery |
 | [A replaced machine came back](bugs/a-replaced-machine-comes-back.md) while the regions were cut apart, and both took bets | A node stopped with `homeward.hold` once the cut had healed |
 | After a salvage or a restore, [a rejected bet was accepted with nothing paid](bugs/reconciling-passes-over-a-bad-entry.md) | Reconciling never ended, and funded requests stayed undecided. Restore again from the same source |
-| [The end of a freeze lifted a self-exclusion](bugs/ending-a-freeze-lifts-an-exclusion.md), or [a reopen ended another suspension](bugs/a-reopen-ends-another-suspension.md) | In the export, look for two accepted stops of one account or market with no reopen between them |
+| [The end of a freeze lifted a self-exclusion](bugs/ending-a-freeze-lifts-an-exclusion.md), even [by way of another exclusion](bugs/an-eased-freeze-lifts-an-exclusion.md), or [a reopen ended another suspension](bugs/a-reopen-ends-another-suspension.md) | In the export, look for two accepted stops of one account or market with no reopen between them |
 | After a loss under an earlier build, and then an upgrade, [a lost reopen ended a new suspension](bugs/an-upgrade-forgets-a-leap.md) | Look among the reopens since the upgrade for a request id from before the loss |
 | An evicted volume [rotted or was lost in a store, unnoticed](bugs/a-store-that-fails-counts-as-a-copy.md) | `homeward verify` on each store |
 | After every disk was put back to a snapshot, [the stores' receipts went back too](bugs/a-rollback-replaces-longer-receipts.md) | Resolve the bets from before you did that |

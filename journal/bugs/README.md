@@ -4,6 +4,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
+- [A freeze from before the upgrade still hides an exclusion](an-old-freeze-hides-an-exclusion.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)
@@ -33,6 +34,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [During a halt, the console shows the sign that bets go on](a-halt-is-only-a-warning.md)
 - [A backup that could not be saved counts as taken](a-failed-backup-counts-as-taken.md)
 - [A node that cannot know of a revocation obeys the revoked operator's token](a-lone-node-obeys-a-revoked-operator.md)
+- [A reopen of many markets can leave some shut](a-reopen-of-many-leaves-some-shut.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -72,6 +74,7 @@ These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
 - [Ending a freeze lifted a self-exclusion](ending-a-freeze-lifts-an-exclusion.md)
+- [A freeze that was eased to an exclusion took a self-exclusion with it](an-eased-freeze-lifts-an-exclusion.md)
 - [An upgrade forgot the leap that an earlier loss owed](an-upgrade-forgets-a-leap.md)
 - [A damaged file of payments paid the wrong money](a-damaged-file-pays-the-wrong-money.md)
 - [A file that a spreadsheet had saved paid again](a-respelt-file-pays-again.md)
@@ -426,6 +429,8 @@ These, and all below, are mended.
 - [Reconciling that could not end said only "Wait"](reconciling-cannot-fail.md)
 - [`books check` waited for the same dead node again and again](each-short-read-waits-for-a-dead-node.md)
 - [Batches within the documented bounds were refused](a-full-batch-is-refused.md)
+- [After nine suspensions of a prefix, its reopen left the markets shut](a-ninth-suspension-outlasts-its-prefix.md)
+- [Suspensions took a page of markets over 4 MiB](suspensions-burst-a-page.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func ofProtocol12(d *ledger.Draft) *ledger.Draft {
@@ -191,5 +192,16 @@ func TestBatchFormat7IsFixed(t *testing.T) {
 		setAccount("f", ledger.Frozen, 0), setAccount("e", ledger.Excluded, 2))
 	if got := hex.EncodeToString(batch); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestAnExclusionOutlastsAFreezeFromBeforeTheUpgrade(t *testing.T) {
+	if knownissue.StillFails(t, "an-old-freeze-hides-an-exclusion", `the excluded account is open`) {
+		return
+	}
+	d := newDesk(t, true)
+	d.play("old exclude", "old freeze", "reopen 3")
+	if d.view().Status == ledger.Open {
+		t.Error("the excluded account is open")
 	}
 }

@@ -119,3 +119,11 @@ func TestReadsOfAMarketWithManyRemovedSelectionsFitStockClients(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsOfAMarketWithManySuspensionsFitStockClients(t *testing.T) {
+	stops := longestStops()
+	replies := slices.Repeat([]reply{{reading: &shard.Reading{View: ledger.View{Stops: stops}}}}, maxBatch)
+	if size := len(fillMessage(replies)) * len(stops); size > 2<<20 {
+		t.Errorf("one message has %d bytes of suspensions", size)
+	}
+}

@@ -1,8 +1,10 @@
 package upgrade
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -36,4 +38,20 @@ func TestStopsFromTheLastReleaseOutlastLaterOnes(t *testing.T) {
 	c.operateWith(older, "market reopen --prefix north.cup.", "reopened north.cup.goals", "left north.cup.winner")
 	c.operateWith(older, "market reopen north.cup.winner --market-version 3")
 	c.operate("market list --prefix north.cup.", "2 open, 0 suspended")
+}
+
+func TestTheLastReleasesCommandCallsNoSuspendedMarketReopened(t *testing.T) {
+	older := buildRelease(t, lastRelease)
+	if knownissue.StillFails(t, "a-reopen-of-many-leaves-some-shut", `it is still suspended, but the command said`) {
+		return
+	}
+	c := start(t, harness.Binary(t))
+	c.operate("market create north.cup.winner")
+	c.operate("market suspend north.cup.winner")
+	c.operate("market suspend --prefix north.cup.")
+	said, _ := c.run(older, "market reopen --prefix north.cup.")
+	c.operate("market list --prefix north.cup.", "0 open, 1 suspended")
+	if strings.Contains(said, "reopened north.cup.winner") {
+		t.Errorf("it is still suspended, but the command said:\n%s", said)
+	}
 }
