@@ -69,7 +69,7 @@ func TestRecoverKeepsTheLastSoundCopyOfABet(t *testing.T) {
 	for range 300 { // A replica keeps its newest 256 entries in memory too.
 		c.accept("north-1", derby)
 	}
-	held := c.awaitReplica("north-1", derby, "to answer", func(*pb.Replica) bool { return true }).Last
+	held := c.currentReplica("north-1", derby).Last
 	c.awaitReplica("witness-1", derby, "to trim the bet", func(r *pb.Replica) bool { return r.Base >= held })
 	c.fault("kill", "north")
 	c.acceptEverywhere("south-1")

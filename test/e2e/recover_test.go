@@ -248,7 +248,7 @@ func TestOldDisksInEverySiteWaitForASalvage(t *testing.T) {
 	kept := c.accept("north-1", derby).Record
 	c.audit("north", "south")
 	c.fault("snapshot", "north", "south")
-	copied := c.awaitReplica("north-1", derby, "to answer", func(*pb.Replica) bool { return true })
+	copied := c.currentReplica("north-1", derby)
 	c.accept("north-1", derby)
 	c.awaitReplica("witness-1", derby, "to forget the bet", func(r *pb.Replica) bool { return r.Base > copied.Last })
 	// The witness says so before it has written that, but acknowledges only afterwards.
