@@ -18,6 +18,9 @@ The first fix passed the list only to empty disks. An independent test then fork
 
 A node that has neither met the replacement nor been told cannot know. And if the old machine has restarted and gets its address back, it displaces the replacement, which exits and must be started again. One of the two must give way, and to refuse the old disk for good would also refuse a node that is rightly put back to a copy. So the old machine must still be stopped.
 
+An independent test then forked a ledger whose witness had restarted over 64 times. A peer on an old disk passed on its older list, each boot of which pushed out a later one. A full list now takes no boot that comes before one which it knows
+(`TestAPeersOlderListPushesOutNoLaterBoot`). Two lists with no boot in common still cannot be ordered, and the one that is heard wins.
+
 ## Test
 
 `TestAReplacedMachineThatComesBackIsRefused` and the others in `core/node/boots_test.go`, and `model/twice.pml`. The simulator's referee now lets a node drop the frames of a process that has ended, and still fails any run in which one that is running is refused.

@@ -142,11 +142,17 @@ func (w bootWatch) passOnEnded(to topology.NodeID) {
 	}
 }
 
+// hearOfEnded takes each node's boots oldest first. One that comes before a boot which is known already is
+// old news, and gets no room that a later one has: a peer's list may be from a disk that was put back.
 func (w bootWatch) hearOfEnded(ended []endedBoot) {
 	n := w.node
-	for _, e := range ended {
+	for i, e := range ended {
 		if e.node != n.cfg.Self {
-			n.neighbors.get(e.node).boots.end(e.boot)
+			b := &n.neighbors.get(e.node).boots
+			isKnown := func(later endedBoot) bool { return later.node == e.node && b.hasEnded(later.boot) }
+			if len(b.ended) < maxEndedBoots || e.boot == b.current || !slices.ContainsFunc(ended[i+1:], isKnown) {
+				b.end(e.boot)
+			}
 			n.neighbors.saveSoon = true
 		} else if e.boot == n.cfg.Boot {
 			invariant.Must(ErrSuperseded)

@@ -108,3 +108,19 @@ func TestAPeerThatRestartsIsToldOfReplacedMachines(t *testing.T) {
 	r.exchange(Sender{Node: s1, Boot: 8, Incarnation: 3, Mark: 2}, 2)
 	r.want("it is told", r.toldOfEnded(s1, endedBoot{w1, oldMachine.Boot}), true)
 }
+
+func TestAPeersOlderListPushesOutNoLaterBoot(t *testing.T) {
+	r := newNodeRig(t, n1)
+	list := func(first topology.Boot) (ended []endedBoot) {
+		for i := range topology.Boot(maxEndedBoots) {
+			ended = append(ended, endedBoot{w1, first + i})
+		}
+		return ended
+	}
+	for _, first := range []topology.Boot{1001, 1003, 1001} {
+		bootWatch{r.Node}.hearOfEnded(list(first))
+	}
+	if !r.neighbors.refuses(Sender{Node: w1, Boot: 1002 + maxEndedBoots}) {
+		t.Errorf("it remembers %v", r.neighbors.get(w1).boots.ended)
+	}
+}
