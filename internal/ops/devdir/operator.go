@@ -30,7 +30,7 @@ func (k Keyring) namesake() string {
 // OperatorToken is empty until a generation's token has taken the place of init's.
 func (k Keyring) Load() (client.Cluster, error) {
 	cluster, err := client.LoadCluster(k.File)
-	if err != nil || cluster.OperatorToken != "" {
+	if err != nil {
 		return cluster, err
 	}
 	path := bootstrap.OperatorFile(k.namesake())
