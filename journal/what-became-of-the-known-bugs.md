@@ -23,12 +23,12 @@ Each was shown on real processes, with a control. About half were found by readi
 | Area | Mended | Open |
 | --- | --- | --- |
 | Reads | `books check` killed the owners of 512 shards. A local read stated a later epoch. Removed selections burst a message | |
-| The index | The upgrade stopped a shard that had lost a volume. A market that had been opened twice still lost bets | |
+| The index | The upgrade stopped a shard that had lost a volume. A market that had been opened twice still lost bets | An old index that is kept makes later starts need a store |
 | Stores | `mend` saw only four lost volumes. A busy or read-only store hid a rollback. `node restart` went ahead beside a dead store, a wrong URL or a bad endpoint | `serve --check` passes a `data_dir` that is a file, a dangling link or another program's |
 | Restores | An upgrade forgot an earlier restore. A restore preferred an abandoned salvage, or revived a given-up history. `found` took an unmounted store for new. A salvage's names kept changing, and a second one only finished the first | An older store that lacks the first file after a salvage |
-| Members | An emptied region was never ready. A replaced machine was believed by a node that had been rolled back, or that had heard an older list of boots | A replaced machine that rebooted out of touch makes its sound replacement exit. `recover` misses a copy made while idle. With `stand_in_after = "never"`, a lost region cannot be replaced elsewhere |
+| Members | An emptied region was never ready. A replaced machine was believed by a node that had been rolled back, or that had heard an older list of boots | A list of boots that shares none with a node's own still replaces it, and the ledger can fork. A replaced machine that rebooted out of touch makes its sound replacement exit. `recover` misses a copy made while idle. With `stand_in_after = "never"`, a lost region cannot be replaced elsewhere |
 | Stops | An eased freeze lifted a self-exclusion. Stops burst a message. Nine suspensions of a prefix left markets shut | Ending a freeze from before protocol 13 lifts the exclusion beneath it. An older `reopen --prefix` says that a market is open while another stop holds |
-| Tokens | Two rotten registries vouched for each other. A returning node revived an operator. `roll switch` went on after a failed `roll add`. An old `cluster.json` replaced a new operator's token | A peer that missed a revocation ends the doubt of a node whose registry has rotted |
+| Tokens | Two rotten registries vouched for each other. A returning node revived an operator. `roll switch` went on after a failed `roll add`. An old `cluster.json` replaced a new operator's token | A peer that missed a revocation ends the doubt of a node whose registry has rotted. A newer `operator_token` in `cluster.json` is dropped |
 | Proxies | | nginx drops a call that has `Proxy-Connection`, and keeps calling a dead region |
 | SDKs | TypeScript called a cut answer invalid, and sent nulls, dates and misspelt fields. Go's close by prefix was never in doubt, and `SendAll` dropped a request | Go learns no other node from one that is listed with its site |
 | Files | An export that was split after a full disk repeated records. `books resend` paid a plain account twice, ended a halt with no hold, had accepted requests rejected, and took a cut file. Rounded ids were paid twice, and ordinary dated ones refused | Without `--total`, a file that is cut between lines or in its last field is paid as it stands. `books resend` sends a lost line under a rounded id or a respelt account |
@@ -57,4 +57,6 @@ None of these has been reproduced.
 | The outside check of funds | It trusts `beginsStop`, and ends the halt itself after `books resend` |
 | The end-to-end test of the books | It excuses every rebuilt refund |
 | `TestAStoreThatHangsCostsFewReadsItsTimeOut` | It no longer plays one probe at a time |
+| `reconcile.pml` | Any negative escrow passes after a loss |
+| The test of a lost registry | It takes any newer copy from a peer |
 | `members.pml` | It lacks the rule for added nodes that never ran |
