@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -25,10 +26,10 @@ func Open(dir, cluster string, node topology.NodeID, o Options) (*Disk, error) {
 	return o.at(dir).open(identity{Format: formatVersion, Cluster: cluster, Node: node})
 }
 
-// Check refuses a directory that Open would refuse as another node's, or as being in another
+// Check refuses a directory that Open would refuse as unusable, as somebody else's, or as being in another
 // format, and one that is not all on one volume. It changes nothing, and the directory may be in use.
 func Check(dir, cluster string, node topology.NodeID, o Options) error {
-	if err := o.at(dir).checkOneVolume(); err != nil {
+	if err := cmp.Or(o.at(dir).checkReachable(), o.at(dir).checkOurs(), o.at(dir).checkOneVolume()); err != nil {
 		return err
 	}
 	id, err := o.at(dir).readIdentity()
