@@ -19,8 +19,8 @@ func newFound() *cobra.Command {
 		Long: `Start a new cluster's ledger, once every node is up and empty. It leaves a token
 that may do everything in cluster.json. init's stays in cluster.operator-token.
 
-It refuses a cluster that has a ledger, on any disk or in either region's store.
-If it is interrupted, run it again.
+It refuses a cluster that has a ledger, on any disk or in either region's store, and
+a store that no node can read, until --give-up names it. If it is interrupted, run it again.
 
 Run it by hand, and never from a start-up script: if every disk of a cluster without
 stores were lost, it would start an empty ledger under the old name.`,
@@ -32,7 +32,13 @@ stores were lost, it would start an empty ledger under the old name.`,
 	giveUp := addGiveUpFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		id, keys, err := f.begin(cmd, func(o operate.Operator, keys devdir.Keyring) (string, error) {
-			return o.Found(cmd.Context(), keys, operate.Founding{Patience: f.wait, Again: o.Cluster.OperatorToken != "", GiveUp: *giveUp})
+			file, err := keys.Load()
+			if err != nil {
+				return "", err
+			}
+			// Empty nodes know only the operator's token, so one who lacks its file must give it in place of the generation's.
+			again := file.OperatorToken != "" || file.Token != "" && file.Token != o.Cluster.Token || len(keys.Former()) > 0
+			return o.Found(cmd.Context(), keys, operate.Founding{Patience: f.wait, Again: again, GiveUp: *giveUp})
 		})
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Founded generation %s. Its token is in %s.\n", id, keys.File)

@@ -38,7 +38,7 @@ func (s *supervisor) found(stop context.Context, c *config.Config) error {
 	}()
 	o := operate.Operator{Surveyor: survey.Surveyor{Cluster: cluster, Timeout: stopTimeout}, Report: func(string) {}}
 	keys := devdir.KeyringOf(s.opts.Dir)
-	id, err := o.Found(ctx, keys, operate.Founding{Patience: startTimeout})
+	id, err := o.Found(ctx, keys, operate.Founding{Patience: startTimeout, IsNew: true})
 	switch {
 	case stop.Err() != nil:
 		return nil

@@ -125,6 +125,8 @@ type keyring struct {
 
 func (k *keyring) Holds(g topology.Generation) bool { return k.held == g }
 
+func (*keyring) RequireNew(topology.Generation) error { return nil }
+
 func (k *keyring) Hold(g topology.Generation) error {
 	k.held = g
 	return k.failure

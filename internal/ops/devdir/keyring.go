@@ -100,3 +100,16 @@ func (k Keyring) Finish(generation string) error {
 	}
 	return nil
 }
+
+// TracesBeside names the files that hold tokens of other generations than one. It reads none, so it also names another user's.
+func (k Keyring) TracesBeside(generation string) (names []string, _ error) {
+	files, err := os.ReadDir(filepath.Dir(k.File))
+	for _, file := range files {
+		// A name with an extension is that of a save which was cut short, before any node could have its generation.
+		held, isHeld := strings.CutPrefix(file.Name(), heldPrefix)
+		if isHeld && held != generation && filepath.Ext(held) == "" || file.Name() == formerFile {
+			names = append(names, file.Name())
+		}
+	}
+	return names, err
+}

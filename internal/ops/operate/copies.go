@@ -48,8 +48,11 @@ func (r *run) viewsOf(region topology.Site) (views []*storeView) {
 
 // requireNewStores refuses to found a ledger beside a store that holds one. Disks that were not mounted look just like new ones.
 //
-// A store that is empty or cannot be read stops it only if the cluster is known to have been founded before. A new cluster's need not be ready.
+// So does one that cannot be read, since no file of the operator's proves a cluster new. An empty one stops it if the cluster is known to have had a ledger.
 func (r *run) requireNewStores(founding Founding) error {
+	if founding.IsNew {
+		return nil
+	}
 	var doubts []copies.Doubt
 	for _, region := range regions {
 		var trouble error
@@ -71,10 +74,8 @@ func (r *run) requireNewStores(founding Founding) error {
 				trouble = cmp.Or(trouble, fmt.Errorf("%v cannot read %v, which may hold an earlier ledger: %w", v.via, topology.StoreOf(region), err))
 			}
 		}
-		if trouble != nil && !seen && founding.Again {
+		if trouble != nil && !seen {
 			doubts = append(doubts, copies.Doubt{Name: storeName(region), Why: trouble})
-		} else if trouble != nil && !seen {
-			r.o.Report(trouble.Error())
 		}
 	}
 	return copies.Refuse(doubts, founding.GiveUp)

@@ -51,6 +51,7 @@ type Keyring interface {
 // Founding is what only the operator can give homeward found.
 type Founding struct {
 	Patience time.Duration // For the nodes to start.
+	IsNew    bool          // The caller has just made the cluster, so no store can hold it.
 	Again    bool          // The operator's cluster file has had a generation's token.
 	GiveUp   []string      // Names of copies.Doubt.
 }

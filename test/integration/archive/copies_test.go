@@ -2,9 +2,11 @@ package archive
 
 import (
 	"bufio"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -76,8 +79,11 @@ func TestNoLedgerIsFoundedBesideAStoreThatMayHoldOne(t *testing.T) {
 		out, _ := harness.Homeward(t, "status", "--dir", c.Dir)
 		return harness.Mentions(out, "Put the disks back")
 	})
-	refuses := func(phrase string) {
-		out, err := exec.Command(harness.Binary(t), "found", "--dir", c.Dir).CombinedOutput()
+	refuses := func(phrase string, args ...string) {
+		if !slices.Contains(args, "--cluster") {
+			args = append(args, "--dir", c.Dir)
+		}
+		out, err := exec.Command(harness.Binary(t), append([]string{"found"}, args...)...).CombinedOutput()
 		harness.Must(t, harness.Expect(err != nil, "it founded a second ledger: %s", out))
 		harness.Must(t, harness.Mentions(string(out), phrase))
 	}
@@ -86,6 +92,19 @@ func TestNoLedgerIsFoundedBesideAStoreThatMayHoldOne(t *testing.T) {
 	refuses("--give-up 'north-store'")
 	harness.Must(t, os.MkdirAll(north, 0o700))
 	refuses("--give-up 'north-store' --give-up 'south-store'")
-	_, err := harness.Homeward(t, "found", "--dir", c.Dir, "--give-up", "north-store", "--give-up", "south-store")
+
+	// The operator has only cluster.json, and the token from a safe.
+	operatorFile := bootstrap.OperatorFile(c.File())
+	token, err := os.ReadFile(operatorFile)
+	harness.Must(t, errors.Join(err, os.Remove(operatorFile)))
+	refuses("--give-up 'north-store' --give-up 'south-store'", "--token", strings.TrimSpace(string(token)))
+
+	// Or has a copy of it from before the founding.
+	early, file := c.Cluster, filepath.Join(t.TempDir(), "cluster.json")
+	early.Token, early.OperatorToken = strings.TrimSpace(string(token)), ""
+	harness.Must(t, errors.Join(bootstrap.SaveSecret(file, early), os.Remove(north), os.WriteFile(operatorFile, token, 0o600)))
+	refuses("--give-up 'north-store'", "--cluster", file)
+
+	_, err = harness.Homeward(t, "found", "--dir", c.Dir, "--give-up", "north-store", "--give-up", "south-store")
 	harness.Must(t, err)
 }
