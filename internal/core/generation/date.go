@@ -1,6 +1,8 @@
 package generation
 
 import (
+	"math"
+
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -31,6 +33,11 @@ func NewestRecord(current *Plan, req Request, read func(index uint64) (shard.Ent
 		return 0, nil
 	}
 	return inherited.Through, nil
+}
+
+// TimeOf returns the time by which an entry would date a log, or zero.
+func TimeOf(e shard.Entry) (ledger.Micros, error) {
+	return NewestRecord(nil, Request{First: e.Index, Last: e.Index, Now: math.MaxInt64}, func(uint64) (shard.Entry, error) { return e, nil })
 }
 
 func isAcceptedBet(r *ledger.Record) bool {

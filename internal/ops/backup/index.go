@@ -33,7 +33,7 @@ func (f Folder) index(ctx context.Context) (*indexedFolder, error) {
 		return nil, errors.New("it is from before the hash chain, and does not say where its records lay in the logs: it can only be restored alone, and whole")
 	}
 	x := &indexedFolder{folder: f, manifest: m, files: map[topology.ShardID][]copies.File{}}
-	x.Source = copies.Source{Name: f.path, Cluster: m.Cluster, ShardsPerHome: ends.ShardsPerHome()}
+	x.Source = copies.Source{Name: f.path, Cluster: m.Cluster, ShardsPerHome: ends.ShardsPerHome(), OneHistory: len(m.Trims) == 0}
 	x.List = func(_ context.Context, id topology.ShardID, _ uint64) ([]copies.File, error) { return x.files[id], nil }
 	heads, err := x.addUnpacked(ctx)
 	if m.Heads == nil && err != nil {

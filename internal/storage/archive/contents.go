@@ -54,7 +54,7 @@ func Inspect(ctx context.Context, name string, s Store) (*Contents, error) {
 // InspectFolder is Inspect for one who knows the cluster's folder. That may be empty.
 func InspectFolder(ctx context.Context, name string, s Store, folder string) (*Contents, error) {
 	c := &Contents{store: &impatient{Store: s}, folder: folder, boundaries: map[topology.ShardID]uint64{}, fetched: map[string]error{}, small: map[string][]byte{}}
-	c.Source = copies.Source{Name: name, Unread: map[string]error{}, List: c.list}
+	c.Source = copies.Source{Name: name, Unread: map[string]error{}, List: c.list, LooseEnds: c.looseEnds}
 	switch id, err := readIdentity(ctx, c.store, folder); {
 	case err == nil:
 		c.Cluster, c.ShardsPerHome = id.Cluster, id.Shards
@@ -140,33 +140,59 @@ func (c *Contents) readReceipt(ctx context.Context, name, shardName, generation,
 
 // list takes the pieces first, and the newest of those. Nodes may be writing, and a file that is listed must not begin beyond those listed after it.
 func (c *Contents) list(ctx context.Context, id topology.ShardID, from uint64) (all []copies.File, _ error) {
+	folders, _, failure := c.foldersOfPieces(ctx, id, from)
+	for _, folder := range append(folders, volumesFolder(c.folder, id)) {
+		listed, err := listFiles(ctx, c.store, folder, 0)
+		all, failure = append(all, c.export(id, listed)...), cmp.Or(failure, err)
+	}
+	return all, failure
+}
+
+// looseEnds holds one folder's names at a time.
+func (c *Contents) looseEnds(ctx context.Context, id topology.ShardID, from uint64) (all []copies.File, _ error) {
+	_, folders, failure := c.foldersOfPieces(ctx, id, from)
+	for _, folder := range folders {
+		listed, err := listFiles(ctx, c.store, folder, 0)
+		continued := map[head]bool{}
+		for _, f := range listed {
+			continued[f.prev] = true
+		}
+		ends := slices.DeleteFunc(listed, func(f file) bool { return continued[f.end] })
+		all, failure = append(all, c.export(id, ends)...), cmp.Or(failure, err)
+	}
+	return all, failure
+}
+
+// foldersOfPieces returns those that may add to the volumes after an entry, and the older ones. The newest come first.
+func (c *Contents) foldersOfPieces(ctx context.Context, id topology.ShardID, from uint64) (recent, older []string, _ error) {
 	parent := path.Dir(piecesFolder(c.folder, id, 0))
 	objects, failure := c.store.List(ctx, parent, "")
 	if failure != nil {
 		failure = fmt.Errorf("list %s: %w", parent, failure)
 	}
-	var folders []string
 	back := 0
 	for _, o := range slices.Backward(objects) {
-		boundary, err := strconv.ParseUint(o.Name, 10, 64)
-		if err != nil || !o.IsFolder || back == foldersBack {
-			continue
-		}
-		if folders = append(folders, path.Join(parent, o.Name)); boundary <= from {
-			back++
-		}
-	}
-	for _, folder := range append(folders, volumesFolder(c.folder, id)) {
-		listed, err := listFiles(ctx, c.store, folder, 0)
-		failure = cmp.Or(failure, err)
-		for _, f := range listed {
-			stored := storedFile{c, f}
-			found := copies.Volume(id, f.prev.exported(), f.end.exported(), stored)
-			found.Content = storedContent{found.Content, stored}
-			all = append(all, found)
+		switch boundary, err := strconv.ParseUint(o.Name, 10, 64); {
+		case err != nil || !o.IsFolder:
+		case back == foldersBack:
+			older = append(older, path.Join(parent, o.Name))
+		default:
+			if recent = append(recent, path.Join(parent, o.Name)); boundary <= from {
+				back++
+			}
 		}
 	}
-	return all, failure
+	return recent, older, failure
+}
+
+func (c *Contents) export(id topology.ShardID, listed []file) (all []copies.File) {
+	for _, f := range listed {
+		stored := storedFile{c, f}
+		found := copies.Volume(id, f.prev.exported(), f.end.exported(), stored)
+		found.Content = storedContent{found.Content, stored}
+		all = append(all, found)
+	}
+	return all
 }
 
 func (h head) exported() copies.Head { return copies.Head{Index: h.index, Hash: h.hash} }

@@ -32,3 +32,20 @@ func TestAFolderThatCannotBeListedMayHoldTheNewerCluster(t *testing.T) {
 	_, err = archive.Inspect(t.Context(), "the store", private{r.store, "newer"})
 	mustSay(t, err, "cannot tell whether the folder newer holds a cluster")
 }
+
+// Every disk was put back, under a release that then overwrote the receipts. What was lost never reached a volume.
+func TestAHistoryThatLiesOnlyInOldPiecesIsSeen(t *testing.T) {
+	r := newRegion(t)
+	r.rounds(1)
+	r.logs[firstShard].Entries = r.logs[firstShard].Entries[:32]
+	for _, name := range r.store.Names("receipts/") {
+		delete(r.store.Files, name)
+	}
+	r.nodes = []*node{r.boot(r.nodes[0].Self)}
+	for range 5 {
+		r.grow(10)
+		r.rounds(1)
+	}
+	_, err := r.read()
+	mustSay(t, err, "has no receipt, and ends at entry 35")
+}

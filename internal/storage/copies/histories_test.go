@@ -5,11 +5,12 @@ import (
 	"io/fs"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
 )
@@ -141,15 +142,57 @@ func TestAnAncestorsReceiptShowsWhereAHistoryWasGivenUp(t *testing.T) {
 	}
 }
 
-func TestAMissingFileRevivesNothingBesideAnOlderReceipt(t *testing.T) {
-	if knownissue.StillFails(t, "nothing-shows-where-a-salvage-cut", `it keeps 20 entries`) {
-		return
-	}
-	first := founded(20)
-	second := first.salvaged(2, 8, 22)
+// salvagedByTheLastRelease has a record in each of 20 entries, and keeps some of them.
+func salvagedByTheLastRelease(kept int) (first, second history) {
+	log := volumetest.NewLog(busy, 1)
+	log.Grow(kept)
+	through := ledger.Micros(log.Now / time.Microsecond)
+	log.Grow(20 - kept)
+	first = founded(0)
+	first.entries = log.Entries
+	second = first.salvaged(2, kept, 30-kept)
+	second.lineage[1].Kind, second.lineage[1].Through = generation.KindSalvaged, through
+	return first, second
+}
+
+// lackingTheCut has the earlier history, but nothing that says where the later one left it.
+func lackingTheCut(first, second history) *store {
 	s := newStore("s").with(first, 0, 8, 20).with(second, 25, 30).claiming(second, 30)
 	s.Claims[0].Inherited = shard.Place{}
-	if log, _, err := restoreDespite(s); err != nil || !volumetest.Same(log, first.entries[:8]) {
+	return s
+}
+
+func TestAMissingFileRevivesNothingBesideAnOlderReceipt(t *testing.T) {
+	for kept := 1; kept <= 20; kept++ {
+		first, second := salvagedByTheLastRelease(kept)
+		for _, s := range []*store{lackingTheCut(first, second), lackingTheCut(first, second).claiming(first, 20)} {
+			if log, _, err := restoreDespite(s); err != nil || !volumetest.Same(log, first.entries[:kept]) {
+				t.Errorf("it keeps %d entries, and not %d: %v", len(log), kept, err)
+			}
+		}
+	}
+}
+
+func TestOnlyTheOperatorCanPlaceACutThatNothingDates(t *testing.T) {
+	first, second := salvagedByTheLastRelease(12)
+	second.lineage[1].Bare = 1 // That may be this shard.
+	s := lackingTheCut(first, second)
+	if log, names, err := restoreDespite(s); err != nil || len(log) > 0 || !slices.Equal(names, []string{busy.String() + ":1-"}) {
+		t.Errorf("without %v, it keeps %d entries: %v", names, len(log), err)
+	}
+	if log, err := restore([]*store{s}, busy.String()+":13-"); err != nil || !volumetest.Same(log, first.entries[:12]) {
+		t.Errorf("it keeps %d entries: %v", len(log), err)
+	}
+}
+
+func TestABackupOfTheKeptGenerationIsTrustedUpToItsGap(t *testing.T) {
+	first, second := salvagedByTheLastRelease(12)
+	second.lineage[1].Bare = 1
+	backup := newStore("backup").with(second, 0, 10).with(second, 25, 30).claiming(second, 30)
+	backup.OneHistory, backup.Claims[0].Inherited = true, shard.Place{}
+	stores := []*store{lackingTheCut(first, second), backup}
+	_, err := restore(stores)
+	if log, err := restore(stores, namesIn(err)...); err != nil || !volumetest.Same(log, first.entries[:10]) {
 		t.Errorf("it keeps %d entries: %v", len(log), err)
 	}
 }

@@ -14,9 +14,12 @@ import (
 
 // inventory is every source's files of one shard, and what has been learned by reading them.
 type inventory struct {
-	id       topology.ShardID
-	links    []*link // By where they begin, and then the longest first.
-	from     uint64  // See Source.List.
+	id    topology.ShardID
+	links []*link // By where they begin, and then the longest first.
+	from  uint64  // See Source.List.
+	// thorough means that it has Source.LooseEnds too. That costs a listing for each volume, which a salvage, with every shard stopped, cannot afford.
+	// Nor need it: the disks have chosen its history.
+	thorough bool
 	unlisted []Doubt
 	failures int // How many files have failed.
 }
@@ -55,6 +58,11 @@ func (v *inventory) list(ctx context.Context, sources []*Source, from uint64) bo
 	}
 	for _, source := range sources {
 		files, err := source.List(ctx, v.id, from)
+		if err == nil && v.thorough && source.LooseEnds != nil {
+			var ends []File
+			ends, err = source.LooseEnds(ctx, v.id, from)
+			files = append(files, ends...)
+		}
 		if err != nil {
 			v.unlisted = append(v.unlisted, Doubt{Name: source.Name, Why: fmt.Errorf("it cannot be read in full: %w", err)})
 		}

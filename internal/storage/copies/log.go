@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -32,7 +33,8 @@ type Log struct {
 	route    route   // It may be empty.
 	others   []route // The branches that were not chosen.
 	stranded []*link
-	limit    uint64 // See lastInherited.
+	trust    trust
+	reached  ledger.Micros // The time of the newest record up to End. See trust.through.
 	// atLeap means that the route goes on, into a later generation.
 	atLeap bool
 	doubts []Doubt
@@ -74,11 +76,15 @@ func (s *Set) follow(ctx context.Context, id topology.ShardID, base generation.B
 	return l, ctx.Err()
 }
 
-func (s *Set) newLog(ctx context.Context, id topology.ShardID, base generation.Base) *Log {
+func (s *Set) inventoryOf(id topology.ShardID) *inventory {
 	if s.inventories[id] == nil {
 		s.inventories[id] = newInventory(id)
 	}
-	l := &Log{End: base.End, inventory: s.inventories[id], set: s, base: base}
+	return s.inventories[id]
+}
+
+func (s *Set) newLog(ctx context.Context, id topology.ShardID, base generation.Base) *Log {
+	l := &Log{End: base.End, inventory: s.inventoryOf(id), set: s, base: base}
 	for _, k := range l.links {
 		k.visited = false
 	}
@@ -114,7 +120,7 @@ func (l *Log) choose(ctx context.Context) {
 			l.route = slices.MaxFunc(candidates, func(a, b route) int { return l.compare(ctx, a, b) })
 		}
 		l.others = slices.DeleteFunc(all, func(r route) bool { return l.route != nil && r.last() == l.route.last() })
-		l.limit = l.lastInherited(ctx)
+		l.trust = l.trustRoute(ctx)
 
 		unmet := func(c Claim) bool { return !l.holds(ctx, l.route, HeadOf(c.End)) }
 		fallsShort := len(l.beyondGaps(ctx)) > 0 || slices.ContainsFunc(l.claims(l.set.isKept), unmet)
@@ -219,6 +225,7 @@ func (l *Log) readLink(ctx context.Context, k *link, last uint64, visit func(sha
 			case l.isBeyondGeneration(e):
 				stop = errLeap
 			default:
+				l.noteTime(e)
 				l.End, stop = e.Place(), visit(e)
 			}
 			return stop
@@ -237,13 +244,16 @@ func (l *Log) readLink(ctx context.Context, k *link, last uint64, visit func(sha
 // isBeyondGeneration reports whether an entry is of a later one, or is one that a salvage may have given up.
 func (l *Log) isBeyondGeneration(e shard.Entry) bool {
 	inherited, inherits := l.set.inherited[l.id]
-	wasGivenUp := e.Index > l.limit || inherits && e.Index > inherited.Index && generation.Leaps(e.Epoch, l.set.epoch)
+	wasGivenUp := !l.trust.covers(e, l.reached) || inherits && e.Index > inherited.Index && generation.Leaps(e.Epoch, l.set.epoch)
 	return wasGivenUp || l.set.pinned && generation.Leaps(l.set.epoch, e.Epoch)
 }
 
 // account dates the log, and notes a doubt for all that it leaves.
 func (l *Log) account(ctx context.Context) {
 	l.doubts, l.furthest = slices.Clone(l.unlisted), l.End.Index
+	if l.atLeap && l.trust.sure <= l.End.Index && l.End.Index < l.trust.most {
+		l.doubtCut()
+	}
 	l.accountForBranches(ctx)
 	dated := l.accountForClaims(ctx)
 	if tips := l.beyondGaps(ctx); len(tips) > 0 {

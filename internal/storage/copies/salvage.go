@@ -78,7 +78,7 @@ func copiedBy(n topology.NodeID, rebuilding []topology.ShardID, call obey) *Sour
 		}
 		return all, failure
 	}
-	return &Source{Name: n.String() + "-volumes", List: list}
+	return &Source{Name: n.String() + "-volumes", OneHistory: true, List: list}
 }
 
 // copiedFile implements Bytes.

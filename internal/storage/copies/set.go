@@ -149,6 +149,7 @@ func (s *Set) isLater(c Claim) bool { return !s.isKept(c) && includes(c.Lineage,
 func (s *Set) EachEntry(ctx context.Context, visit func(slot int, e shard.Entry) error) error {
 	var logs []*Log
 	for slot, id := range topology.Shards(s.ShardsPerHome) {
+		s.inventoryOf(id).thorough = true
 		l, err := s.follow(ctx, id, generation.Base{End: shard.Root}, func(e shard.Entry) error { return visit(slot, e) })
 		if err != nil {
 			return err

@@ -17,6 +17,9 @@ type Source struct {
 
 	Region topology.Site // Whose store it is, if it is known to be one.
 
+	// OneHistory means that all of its files are on the chains that it claims. Without claims, they are of the disks' generation.
+	OneHistory bool
+
 	Claims []Claim
 	// Unplaced is damage whose entries are not known, and which may be why some are missing.
 	Unplaced []error
@@ -26,6 +29,8 @@ type Source struct {
 	// List returns a shard's files. It may leave out those that end by the entry from, if they should only repeat what others hold.
 	// With an error it returns those that it could list.
 	List func(ctx context.Context, id topology.ShardID, from uint64) ([]File, error)
+	// LooseEnds, unless it is nil, returns the last of each run of files that List leaves out. One that is on no branch shows another history.
+	LooseEnds func(ctx context.Context, id topology.ShardID, from uint64) ([]File, error)
 }
 
 // Claim is a receipt's or a manifest's word that a log reaches End, and has every record that was acknowledged before Through.
