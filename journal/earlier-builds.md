@@ -31,6 +31,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | Behind a proxy, the TypeScript SDK [called a write invalid that had committed](bugs/typescript-believes-too-much.md) | Look in your logs for `incomplete envelope`, and send those requests again |
 | After a salvage or a restore, [money was withdrawn or staked twice](bugs/a-loss-lets-money-be-spent-twice.md), [a payout was reversed](bugs/a-lost-penny-reverses-a-payout.md), or [accepted bets were refunded](bugs/refunds-after-a-loss-go-unnamed.md) | Look up the withdrawals and self-exclusions from just before the loss, and resolve its bets. `homeward books check --keys` names the reversals |
 | A local read [stated too late an epoch](bugs/a-local-read-states-a-later-epoch.md) | Nothing records it, and no record was changed |
+| A restore [revived given-up bets if a file was missing](bugs/nothing-shows-where-a-salvage-cut.md), or [missed a history in old pieces](bugs/a-fork-in-old-pieces-goes-unseen.md) | Run `homeward verify` on the old stores with this build |
 
 ## Could harm a ledger, up to `ccb1f64`
 

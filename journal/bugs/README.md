@@ -20,7 +20,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
-- [With older receipts and a missing file, a restore brings back what a salvage gave up](nothing-shows-where-a-salvage-cut.md)
 - [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
 - [Creations and changes of accounts need no credit, so a flood of them keeps others out](bulk-work-needs-no-credit.md)
 - [A sparse market whose volumes are in S3 cannot be voided, or paid out from a file](a-season-long-market-cannot-be-paid-out.md)
@@ -70,6 +69,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [After a loss, accepted bets were refunded and not named](refunds-after-a-loss-go-unnamed.md)
 - [A local read stated a later epoch than that of its contents](a-local-read-states-a-later-epoch.md)
 - [A file with rounded ids was paid twice, and ordinary ids were refused](rounded-ids-are-paid-twice.md)
+- [With older receipts and a missing file, a restore brought back what a salvage gave up](nothing-shows-where-a-salvage-cut.md)
+- [A restore passed over a second history that lay only in old pieces](a-fork-in-old-pieces-goes-unseen.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -431,6 +432,8 @@ These, and all below, are mended.
 - [Batches within the documented bounds were refused](a-full-batch-is-refused.md)
 - [After nine suspensions of a prefix, its reopen left the markets shut](a-ninth-suspension-outlasts-its-prefix.md)
 - [Suspensions took a page of markets over 4 MiB](suspensions-burst-a-page.md)
+- [A missing or left-over file let `found` or `restore` begin a second ledger](the-operators-files-disarm-found-and-restore.md)
+- [`serve --check` passed a `data_dir` that `serve` refused](serve-check-passes-a-bad-data-dir.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

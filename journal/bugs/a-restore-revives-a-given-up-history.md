@@ -9,7 +9,7 @@ An independent test of restores rotted a salvaged generation's first piece, and 
 Only the plan said where the salvage had cut the log, and a restore has no plan. Once the true branch was out of reach, the abandoned one was the best left. Two tests had exceptions for just this.
 
 ## Fix
-A receipt now says where its generation began. For an older receipt, the restore follows the names of files back from it, damaged or not, and keeps the earlier generation only as far as those prove it. [One case is left](nothing-shows-where-a-salvage-cut.md).
+A receipt now says where its generation began. For an older receipt, the restore follows the names of files back from it, damaged or not, and keeps the earlier generation only as far as those prove it. [A missing file was mended later](nothing-shows-where-a-salvage-cut.md).
 
 ## Test
 `TestADamagedFilesNameShowsWhereAHistoryWasGivenUp` and `TestAnAncestorsReceiptShowsWhereAHistoryWasGivenUp`. `TestAllThatTheSourcesCanSupplyIsKeptOrTheCommandIsRefused` and `TestStoresThatHangForgetAndLie` have lost their exceptions.

@@ -11,7 +11,7 @@ Both looked only at the disks.
 ## Fix
 `found` lists both stores through every node, and refuses if either has a ledger of this cluster. If `cluster.json` has had a generation's token, a store that is empty or cannot be read stops it too, and `status` advises a restore.
 At first an empty one passed. An independent test of restores showed that a mount point with nothing mounted looks just so.
-A file straight from `init` only gets a warning for such a store, since a new cluster's store need not be ready.
+A file straight from `init` at first got only a warning for a store that could not be read. [That was wrong](the-operators-files-disarm-found-and-restore.md).
 
 ## Test
 `TestNoLedgerIsFoundedBesideAStoreThatMayHoldOne`.
