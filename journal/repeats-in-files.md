@@ -19,14 +19,20 @@ A spreadsheet saves `007` as `7` and `3-12` as `12-Mar`. Each is a new key, so a
 
 Text is left alone by a spreadsheet, so two texts differ if their bytes do. Two numbers differ unless one is the other, rounded. Any other two values,
 such as a date and a number, count as the same if the amounts are equal, unless they are laid out alike with different numbers, as two days of a year are.
-If the amounts differ, the new name must also show the old one's date. [The first rules](bugs/rounded-ids-are-paid-twice.md) were wrong in both directions.
+If the amounts differ, one name must also show the other's date. Two lines of one file must do both, unless their request ids differ only in leading zeros.
+[The first rules](bugs/rounded-ids-are-paid-twice.md) were wrong in both directions, and so were [the second](bugs/resend-sends-changed-names.md).
 
 ## What it cannot tell
 
-- A file that was changed before its first run, unless the account's true name has a bet on the market, or all its long request ids are rounded.
-- A line whose amount was corrected too, if its account became a date, its request id was a time or a truth value that became a number, or its date lost a part.
-- A file that has both spellings. Those are taken for two payments.
-- An original that is a value only in another language and begins with its month, such as `okt-1`.
+In each of these cases an ordinary file has the same bytes, and meets the same ledger.
+
+- A file that was changed before its first run, unless the account's true name has a bet on the market, or all its long request ids are rounded. A request that a salvage lost is a first run too.
+- A line whose amount was corrected while its day and month changed places. That is also another day's payment.
+- An original that is a value only in another language and begins with its month, such as `okt-1`. That is also text, like `win-1`.
+- A cut between two lines, or inside an amount that ends the file. The whole file later pays the missing lines, or names the short one.
+- A cut inside the last name, on a first run, if what is left looks like the other lines' names.
+
+`--total` catches every cut.
 
 ## When to decide again
 

@@ -17,8 +17,8 @@ type Table struct {
 	Columns  []string // The header must have these,
 	Optional []string // and may have these.
 	Figure   string   // The one of Columns that holds a number, which tells a row from a title or a note.
-	// NoCutText refuses a file that ends in one of the other Columns, with no line end to show that the field is whole.
-	NoCutText bool
+	// Unended, unless it is nil, is told if the file ends in one of Columns, with no line end to show that the field is whole.
+	Unended func(column string)
 }
 
 // EachRow gives add the fields of the table's columns and then of its optional ones, wherever the file has them. It holds the
@@ -41,8 +41,8 @@ func (t Table) EachRow(from io.Reader, add func(line int, fields []string) error
 	if err != nil {
 		return err
 	}
-	if last := h.named - 1; t.NoCutText && last != h.figure && slices.Contains(h.places, last) && !bytes.HasSuffix(text, []byte("\n")) {
-		return fmt.Errorf("line %d: it has no line end, so its last field may be cut off: check that, and end the line", 1+bytes.Count(text, []byte("\n")))
+	if last := slices.Index(h.places, h.named-1); t.Unended != nil && last >= 0 && !bytes.ContainsAny(text[len(text)-1:], "\n\""+string(h.separator)) {
+		t.Unended(t.Columns[last])
 	}
 	places := slices.Concat(h.places, h.optional)
 	picked := make([]string, len(places))

@@ -22,7 +22,8 @@ var savedAs = map[string][]string{
 	"3-12":                        {"12-Mar", "12-mrt", "2027-03-12", "46458", "03.12.2027"},
 	"sept2":                       {"02-Sep", "Sep-02"},
 	"10-2027":                     {"okt-27"},
-	"2027-01-09T10:30:00":         {"46396.4375"},
+	"2027-01-09T10:30:00":         {"46396.4375", "46396", "09.01.2027"},
+	"2027-10-12":                  {"okt-27", "12-Oct", "12-okt"},
 	"9:5":                         {"09:05:00", "0.378472222222222"},
 	"true":                        {"TRUE", "1"},
 }
@@ -121,7 +122,7 @@ func (f *file) against(ledger map[key]int64) error {
 	for i, r := range f.rows {
 		_, f.rows[i].paid = ledger[r.key]
 	}
-	search := f.findRepeats()
+	search := f.findRepeats(nil)
 	for k, amount := range ledger {
 		search.compare(payment{k, amount})
 	}
@@ -153,6 +154,8 @@ func TestEveryRespeltLineOfAPaidFileIsNamed(t *testing.T) {
 			for i, cell := range row {
 				if forms := savedAs[cell]; forms != nil && s.IntN(2) == 0 {
 					row[i] = oneOf(s.Rand, forms...)
+				} else if s.columns[i] == "amount" && cell != "amount" && seed%4 >= 2 {
+					row[i] += "0" // It was opened to correct the amounts.
 				}
 			}
 		}

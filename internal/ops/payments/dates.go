@@ -9,8 +9,11 @@ import (
 )
 
 var (
-	wordOrNumeral = regexp.MustCompile(`[a-z]+|\d+`)
-	fullYear      = regexp.MustCompile(`^(?:19|20)(\d\d)$`)
+	wordOrNumeral     = regexp.MustCompile(`[a-z]+|\d+`)
+	fullYear          = regexp.MustCompile(`^(?:19|20)(\d\d)$`)
+	serialDate        = regexp.MustCompile(`^(?:\d{5}(?:\.\d+)?|0\.\d+)$`)
+	fractionOfASecond = regexp.MustCompile(`(:\d\d)\.\d+`)
+	timeMarks         = []string{"t", "z", "am", "pm"}
 	// dayZero is where a spreadsheet counts from, when it saves a date as five digits.
 	dayZero = time.Date(1899, time.December, 30, 0, 0, 0, 0, time.UTC)
 )
@@ -37,22 +40,77 @@ func dateParts(name string) []string {
 	return parts
 }
 
-// showsDate reports whether a name has every part of a date or a time, in any order.
-func showsDate(name, date string) bool {
-	if days, err := strconv.Atoi(name); err == nil && len(name) == 5 {
-		name = dayZero.AddDate(0, 0, days).Format(time.DateOnly)
+// asDate returns the date or the time for which a spreadsheet saves a number: days since dayZero, and a fraction of a day. It leaves other names alone.
+func asDate(name string) string {
+	if !serialDate.MatchString(name) {
+		return name
 	}
-	spare, wanted := dateParts(name), dateParts(date)
+	days, _ := strconv.ParseFloat(name, 64) // It has the form of one.
+	moment := dayZero.Add(time.Duration(days * float64(24*time.Hour))).Round(time.Second)
+	switch {
+	case days < 1:
+		return moment.Format(time.TimeOnly)
+	case !strings.Contains(name, "."):
+		return moment.Format(time.DateOnly)
+	}
+	return moment.Format(time.DateTime)
+}
+
+// partsIfDate returns the parts of the date or the time that a name may show, or nil.
+func partsIfDate(name string) []string {
+	if name = asDate(name); strings.Trim(name, "0123456789") == "" || !mayBeSaved(name) {
+		return nil
+	}
+	name = fractionOfASecond.ReplaceAllString(name, "$1")
+	parts := slices.DeleteFunc(dateParts(name), func(part string) bool { return slices.Contains(timeMarks, part) })
+	tooLarge := func(part string) bool { return len(part) > 2 && !isWord(part) }
+	if len(parts) < 2 || slices.ContainsFunc(parts, tooLarge) {
+		return nil
+	}
+	return parts
+}
+
+func isWord(part string) bool { return part >= "a" }
+
+func isMonth(part string) bool {
+	month, _ := strconv.Atoi(part) // A word is 0.
+	return month >= 1 && month <= 12
+}
+
+// sameDate reports whether one name has every part of the other's date or time. A spreadsheet may add a year or seconds, or leave some parts out.
+func sameDate(was, now string) bool {
+	// Only its year tells okt-27 from text such as win-27.
+	if monthAndYear.MatchString(now) && !isValue(now) && len(dateParts(was)) > 2 && !strings.Contains(was, "20"+now[len(now)-2:]) {
+		return false
+	}
+	a, b := partsIfDate(was), partsIfDate(now)
+	switch {
+	case a == nil || b == nil:
+		return false
+	case pattern(was) == pattern(now):
+		return slices.Equal(a, b)
+	}
+	return hasParts(a, b) || hasParts(b, a)
+}
+
+// hasParts reports whether a date has all the wanted parts, in any order. A word may be a month in another language.
+func hasParts(date, wanted []string) bool {
+	spare := slices.Clone(date)
+	take := func(fits func(string) bool) bool {
+		at := slices.IndexFunc(spare, fits)
+		if at >= 0 {
+			spare = slices.Delete(spare, at, at+1)
+		}
+		return at >= 0
+	}
+	var missing []string
 	for _, part := range wanted {
-		at := slices.Index(spare, part)
-		if month, _ := strconv.Atoi(part); at < 0 && month >= 1 && month <= 12 {
-			// A word may be that month in another language.
-			at = slices.IndexFunc(spare, func(word string) bool { return len(word) >= 3 && letters.MatchString(word) })
+		if !take(func(other string) bool { return other == part }) {
+			missing = append(missing, part)
 		}
-		if at < 0 {
-			return false
-		}
-		spare = slices.Delete(spare, at, at+1)
 	}
-	return len(wanted) > 1
+	if len(missing) != 1 {
+		return len(missing) == 0
+	}
+	return isMonth(missing[0]) && take(isWord) || isWord(missing[0]) && take(isMonth)
 }

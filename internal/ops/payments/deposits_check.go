@@ -31,7 +31,7 @@ func (f *Deposits) check(ctx context.Context, c *client.Client, report func(Prog
 	if err := f.lookUpKeys(ctx, c, accounts, report); err != nil {
 		return nil, err
 	}
-	return accounts, searchStatements(ctx, c, f.findRepeats(), accounts)
+	return accounts, searchStatements(ctx, c, f.findRepeats(nil), accounts)
 }
 
 // readAccounts comes first because a read is far quicker than a lookup, and the longest files are those that open accounts.
@@ -80,6 +80,18 @@ func (f *Deposits) lookUpKeys(ctx context.Context, c *client.Client, accounts ma
 	})
 }
 
+// accountsInDoubt returns those with an unpaid line whose request id may have been changed or cut.
+func (f *file) accountsInDoubt() map[string]bool {
+	accounts := map[string]bool{}
+	for _, r := range f.rows {
+		changed, cut := !f.AllowLookalikes && mayBeSaved(r.requestID), f.unended == "request_id" && r == f.last()
+		if !r.paid && (changed || cut) {
+			accounts[r.account] = true
+		}
+	}
+	return accounts
+}
+
 // searchStatements compares every deposit of the accounts that have a line in doubt.
 func searchStatements(ctx context.Context, c *client.Client, search *repeats, accounts map[string]standing) error {
 	var pages []client.Request
@@ -90,7 +102,7 @@ func searchStatements(ctx context.Context, c *client.Client, search *repeats, ac
 			return comparePage(ctx, c, search, request.(client.AccountRead), result)
 		})
 	}
-	for account := range search.byAccount {
+	for account := range search.accountsInDoubt() {
 		for after, end := uint64(0), accounts[account].entries; after < end; after += entriesPerPage {
 			limit := min(end-after, entriesPerPage)
 			pages = append(pages, client.AccountRead{Account: account, After: after, Limit: uint32(limit)})

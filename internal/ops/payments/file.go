@@ -31,9 +31,11 @@ type Options struct {
 // file is the valid lines of a file, no two of which have the same key.
 type file struct {
 	Options
-	noun  string // What each line is.
-	rows  []row
-	byKey map[key]int // Places in rows.
+	noun    string // What each line is.
+	remedy  string // What to do about a line that may be a repeat.
+	unended string // The column in which the file ends, if it has no last line end.
+	rows    []row
+	byKey   map[key]int // Places in rows.
 }
 
 type key struct{ account, requestID string }
@@ -48,11 +50,12 @@ type row struct {
 // readFile reads a file as a spreadsheet saves it. An error names its line.
 func readFile(from io.Reader, noun string, options Options, validate func(r row, markets []string) error) (file, error) {
 	f, total := file{Options: options, noun: noun, byKey: map[key]int{}}, int64(0)
+	f.remedy = exportAsText + "If a line is a new " + noun + ", send it by itself with --request-id, and then run this again. If all are, give --allow-lookalikes"
 	table := input.Table{
-		Columns:   strings.Split(Header, ","),
-		Optional:  []string{"market", "market_id", "kind", "outcome"}, // These could say that a line must not be paid.
-		Figure:    "amount",
-		NoCutText: options.Total != nil, // The one cut that a total cannot show.
+		Columns:  strings.Split(Header, ","),
+		Optional: []string{"market", "market_id", "kind", "outcome"}, // These could say that a line must not be paid.
+		Figure:   "amount",
+		Unended:  func(column string) { f.unended = column },
 	}
 	err := table.EachRow(from, func(line int, fields []string) (err error) {
 		if err := checkLabels(noun, fields[5], fields[6]); err != nil {
@@ -82,6 +85,10 @@ func readFile(from io.Reader, noun string, options Options, validate func(r row,
 		err = fmt.Errorf("it has no %s below its header", noun)
 	case f.Total != nil && *f.Total != total:
 		err = fmt.Errorf("line %d: the file ends here with a total of %d, and --total is %d: it may be cut off", f.rows[len(f.rows)-1].line, total, *f.Total)
+	case f.Total != nil && f.unended != "" && f.unended != "amount":
+		err = f.mayBeCut("no total vouches for its last field")
+	default:
+		err = f.checkLastID()
 	}
 	return f, err
 }

@@ -31,7 +31,21 @@ func mayBecome(was, now string) bool {
 
 // sameValue asks more than mayBecome does: the new name must show the old one's number or date.
 func sameValue(was, now string) bool {
-	return was == now || sameNumber(was, now) || layout(was) != layout(now) && mayBecome(was, now) && showsDate(now, was)
+	if was == now || sameNumber(asNumeral(was), asNumeral(now)) {
+		return true
+	}
+	return layout(was) != layout(now) && mayBecome(was, now) && sameDate(was, now)
+}
+
+// asNumeral returns the number for which a truth value stands. It leaves other names alone.
+func asNumeral(name string) string {
+	switch {
+	case strings.EqualFold(name, "true"):
+		return "1"
+	case strings.EqualFold(name, "false"):
+		return "0"
+	}
+	return name
 }
 
 var (
@@ -42,7 +56,11 @@ var (
 	// These are dates with a month in any language, such as 12-mrt and okt-27.
 	dayAndMonth  = regexp.MustCompile(`^\d\d?[-.][a-z]{3,5}\.?(?:[-.]\d+)?$`)
 	monthAndYear = regexp.MustCompile(`^[A-Za-z]{3,5}\.?-\d\d$`)
+	// spreadsheetsOwn is the forms that a spreadsheet writes by default, and that a program hardly chooses as a name.
+	spreadsheetsOwn = regexp.MustCompile(`^(?:TRUE|FALSE|\d\d?-` + shortMonth + `(?:-\d\d)?|` + shortMonth + `-\d\d)$`)
 )
+
+const shortMonth = `(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
 
 // isValue reports whether a name could be read as a number, a date, a time or a truth value.
 func isValue(name string) bool {
@@ -51,7 +69,7 @@ func isValue(name string) bool {
 		return true
 	}
 	isText := func(word string) bool {
-		marksTime := slices.Contains([]string{"t", "z", "am", "pm"}, word) && !strings.HasPrefix(name, word)
+		marksTime := slices.Contains(timeMarks, word) && !strings.HasPrefix(name, word)
 		return !marksTime && monthOf(word) == 0
 	}
 	return numerals.MatchString(name) && !slices.ContainsFunc(letters.FindAllString(name, -1), isText)
@@ -70,11 +88,36 @@ func layout(name string) string {
 	}, name)
 }
 
-// inOneSeries reports whether two different names are different values in one layout, as 31.03.27 and 01.04.27 are.
-// A new form of the same value would have another layout, or a day and a month that had changed places, as none do after a year.
+// pattern is like layout, but is the same for 3-9 and 3-10, and for 31-Mar and 1-Apr.
+func pattern(name string) string {
+	return wordOrNumeral.ReplaceAllStringFunc(strings.ToLower(name), func(part string) string {
+		switch {
+		case monthOf(part) != 0:
+			return "M"
+		case isWord(part):
+			return part
+		case fullYear.MatchString(part):
+			return "Y"
+		}
+		return "0"
+	})
+}
+
+// inOneSeries reports whether two different names are different values in one form, as 31.03.27 and 1.04.27 are.
+// A new form of the same value would have another pattern, or the same numbers. A day and a month may have changed places, as none do after a year.
 func inOneSeries(a, b string) bool {
-	sorted := func(name string) []string { return slices.Sorted(slices.Values(numerals.FindAllString(name, -1))) }
-	return layout(a) == layout(b) && (yearFirst.MatchString(a) || !slices.Equal(sorted(a), sorted(b)))
+	var x, y []string
+	switch {
+	case layout(a) == layout(b):
+		x, y = numerals.FindAllString(a, -1), numerals.FindAllString(b, -1)
+	case pattern(a) == pattern(b):
+		x, y = dateParts(a), dateParts(b)
+	}
+	if !yearFirst.MatchString(a) {
+		slices.Sort(x)
+		slices.Sort(y)
+	}
+	return !slices.Equal(x, y)
 }
 
 // number is the value 0.digits × 10^point. Its digits neither begin nor end with 0, so equal values are equal numbers.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/kestrel-odds/homeward/client"
 )
@@ -27,12 +28,12 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 				if err := f.notePaid(p, r); err != nil {
 					return err
 				}
-			} else if r.Outcome == client.Accepted && (isValue(p.account) || isValue(p.requestID)) {
+			} else if r.Outcome == client.Accepted && (isValue(p.account) || isValue(p.requestID) || f.checkLastAgainst(p) != nil) {
 				others = append(others, p)
 			}
 		case r.Outcome != client.Accepted:
 		case r.Kind == client.KindBet:
-			if isValue(r.Account) {
+			if mayBeSaved(r.Account) || strings.HasPrefix(r.Account, f.last().account) {
 				bettors[r.Account] = true
 			}
 			delete(strangers, r.Account) // It has paid for a bet, so it exists.
@@ -41,11 +42,11 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 		}
 		report(Progress{Checking: true, Done: int(head.Position - r.Position + 1), Total: int(head.Position)})
 	}
-	search := f.findRepeats()
+	search := f.findRepeats(bettors)
 	for _, p := range others {
 		search.compare(p)
 	}
-	if err := cmp.Or(checkBettors(search, bettors), search.err()); err != nil {
+	if err := cmp.Or(search.checkBettors(), f.checkLastAccount(bettors), search.err()); err != nil {
 		return err
 	}
 	if err := f.checkEscrow(head); err != nil {
@@ -116,23 +117,4 @@ func checkAccounts(ctx context.Context, c *client.Client, lines map[string]int) 
 		account := request.(client.AccountRead).Account
 		return fmt.Errorf("line %d: there is no account %s, and a payout opens none: check its name, or open it with a deposit", lines[account], account)
 	})
-}
-
-// checkBettors refuses a line for an account with no bet, if a bettor's account is the same number. It may be somebody else's.
-func checkBettors(lines *repeats, bettors map[string]bool) error {
-	for bettor := range bettors {
-		n, numbered := parseNumber(bettor)
-		if !numbered {
-			continue
-		}
-		for _, rounded := range n.roundings() {
-			for _, i := range lines.byNumber[rounded] {
-				if r := lines.rows[i]; !bettors[r.account] {
-					return fmt.Errorf("line %d: account %s has no bet on this market, but %s has, and a spreadsheet saves that as %[2]s: format the column as text",
-						r.line, r.account, bettor)
-				}
-			}
-		}
-	}
-	return nil
 }

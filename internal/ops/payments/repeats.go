@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,12 +22,14 @@ type payment struct {
 // a name. The ledger does: the line is new to it, and it has a payment like that line which no line of the file accounts for.
 type repeats struct {
 	*file
-	// The unpaid lines, as places in rows. The last two have only those whose account a spreadsheet may have written.
-	byAccount map[string][]int
-	byNumber  map[number][]int
-	byAmount  map[amountTo][]int
+	bettors map[string]bool // The accounts that have a bet on the market, or at least those that read as values.
+
+	// These hold the unpaid lines that have a name which a spreadsheet may have written.
+	accounts, requestIDs nameIndex
+	byAmount             map[amountTo][]int
 
 	found map[int]payment
+	cut   error // Why the last line may be cut off.
 }
 
 // amountTo is an amount, and whether its account is a number.
@@ -35,46 +38,61 @@ type amountTo struct {
 	numbered bool
 }
 
-// findRepeats must wait until the lines that are paid have been marked.
-func (f *file) findRepeats() *repeats {
-	s := &repeats{f, map[string][]int{}, map[number][]int{}, map[amountTo][]int{}, map[int]payment{}}
+// findRepeats must wait until the lines that are paid have been marked. It compares the file's lines with each other.
+func (f *file) findRepeats(bettors map[string]bool) *repeats {
+	s := &repeats{f, bettors, newNameIndex(), newNameIndex(), map[amountTo][]int{}, map[int]payment{}, nil}
+	if f.AllowLookalikes {
+		return s
+	}
+	var values []int
 	for i, r := range f.rows {
-		if r.paid || f.AllowLookalikes {
-			continue
-		}
-		if mayBeSaved(r.requestID) {
-			s.byAccount[r.account] = append(s.byAccount[r.account], i)
-		}
-		if mayBeSaved(r.account) {
-			n, numbered := parseNumber(r.account)
-			to := amountTo{r.amount, numbered}
-			if s.byAmount[to] = append(s.byAmount[to], i); numbered {
-				s.byNumber[n] = append(s.byNumber[n], i)
+		if mayBeSaved(r.account) || mayBeSaved(r.requestID) {
+			if values = append(values, i); !r.paid {
+				s.add(r, i)
 			}
 		}
+	}
+	for _, i := range values {
+		p := payment{f.rows[i].key, f.rows[i].amount}
+		s.note(p, fewest(s.accounts.like(p.account), s.requestIDs.like(p.requestID)), s.isListedTwice)
 	}
 	return s
 }
 
+func (s *repeats) add(r row, place int) {
+	s.accounts.add(r.account, place)
+	s.requestIDs.add(r.requestID, place)
+	if mayBeSaved(r.account) {
+		to := amountTo{r.amount, isNumber(r.account)}
+		s.byAmount[to] = append(s.byAmount[to], place)
+	}
+}
+
 // compare holds one of the ledger's payments against the unpaid lines.
 func (s *repeats) compare(p payment) {
-	if _, inFile := s.byKey[p.key]; inFile { // A file that has both names has kept them apart.
-		return
+	if _, inFile := s.byKey[p.key]; !inFile {
+		s.note(p, slices.Concat(s.accounts.like(p.account), s.sameAmount(p)), row.mayRepeat)
+		s.cut = cmp.Or(s.cut, s.checkLastAgainst(p))
 	}
-	candidates := [][]int{s.byAccount[p.account]}
-	if n, numbered := parseNumber(p.account); numbered {
-		for _, rounded := range n.roundings() {
-			candidates = append(candidates, s.byNumber[rounded])
-		}
-		candidates = append(candidates, s.byAmount[amountTo{p.amount, false}])
-	} else if isValue(p.account) {
-		candidates = append(candidates, s.byAmount[amountTo{p.amount, false}], s.byAmount[amountTo{p.amount, true}])
+}
+
+// sameAmount leaves out numbered accounts if the payment's is one too, since the index has any that it could have become.
+func (s *repeats) sameAmount(p payment) places {
+	switch others := s.byAmount[amountTo{p.amount, false}]; {
+	case isNumber(p.account):
+		return places{others}
+	case isValue(p.account):
+		return places{others, s.byAmount[amountTo{p.amount, true}]}
 	}
-	for _, places := range candidates {
-		for _, i := range places {
+	return nil
+}
+
+func (s *repeats) note(p payment, candidates places, repeats func(row, payment) bool) {
+	for _, list := range candidates {
+		for _, i := range list {
 			if len(s.found) > maxNamed {
 				return
-			} else if s.rows[i].mayRepeat(p) {
+			} else if s.rows[i].key != p.key && repeats(s.rows[i], p) {
 				s.found[i] = p
 			}
 		}
@@ -85,8 +103,42 @@ func (r row) mayRepeat(p payment) bool {
 	if r.amount == p.amount {
 		return mayBecome(p.account, r.account) && mayBecome(p.requestID, r.requestID)
 	}
-	// The file may have been opened to correct this very amount.
+	return r.hasValuesOf(p) // The file may have been opened to correct this very amount.
+}
+
+func (r row) hasValuesOf(p payment) bool {
 	return sameValue(p.account, r.account) && sameValue(p.requestID, r.requestID)
+}
+
+// isListedTwice compares two lines of a file, which may have been joined from an original and a saved copy.
+// It asks for more than mayRepeat does, since one spreadsheet would have changed both.
+func (s *repeats) isListedTwice(r row, other payment) bool {
+	switch {
+	case r.account == other.account && isNumber(r.requestID) && r.requestID == strings.TrimLeft(other.requestID, "0"):
+		return true
+	case r.account != other.account && s.bettors[r.account] && s.bettors[other.account]:
+		return false
+	}
+	return r.amount == other.amount && r.hasValuesOf(other)
+}
+
+// checkBettors refuses a line for an account with no bet, if a bettor's account is the same number or date. It may be somebody else's.
+func (s *repeats) checkBettors() error {
+	strangers := newNameIndex()
+	for i, r := range s.rows {
+		if !r.paid && !s.AllowLookalikes && !s.bettors[r.account] && mayBeSaved(r.account) {
+			strangers.add(r.account, i)
+		}
+	}
+	for bettor := range s.bettors {
+		for _, i := range slices.Concat(strangers.like(bettor)...) {
+			if r := s.rows[i]; sameValue(bettor, r.account) {
+				return fmt.Errorf("line %d: account %s has no bet on this market, but %s has, and a spreadsheet saves that as %[2]s: format the column as text",
+					r.line, r.account, bettor)
+			}
+		}
+	}
+	return nil
 }
 
 // shownDigits is how many digits of a long number a spreadsheet saves. It writes zeros for the rest.
@@ -102,30 +154,33 @@ func (f *file) checkRounding() (err error) {
 			return nil
 		case err == nil && !r.paid && !f.AllowLookalikes:
 			err = fmt.Errorf("line %d: its request id %s has only zeros after %d digits, like every long one in the file, so the %s could be made again under its true id\n%s",
-				r.line, r.requestID, shownDigits, f.noun, f.remedy())
+				r.line, r.requestID, shownDigits, f.noun, f.remedy)
 		}
 	}
 	return err
 }
 
 // err names the lines that were found, or else one that the file itself puts in doubt.
-func (s *repeats) err() error {
+func (s *repeats) err() error { return cmp.Or(s.cut, s.named(), s.checkRounding()) }
+
+func (s *repeats) named() error {
 	if len(s.found) == 0 {
-		return s.checkRounding()
+		return nil
 	}
 	var text strings.Builder
 	for _, i := range slices.Sorted(maps.Keys(s.found)) {
 		r, p := s.rows[i], s.found[i]
+		if r.amount == 0 { // It is a change of status, or a release of all that is left.
+			fmt.Fprintf(&text, "line %d: the request id %s may repeat the %s under %s\n", r.line, r.requestID, s.noun, p.requestID)
+			continue
+		}
 		fmt.Fprintf(&text, "line %d: %d to %s under the request id %s may repeat the %s of %d to %s under %s\n",
 			r.line, r.amount, r.account, r.requestID, s.noun, p.amount, p.account, p.requestID)
 	}
 	if len(s.found) > maxNamed {
 		text.WriteString("There may be more such lines. ")
 	}
-	return errors.New(text.String() + s.remedy())
+	return errors.New(text.String() + s.remedy)
 }
 
-func (f *file) remedy() string {
-	return "A spreadsheet changes names that look like numbers or dates: export the file again, with those columns as text. " +
-		"If a line is a new " + f.noun + ", send it by itself with --request-id, and then run this again. If all are, give --allow-lookalikes"
-}
+const exportAsText = "A spreadsheet changes names that look like numbers or dates: export the file again, with those columns as text. "

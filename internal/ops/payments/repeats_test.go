@@ -1,7 +1,9 @@
 package payments
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -80,6 +82,70 @@ func TestACorrectedAmountUnderARespeltDateIsRefused(t *testing.T) {
 	} {
 		if err := refusal(t, paid500(was), Options{}, 550, now); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestASeriesMayGrowADigitOrChangeItsMonth(t *testing.T) {
+	for was, now := range map[string]string{"3-9": "3-10", "3-99": "3-100", "9-win": "10-win", "31-Mar": "1-Apr", "9:55": "10:05", "2027-1-10": "2027-10-1"} {
+		if err := cmp.Or(refusal(t, paid500(was), Options{}, 500, now), refusal(t, nil, Options{}, 500, was, now)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// validIDs leaves out the forms that are refused as they are read.
+func validIDs(forms []string) []string {
+	return slices.DeleteFunc(slices.Clone(forms), func(form string) bool { return strings.Contains(form, "+") })
+}
+
+func TestAFileThatHasALineInTwoSpellingsIsRefused(t *testing.T) {
+	for was, forms := range savedAs {
+		for _, now := range validIDs(forms) {
+			for _, ledger := range []map[key]int64{nil, paid500(was)} {
+				if err := refusal(t, ledger, Options{}, 500, was, now); !strings.Contains(fmt.Sprint(err), "line 3:") {
+					t.Errorf("%s beside %s, after %v: got %v", now, was, ledger, err)
+				}
+			}
+			if err := refusal(t, nil, Options{AllowLookalikes: true}, 500, was, now); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+func TestAnAccountIsHeldAgainstTheBettors(t *testing.T) {
+	win := func(account string) Line { return Line{Account: account, RequestID: "win", Amount: 5} }
+	if err := CheckRepeats([]Line{win("007"), win("7")}, nil, map[string]bool{"007": true, "7": true}); err != nil {
+		t.Errorf("two bettors are taken for one: %v", err)
+	}
+	for was, forms := range savedAs {
+		for _, now := range validIDs(forms) {
+			if CheckRepeats([]Line{win(now)}, nil, map[string]bool{was: true}) == nil {
+				t.Errorf("%s is paid what %s won", now, was)
+			}
+		}
+	}
+}
+
+func TestACutCopyOfAPaidFilePaysNothingWithoutATotal(t *testing.T) {
+	for seed := range uint64(60) {
+		s := newSheet(seed, false)
+		text := s.text()
+		for end := range len(text) {
+			f, err := readEither(text[:end], false, Options{})
+			if err == nil && f.against(s.want) == nil && !f.last().paid {
+				t.Fatalf("seed %d: the last line of %q is paid again", seed, text[:end])
+			}
+		}
+	}
+}
+
+func TestALastRequestIdThatStopsShortIsRefused(t *testing.T) {
+	const start = "account,amount,request_id\nana,5,win-10\nbo,5,win-11\ncy,5,"
+	for last, refused := range map[string]bool{"win-1": true, "wi": true, "win-12": false, "win-1\n": false, `"win-1"`: false, "fee": false} {
+		if _, err := readEither(start+last, false, Options{}); (err != nil) != refused {
+			t.Errorf("%q: got %v", last, err)
 		}
 	}
 }

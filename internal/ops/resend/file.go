@@ -32,8 +32,9 @@ type File struct {
 	// AllowLookalikes sends even the lines whose request ids a spreadsheet may have changed.
 	AllowLookalikes bool
 
-	byKind map[string][]client.Request
-	lines  map[client.Key]int
+	byKind  map[string][]client.Request
+	lines   map[client.Key]int
+	amounts map[client.Key]int64
 }
 
 // row is one line's fields.
@@ -46,7 +47,7 @@ func Read(from io.Reader) (*File, error) {
 		return nil, err
 	}
 	var last int
-	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}}
+	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}}
 	err = table.EachRow(bytes.NewReader(text), func(line int, fields []string) error {
 		last = line
 		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]}
@@ -58,13 +59,14 @@ func Read(from io.Reader) (*File, error) {
 			return fmt.Errorf("it has the key of line %d, and only one of them can have been accepted", first)
 		}
 		f.lines[keyOf(request)], f.byKind[r.kind] = line, append(f.byKind[r.kind], request)
+		f.amounts[keyOf(request)], _ = payments.ParseAmount(r.amount) // It is valid, or there is none.
 		return nil
 	})
 	switch {
 	case err != nil:
 	case len(f.lines) == 0:
 		err = errors.New("it has no request below its header: if nothing was lost, give --nothing")
-	case !bytes.ContainsAny(text[len(text)-1:], "\r\n"): // Table.NoCutText would pass a cut amount, which no total catches here.
+	case !bytes.ContainsAny(text[len(text)-1:], "\r\n"): // No total catches a cut here.
 		err = fmt.Errorf("line %d: the file has no last line end, so it may be cut off: check that, and end the line", last)
 	}
 	return f, err

@@ -3,11 +3,12 @@ package resend
 import (
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
 )
@@ -15,98 +16,108 @@ import (
 // booksAtOnce is how many accounts or markets are read side by side.
 const booksAtOnce = 16
 
-// book is where a request's money shows: on a funded account's statement, or else in its market.
+// book is where the ledger keeps a request's key: in a market, or else on an account's statement.
 type book struct{ account, market string }
 
 func bookOf(key client.Key) book {
-	if client.Funded(key.Account) {
+	if key.Market == "" {
 		return book{account: key.Account}
 	}
 	return book{market: key.Market}
 }
 
-// findLookalikes refuses a line that may have survived under another spelling of its key. A spreadsheet
-// saves 007 as 7, which would pass for a lost request and move its money again.
+// findLookalikes refuses a line whose names a spreadsheet may have changed, as it saves 007 as 7. If its request survived, it would
+// pass for a lost one and be made again. If that was lost, it would go to another account, or be made again when its sender retries.
 func (s *sender) findLookalikes(ctx context.Context) error {
 	inDoubt := map[book][]client.Key{}
-	for _, request := range s.requests("deposit", "release", "payout", "withdrawal") {
-		if key := keyOf(request); !s.AllowLookalikes && (payments.MayBeSaved(key.RequestID) || payments.MayBeSaved(key.Account)) {
+	for key := range s.lines {
+		if !s.AllowLookalikes && (payments.MayBeSaved(key.RequestID) || payments.MayBeSaved(key.Account)) {
 			inDoubt[bookOf(key)] = append(inDoubt[bookOf(key)], key)
 		}
 	}
 	var mu sync.Mutex
+	var refusals []error
+	byKind := map[pb.RecordKind][]payments.Line{} // Each kind may have come from another system.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(booksAtOnce)
 	for b, keys := range inDoubt {
 		group.Go(func() error {
-			found, err := s.search(ctx, b, keys)
+			held, err := b.read(ctx, s.client)
+			if err != nil && !errors.Is(err, client.ErrNotFound) {
+				return err
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			for key, was := range found {
-				s.fault(key, fmt.Errorf("the ledger has %s of %s, which a spreadsheet may have made into this: export those columns as text, or give --allow-lookalikes", was.RequestID, was.Account))
+			for kind, lines := range s.linesOf(keys, held) {
+				refusals = append(refusals, payments.CheckRepeats(lines, held.ofKind(kind), held.bettors))
+				byKind[kind] = append(byKind[kind], lines...)
 			}
-			return err
+			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, lines := range byKind {
+		slices.SortFunc(lines, func(a, b payments.Line) int { return a.Number - b.Number })
+		refusals = append(refusals, payments.CheckLost(lines))
+	}
+	return errors.Join(refusals...)
 }
 
-// search returns, for each of some keys that a book lacks, any key like it that no line accounts for.
-func (s *sender) search(ctx context.Context, b book, keys []client.Key) (map[client.Key]client.Key, error) {
-	survived, unlisted := map[client.Key]bool{}, []client.Key{}
-	err := b.eachAccepted(ctx, s.client, func(key client.Key) {
-		if s.lines[key] != 0 {
-			survived[key] = true
-		} else if key.Kind != client.KindBet {
-			unlisted = append(unlisted, key)
-		}
-	})
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return nil, err
-	}
-	found := map[client.Key]client.Key{}
+func (f *File) linesOf(keys []client.Key, held contents) map[pb.RecordKind][]payments.Line {
+	lines := map[pb.RecordKind][]payments.Line{}
 	for _, key := range keys {
-		if survived[key] {
-			continue
-		}
-		for _, was := range unlisted {
-			if key.Kind == was.Kind && key.Market == was.Market && payments.MayBecome(was.Account, key.Account) && payments.MayBecome(was.RequestID, key.RequestID) {
-				found[key] = was
-			}
-		}
+		_, made := held.amounts[key]
+		lines[key.Kind] = append(lines[key.Kind], payments.Line{Number: f.lines[key], Account: key.Account, RequestID: key.RequestID, Amount: f.amounts[key], Made: made})
 	}
-	return found, nil
+	return lines
 }
 
-func (b book) eachAccepted(ctx context.Context, c *client.Client, visit func(client.Key)) error {
+// contents is what a book has accepted.
+type contents struct {
+	amounts map[client.Key]int64 // Of all but bets.
+	bettors map[string]bool
+}
+
+func (c contents) ofKind(kind pb.RecordKind) (lines []payments.Line) {
+	for key, amount := range c.amounts {
+		if key.Kind == kind {
+			lines = append(lines, payments.Line{Account: key.Account, RequestID: key.RequestID, Amount: amount})
+		}
+	}
+	return lines
+}
+
+func (b book) read(ctx context.Context, c *client.Client) (contents, error) {
+	held := contents{map[client.Key]int64{}, map[string]bool{}}
 	if b.account == "" {
-		return eachAcceptedRecord(ctx, c, b.market, visit)
+		return held, held.addMarket(ctx, c, b.market)
 	}
 	for e, err := range c.Statement(ctx, b.account, 0) {
 		if err != nil {
-			return err
-		}
-		key := client.Key{Market: e.Market, Account: b.account, RequestID: e.RequestId, Kind: e.RecordKind}
-		if e.Market == "" {
-			key.Kind = client.KindEntry
-		}
-		if e.Outcome == client.Accepted {
-			visit(key)
+			return held, err
+		} else if e.Market == "" && e.Outcome == client.Accepted {
+			held.amounts[client.Key{Account: b.account, RequestID: e.RequestId, Kind: client.KindEntry}] = e.Amount
 		}
 	}
-	return nil
+	return held, nil
 }
 
-func eachAcceptedRecord(ctx context.Context, c *client.Client, market string, visit func(client.Key)) error {
-	head, err := c.ReadMarket(ctx, client.Read{Market: market})
+func (c contents) addMarket(ctx context.Context, from *client.Client, market string) error {
+	head, err := from.ReadMarket(ctx, client.Read{Market: market})
 	if err != nil {
 		return err
 	}
-	for r, err := range c.RecordsBackward(ctx, market, head.Position) {
-		if err != nil {
+	for r, err := range from.RecordsBackward(ctx, market, head.Position) {
+		switch {
+		case err != nil:
 			return err
-		} else if r.Outcome == client.Accepted {
-			visit(client.Key{Market: market, Account: r.Account, RequestID: r.RequestId, Kind: r.Kind})
+		case r.Outcome != client.Accepted:
+		case r.Kind == client.KindBet:
+			c.bettors[r.Account] = true
+		default:
+			c.amounts[client.Key{Market: market, Account: r.Account, RequestID: r.RequestId, Kind: r.Kind}] = r.Amount
 		}
 	}
 	return nil

@@ -74,7 +74,8 @@ func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
 		for _, changed := range []string{"7", "0008", "8.0", "1.1", "123456789012345000", "01-Oct"} {
 			b.command(fails, file("new", changed), "nothing was sent", "line 3", changed, "spreadsheet")
 		}
-		b.command(succeeds, file("007", "07", "9"))
+		b.command(fails, file("007", "07", "9"), "nothing was sent", "line 3", "under 007")
+		b.command(succeeds, file("007", "07", "9")+" --allow-lookalikes")
 		b.command(succeeds, pay+" north.ana 10 --request-id 7")
 		b.command(succeeds, file("7", "70"))
 		b.command(succeeds, file("070")+" --allow-lookalikes")

@@ -64,7 +64,7 @@ func TestOneCommandPutsBackWhatASalvageLost(t *testing.T) {
 	allButThePayout := "freeze,," + customer + ",inquiry,\nwithdrawal,," + customer + ",bank-1,800\n" +
 		"deposit,," + customer + ",007,1000\nclose," + lost + ",,full-time,\n"
 	b.command(fails, resend("deposit,,"+customer+",7,1000\n"), "007")
-	b.command(fails, b.resend(everyColumn+"release,"+lost+",123,kept,10,b1,lapsed\n"), "kept of 00123")
+	b.command(fails, b.resend(everyColumn+"release,"+lost+",123,kept,10,b1,lapsed\n"), "but 00123 has")
 	b.command(fails, resend(allButThePayout), "line 3: "+customer+" has -100")
 	b.command(fails, "books check", "funds are on hold")
 	b.want("MARKET_CLOSED", bet(lost, "plain", "late", 1))
@@ -135,4 +135,33 @@ func TestResendKeepsAnExclusionsKeyWhileItsAccountIsFrozen(t *testing.T) {
 	// A later freeze is no obstacle to an exclusion that the ledger has.
 	b.accept(client.AccountChange{Account: "north.ana", RequestID: "again", Status: client.AccountFrozen})
 	b.command(succeeds, exclude)
+}
+
+func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.create("north.m")
+	b.accept(client.Deposit{Account: "north.ana", RequestID: "3-9", Amount: 100})
+	b.accept(bet("north.m", "00123", "b", 100), bet("north.m", "3-12", "b", 100))
+	b.accept(client.AccountChange{Account: "north.bo", RequestID: "007", Status: client.AccountExcluded})
+	b.accept(client.AccountChange{Account: "north.cy", RequestID: "007", Status: client.AccountFrozen})
+	b.accept(client.StatusChange{Market: "north.m", RequestID: "007", Status: client.Suspended})
+	const sound = everyColumn + "deposit,,north.ana,3-10,100,,\nclose,north.m,,end,,,\n"
+	for lines, want := range map[string]string{
+		"deposit,,north.ana,1234567890123450000,5,,":           "only zeros after 15 digits",
+		"deposit,,north.ana,12-Jun,5,,":                        "how a spreadsheet writes",
+		"deposit,,north.ana,8,5,,\ndeposit,,north.ana,008,5,,": "under 008",
+		"payout,north.m,123,win,5,,":                           "but 00123 has",
+		"payout,north.m,2027-03-12,win,5,,":                    "but 3-12 has",
+		"release,north.m,123,r,5,b,lapsed":                     "but 00123 has",
+		"exclude,,north.bo,7,,,":                               "under 007",
+		"freeze,,north.cy,7,,,":                                "under 007",
+		"suspend,north.m,,7,,,":                                "under 007",
+	} {
+		b.command(fails, b.resend(sound+lines+"\n"), "line 4", want)
+	}
+	if a := b.account("north.ana"); a.Balance != 100 {
+		t.Errorf("the refusals left %v", a)
+	}
+	b.command(succeeds, b.resend(sound+"payout,north.m,00123,win,5,,\nexclude,,north.bo,007,,,\nsuspend,north.m,,007,,,\ndeposit,,north.ana,1234567890123456789,5,,\n"))
+	b.awaitBalance("north.ana", 205)
 }
