@@ -37,6 +37,9 @@ func (c *Client) ReopenBlanket(ctx context.Context) (reopened int, err error) {
 	return reopened, err
 }
 
+// severalSeries is the request id of a merged suspension that stands for those of several prefixes or tokens.
+const severalSeries = "*:*"
+
 // reopenEarlier is a reopen that names no suspension. Its list may be held up for any
 // time, and so may show suspensions that its caller cannot have meant. Their times tell those apart.
 func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error) {
@@ -49,8 +52,11 @@ func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error
 		return Swept{}, err
 	}
 	meant := func(s *Suspension) bool {
-		otherPrefix := prefix != "" && strings.HasPrefix(s.RequestId, blanketTagStart) && !strings.HasPrefix(s.RequestId, blanketTag(prefix))
-		return s.Blanket && !otherPrefix && !s.Since.AsTime().After(called)
+		otherPrefix := strings.HasPrefix(s.RequestId, blanketTagStart) && !strings.HasPrefix(s.RequestId, blanketTag(prefix))
+		if prefix != "" && (otherPrefix || s.RequestId == severalSeries) {
+			return false
+		}
+		return s.Blanket && !s.Since.AsTime().After(called)
 	}
 	if prefix != "" {
 		if err := checkOneToken(markets, meant); err != nil {

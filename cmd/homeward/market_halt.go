@@ -109,7 +109,7 @@ func offerHalts(ctx context.Context, c *client.Client, w io.Writer, asJSON bool)
 	for m, err := range c.ListMarkets(ctx, "") {
 		if err != nil {
 			return err
-		} else if m.Blanket {
+		} else if hasBlanket(m) {
 			return errors.New("no halt is in force, but some markets have blanket suspensions: to end those, run homeward market reopen --blanket")
 		}
 	}

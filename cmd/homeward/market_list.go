@@ -77,7 +77,7 @@ func printMarkets(w io.Writer, markets []*client.Market) error {
 			halted++
 			status += " (halt)"
 		}
-		if m.Blanket && !slices.ContainsFunc(m.Suspensions, func(s *client.Suspension) bool { return !s.Blanket }) {
+		if hasBlanket(m) && !slices.ContainsFunc(m.Suspensions, func(s *client.Suspension) bool { return !s.Blanket }) {
 			blanket++
 			status += " (blanket)"
 		}
@@ -96,4 +96,8 @@ func printMarkets(w io.Writer, markets []*client.Market) error {
 	}
 	fmt.Fprintln(t)
 	return errors.Join(t.Flush(), buffered.Flush())
+}
+
+func hasBlanket(m *client.Market) bool {
+	return m.Blanket || slices.ContainsFunc(m.Suspensions, (*client.Suspension).GetBlanket)
 }

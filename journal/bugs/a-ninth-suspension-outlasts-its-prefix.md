@@ -10,7 +10,7 @@ The ninth merged the oldest two, and the merged one was never a blanket one.
 
 ## Fix
 It stays one if both were, and share a token and their request ids as far as the last colon, as those of one prefix do. It takes the later of their times. The SDK ends it after the others.
-[Two that differ](a-reopen-of-many-leaves-some-shut.md) still lose the mark.
+[Two that differ](a-reopen-of-many-leaves-some-shut.md) lost the mark until later.
 
 ## Test
 `TestAReopenByPrefixEndsItsSuspensionsThatWereMerged` and `TestAReopenByPrefixEndsNoWiderSuspensionThatWasMergedWithItsOwn`.

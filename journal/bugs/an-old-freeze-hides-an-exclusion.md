@@ -1,6 +1,6 @@
-# A freeze from before the upgrade still hides an exclusion
+# A freeze from before the upgrade hid an exclusion
 
-**Open.** Its reopen lets a customer bet who had excluded themselves.
+**Mended.** Its reopen let a customer bet who had excluded themselves.
 
 ## How it showed
 An independent test of stops excluded and then froze an account under protocol 12, upgraded the cluster, and ended the freeze. The next bet was accepted.
@@ -9,10 +9,12 @@ An independent test of stops excluded and then froze an account under protocol 1
 Protocol 12 kept one status, so its checkpoints do not hold the exclusion, and its entries must replay to the same state. Only the statement still shows it.
 
 ## Fix
-None yet, and none has been tried. Before it ends such a freeze, the owner could search the statement back to the last reopen, and restate the exclusion that it finds.
+The upgrade replays the log, so an account now remembers that a freeze overwrote an exclusion. The reopen of its last other stop leaves it excluded, and says so in its entry.
+Only the owner acts on that memory, so replicas that have it from different sources still apply the same entries alike. We did not search the statement at each reopen: it may be years long, and in a store.
 
 ## Test
-`TestAnExclusionOutlastsAFreezeFromBeforeTheUpgrade`, which is expected to fail.
+`TestAnExclusionOutlastsAFreezeFromBeforeTheUpgrade`, `TestAFreezeInAnOldCheckpointHidesAnExclusionIfItMay`, and `TestStopsFromTheLastReleaseOutlastLaterOnes` with the real release.
 
 ## Cost
-Somebody must read the statement of each account that was frozen at the upgrade.
+Such an exclusion is not listed, and cannot be ended, until the others have. Until protocol 13 is in force, a reopen still does what `2920495c` did.
+A node that must keep an old checkpoint cannot tell, and takes any freeze that followed another change to hide one. That costs one more reopen, which the audit does not expect.

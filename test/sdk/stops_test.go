@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 const cup, cupGoals, cupWinner = "north.cup.", "north.cup.goals", "north.cup.winner"
@@ -139,9 +138,6 @@ func TestAReopenByPrefixEndsNoWiderSuspensionThatWasMergedWithItsOwn(t *testing.
 }
 
 func TestEveryBlanketSuspensionIsEndedAfterTwoPrefixesWereMerged(t *testing.T) {
-	if knownissue.StillFails(t, "a-reopen-of-many-leaves-some-shut", `\[\] are open`) {
-		return
-	}
 	withAMatch(t, func(t *testing.T, _ *exchange, c *client.Client) {
 		mergeTwoPrefixes(t, c)
 		_, err := c.ReopenBlanket(t.Context())

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
 )
 
 // BenchmarkFoldFunds folds states of a shard's share of 3 million accounts, in each of which a third have changed.
@@ -21,6 +23,15 @@ func BenchmarkFoldFunds(b *testing.B) {
 	for b.Loop() {
 		if _, err := foldFunds(saved); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+func TestAFreezeInAnOldCheckpointHidesAnExclusionIfItMay(t *testing.T) {
+	for changes, want := range map[byte]bool{1: false, 2: true} {
+		r := wire.NewReader([]byte{0, 0, changes, 3, 3, 1, byte(Frozen), 1})
+		if a := readAccount(&r); r.Close() != nil || !a.opened || a.hidesExclusion != want {
+			t.Errorf("got %+v and %v", a, r.Err())
 		}
 	}
 }

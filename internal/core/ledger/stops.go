@@ -125,7 +125,8 @@ func (s stopping) reopen(version uint64) judgement {
 // renewedBy returns the version of the newest stop, unless that is another token's. A blanket suspension that
 // names a blanket one takes its place, so that a program which suspends a match twice need reopen it only once.
 func (s stopping) renewedBy(token string) uint64 {
-	if newest := s.inForce[len(s.inForce)-1]; newest.AskedBy == token || newest.AskedBy == "" {
+	newest := s.inForce[len(s.inForce)-1]
+	if own := newest.AskedBy == token || newest.AskedBy == ""; own && newest.RequestID != severalSeries {
 		return newest.Version
 	}
 	return 0
@@ -152,7 +153,7 @@ func (s stopping) after(rec *Record) Stops {
 
 // mergeOldest makes one stop of the oldest two with the same status. So the bound never keeps
 // a new stop out, and never lifts an old one. The price is that somebody must look, and end the merged one by the current version.
-// Two blanket ones of one token and one series stay a blanket one, since whoever ends that whole series means both.
+// Two blanket ones stay a blanket one, since whoever ends every blanket one means both. So does whoever ends their series, if they share one and a token.
 func mergeOldest(stops []Stop) []Stop {
 	i := 0
 	for stops[i].Status != stops[i+1].Status {
@@ -162,13 +163,19 @@ func mergeOldest(stops []Stop) []Stop {
 	both := Stop{Version: older.Version, Status: older.Status, Since: older.Since, merged: true}
 	if older.AskedBy == newer.AskedBy {
 		both.AskedBy = older.AskedBy
-		if older.Blanket && newer.Blanket && older.series() == newer.series() {
-			// It has the later time, so that a reopen which began between the two leaves it alone.
-			both.Blanket, both.RequestID, both.Since = true, older.series(), newer.Since
+	}
+	if older.Blanket && newer.Blanket {
+		// It has the later time, so that a reopen which began between the two leaves it alone.
+		both.Blanket, both.RequestID, both.Since = true, severalSeries, newer.Since
+		if older.AskedBy == newer.AskedBy && older.series() == newer.series() {
+			both.RequestID = older.series()
 		}
 	}
 	return slices.Replace(stops, i, i+2, both)
 }
+
+// severalSeries is the request id of a blanket stop that stands for those of more than one series or token.
+const severalSeries = "*:*"
 
 // series returns the request id with a star, which no id has, for what follows its last colon. The suspensions of one prefix share that.
 func (s Stop) series() string {

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func ofProtocol12(d *ledger.Draft) *ledger.Draft {
@@ -196,12 +195,16 @@ func TestBatchFormat7IsFixed(t *testing.T) {
 }
 
 func TestAnExclusionOutlastsAFreezeFromBeforeTheUpgrade(t *testing.T) {
-	if knownissue.StillFails(t, "an-old-freeze-hides-an-exclusion", `the excluded account is open`) {
-		return
-	}
-	d := newDesk(t, true)
-	d.play("old exclude", "old freeze", "reopen 3")
-	if d.view().Status == ledger.Open {
-		t.Error("the excluded account is open")
+	for name, story := range map[string]string{
+		"the freeze ends":          "old exclude; old freeze; reopen 3: excluded; reopen 3: rejected; reopen 4: open; freeze; reopen 6: open",
+		"it was frozen twice":      "old exclude; old freeze; old freeze; reopen 4: excluded; reopen 5: open",
+		"a later freeze ends last": "old exclude; old freeze; freeze; reopen 3: frozen; reopen 4: excluded; reopen 6: open",
+		"the freeze is eased":      "old exclude; old freeze; exclude 3 by risk; reopen 4 by risk: excluded; reopen 5: open",
+		"it is frozen again":       "old exclude; old freeze; reopen 3; freeze; reopen 5: excluded; reopen 4: open",
+		"the exclusion had ended":  "old exclude; old reopen 2; old freeze; reopen 4: open",
+		"it had been restored":     "old exclude; old freeze; old exclude 3; reopen 4: open",
+		"there never was one":      "old freeze; old freeze; reopen 3: open",
+	} {
+		t.Run(name, func(t *testing.T) { newDesk(t, true).play(strings.Split(story, "; ")...) })
 	}
 }

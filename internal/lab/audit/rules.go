@@ -86,6 +86,7 @@ type state struct {
 	blanket bool  // Its newest change was a blanket suspension.
 	inForce *stop // Newest first.
 	apart   bool  // Its newest change of status kept stops apart, as none does before protocol 13.
+	hidden  bool  // A freeze overwrote an exclusion before that, which is left when the last of the others ends.
 	paidOut bool
 	voided  bool
 

@@ -16,7 +16,8 @@ type stop struct {
 	askedBy string
 	series  string // Its request id, as far as the last colon.
 	met     int    // state.met when it began.
-	merged  bool   // It stands for several.
+	merged  bool   // It stands for several,
+	mixed   bool   // and those are not all of one series and token.
 	older   *stop
 }
 
@@ -76,16 +77,17 @@ func (s *stop) after(rec *history.Record, met int) *stop {
 		}
 	}
 	both := *newer.older
-	both.merged, both.blanket = true, both.blanket && newer.blanket && both.series == newer.series
+	both.merged, both.blanket = true, both.blanket && newer.blanket
+	both.mixed = both.mixed || both.series != newer.series || both.askedBy != newer.askedBy
 	if both.askedBy != newer.askedBy {
-		both.askedBy, both.blanket = "", false
+		both.askedBy = ""
 	}
 	return s.replace(newer, &both)
 }
 
 // reopensAStop reports whether a record is of a reopen that met a stop of protocol 13, or one that was left by those.
 func (s state) reopensAStop(rec *history.Record) bool {
-	return s.apart && rec.Asked() == history.Open && rec.Details == ""
+	return (s.apart || s.hidden && rec.EndsStop != 0) && rec.Asked() == history.Open && rec.Details == ""
 }
 
 // explainsReopen is for a record of which reopensAStop is true. It may end only the stop that it names, and must leave the status of the others.
@@ -110,6 +112,8 @@ func (s state) explainsReopen(rec *history.Record) bool {
 		return !certain && rec.Reason == history.Reason(homewardv1.Reason_REASON_VERSION_CHANGED)
 	case named == nil, rec.Version != s.version+1:
 		return false
+	case alone && s.hidden:
+		return rec.Status == history.Excluded && rec.EndsStop != 0
 	case alone:
 		return rec.Status == history.Open && rec.EndsStop == 0
 	}
@@ -125,12 +129,19 @@ func (s state) keepsStops(rec *history.Record) bool {
 	if newest == nil || newest.find(rec.EndsStop) != newest || rec.MarketVersion != s.version {
 		return false
 	}
-	renews := rec.Blanket && newest.blanket && (newest.askedBy == rec.AskedBy || newest.askedBy == "")
+	renews := rec.Blanket && newest.blanket && !newest.mixed && (newest.askedBy == rec.AskedBy || newest.askedBy == "")
 	thaws := rec.Status == history.Excluded && newest.status == history.Frozen
 	return renews || thaws
 }
 
 func (s state) afterStatus(rec *history.Record) state {
+	wasExcluded := s.inForce != nil && s.inForce.status == history.Excluded
 	s.inForce, s.apart = s.inForce.after(rec, s.met), rec.BeginsStop || rec.EndsStop != 0
+	switch {
+	case !s.apart:
+		s.hidden = rec.Status == history.Frozen && (wasExcluded || s.hidden)
+	case s.inForce == nil:
+		s.inForce, s.hidden = &stop{status: rec.Status}, false
+	}
 	return s
 }

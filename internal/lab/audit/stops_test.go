@@ -47,3 +47,20 @@ func TestAnExclusionOutlastsAFreezeThatIsEasedAndThenEnded(t *testing.T) {
 		t.Errorf("the audit takes %+v to be in force", s)
 	}
 }
+
+func TestAnExclusionIsLeftWhenTheFreezeThatOverwroteItEnds(t *testing.T) {
+	s := state{status: history.Open}
+	for i, rec := range []history.Record{
+		{Status: history.Excluded},
+		{Status: history.Frozen},
+		{Status: history.Excluded, MarketVersion: 3, EndsStop: 3},
+		{Status: history.Open, MarketVersion: 4},
+	} {
+		s.version = uint64(i + 1)
+		rec.Outcome, rec.Version = history.Accepted, s.version+1
+		if rec.MarketVersion != 0 && !(s.reopensAStop(&rec) && s.explainsReopen(&rec)) {
+			t.Errorf("the audit cannot explain %+v", rec)
+		}
+		s = s.afterStatus(&rec)
+	}
+}

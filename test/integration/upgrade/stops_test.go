@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -13,6 +12,8 @@ func TestStopsFromTheLastReleaseOutlastLaterOnes(t *testing.T) {
 	c := start(t, older)
 	c.operateWith(older, "market create north.cup.winner north.cup.goals")
 	c.operateWith(older, "account exclude north.ana")
+	c.operateWith(older, "account exclude north.bo")
+	c.operateWith(older, "account freeze north.bo")
 
 	t.Log("While the releases run side by side, a market has one suspension, which the older must be able to read.")
 	c.install(newer)
@@ -30,6 +31,9 @@ func TestStopsFromTheLastReleaseOutlastLaterOnes(t *testing.T) {
 
 	c.operate("account freeze north.ana")
 	c.operate("account reopen north.ana --account-version 3", "the account stays excluded")
+	c.operate("account reopen north.bo --account-version 3", "the account stays excluded")
+	c.operate("account reopen north.bo --account-version 4")
+	c.operate("account read north.bo", "open")
 	c.operate("market suspend north.cup.goals")
 	c.operate("market reopen north.cup.goals --market-version 3", "another keeps the market suspended")
 
@@ -42,9 +46,6 @@ func TestStopsFromTheLastReleaseOutlastLaterOnes(t *testing.T) {
 
 func TestTheLastReleasesCommandCallsNoSuspendedMarketReopened(t *testing.T) {
 	older := buildRelease(t, lastRelease)
-	if knownissue.StillFails(t, "a-reopen-of-many-leaves-some-shut", `it is still suspended, but the command said`) {
-		return
-	}
 	c := start(t, harness.Binary(t))
 	c.operate("market create north.cup.winner")
 	c.operate("market suspend north.cup.winner")

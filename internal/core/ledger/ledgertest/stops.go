@@ -47,9 +47,11 @@ func (b *stopBook) take(rec ledger.Record, era uint64) {
 	for i := 1; len(b.stops) > ledger.MaxStops; i++ {
 		if older, newer := &b.stops[i-1], b.stops[i]; older.Status == newer.Status {
 			series := endOfID.ReplaceAllString(older.RequestID, "*")
-			alike := older.Blanket && newer.Blanket && older.AskedBy == newer.AskedBy && series == endOfID.ReplaceAllString(newer.RequestID, "*")
-			older.count, older.Blanket, older.RequestID = older.count+newer.count, alike, ""
-			if alike {
+			if older.AskedBy != newer.AskedBy || series != endOfID.ReplaceAllString(newer.RequestID, "*") {
+				series = "*:*"
+			}
+			older.count, older.Blanket, older.RequestID = older.count+newer.count, older.Blanket && newer.Blanket, ""
+			if older.Blanket {
 				older.RequestID, older.Since = series, newer.Since
 			}
 			if older.AskedBy != newer.AskedBy {
