@@ -375,8 +375,8 @@ paths:
     post:
       summary: |-
         CreateMarkets is safe to repeat. If any market is malformed, none is created.
-        Otherwise each is created on its own, so after an error some may exist. An id
-        that was created with other rules or another status is already_exists.
+        Nor is any if an id was created with other rules or another status, which is already_exists.
+        Otherwise each is created on its own, so after any other error some may exist.
       operationId: MarketService_CreateMarkets
       responses:
         "200":
@@ -1576,6 +1576,11 @@ definitions:
           type: object
           $ref: '#/definitions/Market'
         description: From 1 to 10,000.
+      checkOnly:
+        type: boolean
+        description: |-
+          Refuse the batch if it would be refused, but create and return nothing. This is for
+          a list of several batches, so that a mistake in a late one does not leave it half made.
   CreateMarketsResponse:
     type: object
     properties:
@@ -2454,8 +2459,8 @@ definitions:
         description: Set in answers, and ignored in requests.
       blanket:
         type: boolean
-        description: Set in a list, if the newest of the market's suspensions is a
-          blanket one. Ignored in requests.
+        description: Set in a list, if the market's only suspension is a blanket one,
+          of one token and series. Ignored in requests.
       halted:
         type: boolean
         description: Set in a list, if the market is suspended only because of a halt.

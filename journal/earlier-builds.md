@@ -32,6 +32,8 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | After a salvage or a restore, [money was withdrawn or staked twice](bugs/a-loss-lets-money-be-spent-twice.md), [a payout was reversed](bugs/a-lost-penny-reverses-a-payout.md), or [accepted bets were refunded](bugs/refunds-after-a-loss-go-unnamed.md) | Look up the withdrawals and self-exclusions from just before the loss, and resolve its bets. `homeward books check --keys` names the reversals |
 | A local read [stated too late an epoch](bugs/a-local-read-states-a-later-epoch.md) | Nothing records it, and no record was changed |
 | A restore [revived given-up bets if a file was missing](bugs/nothing-shows-where-a-salvage-cut.md), or [missed a history in old pieces](bugs/a-fork-in-old-pieces-goes-unseen.md) | Run `homeward verify` on the old stores with this build |
+| A file paid one line [in two spellings, or again under a name that was cut](bugs/resend-sends-changed-names.md) | Look in an export for equal payments to one account under request ids that are alike |
+| [The end of a freeze opened an account that had been excluded before it](bugs/an-old-freeze-hides-an-exclusion.md) | Look in statements for an exclusion, a freeze and then a reopen that left the account open |
 
 ## Could harm a ledger, up to `ccb1f64`
 

@@ -4,7 +4,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
-- [A freeze from before the upgrade still hides an exclusion](an-old-freeze-hides-an-exclusion.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)
@@ -33,7 +32,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [During a halt, the console shows the sign that bets go on](a-halt-is-only-a-warning.md)
 - [A backup that could not be saved counts as taken](a-failed-backup-counts-as-taken.md)
 - [A node that cannot know of a revocation obeys the revoked operator's token](a-lone-node-obeys-a-revoked-operator.md)
-- [A reopen of many markets can leave some shut](a-reopen-of-many-leaves-some-shut.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -71,6 +69,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A file with rounded ids was paid twice, and ordinary ids were refused](rounded-ids-are-paid-twice.md)
 - [With older receipts and a missing file, a restore brought back what a salvage gave up](nothing-shows-where-a-salvage-cut.md)
 - [A restore passed over a second history that lay only in old pieces](a-fork-in-old-pieces-goes-unseen.md)
+- [Lines were paid under names that a spreadsheet or a cut had changed](resend-sends-changed-names.md)
+- [A freeze from before the upgrade hid an exclusion](an-old-freeze-hides-an-exclusion.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -434,6 +434,7 @@ These, and all below, are mended.
 - [Suspensions took a page of markets over 4 MiB](suspensions-burst-a-page.md)
 - [A missing or left-over file let `found` or `restore` begin a second ledger](the-operators-files-disarm-found-and-restore.md)
 - [`serve --check` passed a `data_dir` that `serve` refused](serve-check-passes-a-bad-data-dir.md)
+- [A reopen of many markets left some shut](a-reopen-of-many-leaves-some-shut.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -79,7 +79,10 @@ func (Consistency) EnumDescriptor() ([]byte, []int) {
 type CreateMarketsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 10,000.
-	Markets       []*Market `protobuf:"bytes,1,rep,name=markets,proto3" json:"markets,omitempty"`
+	Markets []*Market `protobuf:"bytes,1,rep,name=markets,proto3" json:"markets,omitempty"`
+	// Refuse the batch if it would be refused, but create and return nothing. This is for
+	// a list of several batches, so that a mistake in a late one does not leave it half made.
+	CheckOnly     bool `protobuf:"varint,2,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +122,13 @@ func (x *CreateMarketsRequest) GetMarkets() []*Market {
 		return x.Markets
 	}
 	return nil
+}
+
+func (x *CreateMarketsRequest) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
 }
 
 type CreateMarketsResponse struct {
@@ -182,7 +192,7 @@ type Market struct {
 	Status MarketStatus `protobuf:"varint,6,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// Set in answers, and ignored in requests.
 	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
-	// Set in a list, if the newest of the market's suspensions is a blanket one. Ignored in requests.
+	// Set in a list, if the market's only suspension is a blanket one, of one token and series. Ignored in requests.
 	Blanket bool `protobuf:"varint,8,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	// Set in a list, if the market is suspended only because of a halt. Ignored in requests.
 	Halted bool `protobuf:"varint,9,opt,name=halted,proto3" json:"halted,omitempty"`
@@ -1509,9 +1519,11 @@ var File_homeward_v1_market_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_market_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15homeward/v1/bet.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"E\n" +
+	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15homeward/v1/bet.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"d\n" +
 	"\x14CreateMarketsRequest\x12-\n" +
-	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"F\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\x12\x1d\n" +
+	"\n" +
+	"check_only\x18\x02 \x01(\bR\tcheckOnly\"F\n" +
 	"\x15CreateMarketsResponse\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xa1\x03\n" +
 	"\x06Market\x12\x0e\n" +

@@ -308,14 +308,14 @@ func TestCreateMarketsWithOtherRules(t *testing.T) {
 		})
 		wantError(t, h.post("MarketService/CreateMarkets", batch), "already_exists", "north.old")
 	})
-	t.Run("outranks an undecided market", func(t *testing.T) {
+	t.Run("is undecided once others may have been created", func(t *testing.T) {
 		h := start(t, func(r *ledger.Request) *shard.Answer {
 			if r.Op == ledger.Create && r.Market == "north.old" {
 				return &shard.Answer{Code: shard.Conflict}
 			}
 			return &shard.Answer{Code: shard.Unavailable}
 		})
-		wantError(t, h.post("MarketService/CreateMarkets", batch), "already_exists", "north.old")
+		wantError(t, h.post("MarketService/CreateMarkets", batch), "unavailable", "north.old")
 	})
 }
 

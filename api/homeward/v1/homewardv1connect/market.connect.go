@@ -78,8 +78,8 @@ const (
 // MarketServiceClient is a client for the homeward.v1.MarketService service.
 type MarketServiceClient interface {
 	// CreateMarkets is safe to repeat. If any market is malformed, none is created.
-	// Otherwise each is created on its own, so after an error some may exist. An id
-	// that was created with other rules or another status is already_exists.
+	// Nor is any if an id was created with other rules or another status, which is already_exists.
+	// Otherwise each is created on its own, so after any other error some may exist.
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
 	// Once a suspension is acknowledged, no later bet gets in until that very one is ended.
@@ -344,8 +344,8 @@ func (c *marketServiceClient) ReadMarkets(ctx context.Context) *connect.BidiStre
 // MarketServiceHandler is an implementation of the homeward.v1.MarketService service.
 type MarketServiceHandler interface {
 	// CreateMarkets is safe to repeat. If any market is malformed, none is created.
-	// Otherwise each is created on its own, so after an error some may exist. An id
-	// that was created with other rules or another status is already_exists.
+	// Nor is any if an id was created with other rules or another status, which is already_exists.
+	// Otherwise each is created on its own, so after any other error some may exist.
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
 	// Once a suspension is acknowledged, no later bet gets in until that very one is ended.
