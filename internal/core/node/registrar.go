@@ -34,7 +34,7 @@ type registrar struct {
 	saving  bool
 	current bool // See RegistryView.
 	tokens  tokenClock
-	// inDoubt is set while the node has lost its saved registry, and no other node has made that good. It has no token that can do anything but see the status.
+	// inDoubt is set while the node has lost its saved registry, and the registry's owner has not made that good. It has no token that can do anything but see the status.
 	inDoubt *registry.Registry
 	// brought is as in generation.Saved. If there are any, doubtingBrought is newest, with those tokens in doubt too.
 	brought         []string
@@ -69,26 +69,28 @@ func (g *registrar) load(plan *generation.Plan) {
 	}
 	g.setNewest(r)
 	g.saved, g.tokens.asOf = r, shard.Time{}
-	if g.disk.RegistryLost() {
-		g.out.log(Error, "homeward.registry is missing or cannot be read, so this node trusts no token until it hears from the others. "+
-			"If they are lost for good, remove that file and homeward.amended, and restart: it then trusts the tokens that its generation began with")
+	if g.disk.RegistryLost() || registry.SavedInDoubt(g.disk.Registry()) {
+		g.out.log(Error, "homeward.registry was lost or damaged, so this node trusts no token until the registry's shard has an owner. "+
+			"If that needs recover or salvage, remove that file and homeward.amended, and restart: it then trusts any token that its peers do not know to be revoked")
 		g.inDoubt = r.Doubting(g.cfg.TokenHashes)
 		g.inDoubt.Tokens = nil
 	}
 }
 
-// endDoubt is called once others have shown that the newest registry lacks no confirmed revocation.
+// endDoubt is called once the registry's owner has shown that the newest registry lacks no revocation.
 func (g *registrar) endDoubt() {
 	if g.inDoubt == nil {
 		return
 	}
 	g.inDoubt = nil
 	g.newest = new(*g.newest) // So that it is saved over the bad file, even if it has no change.
-	g.save()
+	if !g.saving {
+		g.save()
+	}
 }
 
-// settleDoubt asks the registry's owner until it answers, or a peer sends a copy. That no peer
-// has a newer one proves nothing, since each may have lost its own too.
+// settleDoubt asks the registry's owner until it answers. No peer's copy will do: that peer may have
+// been down during a revocation, and this node the only one in reach that had saved it.
 func (g *registrar) settleDoubt() {
 	if g.inDoubt != nil {
 		g.confirm(func(error) { g.settleDoubt() })
@@ -126,7 +128,6 @@ func (g *registrar) adopt(r *registry.Registry) {
 	}
 	invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
 	g.setNewest(r)
-	g.endDoubt()
 	g.publish()
 	if !g.saving {
 		g.save()
@@ -144,8 +145,12 @@ func (g *registrar) save() {
 	if g.saving = r != g.saved; !g.saving {
 		return
 	}
+	encode := r.Encode
+	if g.inDoubt != nil {
+		encode = r.EncodeInDoubt // Or a restart would end the doubt.
+	}
 	var err error
-	g.jobs.start(identityLane, func() { err = g.disk.SaveRegistry(r.Encode()) }, func() {
+	g.jobs.start(identityLane, func() { err = g.disk.SaveRegistry(encode()) }, func() {
 		if errors.Is(err, ErrSaveLater) {
 			g.asker.after(savePause, g.save)
 			return

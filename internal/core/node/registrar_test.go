@@ -28,7 +28,7 @@ type fakeDisk struct {
 
 func (d *fakeDisk) Registry() []byte                     { return d.registry }
 func (d *fakeDisk) RegistryLost() bool                   { return d.lost }
-func (d *fakeDisk) SaveRegistry(b []byte) error          { d.registry = b; return nil }
+func (d *fakeDisk) SaveRegistry(b []byte) error          { d.registry, d.lost = b, false; return nil }
 func (d *fakeDisk) PeerMarks() []byte                    { return d.marks }
 func (d *fakeDisk) KeepPeerMarks(marks []byte)           { d.marks = marks }
 func (d *fakeDisk) Inspect() DiskState                   { return d.state }
@@ -93,15 +93,22 @@ func TestTokensChangeAtOnceAndPlacementOnlyOnceItIsSaved(t *testing.T) {
 }
 
 func TestANodeThatLostItsRegistryTrustsNoTokenUntilOthersVouchForIt(t *testing.T) {
-	for name, vouch := range map[string]func(*registrar){
-		"a peer's copy":    func(g *registrar) { g.receiveRegistry(g.newest.With(registry.Change{}).Encode()) },
-		"the owner's word": func(g *registrar) { g.answer(shard.Answer{Code: shard.NotFound}, confirmGap) },
-	} {
+	for _, peerHasACopy := range []bool{false, true} {
 		disk := &fakeDisk{lost: true}
-		g := newTestRegistrar(disk)
-		plan := g.plan()
-		plan.Registry.Tokens = []registry.Token{{Name: "first-admin"}}
-		g.begin(generation.Saved{Current: plan})
+		var g *registrar
+		boot := func() {
+			g = newTestRegistrar(disk)
+			plan := g.plan()
+			plan.Registry.Tokens = []registry.Token{{Name: "first-admin"}}
+			g.begin(generation.Saved{Current: plan})
+		}
+		wantTrust := func(when string, want bool) {
+			t.Helper()
+			if finishJobs(g.out); len(g.out.Registry.ForTokens().Tokens) > 0 != want {
+				t.Fatalf("%s it has the tokens %v, and has saved %q", when, g.out.Registry.ForTokens().Tokens, disk.registry)
+			}
+		}
+		boot()
 		g.neighbors.hear(s2, &heartbeat{})                                                  // Its disk is empty.
 		g.neighbors.hear(s1, &heartbeat{replicas: []replicaState{{role: shard.Following}}}) // It has lost its registry too.
 		g.neighbors.get(s1).generation = 1
@@ -109,13 +116,22 @@ func TestANodeThatLostItsRegistryTrustsNoTokenUntilOthersVouchForIt(t *testing.T
 		for range 20 {
 			g.answer(shard.Answer{Code: shard.Unavailable}, hearsayAfter)
 		}
-		if g.gossip(true); !g.current || len(g.out.Registry.ForTokens().Tokens) > 0 || g.readingLocal {
-			t.Error("it trusts the plan's token, or its own replica")
+		if g.gossip(true); !g.current || g.readingLocal {
+			t.Fatalf("with no owner, current is %v, and it reads its own replica: %v", g.current, g.readingLocal)
 		}
-		vouch(g)
-		if finishJobs(g.out); len(g.out.Registry.ForTokens().Tokens) == 0 || disk.registry == nil {
-			t.Errorf("after %s it has the tokens %v, and has saved %q", name, g.out.Registry.ForTokens().Tokens, disk.registry)
+		wantTrust("with no owner", false)
+		if peerHasACopy {
+			g.receiveRegistry(g.newest.With(registry.Change{}).Encode())
+			wantTrust("with the copy of a peer, which may have missed a revocation,", false)
+			if boot(); g.saved.Position != 1 {
+				t.Fatal("it did not save that copy, which says where the nodes are")
+			}
+			wantTrust("after a restart", false)
 		}
+		g.answer(shard.Answer{Code: shard.NotFound}, confirmGap)
+		wantTrust("on the owner's word", true)
+		boot()
+		wantTrust("after the last restart", true)
 	}
 }
 

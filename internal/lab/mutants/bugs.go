@@ -436,7 +436,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Never save a newer registry", "core/node/registrar.go",
-		"err = g.disk.SaveRegistry(r.Encode())",
+		"err = g.disk.SaveRegistry(encode())",
 		"err = nil",
 	},
 	{
