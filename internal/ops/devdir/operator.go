@@ -33,41 +33,71 @@ func (k Keyring) Load() (client.Cluster, error) {
 	if err != nil {
 		return cluster, err
 	}
-	path := bootstrap.OperatorFile(k.namesake())
-	text, err := input.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return cluster, nil
-	} else if err != nil {
-		return client.Cluster{}, fmt.Errorf("read the operator's token: %w", err)
-	}
-	token, err := input.Token(string(text))
+	token, err := k.operatorToken()
 	if err != nil {
-		return client.Cluster{}, fmt.Errorf("%s: %w", path, err)
+		return client.Cluster{}, err
 	}
-	if token != cluster.Token {
+	if token != "" && token != cluster.Token {
 		cluster.OperatorToken = token
 	}
 	return cluster, nil
 }
 
+// operatorToken returns what the operator's file holds, or "" if there is none.
+func (k Keyring) operatorToken() (string, error) {
+	path := bootstrap.OperatorFile(k.namesake())
+	text, err := input.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", fmt.Errorf("read the operator's token: %w", err)
+	}
+	token, err := input.Token(string(text))
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return token, nil
+}
+
 // Save is the inverse of Load. The operator's token is durable in its own file before it leaves the other.
+// If the two files have different ones, both stay: either may be the only copy of the newer.
 // The caller holds bootstrap.Lock.
 func (k Keyring) Save(cluster client.Cluster) error {
-	if cluster.OperatorToken != "" {
-		if err := bootstrap.SaveOperatorToken(k.namesake(), cluster.OperatorToken); err != nil {
-			return err
-		}
+	before, err := client.LoadCluster(k.File)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
-	cluster.OperatorToken = ""
+	apart, err := k.operatorToken()
+	if err == nil && apart == "" && cluster.OperatorToken != "" {
+		apart, err = cluster.OperatorToken, bootstrap.SaveOperatorToken(k.namesake(), cluster.OperatorToken)
+	}
+	if err != nil {
+		return err
+	}
+	if cluster.OperatorToken = before.OperatorToken; cluster.OperatorToken == apart {
+		cluster.OperatorToken = ""
+	}
 	return bootstrap.SaveSecret(k.File, cluster)
 }
 
 // Separate moves the operator's token out of a cluster file that an earlier release wrote. It leaves any other alone.
 func (k Keyring) Separate(ctx context.Context) error {
-	if cluster, err := client.LoadCluster(k.paths()[0]); err != nil || cluster.OperatorToken == "" {
+	if mixed, err := k.mixed(); !mixed {
 		return err
 	}
-	return k.edit(ctx, func(*client.Cluster) error { return nil })
+	if err := k.edit(ctx, func(*client.Cluster) error { return nil }); err != nil {
+		return err
+	}
+	if mixed, err := k.mixed(); !mixed {
+		return err
+	}
+	return errors.New("that file has another, which commands use: keep there the one whose hash is in token_hashes")
+}
+
+// mixed reports whether the cluster file holds an operator's token.
+func (k Keyring) mixed() (bool, error) {
+	cluster, err := client.LoadCluster(k.paths()[0])
+	return err == nil && cluster.OperatorToken != "", err
 }
 
 // edit changes each of the keyring's files, under the folder's lock.
