@@ -20,6 +20,7 @@ func (l *limits) forHTTP2() h2.Limits {
 		WriteTimeout:  l.callTimeout,
 		SendTimeout:   l.sendTimeout,
 		IdleTimeout:   l.idleTimeout,
+		EarlyEndWait:  50 * time.Millisecond,
 		PingAfter:     30 * time.Second,
 	}
 }

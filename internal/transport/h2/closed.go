@@ -37,7 +37,7 @@ func (c *conn) tooLate(id uint32) bool { return c.goingAway && id > c.lastStream
 // fault handles an error of one stream. It returns an error if the connection must end.
 func (c *conn) fault(id uint32, code http2.ErrCode) error {
 	switch {
-	case c.streams[id] != nil:
+	case c.streams[id] != nil, c.endedStreams.take(id):
 		c.reset(id, code, errReset)
 	case c.tooLate(id):
 	case c.neverBegun(id): // Such a stream may not be reset (6.4).

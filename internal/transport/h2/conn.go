@@ -59,6 +59,7 @@ type conn struct {
 	unawaited    int // Handlers for which AwaitHandler has not been called.
 	inflow       inflow
 	sawSettings  bool
+	holdsAnEnd   bool // A stream is in awaitRequest.
 	goingAway    bool // A GOAWAY has been sent, so later streams are ignored.
 	lingering    bool // Nothing is left to do but close.
 	closed       bool

@@ -3,6 +3,8 @@ package h2
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -98,4 +100,29 @@ func TestTheLastOfARepeatedSettingHolds(t *testing.T) {
 		c.post(1, "/call", "x")
 		c.want(1, plainText+", 1 bytes")
 	}, window(100), window(1))
+}
+
+func TestAnEarlyAnswerEndsOnlyOnceTheRestOfItsRequestIsJudged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := testLimits
+		limits.EarlyEndWait = time.Second
+		c := dialDeaf(t, limits, describe)
+		go c.listen()
+		c.WriteSettings()
+
+		c.post(1, "/early", "body")
+		c.want(1, ":status=403 end")
+		c.WriteRawFrame(http2.FramePriority, 0, 1, []byte("four"))
+		c.want(1, ":status=403 end FRAME_SIZE_ERROR")
+
+		c.begin(3, "/early", "content-length", "1")
+		c.WriteData(3, true, []byte("body"))
+		c.want(3, ":status=400 PROTOCOL_ERROR")
+
+		c.begin(5, "/early")
+		c.begin(7, "/early")
+		c.want(7, ":status=403 end NO_ERROR")
+		time.Sleep(limits.EarlyEndWait)
+		c.want(5, ":status=403 end NO_ERROR")
+	})
 }

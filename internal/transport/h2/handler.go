@@ -12,9 +12,9 @@ import (
 
 // handler is what a stream needs when an http.Handler serves it. The connection's mu guards it.
 type handler struct {
-	changed               sync.Cond // Something has arrived or left, or the stream has closed.
-	cancel                context.CancelFunc
-	readTimer, writeTimer *time.Timer
+	changed                         sync.Cond // Something has arrived or left, or the stream has closed.
+	cancel                          context.CancelFunc
+	readTimer, writeTimer, endTimer *time.Timer
 }
 
 func (st *stream) startHandler() {
@@ -47,7 +47,31 @@ func (st *stream) runHandler(ctx context.Context) {
 	}()
 	w := &responseWriter{stream: st, header: http.Header{}}
 	c.server.Handler.ServeHTTP(w, r.WithContext(ctx))
+	st.awaitRequest()
 	_ = w.send(nil, true) // It fails if the client has gone.
+}
+
+// awaitRequest holds back the end of an answer that has overtaken its request, as a refusal does. The rest is usually just behind. To end
+// the answer now would reset the stream, and whether a fault in that rest was reported (RFC 9113, 8.1.1) would be a matter of luck.
+//
+// Only one stream of a connection waits at a time, since its user no longer counts it.
+func (st *stream) awaitRequest() {
+	c := st.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if st.bodyEnded || c.holdsAnEnd {
+		return
+	}
+	st.dropBody(errAnswered)
+	expired := false
+	st.setDeadline(&st.handler.endTimer, st.since.Add(c.limits.EarlyEndWait), func() {
+		expired = true
+		st.wakeHandler()
+	})
+	for c.holdsAnEnd = true; !expired && !st.bodyEnded && st.closed == nil; {
+		st.handler.changed.Wait()
+	}
+	c.holdsAnEnd = false
 }
 
 func (st *stream) wakeHandler() {
@@ -60,6 +84,7 @@ func (h *handler) stop() {
 	h.cancel()
 	stopTimer(&h.readTimer)
 	stopTimer(&h.writeTimer)
+	stopTimer(&h.endTimer)
 }
 
 func stopTimer(timer **time.Timer) {

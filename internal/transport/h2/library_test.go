@@ -187,13 +187,20 @@ func (c *client) answersPing() bool {
 	return answered
 }
 
+// compareWithLibrary compares every step. Whenever the servers' states have parted, or they have hung up, it goes on over new connections.
 func compareWithLibrary(t *testing.T, input []byte) {
+	for len(input) > 0 && !t.Failed() {
+		input = compareOneConnection(t, input)
+	}
+}
+
+func compareOneConnection(t *testing.T, input []byte) (rest []byte) {
 	const maxSteps = 40 // So that no client overruns a window. Where that happens depends on when a server grants more.
 	synctest.Test(t, func(t *testing.T) {
 		ours, theirs := dial(t), dialLibrary(t)
 		forUs, forThem := script{rest: input}, script{rest: input}
 		alike := true // Their states are still the same.
-		leaving := false
+		leaving, ended := false, false
 		both := func(send func(*script, *client)) {
 			before := ours.states()
 			forUs.pairs, ours.sent = nil, nil
@@ -202,6 +209,7 @@ func compareWithLibrary(t *testing.T, input []byte) {
 			got, want := ours.news(), theirs.news()
 			t.Logf("%.9q: ours %v, library %v", ours.sent, got, want)
 			weLeave := strings.HasPrefix(got[0], "GOAWAY")
+			ended = ended || weLeave && !strings.HasPrefix(got[0], "GOAWAY NO_ERROR")
 			if mayAsk := !theirs.wasCut() && (weLeave || !theirs.inBlock); leaving && mayAsk && !theirs.answersPing() { // The library gives no reason for an error that follows a GOAWAY (RFC 9113, 5.4.1).
 				if want[0] = "GOAWAY PROTOCOL_ERROR"; weLeave {
 					want[0] = got[0]
@@ -224,8 +232,13 @@ func compareWithLibrary(t *testing.T, input []byte) {
 		}
 		both(func(_ *script, c *client) { c.WriteSettings() })
 		both(func(_ *script, c *client) { c.WriteWindowUpdate(0, 1<<30) }) // Which stream gets the last of this is each server's own choice.
+		rest = forUs.rest
+		// Steps that can no longer be compared here must still not make ours break the protocol.
 		for i := 0; i < maxSteps && len(forUs.rest) > 0; i++ {
-			both((*script).step)
+			compared := alike && !ended
+			if both((*script).step); compared {
+				rest = forUs.rest
+			}
 		}
 		time.Sleep(3 * lingerFor)
 		got, want := ours.news(), theirs.news()
@@ -233,6 +246,7 @@ func compareWithLibrary(t *testing.T, input []byte) {
 			t.Fatalf("at the end of %q:\n   ours: %v, %d pongs %s\nlibrary: %v, %d pongs %s", input, got, ours.pongs, ours.story(0), want, theirs.pongs, theirs.story(0))
 		}
 	})
+	return rest
 }
 
 // FuzzAgainstTheLibrary sends the same frames to this server and to x/net's. Each handler must

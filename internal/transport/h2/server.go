@@ -34,6 +34,7 @@ type Limits struct {
 	WriteTimeout  time.Duration // For all of a handler's answer. It may change this too.
 	SendTimeout   time.Duration // For one write to the socket, and for the answer to a Call.
 	IdleTimeout   time.Duration // With no stream open.
+	EarlyEndWait  time.Duration // From a request's start, for the rest of it before its answer ends. See awaitRequest.
 	PingAfter     time.Duration // Of silence. After half as much again, the client is taken for dead.
 }
 

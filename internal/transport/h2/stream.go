@@ -62,6 +62,7 @@ func (st *stream) deliver(data []byte, end bool) {
 	}
 	if st.bodyErr != nil {
 		st.conn.consumed(len(data))
+		st.wakeHandler()
 		return
 	}
 	st.buffer(data)
