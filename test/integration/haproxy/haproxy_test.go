@@ -119,10 +119,9 @@ type proxy struct {
 	web *http.Client // Has the cluster's token.
 }
 
-// start changes only what an operator would: addresses, paths, and who runs it. Edits are pairs of old and new text.
-func start(t *testing.T, edits ...string) *proxy {
+// serve changes only what an operator would: addresses, paths, and who runs it. Edits are pairs of old and new text.
+func serve(t *testing.T, c *harness.Cluster, edits ...string) *proxy {
 	program := harness.Need(t, "haproxy", "haproxy", "/usr/sbin")
-	c := harness.Start(t, rig.Options{Nodes: 3, TLS: true})
 	dir, address := t.TempDir(), harness.FreeAddress(t)
 
 	// A node's certificate is good for loopback, so it does for the proxy too.
@@ -149,6 +148,10 @@ func start(t *testing.T, edits ...string) *proxy {
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.TLS().RootCAs}, ForceAttemptHTTP2: true}
 	t.Cleanup(transport.CloseIdleConnections)
 	return &proxy{Cluster: c, url: "https://" + address, log: serving.Stdout.(*os.File).Name(), web: &http.Client{Transport: withToken{transport, c.Token}}}
+}
+
+func start(t *testing.T, edits ...string) *proxy {
+	return serve(t, harness.Start(t, rig.Options{Nodes: 3, TLS: true}), edits...)
 }
 
 // startWithStats also returns the address of the proxy's statistics.

@@ -27,6 +27,10 @@ func TestCallersWhoMisbehaveCostTheWalletsNoBet(t *testing.T) {
 	neighbours.ExpectNoHarm(t, p.Cluster, p.url)
 }
 
+func TestCallersWhoMisbehaveDelayNoBet(t *testing.T) {
+	neighbours.ExpectNoDelay(t, func(c *harness.Cluster) string { return serve(t, c).url })
+}
+
 // A node reads no body until it has judged the token, and meanwhile a long one would use up its connection's window.
 func TestOnlyAShortCallToAKnownMethodSharesAConnection(t *testing.T) {
 	p, stats := startWithStats(t, "connect 200ms", "connect 1m", "fall 2", "fall 1000000")

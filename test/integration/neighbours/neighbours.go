@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -29,9 +31,24 @@ const (
 	placeBet          = homewardv1connect.BetServicePlaceBetProcedure
 )
 
+// ExpectNoDelay is ExpectNoHarm, and also holds the bets to the promised time. So it needs idle cores, and runs only if HOMEWARD_PEAK is set.
+func ExpectNoDelay(t *testing.T, startProxy func(*harness.Cluster) (url string)) {
+	if os.Getenv("HOMEWARD_PEAK") == "" {
+		t.Skip("it judges speed: set HOMEWARD_PEAK")
+	}
+	const limit = 400 * time.Millisecond
+	c := harness.Start(t, rig.Options{Nodes: 3, TLS: true, RTT: 35 * time.Millisecond, WitnessRTT: 50 * time.Millisecond})
+	url := startProxy(c)
+	harness.Must(t, c.Client().CreateMarkets(t.Context(), &client.Market{Id: "north.final", Selections: 2}))
+	c.AwaitEveryCopy()
+	if p999 := ExpectNoHarm(t, c, url); p999 >= limit {
+		t.Errorf("p99.9 is %v, and must be under %v", p999, limit)
+	}
+}
+
 // ExpectNoHarm fails unless a node answers every bet, and every refused call. The market north.final must be open.
-// It logs how long the bets took, and does not judge that.
-func ExpectNoHarm(t *testing.T, c *harness.Cluster, url string) {
+// It returns how long the bets took, and does not judge that.
+func ExpectNoHarm(t *testing.T, c *harness.Cluster, url string) (p999 time.Duration) {
 	out, err := harness.Homeward(t, "token", "create", "reports", "--role", "read", "--dir", c.Dir)
 	harness.Must(t, err)
 	words := strings.Fields(out)
@@ -74,8 +91,10 @@ func ExpectNoHarm(t *testing.T, c *harness.Cluster, url string) {
 	stop()
 	others.Wait()
 	if all := slices.Sorted(slices.Values(slices.Concat(waits...))); !t.Failed() {
-		t.Logf("of %d bets, half took %v, 99.9%% took %v, and all took %v", len(all), all[len(all)/2], all[len(all)*999/1000], all[len(all)-1])
+		p999 = all[len(all)*999/1000]
+		t.Logf("of %d bets, half took %v, 99.9%% took %v, and all took %v", len(all), all[len(all)/2], p999, all[len(all)-1])
 	}
+	return p999
 }
 
 // bet returns an error unless the answer is a node's, and whole.
@@ -114,6 +133,8 @@ func nuisances(wrongRole string) []nuisance {
 		post(badAgent+strings.Repeat("X: "+strings.Repeat("~", 7000)+"\r\n", 3), betAsJSON()),
 		unreadGet("//" + strings.Repeat("&", 8000) + "/Deposit"),
 		unreadGet("/metrics"),
+		post("Proxy-Connection: close\r\n", betAsJSON()),
+		post("Authorization: Bearer guess\r\n", betAsJSON()).unfinished(),
 	}
 }
 
@@ -121,6 +142,9 @@ func post(headers, body string) nuisance {
 	const form = "POST %s HTTP/1.1\r\nHost: homeward\r\nContent-Type: application/json\r\n%sContent-Length: %d\r\n\r\n%s"
 	return nuisance{"http/1.1", fmt.Sprintf(form, placeBet, headers, len(body), body)}
 }
+
+// unfinished withholds the last byte.
+func (n nuisance) unfinished() nuisance { return nuisance{n.protocol, n.bytes[:len(n.bytes)-1]} }
 
 // unreadGet leaves its answer no window. It writes only to memory, which cannot fail.
 func unreadGet(path string) nuisance {

@@ -78,6 +78,17 @@ func TestBehindNginx(t *testing.T) {
 		})
 	})
 
+	t.Run("no header of a connection spoils a call", func(t *testing.T) {
+		for name, value := range map[string]string{"Proxy-Connection": "keep-alive", "Connection": "keep-alive", "Keep-Alive": "timeout=5", "Upgrade": "h2c", "Te": "gzip"} {
+			bet := connect.NewRequest(new(pb.PlaceBetRequest))
+			bet.Header().Set(name, value)
+			harness.Await(t, "a node's answer to a call with "+name, func() error {
+				_, err := dialects["JSON in HTTP/1.1"].PlaceBet(t.Context(), bet)
+				return harness.Expect(connect.CodeOf(err) == connect.CodeUnauthenticated, "got %v", err)
+			})
+		}
+	})
+
 	t.Run("a stream is answered while it is open", func(t *testing.T) {
 		stream := overGRPC.PlaceBets(t.Context())
 		stream.RequestHeader().Set("Authorization", "Bearer "+c.Token)
@@ -106,8 +117,27 @@ func TestBehindNginx(t *testing.T) {
 		harness.Must(t, harness.Expect(connect.CodeOf(err) == connect.CodeUnavailable, "got %v", err))
 	})
 
-	t.Run("every bet is recorded once through the loss of a region", func(t *testing.T) {
+	t.Run("a silent region is left out", func(t *testing.T) {
 		c.AwaitEveryCopy()
+		c.Fault("pause", "north")
+		timeOuts := func() int {
+			text, err := os.ReadFile(log)
+			harness.Must(t, err)
+			return strings.Count(string(text), "upstream timed out")
+		}
+		harness.Await(t, "a run of calls that wait for no node", func() error {
+			before := timeOuts()
+			for range 12 {
+				_, err := overGRPC.GetBet(t.Context(), connect.NewRequest(new(pb.GetBetRequest)))
+				if connect.CodeOf(err) != connect.CodeUnauthenticated || timeOuts() > before {
+					return fmt.Errorf("a call waited, and got %w", err)
+				}
+			}
+			return nil
+		})
+	})
+
+	t.Run("every bet is recorded once through the loss of a region", func(t *testing.T) {
 		c.Fault("kill", "north")
 		placeEveryWay(t)
 	})
@@ -116,8 +146,18 @@ func TestBehindNginx(t *testing.T) {
 func TestCallersWhoMisbehaveCostTheWalletsNoBet(t *testing.T) {
 	c := harness.Start(t, rig.Options{Nodes: 3, TLS: true})
 	harness.Must(t, c.Client().CreateMarkets(t.Context(), &client.Market{Id: "north.final", Selections: 2}))
-	url, _ := serve(t, c, "timeout 500ms", "timeout 1m", "timeout 3s", "timeout 1m") // So that a busy machine fails no call.
+	url, log := serve(t, c, "timeout 500ms", "timeout 1m", "timeout 3s", "timeout 1m") // So that a busy machine fails no call.
 	neighbours.ExpectNoHarm(t, c, url)
+	text, err := os.ReadFile(log)
+	harness.Must(t, err)
+	t.Logf("nginx left a node out %d times", strings.Count(string(text), "temporarily disabled"))
+}
+
+func TestCallersWhoMisbehaveDelayNoBet(t *testing.T) {
+	neighbours.ExpectNoDelay(t, func(c *harness.Cluster) string {
+		url, _ := serve(t, c)
+		return url
+	})
 }
 
 func withToken[T any](message *T, token string) *connect.Request[T] {
@@ -147,7 +187,7 @@ func serve(t *testing.T, c *harness.Cluster, edits ...string) (url, log string) 
 	site := strings.NewReplacer(append(changes, edits...)...).Replace(string(shipped))
 	harness.Must(t, harness.Expect(!strings.Contains(site, "10.0."), "an example's address is left in:\n%s", site))
 
-	const around = "daemon off; master_process off; pid nginx.pid; error_log stderr; events {}\n" +
+	const around = "daemon off; master_process off; pid nginx.pid; error_log stderr warn; events {}\n" +
 		"http { client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;\n%s\n}"
 	harness.Must(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, around, site), 0o600))
 	flags := []string{"-p", dir, "-c", "nginx.conf", "-e", "stderr"}
