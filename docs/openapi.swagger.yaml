@@ -2134,6 +2134,13 @@ definitions:
         items:
           type: string
         description: The names of former members.
+      removedAt:
+        type: array
+        items:
+          type: string
+          format: date-time
+        description: When each of those was removed, or 1970 if that is unknown. A
+          node that takes such a name needs a certificate that is dated no earlier.
       protocol:
         $ref: '#/definitions/Protocol'
       generation:

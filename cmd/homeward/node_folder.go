@@ -105,6 +105,9 @@ func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, pla
 		err = bootstrap.AddNode(dir, c, n)
 	}
 	if err == nil {
+		err = bootstrap.Postdate(dir, c, n, s.RemovedAt(name))
+	}
+	if err == nil {
 		o.Report(fmt.Sprintf("Copy %s and %s/ from %s to %s, and there run:\n           homeward serve --config %[1]s --node %[2]s", bootstrap.ConfigFile, name, dir, n.Host()))
 	}
 	return n, err

@@ -3,6 +3,7 @@ package survey
 import (
 	"context"
 	"slices"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
@@ -24,6 +25,17 @@ func (s Surveyor) Access(ctx context.Context) (*Access, error) {
 		chosen = max(0, slices.IndexFunc(found.Nodes, func(n Node) bool { return n.Answered() }))
 	}
 	return &Access{s.accessAt(found.Nodes[chosen])}, nil
+}
+
+// RemovedAt returns when a name was last removed, by the owners' clocks. It is zero if no node says.
+func (s *Survey) RemovedAt(name string) (latest time.Time) {
+	for _, n := range s.Nodes {
+		i, times := slices.Index(n.status.GetRemovedNodes(), name), n.status.GetRemovedAt()
+		if i >= 0 && i < len(times) && times[i].AsTime().After(latest) {
+			latest = times[i].AsTime()
+		}
+	}
+	return latest
 }
 
 // HearsEveryOwner reports whether a node can serve every shard. One that is ready may not.

@@ -351,8 +351,10 @@ type GetStatusResponse struct {
 	// if they have moved away. Its disk may be an old one, so those do not have every copy.
 	MayBeOld []string `protobuf:"bytes,24,rep,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
 	// The names of former members.
-	RemovedNodes []string  `protobuf:"bytes,25,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	Protocol     *Protocol `protobuf:"bytes,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	RemovedNodes []string `protobuf:"bytes,25,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// When each of those was removed, or 1970 if that is unknown. A node that takes such a name needs a certificate that is dated no earlier.
+	RemovedAt []*timestamppb.Timestamp `protobuf:"bytes,55,rep,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty"`
+	Protocol  *Protocol                `protobuf:"bytes,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// The history that its disk belongs to. Absent while the disk is empty, and with routes_only.
 	Generation *Generation `protobuf:"bytes,31,opt,name=generation,proto3" json:"generation,omitempty"`
 	// One that it has saved for homeward found or homeward salvage, and has yet to begin.
@@ -533,6 +535,13 @@ func (x *GetStatusResponse) GetMayBeOld() []string {
 func (x *GetStatusResponse) GetRemovedNodes() []string {
 	if x != nil {
 		return x.RemovedNodes
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRemovedAt() []*timestamppb.Timestamp {
+	if x != nil {
+		return x.RemovedAt
 	}
 	return nil
 }
@@ -2202,7 +2211,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xf4\a\n" +
+	"routesOnly\"\xaf\b\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -2225,7 +2234,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05speed\x18\x12 \x01(\v2\x12.homeward.v1.SpeedR\x05speed\x12\x1c\n" +
 	"\n" +
 	"may_be_old\x18\x18 \x03(\tR\bmayBeOld\x12#\n" +
-	"\rremoved_nodes\x18\x19 \x03(\tR\fremovedNodes\x121\n" +
+	"\rremoved_nodes\x18\x19 \x03(\tR\fremovedNodes\x129\n" +
+	"\n" +
+	"removed_at\x187 \x03(\v2\x1a.google.protobuf.TimestampR\tremovedAt\x121\n" +
 	"\bprotocol\x18\x1e \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol\x127\n" +
 	"\n" +
 	"generation\x18\x1f \x01(\v2\x17.homeward.v1.GenerationR\n" +
@@ -2445,8 +2456,8 @@ var file_homeward_v1_cluster_proto_goTypes = []any{
 	(*ObeyRequest)(nil),           // 21: homeward.v1.ObeyRequest
 	(*ObeyResponse)(nil),          // 22: homeward.v1.ObeyResponse
 	(*Origin)(nil),                // 23: homeward.v1.Origin
-	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
 }
 var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	10, // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
@@ -2456,46 +2467,47 @@ var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	18, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
 	23, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
 	16, // 6: homeward.v1.GetStatusResponse.speed:type_name -> homeward.v1.Speed
-	9,  // 7: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
-	8,  // 8: homeward.v1.GetStatusResponse.generation:type_name -> homeward.v1.Generation
-	8,  // 9: homeward.v1.GetStatusResponse.next_generation:type_name -> homeward.v1.Generation
-	6,  // 10: homeward.v1.GetStatusResponse.archive:type_name -> homeward.v1.Archive
-	24, // 11: homeward.v1.GetStatusResponse.backup_age:type_name -> google.protobuf.Duration
-	7,  // 12: homeward.v1.Archive.shards:type_name -> homeward.v1.ArchivedShard
-	25, // 13: homeward.v1.ArchivedShard.whole_through:type_name -> google.protobuf.Timestamp
-	24, // 14: homeward.v1.ArchivedShard.behind:type_name -> google.protobuf.Duration
-	24, // 15: homeward.v1.ArchivedShard.listed_ago:type_name -> google.protobuf.Duration
-	0,  // 16: homeward.v1.Generation.kind:type_name -> homeward.v1.GenerationKind
-	25, // 17: homeward.v1.Generation.made_at:type_name -> google.protobuf.Timestamp
-	25, // 18: homeward.v1.Generation.verified_through:type_name -> google.protobuf.Timestamp
-	25, // 19: homeward.v1.Generation.newest_kept:type_name -> google.protobuf.Timestamp
-	8,  // 20: homeward.v1.Generation.earlier:type_name -> homeward.v1.Generation
-	2,  // 21: homeward.v1.Replica.role:type_name -> homeward.v1.Role
-	14, // 22: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	24, // 23: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
-	15, // 24: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	24, // 25: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	24, // 26: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
-	1,  // 27: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
-	13, // 28: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
-	3,  // 29: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
-	24, // 30: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
-	24, // 31: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
-	24, // 32: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	24, // 33: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
-	16, // 34: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
-	24, // 35: homeward.v1.Disk.full_in:type_name -> google.protobuf.Duration
-	4,  // 36: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	19, // 37: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	21, // 38: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
-	5,  // 39: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	20, // 40: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	22, // 41: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
-	39, // [39:42] is the sub-list for method output_type
-	36, // [36:39] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 7: homeward.v1.GetStatusResponse.removed_at:type_name -> google.protobuf.Timestamp
+	9,  // 8: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
+	8,  // 9: homeward.v1.GetStatusResponse.generation:type_name -> homeward.v1.Generation
+	8,  // 10: homeward.v1.GetStatusResponse.next_generation:type_name -> homeward.v1.Generation
+	6,  // 11: homeward.v1.GetStatusResponse.archive:type_name -> homeward.v1.Archive
+	25, // 12: homeward.v1.GetStatusResponse.backup_age:type_name -> google.protobuf.Duration
+	7,  // 13: homeward.v1.Archive.shards:type_name -> homeward.v1.ArchivedShard
+	24, // 14: homeward.v1.ArchivedShard.whole_through:type_name -> google.protobuf.Timestamp
+	25, // 15: homeward.v1.ArchivedShard.behind:type_name -> google.protobuf.Duration
+	25, // 16: homeward.v1.ArchivedShard.listed_ago:type_name -> google.protobuf.Duration
+	0,  // 17: homeward.v1.Generation.kind:type_name -> homeward.v1.GenerationKind
+	24, // 18: homeward.v1.Generation.made_at:type_name -> google.protobuf.Timestamp
+	24, // 19: homeward.v1.Generation.verified_through:type_name -> google.protobuf.Timestamp
+	24, // 20: homeward.v1.Generation.newest_kept:type_name -> google.protobuf.Timestamp
+	8,  // 21: homeward.v1.Generation.earlier:type_name -> homeward.v1.Generation
+	2,  // 22: homeward.v1.Replica.role:type_name -> homeward.v1.Role
+	14, // 23: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
+	25, // 24: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	15, // 25: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
+	25, // 26: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	25, // 27: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	1,  // 28: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
+	13, // 29: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
+	3,  // 30: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
+	25, // 31: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
+	25, // 32: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
+	25, // 33: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	25, // 34: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
+	16, // 35: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
+	25, // 36: homeward.v1.Disk.full_in:type_name -> google.protobuf.Duration
+	4,  // 37: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	19, // 38: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	21, // 39: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
+	5,  // 40: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	20, // 41: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	22, // 42: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
+	40, // [40:43] is the sub-list for method output_type
+	37, // [37:40] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }

@@ -96,6 +96,20 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RemovedAt) > 0 {
+		for iNdEx := len(m.RemovedAt) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := (*timestamppb.Timestamp)(m.RemovedAt[iNdEx]).MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if m.BackupAge != nil {
 		size, err := (*durationpb.Duration)(m.BackupAge).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1930,6 +1944,12 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 		l = (*durationpb.Duration)(m.BackupAge).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.RemovedAt) > 0 {
+		for _, e := range m.RemovedAt {
+			l = (*timestamppb.Timestamp)(e).SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3388,6 +3408,40 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				m.BackupAge = &durationpb1.Duration{}
 			}
 			if err := (*durationpb.Duration)(m.BackupAge).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 55:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedAt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedAt = append(m.RemovedAt, &timestamppb1.Timestamp{})
+			if err := (*timestamppb.Timestamp)(m.RemovedAt[len(m.RemovedAt)-1]).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

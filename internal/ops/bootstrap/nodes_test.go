@@ -4,8 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
 
 // A certificate says nothing of how its node joined, so an old copy of the folder has nothing to forget. Nor has it a disk to hand out.
@@ -22,6 +26,33 @@ func TestNoCopyOfTheFolderHoldsADisk(t *testing.T) {
 				t.Errorf("the folder of %v holds %v, %v", n.ID, held, err)
 			}
 		}
+	}
+}
+
+func TestANameThatIsUsedAgainIsBelievedThoughTheOperatorsClockIsSlow(t *testing.T) {
+	r := beginRoll(t)
+	n, removed := r.config.Nodes[0], time.Now().Add(time.Hour)
+	r.must(AddNode(r.dir, r.config, n))
+	postdate := func() []byte {
+		r.must(Postdate(r.dir, r.config, n, removed))
+		text, err := os.ReadFile(filepath.Join(n.Credentials, credentials.CertificateFile))
+		r.must(err)
+		return text
+	}
+	text := postdate()
+	chain, err := credentials.ParseAuthorities(text)
+	r.must(err)
+	missedTheAdd := registry.Registry{Generation: 1, Nodes: []registry.Node{{ID: n.ID, State: registry.Removed, RemovedAt: ledger.Micros(removed.UnixMicro())}}}
+	if !missedTheAdd.IsNews(registry.Introduction{
+		Node: n.ID, PeerAddress: n.PeerAddress, Generation: 1, AsOf: registry.Stamp{Position: 1}, Certified: ledger.Micros(credentials.IssuedAt(chain[0]).UnixMicro()),
+	}) {
+		t.Error("a node that missed the add takes it for the removed machine")
+	}
+	if time.Now().Before(chain[0].NotBefore) {
+		t.Error("the certificate is not good yet")
+	}
+	if string(postdate()) != string(text) {
+		t.Error("a second run replaced a certificate that may be on the host already")
 	}
 }
 

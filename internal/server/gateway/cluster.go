@@ -29,7 +29,8 @@ func (s clusterService) GetStatus(_ context.Context, req *connect.Request[pb.Get
 }
 
 func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
-	m := EncodeStatus(s.backend.Status(), routesOnly)
+	status := s.backend.Status()
+	m := EncodeStatus(status, routesOnly)
 	m.Node = s.self.String()
 	m.Cluster = s.config.Cluster
 	m.ShardsPerHome = uint32(s.config.Shards)
@@ -38,6 +39,7 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 	if !routesOnly {
 		m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
 		m.NeverStandsIn = s.config.StandInAfter == 0
+		m.RemovedAt = each(status.Removed, s.removedAt)
 		s.keeping.addTo(m)
 	}
 	return m
