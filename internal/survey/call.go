@@ -31,9 +31,10 @@ func (s Surveyor) HTTPClient(n *Node) *http.Client {
 	if !s.Cluster.Trusts(n.URL) {
 		return &http.Client{Transport: refusing{}}
 	}
+	operatorToken := cmp.Or(s.Cluster.OperatorToken, s.Cluster.Token) // Until found has finished, the file's own token is init's.
 	s.Cluster.Token = s.tokens()[n.spare]
 	web := s.Cluster.HTTPClient()
-	web.Transport = countersigning{web.Transport.(idleCloser), s.Cluster.OperatorToken}
+	web.Transport = countersigning{web.Transport.(idleCloser), operatorToken}
 	return web
 }
 
@@ -83,6 +84,8 @@ func (s Surveyor) WithAnyToken(n *Node, call func() error) (err error) {
 			return err
 		case code == connect.CodeUnauthenticated, code == connect.CodeUnavailable: // A node that is out of touch says the second, since the token may be new.
 		case code == connect.CodePermissionDenied && n.spare != 0: // An empty node may since have joined, and learnt the cluster's own.
+			denied = err
+		case code == connect.CodePermissionDenied && len(s.Held) > 0: // A node that has entered an unfinished generation wants that one's token.
 			denied = err
 		default:
 			return err

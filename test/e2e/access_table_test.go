@@ -19,12 +19,14 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
 // accessRows repeats docs/security.md for every method, and for every step of Obey. The first list of holders is for a node that is
 // in touch, where an admin may also make any call. The second is for one that is not. "both" is an admin who shows the operator's token too.
+// "founder" is a configured token at an empty node, which knows no other.
 var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"GetStatus", "bets trading funds read operator doubted", "bets trading funds read operator doubted admin both"},
 	{"GetBet ReadMarket ReadMarkets", "bets trading funds read", ""},
@@ -39,7 +41,7 @@ var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"Recover", "operator", "operator admin both"},
 	{"Obey peek date", "operator doubted", "operator doubted admin both"},
 	{"flank fill release", "operator", "operator admin both"},
-	{"stop save extend apply", "operator", "operator both"},
+	{"stop save extend apply", "operator", "founder both"},
 	{"read list fetch", "", "both"},
 }
 
@@ -105,7 +107,7 @@ func (r *accessRig) admits(node, holder string, call accessCall) (bool, error) {
 	return !tokenRefusal.Match(body), err
 }
 
-// expect tries every call as every holder. A holder counts as the one that countsAs gives, if any.
+// expect tries every call as every holder. A holder counts as those that countsAs gives, if any.
 func (r *accessRig) expect(state, node string, inTouch bool, countsAs map[string]string) {
 	harness.Await(r.t, node+" to answer", func() error {
 		ok, err := r.admits(node, "admin", r.calls["ListTokens"])
@@ -119,9 +121,10 @@ func (r *accessRig) expect(state, node string, inTouch bool, countsAs map[string
 		}
 		for _, row := range accessRows {
 			allowed := map[bool]string{true: row.inTouch + " admin both", false: row.outOfTouch}[inTouch]
+			want := slices.ContainsFunc(strings.Fields(as), func(as string) bool { return slices.Contains(strings.Fields(allowed), as) })
 			for name := range strings.FieldsSeq(row.calls) {
 				asking.Go(func() {
-					if got, err := r.admits(node, holder, r.calls[name]); err != nil || got != slices.Contains(strings.Fields(allowed), as) {
+					if got, err := r.admits(node, holder, r.calls[name]); err != nil || got != want {
 						r.t.Errorf("a node that is %s, %s, %s: admitted is %v (%v)", state, holder, name, got, err)
 					}
 				})
@@ -164,7 +167,10 @@ func TestEveryCallByEveryHolderAtANodeInEveryState(t *testing.T) {
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	defer transport.CloseIdleConnections()
 	r := &accessRig{Cluster: harness.Start(t, rig.Options{Nodes: 1}), t: t, calls: calls, web: &http.Client{Transport: transport, Timeout: harness.Patience}}
-	r.tokens = map[string]string{"nobody": "", "admin": r.Token, "both": r.Token, "operator": r.OperatorToken}
+	r.tokens = map[string]string{"nobody": "", "admin": r.Token, "both": r.Token, "operator": r.OperatorToken, "revoked-operator": strings.Repeat("R", 26)}
+	revokedHash := config.HashToken(r.tokens["revoked-operator"])
+	r.Reconfigure(func(c *config.Config) { c.TokenHashes = append(c.TokenHashes, revokedHash) })
+	r.must("token", "revoke", "init-"+revokedHash[:8])
 	for name, role := range map[string]string{"bets": "bets", "trading": "trading", "funds": "funds", "read": "read", "revoked": "admin", "missed": "admin"} {
 		words := strings.Fields(r.must("token", "create", name, "--role", role))
 		r.tokens[name] = words[len(words)-1]
@@ -181,7 +187,7 @@ func TestEveryCallByEveryHolderAtANodeInEveryState(t *testing.T) {
 
 	r.AwaitEveryCopy()
 	r.Fault("cut", "south")
-	for holder, want := range map[string]bool{"admin": false, "operator": false, "both": true} { // Until it restarts, neither token will do alone.
+	for holder, want := range map[string]bool{"admin": false, "operator": false, "both": true} { // Neither token will do alone.
 		got, err := r.admits("south-1", holder, calls["stop"])
 		harness.Must(t, harness.Expect(got == want && err == nil, "just after a cut, %s may stop the node: %v (%v)", holder, got, err))
 	}
@@ -204,7 +210,7 @@ func TestEveryCallByEveryHolderAtANodeInEveryState(t *testing.T) {
 	for holder := range r.tokens {
 		unknown[holder] = "nobody"
 	}
-	unknown["operator"] = "operator"
+	unknown["operator"], unknown["revoked-operator"] = "operator founder", "operator founder" // See TestAnEmptyNodeObeysNoRevokedOperator.
 	restart("witness")
 	r.expect("empty", "witness-1", false, unknown)
 
@@ -217,14 +223,14 @@ func TestEveryCallByEveryHolderAtANodeInEveryState(t *testing.T) {
 		restart("south")
 	}
 	restartWith(bytes.Replace(sound, []byte("bets"), []byte("cets"), 1))
-	unknown["operator"] = "doubted"
+	unknown["operator"], unknown["revoked-operator"] = "doubted", "doubted"
 	r.expect("damaged", "south-1", false, unknown)
 
 	restartWith(sound)
 	r.must("salvage", "--without", "north,witness", "--yes")
 	r.Reload()
-	r.tokens["former admin"], r.tokens["admin"], r.tokens["both"] = r.tokens["admin"], r.Token, r.Token
-	unknown["admin"], unknown["both"] = "admin", "both"
+	r.tokens["former-admin"], r.tokens["admin"], r.tokens["both"] = r.tokens["admin"], r.Token, r.Token
+	unknown["admin"], unknown["both"], unknown["revoked-operator"] = "admin", "both", "nobody"
 	r.expect("salvaged", "south-1", true, unknown)
 	r.awaitAction(`first-admin +noted +salvage began generation`)
 }

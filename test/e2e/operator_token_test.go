@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/test/harness"
-	"net/http"
 )
 
 // operatorsRig has a cluster, and the holders of its first two tokens.
@@ -53,6 +53,21 @@ func (r *accessRig) awaitAdmitted(node, holder, call string) {
 	})
 }
 
+// configurer returns a function that puts the hashes of some tokens in token_hashes, in place of the operator's first.
+func (r *accessRig) configurer() func(tokens ...string) {
+	file, first := filepath.Join(r.Dir, bootstrap.ConfigFile), config.HashToken(r.OperatorToken)
+	text, err := os.ReadFile(file)
+	harness.Must(r.t, err)
+	return func(tokens ...string) {
+		var hashes []string
+		for _, token := range tokens {
+			hashes = append(hashes, config.HashToken(token))
+		}
+		harness.Must(r.t, os.WriteFile(file+".new", bytes.Replace(text, []byte(first), []byte(strings.Join(hashes, `", "`)), 1), 0o644))
+		harness.Must(r.t, os.Rename(file+".new", file))
+	}
+}
+
 func TestANodeThatJoinsAfterASalvageBringsBackNoOperator(t *testing.T) {
 	slow(t)
 	r := operatorsRig(t)
@@ -60,20 +75,14 @@ func TestANodeThatJoinsAfterASalvageBringsBackNoOperator(t *testing.T) {
 	if harness.Must(t, err); bytes.Contains(text, []byte(r.OperatorToken)) {
 		t.Error("a copy of cluster.json would carry the operator's token")
 	}
-	file, first := filepath.Join(r.Dir, bootstrap.ConfigFile), config.HashToken(r.OperatorToken)
-	text, err = os.ReadFile(file)
-	harness.Must(t, err)
-	configure := func(hashes ...string) {
-		harness.Must(t, os.WriteFile(file+".new", bytes.Replace(text, []byte(first), []byte(strings.Join(hashes, `", "`)), 1), 0o644))
-		harness.Must(t, os.Rename(file+".new", file))
-	}
+	configure := r.configurer()
 	r.tokens["second"], r.tokens["third"] = strings.Repeat("S", 26), strings.Repeat("T", 26)
 
 	r.Fault("kill", "south")
 	r.revokeOperator("the revocation is recorded")
 	r.Fault("wipe", "north")
 	r.Fault("wipe", "witness")
-	configure(config.HashToken(r.tokens["second"]))
+	configure(r.tokens["second"])
 	harness.Must(t, bootstrap.SaveOperatorToken(r.File(), r.tokens["second"]))
 	r.Fault("start", "south")
 	r.Fault("start", "witness")
@@ -83,7 +92,7 @@ func TestANodeThatJoinsAfterASalvageBringsBackNoOperator(t *testing.T) {
 	r.Reload()
 	r.tokens["admin"] = r.Token
 
-	configure(first) // North's machine was off, and has the file that it had.
+	configure(r.tokens["operator"]) // North's machine was off, and has the file that it had.
 	r.Fault("start", "north")
 	r.awaitAdmitted("north-1", "admin", "ListTokens")
 	r.mustRefuseOperator("north-1", "CreateToken")
@@ -91,7 +100,7 @@ func TestANodeThatJoinsAfterASalvageBringsBackNoOperator(t *testing.T) {
 	// The doubt outlasts a restart, and a hash that is added later can still replace a lost admin.
 	r.AwaitEveryCopy()
 	r.Fault("kill", "north")
-	configure(first, config.HashToken(r.tokens["third"]))
+	configure(r.tokens["operator"], r.tokens["third"])
 	r.Fault("start", "north")
 	r.awaitAdmitted("north-1", "third", "CreateToken")
 	r.mustRefuseOperator("north-1", "CreateToken")
@@ -113,9 +122,6 @@ func TestAnEmptyNodeObeysNoRevokedOperator(t *testing.T) {
 
 func TestANodeThatMissedARevocationObeysNoRevokedOperator(t *testing.T) {
 	slow(t)
-	if knownissue.StillFails(t, "a-lone-node-obeys-a-revoked-operator", "takes stop from the revoked token") {
-		return
-	}
 	r := operatorsRig(t)
 	r.Fault("kill", "south")
 	r.revokeOperator("the revocation is recorded")
@@ -123,4 +129,29 @@ func TestANodeThatMissedARevocationObeysNoRevokedOperator(t *testing.T) {
 	r.Fault("kill", "witness")
 	r.Fault("start", "south")
 	r.mustRefuseOperator("south-1", "stop")
+
+	r.tokens["both"] = r.tokens["operator"]
+	if admitted, err := r.admits("south-1", "both", r.calls["stop"]); admitted || err != nil {
+		t.Errorf("a token may countersign for itself: %v, %v", admitted, err)
+	}
+
+	// The witness has lost the revocation with its disk, and its heartbeats make a majority.
+	r.Fault("wipe", "witness")
+	r.Fault("start", "witness")
+	r.awaitAdmitted("witness-1", "operator", "GetStatus")
+	r.mustRefuseOperator("south-1", "stop")
+	if admitted, err := r.admits("south-1", "admin", r.calls["fetch"]); admitted || err != nil {
+		t.Errorf("an empty node vouches for an admin token: %v, %v", admitted, err)
+	}
+
+	// Whoever runs the machines needs no admin token.
+	second := strings.Repeat("S", 26)
+	r.configurer()(r.OperatorToken, second)
+	r.tokens["second"] = second
+	for _, node := range []string{"south-1", "witness-1"} {
+		r.Fault("kill", node)
+		r.Fault("start", node)
+		r.awaitAdmitted(node, "second", "GetStatus")
+	}
+	r.must("salvage", "--without", "north", "--yes", "--token", second)
 }

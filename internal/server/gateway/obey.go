@@ -34,7 +34,7 @@ var (
 	notCountersigned = failure{code: connect.CodePermissionDenied, detail: "this node is out of touch, and cannot tell whether that token was revoked, " +
 		"so it needs the operator's token too: put one from this node's token_hashes in cluster.operator-token, beside cluster.json"}
 	operatorAlone = failure{code: connect.CodePermissionDenied, detail: "this node is out of touch, and cannot tell whether the operator's token was revoked, " +
-		"so it needs an admin token too: give one in HOMEWARD_TOKEN, or if all are lost, restart the node"}
+		"so it needs an admin token too: give one in HOMEWARD_TOKEN. If all are lost, add a second hash to token_hashes, restart the node, and make that the token in cluster.json"}
 	notInASalvage = failure{code: connect.CodePermissionDenied, detail: "the role operator may read the ledger only to salvage it: use an admin token"}
 	mayBeRevoked  = failure{code: connect.CodePermissionDenied, detail: "this node cannot tell whether that operator's token was revoked. " +
 		"After a salvage, use the cluster.json that it wrote. Otherwise its homeward.registry is damaged, and its log says what to do"}
@@ -70,27 +70,36 @@ func (s clusterService) Obey(ctx context.Context, req *connect.Request[pb.ObeyRe
 // judgeStep goes beyond the table of roles, which let the token in on this node's own word.
 //
 // A salvage is needed just when no majority is left to confirm a token, and a node that is only cut off cannot tell the difference.
-// So there an admin token, which may have been revoked meanwhile, must come with one from the node's configuration.
-// That grants nothing by being there, so it counts even if it was itself revoked. If every admin token is lost, the
-// operator's will do alone once the node has been restarted, which no caller can do to a node that is out of touch.
+// So there a token, which may have been revoked meanwhile, must come with another from the node's configuration.
+// That grants nothing by being there, so it counts even if it was itself revoked.
+//
+// One token will do only on the word of the registry's owner. The lease on the tokens is not enough: heartbeats renew it,
+// even those of a peer whose disk has lost the revocation. A bet is judged again by its shard's owner, and these steps are not.
 func (s *Server) judgeStep(ctx context.Context, step *generation.Request) failure {
 	x, does := exchangeOf(ctx), reachOf[step.Step]
 	r, _ := s.backend.Registry()
 	doneAlready := step.Step == generation.Apply && step.Generation == r.Generation
-	countersigned := slices.Contains(s.config.TokenHashes, config.HashToken(x.request.Header.Get(survey.CountersignHeader)))
+	second := config.HashToken(x.request.Header.Get(survey.CountersignHeader))
+	countersigned := second != x.token.Hash && slices.Contains(s.config.TokenHashes, second)
+	// An empty node knows no other token. Nor need a cluster that is older than generations.
+	onlyToken := x.token.Configured() && role(x.token.Role) == roleAdmin
 	// An empty node takes a configured token for an admin, and can read the stores.
 	operates := role(x.token.Role) == roleOperator || s.backend.Status().Plan == nil
+	stoppedIt, confirm := s.stoppedBy.Load() == x.token.ID(), s.backend.ConfirmRegistry
+	if stoppedIt {
+		confirm = s.backend.RenewTokens // A stopped node can ask no owner, and the token was judged as it stopped it.
+	}
 	switch {
 	case does == looks, doneAlready:
 	case role(x.token.Role) == roleInDoubt:
 		return mayBeRevoked
-	case operates && does == showsBets && s.stoppedBy.Load() != x.token.ID():
+	case operates && does == showsBets && !stoppedIt:
 		return notInASalvage
-	case does == repairs:
-	case operates && s.backend.WasInTouch() && !x.stillHolds(ctx, x.holds):
+	case does == repairs, onlyToken, countersigned:
+	case holdsAcross(ctx, confirm, x.holds):
+	case operates:
 		return operatorAlone
-	case x.token.Configured(), countersigned:
-	case !x.stillHolds(ctx, x.holds):
+	default:
 		return notCountersigned
 	}
 	return failure{}

@@ -60,9 +60,6 @@ func (m *Memory) RenewTokens(context.Context) error {
 	return nil
 }
 
-// WasInTouch is as on a node.
-func (m *Memory) WasInTouch() bool { return !m.Behind.Load() }
-
 // CutOff is as on a node.
 func (m *Memory) CutOff(context.Context) bool { return m.Isolated.Load() }
 
