@@ -44,6 +44,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Behind HAProxy](load-balancer.md): calls go to their market's home, and a short time-out turned a failover into an outage.
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
+- [What a lone node can know of a token](what-a-lone-node-can-know.md): the five things that a revoked token can still do, and why no code can stop them.
 - [Hostile clients](hostile-clients.md): every byte that a client holds is charged to its token, which may hold only as much as it leaves free.
 - [Real memory](real-memory.md): what the libraries allocate is bounded first, and a guard measures the rest with the heap profile.
 - [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.

@@ -17,7 +17,7 @@ Beside nine kinds of misbehaving caller, wallets behind either proxy lost none o
 
 ## Where we differ from the library
 `FuzzAgainstTheLibrary` withholds no frame. It compares the servers after each, and fails unless a difference is one of these. After one that leaves their states apart,
-it goes on feeding both, and checks only that ours keeps the protocol.
+it goes on feeding both, and checks that ours keeps the protocol. That alone compared only 53% of the steps. So it then plays the remaining steps again on new connections, until each has been compared.
 
 | Section | The library | Ours |
 | --- | --- | --- |
@@ -41,8 +41,8 @@ Both accept a value with a space at either end, which 8.2.1 forbids. A token tha
 ## h2spec
 We ran h2spec 2.6 with `--strict`, three times each way. This package passes all 147 cases, with a handler that reads each body before it answers.
 
-Against a node's `/healthz` it passes 142 to 144, and skips one. In two to four cases, the node's whole answer had left before the bad frame arrived. 8.1 allows an early answer, and 5.1 lets us discard the frame.
-Without TLS one more fails: that port speaks HTTP/1.1 too, and takes a bad preface for it. We lowered the largest frame from 32 to 16 KiB for the case of an oversized one.
+Against a node with TLS it passes all 147 too, at `/` and at `PlaceBet`, now that [an early answer waits for its request](bugs/an-early-answer-hides-a-fault.md). At `/healthz` it skips one, and passes the rest.
+It cannot fill the limit on streams at a path whose answer has no body. Without TLS one case fails: that port, which only loopback may have, speaks HTTP/1.1 too, and takes a bad preface for it. We lowered the largest frame from 32 to 16 KiB for the case of an oversized one.
 
 ## What should make us decide again
 A release of x/net whose server discards such frames, and costs as little for a call.

@@ -281,6 +281,8 @@ These, and all below, are mended.
 - [After a restart, an owner gave a shard back to a node that kept turning slow](a-restart-forgets-failed-returns.md)
 - [Two tokens could share one allowance of credits](two-tokens-share-one-allowance.md)
 - [A call that a hung disk had freed was answered again](a-freed-call-expires-too.md)
+- [A node that took a removed name could be turned away by a peer that missed its add](a-reused-name-has-an-early-certificate.md)
+- [nginx kept calling a dead region, and dropped a call that had Proxy-Connection](nginx-keeps-calling-a-dead-region.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
@@ -342,6 +344,9 @@ These, and all below, are mended.
 - [An error quoted a long header whole, and could so hold up bets behind HAProxy](an-error-quotes-a-long-header.md)
 - [Nodes that had lost their registries vouched for each other's revoked tokens](lost-registries-vouch-for-each-other.md)
 - [A node that joined after a salvage brought back a revoked operator's token](a-returning-node-revives-an-operator.md)
+- [A node whose registry had rotted believed a peer that had missed a revocation](a-stale-peer-ends-a-doubt.md)
+- [One revoked token could stop and read a node that had missed its revocation](one-token-stops-a-lone-node.md)
+- [An early answer in HTTP/2 hid a fault in the rest of its request](an-early-answer-hides-a-fault.md)
 
 ## Commands and repairs
 - [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)

@@ -1,23 +1,23 @@
 # A node that cannot know of a revocation obeys the revoked operator's token
 
-**Open.** That token can stop the node, and read what a salvage reads: its bets, and the stores.
+**Open.** That token can stop an empty node, and read the stores through it.
 
 ## How it showed
 
-Independent tests of access tried the revoked token at a node with an empty disk, and at one that had missed the revocation and was restarted out of touch.
+An independent test of access tried the revoked token at a node with an empty disk, while the others were down.
 
 ## Cause
 
-Such a node can go only by its configuration and its own disk. `found` and `salvage` must work there, just when nobody is left to ask.
+Such a node can go only by its configuration. It is in the very state of a node that has just been installed, where that token must be able to run `found`.
 
 ## Fix
 
-None yet. A node that has been in touch since it started [asks for an admin token too](obey-shows-bets.md). An empty node knows of none, and to ask after a restart would leave no way to salvage once every admin token is lost.
-So [take the hash out of `token_hashes`](../../docs/security.md#revoking-a-token) on every machine.
+[None can exist](../what-a-lone-node-can-know.md) while the configuration has the hash. So [take it out of `token_hashes`](../../docs/security.md#revoking-a-token) on every machine.
+A node that has its disk, and missed the revocation, [no longer obeys that token alone](one-token-stops-a-lone-node.md).
 
 ## Test
 
-`TestAnEmptyNodeObeysNoRevokedOperator` and `TestANodeThatMissedARevocationObeysNoRevokedOperator`, which are expected to fail.
+`TestAnEmptyNodeObeysNoRevokedOperator`, which is expected to fail.
 
 ## Cost
 

@@ -14,7 +14,8 @@ The one file that says how to reach a cluster also holds the operators' two toke
 A copy that was edited by hand still carried the operator's token. So that now has a file of its own, `cluster.operator-token`, which `init` writes.
 An older `cluster.json` works as it is. `token create` and `salvage` move the token out of it, and the first comes before any such copy is made. We did not have every command do so, since one that only looks should change nothing.
 
-An independent test found that moving the key out of an old `cluster.json` overwrote a newer token in the operator's file. That file now wins (`TestAnOldClusterFileDoesNotReplaceANewOperatorsToken`).
+An independent test found that moving the key out of an old `cluster.json` overwrote a newer token in the operator's file. We let that file win, and the next test lost a newer token in `cluster.json`.
+No command can tell which is newer. So if they differ both now stay, commands use the operator's file, and `token create` says so (`TestNeitherOfTwoOperatorsTokensIsDropped`).
 
 ## Test
 `TestAClientsFileHoldsOnlyItsOwnToken`, `TestNoTokenIsLostBetweenGenerations`, and `secrets-stay-secret` in the outside check. The example wallets are tested with such a file.

@@ -9,7 +9,7 @@ An independent test of [the first fix](a-bad-registry-revives-a-token.md) rotted
 A node ended its doubt on hearing a peer with no newer registry, though that peer might have lost its own. And a missing file looked like that of a cluster which nobody had changed.
 
 ## Fix
-Only a peer's newer copy, or a read from the registry's owner, now ends the doubt. The rule about peers that agree is gone. A flag in the heartbeat would have kept it, at the price of a change to the protocol.
+Only a read from the registry's owner now ends the doubt. At first [a peer's newer copy did too](a-stale-peer-ends-a-doubt.md). The rule about peers that agree is gone. A flag in the heartbeat would have kept it, at the price of a change to the protocol.
 With its first registry, a node leaves an empty `homeward.amended`, so that it can miss the other file. The scrub adds one to the disk of an earlier release.
 
 ## Test

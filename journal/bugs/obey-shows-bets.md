@@ -12,7 +12,7 @@ Two independent tests of roles called `Obey` by hand. A revoked admin token read
 Each step is judged by what it can do, and one that is not listed counts as showing bets. A node that cannot renew its lease on the tokens stops or reads for an admin only if that also shows a token from its configuration.
 The operator's role reads only from a node that it has stopped, and that goes in `actions`. Every reader is logged.
 
-A node that is cut off cannot tell that from being the last one left, so something must let a salvage in. Both tokens together still do, even if they were revoked beyond the cut. So does the operator's alone, once that node has restarted.
+A node that is cut off cannot tell that from being the last one left, so something must let a salvage in. Both tokens together still do, even if they were revoked beyond the cut. [One alone no longer does](one-token-stops-a-lone-node.md).
 
 ## Test
 `TestEveryCallByEveryHolderAtANodeInEveryState`, in `test/e2e`.
