@@ -15,8 +15,11 @@ We had turned the backups down, since a caller who can make nodes fail his calls
 
 The free nginx cannot do better. It has no probes, so some call must find out whether a node is back, and it answers a client's pings itself, so only a time-out ends a silent stream. One that was short enough for a failover would cut every quiet stream.
 
+A later test found that the file did not mark `ResendWithdrawal` and `ResumeFunds` as writes, and removed a client's own mark from them. So just after a revocation, the retry of an accepted withdrawal got a final `unauthenticated`.
+It now marks both, and passes a client's mark on for any other method.
+
 ## Test
-`TestBehindNginx`: "a silent region is left out" and "no header of a connection spoils a call".
+`TestBehindNginx`: "a silent region is left out" and "no header of a connection spoils a call". `TestBothProxiesMarkEveryWrite` holds both proxies' lists to the schema.
 
 ## Cost
 An operator writes each address twice.
