@@ -1721,6 +1721,10 @@ definitions:
         type: string
         description: How long until it is full, at its recent rate. Absent if it is
           not filling.
+      lastingHoles:
+        type: boolean
+        description: It would be verified, but for damaged entries of which no copy
+          has come for a long time.
     description: Disk describes a node's storage.
   DrainNodeRequest:
     type: object

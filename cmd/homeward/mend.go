@@ -39,7 +39,8 @@ whichever backup or store has it, and exits 1 if any is left.`,
 		if err != nil {
 			return err
 		}
-		patches, err := operate.Operator{Surveyor: surveyor}.Mend(cmd.Context(), lender)
+		o := operate.Operator{Surveyor: surveyor, Report: func(line string) { cmd.PrintErrln(line) }}
+		patches, err := o.Mend(cmd.Context(), lender)
 		if err != nil {
 			return err
 		}
@@ -57,7 +58,7 @@ whichever backup or store has it, and exits 1 if any is left.`,
 		if err != nil {
 			return err
 		}
-		return operate.Operator{Surveyor: surveyor}.AwaitMended(cmd.Context())
+		return o.AwaitMended(cmd.Context())
 	}
 	return cmd
 }

@@ -131,7 +131,14 @@ and refuses if the restart could not finish.`,
 		if *all == (len(args) > 0) {
 			return "", errors.New("either name the nodes or sites to restart, or give --all")
 		}
-		return "Every shard has every copy.", o.Restart(ctx, args)
+		if err := o.Restart(ctx, args); err != nil {
+			return "", err
+		}
+		s, err := o.Take(ctx)
+		if err == nil && s.MissesVolumes() {
+			return "Every node is back. Some evicted volumes are still lost: see homeward status.", nil
+		}
+		return "Every shard has every copy.", err
 	})
 	return cmd
 }

@@ -15,9 +15,7 @@ Every trace of the later bets is on a disk that is out of reach, erased or put b
 
 Nodes now [save all that they hear](evidence-of-a-commit-is-forgotten.md), which mends every case in which a remaining one had been told. For the rest, `model/check.sh blind NO_GOOD_DISKS` gives two runs with the same disks, of which only one has lost a bet.
 
-An independent test also lost bets over a copy from a quiet spell, although North ran beside that disk for 30 s more. An idle disk's mark does not move. A write every few seconds would close that case, and was not built.
-
-Otherwise only evidence from outside could tell them apart. `recover` does not read the stores' receipts or saved heads. That was not built.
+An idle disk's mark now moves, and [`recover` reads the stores' receipts](an-idle-copy-passes-for-the-disk.md). What is left has no evidence anywhere in reach: the twin's operator has the same file, and no store answers in either run.
 
 ## Test
 

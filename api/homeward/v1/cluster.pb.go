@@ -1883,7 +1883,9 @@ type Disk struct {
 	// Files of the index that are damaged, and are being rebuilt from the log.
 	DamagedRuns int64 `protobuf:"varint,14,opt,name=damaged_runs,json=damagedRuns,proto3" json:"damaged_runs,omitempty"`
 	// How long until it is full, at its recent rate. Absent if it is not filling.
-	FullIn        *durationpb.Duration `protobuf:"bytes,17,opt,name=full_in,json=fullIn,proto3" json:"full_in,omitempty"`
+	FullIn *durationpb.Duration `protobuf:"bytes,17,opt,name=full_in,json=fullIn,proto3" json:"full_in,omitempty"`
+	// It would be verified, but for damaged entries of which no copy has come for a long time.
+	LastingHoles  bool `protobuf:"varint,25,opt,name=lasting_holes,json=lastingHoles,proto3" json:"lasting_holes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2021,6 +2023,13 @@ func (x *Disk) GetFullIn() *durationpb.Duration {
 		return x.FullIn
 	}
 	return nil
+}
+
+func (x *Disk) GetLastingHoles() bool {
+	if x != nil {
+		return x.LastingHoles
+	}
+	return false
 }
 
 type RecoverRequest struct {
@@ -2360,7 +2369,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"round_trip\x18\a \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x12(\n" +
 	"\x05speed\x18\b \x01(\v2\x12.homeward.v1.SpeedR\x05speed\x12)\n" +
-	"\x10other_generation\x18\t \x01(\tR\x0fotherGeneration\"\x8c\x04\n" +
+	"\x10other_generation\x18\t \x01(\tR\x0fotherGeneration\"\xb1\x04\n" +
 	"\x04Disk\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12\x14\n" +
@@ -2379,7 +2388,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
 	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\x122\n" +
-	"\afull_in\x18\x11 \x01(\v2\x19.google.protobuf.DurationR\x06fullInJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"W\n" +
+	"\afull_in\x18\x11 \x01(\v2\x19.google.protobuf.DurationR\x06fullIn\x12#\n" +
+	"\rlasting_holes\x18\x19 \x01(\bR\flastingHolesJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"W\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithoutJ\x04\b\x02\x10\x06R\vaccept_lossR\aonly_inR\x04keptR\tset_aside\"+\n" +
 	"\x0fRecoverResponse\x12\x18\n" +

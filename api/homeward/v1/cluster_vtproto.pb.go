@@ -1554,6 +1554,18 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastingHoles {
+		i--
+		if m.LastingHoles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.FullIn != nil {
 		size, err := (*durationpb.Duration)(m.FullIn).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2474,6 +2486,9 @@ func (m *Disk) SizeVT() (n int) {
 	if m.FullIn != nil {
 		l = (*durationpb.Duration)(m.FullIn).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastingHoles {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6908,6 +6923,26 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastingHoles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastingHoles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,8 +66,6 @@ type DiskState struct {
 	Spare           peers.Spare
 	// Small means that it can spare less than a large disk ever has to, so other nodes' owners must allow for it.
 	Small bool
-	// LastingHoles means that the disk would be Verified, but for holes that no peer has filled for a long time.
-	LastingHoles bool
 	// StaleCommits are entries that cannot move to a volume, because the state on disk does not know them to be committed.
 	StaleCommits []Hole
 	// Unindexed are entries that cannot be left to a store until the index has a checkpoint past them.

@@ -19,14 +19,14 @@ const roundOfArchive = archive.Interval + 5*time.Second
 
 // Mend offers a backup's or a store's entries to every node that answers, and returns what became of each hole.
 func (o Operator) Mend(ctx context.Context, from *generation.Lender) (patches []generation.Patch, _ error) {
-	s, err := o.Take(ctx)
+	s, err := o.awaitListings(ctx)
 	if err != nil {
 		return nil, err
 	}
 	r := newRun(ctx, o, nil, s.Answering())
 	patches, err = holesOf(r, from)
 	// A node makes holes of only a few lost volumes in each round, and can check no copy of one whose neighbour is lost too.
-	for lost := s.ShardsWithLostVolumes() > 0; lost && err == nil; {
+	for lost := s.MissesVolumes(); lost && err == nil; {
 		before := patches
 		if err = pause.For(ctx, roundOfArchive); err == nil {
 			patches, err = holesOf(r, from)
@@ -46,6 +46,18 @@ func (o Operator) Mend(ctx context.Context, from *generation.Lender) (patches []
 	}
 	generation.Mend(patches, from.Read, r.call)
 	return patches, nil
+}
+
+// awaitListings waits until each node has looked for its evicted volumes. Until then, one that has just been lost is no hole.
+func (o Operator) awaitListings(ctx context.Context) (*survey.Survey, error) {
+	began, waited := time.Now(), time.Duration(0)
+	return o.await(ctx, func(s *survey.Survey) string {
+		name := s.Unlisted(waited) // That was measured before the survey began, so no earlier listing passes for a later one.
+		if waited = time.Since(began); name == "" {
+			return ""
+		}
+		return "waiting for " + name + " to list its store"
+	})
 }
 
 // AwaitMended follows a Mend that filled every hole. It fails if a volume is still lost, of which no node had made one.

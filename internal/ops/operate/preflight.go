@@ -53,7 +53,8 @@ func obstacles(s *survey.Survey, names []string) (reasons []string) {
 		}
 	}
 	for _, store := range s.Stores {
-		if store.FailsAsACopy() {
+		// Volumes that are in neither store may be lost for good.
+		if store.FailsAsACopy() && !s.VolumesAreGone() {
 			reasons = append(reasons, fmt.Sprintf(
 				"a store of evicted volumes is failing (%s): mend it, or to change its URL restart that region's nodes by hand, one at a time", store.Trouble))
 		}

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -35,7 +36,7 @@ func (o Operator) Restart(ctx context.Context, targets []string) error {
 	inForce := s.Protocol
 	for i, name := range names {
 		safe := func(s *survey.Survey) string {
-			if pending := cmp.Or(pendingRedundancy(s), pendingDetour(s, names[i:])); pending != "" {
+			if pending := pendingRestart(s, names[i:]); pending != "" {
 				return "not yet safe to restart " + name + ": " + pending
 			}
 			return ""
@@ -86,8 +87,22 @@ func nodesNamed(s *survey.Survey, targets []string) (names []string, err error) 
 	return names, nil
 }
 
+func pendingRestart(s *survey.Survey, names []string) string {
+	return cmp.Or(pendingStop(s), pendingRedundancy(s), pendingDetour(s, names))
+}
+
+// pendingStop is for a node that an earlier run, or its own machine, has told to stop. It counts as a copy until it has.
+func pendingStop(s *survey.Survey) string {
+	if i := slices.IndexFunc(s.Nodes, func(n survey.Node) bool { return n.NotReady == node.IsStopping }); i >= 0 {
+		return s.Nodes[i].Name + " is stopping"
+	}
+	return ""
+}
+
 func pendingRedundancy(s *survey.Survey) string {
-	return cmp.Or(pendingPlacement(s), pendingUntilAll(s, func(shard survey.Shard) bool { return shard.Redundant }, "have every copy"))
+	settles := s.OnlyLacksLostVolumes()
+	whole := func(shard survey.Shard) bool { return shard.Redundant || settles && s.HasEveryVoter(shard) }
+	return cmp.Or(pendingPlacement(s), pendingUntilAll(s, whole, "have every copy"))
 }
 
 // pendingDetour holds a restart back while one of its nodes carries the traffic of a region that is late. Every copy

@@ -224,7 +224,7 @@ func encodeSpeed(c peers.Condition) *pb.Speed {
 func encodeDisk(d node.DiskStatus) *pb.Disk {
 	return &pb.Disk{
 		Incarnation: uint64(d.Incarnation), Mark: uint64(d.Mark), Found: d.Found, LogBytes: d.LogBytes, BudgetBytes: d.BudgetBytes,
-		Verified: d.Verified, VerifiedBytes: d.VerifiedBytes, VerifyBytes: d.VerifyBytes,
+		Verified: d.Verified, LastingHoles: d.LastingHoles, VerifiedBytes: d.VerifiedBytes, VerifyBytes: d.VerifyBytes,
 		FreeBytes: d.FreeBytes, SizeBytes: d.SizeBytes, ReserveBytes: d.ReserveBytes, Full: d.Full,
 		DamagedEntries: int64(d.DamagedEntries), DamagedRuns: int64(d.DamagedRuns),
 	}

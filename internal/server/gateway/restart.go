@@ -53,6 +53,9 @@ func (s nodeService) Restart(ctx context.Context, req *connect.Request[pb.Restar
 	if x := exchangeOf(ctx); !x.stillHolds(ctx, x.holds) {
 		return nil, undecided(connect.CodeUnavailable, "this node cannot vouch for the token, since it is out of touch: restart it on its own machine", 0).err()
 	}
+	if err := ctx.Err(); err != nil { // The command was interrupted, and another may already have found this node sound.
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, restartNoteTime)
 	defer cancel()
 	_ = s.amend(ctx, registry.Change{Kind: registry.Noted, Detail: "restart " + s.self.String()}) // It logs a failure.

@@ -43,11 +43,8 @@ func TestABackupBringsBackARunOfVolumesThatBothStoresHaveLost(t *testing.T) {
 			harness.Must(t, os.Remove(name))
 		}
 	}
-	harness.Await(t, "the loss to be noticed", func() error {
-		said, _ := harness.Homeward(t, "status", "--dir", c.Dir)
-		return harness.Mentions(said, "have lost volumes")
-	})
 
+	// The nodes have yet to notice.
 	succeeds(t, "mend", backup, "--dir", c.Dir)
 	exported := strings.Count(succeeds(t, "export", "--dir", c.Dir), `"bet":`)
 	harness.Must(t, harness.Expect(exported == bets, "the export has %d bets of %d", exported, bets))

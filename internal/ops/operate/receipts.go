@@ -1,0 +1,68 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/storage/copies"
+	"github.com/kestrel-odds/homeward/internal/survey"
+)
+
+// ErrBehindStores is wrapped by the error for disks that are older than a store.
+var ErrBehindStores = errors.New("the remaining disks are old, or are those of nodes that were replaced")
+
+// storePatience is how long a recovery waits for each answer about a store. Shards are stopped meanwhile, and a lost region's store is often lost too.
+const storePatience = 2 * time.Second
+
+// CompareWithStores holds the stopped shards against the receipts in both stores, which are the only evidence left if every disk in reach is old.
+// It also returns why any store was not compared. That stops no recovery, which is safe unless disks in two sites are bad.
+func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unread []error, _ error) {
+	r := newRun(ctx, o, nil, s.Answering())
+	r.o.Report = func(string) {}
+	r.Call = func(id topology.NodeID, step generation.Request) (generation.Reply, error) {
+		ctx, cancel := context.WithTimeout(ctx, storePatience)
+		defer cancel()
+		reply, err := o.obey(ctx, r.nodes[id], step)
+		if err != nil && ctx.Err() != nil {
+			return generation.Reply{Store: generation.StoreHangs}, nil
+		}
+		return reply, withoutCode(err)
+	}
+	stores, troubles := make([][]*copies.Source, len(regions)), make([]error, len(regions))
+	var reading sync.WaitGroup
+	for i, region := range regions {
+		reading.Go(func() { stores[i], troubles[i] = r.openStore(region) })
+	}
+	reading.Wait()
+	for _, store := range slices.Concat(stores...) {
+		for _, c := range store.Claims {
+			if beyond := describeBeyond(s, c); beyond != "" {
+				return nil, fmt.Errorf("%s has a receipt of %s for %s: %w", store.Name, c.Through.UTC().Format(time.DateTime+" MST"), beyond, ErrBehindStores)
+			}
+		}
+		if err := store.Unread[s.Generation.ID()]; err != nil {
+			troubles = append(troubles, fmt.Errorf("in %s: %w", store.Name, err))
+		}
+	}
+	return slices.DeleteFunc(troubles, func(err error) bool { return err == nil }), ctx.Err()
+}
+
+// describeBeyond is empty unless a claim is of something that no node has.
+func describeBeyond(s *survey.Survey, c copies.Claim) string {
+	own := slices.IndexFunc(c.Lineage, func(g generation.Summary) bool { return g.Generation.String() == s.Generation.ID() })
+	isStopped := slices.ContainsFunc(s.Waiting(), func(shard survey.Shard) bool { return shard.Name == c.Shard.String() })
+	switch index, epoch := s.FurthestLog(c.Shard.String()); {
+	case own < 0 || !isStopped:
+	case own < len(c.Lineage)-1:
+		return fmt.Sprintf("the later generation %v", c.Lineage[len(c.Lineage)-1].Generation)
+	case c.End.Index > index || uint64(c.End.Epoch) > epoch:
+		return fmt.Sprintf("entry %d of %v, in epoch %d, which no remaining log has", c.End.Index, c.Shard, c.End.Epoch)
+	}
+	return ""
+}

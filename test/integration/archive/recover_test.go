@@ -1,0 +1,48 @@
+package archive
+
+import (
+	"path/filepath"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+// South and the witness are put back to copies from one moment, so neither knows better than the other.
+func TestARecoveryIsRefusedOnDisksThatAreOlderThanAStore(t *testing.T) {
+	t.Parallel()
+	south := "file://" + t.TempDir()
+	c := harness.Start(t, rig.Options{Nodes: 1, Copies: 1, Shards: 1, Archive: "north=file://" + t.TempDir() + ",south=" + south})
+	harness.Must(t, c.Client().CreateMarkets(t.Context(), &client.Market{Id: market, Selections: 2}))
+	inEach := func(action string, sites ...string) {
+		for _, site := range sites {
+			c.Fault(action, site)
+		}
+	}
+	inEach("kill", "north", "south", "witness")
+	inEach("snapshot", "south", "witness")
+	inEach("start", "north", "south", "witness")
+	first, err := c.Client().PlaceBet(t.Context(), bet("later"))
+	harness.Must(t, err)
+	heads := filepath.Join(t.TempDir(), "heads")
+	saveHeads(t, c, heads)
+	harness.Await(t, "South's store to have the bet", func() error {
+		_, err := harness.Homeward(t, "verify", south, "--heads", heads)
+		return err
+	})
+	inEach("kill", "north")
+	inEach("rollback", "south", "witness")
+	inEach("start", "south", "witness")
+
+	harness.Await(t, "recover to refuse", func() error {
+		said, _ := harness.Homeward(t, "recover", "--without", "north", "--dir", c.Dir)
+		return harness.Mentions(said, "which no remaining log has", "homeward salvage --without north")
+	})
+	succeeds(t, "salvage", "--without", "north", "--yes", "--dir", c.Dir)
+	c.Reload()
+	again, err := c.Client().PlaceBet(t.Context(), bet("later"))
+	harness.Must(t, harness.Expect(proto.Equal(again.Record, first.Record), "a retry got %v, and not %v: %v", again, first, err))
+}
