@@ -32,7 +32,7 @@ stores were lost, it would start an empty ledger under the old name.`,
 	giveUp := addGiveUpFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		id, keys, err := f.begin(cmd, func(o operate.Operator, keys devdir.Keyring) (string, error) {
-			file, err := keys.Load()
+			file, err := f.load()
 			if err != nil {
 				return "", err
 			}

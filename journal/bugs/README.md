@@ -71,6 +71,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A restore passed over a second history that lay only in old pieces](a-fork-in-old-pieces-goes-unseen.md)
 - [Lines were paid under names that a spreadsheet or a cut had changed](resend-sends-changed-names.md)
 - [A freeze from before the upgrade hid an exclusion](an-old-freeze-hides-an-exclusion.md)
+- [`recover` lost bets over a copy from a quiet spell, and passed over the stores](an-idle-copy-passes-for-the-disk.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -440,6 +441,8 @@ These, and all below, are mended.
 - [A missing or left-over file let `found` or `restore` begin a second ledger](the-operators-files-disarm-found-and-restore.md)
 - [`serve --check` passed a `data_dir` that `serve` refused](serve-check-passes-a-bad-data-dir.md)
 - [A reopen of many markets left some shut](a-reopen-of-many-leaves-some-shut.md)
+- [`mend` did nothing, and exited 0, just after volumes were lost](mend-comes-before-the-listing.md)
+- [`node restart` stopped two regions at once, or refused for ever](a-rolling-restart-misjudges-the-copies.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
