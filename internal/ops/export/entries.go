@@ -38,7 +38,7 @@ func (f Format) entryLines(entries []*pb.Entry, beginning bool, width int) ([]by
 	if width <= columnsBeforeStops {
 		kept = kept[:slices.Index(kept, "begins_stop")]
 	}
-	return linesOf(f, entries, beginning, kept, appendEntryRow)
+	return linesOf(f, entries, beginning, kept, appendEntryRow, width)
 }
 
 func copyEntries(ctx context.Context, tx pgx.Tx, entries []*pb.Entry) error {

@@ -30,7 +30,7 @@ func TestEntriesHaveAFileOfTheirOwnThatOutlivesACrash(t *testing.T) {
 		t.Error("a ledger with no funds got a file of entries")
 	}
 	must(t, f.Write(t.Context(), &client.FeedPage{Records: records[2:3], Entries: entries[:1], Cursor: "3"}))
-	must(t, errors.Join(f.announce([][]byte{make([]byte, 0), make([]byte, 100), nil}), appendTo(path+".entries", "north.ana,2,"), f.Close()))
+	must(t, errors.Join(f.announce([][]byte{nil, []byte("north.ana,2,1,debit\n"), nil}), appendTo(path+".entries", "north.ana,2,"), f.Close()))
 
 	f = fileWith(t, path, 4)
 	must(t, errors.Join(f.Write(t.Context(), &client.FeedPage{Records: records[4:5], Entries: entries[1:], Cursor: "5"}), f.Close()))

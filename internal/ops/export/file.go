@@ -170,7 +170,7 @@ func (f *file) announce(texts [][]byte) (err error) {
 		if err != nil {
 			return err
 		}
-		p.at.Writing = int64(len(texts[i]))
+		p.at.announce(texts[i])
 	}
 	return f.save(next)
 }

@@ -53,6 +53,38 @@ func TestAFileCarriesOnAfterACrashInTheMiddleOfAWrite(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOwnHalfOfAWriteIsCutOff(t *testing.T) {
+	for tail, own := range map[string]bool{
+		asCSV[:40]: true, asCSV[:300]: true, "\x00\x00" + asCSV[2:40]: true,
+		"a note\n": false, asCSV[:40] + "a note\n": false,
+	} {
+		path := filepath.Join(t.TempDir(), "records.csv")
+		f := fileWith(t, path, 2)
+		must(t, errors.Join(f.announce([][]byte{[]byte(asCSV[:300]), nil, nil}), appendTo(path, tail), f.Close()))
+		if own {
+			mustFinish(t, path)
+			continue
+		}
+		_, err := ToFile(path, CSV, "")
+		if text, _ := os.ReadFile(path); !strings.Contains(fmt.Sprint(err), "another program has added") || !strings.HasSuffix(string(text), tail) {
+			t.Errorf("after %q, got %v and:\n%s", tail, err, text)
+		}
+	}
+}
+
+func TestAFileOfTheLastReleaseKeepsItsSpellingOfIds(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	f := fileWith(t, path, 0)
+	defer f.Close()
+	f.bookmark.Columns = columnsBeforeStops
+	must(t, f.Write(t.Context(), &client.FeedPage{Records: []*client.Record{{RequestId: "-x"}}, Entries: []*client.Entry{{RequestId: "-x"}}, Cursor: "1"}))
+	for _, path := range []string{path, path + ".entries"} {
+		if text, err := os.ReadFile(path); !strings.Contains(string(text), ",-x,") {
+			t.Errorf("got %v and:\n%s", err, text)
+		}
+	}
+}
+
 func TestAWriteThatCouldNotBeAnnouncedIsNotMade(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "records.csv")
 	f := fileWith(t, path, 0)
@@ -136,7 +168,7 @@ func TestAWriteThatRunsOutOfRoomLeavesNothingBeyondTheCursor(t *testing.T) {
 }
 
 func TestAnIdIsNoFormulaInTheCSV(t *testing.T) {
-	if got := string(appendCSV(nil, []any{"-A1", "a-1", int64(-1)})); got != "'-A1,a-1,-1" {
+	if got := string(appendCSV(nil, []any{"-A1", "a-1", int64(-1)}, true)); got != "'-A1,a-1,-1" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -9,6 +10,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
 )
 
 // output is a file that an export appends to. Any other program may rotate, replace or add to it at any
@@ -27,6 +31,37 @@ type extent struct {
 	Sum *uint32 `json:"sum,omitempty"`
 	// Writing is the length of a write that may have begun at Bytes.
 	Writing int64 `json:"writing,omitempty"`
+	// Text is that write, compressed, in base64. It tells half of the write from what another program has added since. Earlier releases gave none.
+	Text string `json:"text,omitempty"`
+}
+
+// announce says that text is about to be written.
+func (e *extent) announce(text []byte) {
+	if e.Writing, e.Text = int64(len(text)), ""; len(text) > 0 {
+		e.Text = base64.StdEncoding.EncodeToString(s2.Encode(nil, text))
+	}
+}
+
+// wrote reports whether all that follows Bytes, in a file of this size, is from the write that was announced.
+func (e extent) wrote(out *os.File, size int64) (bool, error) {
+	if size > e.Bytes+e.Writing {
+		return false, nil
+	} else if size == e.Bytes || e.Text == "" {
+		return true, nil
+	}
+	text, err := base64.StdEncoding.DecodeString(e.Text)
+	if err == nil {
+		text, err = s2.Decode(nil, text)
+	}
+	if err != nil || int64(len(text)) != e.Writing {
+		return false, nil
+	}
+	found := make([]byte, size-e.Bytes)
+	if _, err := out.ReadAt(found, e.Bytes); err != nil {
+		return false, err
+	}
+	// A loss of power can leave zeros where a write had yet to reach the disk.
+	return slices.EqualFunc(found, text[:len(found)], func(is, meant byte) bool { return is == meant || is == 0 }), nil
 }
 
 // endingBytes covers several records, whose times tell this file from any other.
@@ -133,10 +168,11 @@ func (o output) compare(out *os.File, b extent) error {
 		return err
 	case ending != b.Ending:
 		return o.disturbed(changed)
-	case info.Size() > b.Bytes+b.Writing:
-		return fmt.Errorf("another program has added to %s: take out what follows its first %d bytes, and export again", o.path, o.settled)
 	}
-	return nil
+	if own, err := b.wrote(out, info.Size()); err != nil || own {
+		return err
+	}
+	return fmt.Errorf("another program has added to %s: take out what follows its first %d bytes, and export again", o.path, o.settled)
 }
 
 const changed = "has been changed or replaced since the export wrote it"

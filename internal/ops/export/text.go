@@ -38,10 +38,11 @@ func ParseFormat(name string) (Format, error) {
 // lines returns records as text. Those at the beginning of the feed follow a header.
 // CSV has the first width columns.
 func (f Format) lines(records []*client.Record, beginning bool, width int) ([]byte, error) {
-	return linesOf(f, records, beginning, columns[:width], appendRow)
+	return linesOf(f, records, beginning, columns[:width], appendRow, width)
 }
 
-func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []string, appendRow func([]any, M) []any) (text []byte, err error) {
+// linesOf is given the width of the export's records, which says which build began it.
+func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []string, appendRow func([]any, M) []any, width int) (text []byte, err error) {
 	if f == CSV && beginning {
 		text = append(text, strings.Join(columns, ",")+"\n"...)
 	}
@@ -49,7 +50,7 @@ func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []
 	for _, r := range messages {
 		if f == CSV {
 			row = appendRow(row[:0], r)
-			text = appendCSV(text, row[:len(columns)])
+			text = appendCSV(text, row[:len(columns)], width > columnsBeforeStops)
 		} else if text, err = codec.AppendJSON(text, r); err != nil {
 			return nil, err
 		}
@@ -61,7 +62,8 @@ func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []
 }
 
 // appendCSV quotes nothing, since no id may hold a comma, a quote or a space.
-func appendCSV(text []byte, row []any) []byte {
+// A file that was begun without apostrophes goes on so, or one id would have two spellings in it.
+func appendCSV(text []byte, row []any, apostrophes bool) []byte {
 	for i, value := range row {
 		if i > 0 {
 			text = append(text, ',')
@@ -69,7 +71,7 @@ func appendCSV(text []byte, row []any) []byte {
 		switch value := value.(type) {
 		case string:
 			// A spreadsheet takes this for a formula. No id has an apostrophe, or begins with the other signs that do that.
-			if strings.HasPrefix(value, "-") {
+			if apostrophes && strings.HasPrefix(value, "-") {
 				text = append(text, '\'')
 			}
 			text = append(text, value...)

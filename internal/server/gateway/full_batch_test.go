@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
 // fullBatches returns the most that each batch method may be sent, with the longest ids.
@@ -62,5 +64,13 @@ func TestEveryBatchMethodTakesItsMaximum(t *testing.T) {
 				t.Errorf("%s in %s, of %d bytes: %v", path, c.Name(), len(body), err)
 			}
 		}
+	}
+}
+
+func TestTheFeedTakesACursorAndAnEndOfTheLargestCluster(t *testing.T) {
+	cursor := feed.Cursor{Places: slices.Repeat([]feed.Place{{Index: math.MaxInt64, Hash: [16]byte{1}}}, 2*1024)}.String()
+	body, err := jsonCodec{}.Marshal(&pb.ReadFeedRequest{After: cursor, End: cursor})
+	if limit := formOf(homewardv1connect.FeedServiceReadFeedProcedure).maxBytes; err != nil || len(body) > limit {
+		t.Errorf("the request has %d bytes, and the limit is %d: %v", len(body), limit, err)
 	}
 }

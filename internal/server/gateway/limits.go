@@ -8,12 +8,13 @@ import (
 
 // A request over one of these limits is invalid, since sending it again cannot help.
 const (
-	maxBatch           = 10_000   // Items in a stream's message, or markets in a CreateMarkets or a list.
-	maxChanges         = 1000     // In a SetMarketStatuses. They go ahead of bets.
-	maxBatchBytes      = 4 << 20  // One such message, before and after decompression.
-	maxSingleBytes     = 64 << 10 // Any other request to the API.
-	maxReflectionBytes = 2 << 10  // A request for reflection, which its answer repeats, or for health.
-	maxHeaderBytes     = 32 << 10 // A request's line and headers.
+	maxBatch           = 10_000    // Items in a stream's message, or markets in a CreateMarkets or a list.
+	maxChanges         = 1000      // In a SetMarketStatuses. They go ahead of bets.
+	maxBatchBytes      = 4 << 20   // One such message, before and after decompression.
+	maxCursorsBytes    = 256 << 10 // A request for the feed or the log, with a cursor and an end that each have a place in every shard.
+	maxSingleBytes     = 64 << 10  // Any other request to the API.
+	maxReflectionBytes = 2 << 10   // A request for reflection, which its answer repeats, or for health.
+	maxHeaderBytes     = 32 << 10  // A request's line and headers.
 )
 
 // What HTTP/2 may buffer for one connection before a handler reads it.
