@@ -145,7 +145,7 @@ func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*M
 			markets, err = c.listSuspended(ctx, prefix)
 		}
 		if err != nil && len(swept.Changed) > 0 {
-			err = unfinished(reopens.key(), err)
+			err = inDoubt(reopens.key(), err)
 		}
 		if err != nil || unopened == 0 {
 			return swept, err

@@ -46,6 +46,9 @@ type InDoubtError struct {
 }
 
 func (e *InDoubtError) Error() string {
+	if e.Key == (Key{}) {
+		return fmt.Sprintf("the call is in doubt: some shards may have recorded it, and it is safe to repeat (%v)", e.Cause)
+	}
 	if e.Key == (Key{RequestID: e.Key.RequestID}) {
 		return fmt.Sprintf("the call about halt %s is in doubt: some shards may have recorded it, so repeat it with the same id (%v)", e.Key.RequestID, e.Cause)
 	}

@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -39,18 +39,52 @@ func (c *Client) GetBet(ctx context.Context, key Key) (*Record, error) {
 // maxMarketsPerCall is the API's limit.
 const maxMarketsPerCall = 10_000
 
-// CreateMarkets creates any number of markets, 10,000 at a time, and is safe to repeat. If a batch has
-// no final answer, or is refused after an earlier one was created, the error is an [*InDoubtError].
+// CreateMarkets creates any number of markets, 10,000 at a time, and is safe to repeat. It creates none if any is malformed, or exists
+// with other rules. If it fails after some may have been created, the error is an [*InDoubtError].
 func (c *Client) CreateMarkets(ctx context.Context, markets ...*Market) error {
-	created := 0
-	for batch := range slices.Chunk(markets, maxMarketsPerCall) {
-		request := cloneMarkets(batch) // An attempt may outlive this call, and with it the caller's markets.
-		if r := c.await(ctx, request); r.Err != nil && created > 0 {
-			return fmt.Errorf("the first %d markets exist, and of the rest, %w", created, inDoubt(request.key(), r.Err))
-		} else if r.Err != nil {
-			return r.Err
+	markets = cloneMarkets(markets) // An attempt may outlive this call, and with it the caller's markets.
+	checkOnly := []bool{false}
+	if len(markets) > maxMarketsPerCall {
+		if err := checkListedOnce(markets); err != nil {
+			return err
 		}
-		created += len(batch)
+		checkOnly = []bool{true, false}
+	}
+	begun := false
+	for _, only := range checkOnly {
+		for first := 0; first < len(markets); first += maxMarketsPerCall {
+			batch := creation{markets[first:min(first+maxMarketsPerCall, len(markets))], only}
+			r := c.await(ctx, batch)
+			switch {
+			case r.Err == nil:
+				begun = begun || r.created
+			case begun:
+				return fmt.Errorf("the first %d markets exist, and of the rest, %w", first, inDoubt(batch.key(), r.Err))
+			case first > 0:
+				return fmt.Errorf("counting from markets[%d]: %w", first, r.Err)
+			default:
+				return r.Err
+			}
+		}
+	}
+	return nil
+}
+
+// checkListedOnce finds what no node can, since each sees only one batch.
+func checkListedOnce(markets []*Market) error {
+	type terms struct {
+		selections                       uint32
+		minStake, maxStake, maxLiability int64
+		status                           MarketStatus
+		fundedOnly                       bool
+	}
+	seen := map[string]terms{}
+	for i, m := range markets {
+		now := terms{m.GetSelections(), m.GetMinStake(), m.GetMaxStake(), m.GetMaxLiability(), cmp.Or(m.GetStatus(), Open), m.GetFundedOnly()}
+		if before, ok := seen[m.GetId()]; ok && before != now {
+			return fmt.Errorf("%w: markets[%d]: %s is listed twice with different rules or statuses: keep one", ErrInvalid, i, m.GetId())
+		}
+		seen[m.GetId()] = now
 	}
 	return nil
 }
@@ -81,8 +115,8 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return r.status, r.Err
 }
 
-func cloneMarkets(markets []*Market) creation {
-	clones := make(creation, len(markets))
+func cloneMarkets(markets []*Market) []*Market {
+	clones := make([]*Market, len(markets))
 	for i, m := range markets {
 		clones[i] = proto.CloneOf(m)
 	}

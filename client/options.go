@@ -56,6 +56,11 @@ type Options struct {
 	// attempt would have placed. Turn it on if a bettor should hear at once, and not when
 	// the call's patience runs out (journal/switches.md).
 	NoResend bool
+	// KeepToListed stops the Client from turning to the cluster's other nodes when those that it was given do not answer.
+	//
+	// It is off by default, because the Client then fails with its nodes. Turn it on to
+	// learn what certain nodes say, as an audit does (journal/switches.md).
+	KeepToListed bool
 }
 
 func (o Options) withDefaults() (Options, error) {

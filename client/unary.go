@@ -69,8 +69,8 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 		m, err := unary(ctx, s.markets.ResolveAmendment, &v1.ResolveRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
 		return Result{Receipt: Receipt{m.GetRecord(), m.GetDurableIn()}, Err: err}
 	case creation:
-		_, err := unary(ctx, s.markets.CreateMarkets, &v1.CreateMarketsRequest{Markets: r})
-		return Result{Err: err}
+		m, err := unary(ctx, s.markets.CreateMarkets, &v1.CreateMarketsRequest{Markets: r.markets, CheckOnly: r.checkOnly})
+		return Result{created: len(m.GetMarkets()) > 0, Err: err}
 	case statusChanges:
 		m, err := unary(ctx, s.markets.SetMarketStatuses, &v1.SetMarketStatusesRequest{Changes: r})
 		if err == nil && len(m.Answers) != len(r) {

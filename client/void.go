@@ -22,7 +22,7 @@ type Voided struct {
 
 // VoidMarket closes a market, and releases all that is left of every bet. If it returns nil, the
 // escrow is zero, and every funded account has its money.
-// After an error or a crash it is safe to call again, and even at the same time:
+// An error after it has begun is an [*InDoubtError]. After that or a crash it is safe to call again, and even at the same time:
 // the ledger gives no bet back more than its liability.
 //
 // A market is either voided or paid out. If a payout was accepted first, the error is [ErrPaidOut],
@@ -32,14 +32,23 @@ type Voided struct {
 // progress, if it is not nil, is called after each release, on the caller's goroutine.
 func (c *Client) VoidMarket(ctx context.Context, market string, progress func(Voided)) (Voided, error) {
 	var voided Voided
+	begun, err := c.voidMarket(ctx, market, &voided, progress)
+	if err != nil && begun && !errors.Is(err, ErrPaidOut) {
+		err = inDoubt(Key{}, err)
+	}
+	return voided, err
+}
+
+// voidMarket also reports whether it has closed the market, or sent any release.
+func (c *Client) voidMarket(ctx context.Context, market string, voided *Voided, progress func(Voided)) (begun bool, err error) {
 	for {
-		head, err := c.closeUnlessPaidOut(ctx, market)
-		if err != nil {
-			return voided, err
+		head, closed, err := c.closeUnlessPaidOut(ctx, market)
+		if begun = begun || closed; err != nil {
+			return begun, err
 		}
-		voided.Escrow = max(voided.Escrow, head.Escrow)
-		if overtaken, err := c.releaseAll(ctx, market, head.Position, &voided, progress); err != nil || !overtaken {
-			return voided, err
+		voided.Escrow, begun = max(voided.Escrow, head.Escrow), true
+		if overtaken, err := c.releaseAll(ctx, market, head.Position, voided, progress); err != nil || !overtaken {
+			return begun, err
 		}
 	}
 }
@@ -109,27 +118,30 @@ func (c *Client) releasesToVoid(ctx context.Context, market string, position uin
 }
 
 // closeUnlessPaidOut returns a reading of the closed market. No bet is accepted after its position.
-func (c *Client) closeUnlessPaidOut(ctx context.Context, market string) (*Reading, error) {
+func (c *Client) closeUnlessPaidOut(ctx context.Context, market string) (_ *Reading, closedNow bool, _ error) {
 	for {
 		head, err := c.ReadMarket(ctx, Read{Market: market})
 		switch {
 		case err != nil:
-			return nil, err
+			return nil, closedNow, err
 		case head.Rules == nil:
-			return nil, fmt.Errorf("%w: %s was never created", ErrNotFound, market)
+			return nil, closedNow, fmt.Errorf("%w: %s was never created", ErrNotFound, market)
 		case head.PaidOut > 0:
-			return nil, ErrPaidOut
-		case head.Status == Closed:
-			return head, nil
+			return nil, closedNow, ErrPaidOut
+		case head.Status == Closed && closedNow:
+			return head, true, nil
 		}
 		// A trader may close a market, and may not release: their void would stop half way.
 		if err := c.checkMayMoveFunds(ctx, market); err != nil {
-			return nil, fmt.Errorf("%s was not closed, since its bets could not be released: %w", market, err)
+			return nil, closedNow, fmt.Errorf("%s was not closed or voided, since its bets could not be released: %w", market, err)
+		} else if head.Status == Closed {
+			return head, false, nil
 		}
 		// This close names no version, so it is rejected only if somebody else's came first.
 		if _, err := c.SetMarketStatus(ctx, StatusChange{Market: market, Status: Closed}); err != nil {
-			return nil, fmt.Errorf("close %s: %w", market, err)
+			return nil, closedNow, fmt.Errorf("close %s: %w", market, err)
 		}
+		closedNow = true
 	}
 }
 

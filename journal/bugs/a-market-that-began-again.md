@@ -25,4 +25,4 @@ This was at first left open, since a follower that makes no searches has no filt
 A replica that doubts a market reads its disk at the first call about it. A retry on a market with dropped links may need a store, although its own link was kept.
 
 Two effects of the old build's second records follow from the code, and have not been run. A retry gets the second record for as long as that is among the newest entries, which a replica keeps in memory.
-And the export to PostgreSQL, whose key is a market and a position, stops at a position that repeats.
+And the export to PostgreSQL, whose key is a market and a position, [stopped at a position that repeats](an-export-cannot-carry-on.md).

@@ -14,7 +14,7 @@ Only keys that were numbers were looked up beforehand, and a node checks only it
 ## Fix
 
 Every key of an account that exists is looked up first, and must be free or hold that very deposit. The same reads say which accounts are opened. `market create` checks every id first.
-The Go SDK has no copy of those rules, so its `CreateMarkets` is in doubt if a later batch is refused. `SendAll` looks whether to stop before it takes a request.
+The Go SDK has no copy of those rules, so its `CreateMarkets` [has a node check each batch](more-writes-hide-their-doubt.md). `SendAll` looks whether to stop before it takes a request.
 
 ## Test
 
@@ -22,4 +22,4 @@ The Go SDK has no copy of those rules, so its `CreateMarkets` is in doubt if a l
 
 ## Cost
 
-One lookup for each deposit to an account that exists. A list of over 10,000 markets is still made in part if a later one exists with other rules, and says so.
+One lookup for each deposit to an account that exists.

@@ -27,4 +27,4 @@ Nor did we compare inodes, since a file that is copied to another machine must c
 ## Cost
 
 Each write saves the bookmark twice. An edit that keeps the length and lies before the last 4 KiB goes unnoticed.
-Text that is added after a crash in mid-write, within that write's length, is cut off with it. So is any after the bookmark of an earlier release, once.
+Text that was added after a crash in mid-write [was cut off with it](an-export-cuts-off-added-text.md), until later.

@@ -74,6 +74,9 @@ func (x *exchange) answer(r *ledger.Request) *shard.Answer {
 	}
 	record, _, found, err := ledgertest.Find(l.Ledger, r.Key)
 	must(x.t, err)
+	if found && r.Op == ledger.Create && r.Conflicts(&record) {
+		return &shard.Answer{Code: shard.Conflict}
+	}
 	if found && r.Op == ledger.Halt && !l.InForce(ledger.HaltID(r.RequestID)) {
 		return &shard.Answer{Code: shard.Conflict}
 	}

@@ -19,11 +19,13 @@ func TestACallThatDidPartOfItsWorkIsInDoubt(t *testing.T) {
 				t.Errorf("%s got %v, which means that it recorded nothing", what, err)
 			}
 		}
-		var markets []*client.Market
-		for n := range 10_000 {
-			markets = append(markets, &client.Market{Id: fmt.Sprint("north.day", n), Selections: 2})
-		}
-		mustBeInDoubt("a list with a bad id in its second batch", c.CreateMarkets(t.Context(), append(markets, &client.Market{Id: "north.Final"})...))
+		// The conflict shows only once the other market has been created.
+		reads := 0
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+			reads++
+			return r.Op == ledger.Read && reads <= 2
+		})
+		mustBeInDoubt("a list with a late conflict", c.CreateMarkets(t.Context(), &client.Market{Id: "north.new", Selections: 2}, &client.Market{Id: x.ids[0], Selections: 9}))
 
 		x.refuse(func(id topology.ShardID, _ *ledger.Request) bool { return id.Home() == topology.South })
 		for name, call := range map[string]func(context.Context, string, func(client.Progress)) (client.Progress, error){"Halt": c.Halt, "ReopenAll": c.ReopenAll} {
@@ -33,6 +35,53 @@ func TestACallThatDidPartOfItsWorkIsInDoubt(t *testing.T) {
 				cancel()
 				mustBeInDoubt(fmt.Sprintf("%s, given %v,", name, limit), err)
 			}
+		}
+	})
+}
+
+func TestALongListWithAMistakeCreatesNoMarket(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		var markets []*client.Market
+		for n := range 10_001 {
+			markets = append(markets, &client.Market{Id: fmt.Sprint("north.day", n), Selections: 2})
+		}
+		for last, want := range map[*client.Market]error{
+			{Id: "north.Final", Selections: 2}: client.ErrInvalid,
+			{Id: "north.day0", Selections: 3}:  client.ErrInvalid,
+			{Id: x.ids[0], Selections: 3}:      client.ErrConflict,
+		} {
+			err := c.CreateMarkets(t.Context(), append(markets[:10_000:10_000], last)...)
+			if made := listed(t, c, "north.day", client.Open); !errors.Is(err, want) || len(made) > 0 {
+				t.Fatalf("a list that ends in %v made %d markets, and got %v", last, len(made), err)
+			}
+		}
+		must(t, c.CreateMarkets(t.Context(), markets...))
+		if made := listed(t, c, "north.day", client.Open); len(made) != len(markets) {
+			t.Errorf("a sound list made %d markets", len(made))
+		}
+	})
+}
+
+func TestAVoidThatStopsAfterItsCloseIsInDoubt(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		closed := false
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+			closed = closed || r.Op == ledger.SetStatus
+			return closed && r.Op == ledger.Read
+		})
+		_, err := c.VoidMarket(t.Context(), x.ids[0], nil)
+		if _, ok := errors.AsType[*client.InDoubtError](err); !ok {
+			t.Errorf("got %v, which means that it recorded nothing", err)
+		}
+	})
+}
+
+func TestAnEndOfTheHoldThatGetsNoAnswerIsInDoubt(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		x.refuse(func(topology.ShardID, *ledger.Request) bool { return true })
+		err := c.ResumeFunds(t.Context())
+		if _, ok := errors.AsType[*client.InDoubtError](err); !ok {
+			t.Errorf("got %v, which means that it recorded nothing", err)
 		}
 	})
 }

@@ -115,6 +115,25 @@ func TestAClientOfOneNodeTriesNoOther(t *testing.T) {
 	})
 }
 
+func TestWithTLSOneListedNodeIsEnough(t *testing.T) {
+	for _, dies := range []string{"north-1", "north"} {
+		for _, keep := range []bool{false, true} {
+			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+				f.useTLS()
+				o.Dial, o.TLS, o.KeepToListed = f.dial, f.tls, keep
+				c, err := client.New(client.Cluster{Token: token, Nodes: []client.Node{{Name: "north-1", Site: "north", URL: "https://north-1"}}}, o)
+				must(t, err)
+				defer c.Close()
+				time.Sleep(time.Second)
+				f.each(dies, func(n *fakeNode) { n.crash() })
+				if _, err := c.PlaceBet(t.Context(), bet("south.m")); (err != nil) != keep {
+					t.Errorf("with %s dead, and KeepToListed %t, got %v", dies, keep, err)
+				}
+			})
+		}
+	}
+}
+
 // A program starts with a cluster.json that was written before South's nodes were replaced. It has no
 // call for South, and so no reason to doubt the file, until North has died.
 func TestAClientWithAnOldClusterFileFindsARegionsNewNodes(t *testing.T) {

@@ -27,7 +27,7 @@ func openStreams(access client.Cluster, nodes ...*probe.Node) (*client.Client, e
 	for _, n := range nodes {
 		access.Nodes = append(access.Nodes, client.Node{Name: n.Name, Site: history.SiteOf(n.Name).String(), URL: n.URL})
 	}
-	return client.New(access, client.Options{NoResend: true, HedgeAfter: streamPatience})
+	return client.New(access, client.Options{NoResend: true, KeepToListed: true, HedgeAfter: streamPatience})
 }
 
 // query asks for a book, and a page of its records.

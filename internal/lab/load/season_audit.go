@@ -47,7 +47,7 @@ func (s *Season) newAudit(region string) seasonAudit {
 }
 
 func (a *seasonAudit) read(ctx context.Context, cluster client.Cluster, feed client.Feed, progress func(share float64)) error {
-	c, err := client.New(cluster, client.Options{Region: a.region})
+	c, err := client.New(cluster, client.Options{Region: a.region, KeepToListed: true})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -22,6 +23,17 @@ func TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline(t *testing.T) {
 func TestAnOwnerThatWasFrozenAcceptsNoBetThatWaitedOutItsDeadline(t *testing.T) {
 	betAtAFrozenOwner(t, wallAtStart+ledger.Micros((6*time.Second).Microseconds()))
 }
+
+// The sender was frozen too, so its clock agrees with the owner's.
+func TestASenderThatWasFrozenWithItsOwnerGetsNoLateBetIn(t *testing.T) {
+	if knownissue.StillFails(t, "a-frozen-sender-vouches-for-a-frozen-owner", `after its notAfter is|judged by an agreed clock`) {
+		return
+	}
+	betAtAFrozenOwner(t, frozenToo)
+}
+
+// frozenToo, as betAtAFrozenOwner's sentAt, is the time by the owner's clock.
+const frozenToo ledger.Micros = 2
 
 func TestADeadlineCostsNoRoundTripIfItsSenderAgrees(t *testing.T) {
 	s := &story{T: t, lease: config.DefaultLease}
@@ -58,7 +70,9 @@ func betAtAFrozenOwner(t *testing.T, sentAt ledger.Micros) {
 	// The bet is sent well after its deadline. It arrives before the peers' connections have recovered.
 	bet := storyRequest("bet", "late")
 	bet.NotAfter = wallAtStart + ledger.Micros((s.c.now - lateBy).Microseconds())
-	bet.SentAt = sentAt
+	if bet.SentAt = sentAt; sentAt == frozenToo {
+		bet.SentAt = wallAtStart + ledger.Micros((s.c.now - frozenFor).Microseconds())
+	}
 	s.c.client.call(owner, bet, nil)
 	s.play("run 20ms\nmend north-1\nrun 3s")
 	owner.skewClock(0)

@@ -146,6 +146,30 @@ func TestADamagedFilePaysWhatTheCleanOneDoesOrNothing(t *testing.T) {
 	}
 }
 
+func TestWithATotalNoCutIsPaid(t *testing.T) {
+	for seed := range uint64(100) {
+		s := newSheet(seed, seed%2 == 0)
+		text := s.text()
+		for end := range len(text) {
+			if f, err := readEither(text[:end], seed%2 == 0, Options{Total: &s.total}); err == nil && !maps.Equal(f.amounts(), s.want) {
+				t.Fatalf("seed %d: %q pays %v", seed, text[:end], f.amounts())
+			}
+		}
+	}
+}
+
+func TestARespeltAmountIsNamed(t *testing.T) {
+	for seed := range uint64(300) {
+		s := newSheet(seed, seed%2 == 0)
+		cell := &oneOf(s.Rand, s.rows[1:]...)[slices.Index(s.columns, "amount")]
+		first, rest := (*cell)[:1], (*cell)[1:]
+		*cell = oneOf(s.Rand, *cell+".00", `"`+first+","+rest+`"`, first+"."+rest+"E+03", first+"'"+rest, "£"+*cell, "####", "03-Jun-03")
+		if _, err := readEither(s.text(), seed%2 == 0, Options{}); !namesALine.MatchString(fmt.Sprint(err)) {
+			t.Fatalf("seed %d: %q gets %v", seed, s.text(), err)
+		}
+	}
+}
+
 func TestEveryRespeltLineOfAPaidFileIsNamed(t *testing.T) {
 	for seed := range uint64(2000) {
 		deposits := seed%2 == 0

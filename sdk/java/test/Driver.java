@@ -98,6 +98,14 @@ public final class Driver {
     answer.exceptionally(error -> describeError(error.getCause())).thenAccept(text -> say(words[0], text));
   }
 
+  private static CreateMarketsRequest creation(String[] words) {
+    CreateMarketsRequest.Builder list = CreateMarketsRequest.newBuilder();
+    for (String id : key(words).market().split(",")) {
+      list.addMarkets(Market.newBuilder().setId(id).setSelections(2));
+    }
+    return list.build();
+  }
+
   private String obey(String[] words) throws InDoubtException, HomewardException, InterruptedException {
     switch (words[1]) {
       case "get":
@@ -117,8 +125,10 @@ public final class Driver {
       case "balance":
         return "balance " + patient(words).readAccount(ReadAccountRequest.newBuilder().setAccount(words[4]).build()).getBalance();
       case "create":
-        patient(words).write(MarketServiceGrpc.getCreateMarketsMethod(),
-            CreateMarketsRequest.newBuilder().addMarkets(Market.newBuilder().setId(key(words).market()).setSelections(2)).build());
+        patient(words).write(MarketServiceGrpc.getCreateMarketsMethod(), creation(words));
+        return "created";
+      case "create-as-read":
+        patient(words).read(MarketServiceGrpc.getCreateMarketsMethod(), creation(words));
         return "created";
       case "read":
       case "follow":

@@ -36,6 +36,8 @@ export interface Plan<Response> {
   attempt(endpoint: Endpoint, timeoutMs: number): Promise<Response>;
   /** Only a write has one. */
   key?: Key;
+  /** An attempt can do part of it, and then meet a conflict. */
+  mayBeHalfMade: boolean;
   first: Region;
   hedgeAfterMs: number;
   patienceMs: number;
@@ -135,12 +137,16 @@ export class Call<Response> {
       const now = performance.now();
       this.pushedBackUntil = Math.max(this.pushedBackUntil, now + pushbackMs(error));
       this.advanceAfter(this.pushedBackUntil - now + this.backoffMs());
-    } else if (final.failure === "denied" && this.plan.key && this.attempts > 1) {
-      // Another attempt may have got in before the token was revoked, or at a node that still takes it.
+    } else if (this.plan.key && this.attempts > 1 && this.speaksForOneAttempt(final)) {
       this.fail(new InDoubtError(this.plan.key, final.message));
     } else {
       this.fail(final);
     }
+  }
+
+  /** Another may have got in at a node that still took the token, or have created some markets before it met one with other rules. */
+  private speaksForOneAttempt({ failure }: HomewardError): boolean {
+    return failure === "denied" || (failure === "conflict" && this.plan.mayBeHalfMade);
   }
 
   private backoffMs(): number {

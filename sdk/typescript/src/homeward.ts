@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { setMaxListeners } from "node:events";
-import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import { type DescMessage, type DescMethodUnary, isMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
 import { Call, HedgeBudget } from "./call.js";
 import { type Cluster, type Region, validated } from "./cluster.js";
@@ -22,9 +22,14 @@ import {
 } from "./gen/homeward/v1/bet_pb.js";
 import type { Entry } from "./gen/homeward/v1/entry_pb.js";
 import { ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
-import { type AmendMarketRequestSchema, MarketService, type PayOutRequestSchema } from "./gen/homeward/v1/market_pb.js";
+import {
+  type AmendMarketRequestSchema,
+  CreateMarketsRequestSchema,
+  MarketService,
+  type PayOutRequestSchema,
+} from "./gen/homeward/v1/market_pb.js";
 import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
-import { resolvers, writeOf } from "./kinds.js";
+import { onlyReads, resolvers, writeOf } from "./kinds.js";
 import { Pacer } from "./pacer.js";
 import { Router } from "./router.js";
 import { requireExact, snapshot } from "./snapshot.js";
@@ -177,7 +182,7 @@ export class Homeward {
 
   /** Calls any method that changes nothing, such as `MarketService.method.readMarket`. It is never in doubt. */
   read<I extends DescMessage, O extends DescMessage>(method: DescMethodUnary<I, O>, request: MessageInitShape<I>, options?: CallOptions) {
-    if (writeOf(method) !== undefined) return this.write(method, request, options);
+    if (!onlyReads(method)) return this.write(method, request, options);
     return this.call(method, request, undefined, options);
   }
 
@@ -231,6 +236,7 @@ export class Homeward {
     const call = new Call(this.router, this.hedges, this.pacer, {
       attempt: (endpoint, timeoutMs) => endpoint.call(method, request, timeoutMs),
       key,
+      mayBeHalfMade: isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1 && !request.checkOnly,
       first: this.options.region ?? homeOf(key ?? keyOf(request)),
       hedgeAfterMs,
       patienceMs,

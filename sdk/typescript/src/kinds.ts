@@ -33,6 +33,11 @@ export function writeOf(method: Pick<DescMethod, "name">): Write | undefined {
   return writes.get(method.name);
 }
 
+/** The schema marks reads and writes alike as safe to repeat, so only a method's name tells them apart. */
+export function onlyReads(method: Pick<DescMethod, "name">): boolean {
+  return /^(Get|List|Read)/.test(method.name);
+}
+
 /** The method that resolves the keys of each kind but a bet's. */
 export const resolvers = new Map([
   [RecordKind.CANCEL, BetService.method.resolveCancel],

@@ -68,8 +68,11 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
     case "get":
       return describe(await homeward.getBet(key, options));
     case "create":
-      await homeward.write(MarketService.method.createMarkets, { markets: [{ id: market, selections: 2 }] }, options);
+    case "create-as-read": {
+      const markets = market.split(",").map((id) => ({ id, selections: 2 }));
+      await homeward[verb === "create" ? "write" : "read"](MarketService.method.createMarkets, { markets }, options);
       return "created";
+    }
     case "escrow":
       return `escrow ${(await homeward.read(MarketService.method.readMarket, { market }, options)).escrow}`;
     case "read":

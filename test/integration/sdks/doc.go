@@ -10,6 +10,7 @@
 //	ID read|follow|follow-all CURSOR
 //	ID close
 //
+// create takes several markets with commas between, and create-as-read is the same by the SDK's method for any read, if it has one.
 // A timed bet has a notAfter. A cancel or a release names the bet whose id is its own, up to any colon. A release of 0 is of all
 // that is left. amend sets the largest stake, at version 1. settle resolves the key that the SDK gave with the doubt about that request id,
 // and so does settle-entry. follow-all asks for every kind of record, and for entries.
@@ -20,4 +21,6 @@
 // The scenarios assert no speed. To measure the loss of a region, and hold it to its limits, use a quiet machine:
 //
 //	go test -C test/integration ./sdks -run 'TestSDKs/.*/RegionLoss' -parallel 1 -v -measure
+//
+// After a change to an SDK's connections, play NodesStop with -stops 200 -timeout 1h.
 package sdks

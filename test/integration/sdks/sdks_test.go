@@ -25,6 +25,8 @@ var scenarios = []struct {
 	{"SentAt", sentAt},
 	{"OneNodeIsEnough", oneNodeIsEnough},
 	{"RegionLoss", regionLoss},
+	{"NodesStop", nodesStop},
+	{"EveryWriteInDoubt", everyWriteInDoubt},
 	{"Backlog", backlog},
 	{"Hedge", hedge},
 	{"Pushback", pushback},

@@ -58,8 +58,12 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 	case "balance":
 		account, err := sdk.ReadAccount(ctx, client.AccountRead{Account: key.Account})
 		return fmt.Sprint("balance ", account.GetBalance()), err
-	case "create":
-		return "created", sdk.CreateMarkets(ctx, &client.Market{Id: key.Market, Selections: 2})
+	case "create", "create-as-read":
+		var markets []*client.Market
+		for id := range strings.SplitSeq(key.Market, ",") {
+			markets = append(markets, &client.Market{Id: id, Selections: 2})
+		}
+		return "created", sdk.CreateMarkets(ctx, markets...)
 	case "escrow":
 		reading, err := sdk.ReadMarket(ctx, client.Read{Market: key.Market})
 		return fmt.Sprint("escrow ", reading.GetEscrow()), err

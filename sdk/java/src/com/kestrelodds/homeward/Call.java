@@ -2,6 +2,7 @@ package com.kestrelodds.homeward;
 
 import com.google.protobuf.Message;
 import com.kestrelodds.homeward.HomewardException.Failure;
+import com.kestrelodds.homeward.v1.CreateMarketsRequest;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -131,9 +132,18 @@ final class Call<Q extends Message, R> {
   }
 
   private void fail(HomewardException error) {
-    // Another attempt may have got in before the token was revoked, or at a node that still takes it.
-    boolean mayHaveGotIn = error.failure() == Failure.DENIED && effect == Effect.WRITES && attempts > 1;
+    // Another attempt may have got in at a node that still took the token, or created some markets before it met one with other rules.
+    boolean ofOneAttempt = error.failure() == Failure.DENIED || error.failure() == Failure.CONFLICT && mayBeHalfMade();
+    boolean mayHaveGotIn = ofOneAttempt && effect == Effect.WRITES && attempts > 1;
     result.completeExceptionally(mayHaveGotIn ? new InDoubtException(Key.of(method, request), error.getMessage()) : error);
+  }
+
+  private boolean mayBeHalfMade() {
+    if (!(request instanceof CreateMarketsRequest)) {
+      return false;
+    }
+    CreateMarketsRequest list = (CreateMarketsRequest) request;
+    return list.getMarketsCount() > 1 && !list.getCheckOnly();
   }
 
   private void retry(Region failedIn, Reply<R> reply) {

@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /**
  * Talks to one cluster. It is safe for any number of threads, and is meant to live as long as the program.
@@ -215,6 +216,11 @@ public final class Homeward implements AutoCloseable {
   }
 
   public <Q extends Message, R> CompletableFuture<R> readAsync(MethodDescriptor<Q, R> method, Q request) {
+    // The schema marks reads and writes alike as safe to repeat, so only a method's name tells them apart.
+    if (Stream.of("Get", "List", "Read").noneMatch(method.getBareMethodName()::startsWith)) {
+      String why = method.getFullMethodName() + " records something, and can be in doubt: use write";
+      return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, why));
+    }
     return start(method, request, Effect.READS);
   }
 

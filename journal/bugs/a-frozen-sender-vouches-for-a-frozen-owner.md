@@ -1,0 +1,25 @@
+# A sender that was frozen with its owner gets a late bet in
+
+**Open.** A bet that is first sent after its `notAfter` can be accepted. No fix exists that answers in one round trip.
+
+## How it showed
+It follows from [the rule for `sentAt`](../deadlines-at-one-trip.md). The simulator shows it: an owner is frozen for 20 s, and on waking takes a bet whose sender's clock is as slow.
+
+## Cause
+Both clocks that the owner can read at once are wrong by the same amount.
+
+## Fix
+We tried having every such bet wait for new readings of the peers' clocks. The test then passes, and a bet with a deadline waits 80 ms, where a plain one waits 37. That breaks the promise that a deadline adds no wait.
+
+No rule keeps both promises. Take two runs: in one the bet is timely, and in the other its owner and its sender have just woken together. Until a peer's reply arrives, a round trip later, the owner has seen the same in both.
+To answer the first run then, it must already have logged the acceptance and sent it. So it has done that in the second too. A follower there knows the time, and could refuse the entry.
+But let that follower's region die before anybody hears from it, and before the witness gets the entry. In the first run the follower may have taken the entry and answered a retry, so the entry must be kept.
+If the first run's owner then freezes for as long, nothing that survives tells the two runs apart, so the late bet is kept as well. This is an argument, and no model has checked it.
+
+Refusal by followers would still narrow the bug to that second fault. It changes which entries a log may hold, and has not been built.
+
+## Test
+`TestASenderThatWasFrozenWithItsOwnerGetsNoLateBetIn`, which is expected to fail.
+
+## Cost
+A client that may be frozen together with a node must leave out `sentAt`, and wait the second round trip. The SDKs always send it, so run them on other hosts than the nodes.
