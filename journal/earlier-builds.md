@@ -35,6 +35,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | A file paid one line [in two spellings, or again under a name that was cut](bugs/resend-sends-changed-names.md) | Look in an export for equal payments to one account under request ids that are alike |
 | [The end of a freeze opened an account that had been excluded before it](bugs/an-old-freeze-hides-an-exclusion.md) | Look in statements for an exclusion, a freeze and then a reopen that left the account open |
 | `recover` [went ahead on a copy from a quiet spell, or on disks older than a store](bugs/an-idle-copy-passes-for-the-disk.md) | If you recovered after putting a disk back, compare the ledger with your own records |
+| A list of markets, or a void, [was partly made although its error said otherwise](bugs/more-writes-hide-their-doubt.md) | Read the markets of each such call that failed |
 
 ## Could harm a ledger, up to `ccb1f64`
 

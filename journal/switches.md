@@ -23,6 +23,10 @@ An owner confirms its epoch with a majority, which takes a round trip, and a rea
 A local read needs neither, and is answered while the regions are cut apart. But a program that places a bet and then reads its market would now and then not find it,
 and would pass its own tests. So the default is the slow read that is always right.
 
+## `KeepToListed`
+
+With TLS, the Go SDK [turns to the cluster's other nodes](bugs/go-learns-no-node.md) when those that it was given do not answer. With `KeepToListed` it fails instead. The audit sets it, since it must know which node it asked.
+
 ## `NoResend`
 
 The Go SDK keeps a refused bet, and sends it again until its context ends. With `NoResend` it gives up once every node that it tried has refused, or at once if it has no [credit](credits.md).

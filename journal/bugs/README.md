@@ -32,6 +32,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [During a halt, the console shows the sign that bets go on](a-halt-is-only-a-warning.md)
 - [A backup that could not be saved counts as taken](a-failed-backup-counts-as-taken.md)
 - [A node that cannot know of a revocation obeys the revoked operator's token](a-lone-node-obeys-a-revoked-operator.md)
+- [A sender that was frozen with its owner gets a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -72,6 +73,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [Lines were paid under names that a spreadsheet or a cut had changed](resend-sends-changed-names.md)
 - [A freeze from before the upgrade hid an exclusion](an-old-freeze-hides-an-exclusion.md)
 - [`recover` lost bets over a copy from a quiet spell, and passed over the stores](an-idle-copy-passes-for-the-disk.md)
+- [Some writes still said that they had recorded nothing](more-writes-hide-their-doubt.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -284,6 +286,7 @@ These, and all below, are mended.
 - [A call that a hung disk had freed was answered again](a-freed-call-expires-too.md)
 - [A node that took a removed name could be turned away by a peer that missed its add](a-reused-name-has-an-early-certificate.md)
 - [nginx kept calling a dead region, and dropped a call that had Proxy-Connection](nginx-keeps-calling-a-dead-region.md)
+- [The Go SDK learnt no node from one that was listed with its site](go-learns-no-node.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
@@ -443,6 +446,8 @@ These, and all below, are mended.
 - [A reopen of many markets left some shut](a-reopen-of-many-leaves-some-shut.md)
 - [`mend` did nothing, and exited 0, just after volumes were lost](mend-comes-before-the-listing.md)
 - [`node restart` stopped two regions at once, or refused for ever](a-rolling-restart-misjudges-the-copies.md)
+- [An export cut off added text, and spelt one id in two ways](an-export-cuts-off-added-text.md)
+- [An export stopped for good at a repeated position, and a large cluster's cursors did not fit a request](an-export-cannot-carry-on.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
