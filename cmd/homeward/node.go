@@ -1,15 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/ops/operate"
 )
 
@@ -127,9 +130,17 @@ and refuses if the restart could not finish.`,
   homeward node restart north-2 witness`,
 	}
 	all := cmd.Flags().Bool("all", false, "restart every node")
-	operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
+	var f *surveyFlags
+	f = operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
 		if *all == (len(args) > 0) {
 			return "", errors.New("either name the nodes or sites to restart, or give --all")
+		}
+		if keys, err := f.keyring(); err == nil && len(f.urls) == 0 { // Two runs would each find the other's next node sound.
+			unlock, err := bootstrap.Lock(ctx, cmp.Or(f.file, devdir.ClusterFile(filepath.Dir(keys.File))), o.Report)
+			if err != nil {
+				return "", err
+			}
+			defer unlock()
 		}
 		if err := o.Restart(ctx, args); err != nil {
 			return "", err

@@ -94,6 +94,7 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	}
 	table.Flush()
 	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater may be given up, and its key can be used again. So may be all that a shard with no record ever took.")
+	fmt.Fprint(w, byOwnersClocks)
 	fmt.Fprint(w, describeEarlierLosses(before))
 	if len(found.CutOff) > 0 {
 		fmt.Fprintf(w, "\nThese entries are cut off, and will be saved in %s:\n", cutOffFolder)

@@ -9,11 +9,11 @@ An independent test interrupted `node restart --all`, and ran it again at once. 
 A node counts as a copy while it hands over its shards. And no shard has every copy while any disk has a hole.
 
 ## Fix
-It waits while any node says that it is stopping, and a node drops a request whose caller has gone.
+It waits while any node says that it is stopping, and a node drops a request whose caller has gone. Two runs from one cluster file take turns. Runs from two machines that begin in the same instant still do not.
 If both stores answer and lack a volume, it asks only that every voter is current, and that each disk is verified but for holes which no peer can fill. The status has `lasting_holes` for that, so nodes of `2920495c` must still be restarted by hand.
 
 ## Test
-`TestNoNodeIsRestartedWhileAnotherIsStopping` and `TestAVolumeThatIsLostForGoodStopsNoRestart`.
+`TestNoNodeIsRestartedWhileAnotherIsStopping`, `TestARollingRestartWaitsForAnotherFromTheSameFile` and `TestAVolumeThatIsLostForGoodStopsNoRestart`.
 
 ## Cost
 Beside a lost volume, each node takes over 30 s.

@@ -13,10 +13,11 @@ The log still relies on the first part of such a volume, so it is not moved. It 
 ## Fix
 
 A salvage now [counts the volumes that a replica has copied](a-salvage-passes-over-copies.md), and keeps their entries. It cuts through one only if that is damaged, and the operator has given it up by name.
+The node then copies what it can read of that volume to `set-aside/`, if it has the room.
 
 ## Test
 
-`TestASalvageKeepsTheVolumesThatARebuildHasCopied`.
+`TestASalvageKeepsTheVolumesThatARebuildHasCopied` and `TestASalvageSetsAsideTheVolumeThatItCutsThrough`.
 
 ## Cost
 

@@ -289,8 +289,10 @@ func (c *Command) checkClaims(v verdict) error {
 func (c *Command) placeUpTo(v verdict, index uint64) (shard.Place, error) {
 	for ; ; index-- {
 		place, err := c.placeAt(v, index)
-		if _, rotted := errors.AsType[*rotError](err); !rotted {
+		if rot, rotted := errors.AsType[*rotError](err); !rotted {
 			return place, err
+		} else if rot.evicted { // So are all before it.
+			return shard.Root, nil
 		}
 	}
 }
@@ -378,7 +380,7 @@ func (c *Command) read(n topology.NodeID, id topology.ShardID, first, last uint6
 	for first <= last {
 		reply, err := c.call(n, Request{Step: Read, Shard: id, First: first, Last: last})
 		if reply.Damaged {
-			return &rotError{n, id, first}
+			return &rotError{n, id, first, reply.Evicted}
 		}
 		if err == nil && (len(reply.Entries) == 0 || reply.Entries[0].Index != first) {
 			err = fmt.Errorf("%v did not return entry %d of shard %v", n, first, id)

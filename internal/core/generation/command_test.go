@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 var (
@@ -116,39 +118,14 @@ func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
 
 type fakes map[topology.NodeID]*fake
 
-// stores implements Copies. Package copies has the real one, and its tests.
-type stores struct {
-	fakes
-	unkept []topology.NodeID
-}
+// OpenStores is the real planner, which stores_test.go supplies, since its package imports this one.
+var OpenStores func(found Remains, stores []TestStore, givenUp []string) (Copies, error)
 
-func (ss *stores) Follow(id topology.ShardID, base Base, visit func(shard.Entry) error) (Tail, error) {
-	var tail Tail
-	found := map[uint64]shard.Entry{}
-	tail.Entries = func(first, _ uint64) ([]shard.Entry, error) { return []shard.Entry{found[first]}, nil }
-	for at, grew := base.End, id == first; grew; {
-		grew = false
-		for _, s := range ss.fakes {
-			tail.Furthest = max(tail.Furthest, uint64(len(s.log)))
-			if at.Index < uint64(len(s.log)) && !slices.Contains(s.rotted, at.Index+1) && s.place(at.Index) == at {
-				e := s.log[at.Index]
-				found[e.Index], at, grew = e, e.Place(), true
-				if err := visit(e); err != nil {
-					return tail, err
-				}
-			}
-		}
-	}
-	return tail, nil
-}
-
-func (ss *stores) Check(plan *Plan) error {
-	for _, id := range slices.Sorted(maps.Keys(ss.fakes)) {
-		if uint64(len(ss.fakes[id].log)) > plan.Shards[0].End.Index {
-			ss.unkept = append(ss.unkept, id)
-		}
-	}
-	return nil
+// TestStore has each entry in a file of its own.
+type TestStore struct {
+	Name   string
+	Log    []shard.Entry // Nil if it is down.
+	Rotted []uint64
 }
 
 // command gives up every founder that is not there, and agrees to anything.
@@ -160,6 +137,14 @@ func (fs fakes) command(seed uint64) *Command {
 		Call:     func(n topology.NodeID, req Request) (Reply, error) { return fs[n].obey(n, req) },
 		Agree:    func(*Plan, Survey) error { return nil },
 		Keep:     func(CutOff, []shard.Entry) error { return nil },
+	}
+}
+
+func (fs fakes) wantFree(t *testing.T, name string) {
+	for n, f := range fs {
+		if f.run != 0 || f.Next != nil {
+			t.Errorf("%s: the refusal has left %v stopped", name, n)
+		}
 	}
 }
 
@@ -201,15 +186,17 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		"even from empty regions": {
 			map[topology.NodeID]string{s1: "-", s2: "-", w1: "1 1 [ 1 |", southStore: "1 1"}, "3 of epoch 1"},
 		"a store's entries up to its damage, of which the operator is told": {
-			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "1 1 ! 1 1"}, "2 of epoch 1, 2 missing, north's store has more"},
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "1 1 ! 1 1"}, "2 of epoch 1, 2 missing, refused for north/0:3-"},
 		"the other store's, if one is damaged": {
 			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "1 ! 1 1", southStore: "1 1 1"}, "3 of epoch 1"},
+		"or down": {
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [", northStore: "-", southStore: "1 1"}, "2 of epoch 1, refused for north-store"},
 		"what lies beyond a store's damage, if a witness's tail bridges that": {
 			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [ 1 1 1", northStore: "1 1 ! 1 1 1 1"}, "6 of epoch 1"},
 		"nothing of a store with another ledger": {
-			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [", northStore: "1 1x 1x"}, "2 of epoch 1, 1 missing, north's store has more"},
+			map[topology.NodeID]string{s1: "1 1 |", s2: "-", w1: "1 [", northStore: "1 1x 1x"}, "2 of epoch 1, 1 missing, refused for north/0:3-"},
 		"nor if only a witness contradicts it": {
-			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [ 1 |", northStore: "1 1x 1x"}, "2 of epoch 1, 1 missing, north's store has more"},
+			map[topology.NodeID]string{s1: "1 |", s2: "-", w1: "1 [ 1 |", northStore: "1 1x 1x"}, "2 of epoch 1, 1 missing, refused for north/0:3-"},
 		"a former voter's log": {
 			map[topology.NodeID]string{s1: "-", s2: "-", s3: "1 1 |", w1: "-"}, "2 of epoch 1, restarts [witness-1], seats south-3"},
 		"no choice between two ledgers": {
@@ -223,17 +210,19 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		"nothing of empty disks": {
 			map[topology.NodeID]string{s1: "-", s2: "-", w1: "-"}, "the remaining disks are all empty"},
 	} {
-		fs, copies := fakes{}, &stores{fakes: fakes{}}
+		fs := fakes{}
+		var stores []TestStore
 		for n, picture := range c.logs {
 			if f := holding(picture); n.IsStore() {
-				copies.fakes[n] = f
+				stores = append(stores, TestStore{n.Site().String() + "-store", f.log, f.rotted})
 			} else {
 				fs[n] = f
 			}
 		}
 		cmd, kept, cuts := fs.command(1), 0, ""
 		cmd.Keep = func(_ CutOff, entries []shard.Entry) error { kept += len(entries); return nil }
-		cmd.OpenCopies = func(Remains) (Copies, error) { return copies, nil }
+		var givenUp []string
+		cmd.OpenCopies = func(found Remains) (Copies, error) { return OpenStores(found, stores, givenUp) }
 		var readable uint64
 		cmd.Agree = func(plan *Plan, s Survey) error {
 			readable = plan.Shards[0].End.Index
@@ -241,8 +230,8 @@ func TestWhatASalvageKeeps(t *testing.T) {
 				readable = min(readable, h.First-1)
 				cuts += fmt.Sprintf(", %d-%d unreadable", h.First, h.Last)
 			}
-			for _, id := range copies.unkept {
-				cuts += fmt.Sprintf(", %v has more", id)
+			for _, name := range givenUp {
+				cuts += ", refused for " + name
 			}
 			for _, cut := range s.CutOff {
 				kept -= int(cut.Last-cut.First+1) - len(fs[cut.Node].rotted)
@@ -251,15 +240,18 @@ func TestWhatASalvageKeeps(t *testing.T) {
 			return nil
 		}
 		plan, err := cmd.Salvage()
+		for _, flag := range regexp.MustCompile(`--give-up '(.*?)'`).FindAllStringSubmatch(fmt.Sprint(err), -1) {
+			givenUp = append(givenUp, flag[1])
+		}
+		if len(givenUp) > 0 {
+			fs.wantFree(t, name)
+			plan, err = cmd.Salvage()
+		}
 		if err != nil {
 			if !strings.HasPrefix(err.Error(), c.want) {
 				t.Errorf("%s: %v", name, err)
 			}
-			for n, f := range fs {
-				if f.run != 0 || f.Next != nil {
-					t.Errorf("%s: the refusal has left %v stopped", name, n)
-				}
-			}
+			fs.wantFree(t, name)
 			continue
 		}
 		own := plan.Shards[0]
@@ -418,5 +410,19 @@ func TestTheHaltOfAnEarlierSalvageVerifiesNothing(t *testing.T) {
 	}
 	if newest, err := NewestRecord(parent, Request{First: 1, Last: 2, Now: 9}, opening); newest != 0 || err != nil {
 		t.Errorf("a log of two openings is verified through %d, with error %v", newest, err)
+	}
+}
+
+// An owner of epoch 2 wrote one entry. One of epoch 3 then committed south-1's tail and answered it, and every disk that knew so is lost.
+func TestASalvageKeepsAnAnsweredEntryThatNoDiskKnowsToBeCommitted(t *testing.T) {
+	if knownissue.StillFails(t, "a-salvage-cannot-tell-two-tails-apart", "the answered entry is cut off") {
+		return
+	}
+	fs := fakes{s1: holding("1 | 1"), s2: holding("1 | 2"), w1: holding("-")}
+	answered := fs[s1].place(2)
+	if plan, err := fs.command(1).Salvage(); err != nil {
+		t.Fatal(err)
+	} else if plan.Shards[0].End != answered {
+		t.Error("the answered entry is cut off")
 	}
 }

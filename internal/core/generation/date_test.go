@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func batchOf(rec ledger.Record) []byte { return batchAt(rec.DecidedAt, rec) }
@@ -60,5 +61,16 @@ func TestWhatDatesAShard(t *testing.T) {
 		if got, err := NewestRecord(plan, req, func(index uint64) (shard.Entry, error) { return log[index-1], nil }); got != c.want || err != nil {
 			t.Errorf("%s: it is verified through %d, with error %v", name, got, err)
 		}
+	}
+}
+
+// The owner's clock says 50 at the true time 1. A later owner, whose clock is right, takes a bet at time 2, and that is lost.
+func TestAFastClockDatesNoShardAfterABetThatItLacks(t *testing.T) {
+	if knownissue.StillFails(t, "a-fast-clock-dates-a-log-too-late", "verified through 50") {
+		return
+	}
+	kept := shard.Link(shard.Root, 1, batchOf(ledger.Record{Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: ledger.Aborted, DecidedAt: 50}))
+	if got, err := NewestRecord(nil, Request{First: 1, Last: 1, Now: 100}, func(uint64) (shard.Entry, error) { return kept, nil }); got >= 2 || err != nil {
+		t.Errorf("it is verified through %d, with error %v", got, err)
 	}
 }

@@ -67,9 +67,10 @@ func (e *NoMajorityError) Error() string {
 
 // rotError is that of a read that met a damaged entry.
 type rotError struct {
-	node  topology.NodeID
-	shard topology.ShardID
-	index uint64
+	node    topology.NodeID
+	shard   topology.ShardID
+	index   uint64
+	evicted bool
 }
 
 func (e *rotError) Error() string {

@@ -107,6 +107,7 @@ type Reply struct {
 
 	Entries []shard.Entry `json:",omitempty"` // After Read.
 	Damaged bool          `json:",omitzero"`  // In place of Entries, if the first has rotted.
+	Evicted bool          `json:",omitzero"`  // With Damaged: it has left the disk instead, and no store gives it.
 	Newest  ledger.Micros `json:",omitzero"`  // After Date. Zero if there is no record.
 	Flanks  Flanks        `json:",omitzero"`  // After Flank.
 }

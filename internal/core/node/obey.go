@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -95,7 +96,8 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 		n.out.log(Info, "the command that stopped this node has freed it")
 	case req.Step == generation.Read:
 		n.jobs.start(storeLane, func() {
-			if reply.Entries, err = n.disk.disk.Fetch(req.Shard, req.First, req.Last, generation.MaxReadBytes); shard.Rotted(err) {
+			reply.Entries, err = n.disk.disk.Fetch(req.Shard, req.First, req.Last, generation.MaxReadBytes)
+			if reply.Evicted = errors.Is(err, shard.ErrNoStore); reply.Evicted || shard.Rotted(err) {
 				reply.Damaged, err = true, nil
 			}
 		}, func() { done(reply, err) })
@@ -176,6 +178,8 @@ func (f *fence) savePlan(plan *generation.Plan) error {
 	switch {
 	case !plan.IsFor(n.cfg.Cluster):
 		return errors.New("the plan is not one for this cluster")
+	case plan.Registry.Protocol != protocol.Newest: // A lower one would take back rules that have been in force.
+		return fmt.Errorf("the plan is for protocol %d, and this node speaks %d: run the command of the nodes' own release", plan.Registry.Protocol, protocol.Newest)
 	case !l.empty() && plan.Parent != l.Current.Generation:
 		return fmt.Errorf("this node is of generation %v, which the plan does not follow", l.Current.Generation)
 	case !slices.Contains(plan.Signers, generation.Signer{Node: n.cfg.Self, Incarnation: n.disk.state.Incarnation}):
@@ -267,9 +271,13 @@ func neighbourEntry(disk Disk, req generation.Request, index uint64) (shard.Entr
 
 // newestRecord goes by the disk. After a restart, the ledger has yet to apply the end of the log.
 func newestRecord(disk Disk, plan *generation.Plan, req generation.Request) (ledger.Micros, error) {
+	var noStore bool // Each earlier entry would wait for one too.
 	return generation.NewestRecord(plan, req, func(index uint64) (shard.Entry, error) {
+		if noStore {
+			return shard.Entry{}, nil
+		}
 		entries, err := disk.Fetch(req.Shard, index, index, generation.MaxReadBytes)
-		if shard.Rotted(err) {
+		if noStore = errors.Is(err, shard.ErrNoStore); noStore || shard.Rotted(err) {
 			return shard.Entry{}, nil // It dates nothing.
 		}
 		if len(entries) == 0 {

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
@@ -28,9 +30,9 @@ func TestARepairKeepsItsNodeInItsGeneration(t *testing.T) {
 	}
 }
 
-// South-1 has copied one volume, and the only log with a start is south-2's, which ends in the middle of that.
-func TestASalvageKeepsTheVolumesThatARebuildHasCopied(t *testing.T) {
-	s := &story{T: t}
+// copyingVolumes stops once south-1 has copied some. The only log with a start is south-2's, which ends in the middle of the first.
+func copyingVolumes(t *testing.T) (s *story, copied []string) {
+	s = &story{T: t}
 	s.play(`cluster 2+2+1
 		bets 10 at north-1
 		run 2s
@@ -46,10 +48,32 @@ func TestASalvageKeepsTheVolumesThatARebuildHasCopied(t *testing.T) {
 		start witness,south-2
 		run 100ms`)
 	n := s.nodes("south-1")[0]
-	copied := n.disk.fs.Files(path.Join(volumesDir, volume.Folder(s.c.shards[0])))
+	copied = n.disk.fs.Files(path.Join(volumesDir, volume.Folder(s.c.shards[0])))
 	if len(copied) == 0 {
 		t.Fatal("south-1 has copied nothing")
 	}
+	return s, copied
+}
+
+func TestASalvageSetsAsideTheVolumeThatItCutsThrough(t *testing.T) {
+	s, copied := copyingVolumes(t)
+	n := s.nodes("south-1")[0]
+	n.rot(copied[0], func(size int64) int64 { return size / 4 }, false)
+	s.play("salvage among south,witness \n stop holding \n run 5s")
+	first, _ := volume.ParseName(path.Base(copied[0]))
+	if kept := s.c.plan.Shards[0].End.Index; kept <= first.After || kept >= first.Last || !strings.Contains(fmt.Sprint(s.c.operator.refusal), first.String()) {
+		t.Fatalf("the salvage has kept %d entries beside %v, and said: %v", kept, first, s.c.operator.refusal)
+	}
+	for _, file := range copied {
+		isIt := func(aside string) bool { return strings.HasSuffix(aside, path.Base(file)) }
+		if !slices.ContainsFunc(n.disk.fs.Files(dataDir+"/set-aside"), isIt) {
+			t.Errorf("%s is not set aside", file)
+		}
+	}
+}
+
+func TestASalvageKeepsTheVolumesThatARebuildHasCopied(t *testing.T) {
+	s, copied := copyingVolumes(t)
 	s.play("salvage among south,witness \n stop holding \n run 5s")
 	for _, file := range copied {
 		name, _ := volume.ParseName(path.Base(file))
@@ -84,4 +108,22 @@ func TestStatusAdvisesNoSalvageWhileOnlyTheWitnessesKnowOfASwap(t *testing.T) {
 		}
 	}
 	s.play("rest")
+}
+
+func TestNodesThatNeverHearOfASalvageTakeNoMoreBets(t *testing.T) {
+	if knownissue.StillFails(t, "given-up-nodes-never-hear", "bet late: accepted") {
+		return
+	}
+	s := &story{T: t}
+	said := s.play(`cluster 1+1+1
+		add witness-2
+		drain witness-2
+		run 8s
+		cut north,witness-1 from south,witness-2
+		run 2s
+		salvage among south-1,witness-2
+		bet late at north-1`)
+	if strings.Contains(said, "accepted") {
+		t.Error(said)
+	}
 }

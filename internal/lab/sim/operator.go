@@ -32,6 +32,7 @@ type operator struct {
 	beforeStep func(*run, *machine, generation.Step)
 	// logsOnly has a salvage give up the volumes that rebuilds have copied, as it must if they cannot be read.
 	logsOnly bool
+	refusal  error // What the last salvage asked to have given up.
 }
 
 // listed returns the nodes in the operator's copy of the configuration file.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"path"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // This file has what the referee requires of generations: of the plan that begins one, and of the disks and frames that belong to it.
@@ -180,6 +182,7 @@ type stoppedLog struct {
 	node      topology.NodeID
 	committed uint64 // As far as the node knew. Its disk may lag in that.
 	copied    uint64 // The last entry in its volumes, which a replica that has skipped holds apart from its log.
+	hasStubs  bool
 }
 
 func (n *machine) asStopped() (d stoppedDisk) {
@@ -191,6 +194,7 @@ func (n *machine) asStopped() (d stoppedDisk) {
 		log := stoppedLog{image: r.synced, node: n.id, committed: max(st.Committed, st.Applied)}
 		if n.id.Site().IsRegion() && r.synced.base.Index > 0 {
 			log.copied = n.process.host.Disk.Copied(r.core().ID())
+			log.hasStubs = slices.ContainsFunc(n.disk.fs.Files(path.Join(volumesDir, volume.Folder(r.core().ID()))), func(file string) bool { return path.Ext(file) == ".stub" })
 		}
 		d.logs = append(d.logs, log)
 	}
@@ -272,7 +276,7 @@ func (ref *referee) losesCommitted(end shard.Point, kept map[shard.Point]bool, d
 }
 
 // supplied returns the points at which a log could end that is made of these disks' entries, with no gap.
-// Copied volumes may have rotted, so they count only as far as the log that is kept.
+// Copied volumes may have rotted, so they count only as far as the log that is kept. judgedCopies requires the sound ones.
 func (ref *referee) supplied(disks []stoppedLog, kept shard.Point) map[shard.Point]bool {
 	var held []shard.Point
 	for _, r := range disks {

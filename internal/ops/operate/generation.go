@@ -17,6 +17,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
@@ -61,6 +62,9 @@ func (o Operator) Found(ctx context.Context, keys Keyring, founding Founding) (s
 	o.Held = keys.Held()
 	s, err := o.awaitFounders(ctx, founding.Patience)
 	if err != nil {
+		return "", err
+	}
+	if err := requireOwnRelease(s.Answering(), nil); err != nil && s.Generation.IsZero() {
 		return "", err
 	}
 	run := newRun(ctx, o, keys, s.Answering())
@@ -129,7 +133,7 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 		return "", err
 	}
 	without, taking, err := s.PlanSalvage(salvage.Without)
-	if err = errors.Join(err, s.RequireRoom()); err != nil && o.Held[s.Generation.ID()] == "" {
+	if err = errors.Join(err, s.RequireRoom(), requireOwnRelease(taking, without)); err != nil && o.Held[s.Generation.ID()] == "" {
 		return "", fmt.Errorf("refusing to salvage, and nothing was changed:\n%w", err)
 	}
 	run := newRun(ctx, o, keys, taking)
@@ -148,6 +152,17 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 	}
 	run.OpenCopies = func(found generation.Remains) (generation.Copies, error) { return run.openCopies(found, salvage) }
 	return run.finish(run.Salvage)
+}
+
+// requireOwnRelease refuses nodes that would sign a plan and speak another protocol than this program. A generation begins with its command's.
+func requireOwnRelease(nodes []survey.Node, without []string) (err error) {
+	for _, n := range nodes {
+		signs := n.Generation == "" || !slices.Contains(without, n.Name)
+		if signs && n.Speaks != 0 && n.Speaks != uint32(protocol.Newest) {
+			err = errors.Join(err, fmt.Errorf("%s speaks protocol %d, and this program %d: install the newer release on every remaining node, and run that", n.Name, n.Speaks, protocol.Newest))
+		}
+	}
+	return err
 }
 
 // run carries the steps of a generation.Command to the nodes.

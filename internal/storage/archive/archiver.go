@@ -316,11 +316,14 @@ func (a *Archiver) onlyIdentityFails(ctx context.Context, err error) bool {
 			return strings.Contains(o.Name, "."+site.String()+"-") && path.Ext(o.Name) == ".json"
 		}
 	}
-	ours := slices.IndexFunc(receipts, by(a.Self.Site()))
-	if err != nil || ours < 0 || slices.ContainsFunc(receipts, by(a.Self.Site().Other())) {
+	if err != nil || slices.ContainsFunc(receipts, by(a.Self.Site().Other())) {
 		return false
 	}
-	if readNote(ctx, a.Store, path.Join(folder, receipts[ours].Name), &Receipt{}) != nil {
+	store := &impatient{Store: a.Store}
+	isOursAndSound := func(o Object) bool { // No receipt is written meanwhile, so one that has rotted too would stay so.
+		return by(a.Self.Site())(o) && readNote(ctx, store, path.Join(folder, o.Name), &Receipt{}) == nil
+	}
+	if !slices.ContainsFunc(receipts, isOursAndSound) {
 		return false
 	}
 	_, err = readIdentity(ctx, a.Store, a.Cluster)

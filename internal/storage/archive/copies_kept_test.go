@@ -259,3 +259,13 @@ func TestAReturnToAnEarlierGenerationRaisesTheAlarm(t *testing.T) {
 		t.Error("the alarm outlasts the receipt")
 	}
 }
+
+func TestAnIdentityIsRepairedAlthoughAReceiptHasRottedToo(t *testing.T) {
+	r := newRegion(t)
+	r.rounds(1)
+	before := r.store.Files["c/store.json"]
+	r.store.BreaksOff["c/store.json"], r.store.BreaksOff[r.store.Names("receipts/")[0]] = true, true
+	if r.rounds(2); slices.Equal(r.store.Files["c/store.json"], before) {
+		t.Errorf("the node says %q", r.nodes[0].Status().Trouble)
+	}
+}

@@ -140,6 +140,20 @@ func TestAStoreThatHangsCostsFewReadsItsTimeOut(t *testing.T) {
 		if reads.Wait(); hung.calls.Load() != 1 {
 			t.Errorf("%d reads waited for it in 9 s", hung.calls.Load())
 		}
+
+		// Only the hung store can have this volume now. One read at a time waits for it, for 5 s.
+		delete(r.store.Files, r.store.Names("volumes/north-0")[1])
+		for range 900 {
+			reads.Go(func() {
+				if readEvicted(t, l, r.logs[firstShard], 15) == nil {
+					t.Error("a lost volume was read")
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if reads.Wait(); hung.calls.Load() != 3 {
+			t.Errorf("%d reads have waited for it in all", hung.calls.Load())
+		}
 	})
 }
 

@@ -119,6 +119,27 @@ func TestAMarketThatWasOpenedAgainGivesItsFirstRecords(t *testing.T) {
 	}
 }
 
+// Here a sound owner decides the second close, and nothing is asked until it has.
+func TestAMarketThatWasOpenedAgainKeepsBothItsSetsOfKeys(t *testing.T) {
+	for name, forget := range waysToForget {
+		t.Run(name, func(t *testing.T) {
+			o := newThinOwner(t, func(t *Tuning) { t.MarketCacheBytes = 1 << 20 })
+			older := o.send(opening("m"), betOn("m", 0))
+			o.send(closing("m"))
+			forget(o)
+			newer := o.decideBlindly(o.rest, opening("m"), betOn("m", 1))[1]
+			again := closing("m")
+			again.RequestID = "again"
+			o.send(again)
+			for _, step := range []func(){o.forget, o.age} {
+				step()
+				o.retry(betOn("m", 0), older)
+				o.retry(betOn("m", 1), newer)
+			}
+		})
+	}
+}
+
 func TestAMarketThatIsOpenAgainKnowsItsEarlierKeys(t *testing.T) {
 	for _, before := range waysToForget {
 		for _, after := range waysToForget {

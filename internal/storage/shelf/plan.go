@@ -100,6 +100,9 @@ func (w *worker) dropEmptied() {
 	aside := sync.OnceValues(w.NewLastingAside)
 	for _, id := range w.shards() {
 		c, packed := w.chain(id), w.reach(id)
+		if err := w.keepCutVolume(id, packed, aside); err != nil {
+			w.Log.Warn("cannot keep a copy of the volume that a salvage has cut through", "shard", id, "err", err)
+		}
 		if len(c) == 0 || c[len(c)-1].After < packed {
 			continue
 		}

@@ -40,6 +40,8 @@ type worker struct {
 	// A job that is scheduled keeps its delay. So each reason to wait has one of its own, which then starts the first.
 	job, looking, retrying, healing, sweeping *background.Job
 
+	reachAtOpen map[topology.ShardID]uint64 // See keepCutVolume.
+
 	task    *task
 	gaveWay time.Duration             // Less the time for which it has since gone on.
 	failed  map[subject]bool          // Since the last retryPause. They let the others by.
@@ -60,6 +62,10 @@ type subject struct {
 
 func (w *worker) init(s *Shelf) {
 	w.Shelf, w.failed, w.unswept = s, map[subject]bool{}, map[topology.ShardID]bool{}
+	w.reachAtOpen = map[topology.ShardID]uint64{}
+	for _, id := range s.log.Shards() {
+		w.reachAtOpen[id] = s.reach(id)
+	}
 	w.job, w.healing = s.tasks.NewJob(w.step), s.tasks.NewJob(w.countQuiet)
 	w.looking = s.tasks.NewJob(func() { w.job.Schedule(0) })
 	w.retrying = s.tasks.NewJob(func() {

@@ -139,6 +139,12 @@ func restore(t *testing.T, stores ...string) *harness.Cluster {
 
 // startMinIO returns the URL of a folder in an empty bucket.
 func startMinIO(t *testing.T) (string, *os.Process) {
+	url, _, server := startMinIOWithDisk(t)
+	return url, server
+}
+
+// startMinIOWithDisk also returns where the server keeps that folder.
+func startMinIOWithDisk(t *testing.T) (url, disk string, _ *os.Process) {
 	const program, user, password = "/opt/minio/bin/minio", "homeward", "only-for-this-test"
 	if _, err := os.Stat(program); err != nil {
 		t.Fatal("this test needs MinIO: micromamba create -p /opt/minio -c conda-forge minio-server")
@@ -158,5 +164,5 @@ func startMinIO(t *testing.T) (string, *os.Process) {
 		defer answer.Body.Close()
 		return harness.Expect(answer.StatusCode == http.StatusOK, "it says %s", answer.Status)
 	})
-	return "s3://ledger/north?endpoint=http://" + address + "&credentials=" + keys, server.Process
+	return "s3://ledger/north?endpoint=http://" + address + "&credentials=" + keys, filepath.Join(data, "ledger", "north"), server.Process
 }
