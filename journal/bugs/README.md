@@ -33,6 +33,9 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A backup that could not be saved counts as taken](a-failed-backup-counts-as-taken.md)
 - [A node that cannot know of a revocation obeys the revoked operator's token](a-lone-node-obeys-a-revoked-operator.md)
 - [A sender that was frozen with its owner gets a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
+- [Nodes that a salvage gave up go on if they never hear of it](given-up-nodes-never-hear.md)
+- [A salvage may cut off an answered entry that a remaining disk holds](a-salvage-cannot-tell-two-tails-apart.md)
+- [An owner's fast clock makes a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -448,6 +451,9 @@ These, and all below, are mended.
 - [`node restart` stopped two regions at once, or refused for ever](a-rolling-restart-misjudges-the-copies.md)
 - [An export cut off added text, and spelt one id in two ways](an-export-cuts-off-added-text.md)
 - [An export stopped for good at a repeated position, and a large cluster's cursors did not fit a request](an-export-cannot-carry-on.md)
+- [A salvage began its generation with the protocol of the command, whatever the nodes spoke](a-salvage-minds-no-release.md)
+- [A salvage failed for want of a store that it had been told to give up](a-salvage-needs-an-evicted-entry.md)
+- [Rot in a store's identity and its first receipt stopped all uploads for good](a-rotten-receipt-keeps-an-identity-rotten.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
