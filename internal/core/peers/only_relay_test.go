@@ -5,13 +5,9 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func TestTheOnlyRelayIsUsedAgainSoonAfterEachStall(t *testing.T) {
-	if knownissue.StillFails(t, "the-only-detour-rests", "still have no path") {
-		return
-	}
 	w := newWorld(t)
 	w.delay(s1, []topology.NodeID{n1, n2}, cut)
 	w.run(2 * time.Second)

@@ -34,6 +34,8 @@ const (
 	lossyFor    = 3 * time.Second
 	// firstRest is the first back-off for a path that has failed, and the shortest trial.
 	firstRest = time.Second
+	// longestRestWithNoPath leaves a bet that needs the path time to be answered within 10 s.
+	longestRestWithNoPath = 4 * firstRest
 	// resendFor is how long a frame is kept, in case its path fails.
 	resendFor = time.Second
 	// A path is congested once frames queue for congestedBy. A long queue may deliver nothing for congestedFor.

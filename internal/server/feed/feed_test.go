@@ -116,8 +116,9 @@ func TestStreamsThatBreakAnywhereAddUpToTheLogs(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			source, saved := shakyReplicas{logs, rand.New(rand.NewPCG(seed, 0))}, ""
 			var got [2][]Entry
+			luck := rand.New(rand.NewPCG(seed, 1)) // A heartbeat may be sent while the source uses its own.
 			send := func(page []Entry, cursor string) error {
-				if source.luck.IntN(3) == 0 {
+				if luck.IntN(3) == 0 {
 					return errors.New("the connection broke")
 				}
 				for _, b := range page {

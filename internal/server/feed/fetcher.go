@@ -146,14 +146,29 @@ func (f *Fetcher) ask(ctx context.Context, to topology.NodeID, wants []Want) []E
 	} else {
 		f.node.Send(to, appendWants(wire.Word([]byte{wantsMessage}, id), wants))
 	}
-	select {
-	case excerpts := <-answer:
-		if len(excerpts) == len(wants) {
-			return excerpts
+	for waits := true; waits; {
+		select {
+		case excerpts := <-answer:
+			if len(excerpts) == len(wants) {
+				return excerpts
+			}
+			waits = false
+		case <-time.After(pollEvery):
+			waits = !f.isSilent(to) // The other nodes' answers wait for this one.
+		case <-ctx.Done():
+			waits = false
 		}
-	case <-ctx.Done():
 	}
 	return unanswered(len(wants), to.String()+" did not answer in time")
+}
+
+func (f *Fetcher) isSilent(id topology.NodeID) bool {
+	for _, p := range f.node.Status().Peers {
+		if p.Node == id {
+			return !p.Alive
+		}
+	}
+	return false
 }
 
 // Receive takes another Fetcher's message.

@@ -93,8 +93,10 @@ func (s *Stream) pageDue() time.Time {
 	case s.Follow && !slices.ContainsFunc(s.shards, func(p progress) bool { return p.troubled }):
 		return s.sentAt.Add(min(quickBeat+2*s.Linger, slowBeat))
 	}
-	return cmp.Or(s.sentAt, s.began).Add(slowBeat)
+	return s.slowBeatDue()
 }
+
+func (s *Stream) slowBeatDue() time.Time { return cmp.Or(s.sentAt, s.began).Add(slowBeat) }
 
 func (s *Stream) flush() error {
 	err := s.Send(s.page, s.Cursor.String())

@@ -162,7 +162,9 @@ func (s *Stream) askUntil(ctx context.Context, settled func(*progress) bool, end
 			break
 		}
 		var err error
-		answers = s.ask(ctx, answers[:0], open, end)
+		if answers, err = s.ask(ctx, answers[:0], open, end); err != nil {
+			return err
+		}
 		if more, err = s.round(answers, end, handle); err != nil {
 			return err
 		}
@@ -188,7 +190,7 @@ func (s *Stream) rest(ctx context.Context, timer *time.Timer) bool {
 }
 
 // ask appends the Tail's answers, and fetches those that it lacks.
-func (s *Stream) ask(ctx context.Context, answers []answer, open []*progress, end bool) []answer {
+func (s *Stream) ask(ctx context.Context, answers []answer, open []*progress, end bool) ([]answer, error) {
 	var missed []*progress
 	var wants []Want
 	now := time.Now()
@@ -208,12 +210,37 @@ func (s *Stream) ask(ctx context.Context, answers []answer, open []*progress, en
 			missed, wants, p.fetchAt = append(missed, p), append(wants, want), now.Add(pollEvery)
 		}
 	}
-	if s.fetched = len(wants) > 0; s.fetched {
-		for i, x := range s.Source.Fetch(ctx, wants) {
-			answers = append(answers, answer{missed[i], x})
+	if s.fetched = len(wants) > 0; !s.fetched {
+		return answers, nil
+	}
+	excerpts, err := s.fetch(ctx, wants)
+	for i, x := range excerpts {
+		answers = append(answers, answer{missed[i], x})
+	}
+	return answers, err
+}
+
+// fetch keeps up the slow beat while it waits, since a fetch may outlast that. An error is from Send.
+func (s *Stream) fetch(ctx context.Context, wants []Want) ([]Excerpt, error) {
+	if s.FromNow {
+		return s.Source.Fetch(ctx, wants), nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fetched := make(chan []Excerpt)
+	go func() { fetched <- s.Source.Fetch(ctx, wants) }()
+	for {
+		select {
+		case excerpts := <-fetched:
+			return excerpts, nil
+		case <-time.After(time.Until(s.slowBeatDue())):
+			if err := s.flush(); err != nil {
+				cancel()
+				<-fetched
+				return nil, err
+			}
 		}
 	}
-	return answers
 }
 
 // round sends what one asking has got, and reports whether more is known to be there.
