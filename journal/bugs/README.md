@@ -23,8 +23,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Creations and changes of accounts need no credit, so a flood of them keeps others out](bulk-work-needs-no-credit.md)
 - [A sparse market whose volumes are in S3 cannot be voided, or paid out from a file](a-season-long-market-cannot-be-paid-out.md)
 - [A suspension by prefix sends one call after another](a-prefix-is-suspended-call-by-call.md)
-- [The only detour between the regions is rested for up to 16 s](the-only-detour-rests.md)
-- [A new reader of the feed hears nothing while its node waits for a dead peer](the-feed-waits-for-a-silent-peer.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
 - [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)
@@ -290,6 +288,8 @@ These, and all below, are mended.
 - [A node that took a removed name could be turned away by a peer that missed its add](a-reused-name-has-an-early-certificate.md)
 - [nginx kept calling a dead region, and dropped a call that had Proxy-Connection](nginx-keeps-calling-a-dead-region.md)
 - [The Go SDK learnt no node from one that was listed with its site](go-learns-no-node.md)
+- [A new reader of the feed hears nothing while its node waits for a dead peer](the-feed-waits-for-a-silent-peer.md)
+- [The only detour between the regions is rested for up to 16 s](the-only-detour-rests.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)

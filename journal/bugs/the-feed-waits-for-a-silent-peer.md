@@ -1,6 +1,6 @@
 # A new reader of the feed hears nothing while its node waits for a dead peer
 
-**Open.** For a second it gets no heartbeat, and no record of any shard.
+**Mended.** For a second it got no heartbeat, and no record of any shard.
 
 ## How it showed
 
@@ -8,16 +8,16 @@ An independent check of recorded requests paused north-1, and moved a reader to 
 
 ## Cause
 
-A stream sends nothing until its whole fetch has ended. The fetch waits out its time for each node, even one that is by then known to be silent.
+A stream sent nothing until its whole fetch had ended. The fetch waited out its time for each node, even one that was by then known to be silent.
 
 ## Fix
 
-None has been tried. The stream could send its heartbeat during a fetch.
+A stream now sends its slow heartbeat while a fetch is open, whatever that waits for: a peer, a disk, a store or its token's turn. A fetch also stops waiting for a node once that is known to be silent, so the other shards' records follow at once.
 
 ## Test
 
-`TestASilentPeerDoesNotSilenceANewStream`, which is expected to fail.
+`TestASilentPeerDoesNotSilenceANewStream` and `TestAPeerThatIsKnownToBeSilentHoldsUpNoOtherShard`. On real processes, the longest silence in five rounds fell from about a second to between 0.21 and 0.25 s.
 
 ## Cost
 
-A reader may take a sound node for dead. It misses no record.
+A goroutine and a timer for each fetch. A reader that has caught up fetches nothing.

@@ -1,6 +1,6 @@
 # The only detour between the regions is rested for up to 16 s
 
-**Open.** Funded bets that need both regions wait meanwhile.
+**Mended.** Funded bets that needed both regions waited meanwhile.
 
 ## How it showed
 
@@ -8,16 +8,16 @@ An independent check of recorded requests cut the regions apart, and paused the 
 
 ## Cause
 
-A relay that was late is rested, for twice as long each time. `bestRelay` keeps to that even when there is no other path.
+A relay that was late is rested, for twice as long each time. `bestRelay` kept to that even when there was no other path.
 
 ## Fix
 
-None has been tried. A rest could be ignored while the peer is out of touch. That must not let [detours crowd a thin witness](detours-crowd-a-thin-witness.md), so it needs the whole matrix.
+While the direct link is cut and no relay is in use, a rest counts for at most 4 s. We did not drop it altogether, since it is what keeps [detours from crowding a thin witness](detours-crowd-a-thin-witness.md). None of the 912 cells of the matrix that pair a cut with a thin, late or starved part changed its verdict.
 
 ## Test
 
-`TestTheOnlyRelayIsUsedAgainSoonAfterEachStall`, which is expected to fail.
+`TestTheOnlyRelayIsUsedAgainSoonAfterEachStall`. On real processes, the longest wait after five stalls was 4.4 s.
 
 ## Cost
 
-Those bets miss the limit of 10 s.
+A witness whose link cannot carry a detour is tried every 4 s, where it was tried every 16.
