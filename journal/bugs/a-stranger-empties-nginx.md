@@ -9,7 +9,7 @@ An independent test of the proxies sent five requests a second with a control ch
 The node reset each without an answer. nginx counted that against the node, and left it out for 2 s. With all six left out, it tried none.
 
 ## Fix
-A malformed request is answered with a 400 first. But a stranger has other ways to be cut off, such as filling the pool for the anonymous. So `nginx.conf` lists each node again as a backup, with `max_fails=0`.
+A malformed request is answered with a 400 first. But a stranger has other ways to be cut off, such as filling the pool for the anonymous. So `nginx.conf` never leaves out one node of each region, with `max_fails=0`.
 
 ## Test
 `TestCallersWhoMisbehaveCostTheWalletsNoBet`, in `test/integration/nginx`.
