@@ -1,7 +1,7 @@
 # Streams that were reset
 
 **This stands.** We kept our own HTTP/2 server, and it now follows RFC 9113 where it used to copy x/net's.
-Beside nine kinds of misbehaving caller, wallets behind either proxy lost none of 3,000 bets. The price is 70 lines that decode blocks of headers.
+Beside eleven kinds of misbehaving caller, wallets behind either proxy lost none of 3,000 bets. The price is 70 lines that decode blocks of headers.
 
 ## The problem
 [The server](cost-of-a-call.md) was held to the library's answers by a fuzz test, so it had the library's faults too. Those cost little where a connection has one caller. Behind a proxy it has many:
@@ -43,6 +43,10 @@ We ran h2spec 2.6 with `--strict`, three times each way. This package passes all
 
 Against a node with TLS it passes all 147 too, at `/` and at `PlaceBet`, now that [an early answer waits for its request](bugs/an-early-answer-hides-a-fault.md). At `/healthz` it skips one, and passes the rest.
 It cannot fill the limit on streams at a path whose answer has no body. Without TLS one case fails: that port, which only loopback may have, speaks HTTP/1.1 too, and takes a bad preface for it. We lowered the largest frame from 32 to 16 KiB for the case of an oversized one.
+
+## Behind the shipped files
+`HOMEWARD_PEAK=1 go test -C test/integration ./nginx ./haproxy -run DelayNoBet` changes only their addresses and paths. Ten wallets place 3,000 bets, with the regions 35 ms apart, beside eleven kinds of misbehaving caller.
+In three runs each, on three cores, every bet was answered. p99.9 was 154 to 173 ms behind nginx, and 83 to 120 ms behind HAProxy.
 
 ## What should make us decide again
 A release of x/net whose server discards such frames, and costs as little for a call.

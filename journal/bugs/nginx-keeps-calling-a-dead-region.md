@@ -1,6 +1,6 @@
 # nginx kept calling a dead region, and dropped a call that had Proxy-Connection
 
-**Mended,** but for the cost below. Install the new `deploy/nginx.conf`.
+**Mended.** Some calls still wait: see the cost. Install the new `deploy/nginx.conf`.
 
 ## How it showed
 An independent test of the proxies paused North, and had one client bet in turn on a South market for 25 s. 42 of 61 bets took 0.5 to 1.6 s. It also got no answer to a call in HTTP/1.1 with `Proxy-Connection: keep-alive`.
