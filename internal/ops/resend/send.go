@@ -31,10 +31,12 @@ func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool
 	for _, step := range []func(context.Context) error{
 		s.checkHold,
 		s.findLookalikes,
+		s.checkMarkets,
 		s.checkExclusions,
 		send("close", "suspend", "exclude", "deposit"), // Plain accounts can bet as soon as the halt ends.
 		s.endHalts, // No money leaves a market or an account until then.
 		s.release,  // A payout could take the escrow that one of these needs.
+		s.checkPayees,
 		send("payout"),
 		s.withdraw,     // It may need all the money above.
 		send("freeze"), // It would have had a withdrawal rejected for good.
@@ -85,32 +87,6 @@ func (s *sender) checkHold(ctx context.Context) error {
 		err = errors.New("nothing was sent: an earlier release reconciled this loss, so funds are not on hold, and a new withdrawal could overtake a lost one. Follow the steps in that release's docs/funds.md")
 	}
 	return err
-}
-
-// checkExclusions keeps a frozen account from rejecting a lost exclusion, which would use up its key.
-func (s *sender) checkExclusions(ctx context.Context) error {
-	byRead := map[client.Request][]client.Key{}
-	for _, request := range s.requests("exclude") {
-		read := client.AccountRead{Account: keyOf(request).Account}
-		byRead[read] = append(byRead[read], keyOf(request))
-	}
-	return s.client.SendAll(ctx, maps.Keys(byRead), func(read client.Request, r client.Result) error {
-		if r.Err != nil && !errors.Is(r.Err, client.ErrNotFound) {
-			return r.Err
-		}
-		isFreeze := func(r *pb.Restriction) bool { return r.Status == client.AccountFrozen }
-		if !slices.ContainsFunc(r.Account.GetRestrictions(), isFreeze) { // A debt reads as frozen too, but rejects no exclusion.
-			return nil
-		}
-		for _, key := range byRead[read] {
-			if _, err := s.client.GetEntry(ctx, key); errors.Is(err, client.ErrNotFound) {
-				s.fault(key, isFrozen(key.Account))
-			} else if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 func isFrozen(account string) error {

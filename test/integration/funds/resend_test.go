@@ -165,3 +165,16 @@ func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 	b.command(succeeds, b.resend(sound+"payout,north.m,00123,win,5,,\nexclude,,north.bo,007,,,\nsuspend,north.m,,007,,,\ndeposit,,north.ana,1234567890123456789,5,,\n"))
 	b.awaitBalance("north.ana", 205)
 }
+
+func TestResendKeepsTheKeysOfLinesWhoseMarketOrAccountWasLost(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.create("north.m")
+	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 100})
+	b.accept(bet("north.m", "north.ana", "b", 100))
+	const lost = everyColumn + "close,north.late,,end,,,\npayout,north.m,north.house,fee,5,,\n"
+	b.command(fails, b.resend(lost), "line 2: there is no market north.late")
+	b.create("north.late")
+	b.command(fails, b.resend(lost), "line 3: there is no account north.house")
+	b.command(succeeds, b.resend(lost+"deposit,,north.house,float,1,,\n"))
+	b.awaitBalance("north.house", 6)
+}

@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -28,6 +30,10 @@ func TestStopsFromTheLastReleaseOutlastLaterOnes(t *testing.T) {
 		return harness.Mentions(said, `"protocol": 13`)
 	})
 	c.operate("node restart north") // By the end of this, every owner has heard.
+
+	lost := filepath.Join(t.TempDir(), "lost.csv")
+	harness.Must(t, os.WriteFile(lost, []byte("kind,market,account,request_id,amount\nexclude,,north.bo,self,\n"), 0o600))
+	c.refuse(newer, "books resend "+lost, "north.bo is frozen")
 
 	c.operate("account freeze north.ana")
 	c.operate("account reopen north.ana --account-version 3", "the account stays excluded")
