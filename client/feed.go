@@ -107,7 +107,7 @@ func joinPages(first, next *FeedPage, limit int) (joined bool) {
 		h.AfterRecords += uint32(len(first.Records))
 	}
 	first.Records, first.Shards = append(first.Records, next.Records...), append(first.Shards, next.Shards...)
-	first.Entries = append(first.Entries, next.Entries...)
+	first.Entries, first.Books = append(first.Entries, next.Entries...), append(first.Books, next.Books...)
 	first.Halts, first.Cursor = append(first.Halts, next.Halts...), next.Cursor
 	return true
 }

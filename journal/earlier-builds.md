@@ -36,6 +36,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | [The end of a freeze opened an account that had been excluded before it](bugs/an-old-freeze-hides-an-exclusion.md) | Look in statements for an exclusion, a freeze and then a reopen that left the account open |
 | `recover` [went ahead on a copy from a quiet spell, or on disks older than a store](bugs/an-idle-copy-passes-for-the-disk.md) | If you recovered after putting a disk back, compare the ledger with your own records |
 | A list of markets, or a void, [was partly made although its error said otherwise](bugs/more-writes-hide-their-doubt.md) | Read the markets of each such call that failed |
+| The TypeScript SDK [dropped the getters of a request with no id](bugs/sdks-drop-fields.md) | Look for accepted bets that lack the `notAfter` or the `marketVersion` that you gave |
 
 ## Could harm a ledger, up to `ccb1f64`
 

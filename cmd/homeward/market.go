@@ -158,6 +158,7 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 		}),
 	}
 	cmd.Flags().StringVar(&change.RequestID, "request-id", "", "repeat an earlier change's `id`, to learn its fate (default a new one)")
+	refuseEmpty(cmd, "request-id")
 	versionHelp := "change the market only if it is still at this `version` (default any)"
 	if status == client.Open {
 		versionHelp = "the `version` of the suspension to end; required, unless --all or --prefix is given"

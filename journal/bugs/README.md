@@ -75,6 +75,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A freeze from before the upgrade hid an exclusion](an-old-freeze-hides-an-exclusion.md)
 - [`recover` lost bets over a copy from a quiet spell, and passed over the stores](an-idle-copy-passes-for-the-disk.md)
 - [Some writes still said that they had recorded nothing](more-writes-hide-their-doubt.md)
+- [The SDKs dropped a bet's conditions and some shards' books, and a command an empty id](sdks-drop-fields.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -454,6 +455,7 @@ These, and all below, are mended.
 - [A salvage began its generation with the protocol of the command, whatever the nodes spoke](a-salvage-minds-no-release.md)
 - [A salvage failed for want of a store that it had been told to give up](a-salvage-needs-an-evicted-entry.md)
 - [Rot in a store's identity and its first receipt stopped all uploads for good](a-rotten-receipt-keeps-an-identity-rotten.md)
+- [`books resend` had more accepted requests rejected for good](resend-uses-up-more-keys.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -192,6 +192,7 @@ public final class Driver {
       for (Optional<ReadFeedResponse> page = feed.next(); page.isPresent(); page = feed.next()) {
         page.get().getRecordsList().forEach(record -> say(words[0], describe(record)));
         page.get().getEntriesList().forEach(entry -> say(words[0], describe(entry)));
+        page.get().getBooksList().forEach(books -> say(words[0], "books " + books.getShard()));
         say(words[0], "cursor " + page.get().getCursor());
       }
     }

@@ -7,7 +7,7 @@ import { type Endpoint, Health } from "./endpoint.js";
 import { finalError, HomewardError, pushbackMs } from "./errors.js";
 import { type ReadFeedRequest, ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
 import type { Router } from "./router.js";
-import { Visit } from "./visit.js";
+import { sizeOf, Visit } from "./visit.js";
 
 /** How often a sound node sends to a following reader. */
 const beatMs = 50;
@@ -41,7 +41,7 @@ export async function* readFeed(plan: FeedPlan, start: ReadFeedRequest): AsyncGe
   let yieldedAt = Number.NEGATIVE_INFINITY;
   try {
     for (let page = await tour.next(); page !== undefined; page = await tour.next()) {
-      const heartbeat = request.follow && page.records.length + page.halts.length + page.entries.length === 0;
+      const heartbeat = request.follow && sizeOf(page) === 0;
       if (heartbeat && performance.now() - yieldedAt < emptyPageEveryMs) continue;
       const moved = page.cursor !== request.after;
       request.after = page.cursor;

@@ -11,19 +11,14 @@ import {
   type DepositRequestSchema,
   type ReadAccountRequestSchema,
   type ReadAccountResponse,
-  type SetAccountStatusRequestSchema,
+  SetAccountStatusRequestSchema,
   type WithdrawRequestSchema,
 } from "./gen/homeward/v1/account_pb.js";
-import {
-  BetService,
-  type CancelBetRequestSchema,
-  type PlaceBetRequestSchema,
-  type ReleaseBetRequestSchema,
-} from "./gen/homeward/v1/bet_pb.js";
+import { BetService, CancelBetRequestSchema, PlaceBetRequestSchema, type ReleaseBetRequestSchema } from "./gen/homeward/v1/bet_pb.js";
 import type { Entry } from "./gen/homeward/v1/entry_pb.js";
 import { ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
 import {
-  type AmendMarketRequestSchema,
+  AmendMarketRequestSchema,
   CreateMarketsRequestSchema,
   MarketService,
   type PayOutRequestSchema,
@@ -32,7 +27,7 @@ import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
 import { onlyReads, resolvers, writeOf } from "./kinds.js";
 import { Pacer } from "./pacer.js";
 import { Router } from "./router.js";
-import { requireExact, snapshot } from "./snapshot.js";
+import { fieldsOf, requireExact, snapshot } from "./snapshot.js";
 
 interface Timing {
   /** How long a request is tried. Default 30 s. */
@@ -94,7 +89,7 @@ export class Homeward {
    * @throws {InDoubtError} if it has no final answer in time.
    */
   async placeBet(bet: MessageInitShape<typeof PlaceBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    const request = withRequestId(bet);
+    const request = withRequestId(PlaceBetRequestSchema, bet);
     return receipt(await this.write(BetService.method.placeBet, request, options), keyOf(request));
   }
 
@@ -103,7 +98,7 @@ export class Homeward {
    * A cancel with no request id is given one.
    */
   async cancelBet(cancel: MessageInitShape<typeof CancelBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    const request = withRequestId(cancel);
+    const request = withRequestId(CancelBetRequestSchema, cancel);
     return receipt(await this.write(BetService.method.cancelBet, request, options), keyOf(request, RecordKind.CANCEL));
   }
 
@@ -122,7 +117,7 @@ export class Homeward {
 
   /** Changes a market's rules, if it is at `marketVersion`. An amendment with no request id is given one. */
   async amendMarket(amendment: MessageInitShape<typeof AmendMarketRequestSchema>, options?: CallOptions): Promise<Receipt> {
-    const request = withRequestId(amendment);
+    const request = withRequestId(AmendMarketRequestSchema, amendment);
     return receipt(await this.write(MarketService.method.amendMarket, request, options), keyOf(request, RecordKind.CHANGE));
   }
 
@@ -155,7 +150,7 @@ export class Homeward {
 
   /** Excludes, freezes or reopens a funded account. A reopen needs `accountVersion`. A change with no request id is given one. */
   async setAccountStatus(change: MessageInitShape<typeof SetAccountStatusRequestSchema>, options?: CallOptions): Promise<EntryReceipt> {
-    const request = withRequestId(change);
+    const request = withRequestId(SetAccountStatusRequestSchema, change);
     return entryReceipt(await this.write(AccountService.method.setAccountStatus, request, options), request);
   }
 
@@ -270,8 +265,8 @@ function onAbort(signal: AbortSignal | undefined, listener: () => void): () => v
 }
 
 /** A null is an id that went missing, and is left to be refused. */
-function withRequestId<Request extends { requestId?: string }>(request: Request): Request {
-  return request.requestId === undefined || request.requestId === "" ? { ...request, requestId: randomUUID() } : request;
+function withRequestId<Request extends { requestId?: string }>(schema: DescMessage, request: Request): Request {
+  return request.requestId === undefined || request.requestId === "" ? { ...fieldsOf(schema, request), requestId: randomUUID() } : request;
 }
 
 function keyOf(request: object, kind = RecordKind.BET): Key {

@@ -22,12 +22,18 @@ export function snapshot<I extends DescMessage>(schema: I, init: MessageInitShap
   }
 }
 
+/** Copies a request's own properties, and the fields that it inherits, such as a class's getters. A spread would drop those. */
+export function fieldsOf<Init extends object>(schema: DescMessage, init: Init): Init {
+  const given = schema.fields.filter(({ localName }) => localName in init);
+  return { ...init, ...Object.fromEntries(given.map(({ localName }) => [localName, Reflect.get(init, localName)])) };
+}
+
 /**
  * Refuses what encoding would drop or round, in a write that the compiler has not checked.
  * A release whose amount was misspelt, or null, would otherwise release all that is left.
  */
 export function requireExact(schema: DescMessage, init: object, kind?: number): void {
-  for (const [name, value] of Object.entries(init)) {
+  for (const [name, value] of Object.entries(fieldsOf(schema, init))) {
     const field = schema.fields.find(({ localName }) => localName === name);
     if (value === undefined || name.startsWith("$")) continue;
     if (field === undefined) {

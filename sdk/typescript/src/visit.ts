@@ -65,13 +65,18 @@ export class Visit {
   }
 }
 
+export function sizeOf(page: ReadFeedResponse): number {
+  return page.records.length + page.halts.length + page.entries.length + page.books.length;
+}
+
 function join(first: ReadFeedResponse, next: ReadFeedResponse): boolean {
-  if (first.records.length + first.halts.length + first.entries.length >= maxJoinedRecords) return false;
+  if (sizeOf(first) >= maxJoinedRecords) return false;
   for (const halt of next.halts) halt.afterRecords += first.records.length;
   first.records.push(...next.records);
   first.shards.push(...next.shards);
   first.halts.push(...next.halts);
   first.entries.push(...next.entries);
+  first.books.push(...next.books);
   first.cursor = next.cursor;
   return true;
 }

@@ -81,6 +81,7 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
       for await (const page of homeward.readFeed({ after: words[0], follow: verb !== "read", allKinds: all, entries: all })) {
         for (const record of page.records) say(describe(record));
         for (const entry of page.entries) say(describeEntry(entry));
+        for (const { shard } of page.books) say(`books ${shard}`);
         say(`cursor ${page.cursor}`);
       }
       return "end";

@@ -71,6 +71,20 @@ test("a write that would be sent as another is refused", async (t) => {
   await assert.rejects(homeward.read(BetService.method.releaseBet, release, soon), InDoubtError);
 });
 
+test("a field that is inherited, as a getter is, is sent, and is checked", async (t) => {
+  let sent = "";
+  const { homeward } = await startNode(t, (stream) => {
+    stream.on("data", (bytes) => {
+      sent += bytes;
+      if (sent.includes("north.final")) homeward.close();
+    });
+  });
+  const inheriting = (fields: object) => Object.assign(Object.create(fields), { market: "north.final", account: "ana" });
+  await assert.rejects(homeward.placeBet(inheriting({ notAfter: new Date() })), { failure: "invalid" });
+  await assert.rejects(homeward.placeBet(inheriting({ ref: "slip-7" })), InDoubtError);
+  assert(sent.includes("slip-7"));
+});
+
 function answerNotFound(stream: ServerHttp2Stream): void {
   stream.resume().on("end", () => {
     if (!stream.closed) stream.respond({ "content-type": "application/grpc+proto", "grpc-status": "5" }, { endStream: true });

@@ -16,7 +16,7 @@
 // and so does settle-entry. follow-all asks for every kind of record, and for entries.
 //
 // The answers are "record KEY OUTCOME POSITION LIABILITY", "entry KEY OUTCOME POSITION BALANCE", "doubt KEY", "error FAILURE", "created",
-// "balance AMOUNT", "escrow AMOUNT" and "closed". The feed gives records, "cursor CURSOR" after each page, and then "end" or an error.
+// "balance AMOUNT", "escrow AMOUNT" and "closed". The feed gives records, "books SHARD", "cursor CURSOR" after each page, and then "end" or an error.
 //
 // The scenarios assert no speed. To measure the loss of a region, and hold it to its limits, use a quiet machine:
 //

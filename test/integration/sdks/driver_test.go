@@ -136,7 +136,7 @@ func (d *driver) openFeed(verb, cursor string) *feed {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		switch what, rest, _ := strings.Cut(line, " "); what {
-		case "record", "entry":
+		case "record", "entry", "books":
 			f.records, f.gotAt[line] = append(f.records, line), time.Now()
 		case "cursor":
 			f.cursor = rest

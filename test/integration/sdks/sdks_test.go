@@ -28,6 +28,7 @@ var scenarios = []struct {
 	{"NodesStop", nodesStop},
 	{"EveryWriteInDoubt", everyWriteInDoubt},
 	{"Backlog", backlog},
+	{"SplitBooks", splitBooks},
 	{"Hedge", hedge},
 	{"Pushback", pushback},
 	{"DeniedRetry", deniedRetry},

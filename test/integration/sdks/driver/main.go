@@ -128,6 +128,9 @@ func readFeed(sdk *client.Client, feed client.Feed, say func(string)) error {
 		for _, entry := range page.Entries {
 			say(describeEntry(entry))
 		}
+		for _, books := range page.Books {
+			say("books " + books.Shard)
+		}
 		say("cursor " + page.Cursor)
 	}
 	return nil

@@ -158,7 +158,7 @@ public final class FeedReader implements AutoCloseable {
   }
 
   private boolean isHeartbeat(ReadFeedResponse page) {
-    return request.getFollow() && page.getRecordsCount() + page.getHaltsCount() + page.getEntriesCount() == 0;
+    return request.getFollow() && Visit.sizeOf(page) == 0;
   }
 
   private ReadFeedResponse take(ReadFeedResponse page) {

@@ -4,6 +4,7 @@ import com.kestrelodds.homeward.v1.FeedServiceGrpc;
 import com.kestrelodds.homeward.v1.HaltRecord;
 import com.kestrelodds.homeward.v1.ReadFeedRequest;
 import com.kestrelodds.homeward.v1.ReadFeedResponse;
+import com.kestrelodds.homeward.v1.ReadFeedResponseOrBuilder;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
@@ -62,6 +63,10 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
     return new Reply<>(page, Status.OK, new Metadata());
   }
 
+  static int sizeOf(ReadFeedResponseOrBuilder page) {
+    return page.getRecordsCount() + page.getHaltsCount() + page.getEntriesCount() + page.getBooksCount();
+  }
+
   void leave() {
     channel.shutdownNow();
   }
@@ -74,10 +79,10 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
       for (HaltRecord halt : page.getHaltsList()) {
         waiting.addHalts(halt.toBuilder().setAfterRecords(waiting.getRecordsCount() + halt.getAfterRecords()));
       }
-      waiting.addAllEntries(page.getEntriesList());
+      waiting.addAllEntries(page.getEntriesList()).addAllBooks(page.getBooksList());
       waiting.addAllRecords(page.getRecordsList()).addAllShards(page.getShardsList()).setCursor(page.getCursor());
     }
-    full = !follows || waiting.getRecordsCount() + waiting.getHaltsCount() + waiting.getEntriesCount() >= MAX_JOINED_RECORDS;
+    full = !follows || sizeOf(waiting) >= MAX_JOINED_RECORDS;
     if (!full) {
       call.request(1);
     }
