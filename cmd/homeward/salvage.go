@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -90,7 +91,7 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	table := newColumns(w)
 	fmt.Fprintln(table, "SHARD\tENTRIES\tVERIFIED THROUGH\tKNOWN TO BE GONE")
 	for _, s := range plan.Shards {
-		fmt.Fprintf(table, "%v\t%d\t%s\t%s\n", s.Shard, s.End.Index, describeThrough(s.Through), describeGone(s, found.Unreadable))
+		fmt.Fprintf(table, "%v\t%d\t%s\t%s\n", s.Shard, s.End.Index, describeThrough(s.Through), describeGone(s, found))
 	}
 	table.Flush()
 	fmt.Fprintln(w, "\nEach shard is verified through its newest record. Any bet, suspension or close that was answered\nlater may be given up, and its key can be used again. So may be all that a shard with no record ever took.")
@@ -108,6 +109,9 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	}
 	for _, h := range found.Unreadable {
 		fmt.Fprintf(w, "\nEntries %d to %d of %v have rotted on every remaining disk. No empty node can catch up past them, so\nthat shard may stay stopped. After this salvage, no disk that it gives up can mend them.\nFirst bring back a node that has them, or run homeward mend on a backup.\n", h.First, h.Last, h.Shard)
+	}
+	if len(found.Unstored) > 0 {
+		fmt.Fprintln(w, "\nThose evicted entries have left the disks, and the nodes can get them from no store. Calls that need them stay undecided\nuntil a store is back, or homeward mend has been given a backup.")
 	}
 	var givenUp []string
 	for _, id := range plan.Without {
@@ -140,9 +144,12 @@ func printGivenUp(w io.Writer, names []string) {
 }
 
 // describeGone gives the entries that a shard is known to lack.
-func describeGone(s generation.ShardPlan, unreadable []generation.Hole) string {
+func describeGone(s generation.ShardPlan, found generation.Survey) string {
 	var gone []string
-	for _, h := range unreadable {
+	if slices.Contains(found.Unstored, s.Shard) {
+		gone = append(gone, "the oldest (evicted)")
+	}
+	for _, h := range found.Unreadable {
 		if h.Shard == s.Shard {
 			gone = append(gone, fmt.Sprintf("%d to %d (rotted)", h.First, h.Last))
 		}

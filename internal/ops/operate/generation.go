@@ -142,8 +142,12 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 	for _, name := range without {
 		run.Without = append(run.Without, idOf(name))
 	}
-	hold := run.Agree
-	run.Agree = func(plan *generation.Plan, found generation.Survey) error {
+	hold, planned := run.Agree, false
+	run.Agree = func(plan *generation.Plan, found generation.Survey) (err error) {
+		planned = true
+		if found.Unstored, err = run.Unstored(plan); err != nil {
+			return err
+		}
 		if err := salvage.Agree(plan, found, s); err != nil {
 			return err
 		}
@@ -151,7 +155,11 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 		return hold(plan, found)
 	}
 	run.OpenCopies = func(found generation.Remains) (generation.Copies, error) { return run.openCopies(found, salvage) }
-	return run.finish(run.Salvage)
+	id, err := run.finish(run.Salvage)
+	if err == nil && !planned && len(salvage.From) > 0 {
+		o.Report("An earlier run had already begun this generation, so nothing was taken from --from. If that run was not given the same copies, keep them: they may hold bets that it gave up.")
+	}
+	return id, err
 }
 
 // requireOwnRelease refuses nodes that would sign a plan and speak another protocol than this program. A generation begins with its command's.

@@ -48,7 +48,7 @@ func TestASalvageKeepsWhatOnlyABackupHoldsAndIsFinishedByASecondRun(t *testing.T
 	if status, _ := harness.Homeward(t, "status", "--dir", c.Dir); !strings.Contains(status, "is not finished") {
 		t.Log("the first run finished before the kill reached it") // The retry below then shows whether it had.
 	} else {
-		harness.Must(t, harness.Mentions(succeeds(t, salvage...), begun))
+		harness.Must(t, harness.Mentions(succeeds(t, salvage...), begun, "nothing was taken from --from"))
 	}
 
 	c.Cluster, err = client.LoadCluster(c.File())
