@@ -102,7 +102,7 @@ func TestNoLedgerIsFoundedBesideAStoreThatMayHoldOne(t *testing.T) {
 	// Or has a copy of it from before the founding.
 	early, file := c.Cluster, filepath.Join(t.TempDir(), "cluster.json")
 	early.Token, early.OperatorToken = strings.TrimSpace(string(token)), ""
-	harness.Must(t, errors.Join(bootstrap.SaveSecret(file, early), os.Remove(north), os.WriteFile(operatorFile, token, 0o600)))
+	harness.Must(t, errors.Join(bootstrap.SaveSecret(file, early), os.Rename(north, north+".empty"), os.WriteFile(operatorFile, token, 0o600)))
 	refuses("--give-up 'north-store'", "--cluster", file)
 
 	_, err = harness.Homeward(t, "found", "--dir", c.Dir, "--give-up", "north-store", "--give-up", "south-store")
