@@ -38,6 +38,10 @@ func TestABackupBringsBackARunOfVolumesThatBothStoresHaveLost(t *testing.T) {
 	backup := t.TempDir()
 	succeeds(t, "backup", backup, "--dir", c.Dir)
 	for _, folder := range []string{north, south} {
+		pieces, _ := filepath.Glob(filepath.Join(folder, "*", "pieces", "north-0"))
+		for _, name := range pieces { // They have expired, or the nodes would need no backup.
+			harness.Must(t, os.Rename(name, filepath.Join(t.TempDir(), "expired")))
+		}
 		volumes, _ := filepath.Glob(filepath.Join(folder, "*", "volumes", "north-0", "*.volume"))
 		for _, name := range volumes[:lost] {
 			harness.Must(t, os.Remove(name))
@@ -45,7 +49,7 @@ func TestABackupBringsBackARunOfVolumesThatBothStoresHaveLost(t *testing.T) {
 	}
 
 	// The nodes have yet to notice.
-	succeeds(t, "mend", backup, "--dir", c.Dir)
+	harness.Must(t, harness.Mentions(succeeds(t, "mend", backup, "--dir", c.Dir), ": mended"))
 	exported := strings.Count(succeeds(t, "export", "--dir", c.Dir), `"bet":`)
 	harness.Must(t, harness.Expect(exported == bets, "the export has %d bets of %d", exported, bets))
 }
