@@ -37,6 +37,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | `recover` [went ahead on a copy from a quiet spell, or on disks older than a store](bugs/an-idle-copy-passes-for-the-disk.md) | If you recovered after putting a disk back, compare the ledger with your own records |
 | A list of markets, or a void, [was partly made although its error said otherwise](bugs/more-writes-hide-their-doubt.md) | Read the markets of each such call that failed |
 | The TypeScript SDK [dropped the getters of a request with no id](bugs/sdks-drop-fields.md) | Look for accepted bets that lack the `notAfter` or the `marketVersion` that you gave |
+| [A second blanket suspension replaced a wider one](bugs/a-renewal-ends-a-wider-suspension.md) | Look for bets on a market that was reopened before the others of its prefix |
 
 ## Could harm a ledger, up to `ccb1f64`
 

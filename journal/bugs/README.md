@@ -76,6 +76,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [`recover` lost bets over a copy from a quiet spell, and passed over the stores](an-idle-copy-passes-for-the-disk.md)
 - [Some writes still said that they had recorded nothing](more-writes-hide-their-doubt.md)
 - [The SDKs dropped a bet's conditions and some shards' books, and a command an empty id](sdks-drop-fields.md)
+- [A renewal ended a wider suspension](a-renewal-ends-a-wider-suspension.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)

@@ -122,11 +122,11 @@ func (s stopping) reopen(version uint64) judgement {
 	return judgement{status: left[len(left)-1].Status, effect: Effect{Ends: s.inForce[i].Version}}
 }
 
-// renewedBy returns the version of the newest stop, unless that is another token's. A blanket suspension that
+// renewedBy returns the version of the newest stop, unless that is of another token or series. A blanket suspension that
 // names a blanket one takes its place, so that a program which suspends a match twice need reopen it only once.
-func (s stopping) renewedBy(token string) uint64 {
+func (s stopping) renewedBy(req *Request) uint64 {
 	newest := s.inForce[len(s.inForce)-1]
-	if own := newest.AskedBy == token || newest.AskedBy == ""; own && newest.RequestID != severalSeries {
+	if own := newest.AskedBy == req.AskedBy || newest.AskedBy == ""; own && newest.series() == (Stop{RequestID: req.RequestID}).series() {
 		return newest.Version
 	}
 	return 0

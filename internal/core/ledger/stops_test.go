@@ -172,6 +172,17 @@ func TestAfterALossEachStopHasANewVersion(t *testing.T) {
 	}
 }
 
+func TestARenewalEndsNoSuspensionOfAnotherSeries(t *testing.T) {
+	for id, want := range map[string]ledger.Status{"goal": ledger.Suspended, "prefix:12:b": ledger.Suspended, "prefix:6:b": ledger.Open} {
+		d, again := newDesk(t, false), blanket(id)
+		again.MarketVersion = 2
+		d.commit(seal(d.BeginDraft(2), blanket("prefix:6:a"), again, reopen("r", 3)))
+		if got := d.view().Status; got != want {
+			t.Errorf("the end of %s left status %d, want %d", id, got, want)
+		}
+	}
+}
+
 func TestANewOwnerInheritsTheStopsInFlight(t *testing.T) {
 	batch := seal(newReplica().BeginDraft(2), setAccount("e", ledger.Excluded, 0), setAccount("f", ledger.Frozen, 0))
 	r := newReplica()
