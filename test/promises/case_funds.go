@@ -207,14 +207,6 @@ func (s *fundsStory) carryOn(began, safe time.Time) {
 	s.judge()
 }
 
-// reopen ends a generation's first halt, which cannot be listed while no shard has an owner.
-func (s *fundsStory) reopen() {
-	within(mendLimit, func() bool {
-		s.endHalts()
-		return s.serves(5 * time.Second)
-	})
-}
-
 // judge checks the generation so far, once it is at rest.
 func (s *fundsStory) judge() {
 	s.whole()

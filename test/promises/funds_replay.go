@@ -137,13 +137,12 @@ func (c *booksChecker) judgeChange(e, last *pb.Entry, inForce []*pb.Entry) []*pb
 	needsNone := e.AccountVersion == 0 && statusAsked(e) != accountOpen
 	ended := slices.IndexFunc(inForce, func(stop *pb.Entry) bool { return stop.Version == e.AccountVersion && statusAsked(e) == accountOpen })
 	c.expect("stale-reopen-fails", (named || needsNone || ended >= 0) && e.Version > max(last.GetVersion(), e.AccountVersion), "{%v} follows {%v}", e, last)
+	c.expect("stale-reopen-fails", e.BeginsStop == (statusAsked(e) != accountOpen), "every exclusion and freeze begins a stop, and no reopen does: {%v}", e)
 	switch n := len(inForce); {
 	case ended >= 0:
 		inForce = slices.Delete(inForce, ended, ended+1)
 	case statusAsked(e) == accountOpen:
 		inForce = inForce[:max(n-1, 0)]
-	case !e.BeginsStop: // It is from before protocol 13.
-		inForce = []*pb.Entry{e}
 	case e.Status == excluded && last.GetStatus() == frozen:
 		inForce = append(inForce[:max(n-1, 0)], e)
 	default:
@@ -164,7 +163,7 @@ func (c *booksChecker) judgeChange(e, last *pb.Entry, inForce []*pb.Entry) []*pb
 	return inForce
 }
 
-// statusAsked tells a reopen that left another stop in force from a new stop.
+// statusAsked tells a reopen that left another stop in force from a new stop. The rule nothing-invented holds that against what the client sent.
 func statusAsked(e *pb.Entry) pb.AccountStatus {
 	if e.EndsStop != 0 && !e.BeginsStop {
 		return accountOpen

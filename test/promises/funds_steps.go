@@ -112,7 +112,9 @@ func (s *fundsStory) resend(what string) {
 	if !s.expect("the-steps-restore-accounts", s.load.books.Resent, "%s", lastLines(out, 6)) {
 		s.abandon(errors.New("funds are on hold"))
 	}
-	s.reopen()
+	if !s.expect("the-steps-restore-accounts", s.serves(mendLimit), "some shard takes no bet after books resend: %s", lastLines(out, 6)) {
+		s.abandon(errors.New("the loss's halt has not ended"))
+	}
 }
 
 // confirmReceipts notes what the command has sent for a customer, which names no versions, and requires that each was accepted.
