@@ -20,7 +20,7 @@ bool reconciling[2];
 
 hidden byte  newest, closed, stakesAgree, payoutsAgree, unrepaired, owes;
 hidden short taken, staked, credited, paidOut;
-hidden byte  no_retry_moves_money_twice, only_a_loss_leaves_an_escrow_in_debt, the_books_balance_at_rest, reconciling_ends,
+hidden byte  no_retry_moves_money_twice, only_rebuilt_payouts_overdraw, the_books_balance_at_rest, reconciling_ends,
              nothing_owed_is_withdrawn, halves_match_once_reconciled;
 
 /* While the audit is trying a step, that only notes that it had something to write. */
@@ -107,6 +107,11 @@ inline compareFlows(ofStatement, ofMarket) {
 #else
 #define TAKES_WITHDRAWALS !reconciling[ACCOUNT]
 #endif
+#ifdef NO_SIGNED_ESCROW
+#define HAS_MONEY (escrow != 0)
+#else
+#define HAS_MONEY (escrow > 0)
+#endif
 #ifdef NO_FORGETTING
 #define MAY_BE_REMEMBERED true
 #else
@@ -154,7 +159,7 @@ inline payOut(id) {
 	readPayout(id, market.length);
 	addUpMarket(market.length);
 	if
-	:: TAKES_PAYOUTS && !found && escrow > 0 -> write(MARKET, payout, id, 1, accepted, 0)
+	:: TAKES_PAYOUTS && !found && HAS_MONEY -> write(MARKET, payout, id, 1, accepted, 0)
 	:: else
 	fi
 }
@@ -238,13 +243,12 @@ inline rebuildBet(id, n, able) {
 	fi
 }
 
-/* Likewise a payout. Whatever the escrow has, it is no reason: that may be left in debt. */
+/* Likewise a payout, which may come before the stakes. Whatever the escrow has, it is no reason: that may be left in debt. */
 inline rebuildPayout(id, n, able) {
-	compareFlows(n, market.length);
 	readPayout(id, market.length);
 	readCredits(id, n);
 	if
-	:: !found && credited && stakesAgree ->
+	:: !found && credited ->
 		need = (able -> accepted : rejected);
 		write(MARKET, payout, id, 1, need, ITS_CREDIT(n))
 	:: else
@@ -343,6 +347,14 @@ inline checkNothingIsLeft() {
 	check(halves_match_once_reconciled, !unrepaired || reconciling[ACCOUNT] && reconciling[MARKET])
 }
 
+/* A payout that leaves the escrow in debt must be the other half of a credit. Any other would hand over money that nobody staked. */
+inline checkEscrow() {
+	for (each : 1 .. market.length) {
+		addUpMarket(each);
+		check(only_rebuilt_payouts_overdraw, escrow >= 0 || !IS(market.at[each], payout) || market.at[each].needs)
+	}
+}
+
 /* audit tries every step that owners take unasked. If none writes anything, the shards are at rest. */
 inline audit() {
 	trying = true; atRest = true;
@@ -362,9 +374,9 @@ inline audit() {
 	compareFlows(statement.length, market.length);
 	check(reconciling_ends, !atRest || stakesAgree && payoutsAgree);
 
+	checkEscrow();
 	addUpStatement(statement.length);
 	addUpMarket(market.length);
-	check(only_a_loss_leaves_an_escrow_in_debt, escrow >= 0 || epoch > 1);
 	check(the_books_balance_at_rest, !atRest || paidIn == balance + escrow);
 	checkNothingIsLeft()
 }

@@ -17,4 +17,4 @@ To rebuild both in their first order needs an order between shards that no log h
 `TestReconcilingOverflowsNoBalance`.
 
 ## Cost
-Such an account may have a payout reversed that a later stake would have covered. `books check` names it.
+Accepted bets were still refunded for want of room, and payouts were never judged early. [Both are mended](huge-stakes-stop-reconciling.md).

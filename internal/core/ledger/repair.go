@@ -55,6 +55,7 @@ func CompareRequest(from, to topology.ShardID) Request {
 type Standing struct {
 	Flows Flows // With the shard that asked.
 	// HasStakes means that its markets have all the bets that they will ever get back, and so can judge a release or a payout.
+	// It is also set if they need those first, to have room for more stakes.
 	HasStakes bool
 	// Reconciled means that it has seen every pair of flows agree. They may differ again, by new transfers.
 	Reconciled bool
@@ -156,6 +157,20 @@ func (f *Funds) mayHaveBeenAccepted(debit *Transfer, heard Verdict) bool {
 // already, so it stands even if the stakes that paid for it were lost from both logs.
 func covers(escrow, amount int64, req *Request) bool {
 	return amount <= escrow || req.Rebuilt && fits(max(-escrow, 0), amount, math.MaxInt64)
+}
+
+// NeedsAnotherRepair reports whether a Rebuilt request would now be rejected for want of its bet, or of room in its market's escrow.
+// The caller has just seen that its key is Absent.
+func (d *Draft) NeedsAnotherRepair(req *Request) bool {
+	b := d.book(req.Market)
+	m := d.market(b)
+	if req.Op == Place {
+		liability, _ := req.Bet.Liability()
+		return m.live() && !fits(m.staked(), liability, escrowCeiling(liability))
+	}
+	g, _ := d.grounds(b, req)
+	lacksBet := req.Op == Release && g.bet.outcome == 0
+	return lacksBet || !covers(*m.escrowFor(req.Account), req.Amount, req)
 }
 
 // readEscrow reads one that may be in debt. A decoder from before HoldProtocol refuses those.

@@ -23,6 +23,8 @@ const (
 	// inVainAfter so long without a change in any flow, a pass that has gone as far back as it can raises the alarm.
 	// It outlasts an election, and the sweep of an open debit.
 	inVainAfter = 10 * time.Second
+	// awaitsOthersFor so long without a change in any flow, a repair that needs another to come first is judged without it.
+	awaitsOthersFor = inVainAfter / 2
 	// A pass reads no more while maxOffers are unanswered. One read takes up to passEntries, or replayBytes.
 	maxOffers, passEntries = 1 << 10, 256
 )
@@ -43,6 +45,8 @@ type reconciler struct {
 	offers  int // Unanswered.
 	// full has the accounts with no room for a refund. The stakes cannot agree without that, so their credits must not wait for the stakes.
 	full map[string]bool
+	// crowded is set once an escrow has had no room for a stake. Only releases and payouts can make that, so they must not wait either.
+	crowded bool
 
 	movedAt   lease.Instant // When a flow last changed, or a shard was found to be stopped.
 	exhausted bool          // Since then, a pass has reached the first entry, or one that cannot be read.
@@ -123,6 +127,8 @@ func (r *reconciler) hasStakes() bool {
 	return r != nil && !slices.ContainsFunc(r.pairs, func(p pair) bool { return !p.stakesAgreed })
 }
 
+func (r *reconciler) wantsDraws() bool { return r.hasStakes() || r != nil && r.crowded }
+
 // expectsStakes is the opposite of hasStakes, for the close of a market that survived: a log with no sign of funds may only
 // have lost them all. Any other market has no bets that are sure to come back. For those, such a shard does without a stopped
 // one once the operator has ended the halt. A cluster with only plain accounts must not lose its other shards to that.
@@ -142,7 +148,7 @@ func (r *reconciler) expectsStakes(req *ledger.Request) bool {
 // standing answers another shard's Compare.
 func (sv *service) standing(with topology.ShardID) *ledger.Standing {
 	funds := &sv.ledger.Funds
-	return &ledger.Standing{Flows: funds.Flows(with), HasStakes: sv.reconciler.hasStakes(), Reconciled: !funds.Reconciling()}
+	return &ledger.Standing{Flows: funds.Flows(with), HasStakes: sv.reconciler.wantsDraws(), Reconciled: !funds.Reconciling()}
 }
 
 func (r *reconciler) step() {
@@ -308,7 +314,7 @@ func (r *reconciler) urgent(half *foundHalf) bool { return half.IsCredit() && r.
 func (r *reconciler) offer(half *foundHalf, at ledger.Stamp) {
 	r.offers++
 	req, flow := half.Offer(at), ledger.FlowOf(&half.Record)
-	req.After, req.Urgent = half.after, r.urgent(half)
+	req.After = half.after
 	r.owner.ask(req, func(a *Answer) {
 		r.offers--
 		if decided := a.Code == OK && req.Op != ledger.Agree; decided && (a.Record.Outcome != ledger.Accepted || ledger.FlowOf(&a.Record) != flow) {
@@ -334,9 +340,25 @@ var (
 	noRepair    = &Refusal{Code: Unavailable, Detail: "the shard is not ready for that repair"}
 )
 
-// mayRepair holds a release or a payout until the stakes are in. A release might otherwise find no bet, and be reversed for nothing.
+// mayRepair holds a release until its bet is back, or it would be reversed for nothing.
+//
+// Draws are usually offered once all the stakes are in. But money that was staked and drawn again and again may not fit in an escrow
+// all at once, so a stake may wait for draws too. If those are lost from both logs, the flows stand still, and the stake is rejected.
 func mayRepair(sv *service, req *ledger.Request) *Refusal {
-	draws := req.Op == ledger.Release || req.Op == ledger.PayOut
-	mayDraw := sv.mayHold() && (req.Urgent || sv.reconciler.hasStakes())
-	return unless(sv.reconciler != nil && (!draws || mayDraw), noRepair)
+	r := sv.reconciler
+	if r == nil {
+		return noRepair
+	}
+	moreMayCome := sv.now.Mono.Since(r.movedAt) < awaitsOthersFor || !sv.mayHold()
+	switch req.Op {
+	case ledger.Place:
+		if moreMayCome && sv.draft.NeedsAnotherRepair(req) {
+			r.crowded = true
+			return noRepair
+		}
+	case ledger.Release, ledger.PayOut:
+		tooEarly := moreMayCome && !r.hasStakes() && sv.draft.NeedsAnotherRepair(req)
+		return unless(sv.mayHold() && !tooEarly, noRepair)
+	}
+	return nil
 }
