@@ -86,7 +86,6 @@ func newReport(shards map[topology.ShardID]*ledger.Books, left gaps) *Report {
 	for _, id := range slices.Sorted(maps.Keys(shards)) {
 		r.add(id, shards[id])
 	}
-	r.OnHold = r.OnHold && r.Accounts > 0
 	for _, f := range gapsBetween(shards) {
 		r.InTransit += int64(f.Sum)
 	}
