@@ -15,6 +15,8 @@ import (
 const (
 	// feedBeat is how often a sound node sends to a following reader, and feedSilence how long any may send nothing.
 	feedBeat, feedSilence = 50 * time.Millisecond, 3 * time.Second
+	// That silence is counted in so many ticks. A reader that is paused misses them, and so does not blame the node.
+	silentTicks = 6
 	// feedPause comes between one node's failure and the next node's turn.
 	feedPause = 100 * time.Millisecond
 	// hedgeLasts is how long a second node has to answer, before a third is tried in its place.
@@ -126,7 +128,8 @@ func (t *tour[M]) next() (*M, error) {
 // await waits for the current node. If a following reader hears nothing for a moment it asks
 // the other region too, from the same cursor, and stays with whichever sends first.
 func (t *tour[M]) await() (*M, error) {
-	began, silence := time.Now(), time.After(feedSilence)
+	began, silence, ticks := time.Now(), time.NewTicker(feedSilence/silentTicks), 0
+	defer silence.Stop()
 	var hedgeDue <-chan time.Time
 	if t.feed.Follow {
 		hedgeDue = time.After(max(t.client.options.HedgeAfter+feedBeat+2*t.feed.Linger, t.slack))
@@ -143,8 +146,10 @@ func (t *tour[M]) await() (*M, error) {
 				return nil, t.current.err
 			}
 			return m, nil
-		case <-silence:
-			return nil, silentFor(feedSilence)
+		case <-silence.C:
+			if ticks++; ticks == silentTicks {
+				return nil, silentFor(feedSilence)
+			}
 		case <-hedgeDue:
 			rival.leave()
 			rival, hedgeDue = t.visit(t.hedgeNode()), time.After(hedgeLasts)
