@@ -457,6 +457,9 @@ These, and all below, are mended.
 - [A salvage failed for want of a store that it had been told to give up](a-salvage-needs-an-evicted-entry.md)
 - [Rot in a store's identity and its first receipt stopped all uploads for good](a-rotten-receipt-keeps-an-identity-rotten.md)
 - [`books resend` had more accepted requests rejected for good](resend-uses-up-more-keys.md)
+- [Stakes that overfilled an escrow were refunded, or kept reconciling from ending](huge-stakes-stop-reconciling.md)
+- [`books check` passed during the hold if every account had been lost](books-check-passes-with-every-account-lost.md)
+- [A reader that was paused called its node silent](a-paused-reader-calls-its-node-silent.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -43,12 +43,47 @@ func TestTheBooksBalanceUnderLoadAndInABackupAndAfterItsRestore(t *testing.T) {
 	if want := backedUp.Balances + backedUp.Escrow + backedUp.InTransit; atRest.Balances+atRest.Escrow != want || atRest.Accounts < w.Accounts {
 		t.Errorf("the backup had %+v, and its restore has %+v", backedUp, atRest)
 	}
+
 	// A closed cut leaves no half to rebuild. Only the refunds of its open debits are marked, since their bets may have been accepted.
-	for _, command := range []string{"export", "export --entries"} {
-		for line := range strings.Lines(restored.operate(command, "north.a0")) {
-			must(t, expect(!strings.Contains(line, "rebuilt") || strings.Contains(line, "ENTRY_KIND_REFUND"), "%s shows something that had to be rebuilt: %s", command, line))
+	aborted := map[exportedKey]bool{}
+	for _, r := range decisionsIn(t, restored.operate("export", "north.a0")) {
+		must(t, expect(!r.Rebuilt, "a record had to be rebuilt: %+v", r))
+		if r.Kind == "RECORD_KIND_BET" && r.Outcome == "OUTCOME_ABORTED" {
+			aborted[r.exportedKey] = true
 		}
 	}
+	open, inTransit := backedUp.OpenTransfers, backedUp.InTransit
+	for _, e := range decisionsIn(t, restored.operate("export --entries", "north.a0")) {
+		if e.Rebuilt {
+			must(t, expect(e.Kind == "ENTRY_KIND_REFUND" && aborted[e.exportedKey], "%+v is not the refund of an aborted bet", e))
+			open, inTransit = open-1, inTransit-e.Amount
+		}
+	}
+	must(t, expect(open >= 0 && inTransit >= 0, "more was refunded than was open in the backup: %+v, after %+v", atRest.Undone, backedUp))
+}
+
+type exportedKey struct{ Market, Account, RequestID string }
+
+// exportedDecision is a record or an entry.
+type exportedDecision struct {
+	exportedKey
+	Kind, Outcome string
+	Amount        int64 `json:",string"`
+	Rebuilt       bool
+}
+
+func decisionsIn(t *testing.T, export string) (all []exportedDecision) {
+	t.Helper()
+	for line := range strings.Lines(export) {
+		if strings.HasPrefix(line, "{") {
+			var d exportedDecision
+			must(t, json.Unmarshal([]byte(line), &d))
+			must(t, expect(d.Kind != "", "this is no record or entry: %s", line))
+			all = append(all, d)
+		}
+	}
+	must(t, expect(len(all) > 0, "the export is empty: %s", export))
+	return all
 }
 
 func balanced(t *testing.T, args ...string) (report books.Report) {
