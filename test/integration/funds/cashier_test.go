@@ -145,7 +145,8 @@ func TestARepeatedSettlementWaitsUntilTheAccountHasTheMoney(t *testing.T) {
 	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
 	paid, void, account := b.nameIn("north/0"), b.nameIn("south/0"), b.nameIn("north/1") // The nodes numbered 2 keep the account.
 	b.create(paid, void)
-	b.accept(client.Deposit{Account: account, RequestID: "d", Amount: 200}, bet(paid, account, "b", 100), bet(void, account, "b", 100))
+	b.accept(client.Deposit{Account: account, RequestID: "d", Amount: 200})
+	b.accept(bet(paid, account, "b", 100), bet(void, account, "b", 100))
 	b.AwaitEveryCopy()
 	commands := []string{"market payout " + paid + " --file " + b.file(account+";win;100\r\n"), "market void " + void}
 	b.Fault("pause", "north-2")
