@@ -460,6 +460,7 @@ These, and all below, are mended.
 - [Stakes that overfilled an escrow were refunded, or kept reconciling from ending](huge-stakes-stop-reconciling.md)
 - [`books check` passed during the hold if every account had been lost](books-check-passes-with-every-account-lost.md)
 - [A reader that was paused called its node silent](a-paused-reader-calls-its-node-silent.md)
+- [No salvage could restart a shard beside a replica that had been cut back](a-salvage-cannot-count-a-cut-back-replica.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

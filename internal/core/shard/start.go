@@ -131,6 +131,7 @@ func (s *Shard) Abdicate(now Time) {
 	s.observe(now)
 	s.election.withdraw()
 	s.election.forgetBid()
+	s.trust.saveCutBack()
 	if s.tenure != nil {
 		s.part(stepDown("an operator has stopped its node"))
 	}
