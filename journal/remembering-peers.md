@@ -25,6 +25,10 @@ The bugs are [forgotten evidence](bugs/evidence-of-a-commit-is-forgotten.md) and
 | Order boots by the entries that vouch for them | No | It would need no assumption about who has met whom. But a grant names no boots, and a witness skips entries, so it changes the log, the state and the reports |
 | Order boots by one heartbeat that confirms a new frame | No | A dead boot's late heartbeat can confirm a stamp of the receiver's previous boot. The living process would then be refused |
 | Order boots by an exchange: the peer confirms a frame that was sent after it was first heard | Yes | Kept |
+| One list of ended boots for each node | Yes | Dropped. Whatever fills it pushes out a machine that may still run |
+| Lists that cannot push each other out | Yes | Kept |
+| A list with no bound | No | A node that crashes every second would add 700 KB a day to a file that is replaced every 5 s |
+| Have peers deal each boot a rising number | No | One number would replace the lists. But two boots that meet different peers can get the same, so it needs a majority, and so the log |
 
 The first build also dropped what a refused process had passed on for others. Those frames are sound, so they are taken.
 

@@ -49,6 +49,10 @@ byte log[NODES];
 byte floorOf[NODES]; /* Zero once its log is that long. */
 byte amnesiac;       /* Knows that it has lost data. */
 
+/* With OLD_ANYWHERE, the disks that were put back to before the newcomers first ran. Any other remembers each that has an entry. */
+byte forgotNewcomers;
+#define HEARD_OF (HAS(forgotNewcomers, me) -> EVERYONE : 255)
+
 /* Known to the checker alone. */
 byte committed;
 byte old; /* Has lost data, and does not know it. */
@@ -79,7 +83,7 @@ inline catchUp(more) {
 	printf("%d syncs up to entry %d\n", me, committed + more);
 	log[me] = committed + more;
 	floorOf[me] = 0;
-	leave(old); leave(amnesiac); leave(bad);
+	leave(old); leave(amnesiac); leave(bad); leave(forgotNewcomers);
 	commit()
 }
 
@@ -123,6 +127,9 @@ inline rollBack(n) {
 	MAY_GO_BAD && (n < log[me] || n < floorOf[me] || n == log[me] && HAS(amnesiac, me)) ->
 	printf("%d is rolled back to entry %d\n", me, n);
 	log[me] = n; floorOf[me] = 0;
+#ifdef NO_LATE_SNAPSHOT
+	join(forgotNewcomers);
+#endif
 	join(old); join(bad); leave(amnesiac)
 }
 
@@ -195,9 +202,10 @@ inline retire() {
  * be a majority of the seats.
  *
  * A registry may be so old that it wants no newcomer, so the covered faults are checked with no such wait. The
- * wait is for OLD_ANYWHERE, where every voter may be put back to a snapshot from after it had heard the newcomers. */
+ * wait is for OLD_ANYWHERE, where every voter may be put back to a snapshot from after it had heard the newcomers.
+ * Silent ones count only if the candidate's disk remembers them, so nodes that were added and never ran hold up nothing. */
 #if defined(OLD_ANYWHERE) && !defined(NO_ASKING)
-#define WAITS MAJORITY(ahead & PLACED(NEWEST_REGISTRY) & ~VOTING(known))
+#define WAITS MAJORITY(ahead & HEARD_OF & PLACED(NEWEST_REGISTRY) & ~VOTING(known))
 #else
 #define WAITS false
 #endif

@@ -12,19 +12,29 @@ A node took frames from any boot of a peer, in any order. The old process had be
 
 ## Fix
 
-A node that has exchanged heartbeats with a later boot of a peer refuses the earlier ones, and saves the last 64. From protocol 13 it also tells such a process, which stops, and passes the list to each peer that starts. A replaced machine that restarts is told that its disk is old, and must be vouched for. [The options](../remembering-peers.md).
+A node that has exchanged heartbeats with a later boot of a peer refuses the earlier ones, and saves them. From protocol 13 it also tells such a process, which stops, and tells its other peers. A replaced machine that restarts is told that its disk is old, and must be vouched for. [The options](../remembering-peers.md).
 
-The first fix passed the list only to empty disks. An independent test then forked the ledger through a node whose disk had been put back.
+Independent tests forked the ledger after each of the first three fixes:
 
-A node that has neither met the replacement nor been told cannot know. And if the old machine has restarted and gets its address back, it displaces the replacement, which exits and must be started again. One of the two must give way, and to refuse the old disk for good would also refuse a node that is rightly put back to a copy. So the old machine must still be stopped.
+| The fix | The fork |
+| --- | --- |
+| Pass the list of ended boots to empty disks | Through a disk that had been put back |
+| Pass it to every peer that starts | An old disk's list pushed the replaced machine out of a sound node's, which holds 64 |
+| Order two lists by a boot that they share | With lists that shared none |
 
-An independent test then forked a ledger whose witness had restarted over 64 times. A peer on an old disk passed on its older list, each boot of which pushed out a later one. A full list now takes no boot that comes before one which it knows
-(`TestAPeersOlderListPushesOutNoLaterBoot`). Two lists with no boot in common still cannot be ordered, and the one that is heard wins.
+The cause was one bounded list for things of unequal worth. By reading, 65 restarts of the replacement would have done the same. There are now four lists: for what a node saw and for what it was told,
+and in each for plain restarts and for boots whose successor is on another disk. None pushes anything out of another. Adding hearsay to the model showed one more fork, through a node that was cut off during the old machine's last boot and never restarted.
+So every peer is told of replaced machines at once, whenever it is back in touch, and every 5 s.
+
+A machine that had rebooted while out of touch was a boot that nobody knew, so it passed for the latest, and its replacement exited. An unknown boot on a replaced disk is now told when the replacement last ran, and stops if it was already running then.
+If it began later, the operator may have put that disk back on purpose, and it takes over.
+
+Two limits remain. A node that has neither met the replacement nor been told cannot know. And a copy of a running machine that had made no write since looks like a restart, so its original is forgotten after 64 more. So the old machine must still be stopped.
 
 ## Test
 
-`TestAReplacedMachineThatComesBackIsRefused` and the others in `core/node/boots_test.go`, and `model/twice.pml`. The simulator's referee now lets a node drop the frames of a process that has ended, and still fails any run in which one that is running is refused.
+`TestHearsayPushesOutNothingThatANodeSawItself`, `TestNoNumberOfRestartsPushesOutAReplacedMachine` and the others in `core/node/boots_test.go`, and `model/twice.pml`. The simulator's referee lets a node drop a process's frames only once some node has heard a later one.
 
 ## Cost
 
-One comparison for each frame.
+One comparison for each frame. Every 5 s, a heartbeat has 12 bytes more for each disk that was ever replaced, up to 128 of a node's.

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
@@ -21,6 +22,7 @@ func (r *nodeRig) exchange(from Sender, beats int) (taken bool) {
 	for range beats {
 		r.run(2 * peers.Beat)
 		h := inRole(shard.Seat)
+		h.vitals.Mono = r.now.Mono
 		h.vitals.Contacts = []peers.Contact{{Node: r.cfg.Self}}
 		h.vitals.Confirms[Control] = r.now.Awake.Add(-peers.Beat)
 		f := &Frame{From: from, Generation: rigPlan.Generation, heartbeat: &h}
@@ -73,10 +75,10 @@ func TestAReplacedMachineThatRestartsIsToldThatItsDiskIsOld(t *testing.T) {
 	r := newNodeRig(t, n1)
 	r.exchange(oldMachine, 2)
 	r.exchange(newMachine, 2)
-	restarted := oldMachine
-	restarted.Boot++
-	r.want("it is taken", r.exchange(restarted, 2), true)
-	r.want("it is told of a later mark", r.neighbors.get(w1).markToTell().mark > restarted.Mark, true)
+	rebooted := oldMachine
+	rebooted.Boot++
+	r.want("it is taken", r.exchange(rebooted, 2), true)
+	r.want("it is told of a later mark", r.neighbors.get(w1).markToTell().mark > rebooted.Mark, true)
 }
 
 func TestASupersededProcessIsToldOnceTheProtocolAllowsAndStops(t *testing.T) {
@@ -84,18 +86,18 @@ func TestASupersededProcessIsToldOnceTheProtocolAllowsAndStops(t *testing.T) {
 	r.exchange(oldMachine, 2)
 	r.exchange(newMachine, 2)
 	r.exchange(oldMachine, 1)
-	r.want("told, in protocol 12", r.toldOfEnded(w1, endedBoot{w1, oldMachine.Boot}), false)
+	r.want("told, in protocol 12", r.toldOfEnded(w1, endedBoot{w1, oldMachine.Boot, restarted}), false)
 	r.roster.Protocol = tellsOfEndedBoots
 	r.exchange(oldMachine, 1)
-	r.want("told, in protocol 13", r.toldOfEnded(w1, endedBoot{w1, oldMachine.Boot}), true)
+	r.want("told, in protocol 13", r.toldOfEnded(w1, endedBoot{w1, oldMachine.Boot, restarted}), true)
 
 	defer func() { r.want("a node that is told so stops with", recover(), ErrSuperseded) }()
-	r.receive(&Frame{From: Sender{Node: s1}, ended: []endedBoot{{n1, r.cfg.Boot}}})
+	r.receive(&Frame{From: Sender{Node: s1}, ended: []endedBoot{{n1, r.cfg.Boot, restarted}}})
 }
 
 func TestANodeOnANewDiskTakesItsPeersWordForAReplacedMachine(t *testing.T) {
 	r := newNodeRig(t, n1)
-	r.receive(&Frame{From: Sender{Node: s1}, ended: []endedBoot{{w1, oldMachine.Boot}}})
+	r.receive(&Frame{From: Sender{Node: s1}, ended: []endedBoot{{w1, oldMachine.Boot, restarted}}})
 	r.want("the old machine is taken", r.exchange(oldMachine, 3), false)
 }
 
@@ -106,21 +108,87 @@ func TestAPeerThatRestartsIsToldOfReplacedMachines(t *testing.T) {
 	r.exchange(oldMachine, 2)
 	r.exchange(newMachine, 2)
 	r.exchange(Sender{Node: s1, Boot: 8, Incarnation: 3, Mark: 2}, 2)
-	r.want("it is told", r.toldOfEnded(s1, endedBoot{w1, oldMachine.Boot}), true)
+	r.want("it is told", r.toldOfEnded(s1, endedBoot{w1, oldMachine.Boot, restarted}), true)
 }
 
-func TestAPeersOlderListPushesOutNoLaterBoot(t *testing.T) {
-	r := newNodeRig(t, n1)
-	list := func(first topology.Boot) (ended []endedBoot) {
-		for i := range topology.Boot(maxEndedBoots) {
-			ended = append(ended, endedBoot{w1, first + i})
+// hearOfMany has South tell of more of the witness's boots than any list holds.
+func (r *nodeRig) hearOfMany(how ending) {
+	f := &Frame{From: Sender{Node: s1}}
+	for i := range topology.Boot(2 * maxEndedBoots) {
+		f.ended = append(f.ended, endedBoot{w1, 1000 + i, how})
+	}
+	r.receive(f)
+}
+
+func TestHearsayPushesOutNothingThatANodeSawItself(t *testing.T) {
+	clone := oldMachine
+	clone.Boot = 30
+	for _, replacement := range []Sender{newMachine, clone} {
+		r := newNodeRig(t, n1)
+		r.exchange(oldMachine, 2)
+		r.exchange(replacement, 2)
+		r.hearOfMany(restarted)
+		r.hearOfMany(replaced)
+		r.run(peers.Beat)
+		r.restart()
+		r.want("the old machine is taken", r.exchange(oldMachine, 3), false)
+	}
+}
+
+func TestNoNumberOfRestartsPushesOutAReplacedMachine(t *testing.T) {
+	for name, learn := range map[string]func(*nodeRig){
+		"seen": func(r *nodeRig) { r.exchange(oldMachine, 2) },
+		"heard of": func(r *nodeRig) {
+			r.receive(&Frame{From: Sender{Node: s1}, ended: []endedBoot{{w1, oldMachine.Boot, replaced}}})
+		},
+	} {
+		r := newNodeRig(t, n1)
+		learn(r)
+		for again := newMachine; again.Boot < newMachine.Boot+2*maxEndedBoots; again.Boot++ {
+			r.exchange(again, 2)
 		}
-		return ended
+		r.hearOfMany(restarted)
+		r.run(peers.Beat)
+		r.restart()
+		r.want("a machine that was "+name+" is taken", r.exchange(oldMachine, 3), false)
 	}
-	for _, first := range []topology.Boot{1001, 1003, 1001} {
-		bootWatch{r.Node}.hearOfEnded(list(first))
+}
+
+func TestAPeerThatNeverRestartsIsToldOfAReplacedMachineAgainAndAgain(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.roster.Protocol = tellsOfEndedBoots
+	r.exchange(oldMachine, 2)
+	r.exchange(newMachine, 2)
+	for range 2 {
+		r.run(remindEvery + peers.Beat)
+		r.want("it is told", r.toldOfEnded(s1, endedBoot{w1, oldMachine.Boot, replaced}), true)
 	}
-	if !r.neighbors.refuses(Sender{Node: w1, Boot: 1002 + maxEndedBoots}) {
-		t.Errorf("it remembers %v", r.neighbors.get(w1).boots.ended)
-	}
+}
+
+func TestAReplacedMachineThatRestartedIsToldWhenItsReplacementLastRan(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.roster.Protocol = tellsOfEndedBoots
+	r.exchange(oldMachine, 2)
+	r.exchange(newMachine, 2)
+	met := r.now.Mono
+	r.exchange(newMachine, 3)
+	silent := r.now.Mono
+	rebooted := oldMachine
+	rebooted.Boot++
+	r.exchange(rebooted, 1)
+	r.want("it is told", slices.ContainsFunc(r.sent[w1], func(p *Packet) bool {
+		return slices.ContainsFunc(p.Frames, func(f *Frame) bool {
+			return f.rival != nil && f.rival.of == rebooted.Boot && met < f.rival.ranAfter && f.rival.ranAfter < silent
+		})
+	}), true)
+	r.want("the replacement is taken", r.exchange(newMachine, 1), true)
+}
+
+func TestAMachineStopsOnlyIfItRanBesideItsReplacement(t *testing.T) {
+	r := newNodeRig(t, n1)
+	began := r.boots.startedAt
+	r.receive(&Frame{From: Sender{Node: s1}, rival: &rival{r.cfg.Boot, began.Add(-time.Second)}})
+	r.receive(&Frame{From: Sender{Node: s1}, rival: &rival{r.cfg.Boot + 1, began.Add(time.Second)}})
+	defer func() { r.want("it stops with", recover(), ErrSuperseded) }()
+	r.receive(&Frame{From: Sender{Node: s1}, rival: &rival{r.cfg.Boot, began.Add(time.Second)}})
 }

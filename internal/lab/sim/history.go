@@ -20,7 +20,7 @@ type history struct {
 	registry *registry.Registry // The newest that any node has.
 	registryKnowledge
 
-	namedHole bool // Its salvage warned the operator of an entry that has rotted on every remaining disk.
+	namedHoles []generation.Hole // Its salvage warned the operator that these have rotted on every remaining disk.
 }
 
 // newHistory is called once an operator has agreed to a plan. The nodes that make it are stopped, so what it keeps is fixed.

@@ -94,7 +94,7 @@ func (r *run) agree(plan *generation.Plan, found generation.Survey) error {
 		r.reach(TailCutOff)
 		r.cutOff += cut.Last - cut.First + 1
 	}
-	newHistory(r.cluster, plan).namedHole = len(found.Unreadable) > 0
+	newHistory(r.cluster, plan).namedHoles = found.Unreadable
 	return nil
 }
 

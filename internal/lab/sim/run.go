@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -62,10 +63,23 @@ func playSeed(seed uint64, funds, stores bool, trace io.Writer) Result {
 	return play(seed, newEmptyCluster(s, d, trace))
 }
 
+// onlyNamedHolesStopShards reports whether some shards have not come to rest, and each has an entry that the salvage
+// named as unreadable. No empty node can catch up past that, so such a shard may never return. Every other must.
+func (c *cluster) onlyNamedHolesStopShards() (some bool) {
+	for _, ref := range c.referees {
+		if ref.unfinished() == "" {
+			continue
+		}
+		if some = slices.ContainsFunc(c.namedHoles, func(h generation.Hole) bool { return h.Shard == ref.shard }); !some {
+			return false
+		}
+	}
+	return some
+}
+
 func play(seed uint64, c *cluster) Result {
 	c.play()
-	// No empty node can catch up past such a hole, so the shard may never return. Every other promise still holds.
-	if v := c.violation; v != nil && c.namedHole && (v.Check == statusCures || v.Check == progressAtRest) {
+	if v := c.violation; v != nil && (v.Check == statusCures || v.Check == progressAtRest) && c.onlyNamedHolesStopShards() {
 		c.violation = nil
 		c.reach(StoppedByANamedHole)
 	}
