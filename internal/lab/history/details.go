@@ -69,3 +69,19 @@ func (p Packed) Unpack() Details {
 	}
 	return d
 }
+
+// append cuts p into strings of the greatest length, and a last one that is shorter. An amendment can be over a kilobyte.
+func (p Packed) append(b []byte) []byte {
+	for ; len(p) >= maxString; p = p[maxString:] {
+		b = appendString(b, string(p[:maxString]))
+	}
+	return appendString(b, string(p))
+}
+
+func (r *reader) details() Packed {
+	all := r.string()
+	for piece := all; len(piece) == maxString; all += piece {
+		piece = r.string()
+	}
+	return Packed(all)
+}

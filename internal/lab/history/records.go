@@ -24,7 +24,7 @@ func (rs *Records) Add(rec *Record) {
 	b := rs.blocks[last]
 	rs.places = append(rs.places, struct{ block, offset uint32 }{uint32(last), uint32(len(b))})
 	b = append(appendRecord(b, rec, wholeRecord), byte(rec.Kind))
-	rs.blocks[last] = appendLine(appendString(appendNumbers(b, uint64(rec.NotAfter)), string(rec.Details)), rec)
+	rs.blocks[last] = appendLine(rec.Details.append(appendNumbers(b, uint64(rec.NotAfter))), rec)
 }
 
 // Len returns the number of records.
@@ -34,7 +34,7 @@ func (rs *Records) Len() int { return len(rs.places) }
 func (rs *Records) At(i int) (rec Record) {
 	r := rs.readerAt(i)
 	r.record(&rec, wholeRecord)
-	rec.Kind, rec.NotAfter, rec.Details = Kind(r.byte()), int64(r.number()), Packed(r.string())
+	rec.Kind, rec.NotAfter, rec.Details = Kind(r.byte()), int64(r.number()), r.details()
 	r.line(&rec)
 	return rec
 }

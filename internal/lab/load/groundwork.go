@@ -20,6 +20,13 @@ func LayGroundwork(ctx context.Context, o Options, say func(done string)) ([]*hi
 	}
 	var histories []*history.History
 	for _, source := range o.sources() {
+		if w, ok := source.(Widest); ok {
+			h, err := w.amend(ctx, o.Cluster)
+			if err != nil {
+				return histories, fmt.Errorf("amend the widest markets: %w", err)
+			}
+			histories = append(histories, h)
+		}
 		founded, ok := source.(interface{ groundwork() []backlog })
 		if !ok {
 			continue
