@@ -2,7 +2,7 @@
 
 This stands.
 
-- **Decision:** a node that finds a run of format 6 drops it, with all that follow, and replays its log. It keeps only those that cover a volume which the stores have lost.
+- **Decision:** a node that finds a run of format 6 drops it, with all that follow, and replays its log. It keeps only those that cover an entry which cannot be read.
 - **What settled it:** the old build merged a joined run without complaint. The result was well formed, and lacked accepted bets. `record-spoiled-cluster.py` does it again.
 - **Price:** each node's first start after the upgrade replays its history, and needs a store for what it has evicted.
 
@@ -26,7 +26,7 @@ The first guess was that a replay would just work. It did not: where the old bui
 
 The second was that every log can be replayed. An independent test of upgrades had both stores lose a volume first. The runs were all that covered it, and the shard never served again.
 So a node now opens each evicted volume before it drops anything. It keeps the runs up to the last that is lost, and if it cannot tell, it does not start until a store answers. `TestARunOfFormat6StaysUnlessItCanBeMadeAgain` shows both.
-The pages of a run that is kept are checked as they are read, but nothing can show whether it lacks a link. Nor does that look find rot inside a volume, or an entry that has rotted on every disk.
+That look missed rot, and was made again at each start. So a node now [reads every entry, and notes what it found](bugs/an-upgrade-meets-an-unreadable-entry.md).
 
 ## What should make us decide again
 

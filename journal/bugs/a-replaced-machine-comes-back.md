@@ -28,6 +28,7 @@ So every peer is told of replaced machines at once, whenever it is back in touch
 
 A machine that had rebooted while out of touch was a boot that nobody knew, so it passed for the latest, and its replacement exited. An unknown boot on a replaced disk is now told when the replacement last ran, and stops if it was already running then.
 If it began later, the operator may have put that disk back on purpose, and it takes over.
+The first build of this stopped a sound node in the simulator's seed 1432, where a peer's clock had frozen. So a node that doubts its clock says nothing.
 
 Two limits remain. A node that has neither met the replacement nor been told cannot know. And a copy of a running machine that had made no write since looks like a restart, so its original is forgotten after 64 more. So the old machine must still be stopped.
 

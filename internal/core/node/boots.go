@@ -47,7 +47,7 @@ type boots struct {
 	empty         Sender               // The last that was heard with no generation, unless it has since taken one.
 	claimant      topology.Boot        // The view takes it for the newest,
 	claimantSince peers.Time           // and it has yet to confirm a frame that was sent after this.
-	ranAfter      lease.Instant        // The current one was running after this, by Time.Mono. Zero if that is unknown.
+	ranAfter      peers.Time           // The current one was running after this. Zero if that is unknown.
 }
 
 // ending says how a boot is known to be over. Each kind has a list of its own, since boots have no order by which to
@@ -116,7 +116,7 @@ func (b *boots) follow(p *peers.Peer, sender Sender, now peers.Time) bool {
 	case from != b.claimant:
 		b.claimant, b.claimantSince = from, now
 	case p.Confirmed() >= b.claimantSince.Awake:
-		b.ranAfter, b.claimantSince = b.claimantSince.Mono, now
+		b.ranAfter, b.claimantSince = b.claimantSince, now
 		if from == b.current {
 			return false
 		}
@@ -136,6 +136,7 @@ func (ns *neighbors) refuses(from Sender) bool { return ns.get(from.Node).boots.
 type bootWatch struct {
 	node      *Node
 	startedAt lease.Instant // Of this boot, by Time.Mono.
+	clockRuns bool          // It has moved since the last turn.
 }
 
 // dismiss answers the heartbeats of a superseded boot, so that it stops if it is still running.
@@ -188,10 +189,17 @@ func (w bootWatch) followBoots(p *peers.Peer, f *Frame) {
 // stops before it can prove itself the later. Only the boot knows when it began. Safety needs none of this, so clocks may decide it.
 func (w bootWatch) warnOfReplacement(nb *neighbor, f *Frame) {
 	n := w.node
-	if nb.boots.ranAfter != 0 && nb.isOutdated(f.From.Incarnation) && n.roster.InForce() >= tellsOfEndedBoots {
-		silence := n.now.Mono.Since(nb.boots.ranAfter)
-		n.out.Outbox.addRival(nb.id, rival{f.From.Boot, f.heartbeat.vitals.Mono.Add(-silence)})
+	then := nb.boots.ranAfter
+	if then == (peers.Time{}) || !nb.isOutdated(f.From.Incarnation) || n.roster.InForce() < tellsOfEndedBoots {
+		return
 	}
+	// A clock that is slow or has stopped would understate the silence, and so stop a sound node. One that
+	// has stopped for a while and runs again shows that only by the wall clock.
+	if !w.clockRuns || slices.ContainsFunc(n.roster.contacts, func(id topology.NodeID) bool { return n.view.Peer(id).ClockOff }) {
+		return
+	}
+	silence := max(n.now.Mono.Since(then.Mono), n.now.Wall.SinceUnixEpoch()-then.Wall.SinceUnixEpoch())
+	n.out.Outbox.addRival(nb.id, rival{f.From.Boot, f.heartbeat.vitals.Mono.Add(-silence)})
 }
 
 // passOnEnded tells a peer of the others' boots that ended in one way. What this node saw itself comes last, and so is kept longest.

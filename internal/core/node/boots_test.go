@@ -167,6 +167,8 @@ func TestAPeerThatNeverRestartsIsToldOfAReplacedMachineAgainAndAgain(t *testing.
 
 func TestAReplacedMachineThatRestartedIsToldWhenItsReplacementLastRan(t *testing.T) {
 	r := newNodeRig(t, n1)
+	clear(r.beats) // Their clocks stand still.
+	r.restart()
 	r.roster.Protocol = tellsOfEndedBoots
 	r.exchange(oldMachine, 2)
 	r.exchange(newMachine, 2)

@@ -38,7 +38,7 @@ func newCallsRig(t *testing.T) *callsRig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.calls, r.draft = newCalls(north, r, l, nil, &r.effects), l.BeginDraft(2)
+	r.calls, r.draft = newCalls(north, 0, r, l, nil, &r.effects), l.BeginDraft(2)
 	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.m"}, Rules: ledger.Rules{Selections: 1}})
 	r.release()
 	r.answers()

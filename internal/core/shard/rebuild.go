@@ -151,7 +151,8 @@ func (u Upkeep) Gap() (_ Gap, ok bool) {
 
 // LoadLedger reads the disk, and any goroutine may call it.
 func (u Upkeep) LoadLedger(index ledger.Index) (*ledger.Ledger, error) {
-	return ledger.Load(index, u.log)
+	books, err := ledger.Load(index, u.log)
+	return books, blame(u.cfg.Shard, err)
 }
 
 // Regain says that the disk now durably holds the whole log. epochs are the first entry of each, up to the gap's end.

@@ -54,10 +54,17 @@ func TestAWriteIsReportedOnlyOnceItIsSynced(t *testing.T) {
 func TestOnlyAnIndexThatIsAheadOfItsLogIsErased(t *testing.T) {
 	for cause, kept := range map[error]bool{index.ErrDamaged: true, shard.ErrIndexAhead: false, ledger.ErrBadIndex: false} {
 		h, _ := newHost(t)
-		h.guard(func() { panic(cause) })
+		for _, id := range topology.Shards(1) {
+			if _, _, _, err := h.Disk.Replica(id); err != nil {
+				t.Fatal(err)
+			}
+		}
+		h.guard(func() { panic(shard.Failure{Shard: topology.Shard(topology.North, 0), Cause: cause}) })
 		err := h.Close()
-		if _, missing := h.Storage.FS.Stat(h.Disk.disk.IndexDir()); !Repairable(err) || (missing == nil) != kept {
-			t.Errorf("%v: closed with %v, and the index gives %v", cause, err, missing)
+		for folder, kept := range map[string]bool{"/north-0": kept, "/south-0": true} {
+			if _, missing := h.Storage.FS.Stat(h.Disk.disk.IndexDir() + folder); !Repairable(err) || (missing == nil) != kept {
+				t.Errorf("%v: closed with %v, and %s gives %v", cause, err, folder, missing)
+			}
 		}
 	}
 }

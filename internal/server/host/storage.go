@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"syscall"
@@ -94,6 +93,9 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 		return nil, errors.Join(err, s.disk.Close())
 	}
 	s.unindexed = map[topology.ShardID]uint64{}
+	for id := range s.disk.Shelf().Evicted() { // If this boot must replay the archive, the next should need no store.
+		s.unindexed[id] = s.disk.Shelf().EvictedThrough(id) + 1
+	}
 	var scrub func()
 	scrub = func() { tasks.Run(s.indexes.Scrub(), scrub) }
 	tasks.Run(0, scrub)
@@ -194,6 +196,9 @@ func (s *Storage) Inspect() node.DiskState {
 	for _, h := range s.disk.Holes() {
 		state.Holes = append(state.Holes, node.Hole(h))
 		state.DamagedEntries += int(h.Last - h.First + 1)
+		if v.LastingHoles && s.indexes != nil {
+			s.indexes.DoWithout(h.Shard, ledger.Span{First: h.First, Last: h.Last})
+		}
 	}
 	for _, h := range s.disk.StaleCommits() {
 		state.StaleCommits = append(state.StaleCommits, node.Hole(h))
@@ -260,14 +265,15 @@ func Repairable(err error) bool {
 // AwaitsStore reports whether err comes from a start that cannot go on until a store answers.
 func AwaitsStore(err error) bool { return errors.Is(err, index.ErrAwaitsStore) }
 
-// canReplay reports whether the stores are known to have all that the disk has left to them.
-func (s *Storage) canReplay() bool {
-	for _, id := range slices.Sorted(maps.Keys(s.disk.Shelf().Evicted())) {
-		if lost, err := s.disk.Shelf().LostThrough(id); lost > 0 || err != nil {
+// canReplay reports whether a shard's log has no known hole, and the stores are known to have all that the disk has left to them.
+func (s *Storage) canReplay(id topology.ShardID) bool {
+	for _, h := range s.disk.Holes() {
+		if h.Shard == id {
 			return false
 		}
 	}
-	return true
+	lost, err := s.disk.Shelf().LostThrough(id)
+	return lost == 0 && err == nil
 }
 
 func condemnsIndex(err error) bool {
@@ -288,8 +294,8 @@ func (s *Storage) close(cause error) error {
 		errs = append(errs, s.indexes.Close())
 	}
 	// An index that fails one call is better than none, if it cannot be made again.
-	if errors.Is(cause, shard.ErrIndexAhead) || errors.Is(cause, ledger.ErrBadIndex) && s.canReplay() {
-		errs = append(errs, index.Erase(s.options.FS, s.disk.IndexDir()))
+	if f, ok := errors.AsType[shard.Failure](cause); ok && (errors.Is(f, shard.ErrIndexAhead) || errors.Is(f, ledger.ErrBadIndex) && s.canReplay(f.Shard)) {
+		errs = append(errs, s.indexes.Erase(f.Shard))
 	}
 	if errors.Is(cause, store.ErrDamaged) {
 		s.disk.GiveUp(cause) // A replica could not wait for the entry to be healed.

@@ -428,7 +428,7 @@ func TestErase(t *testing.T) {
 	x, _ := d.start()
 	d.grow(x, 1, 10)
 	d.close()
-	must(t, errors.Join(Erase(d.fs, "index"), Erase(d.fs, "index")))
+	must(t, errors.Join(x.store.Erase(x.id), x.store.Erase(x.id)))
 	if after, last := d.start(); last != 0 || after.salt == x.salt {
 		t.Fatalf("restored entry %d, want an empty index with a new salt", last)
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -126,26 +125,6 @@ func TestARunOfFormat6IsReplacedByAReplay(t *testing.T) {
 	if _, last := d.start(); last != 100 || len(d.files()) != 1 {
 		t.Fatalf("restored entry %d from %d files, want only the run of format 5", last, len(d.files()))
 	}
-}
-
-func TestARunOfFormat6StaysUnlessItCanBeMadeAgain(t *testing.T) {
-	d := newDisk(t, 0)
-	x, _ := d.start()
-	d.grow(x, 3, 100)
-	for _, r := range x.runs {
-		d.setVersion(r, untrustedFormat)
-	}
-	x = d.open()
-	d.store.LostThrough = func(topology.ShardID) (uint64, error) { return 0, errDown }
-	if _, err := x.Restore(); !errors.Is(err, ErrAwaitsStore) || len(d.files()) != 3 {
-		t.Fatalf("with no store it has left %d files, and says %v", len(d.files()), err)
-	}
-	x = d.open()
-	d.store.LostThrough = func(topology.ShardID) (uint64, error) { return 150, nil }
-	if restored, err := x.Restore(); err != nil || restored.Applied != 200 {
-		t.Fatalf("with entry 150 lost it restored entry %d, and says %v", restored.Applied, err)
-	}
-	must(t, findAll(t, x, 200))
 }
 
 func (d *disk) setVersion(r *run, version uint64) {

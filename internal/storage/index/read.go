@@ -37,16 +37,19 @@ func (x *shardIndex) Links(tag ledger.Tag, within ledger.Span, visit func(ledger
 		return more
 	}
 	err = x.seekIn(runs, within, (*footer).links, seek{
-		starts: []uint64{uint64(tag)},
-		anyRun: true,
-		visit:  func(_ uint64, value []byte) bool { return goOn(readLink(value)) },
+		starts:      []uint64{uint64(tag)},
+		oldestFirst: true,
+		visit:       func(_ uint64, value []byte) bool { return goOn(readLink(value)) },
 	})
+	if err != nil {
+		return err // A later link is no answer: build 2920495c could decide a key twice, and the first record may be behind the damage.
+	}
 	for _, link := range slices.Backward(links) {
 		if more && !goOn(link) {
-			return nil
+			break
 		}
 	}
-	return err
+	return nil
 }
 
 // Tags implements ledger.IndexReader.
@@ -84,12 +87,10 @@ func (x *shardIndex) seekSaved(within ledger.Span, which func(*footer) tree, s s
 	return x.seekIn(runs, within, which, s)
 }
 
-// seekIn makes the same seek in each run that overlaps a span, newest first. With anyRun it goes
-// the other way, and damage is an error only if the sound runs do not end the seek.
+// seekIn makes the same seek in each run that overlaps a span, newest first unless the seek says otherwise.
 func (x *shardIndex) seekIn(runs []*run, within ledger.Span, which func(*footer) tree, s seek) error {
-	var damage error
 	starts, order := s.starts, slices.Backward(runs)
-	if s.anyRun {
+	if s.oldestFirst {
 		order = slices.All(runs)
 	}
 	for _, r := range order {
@@ -98,22 +99,18 @@ func (x *shardIndex) seekIn(runs []*run, within ledger.Span, which func(*footer)
 		}
 		s.run, s.starts = r, starts
 		if err := s.through(which(&r.footer)); err != nil {
-			damage = r.markDamaged(err)
-			if !s.anyRun {
-				return damage
-			}
+			return r.markDamaged(err)
 		}
 	}
-	if s.stopped {
-		return nil
-	}
-	return damage
+	return nil
 }
 
 // pin keeps the files of the runs that overlap a span open until unpin. The caller holds mu.
 func (x *shardIndex) pin(runs []*run, within ledger.Span) error {
 	if x.err != nil {
 		return x.err
+	} else if x.awaited != 0 {
+		return errAwaitsCopy
 	}
 	for _, r := range runs {
 		if r.overlaps(within) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -30,11 +29,14 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	})
 
 	var states [][]byte
-	lostThrough := sync.OnceValues(func() (uint64, error) { return x.store.LostThrough(x.id) })
+	old := newObstacle(x, names)
 	for _, name := range names {
+		if notedEntry(name) != 0 {
+			continue
+		}
 		path := filepath.Join(x.dir, name)
 		if s, ok := parseFileName(name); ok && s.after == x.saved {
-			state, err := x.extend(path, s, lostThrough)
+			state, err := x.extend(path, s, old)
 			if err == nil {
 				states = append(states, state)
 				continue
@@ -47,7 +49,10 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 			return ledger.Restored{}, err
 		}
 	}
-	if err := x.dropUnproved(); err != nil {
+	if err := x.dropUnproved(old.entry); err != nil {
+		return ledger.Restored{}, fmt.Errorf("restoring the index: %w", err)
+	}
+	if err := old.settle(names); err != nil {
 		return ledger.Restored{}, fmt.Errorf("restoring the index: %w", err)
 	}
 	if states = states[:len(x.runs)]; len(x.runs) == 0 {
@@ -71,15 +76,15 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 var errUnsound = errors.New("the run is unsound")
 
 // extend adds a run to the end of the chain, and returns its state.
-func (x *shardIndex) extend(path string, s span, lostThrough func() (uint64, error)) ([]byte, error) {
+func (x *shardIndex) extend(path string, s span, old *obstacle) ([]byte, error) {
 	r, state, err := openRun(x.store, path)
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && !files.Unreadable(err) && errno != syscall.EISDIR {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnsound, err)
 	}
-	if err = x.checkNext(r, s); err == nil && r.version == untrustedFormat {
-		err = x.mayKeepUntrusted(r, lostThrough)
+	if err = x.checkNext(r, s); err == nil {
+		err = old.judge(r)
 	}
 	if err != nil {
 		r.release()
@@ -87,22 +92,6 @@ func (x *shardIndex) extend(path string, s span, lostThrough func() (uint64, err
 	}
 	x.runs, x.salt, x.saved = append(x.runs, r), r.salt, r.last
 	return state, nil
-}
-
-// ErrAwaitsStore means that Restore has left an old index as it is, until a store shows whether it can be made again.
-var ErrAwaitsStore = errors.New("the index of build 2920495c must be made again from the archive")
-
-// mayKeepUntrusted keeps a run of format 6 only if a replay could never get past it. The run is then
-// all that is left of some entries, and without it the replica would serve nothing for ever.
-func (x *shardIndex) mayKeepUntrusted(r *run, lostThrough func() (uint64, error)) error {
-	switch lost, err := lostThrough(); {
-	case err != nil:
-		return fmt.Errorf("%w: %v", ErrAwaitsStore, err)
-	case lost == 0 || r.after > lost:
-		return fmt.Errorf("%w: it was written by build 2920495c, whose runs may lack keys", errUnsound)
-	}
-	x.store.Log.Warn("keeping an index run of build 2920495c, which cannot be made again since the stores have lost a volume", "file", r.path)
-	return nil
 }
 
 // checkNext checks that a run, whose name gives the span s, can be the next in the chain.
@@ -126,20 +115,30 @@ func (x *shardIndex) checkNext(r *run, s span) error {
 // dropUnproved makes sure that the chain's last run is of this log. That vouches for those before it which end in
 // evicted volumes, since they have its salt and the log's epochs. No volume is evicted until a run goes further, so a store
 // is asked only after the loss of newer runs, or in the middle of a replay.
-func (x *shardIndex) dropUnproved() error {
+//
+// A run that is kept for an entry which nothing else has must do with the log's epochs: it has outlived those that vouched for it.
+func (x *shardIndex) dropUnproved(keptFor uint64) error {
 	withStores := source{shard.WithStores(x.source.log), x.source.atBoot}
-	for i, r := range slices.Backward(x.runs) {
+	for _, r := range slices.Backward(x.runs) {
+		if r.after < keptFor {
+			return nil
+		}
 		if made, err := withStores.produced(r); made && err == nil {
 			return nil
 		} else if err != nil && err != errNoLinks && !errors.Is(err, shard.ErrNoStore) {
 			return err
 		}
 		x.store.Log.Warn("dropping an index run that cannot be checked against the archive, to rebuild it from the log", "file", r.path)
-		r.release()
-		x.runs, x.saved = x.runs[:i], r.after
-		if err := x.store.FS.RemoveAll(r.path); err != nil {
+		if err := x.dropLast(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (x *shardIndex) dropLast() error {
+	r := x.runs[len(x.runs)-1]
+	r.release()
+	x.runs, x.saved = x.runs[:len(x.runs)-1], r.after
+	return x.store.FS.RemoveAll(r.path)
 }

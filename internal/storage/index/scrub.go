@@ -38,6 +38,7 @@ type scrubber struct {
 	// for an entry, or for room, holds up neither the others nor the checks.
 	rebuilds []*rebuild
 	clock    time.Duration // The sum of the pauses so far.
+	looksAt  time.Duration // For the entries that old runs wait for.
 	noRoom   atomic.Bool   // A rebuild waits for room.
 	warned   bool          // Of a rebuild that cannot go on.
 }
@@ -53,6 +54,12 @@ func (s *Store) Scrub() (pause time.Duration) {
 	sc, shards := &s.scrubber, s.all()
 	for _, x := range shards {
 		sc.planRebuilds(x, x.maintain())
+	}
+	if sc.clock >= sc.looksAt {
+		sc.looksAt = sc.clock + retryPause
+		for _, x := range shards {
+			x.lookForAwaited()
+		}
 	}
 	s.thinNext(shards)
 	if i := slices.IndexFunc(sc.rebuilds, func(b *rebuild) bool { return b.restsUntil <= sc.clock }); i >= 0 {

@@ -252,8 +252,20 @@ func TestWhileARunWaitsToBeRebuiltOnlyItsBadPagesFail(t *testing.T) {
 	r.grow(20)
 	newest := r.index.runs[len(r.index.runs)-1]
 	must(t, r.fs.FlipBit(newest.path, 7, 0))
-	if undecided := r.findAll(); undecided == 0 || undecided > pageSize/8 {
-		t.Fatalf("%d of %d keys cannot be looked up", undecided, len(r.records))
+	// A later key fails too if the bad page is where an earlier record of it would be linked.
+	onIt, behindIt := 0, 0
+	for _, e := range r.entries[newest.after:] {
+		must(t, ledger.EachTag(newest.salt, 0, e.Epoch, e.Batch(), func(tag ledger.Tag) {
+			s := seek{run: newest, starts: []uint64{uint64(tag)}, visit: func(uint64, []byte) bool { return false }}
+			if err := s.through(newest.links()); err != nil && e.Index <= newest.last {
+				onIt++
+			} else if err != nil {
+				behindIt++
+			}
+		}))
+	}
+	if undecided := r.findAll(); undecided == 0 || onIt > pageSize/8 || undecided > onIt+behindIt {
+		t.Fatalf("%d of %d keys cannot be looked up, with %d on the bad page and %d behind it", undecided, len(r.records), onIt, behindIt)
 	}
 	r.grow(90) // Its tier cannot be merged meanwhile.
 

@@ -17,11 +17,10 @@ type seek struct {
 	width  uint64
 	// visit returns false to end the seek. If it is nil, the seek reads nothing: it
 	// stops at the first page that it would have to read.
-	visit   func(key uint64, value []byte) bool
-	stopped bool
-	// anyRun says that what ends the seek is as good from one run as from another. The oldest is tried first.
-	anyRun bool
-	pieces []byte // Of a value that goes on in the next item.
+	visit       func(key uint64, value []byte) bool
+	stopped     bool
+	oldestFirst bool
+	pieces      []byte // Of a value that goes on in the next item.
 }
 
 // pageID names a page in the store's cache.

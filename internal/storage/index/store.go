@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
-	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
@@ -115,6 +114,5 @@ func (s *Store) Close() error {
 	return err
 }
 
-// Erase removes the indexes in dir, which must not be open. A crash may leave
-// some of their files, and any set of those is an earlier checkpoint.
-func Erase(fs files.FS, dir string) error { return fs.RemoveAll(dir) }
+// Erase removes one shard's index, after Close. A crash may leave some of its files, and any set of those is an earlier checkpoint.
+func (s *Store) Erase(id topology.ShardID) error { return s.FS.RemoveAll(s.folder(id)) }

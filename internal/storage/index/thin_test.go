@@ -56,6 +56,7 @@ type thinOwner struct {
 	bootedAt uint64 // The last restart replayed the entries after this one.
 
 	down     ledger.Span // These entries cannot be searched or read.
+	rotted   uint64      // This entry of the log cannot be read.
 	searched uint64      // How many entries' tables of keys have been asked.
 	reads    int         // Of blocks.
 }
@@ -86,6 +87,9 @@ func (o *thinOwner) restart() {
 }
 
 func (o *thinOwner) Entries(lo, _ uint64, _ int) ([]shard.Entry, error) {
+	if lo == o.rotted {
+		return nil, ledger.ErrMending
+	}
 	return []shard.Entry{shard.Unchained(shard.Point{Index: lo, Epoch: ledgertest.Epoch}, o.Log[lo-1])}, nil
 }
 

@@ -1,0 +1,35 @@
+# The upgrade could not get past an entry that it could not read
+
+**Mended.** A shard stopped for good, or a node would not start. No release had this.
+
+## How it showed
+
+| Found by | What |
+| --- | --- |
+| Reading | An entry had rotted on every disk, or inside a volume in both stores. The node deleted its old index, and its replay then waited at that entry for ever |
+| An independent test of upgrades | A node that had kept its old index for a lost volume needed a store at every later start |
+| Another | Each region mounted only its own store, which lacked one volume. The node waited for the other store, and so never asked its peers |
+| Reading | A kept index was trusted at once, and for good once a merge had given it the new format |
+
+## Cause
+
+To learn whether [an old index](../runs-of-format-6.md) could be made again, a node only opened each evicted volume. It had two answers where there are three, and did not remember which it had reached.
+
+## Fix
+
+It now reads every entry that the old index covers before it drops any of that. If one cannot be read, it keeps the runs up to there, beside a note that names the entry.
+
+- A run that is not thin must be well formed, and link every key that can still be read. Otherwise it goes, and the replica waits for the entry.
+- If a peer may have the entry, the kept runs answer nothing. The node restarts and replays once a copy has come, or uses them once it has long asked in vain.
+- A later start reads that one entry. If it can, and all the others, it replays. If it cannot, or no store answers, it carries on.
+- Any replay ends in a checkpoint once it has passed the evicted volumes, so that the next start needs no store.
+
+A kept run may still lack the link of a total, or a row that the old build lost before a merge. Nothing but the lost entry could show that. A node that is restarted while it waits for its peers does not wait again.
+
+## Test
+
+`TestAnUpgradeGetsPastARottenEntry`, and those in `storage/index/untrusted_test.go`.
+
+## Cost
+
+The first start after the upgrade reads the history twice. While a note stands, each start may wait for one read of a store.
