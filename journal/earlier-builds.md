@@ -38,6 +38,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | A list of markets, or a void, [was partly made although its error said otherwise](bugs/more-writes-hide-their-doubt.md) | Read the markets of each such call that failed |
 | The TypeScript SDK [dropped the getters of a request with no id](bugs/sdks-drop-fields.md) | Look for accepted bets that lack the `notAfter` or the `marketVersion` that you gave |
 | [A second blanket suspension replaced a wider one](bugs/a-renewal-ends-a-wider-suspension.md) | Look for bets on a market that was reopened before the others of its prefix |
+| A retry of a key that `2920495c` had decided twice got [its second record](bugs/a-second-record-behind-damage.md), while an index was damaged | `homeward backup --verify` on a new backup names each such key, or its market |
 
 ## Could harm a ledger, up to `ccb1f64`
 

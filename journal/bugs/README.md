@@ -77,6 +77,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [Some writes still said that they had recorded nothing](more-writes-hide-their-doubt.md)
 - [The SDKs dropped a bet's conditions and some shards' books, and a command an empty id](sdks-drop-fields.md)
 - [A renewal ended a wider suspension](a-renewal-ends-a-wider-suspension.md)
+- [A damaged index gave a key's second record, and a bad one cost every shard's](a-second-record-behind-damage.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -292,6 +293,7 @@ These, and all below, are mended.
 - [The Go SDK learnt no node from one that was listed with its site](go-learns-no-node.md)
 - [A new reader of the feed hears nothing while its node waits for a dead peer](the-feed-waits-for-a-silent-peer.md)
 - [The only detour between the regions is rested for up to 16 s](the-only-detour-rests.md)
+- [The upgrade could not get past an entry that it could not read](an-upgrade-meets-an-unreadable-entry.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
