@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"time"
 
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
@@ -153,23 +154,29 @@ func (c *Client) ReadAccount(ctx context.Context, read AccountRead) (*Account, e
 // is the last item, and is [ErrNotFound] if the account was never opened.
 func (c *Client) Statement(ctx context.Context, account string, after uint64) iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
-		read := AccountRead{Account: account, After: after, Limit: recordsPerPage}
-		for end := uint64(0); read.Limit > 0; {
-			page, err := c.ReadAccount(ctx, read)
-			if err != nil {
-				yield(nil, err)
+		read, window := AccountRead{Account: account, After: after}, widestWindow
+		for first, end := true, uint64(0); first || read.After < end; {
+			if read.Limit = uint32(window.pageSize()); !first {
+				read.Limit = uint32(min(window.pageSize(), end-read.After))
+			}
+			began := time.Now()
+			r := c.awaitPage(ctx, window, read)
+			if r.Err == errPageTooSlow {
+				window = window.narrowed()
+				continue
+			} else if r.Err != nil {
+				yield(nil, r.Err)
 				return
 			}
-			if end == 0 {
-				end = page.Position
+			if window = window.after(time.Since(began)); first {
+				first, end = false, r.Account.Position
 			}
-			for _, entry := range page.Entries {
+			for _, entry := range r.Account.Entries {
 				if !yield(entry, nil) {
 					return
 				}
 				read.After = entry.Position
 			}
-			read.Limit = uint32(min(end-min(end, read.After), recordsPerPage))
 		}
 	}
 }

@@ -43,15 +43,22 @@ func (b *retryBudget) withdraw() bool {
 
 // reserves are small budgets beside the shared one, which the retries of a stopped shard can keep empty.
 // Each shard has one for its resolves, and one for its other calls. Only a cluster of very many shards shares them.
-type reserves [2][256]retryBudget
+type reserves [2][shardSlots]retryBudget
 
 func (c *Client) reserveFor(request Request) *retryBudget {
 	budgets := &c.reserves[0]
 	if _, isResolve := request.(Resolve); isResolve {
 		budgets = &c.reserves[1]
 	}
+	return &budgets[c.shardSlot(request)]
+}
+
+const shardSlots = 256
+
+// shardSlot returns the place of a request's shard in a table of shardSlots.
+func (c *Client) shardSlot(request Request) int {
 	shard := shardOf(request.key().book(), max(c.router.table.Load().perHome, 1))
-	return &budgets[(shard.number*len(regions)+int(shard.home))%len(budgets)]
+	return (shard.number*len(regions) + int(shard.home)) % shardSlots
 }
 
 // mayRetry pays for a retry, or reports that it must wait. A change of status is free: it may be the

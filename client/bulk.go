@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"sync/atomic"
 )
 
 // maxBulk bounds the requests of one SendAll that have no result yet. At the 50 ms that a write takes, it
@@ -23,7 +24,8 @@ func shareOf(request Request) int {
 }
 
 // SendAll sends any number of requests, thousands at a time and so in no particular order, and
-// gives each one's result to done. Each is retried as a single one is, for Options.Patience.
+// gives each one's result to done. Each is retried for Options.Patience, and then for as long as its shard has
+// answered another of them within that time. So a slow shard makes the job slow, and only a silent one fails it.
 //
 // It returns once every request that it took has had its result. It takes no more after ctx ends
 // or done returns an error, and then returns that error. Writes that are still open when ctx ends
@@ -60,7 +62,15 @@ type bulk struct {
 	shares int                     // Of those.
 	ended  chan endedCall          // It has room for all that are open, so no callback blocks.
 	err    error                   // The first reason to stop.
+
+	progress progress
 }
+
+// progress has the instant at which each shard last answered a request of one SendAll.
+//
+// A shard that must search its stores queues only some of the open requests. It refuses the rest, which come back
+// in no order. With a fixed patience, an unlucky one would fail only because the others of its own job went first.
+type progress [shardSlots]atomic.Int64
 
 type endedCall struct {
 	number uint64
@@ -79,7 +89,7 @@ func (b *bulk) send(ctx context.Context, request Request) {
 	}
 	number := b.sent
 	b.sent++
-	p, err := b.client.start(Call{Request: request, Done: func(r Result) { b.ended <- endedCall{number, r} }})
+	p, err := b.client.start(Call{Request: request, Done: func(r Result) { b.ended <- endedCall{number, r} }}, &b.progress)
 	if err != nil {
 		b.stop(b.done(request, Result{Err: err}))
 		return

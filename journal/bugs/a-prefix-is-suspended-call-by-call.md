@@ -1,6 +1,6 @@
-# A suspension by prefix sends one call after another
+# A suspension by prefix sent one call after another
 
-**Open.** Each market takes bets until its turn comes.
+Each market takes bets until its turn comes.
 
 ## How it showed
 
@@ -8,16 +8,17 @@ In an independent test of `2920495c`, 100,000 markets took about 6 s on an idle 
 
 ## Cause
 
-The client lists every market first. It then waits for each call of 1,000 changes, a round trip between the regions, before it sends the next.
+The client waited for each call of 1,000 changes, a round trip between the regions, before it sent the next. So did a close and a reopen.
 
 ## Fix
 
-None has been tried. It could keep several calls open, and begin while it lists.
+It keeps eight calls open. After one fails it sends no more, and waits for the open ones, so that it reports all that they changed.
+It still lists every market first, so a list that fails changes nothing.
 
 ## Test
 
-`TestASuspensionByPrefixSendsItsCallsSideBySide`, which is expected to fail.
+`TestASuspensionByPrefixSendsItsCallsSideBySide`. With the cluster and the command on the same three cores, 100,000 markets then took 2.6 s.
 
 ## Cost
 
-About 60 ms for each thousand markets.
+Another token's suspension may wait behind 8,000 changes, spread over the shards, where it waited behind 1,000.

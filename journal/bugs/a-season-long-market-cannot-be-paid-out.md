@@ -1,6 +1,6 @@
-# A sparse market whose volumes are in S3 cannot be voided, or paid out from a file
+# A sparse market whose volumes were in S3 could not be voided, or paid out from a file
 
-**Open.** Running the command again gets no further.
+Running the command again got no further, so the market's escrow stayed held.
 
 ## How it showed
 
@@ -8,16 +8,22 @@ An independent test of large jobs spread 8,000 bets among a million on another m
 
 ## Cause
 
-The command first reads the market in pages of 1,000. A node fetches such a page one record at a time, and throws away what it has after 2 s.
+The command first read the market in pages of 1,000. A node fetches such a page one record at a time, and refuses it after 2 s.
+It then went on fetching for 18 s more, in one of the shard's two places for such pages. So even a short page failed meanwhile.
 
 ## Fix
 
-None has been tried. The node could answer with the part that it has, or the client could ask for less after a failure.
+The Go SDK sizes its pages by how long they take, from 1,000 records down to 16 and back, for markets and for statements. While they are short it asks for only two at once.
+A node reads a page from a store 32 steps at a time, and drops it once its call has been refused.
+
+We did not have the node answer with what it has. It reads backwards, so that is the page's end, and a client that takes a short page for the last would miss records.
 
 ## Test
 
-`TestASparseMarketIsReadFromADistantStore`, which is expected to fail. It plays the client against a stand-in for such a node, so a fix in the node needs another test.
+`TestASparseMarketIsReadFromADistantStore`, `TestAStatementIsReadFromADistantStoreAndThenAtFullSpeed`, `TestAPageThatWasRefusedStopsReadingTheStore` and `TestAPageFromAStoreIsWholeAfterItsPauses`.
+The first case was then paid at the first try, in a run of 113 s that included placing its bets.
 
 ## Cost
 
-The market's escrow stays held.
+A reader loses up to 4 s in finding the size, and as much more before it gives up on a cluster that is down.
+A page takes up to 16 requests, or 32 for a statement, however short it is. So a store must answer in about 100 ms, or 50 ms.

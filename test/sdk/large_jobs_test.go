@@ -1,6 +1,8 @@
 package sdk
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,13 +10,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func TestASuspensionByPrefixSendsItsCallsSideBySide(t *testing.T) {
-	if knownissue.StillFails(t, "a-prefix-is-suspended-call-by-call", "one call after another") {
-		return
-	}
 	const calls = 10
 	withMarkets(t, calls*1000, func(t *testing.T, x *exchange, c *client.Client) {
 		var arrivals []time.Time
@@ -33,31 +31,90 @@ func TestASuspensionByPrefixSendsItsCallsSideBySide(t *testing.T) {
 	})
 }
 
-// A void and a payout both begin so. Here each record costs a request to a store.
+// serveHistory gives every market and account a history in which each record up to stored costs a request to a store.
+func serveHistory(f *fakeCluster, records, stored uint64) {
+	const perRequest = 20 * time.Millisecond
+	f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+		page, takes := &shard.Reading{View: ledger.View{Position: records}}, time.Millisecond
+		for position := r.After + 1; position <= min(r.After+uint64(r.Limit), records); position++ {
+			page.Records = append(page.Records, ledger.Record{Key: r.Key, Position: position, Outcome: ledger.Accepted})
+			if position <= stored {
+				takes += perRequest
+			}
+		}
+		if takes > shard.MaxWait {
+			return &shard.Answer{Code: shard.Unavailable}, shard.MaxWait
+		}
+		return &shard.Answer{Reading: page}, takes
+	})
+}
+
+// A void and a payout both begin so.
 func TestASparseMarketIsReadFromADistantStore(t *testing.T) {
-	if knownissue.StillFails(t, "a-season-long-market-cannot-be-paid-out", "gave up after 0 records") {
-		return
-	}
-	const records, perRecord = 2000, 20 * time.Millisecond
-	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		c := f.connect(o)
-		f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
-			takes := time.Duration(r.Limit) * perRecord
-			if takes > shard.MaxWait {
-				return &shard.Answer{Code: shard.Unavailable}, shard.MaxWait
+	for _, records := range []uint64{2000, 5321} {
+		simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+			serveHistory(f, records, 2000)
+			next := records
+			for r, err := range f.connect(o).RecordsBackward(t.Context(), "north.league", records) {
+				if err != nil || r.Position != next {
+					t.Fatalf("in place of record %d it gave %v, %v", next, r, err)
+				}
+				next--
 			}
-			page := &shard.Reading{View: ledger.View{Position: records}}
-			for i := range uint64(r.Limit) {
-				page.Records = append(page.Records, ledger.Record{Key: r.Key, Position: r.After + 1 + i, Outcome: ledger.Accepted})
+			if next != 0 {
+				t.Errorf("it left %d records out", next)
 			}
-			return &shard.Answer{Reading: page}, takes
 		})
-		read := 0
-		for _, err := range c.RecordsBackward(t.Context(), "north.league", records) {
-			if err != nil {
-				t.Fatalf("it gave up after %d records: %v", read, err)
+	}
+}
+
+func TestAStatementIsReadFromADistantStoreAndThenAtFullSpeed(t *testing.T) {
+	const entries = 20_000
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		serveHistory(f, entries, 500)
+		read := uint64(0)
+		for e, err := range f.connect(o).Statement(t.Context(), "north.ana", 0) {
+			if read++; err != nil || e.Position != read {
+				t.Fatalf("in place of entry %d it gave %v, %v", read, e, err)
 			}
-			read++
+		}
+		if pages := len(f.arrivals("")); read != entries || pages > 100 {
+			t.Errorf("it read %d entries, and asked for %d pages", read, pages)
 		}
 	})
+}
+
+// The shard takes a release every 100 ms, as if each had to search a store, and refuses the rest.
+func TestSendAllOutlastsASlowShardButNotASilentOne(t *testing.T) {
+	const releases, patience = 150, 3 * time.Second
+	for _, answers := range []int{releases, releases / 2} {
+		simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+			var tookAt time.Time
+			taken := map[ledger.Key]bool{}
+			f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+				if !taken[r.Key] && (len(taken) == answers || time.Since(tookAt) < 100*time.Millisecond) {
+					return &shard.Answer{Code: shard.Unavailable}, time.Second
+				}
+				taken[r.Key], tookAt = true, time.Now()
+				return nil, commit
+			})
+			o.Patience = patience
+			answered := 0
+			must(t, f.connect(o).SendAll(t.Context(), func(yield func(client.Request) bool) {
+				for i := 0; i < releases && yield(client.Release{Market: "north.m", Account: "ana", RequestID: fmt.Sprint("r", i), BetRequestID: fmt.Sprint(i), Cause: client.Void, All: true}); i++ {
+				}
+			}, func(_ client.Request, r client.Result) error {
+				if _, doubtful := errors.AsType[*client.InDoubtError](r.Err); doubtful {
+					return nil
+				}
+				answered++
+				return r.Err
+			}))
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if silence := time.Since(tookAt); answered != answers || silence > patience+time.Second {
+				t.Errorf("%d releases were answered, not %d, and it ended %v after the last", answered, answers, silence)
+			}
+		})
+	}
 }

@@ -55,13 +55,29 @@ func (w *walk) fillPage() (err error) {
 	if !found && err == nil {
 		found, err = w.searchVolumes(w.head.entry)
 	}
-	for found && err == nil && w.position > w.after {
-		found, err = w.stepBack()
+	if !found || err != nil {
+		return cmp.Or(err, w.errNoWay())
 	}
-	if !found && err == nil {
-		return fmt.Errorf("%w: it has no way to position %d", ErrBadIndex, w.position)
+	return w.goOn()
+}
+
+// goOn steps back until the page is full, or the query must pause.
+func (w *walk) goOn() error {
+	w.rest = nil
+	for steps := 0; w.position > w.after; steps++ {
+		if w.pauseEvery != 0 && steps == w.pauseEvery {
+			w.rest = w
+			return nil
+		}
+		if found, err := w.stepBack(); !found || err != nil {
+			return cmp.Or(err, w.errNoWay())
+		}
 	}
-	return err
+	return nil
+}
+
+func (w *walk) errNoWay() error {
+	return fmt.Errorf("%w: it has no way to position %d", ErrBadIndex, w.position)
 }
 
 // stepBack reads the entry that holds the record before w.oldest.
