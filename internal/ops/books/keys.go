@@ -69,14 +69,16 @@ func (u *Undone) name(ctx context.Context, c *client.Client) error {
 	for end := head.Position; end > 0 && (unnamed[refund] > 0 || unnamed[reversal] > 0); {
 		size := min(end, ledger.MaxPage)
 		end -= size
-		page, err := c.ReadAccount(ctx, client.AccountRead{Account: u.Account, After: end, Limit: uint32(size)})
-		if err != nil {
-			return err
-		}
-		for _, e := range page.Entries {
+		for e, err := range c.Statement(ctx, u.Account, end) { // It asks for shorter pages if they come from a store.
+			if err != nil {
+				return err
+			}
 			if e.Rebuilt && (e.Kind == refund || e.Kind == reversal) {
 				unnamed[e.Kind] -= e.Amount
 				u.Requests = append(u.Requests, requestOf(transferOf(e), e.Amount))
+			}
+			if e.Position == end+size {
+				break
 			}
 		}
 	}

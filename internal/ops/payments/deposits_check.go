@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	entriesPerPage = 1000 // The API's limit.
+	// entriesPerPage is few enough to be read in time where each costs a request to a store. A node starts
+	// each page of a statement at a multiple of 32, so fewer would cost it no less.
+	entriesPerPage = 32
 	// entriesAtOnce bounds the entries that are asked for together, which the nodes must read from their disks.
-	entriesAtOnce = 8 * entriesPerPage
+	entriesAtOnce = 8000
 )
 
 // standing is an account as the check found it. It is zero for a name that no request has used.
