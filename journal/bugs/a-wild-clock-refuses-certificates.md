@@ -1,6 +1,6 @@
 # A wall clock outside the certificates' dates cuts its node off
 
-**Open.** At its next reconnection the node refuses its peers, and is as good as dead until its clock is set right. After one more fault, bets without a deadline stop too. Nothing is lost.
+**Open.** In the cases that remain, the node refuses a peer or does not start, and is as good as dead until its clock is set right. After one more fault, bets without a deadline stop too. Nothing is lost.
 
 ## How it showed
 A tester of the core found it with real nodes. South's clock was put back by 40 days, and the witness restarted. When North then died, no bet was taken. `status` blamed the links.
@@ -9,16 +9,17 @@ A tester of the core found it with real nodes. South's clock was put back by 40 
 A handshake judges a certificate's dates by the node's own wall clock. Certificates are good from 30 days before they are made, for two years.
 
 ## Fix
-In part. A clock that is earlier than the node's own certificate is certainly wrong, so the node then judges by the time at which that was made. This mends the tester's cases.
+In part. While its wall clock is outside its own certificate's dates, a node judges by the time at which it loaded that, plus what the monotonic clock has counted since. So a clock may jump by years either way, and certificates that have really expired are still refused. This mends the tester's cases.
 
-Three remain:
+The first fix judged only a slow clock, by the making of the node's own certificate. We then thought that a fast one could not be told from an expiry, and had overlooked the monotonic clock.
 
-- A clock that is past the certificates' end. To the node that is the same as a peer whose certificate has really expired, which it must refuse.
-- A clock that is over 30 days earlier than the making of a peer's certificate, if that is newer than the node's own.
+Two cases remain:
+
+- A clock that is within the dates of the node's own certificate, and over 30 days earlier than the making of a peer's, or past the end of it. The monotonic clock cannot settle that, since the jump may have been a correction.
 - A node does not start while its clock is outside its own certificate's dates. It says so.
 
 ## Test
-`TestASlowClockCutsNoNodeOff` passes. `TestAClockThatIsYearsFastCutsNoNodeOff` is expected to fail.
+`TestASlowClockCutsNoNodeOff`, `TestAClockThatIsYearsFastCutsNoNodeOff` and `TestCertificatesThatHaveAllReallyExpiredAreRefused` pass. `TestASlowClockTakesAPeersNewerCertificate` is expected to fail.
 
 ## Cost
-A node with such a slow clock takes a certificate that has expired since its own was made. So did one that was under 30 days slow.
+A node that judges so is behind by as much as its clock was slow when it loaded its certificate, and by any time for which its machine has since been suspended. It takes an expired certificate for that much longer.

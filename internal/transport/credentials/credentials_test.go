@@ -3,11 +3,13 @@ package credentials_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -227,8 +229,30 @@ func TestASlowClockCutsNoNodeOff(t *testing.T) {
 }
 
 func TestAClockThatIsYearsFastCutsNoNodeOff(t *testing.T) {
+	newCluster(t).requireLinkWithClocksOff(3 * 365 * 24 * time.Hour)
+}
+
+func TestCertificatesThatHaveAllReallyExpiredAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		time.Sleep(3 * 365 * 24 * time.Hour)
+		_, err := c.link()
+		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); !ok || invalid.Reason != x509.Expired {
+			t.Errorf("the handshake ended with %v", err)
+		}
+	})
+}
+
+func TestASlowClockTakesAPeersNewerCertificate(t *testing.T) {
 	if knownissue.StillFails(t, "a-wild-clock-refuses-certificates", "cannot talk") {
 		return
 	}
-	newCluster(t).requireLinkWithClocksOff(3 * 365 * 24 * time.Hour)
+	synctest.Test(t, func(t *testing.T) {
+		const year = 365 * 24 * time.Hour
+		c := newCluster(t)
+		time.Sleep(year)
+		must(t, bootstrap.Issue(c.dir, c.config, c.config.Nodes[0], year))
+		c.reload(c.north)
+		c.requireLinkWithClocksOff(-2 * credentials.Backdating)
+	})
 }

@@ -22,6 +22,7 @@ type set struct {
 	issuer      *x509.Certificate // Of node.
 	authorities []*x509.Certificate
 	pool        *x509.CertPool
+	checkedAt   time.Time // When node was found to be in date. It has a reading of the monotonic clock.
 }
 
 // folderText is the text of a folder. The last two are empty unless an operator added them.
@@ -41,7 +42,7 @@ func readFiles(dir string) (folderText, error) {
 }
 
 func (f folderText) check(subject Subject) (s *set, err error) {
-	s = &set{files: f, pool: x509.NewCertPool()}
+	s = &set{files: f, pool: x509.NewCertPool(), checkedAt: time.Now()}
 	if s.authorities, err = ParseAuthorities([]byte(f.ca)); err != nil {
 		return nil, fmt.Errorf("%s: %w", CAFile, err)
 	}
@@ -81,12 +82,18 @@ func (s *set) chooseForClients(host string) (err error) {
 	return nil
 }
 
-// judgeDatesAt returns the time by which to judge a peer's certificate. A clock that is earlier than the node's
-// own certificate is wrong, and the true time is at least that of its making.
+// judgeDatesAt returns the time by which to judge a peer's certificate.
+//
+// A wall clock that has left the dates of the node's own certificate has either jumped, or that has really expired.
+// The monotonic clock tells which, since it has counted only the time that has passed. The true time is also no
+// earlier than the certificate's making.
 func (s *set) judgeDatesAt(now time.Time) time.Time {
 	own := s.node.Leaf
-	if !now.Before(own.NotBefore) {
+	if !now.Before(own.NotBefore) && !now.After(own.NotAfter) {
 		return now
+	}
+	if steady := s.checkedAt.Add(time.Since(s.checkedAt)); steady.After(IssuedAt(own)) {
+		return steady
 	}
 	return IssuedAt(own)
 }
