@@ -12,7 +12,9 @@ Every answer about an accepted release or payout waits for its credit, so that "
 
 ## Fix
 
-None has been tried. To keep both promises, an answer would have to say that the credit is still to come.
+We tried answering a resolve without waiting for the credit. In the test's own story, the simulator then failed "money can be spent once it is answered". A void also resolves its earlier releases to learn that their money has arrived, so [it could again succeed too soon](a-settlement-succeeds-before-its-credits.md). We took it out again: it trades a wait for a wrong answer.
+
+To keep both promises, a resolve would have to ask for an answer that may say that the credit is still to come. A client that did not know of such an answer would take it for paid.
 
 ## Test
 

@@ -12,7 +12,9 @@ A change to the registry is an ordinary record, so it waits for the region that 
 
 ## Fix
 
-None has been tried. The witness could stand in for a change of nodes alone. That changes what commits, which needs Spin first.
+We tried letting the witness stand in for the registry's shard, whatever the setting. The test then passed. But that shard has markets too, so their bets lost what `"never"` promises, and the simulator's eighth seed failed "the witness stands in only when it may". We took it out again.
+
+The witness could stand in for a change of nodes alone. But a shard releases its entries in order, so that would release any bet ahead of the change. The registry needs a shard of its own, or a change of nodes must take effect before it is released. Either needs Spin first.
 
 ## Test
 
