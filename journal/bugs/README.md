@@ -21,8 +21,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
 - [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
 - [Creations and changes of accounts need no credit, so a flood of them keeps others out](bulk-work-needs-no-credit.md)
-- [A sparse market whose volumes are in S3 cannot be voided, or paid out from a file](a-season-long-market-cannot-be-paid-out.md)
-- [A suspension by prefix sends one call after another](a-prefix-is-suspended-call-by-call.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
 - [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)
@@ -294,6 +292,9 @@ These, and all below, are mended.
 - [A new reader of the feed hears nothing while its node waits for a dead peer](the-feed-waits-for-a-silent-peer.md)
 - [The only detour between the regions is rested for up to 16 s](the-only-detour-rests.md)
 - [The upgrade could not get past an entry that it could not read](an-upgrade-meets-an-unreadable-entry.md)
+- [A sparse market whose volumes were in S3 could not be voided, or paid out from a file](a-season-long-market-cannot-be-paid-out.md)
+- [A void of a large old market gave up partway](a-void-gives-up-behind-itself.md)
+- [A suspension by prefix sent one call after another](a-prefix-is-suspended-call-by-call.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
