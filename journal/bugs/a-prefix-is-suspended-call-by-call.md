@@ -1,6 +1,6 @@
 # A suspension by prefix sent one call after another
 
-Each market takes bets until its turn comes.
+**Mended.** Each market takes bets until its turn comes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A sparse market whose volumes were in S3 could not be voided, or paid out from a file
 
-Running the command again got no further, so the market's escrow stayed held.
+**Mended.** Running the command again got no further, so the market's escrow stayed held.
 
 ## How it showed
 

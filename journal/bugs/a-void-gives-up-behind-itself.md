@@ -1,5 +1,7 @@
 # A void of a large old market gave up partway
 
+**Mended.** The rest of its escrow stayed held until the command was run again.
+
 ## How it showed
 
 An independent test of large jobs voided 100,000 bets, in about 50 volumes that had left the disks. On a sound and idle cluster, `market void` exited 1 with 80% of the escrow left.
