@@ -64,8 +64,13 @@ At first the hold left funded bets undecided. Their retries could then have been
 A seed of the simulator seldom loses half of a transfer. So `TestNoLossesMakeOrDestroyMoney` joins two real owners by errands that are late, lost and repeated, and cuts their logs six times a run, half of them before they have come to rest.
 Its first 1,500 runs ended with 6,729 repairs in their logs, of all nine kinds, and no money made or lost. `make mutants` plants twelve bugs in these rules.
 
+A storm's faults seldom meet the fraction of a second in which shards reconcile. `TestReconcilingUnderAimedFaultsEndsOrRaisesItsAlarm` therefore aims them: it rots an owner's newest money records, hangs both stores, and kills owners.
+In its first 400 seeds, 325 rebuilt a half, 44 raised the alarm, and none made money. In 75, the entry that rotted had [no other copy](bugs/rotted-in-every-copy.md), so the shard needed a backup.
+It found one mistake, in the referee, which expected an escrow in debt to reject a cancel.
+Of 200 seeds at `a05998d3`, seed 65 failed, and has not been traced. After a second salvage, an empty replica skipped to an entry that only one region held.
+
 ## Decide again if
-Clusters are often salvaged with a shard that stays stopped. Requests could be held for each pair of shards, but a withdrawal would still have to wait for all.
+Clusters are often salvaged with [a shard that stays stopped](bugs/a-stopped-shard-holds-up-all-funds.md), and their operators would rather risk debts than wait.
 
 ## Fresh seeds, with funds and stores
 

@@ -32,6 +32,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Nodes that a salvage gave up go on if they never hear of it](given-up-nodes-never-hear.md)
 - [A salvage may cut off an answered entry that a remaining disk holds](a-salvage-cannot-tell-two-tails-apart.md)
 - [An owner's fast clock makes a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
+- [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
+- [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
