@@ -67,7 +67,7 @@ Its first 1,500 runs ended with 6,729 repairs in their logs, of all nine kinds, 
 A storm's faults seldom meet the fraction of a second in which shards reconcile. `TestReconcilingUnderAimedFaultsEndsOrRaisesItsAlarm` therefore aims them: it rots an owner's newest money records, hangs both stores, and kills owners.
 In its first 400 seeds, 325 rebuilt a half, 44 raised the alarm, and none made money. In 75, the entry that rotted had [no other copy](bugs/rotted-in-every-copy.md), so the shard needed a backup.
 It found one mistake, in the referee, which expected an escrow in debt to reject a cancel.
-Of 200 seeds at `a05998d3`, seed 65 failed, and has not been traced. After a second salvage, an empty replica skipped to an entry that only one region held.
+Of 200 seeds at `a05998d3`, seed 65 failed. After a second salvage, an empty replica skipped to entry 115, which both regions had held before the first. The referee goes by the second plan alone, which says 0. That looks like its mistake, and is not mended.
 
 ## Decide again if
 Clusters are often salvaged with [a shard that stays stopped](bugs/a-stopped-shard-holds-up-all-funds.md), and their operators would rather risk debts than wait.
