@@ -33,13 +33,11 @@ func hotSurge(p Plan, w load.Workload) Scenario {
 	return Scenario{Source: w, Surge: w.Surge}
 }
 
-// surge rises from half of the cluster's capacity, or beside a second token from half of an equal share.
+// surge rises from half of the cluster's capacity, which beside a second token is the first one's fair share.
 // Without Times, it takes the plan's rate for that capacity.
 func surge(p Plan, mix load.Workload, s load.Surge) Scenario {
-	hotShare, usual := mix.HotRate/mix.Rate, 0.5
-	if s.ByToken {
-		usual /= 2
-	}
+	const usual = 0.5
+	hotShare := mix.HotRate / mix.Rate
 	s.At, s.For, s.Times = p.FaultAt, p.Outage, cmp.Or(p.Times, usualTimes)/usual
 	if s.HotOnly {
 		s.Times = 1 + (s.Times-1)/hotShare
