@@ -154,3 +154,32 @@ func TestHeldBackBetsLeaveInOrderAsSoonAsCreditsComeBack(t *testing.T) {
 		}
 	})
 }
+
+// The nodes still name an owner, so only the grant keeps the client from filling them with bets that will expire.
+func TestALongOutageNeitherRaisesAGrantNorLeavesItShut(t *testing.T) {
+	for _, outage := range []time.Duration{2 * shard.MaxWait, 5 * shard.MaxWait, time.Minute} {
+		simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+			o.Patience = 2 * time.Minute
+			c := f.connectWithFewCredits(o, commit)
+			f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) {
+				return &shard.Answer{Code: shard.Unavailable, Detail: "its owner has not answered in time"}, shard.MaxWait
+			})
+			backlog := surge(t, c, 10*grant)
+			for range outage / shard.MaxWait {
+				time.Sleep(shard.MaxWait - promptly)
+				if sent := len(f.arrivals("")); sent > 2*grant {
+					t.Fatalf("the two regions hold %d bets, and have each granted %d", sent, grant)
+				}
+			}
+			f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, commit })
+			ended := time.Now()
+			for _, result := range backlog {
+				must(t, (<-result).Err)
+			}
+			if took := time.Since(ended); took > 2*shard.MaxWait {
+				t.Errorf("after an outage of %v, the backlog took %v", outage, took)
+			}
+			wantLatency(t, c, bet("north.hot"), commit)
+		})
+	}
+}
