@@ -8,15 +8,15 @@ An independent test of overload sent self-exclusions on two streams, and up to h
 
 ## Cause
 
-Neither kind is metered. A change of an account shares one queue with suspensions and halts. A creation shares the bets' queue, which refuses every token once it has stood for 300 ms.
+Neither kind was metered. A change of an account shares one queue with suspensions and halts. A creation shares the bets' queue, which refuses every token once it has stood for 300 ms.
 
 ## Fix
 
-None has been tried. Both need credits, and a single self-exclusion must still get through an overload.
+Half is done. Every change now needs [a place](../places-and-turns.md), and a token's batches take turns. But at an owner, tokens still share each queue, and stops share theirs with other changes. Turns there were built, and left out.
 
 ## Test
 
-`TestWritesThatComeInBulkAreMetered`, which is expected to fail. It checks the cause, and plays no flood.
+`TestWritesThatComeInBulkAreMetered` floods with each kind of write. Its part for an entrance passes, and that for a slow owner is expected to fail.
 
 ## Cost
 

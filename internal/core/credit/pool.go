@@ -1,4 +1,4 @@
-// Package credit is a node's side of the rule for load. Each write from a client needs a credit before
+// Package credit is a node's side of the rule for load. Each write from a client needs a credit or a place before
 // it joins any queue, and holds that until it is answered. So the credits bound every queue at once.
 //
 //	supply.go     how many credits the node has
@@ -7,6 +7,7 @@
 //	habit.go      what a token had before a surge
 //	statement.go  each stream's grant, out of its token's allowance
 //	pushback.go   when a refused write should come back
+//	places.go     what a change holds instead of a credit
 //
 // Package admission then shares an allowance or a grant among markets and shards.
 //
@@ -39,6 +40,8 @@ type Pool struct {
 	reviewedAt time.Duration
 	roundEnds  time.Duration // See admission.Account.EndRound.
 
+	places map[holder]int // Those that are taken.
+
 	turnedAway map[uint16]time.Duration // By token: how long until the last write that was refused is due back.
 
 	silent       []bool   // By shard.
@@ -55,12 +58,13 @@ type account struct {
 // Loan is what a write holds. The zero Loan is none, and repaying it does nothing.
 type Loan struct {
 	credit admission.Credit
-	token  uint16
+	holder // Its kind is zero unless the loan is a place.
 }
 
 // NewPool is for a cluster of so many shards.
 func NewPool(shards int) *Pool {
 	p := &Pool{supply: newSupply(), accounts: map[uint16]*account{}, turnedAway: map[uint16]time.Duration{}, silent: make([]bool, shards)}
+	p.places = map[holder]int{}
 	p.habits.byToken = map[uint16]habit{}
 	p.fairShare = p.supply.credits()
 	return p
@@ -82,7 +86,7 @@ func (p *Pool) Lend(token uint16, f admission.Flow) (Loan, bool) {
 		return Loan{}, false
 	}
 	p.held += a.Held() - before
-	return Loan{c, token}, true
+	return Loan{c, holder{token: token}}, true
 }
 
 // allowance is what the other tokens leave, or else a token's fair share, or its usual one. One that holds nothing may have no account.
@@ -98,6 +102,9 @@ func (p *Pool) allowance(a *account) int {
 // Repay ends a loan. Only a write that got a final answer shows what the node can do.
 func (p *Pool) Repay(l Loan, final bool) {
 	if l == (Loan{}) {
+		return
+	} else if l.kind != 0 {
+		p.freePlace(l.holder)
 		return
 	}
 	a := p.accounts[l.token]
@@ -192,6 +199,7 @@ func fairShare(credits int, holdings []int) int {
 // Usage describes a pool.
 type Usage struct {
 	Credits, Held, Parked int
+	Places                int // Those that changes hold.
 	Path                  time.Duration
 	SparePercent          int  // How much is left of the credits for a burst.
 	Queueing              bool // Writes wait for most of the horizon.
@@ -203,6 +211,9 @@ func (p *Pool) Usage() Usage {
 	u.Queueing = p.held > leastCredits/2+p.supply.earned.whole()*3/4
 	for _, a := range p.accounts {
 		u.Parked += a.Parked()
+	}
+	for _, taken := range p.places {
+		u.Places += taken
 	}
 	return u
 }

@@ -1,13 +1,14 @@
 package shard
 
 import (
+	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 // policy says how an operation meets load, the disk's reserve, deadlines and tokens.
 type policy struct {
-	// urgent calls have a queue of their own, ahead of bets. A suspension stops losses, and a resolve frees a bettor's funds.
+	// urgent calls go ahead of bets. A suspension stops losses, and a resolve frees a bettor's funds.
 	urgent bool
 	// flow says whom it competes with, for a place to wait and for the disk.
 	flow flow
@@ -35,8 +36,8 @@ const (
 	ordinary flow = iota
 	// resolving calls have a part of the credits to themselves, since a key in doubt must get its turn.
 	resolving
-	// unmetered calls need no credit, and are otherwise ordinary.
-	unmetered
+	// creditless calls need no credit, and are otherwise ordinary. A client's write then needs a place: see credit.Places.
+	creditless
 	// transferring calls are those by which a shard closes its transfers. It bounds them itself, and they
 	// have a queue of their own for the disk: they must neither wait behind clients, nor hold up a suspension.
 	transferring
@@ -48,7 +49,7 @@ const (
 var policies = [ledger.Ops]policy{
 	ledger.Place:     {yields: true, allowed: clockIsAgreed, whileClosed: refuseBet},
 	ledger.Resolve:   {urgent: true, flow: resolving, allowed: both(notBetsTurn, hasRoomForAccount), whileClosed: paceResolve},
-	ledger.Create:    {flow: unmetered, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
+	ledger.Create:    {flow: creditless, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
 	ledger.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},
 	ledger.Amend:     {urgent: true, flow: vital, whileClosed: refuseIfFull},
 	// There can be as many of these as of bets, so they stop when bets do, and leave the disk's reserve alone.
@@ -67,7 +68,7 @@ var policies = [ledger.Ops]policy{
 	// There is one for each generation, so it needs no ration.
 	ledger.ResumeFunds: {urgent: true, flow: vital},
 	// A debit has its bet's credit.
-	ledger.Debit: {flow: unmetered, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
+	ledger.Debit: {flow: creditless, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
 	// A credit's money has left its market, so it goes on after bets have stopped. But another shard
 	// may send any number, so it stops short of the room for freezes, and is sent again.
 	ledger.Credit: {flow: transferring, whileClosed: paceResolve},
@@ -96,10 +97,31 @@ func policyOf(req *ledger.Request) *policy {
 // Urgent reports whether requests of a kind go ahead of bets.
 func Urgent(op ledger.Op) bool { return policies[op].urgent }
 
-// NeedsCredit reports whether a request is subject to the rule for load, and whether it counts as a resolve there.
+// NeedsCredit reports whether a request needs a credit, and whether it counts as a resolve there. Any other write needs a place.
 func NeedsCredit(req *ledger.Request) (needed, resolves bool) {
 	flow := policyOf(req).flow
 	return req.Op.Writes() && flow <= resolving, flow == resolving
+}
+
+// IsStop reports whether a request stops a market, an account or a shard, or else may be needed to: a
+// halt has lookups, and a token is revoked through the registry.
+func IsStop(req *ledger.Request) bool {
+	switch p := policyOf(req); p {
+	case &policies[ledger.SetStatus], &policies[ledger.SetAccountStatus]:
+		return req.Status != ledger.Open
+	case &policies[ledger.Halt], &haltLookupPolicy, &registryPolicy:
+		return true
+	}
+	return false
+}
+
+// KindOfChange is for a write that needs no credit. Each operation has places of its own, and so have its stops.
+func KindOfChange(req *ledger.Request) credit.Kind {
+	kind := 1 + 2*credit.Kind(req.Op)
+	if IsStop(req) {
+		kind++
+	}
+	return kind
 }
 
 // essential reports whether a request is written even while bets are refused.

@@ -43,6 +43,9 @@ type diskNode struct {
 	tasks *background.Manual
 	boots int
 	exit  error // Why it last stopped by itself.
+
+	// Its turn takes slowness longer each time that it looks at the time, which limits what the turn gets done.
+	slowness, elapsed time.Duration
 }
 
 const (
@@ -138,7 +141,11 @@ func (n *diskNode) pauseFor(d time.Duration) {
 }
 
 func (n *diskNode) SetPeers(map[topology.NodeID]string) {}
-func (n *diskNode) Elapsed() time.Duration              { return 0 }
+
+func (n *diskNode) Elapsed() time.Duration {
+	n.elapsed += n.slowness
+	return n.elapsed
+}
 
 func (n *diskNode) Each(count, _ int, do func(int)) {
 	for i := range count {
@@ -163,6 +170,7 @@ func (c *diskCluster) run(d time.Duration) {
 			if n.Host == nil {
 				continue
 			}
+			n.elapsed = 0
 			if _, err := n.Turn(); err == nil {
 				n.tasks.Advance(clusterTick)
 			} else if n.exit, n.Host = n.Close(), nil; Repairable(n.exit) {

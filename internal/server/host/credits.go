@@ -26,6 +26,12 @@ type refusal struct {
 	why *shard.Answer
 }
 
+var noPlace = &shard.Answer{
+	Code:       shard.Overloaded,
+	Detail:     "this token has too many changes of this kind unanswered at this node: send it again",
+	RetryAfter: 200 * time.Millisecond,
+}
+
 // admit answers the calls that it refuses. It returns the rest in the same slice, each with its loan.
 func (c *credits) admit(calls []shard.Call) []shard.Call {
 	admitted, refused := c.lend(calls)
@@ -41,13 +47,17 @@ func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []ref
 	var why *shard.Answer
 	for i := range calls {
 		call, ok := &calls[i], true
-		var flow admission.Flow
 		if need, needed := c.config.NeedOf(&call.Request); needed {
-			flow = c.pool.Offer(need)
-			call.Loan, ok = c.pool.Lend(call.Token, flow)
+			flow := c.pool.Offer(need)
+			if call.Loan, ok = c.pool.Lend(call.Token, flow); !ok {
+				why = c.whyNot(call.Token, flow, why)
+			}
+		} else if call.Request.Op.Writes() {
+			if call.Loan, ok = c.pool.LendPlace(call.Token, shard.KindOfChange(&call.Request)); !ok {
+				why = noPlace
+			}
 		}
 		if !ok {
-			why = c.whyNot(call.Token, flow, why)
 			refused = append(slices.Grow(refused, len(calls)-i), refusal{call.Ticket, why})
 		} else if len(refused) > 0 {
 			calls[i-len(refused)] = *call

@@ -1,0 +1,54 @@
+# Places for changes, and turns for tokens
+
+2027-01-09. Places stand, beside [credits](credits.md). Turns for tokens at the owner were built, and are not in the tree.
+
+- **Decision:** a write that needs no credit needs one of its token's places, and a token's batches take turns. A stream that earns refusals rests while its node is short of CPU.
+- **The number:** a token can have 12,288 changes of a kind open at a node, where it could have hundreds of thousands.
+- **Price:** further ones are refused, and a resting stream hears of its refusals late.
+
+## The problem
+[Bulk work kept bets and suspensions out](bugs/bulk-work-needs-no-credit.md), and a burst on one market overran its owner. In both, one token filled a queue that all shared, and the owner then refused whatever came next.
+
+## The options
+
+| Question | Option | Outcome |
+| --- | --- | --- |
+| What meters a change | The bets' credits | Not built. In another token's surge they fall to about 1,500. A batch of 10,000 creations would then never get in whole, and a self-exclusion could be refused for somebody else's load |
+| | **12,288 places for each token and kind** | It is the largest message and some single calls. Each kind has its own, so a token's list of exclusions cannot refuse its suspension |
+| Batches side by side | Refuse what finds no place | Not built. `CreateMarkets` has one answer for all its markets, so every call would fail in part |
+| | **They take turns in the gateway** | With turns at the owner too, 50 calls of 10,000 were done in 7 s, and none of 30 bets beside them failed. Before, 65 of 145 did, and 18 suspensions |
+| Whose call it is, at the owner | The token's number | A forwarded request does not carry it |
+| | Its bearer | That is 64 bits, and already travels for revocations. No message changes |
+| Refusals | Always limit their rate | Not built. With cores to spare, a refusal should come at once |
+| | **Rest only while the loop is short of CPU** | See below |
+
+If a shard is stopped, its changes hold their places for 2 s. So a long list of suspensions reaches the other shards more slowly meanwhile. A halt has places of its own.
+
+## Turns at the owner
+Each of a replica's queues became a `fairQueue` by bearer, and stops got one of their own. The question was how long a token's queue may stand before the owner refuses a write that holds a credit.
+The burst is four streams that heed no credits, on five nodes that share two cores. The surge is `drill token-surge --times 3 --cores 1 --nodes 1 --copies 1 --markets 2000`, for 5 s. The machine was busy.
+
+| | Burst: let in and left undecided | New epochs | Surge: the other token's bets in time, % |
+| --- | --- | --- | --- |
+| One queue, 300 ms, and no rests | 489,000; 518,000 | 6; 0 | 94; 92; 93 |
+| Turns, 300 ms, rests of 20 µs a refusal | 235,000; 317,000 | 0; 0 | 95; 91 |
+| Turns, 1.5 s. The burst had rests of 40 µs | 0 | 0 | 92; **57; 76**; 97 |
+| Turns, 1.5 s only for a token with no rival, 20 µs | 41,000 | 0 | **67**; 95 |
+
+With 1.5 s, the floods of `TestWritesThatComeInBulkAreMetered` all passed. But no option mended the burst without sometimes costing the other token far more. We guess that its own queue then stands, since it gets only half of the owner's time.
+Single calls at twice capacity showed no sure change: 109 and 52% of capacity in time before, and 124 and 122% with turns.
+
+## The start of a surge
+Turns mend the other token's part of [that bug](bugs/a-surge-begins-with-a-long-queue.md) in the model of `internal/core/credit`: over 99% of its writes are in time, against 94.6%.
+For the surging token's own wait we tried two more things there. The rise is from nothing to 250,000 writes a second, on a node that can carry it. The stall is of 250 ms, at 40,000 a second.
+
+| | Longest wait in the surge, against a goal of 400 ms | The rise: held back by an SDK; refused without one | The stall: held back |
+| --- | --- | --- | --- |
+| **As it is** | 525 | 5,033; 0 | 1,083 |
+| 5,120 spare credits, and not 8,192 | 372 | 12,402; 2,797 | 1,083 |
+| Streams are told half of the spare credits, and the rest as answers come | 418 | 9,744; 0 | 3,280 |
+
+Both turn away load that the cluster could carry, to shorten the first half second of one that it cannot. We kept neither.
+
+## When to decide again
+Turns with 300 ms did no harm that we saw, and should be tried next, with an owner's refusal costing its entrance a credit. If a node on a long path needs more than 12,288 changes open, scale the places by the path.
