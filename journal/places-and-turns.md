@@ -16,7 +16,7 @@
 | What meters a change | The bets' credits | Not built. In another token's surge they fall to about 1,500. A batch of 10,000 creations would then never get in whole, and a self-exclusion could be refused for somebody else's load |
 | | **12,288 places for each token and kind** | It is the largest message and some single calls. Each kind has its own, so a token's list of exclusions cannot refuse its suspension |
 | Batches side by side | Refuse what finds no place | Not built. `CreateMarkets` has one answer for all its markets, so every call would fail in part |
-| | **They take turns in the gateway** | With turns at the owner too, 50 calls of 10,000 were done in 7 s, and none of 30 bets beside them failed. Before, 65 of 145 did, and 18 suspensions |
+| | **They take turns in the gateway** | 50 calls of 10,000 were done in 6 s, and none of 29 bets beside them failed. Before, 65 of 145 did, and 18 suspensions |
 | Whose call it is, at the owner | The token's number | A forwarded request does not carry it |
 | | Its bearer | That is 64 bits, and already travels for revocations. No message changes |
 | Refusals | Always limit their rate | Not built. With cores to spare, a refusal should come at once |
@@ -31,6 +31,7 @@ The burst is four streams that heed no credits, on five nodes that share two cor
 | | Burst: let in and left undecided | New epochs | Surge: the other token's bets in time, % |
 | --- | --- | --- | --- |
 | One queue, 300 ms, and no rests | 489,000; 518,000 | 6; 0 | 94; 92; 93 |
+| **One queue, 300 ms, rests of 40 µs a refusal** | 85,000 | 0 | Not run |
 | Turns, 300 ms, rests of 20 µs a refusal | 235,000; 317,000 | 0; 0 | 95; 91 |
 | Turns, 1.5 s. The burst had rests of 40 µs | 0 | 0 | 92; **57; 76**; 97 |
 | Turns, 1.5 s only for a token with no rival, 20 µs | 41,000 | 0 | **67**; 95 |

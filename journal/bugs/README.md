@@ -20,7 +20,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
 - [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
-- [Creations and changes of accounts need no credit, so a flood of them keeps others out](bulk-work-needs-no-credit.md)
+- [One token's bulk work shares an owner's queues with others' bets and suspensions](bulk-work-needs-no-credit.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
 - [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)

@@ -1,4 +1,4 @@
-# Creations and changes of accounts need no credit, so a flood of them keeps others out
+# One token's bulk work shares an owner's queues with others' bets and suspensions
 
 **Open.** One token's ordinary job fails another's bets and suspensions.
 
