@@ -299,7 +299,7 @@ func (s *Survey) Answering() []Node {
 func (s *Survey) PlanSalvage(targets []string) (without []string, taking []Node, err error) {
 	without, taking, err = s.Divide(targets)
 	without = slices.DeleteFunc(without, func(name string) bool { return s.answers(name) && !s.Node(name).isEmpty() })
-	return append(without, s.unlisted...), taking, err
+	return append(without, s.unlisted...), append(taking, s.removed...), err
 }
 
 // GivenUp names the members that the salvage which began this generation did without, and that have not been replaced by a sound disk.

@@ -42,6 +42,7 @@ type Survey struct {
 	cluster     string   // Its id.
 	wasFounded  bool     // The operator's file has had a generation's token.
 	unlisted    []string // Nodes that the operator's file names, that are silent, and that are neither members nor known to have been.
+	removed     []Node   // See outsiders.
 	byURL       bool     // The operator gave no file, so nothing says which nodes to expect.
 }
 
@@ -157,7 +158,9 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	for i := range nodes {
 		nodes[i].checkIdentity(listed.Cluster)
 	}
-	survey := summarize(nodes)
+	forgotten, removed := outsiders(listed, contacts)
+	survey := summarize(inOrder(append(nodes, forgotten...)))
+	survey.removed = removed
 	survey.notePlacement(listed)
 	survey.cluster, survey.tokenIsHeld = listed.Cluster, s.Held[survey.Generation.ID()] != ""
 	survey.wasFounded = s.Cluster.OperatorToken != ""
