@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 // smallFileScrubInterval is how often the small files are read back.
@@ -21,6 +23,11 @@ func (d *Disk) scrubSmallFiles() {
 	}
 	if err := d.markFile.check(); errors.Is(err, ErrDamaged) {
 		d.logRewrite(err, d.markFile.rewrite())
+	}
+	// An operator ends a doubt by removing both files, so they must stay removed. If either
+	// is only lost, the other still makes the next start doubt. The next save writes both again.
+	if registry.SavedInDoubt(d.lines[registryName]) {
+		d.lines[registryName], d.amended = nil, false
 	}
 	if d.lines[registryName] != nil && !d.amended { // An earlier release saved it.
 		if err := errors.Join(d.markAmended(), d.dir.fs.SyncDir(d.dir.path)); err != nil {
