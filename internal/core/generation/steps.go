@@ -88,6 +88,9 @@ const (
 
 // Reply is a node's answer to a Request.
 type Reply struct {
+	// Storeless lists, for Peek, the regions for which the node knows of no store.
+	Storeless []topology.Site `json:",omitzero"`
+
 	// After Peek and Stop.
 	Saved
 	Holes []Hole `json:",omitempty"` // Those that it has found so far.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
@@ -22,15 +24,23 @@ const storePatience = 2 * time.Second
 
 // CompareWithStores holds the stopped shards against the receipts in both stores, which are the only evidence left if every disk in reach is old.
 // It also returns why any store was not compared. That stops no recovery, which is safe unless disks in two sites are bad.
+// But a node's refusal to look does stop it: the store may well be in reach, and the operator can give another token.
 func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unread []error, _ error) {
 	r := newRun(ctx, o, nil, s.Answering())
 	r.o.Report = func(string) {}
+	var refusals sync.Map // By region.
 	r.Call = func(id topology.NodeID, step generation.Request) (generation.Reply, error) {
 		ctx, cancel := context.WithTimeout(ctx, storePatience)
 		defer cancel()
 		reply, err := o.obey(ctx, r.nodes[id], step)
 		if err != nil && ctx.Err() != nil {
 			return generation.Reply{Store: generation.StoreHangs}, nil
+		}
+		if connect.CodeOf(err) == connect.CodePermissionDenied {
+			if node, err := o.obey(ctx, r.nodes[id], generation.Request{Step: generation.Peek}); err == nil && slices.Contains(node.Storeless, step.Store) {
+				return generation.Reply{Store: generation.StoreNotConfigured}, nil
+			}
+			refusals.Store(step.Store, fmt.Errorf("%v refuses to read %v, which may show that these disks are old: %w", id, topology.StoreOf(step.Store), withoutCode(err)))
 		}
 		return reply, withoutCode(err)
 	}
@@ -48,6 +58,11 @@ func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unre
 		}
 		if err := store.Unread[s.Generation.ID()]; err != nil {
 			troubles = append(troubles, fmt.Errorf("in %s: %w", store.Name, err))
+		}
+	}
+	for i, region := range regions {
+		if refusal, refused := refusals.Load(region); refused && troubles[i] != nil {
+			return nil, refusal.(error)
 		}
 	}
 	return slices.DeleteFunc(troubles, func(err error) bool { return err == nil }), ctx.Err()

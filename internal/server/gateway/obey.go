@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -55,6 +56,12 @@ func (s clusterService) Obey(ctx context.Context, req *connect.Request[pb.ObeyRe
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	switch step.Step {
+	case generation.Peek:
+		for _, region := range []topology.Site{topology.North, topology.South} {
+			if _, known := s.config.Archive[region]; !known {
+				reply.Storeless = append(reply.Storeless, region)
+			}
+		}
 	case generation.Stop:
 		s.stoppedBy.Store(exchangeOf(ctx).token.ID())
 	case generation.Release:
