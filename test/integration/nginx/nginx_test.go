@@ -138,6 +138,9 @@ func TestBehindNginx(t *testing.T) {
 	})
 
 	t.Run("every bet is recorded once through the loss of a region", func(t *testing.T) {
+		c.Fault("resume", "north")
+		c.AwaitEveryCopy()
+		placeEveryWay(t)
 		c.Fault("kill", "north")
 		placeEveryWay(t)
 	})
