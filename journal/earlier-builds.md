@@ -39,6 +39,8 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | The TypeScript SDK [dropped the getters of a request with no id](bugs/sdks-drop-fields.md) | Look for accepted bets that lack the `notAfter` or the `marketVersion` that you gave |
 | [A second blanket suspension replaced a wider one](bugs/a-renewal-ends-a-wider-suspension.md) | Look for bets on a market that was reopened before the others of its prefix |
 | A retry of a key that `2920495c` had decided twice got [its second record](bugs/a-second-record-behind-damage.md), while an index was damaged | `homeward backup --verify` on a new backup names each such key, or its market |
+| A salvage [gave up the bets of an added node that still ran](bugs/a-salvage-passes-over-an-added-node.md) | `cluster.json` names a node that `status` does not list. Keep its data folder, and check the ledger against your own records |
+| `recover` [went on from old disks, although a store had later bets](bugs/recover-with-one-token-skips-the-stores.md) | If disks in two sites had been put back to earlier copies, check the ledger against your own records |
 
 ## Could harm a ledger, up to `ccb1f64`
 

@@ -78,6 +78,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [The SDKs dropped a bet's conditions and some shards' books, and a command an empty id](sdks-drop-fields.md)
 - [A renewal ended a wider suspension](a-renewal-ends-a-wider-suspension.md)
 - [A damaged index gave a key's second record, and a bad one cost every shard's](a-second-record-behind-damage.md)
+- [A salvage passed over a running node that no remaining registry listed](a-salvage-passes-over-an-added-node.md)
+- [With one token, `recover` skipped the stores, and went on from old disks](recover-with-one-token-skips-the-stores.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -466,6 +468,7 @@ These, and all below, are mended.
 - [`books check` passed during the hold if every account had been lost](books-check-passes-with-every-account-lost.md)
 - [A reader that was paused called its node silent](a-paused-reader-calls-its-node-silent.md)
 - [No salvage could restart a shard beside a replica that had been cut back](a-salvage-cannot-count-a-cut-back-replica.md)
+- [A running node undid the cure for its lost registry](a-node-undoes-the-cure-for-its-doubt.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
