@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -28,11 +29,15 @@ var errOutdated = errors.New("too old for this program: use that release's, or u
 // HTTPClient is how every command calls a node, with the token that the node accepted.
 // It sends nothing to a URL that the cluster does not trust with a token.
 func (s Surveyor) HTTPClient(n *Node) *http.Client {
+	return s.clientWith(n, atomic.LoadInt32(&n.spare))
+}
+
+func (s Surveyor) clientWith(n *Node, token int32) *http.Client {
 	if !s.Cluster.Trusts(n.URL) {
 		return &http.Client{Transport: refusing{}}
 	}
 	operatorToken := cmp.Or(s.Cluster.OperatorToken, s.Cluster.Token) // Until found has finished, the file's own token is init's.
-	s.Cluster.Token = s.tokens()[n.spare]
+	s.Cluster.Token = s.tokens()[token]
 	web := s.Cluster.HTTPClient()
 	web.Transport = countersigning{web.Transport.(idleCloser), operatorToken}
 	return web
@@ -74,23 +79,25 @@ func (s Surveyor) tokens() []string {
 }
 
 // WithAnyToken makes a call to a node, and makes it again with the next token for as long as the node refuses to know one.
-func (s Surveyor) WithAnyToken(n *Node, call func() error) (err error) {
-	count := len(s.tokens())
+// Several may run at once for one node.
+func (s Surveyor) WithAnyToken(n *Node, call func(*http.Client) error) (err error) {
+	count, token := int32(len(s.tokens())), atomic.LoadInt32(&n.spare)
+	defer func() { atomic.StoreInt32(&n.spare, token) }()
 	var denied error
 	for range count {
-		err = call()
+		err = call(s.clientWith(n, token))
 		switch code := connect.CodeOf(err); {
 		case !connect.IsWireError(err):
 			return err
 		case code == connect.CodeUnauthenticated, code == connect.CodeUnavailable: // A node that is out of touch says the second, since the token may be new.
-		case code == connect.CodePermissionDenied && n.spare != 0: // An empty node may since have joined, and learnt the cluster's own.
+		case code == connect.CodePermissionDenied && token != 0: // An empty node may since have joined, and learnt the cluster's own.
 			denied = err
 		case code == connect.CodePermissionDenied && len(s.Held) > 0: // A node that has entered an unfinished generation wants that one's token.
 			denied = err
 		default:
 			return err
 		}
-		n.spare = (n.spare + 1) % count
+		token = (token + 1) % count
 	}
 	return cmp.Or(denied, err)
 }
@@ -102,10 +109,10 @@ func (s Surveyor) ask(ctx context.Context, n *Node) (status *pb.GetStatusRespons
 			return nil, err
 		}
 	}
-	err = s.WithAnyToken(n, func() error {
+	err = s.WithAnyToken(n, func(web *http.Client) error {
 		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 		defer cancel()
-		resp, err := s.service(n).GetStatus(ctx, request(&pb.GetStatusRequest{}))
+		resp, err := homewardv1connect.NewClusterServiceClient(web, n.URL).GetStatus(ctx, request(&pb.GetStatusRequest{}))
 		if err == nil {
 			status = resp.Msg
 		}

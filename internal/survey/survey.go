@@ -94,7 +94,7 @@ type Node struct {
 	timedOut      bool
 	untrusted     bool           // It was not asked. See errNotTrusted.
 	outdated      bool           // It is running. See errOutdated.
-	spare         int            // Which of the surveyor's tokens it accepted. Zero is the cluster's own.
+	spare         int32          // Which of the surveyor's tokens it accepted. Zero is the cluster's own.
 	next          *pb.Generation // One that it has saved, and not begun.
 	ownsElsewhere bool           // It is foreign, and owns shards of its own generation.
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -272,10 +273,9 @@ func (o Operator) obey(ctx context.Context, n *survey.Node, step generation.Requ
 	if err != nil {
 		return reply, err
 	}
-	err = o.WithAnyToken(n, func() error {
+	err = o.WithAnyToken(n, func(web *http.Client) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		web := o.HTTPClient(n)
 		defer web.CloseIdleConnections()
 		response, err := homewardv1connect.NewClusterServiceClient(web, n.URL).Obey(ctx, connect.NewRequest(&pb.ObeyRequest{Step: encoded}))
 		if err != nil {
