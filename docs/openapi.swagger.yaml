@@ -3788,7 +3788,8 @@ definitions:
         type: boolean
         description: |-
           Marks a suspension as one of many, to be ended together. With market_version, it takes the
-          place of the newest suspension, if that is a blanket one of the same token. A retry repeats it.
+          place of the newest suspension, if that is a blanket one of the same token, whose request id
+          is the same as far as the last colon. A retry repeats it.
   SetMarketStatusResponse:
     type: object
     properties:

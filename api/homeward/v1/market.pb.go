@@ -410,7 +410,8 @@ type SetMarketStatusRequest struct {
 	// rejected unless the market is at this version.
 	MarketVersion uint64 `protobuf:"varint,4,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
 	// Marks a suspension as one of many, to be ended together. With market_version, it takes the
-	// place of the newest suspension, if that is a blanket one of the same token. A retry repeats it.
+	// place of the newest suspension, if that is a blanket one of the same token, whose request id
+	// is the same as far as the last colon. A retry repeats it.
 	Blanket       bool `protobuf:"varint,5,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
