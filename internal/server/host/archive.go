@@ -24,7 +24,7 @@ func (h *Host) Replicas() (list []archive.Replica, _ []generation.Summary) {
 	}
 	for _, r := range st.Replicas {
 		near := slices.DeleteFunc(r.Members.All(), func(id topology.NodeID) bool { return id.Site() != st.Node.Site() || !r.Members.IsVoter(id) })
-		if hasLog := r.Base == 0 && r.Horizon.Index > 0; hasLog && slices.Contains(near, st.Node) {
+		if hasLog := r.Base == 0; hasLog && slices.Contains(near, st.Node) {
 			list = append(list, archive.Replica{Shard: r.Shard, Horizon: r.Horizon.Index, Inherited: inherited[r.Shard], First: near[r.Shard.Number()%len(near)] == st.Node})
 		}
 	}

@@ -122,6 +122,7 @@ type node struct {
 	perVolume    uint64
 	rotten       bool
 	ownersDown   bool
+	noHorizon    bool
 	shortOfACopy bool
 	blockBytes   int
 }
@@ -139,6 +140,9 @@ func (r *region) boot(id topology.NodeID) *node {
 func (n *node) Replicas() (list []archive.Replica, _ []generation.Summary) {
 	for _, id := range topology.Shards(1) {
 		list = append(list, archive.Replica{Shard: id, Horizon: n.region.logs[id].End().Index, First: n.Self.Number() == 1})
+		if n.noHorizon {
+			list[len(list)-1].Horizon = 0
+		}
 	}
 	return list, n.region.lineage
 }

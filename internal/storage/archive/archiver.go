@@ -62,7 +62,7 @@ type Confirmation struct {
 // Replica is one shard's copy on a node.
 type Replica struct {
 	Shard   topology.ShardID
-	Horizon uint64 // The last entry that may be shown.
+	Horizon uint64 // The last entry that may be shown. After a restart it is zero, for as long as the shard is stopped.
 	// Inherited is the end of the shard in its generation's plan, if that has one.
 	Inherited shard.Place
 	// First is true of one replica in each region. The others upload only what it has left undone.
@@ -139,7 +139,7 @@ func (a *Archiver) Status() *Status { return a.status.Load() }
 func (a *Archiver) publish() {
 	st := &Status{Trouble: a.trouble, Counts: a.counts}
 	for _, id := range slices.Sorted(maps.Keys(a.shards)) {
-		if h := a.shards[id]; h.votes {
+		if h := a.shards[id]; h.reported {
 			st.Shards = append(st.Shards, h.shardStatus())
 		}
 	}
@@ -192,12 +192,13 @@ func (a *Archiver) Round(ctx context.Context) (more bool) {
 	for _, h := range a.shards {
 		h.inSight = false
 	}
+	began := a.Now()
 	more, err := a.round(ctx)
 	if ctx.Err() != nil {
 		return false
 	}
 	if err != nil {
-		a.doubtUnlisted()
+		a.doubtUnlisted(began)
 	}
 	was := a.trouble
 	if a.trouble = ""; err != nil {
@@ -213,12 +214,12 @@ func (a *Archiver) Round(ctx context.Context) (more bool) {
 }
 
 // doubtUnlisted follows a round that failed. Of each shard that it did not list, no evicted volume is known to be anywhere.
-func (a *Archiver) doubtUnlisted() {
+func (a *Archiver) doubtUnlisted(began time.Time) {
 	voters, _ := a.Node.Replicas()
 	for _, id := range slices.Sorted(maps.Keys(a.Disk.Evicted())) {
 		if h := a.holdingOf(id); !h.inSight {
-			h.votes = slices.ContainsFunc(voters, func(r Replica) bool { return r.Shard == id })
-			h.loseSight()
+			h.takeRole(voters)
+			h.loseSight(began)
 		}
 	}
 }
@@ -230,7 +231,9 @@ func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
 	replicas, _ := a.Node.Replicas()
 	var ids []topology.ShardID
 	for _, r := range replicas {
-		ids = append(ids, r.Shard)
+		if r.Horizon > 0 {
+			ids = append(ids, r.Shard)
+		}
 	}
 	evicted := a.Disk.Evicted()
 	maps.DeleteFunc(a.shards, func(id topology.ShardID, _ *holding) bool { return !slices.Contains(ids, id) && evicted[id] == 0 })
@@ -243,9 +246,9 @@ func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
 		return false, err
 	}
 	replicas, lineage := a.Node.Replicas()
-	for i, r := range withEvicted(replicas, evicted) {
+	for _, r := range withEvicted(replicas, evicted) {
 		h := a.holdingOf(r.Shard)
-		h.votes = i < len(replicas)
+		h.takeRole(replicas)
 		word, answered := confirmed[r.Shard]
 		if answered {
 			h.aimAt(goal{word.End, asked})
@@ -264,7 +267,7 @@ func (a *Archiver) round(ctx context.Context) (more bool, failure error) {
 	return more, failure
 }
 
-// withEvicted appends the replicas that have stubs and no vote, or no horizon yet. Whatever has been evicted had been released.
+// withEvicted returns the replicas that have a horizon or stubs, whether or not they vote. Whatever has been evicted had been released.
 func withEvicted(voters []Replica, evicted map[topology.ShardID]uint64) []Replica {
 	all := slices.Clone(voters)
 	for _, id := range slices.Sorted(maps.Keys(evicted)) {
@@ -274,7 +277,7 @@ func withEvicted(voters []Replica, evicted map[topology.ShardID]uint64) []Replic
 			all = append(all, Replica{Shard: id, Horizon: evicted[id]})
 		}
 	}
-	return all
+	return slices.DeleteFunc(all, func(r Replica) bool { return r.Horizon == 0 })
 }
 
 // identify claims a store that is nobody's, and refuses the other region's. If both counted one store as their own, its

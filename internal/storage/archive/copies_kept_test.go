@@ -134,7 +134,9 @@ func TestAStoreThatCannotBeListedIsNoCopy(t *testing.T) {
 			r, e := newEvicting(t)
 			set(r.store, true)
 			r.rounds(1)
-			e.wantCopyThrough(0)
+			if e.wantCopyThrough(0); !e.Status().Shards[0].ListedAt.IsZero() {
+				t.Errorf("an earlier listing still says that the store answers: %+v", e.Status())
+			}
 			e.restart(r)
 			r.rounds(1)
 			e.wantCopyThrough(0)
@@ -144,6 +146,23 @@ func TestAStoreThatCannotBeListedIsNoCopy(t *testing.T) {
 				t.Errorf("a file was blamed: %+v", e.Status())
 			}
 		})
+	}
+}
+
+func TestANodeThatRestartsIntoAStoppedShardReportsALostVolume(t *testing.T) {
+	r, e := newEvicting(t)
+	name := r.store.Names("volumes/north-0/")[2]
+	delete(r.store.Files, name)
+	e.restart(r)
+	e.noHorizon, e.ownersDown, e.other.Gone = true, true, true
+	before := maps.Clone(r.store.Files)
+	r.rounds(1)
+	e.wantCopyThrough(20)
+	e.other.Gone = false
+	r.rounds(1)
+	before[name] = e.other.Files[name]
+	if e.wantCopyThrough(evictedEntries); !maps.EqualFunc(r.store.Files, before, slices.Equal) {
+		t.Error("it wrote more than the lost volume")
 	}
 }
 

@@ -188,7 +188,10 @@ func (h *holding) reportListing(own []ownVolume) {
 }
 
 // loseSight takes the last listing back. A store that cannot be listed may have been destroyed, so it is no copy of what has been evicted.
-func (h *holding) loseSight() {
+func (h *holding) loseSight(roundBegan time.Time) {
+	if h.volumes.wholeAt.Before(roundBegan) { // Its age would say that the store answers, and has lost the volumes.
+		h.volumes.wholeAt = time.Time{}
+	}
 	h.Disk.Listed(h.id, 0)
 	h.surveyed, h.volumes.doubted = 0, true
 	names, err := h.Disk.Volumes(h.id)

@@ -31,6 +31,8 @@ type holding struct {
 	*Archiver
 	id    topology.ShardID
 	votes bool // Otherwise the replica only looks after the volumes of its stubs.
+	// reported is also true of a voter that has no horizon yet. A mend before a salvage must hear what that one's store lacks.
+	reported bool
 
 	own             map[volume.Name]ownVolume // Each footer is read once.
 	volumes, pieces listing
@@ -92,6 +94,12 @@ func newHolding(a *Archiver, id topology.ShardID) *holding {
 		unreadSince: map[string]int{}, notRecalledAt: map[volume.Name]time.Time{},
 		volumes: listing{folder: volumesFolder(a.Cluster, id)}, reach: shard.Root, helpedAt: a.Now(),
 	}
+}
+
+func (h *holding) takeRole(voters []Replica) {
+	i := slices.IndexFunc(voters, func(r Replica) bool { return r.Shard == h.id })
+	h.reported = i >= 0
+	h.votes = h.reported && voters[i].Horizon > 0
 }
 
 func (h *holding) shardStatus() ShardStatus {

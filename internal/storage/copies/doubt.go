@@ -20,6 +20,9 @@ type Doubt struct {
 func (d Doubt) goesWith(name string) bool {
 	shard, first := tailIn(d.Name)
 	named, from := tailIn(name)
+	if id, last, isCut := cutIn(name); isCut {
+		named, from = id, last+1
+	}
 	return name == d.Name || named == shard && 0 < from && from <= first
 }
 
@@ -32,6 +35,16 @@ func tailIn(name string) (shard string, first uint64) {
 		return "", 0
 	}
 	return shard, first
+}
+
+const cutAfter = ":cut-after-"
+
+// cutIn reads a name such as north/0:cut-after-40. It gives up what north/0:41- does, and also says that a salvage kept the entries before.
+// No doubt has such a name, so only an operator can come up with one.
+func cutIn(name string) (shard string, last uint64, isCut bool) {
+	shard, digits, _ := strings.Cut(name, cutAfter)
+	last, err := strconv.ParseUint(digits, 10, 64)
+	return shard, last, err == nil
 }
 
 // Refusal is the error for doubts that the operator has not named.

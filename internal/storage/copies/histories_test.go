@@ -180,8 +180,27 @@ func TestOnlyTheOperatorCanPlaceACutThatNothingDates(t *testing.T) {
 	if log, names, err := restoreDespite(s); err != nil || len(log) > 0 || !slices.Equal(names, []string{busy.String() + ":1-"}) {
 		t.Errorf("without %v, it keeps %d entries: %v", names, len(log), err)
 	}
-	if log, err := restore([]*store{s}, busy.String()+":13-"); err != nil || !volumetest.Same(log, first.entries[:12]) {
+	if log, err := restore([]*store{s}, busy.String()+":cut-after-12"); err != nil || !volumetest.Same(log, first.entries[:12]) {
 		t.Errorf("it keeps %d entries: %v", len(log), err)
+	}
+}
+
+func TestANameOfferedForALaterGapPlacesNoCut(t *testing.T) {
+	first, second := salvagedByTheLastRelease(8)
+	for _, gap := range []int{15, 25} { // Within the tail that was given up, and beyond it.
+		s := newStore("s").with(second, 8, gap).with(second, 28, 30).with(first, 0, 8, 20).claiming(second, 30)
+		s.Claims[0].Inherited = shard.Place{}
+		stores := []*store{s}
+		_, err := restore(stores)
+		offered := namesIn(err)
+		s.files[0].refusal = fs.ErrPermission
+		log, err := restore(stores, offered...)
+		if !slices.Equal(namesIn(err), []string{busy.String() + ":9-"}) {
+			t.Errorf("without %v, it keeps %d entries: %v", offered, len(log), err)
+		}
+		if log, err := restore(stores, append(offered, namesIn(err)...)...); err != nil || !volumetest.Same(log, first.entries[:8]) {
+			t.Errorf("with every name, it keeps %d entries: %v", len(log), err)
+		}
 	}
 }
 

@@ -77,18 +77,19 @@ func (l *Log) trustRoute(ctx context.Context) trust {
 	return t
 }
 
-// lastByOperator is the entry before the first that the operator has given up, or zero.
+// lastByOperator is where the operator says that the log was cut, or zero.
+// The name of a tail does not say that: a refusal may have offered it for an entry of a later generation.
 func (l *Log) lastByOperator() uint64 {
-	var firsts []uint64
+	var lasts []uint64
 	for _, name := range l.set.givenUp {
-		if id, first := tailIn(name); id == l.id.String() && first > 0 {
-			firsts = append(firsts, first)
+		if id, last, isCut := cutIn(name); isCut && id == l.id.String() {
+			lasts = append(lasts, last)
 		}
 	}
-	if len(firsts) == 0 {
+	if len(lasts) == 0 {
 		return 0
 	}
-	return slices.Min(firsts) - 1
+	return slices.Min(lasts)
 }
 
 // keptThrough returns a time that each salvage since some place kept every shard's records up to, or zero.
@@ -129,7 +130,7 @@ func (l *Log) noteTime(e shard.Entry) {
 func (l *Log) doubtCut() {
 	last := min(l.route.last().end.Index, l.trust.most)
 	why := fmt.Errorf("entries %d to %d are of an earlier generation, and no copy shows whether a salvage or a restore gave them up, since the next file is missing or damaged.\n"+
-		"If you know that it kept them up to some entry, as a salvage's plan says under ENTRIES, name the entry after that one instead", l.End.Index+1, last)
+		"If you know that it kept them up to entry N, as a salvage's plan says under ENTRIES, name '%v%sN' instead", l.End.Index+1, last, l.id, cutAfter)
 	l.doubt(l.End.Index, errors.Join(why, cmp.Or(l.whyNot(l.End.Index+1), l.whyNot(last+1))))
 }
 

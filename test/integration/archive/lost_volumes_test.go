@@ -14,6 +14,18 @@ import (
 
 func TestABackupBringsBackARunOfVolumesThatBothStoresHaveLost(t *testing.T) {
 	t.Parallel()
+	t.Run("before the nodes notice", lossOfVolumes{}.mend)
+	t.Run("once status reports it", lossOfVolumes{statusSays: "have lost volumes"}.mend)
+	t.Run("before a salvage", lossOfVolumes{statusSays: "The archive has lost volumes", onlySouthRemains: true}.mend)
+}
+
+type lossOfVolumes struct {
+	statusSays       string // Before the mend begins.
+	onlySouthRemains bool
+}
+
+func (l lossOfVolumes) mend(t *testing.T) {
+	t.Parallel()
 	const lost = 6
 	north, south := t.TempDir(), t.TempDir()
 	c := harness.Start(t, rig.Options{Nodes: 1, Copies: 1, Shards: 1, VolumeBytes: "4KiB", KeepLocal: "0s", Archive: "north=file://" + north + ",south=file://" + south})
@@ -37,6 +49,11 @@ func TestABackupBringsBackARunOfVolumesThatBothStoresHaveLost(t *testing.T) {
 	}
 	backup := t.TempDir()
 	succeeds(t, "backup", backup, "--dir", c.Dir)
+	if l.onlySouthRemains {
+		c.Fault("kill", "south")
+		c.Fault("wipe", "north")
+		c.Fault("wipe", "witness")
+	}
 	for _, folder := range []string{north, south} {
 		pieces, _ := filepath.Glob(filepath.Join(folder, "*", "pieces", "north-0"))
 		for _, name := range pieces { // They have expired, or the nodes would need no backup.
@@ -47,9 +64,20 @@ func TestABackupBringsBackARunOfVolumesThatBothStoresHaveLost(t *testing.T) {
 			harness.Must(t, os.Remove(name))
 		}
 	}
+	if l.onlySouthRemains {
+		c.Fault("start", "south")
+	}
+	if l.statusSays != "" {
+		harness.Await(t, "the loss to be noticed", func() error {
+			said, _ := harness.Homeward(t, "status", "--dir", c.Dir)
+			return harness.Mentions(said, l.statusSays)
+		})
+	}
 
-	// The nodes have yet to notice.
 	harness.Must(t, harness.Mentions(succeeds(t, "mend", backup, "--dir", c.Dir), ": mended"))
+	if l.onlySouthRemains { // A stopped shard exports nothing, but mend has waited for the volumes to be in a store again.
+		return
+	}
 	exported := strings.Count(succeeds(t, "export", "--dir", c.Dir), `"bet":`)
 	harness.Must(t, harness.Expect(exported == bets, "the export has %d bets of %d", exported, bets))
 }
