@@ -80,6 +80,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A damaged index gave a key's second record, and a bad one cost every shard's](a-second-record-behind-damage.md)
 - [A salvage passed over a running node that no remaining registry listed](a-salvage-passes-over-an-added-node.md)
 - [With one token, `recover` skipped the stores, and went on from old disks](recover-with-one-token-skips-the-stores.md)
+- [A name that `restore` had offered brought back bets that a salvage gave up](an-offered-name-places-a-cut.md)
+- [`checkOnly` passed a market that it could not read](check-only-passes-an-unread-market.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -469,6 +471,8 @@ These, and all below, are mended.
 - [A reader that was paused called its node silent](a-paused-reader-calls-its-node-silent.md)
 - [No salvage could restart a shard beside a replica that had been cut back](a-salvage-cannot-count-a-cut-back-replica.md)
 - [A running node undid the cure for its lost registry](a-node-undoes-the-cure-for-its-doubt.md)
+- [Before a salvage, `mend` missed a lost volume and exited 0](a-stopped-shard-hides-a-lost-volume.md)
+- [For 15 s, `node restart` took two dead stores for lost volumes](dead-stores-pass-for-lost-volumes.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
