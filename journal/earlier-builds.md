@@ -31,11 +31,11 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | Behind a proxy, the TypeScript SDK [called a write invalid that had committed](bugs/typescript-believes-too-much.md) | Look in your logs for `incomplete envelope`, and send those requests again |
 | After a salvage or a restore, [money was withdrawn or staked twice](bugs/a-loss-lets-money-be-spent-twice.md), [a payout was reversed](bugs/a-lost-penny-reverses-a-payout.md), or [accepted bets were refunded](bugs/refunds-after-a-loss-go-unnamed.md) | Look up the withdrawals and self-exclusions from just before the loss, and resolve its bets. `homeward books check --keys` names the reversals |
 | A local read [stated too late an epoch](bugs/a-local-read-states-a-later-epoch.md) | Nothing records it, and no record was changed |
-| A restore [revived given-up bets if a file was missing](bugs/nothing-shows-where-a-salvage-cut.md), or [missed a history in old pieces](bugs/a-fork-in-old-pieces-goes-unseen.md) | Run `homeward verify` on the old stores with this build |
+| A restore [revived given-up bets if a file was missing](bugs/nothing-shows-where-a-salvage-cut.md) (as did [the first fix](bugs/an-offered-name-places-a-cut.md)), or [missed a history in old pieces](bugs/a-fork-in-old-pieces-goes-unseen.md) | Run `homeward verify` on the old stores with this build |
 | A file paid one line [in two spellings, or again under a name that was cut](bugs/resend-sends-changed-names.md) | Look in an export for equal payments to one account under request ids that are alike |
 | [The end of a freeze opened an account that had been excluded before it](bugs/an-old-freeze-hides-an-exclusion.md) | Look in statements for an exclusion, a freeze and then a reopen that left the account open |
 | `recover` [went ahead on a copy from a quiet spell, or on disks older than a store](bugs/an-idle-copy-passes-for-the-disk.md) | If you recovered after putting a disk back, compare the ledger with your own records |
-| A list of markets, or a void, [was partly made although its error said otherwise](bugs/more-writes-hide-their-doubt.md) | Read the markets of each such call that failed |
+| A list of markets, or a void, [was partly made although its error said otherwise](bugs/more-writes-hide-their-doubt.md). The first fix's check [could pass wrongly](bugs/check-only-passes-an-unread-market.md) | Read the markets of each such call that failed |
 | The TypeScript SDK [dropped the getters of a request with no id](bugs/sdks-drop-fields.md) | Look for accepted bets that lack the `notAfter` or the `marketVersion` that you gave |
 | [A second blanket suspension replaced a wider one](bugs/a-renewal-ends-a-wider-suspension.md) | Look for bets on a market that was reopened before the others of its prefix |
 | A retry of a key that `2920495c` had decided twice got [its second record](bugs/a-second-record-behind-damage.md), while an index was damaged | `homeward backup --verify` on a new backup names each such key, or its market |
