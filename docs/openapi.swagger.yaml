@@ -1129,6 +1129,30 @@ paths:
             $ref: '#/definitions/ReadLogRequest'
       tags:
         - BackupService
+  /homeward.v1.BackupService/NoteBackup:
+    post:
+      summary: NoteBackup tells this node that a whole backup has been saved. Only
+        then do its status and its metrics count one.
+      operationId: BackupService_NoteBackup
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/NoteBackupResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/NoteBackupRequest'
+      tags:
+        - BackupService
   /homeward.v1.NodeService/AddNode:
     post:
       summary: |-
@@ -2163,8 +2187,8 @@ definitions:
         description: Absent if its site has no store.
       backupAge:
         type: string
-        description: Since the start of the last backup that it served to its end.
-          Absent if it has served none since it started.
+        description: Since the start of the last backup that it was told is saved.
+          Absent if it has heard of none since it started.
   Grant:
     type: object
     properties:
@@ -2520,6 +2544,15 @@ definitions:
         type: boolean
         description: Its replicas are moving to its neighbours, or have moved.
     description: Node says where clients reach a node.
+  NoteBackupRequest:
+    type: object
+    properties:
+      age:
+        type: string
+        description: How long ago the backup began. It is required, and may not be
+          negative.
+  NoteBackupResponse:
+    type: object
   ObeyRequest:
     type: object
     properties:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,7 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 			return err
 		}
 		defer sdk.Close()
+		began := time.Now()
 		p := progressAtTerminal(cmd)
 		cluster := backup.WatchCluster(sdk, func(entries int64) { p.set("read %[1]d entries", entries, 0) })
 		m, added, err := folder.Take(cmd.Context(), cluster, printInterruption(cmd))
@@ -59,10 +61,22 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 				fmt.Fprintf(w, "That rests on %s of earlier parts which this run did not read back. Later runs take them in turn, and --verify reads all.\n", words.Bytes(m.Unchecked))
 			}
 			printGaps(w, m.Lineage)
+			noteBackup(cmd, target, began)
 		}
 		return err
 	}
 	return cmd
+}
+
+// noteBackup only warns if it fails: the backup is good, and the cluster errs toward an alert.
+func noteBackup(cmd *cobra.Command, target *clusterFlags, began time.Time) {
+	surveyor, err := (&surveyFlags{clusterFlags: target, timeout: surveyTimeout}).surveyor()
+	if err == nil {
+		err = surveyor.NoteBackup(cmd.Context(), began)
+	}
+	if err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The backup is saved, but no node could be told, so status and HomewardBackupOld may not count it: %v\n", err)
+	}
 }
 
 // printGaps follows every claim of how far a backup reaches. No copy has what an earlier salvage or restore gave up.

@@ -14,11 +14,12 @@ func (e examination) reconciling() []Trouble {
 	}
 	if inVain := e.countShards(func(shard Shard) bool { return shard.ReconcilingInVain }); inVain > 0 {
 		return []Trouble{{
-			Level: Warning,
+			Level: Alarm,
 			Happened: Answer{"Funds cannot be reconciled", fmt.Sprintf(
 				"The books of %s still differ from the others', although all that can be read has been compared.", words.Count(inVain, "shard"))},
-			Do:    Answer{"Find the requests that differ", "Mend any damaged entry or store first. homeward books check --keys names the requests."},
-			Alert: "HomewardReconcilingInVain",
+			Do:        Answer{"Find the requests that differ", "Mend any damaged entry or store first. homeward books check --keys names the requests."},
+			Alert:     "HomewardReconcilingInVain",
+			ofTrading: true,
 		}}
 	}
 	return []Trouble{{
@@ -35,9 +36,10 @@ func (e examination) fundsOnHold() []Trouble {
 		return nil
 	}
 	return []Trouble{{
-		Level:    Warning,
-		Happened: Answer{"Funds are on hold", "A salvage or a restore may have lost withdrawals and self-exclusions, so funded bets are rejected and withdrawals undecided."},
-		Do:       Answer{"Send again what was lost", "Run homeward books resend, which ends the loss's halt too."},
-		Alert:    "HomewardFundsOnHold",
+		Level:     Alarm,
+		Happened:  Answer{"Funds are on hold", "A salvage or a restore may have lost withdrawals and self-exclusions, so funded bets are rejected and withdrawals undecided."},
+		Do:        Answer{"Send again what was lost", "Run homeward books resend, which ends the loss's halt too."},
+		Alert:     "HomewardFundsOnHold",
+		ofTrading: true,
 	}}
 }

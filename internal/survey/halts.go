@@ -23,10 +23,11 @@ func (e examination) halts() (found []Trouble) {
 	}
 	for _, halt := range slices.Sorted(maps.Keys(covered)) {
 		found = append(found, Trouble{
-			Level:    Warning,
-			Happened: Answer{"Betting is halted", fmt.Sprintf("Halt %s covers %s, and every bet there is rejected.", halt, words.Count(covered[halt], "shard"))},
-			Do:       Answer{"End the halt once traders agree", "Run homeward market reopen --all --halt " + halt},
-			Alert:    "HomewardHalted",
+			Level:     Alarm,
+			Happened:  Answer{"Betting is halted", fmt.Sprintf("Halt %s covers %s, and every bet there is rejected.", halt, words.Count(covered[halt], "shard"))},
+			Do:        Answer{"End the halt once traders agree", "Run homeward market reopen --all --halt " + halt},
+			Alert:     "HomewardHalted",
+			ofTrading: true,
 		})
 	}
 	return found

@@ -111,7 +111,7 @@ func (s *Survey) Keeping() (lines []string) {
 		}
 	}
 	if s.BackupAgeSeconds == nil {
-		lines = append(lines, "No node that answers has served a backup since it started.")
+		lines = append(lines, "No node that answers has heard of a backup since it started.")
 	} else {
 		lines = append(lines, fmt.Sprintf("The last backup began %s ago.", words.Duration(time.Duration(*s.BackupAgeSeconds)*time.Second)))
 	}

@@ -3,15 +3,10 @@ package survey
 import (
 	"strings"
 	"testing"
-
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // The console picks its sign by the level, and a warning means that bets go on.
 func TestAHaltIsNotShownAsIfBetsWentOn(t *testing.T) {
-	if knownissue.StillFails(t, "a-halt-is-only-a-warning", "the level means that bets go on") {
-		return
-	}
 	statuses := statusesOf()
 	for _, st := range statuses {
 		for _, r := range st.Replicas {

@@ -35,7 +35,7 @@ type Survey struct {
 	// Generation is that of the nodes, or the latest if they differ.
 	Generation Generation `json:"generation,omitzero"`
 	Stores     []Store    `json:"stores,omitempty"`
-	// BackupAgeSeconds is nil if no node that answered has served a backup since it started.
+	// BackupAgeSeconds is nil if no node that answered has heard of a backup since it started.
 	BackupAgeSeconds *int64 `json:"backup_age_s,omitempty"`
 
 	tokenIsHeld bool     // The generation's token has been made, and is not yet in the operator's file.

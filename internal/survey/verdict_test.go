@@ -25,3 +25,16 @@ func TestAWitnessThatAnotherProgramHasFilledIsNotFillingUp(t *testing.T) {
 		t.Errorf("its troubles are %v", found)
 	}
 }
+
+func TestARestartThatWouldStopBetsIsNotCalledSafe(t *testing.T) {
+	statuses := surveytest.New().Statuses()
+	for _, st := range statuses {
+		st.NeverStandsIn = true
+		for _, r := range st.Replicas {
+			r.Voters = []string{"north-1", "south-1", "witness-1"}
+		}
+	}
+	if d := Of(statuses...).Diagnose(false); !strings.Contains(d.Do.Detail, "north-1 or south-1 stops bets") {
+		t.Errorf("%q stands beside %q", d.Do, d.Slack.Summary)
+	}
+}

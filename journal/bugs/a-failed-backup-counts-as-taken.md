@@ -1,6 +1,6 @@
 # A backup that could not be saved counts as taken
 
-**Open.** `HomewardBackupOld` stays quiet for as long as such runs go on.
+**Mended.** `HomewardBackupOld` stayed quiet for as long as such runs went on.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A node notes a backup once it has sent the last page, which is before the comman
 
 ## Fix
 
-None has been tried. The command must tell a node once its manifest is synced, and the API has no call for that.
+`ReadLog` counts nothing. Once the backup is saved, the command calls `NoteBackup` at every node that answers. If none hears, it warns, and the alert may fire in vain.
 
 ## Test
 
-`TestALogThatWasReadButNotSavedIsNoBackup`, which is expected to fail.
+`TestALogThatWasReadButNotSavedIsNoBackup` and `TestASavedBackupCountsFromWhenItBegan`.
 
 ## Cost
 
-The newest backup may be far older than `status` says.
+A survey and one call to each node, for each backup. Backups by an older command, or by a program that only calls `ReadLog`, are no longer counted.

@@ -1,6 +1,6 @@
 # During a halt, the console shows the sign that bets go on
 
-**Open.** Its words are right.
+**Mended.** Its words were right.
 
 ## How it showed
 
@@ -12,12 +12,13 @@ The sign follows the gravest trouble's level, and a halt is a warning.
 
 ## Fix
 
-None has been tried. Either a halt becomes an alarm, in `status` too, or the sign goes by whether bets are taken.
+A halt is an alarm, in `status` too. So are funds that are on hold or cannot be reconciled, which also keep bets out until somebody acts.
+A like contradiction went with it: "It is safe to restart one node" is not said if the loss of one would stop a shard.
 
 ## Test
 
-`TestAHaltIsNotShownAsIfBetsWentOn`, which is expected to fail.
+`TestAHaltIsNotShownAsIfBetsWentOn` and `TestARestartThatWouldStopBetsIsNotCalledSafe`.
 
 ## Cost
 
-A glance at the console can miss a halt.
+A script that acts on `diagnosis.level` sees `alarm` during a halt that was meant.

@@ -1,6 +1,6 @@
 # `status` says that shards which wait for room may start by themselves
 
-**Open.** They wait until somebody acts.
+**Mended.** They wait until somebody acts.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ An independent test of monitoring killed North, and let the witness spend its bu
 
 ## Fix
 
-None has been tried. It should look for a full voter that the owner needs.
+It also looks for full voters without which a shard has no majority, as it did for hung disks. The remedy is `make_room`.
 
 ## Test
 
-`TestStatusAsksForRoomWhenOwnersWaitForIt`, which is expected to fail.
+`TestStatusAsksForRoomWhenOwnersWaitForIt`.
 
 ## Cost
 
-An operator may wait while bets are refused.
+None.

@@ -36,7 +36,7 @@ var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"GetEntry ReadAccount ReadAccounts", "bets funds read", ""},
 	{"ListMarkets ListHalts", "trading read", ""},
 	{"ReadFeed", "read", ""},
-	{"ReadLog ResendWithdrawal ResumeFunds", "", ""},
+	{"ReadLog NoteBackup ResendWithdrawal ResumeFunds", "", ""},
 	{"AddNode DrainNode RemoveNode EmptyRegion ReturnRegion Restart CheckRestart CreateToken ListTokens RevokeToken ListActions", "operator", ""},
 	{"Recover", "operator", "operator admin both"},
 	{"Obey peek date", "operator doubted", "operator doubted admin both"},

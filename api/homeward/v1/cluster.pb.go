@@ -363,7 +363,7 @@ type GetStatusResponse struct {
 	Stopped bool `protobuf:"varint,33,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// Absent if its site has no store.
 	Archive *Archive `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
-	// Since the start of the last backup that it served to its end. Absent if it has served none since it started.
+	// Since the start of the last backup that it was told is saved. Absent if it has heard of none since it started.
 	BackupAge     *durationpb.Duration `protobuf:"bytes,41,opt,name=backup_age,json=backupAge,proto3" json:"backup_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -410,6 +410,87 @@ func (x *ReadLogResponse) GetLineage() []byte {
 	return nil
 }
 
+type NoteBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long ago the backup began. It is required, and may not be negative.
+	Age           *durationpb.Duration `protobuf:"bytes,1,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupRequest) Reset() {
+	*x = NoteBackupRequest{}
+	mi := &file_homeward_v1_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupRequest) ProtoMessage() {}
+
+func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupRequest.ProtoReflect.Descriptor instead.
+func (*NoteBackupRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NoteBackupRequest) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
+type NoteBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupResponse) Reset() {
+	*x = NoteBackupResponse{}
+	mi := &file_homeward_v1_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupResponse) ProtoMessage() {}
+
+func (x *NoteBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupResponse.ProtoReflect.Descriptor instead.
+func (*NoteBackupResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_feed_proto_rawDescGZIP(), []int{5}
+}
+
 // LogEntry is one entry of a shard's log.
 type LogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -426,7 +507,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_homeward_v1_feed_proto_msgTypes[4]
+	mi := &file_homeward_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +519,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_feed_proto_msgTypes[4]
+	mi := &file_homeward_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +532,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_homeward_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogEntry) GetShard() uint32 {
@@ -518,16 +599,21 @@ const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\tR\x03end\x12/\n" +
 	"\aentries\x18\x04 \x03(\v2\x15.homeward.v1.LogEntryR\aentries\x12\x18\n" +
 	"\acluster\x18\x05 \x01(\tR\acluster\x12\x18\n" +
-	"\alineage\x18\x06 \x01(\fR\alineageJ\x04\b\x01\x10\x02R\abatches\"`\n" +
+	"\alineage\x18\x06 \x01(\fR\alineageJ\x04\b\x01\x10\x02R\abatches\"@\n" +
+	"\x11NoteBackupRequest\x12+\n" +
+	"\x03age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\x14\n" +
+	"\x12NoteBackupResponse\"`\n" +
 	"\bLogEntry\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index2X\n" +
 	"\vFeedService\x12I\n" +
-	"\bReadFeed\x12\x1c.homeward.v1.ReadFeedRequest\x1a\x1d.homeward.v1.ReadFeedResponse0\x012W\n" +
+	"\bReadFeed\x12\x1c.homeward.v1.ReadFeedRequest\x1a\x1d.homeward.v1.ReadFeedResponse0\x012\xa6\x01\n" +
 	"\rBackupService\x12F\n" +
-	"\aReadLog\x12\x1b.homeward.v1.ReadLogRequest\x1a\x1c.homeward.v1.ReadLogResponse0\x01B=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
+	"\aReadLog\x12\x1b.homeward.v1.ReadLogRequest\x1a\x1c.homeward.v1.ReadLogResponse0\x01\x12M\n" +
+	"\n" +
+	"NoteBackup\x12\x1e.homeward.v1.NoteBackupRequest\x1a\x1f.homeward.v1.NoteBackupResponseB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
 
 var (
 	file_homeward_v1_feed_proto_rawDescOnce sync.Once
@@ -541,35 +627,40 @@ func file_homeward_v1_feed_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_feed_proto_rawDescData
 }
 
-var file_homeward_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_homeward_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_homeward_v1_feed_proto_goTypes = []any{
 	(*ReadFeedRequest)(nil),     // 0: homeward.v1.ReadFeedRequest
 	(*ReadFeedResponse)(nil),    // 1: homeward.v1.ReadFeedResponse
 	(*ReadLogRequest)(nil),      // 2: homeward.v1.ReadLogRequest
 	(*ReadLogResponse)(nil),     // 3: homeward.v1.ReadLogResponse
-	(*LogEntry)(nil),            // 4: homeward.v1.LogEntry
-	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
-	(*Record)(nil),              // 6: homeward.v1.Record
-	(*HaltRecord)(nil),          // 7: homeward.v1.HaltRecord
-	(*Entry)(nil),               // 8: homeward.v1.Entry
-	(*ShardBooks)(nil),          // 9: homeward.v1.ShardBooks
+	(*NoteBackupRequest)(nil),   // 4: homeward.v1.NoteBackupRequest
+	(*NoteBackupResponse)(nil),  // 5: homeward.v1.NoteBackupResponse
+	(*LogEntry)(nil),            // 6: homeward.v1.LogEntry
+	(*durationpb.Duration)(nil), // 7: google.protobuf.Duration
+	(*Record)(nil),              // 8: homeward.v1.Record
+	(*HaltRecord)(nil),          // 9: homeward.v1.HaltRecord
+	(*Entry)(nil),               // 10: homeward.v1.Entry
+	(*ShardBooks)(nil),          // 11: homeward.v1.ShardBooks
 }
 var file_homeward_v1_feed_proto_depIdxs = []int32{
-	5, // 0: homeward.v1.ReadFeedRequest.linger:type_name -> google.protobuf.Duration
-	6, // 1: homeward.v1.ReadFeedResponse.records:type_name -> homeward.v1.Record
-	7, // 2: homeward.v1.ReadFeedResponse.halts:type_name -> homeward.v1.HaltRecord
-	8, // 3: homeward.v1.ReadFeedResponse.entries:type_name -> homeward.v1.Entry
-	9, // 4: homeward.v1.ReadFeedResponse.books:type_name -> homeward.v1.ShardBooks
-	4, // 5: homeward.v1.ReadLogResponse.entries:type_name -> homeward.v1.LogEntry
-	0, // 6: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
-	2, // 7: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
-	1, // 8: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
-	3, // 9: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: homeward.v1.ReadFeedRequest.linger:type_name -> google.protobuf.Duration
+	8,  // 1: homeward.v1.ReadFeedResponse.records:type_name -> homeward.v1.Record
+	9,  // 2: homeward.v1.ReadFeedResponse.halts:type_name -> homeward.v1.HaltRecord
+	10, // 3: homeward.v1.ReadFeedResponse.entries:type_name -> homeward.v1.Entry
+	11, // 4: homeward.v1.ReadFeedResponse.books:type_name -> homeward.v1.ShardBooks
+	6,  // 5: homeward.v1.ReadLogResponse.entries:type_name -> homeward.v1.LogEntry
+	7,  // 6: homeward.v1.NoteBackupRequest.age:type_name -> google.protobuf.Duration
+	0,  // 7: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
+	2,  // 8: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
+	4,  // 9: homeward.v1.BackupService.NoteBackup:input_type -> homeward.v1.NoteBackupRequest
+	1,  // 10: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
+	3,  // 11: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
+	5,  // 12: homeward.v1.BackupService.NoteBackup:output_type -> homeward.v1.NoteBackupResponse
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_feed_proto_init() }
@@ -587,7 +678,7 @@ func file_homeward_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_feed_proto_rawDesc), len(file_homeward_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -33,9 +33,6 @@ func TestANodeThatCanGetNoBetAnsweredIsNotReady(t *testing.T) {
 }
 
 func TestStatusAsksForRoomWhenOwnersWaitForIt(t *testing.T) {
-	if knownissue.StillFails(t, "stopped-for-room-may-start-by-themselves", "may start again by themselves") {
-		return
-	}
 	if do := stoppedForRoom(t).survey().Diagnose(false).Do.String(); !strings.Contains(do, "room") {
 		t.Errorf("status advises: %s", do)
 	}

@@ -124,8 +124,8 @@ func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLo
 		return tooManyBackups.err()
 	}
 	defer reader.backups.release(1)
-	plan, told, began := s.backend.Status().Plan, false, time.Now()
-	err := s.run(ctx, reader.backupTurns, plan, req.Msg, new(feed.Stream), func(entries []feed.Entry, cursor, end string) (err error) {
+	plan, told := s.backend.Status().Plan, false
+	return s.run(ctx, reader.backupTurns, plan, req.Msg, new(feed.Stream), func(entries []feed.Entry, cursor, end string) (err error) {
 		page := &pb.ReadLogResponse{Entries: each(entries, encodeLogEntry), Cursor: cursor, End: end}
 		if !told {
 			page.Cluster, told = s.config.Cluster, true
@@ -135,10 +135,6 @@ func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLo
 		}
 		return out.Send(page)
 	})
-	if err == nil {
-		s.keeping.lastBackup.Store(began.Unix())
-	}
-	return err
 }
 
 func encodeLogEntry(e feed.Entry) *pb.LogEntry {

@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -21,7 +24,7 @@ type Keeper interface {
 	FullIn() time.Duration    // Zero if its disk is not filling.
 }
 
-// keeping adds that to the status, with the last backup that this node served.
+// keeping adds that to the status, with the last backup that this node has heard of.
 type keeping struct {
 	keeper     Keeper
 	lastBackup atomic.Int64 // When it began, in seconds since 1970.
@@ -30,8 +33,18 @@ type keeping struct {
 func (k *keeping) init(keeper Keeper, metrics prometheus.Registerer) {
 	k.keeper = keeper
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "homeward_backup_timestamp_seconds", Help: "When the last backup that this node served to its end began. Zero if it has served none since it started.",
+		Name: "homeward_backup_timestamp_seconds", Help: "When the last backup that was saved began. Zero if this node has heard of none since it started.",
 	}, func() float64 { return float64(k.lastBackup.Load()) })
+}
+
+// NoteBackup takes an age and not a time, so that a caller's fast clock cannot put off the alert.
+func (s feedService) NoteBackup(_ context.Context, req *connect.Request[pb.NoteBackupRequest]) (*connect.Response[pb.NoteBackupResponse], error) {
+	age := req.Msg.Age
+	if !age.IsValid() || age.AsDuration() < 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("age must say how long ago the backup began"))
+	}
+	s.keeping.lastBackup.Store(time.Now().Add(-age.AsDuration()).Unix())
+	return connect.NewResponse(new(pb.NoteBackupResponse)), nil
 }
 
 func (k *keeping) addTo(m *pb.GetStatusResponse) {

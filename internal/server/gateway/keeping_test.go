@@ -3,18 +3,16 @@ package gateway
 import (
 	"io"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func TestALogThatWasReadButNotSavedIsNoBackup(t *testing.T) {
-	if knownissue.StillFails(t, "a-failed-backup-counts-as-taken", "counts as a backup") {
-		return
-	}
 	h := start(t, accept)
 	s, err := h.grpc.NewStream(authorized(t.Context()), &grpc.StreamDesc{ServerStreams: true}, homewardv1connect.BackupServiceReadLogProcedure)
 	must(t, err)
@@ -28,5 +26,21 @@ func TestALogThatWasReadButNotSavedIsNoBackup(t *testing.T) {
 	}
 	if h.server.keeping.lastBackup.Load() != 0 {
 		t.Error("nothing was saved, and it counts as a backup")
+	}
+}
+
+func TestASavedBackupCountsFromWhenItBegan(t *testing.T) {
+	h := start(t, accept)
+	note := func(age *durationpb.Duration) error {
+		return h.grpc.Invoke(authorized(t.Context()), homewardv1connect.BackupServiceNoteBackupProcedure, &pb.NoteBackupRequest{Age: age}, new(pb.NoteBackupResponse))
+	}
+	for _, bad := range []*durationpb.Duration{nil, durationpb.New(-time.Hour)} {
+		if note(bad) == nil || h.server.keeping.lastBackup.Load() != 0 {
+			t.Errorf("an age of %v was taken", bad)
+		}
+	}
+	must(t, note(durationpb.New(time.Hour)))
+	if age := time.Since(time.Unix(h.server.keeping.lastBackup.Load(), 0)); age.Truncate(time.Hour) != time.Hour {
+		t.Errorf("it began an hour ago, and its age is %v", age)
 	}
 }

@@ -39,6 +39,9 @@ const (
 	FeedServiceReadFeedProcedure = "/homeward.v1.FeedService/ReadFeed"
 	// BackupServiceReadLogProcedure is the fully-qualified name of the BackupService's ReadLog RPC.
 	BackupServiceReadLogProcedure = "/homeward.v1.BackupService/ReadLog"
+	// BackupServiceNoteBackupProcedure is the fully-qualified name of the BackupService's NoteBackup
+	// RPC.
+	BackupServiceNoteBackupProcedure = "/homeward.v1.BackupService/NoteBackup"
 )
 
 // FeedServiceClient is a client for the homeward.v1.FeedService service.
@@ -134,6 +137,8 @@ type BackupServiceClient interface {
 	// ReadLog is ReadFeed without follow, and with each shard's log as it is stored.
 	// It includes the elections and the cluster's record of itself, which the feed leaves out.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.ServerStreamForClient[v1.ReadLogResponse], error)
+	// NoteBackup tells this node that a whole backup has been saved. Only then do its status and its metrics count one.
+	NoteBackup(context.Context, *connect.Request[v1.NoteBackupRequest]) (*connect.Response[v1.NoteBackupResponse], error)
 }
 
 // NewBackupServiceClient constructs a client for the homeward.v1.BackupService service. By default,
@@ -153,12 +158,19 @@ func NewBackupServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(backupServiceMethods.ByName("ReadLog")),
 			connect.WithClientOptions(opts...),
 		),
+		noteBackup: connect.NewClient[v1.NoteBackupRequest, v1.NoteBackupResponse](
+			httpClient,
+			baseURL+BackupServiceNoteBackupProcedure,
+			connect.WithSchema(backupServiceMethods.ByName("NoteBackup")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // backupServiceClient implements BackupServiceClient.
 type backupServiceClient struct {
-	readLog *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
+	readLog    *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
+	noteBackup *connect.Client[v1.NoteBackupRequest, v1.NoteBackupResponse]
 }
 
 // ReadLog calls homeward.v1.BackupService.ReadLog.
@@ -166,11 +178,18 @@ func (c *backupServiceClient) ReadLog(ctx context.Context, req *connect.Request[
 	return c.readLog.CallServerStream(ctx, req)
 }
 
+// NoteBackup calls homeward.v1.BackupService.NoteBackup.
+func (c *backupServiceClient) NoteBackup(ctx context.Context, req *connect.Request[v1.NoteBackupRequest]) (*connect.Response[v1.NoteBackupResponse], error) {
+	return c.noteBackup.CallUnary(ctx, req)
+}
+
 // BackupServiceHandler is an implementation of the homeward.v1.BackupService service.
 type BackupServiceHandler interface {
 	// ReadLog is ReadFeed without follow, and with each shard's log as it is stored.
 	// It includes the elections and the cluster's record of itself, which the feed leaves out.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest], *connect.ServerStream[v1.ReadLogResponse]) error
+	// NoteBackup tells this node that a whole backup has been saved. Only then do its status and its metrics count one.
+	NoteBackup(context.Context, *connect.Request[v1.NoteBackupRequest]) (*connect.Response[v1.NoteBackupResponse], error)
 }
 
 // NewBackupServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -186,10 +205,18 @@ func NewBackupServiceHandler(svc BackupServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(backupServiceMethods.ByName("ReadLog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	backupServiceNoteBackupHandler := connect.NewUnaryHandler(
+		BackupServiceNoteBackupProcedure,
+		svc.NoteBackup,
+		connect.WithSchema(backupServiceMethods.ByName("NoteBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/homeward.v1.BackupService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BackupServiceReadLogProcedure:
 			backupServiceReadLogHandler.ServeHTTP(w, r)
+		case BackupServiceNoteBackupProcedure:
+			backupServiceNoteBackupHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -201,4 +228,8 @@ type UnimplementedBackupServiceHandler struct{}
 
 func (UnimplementedBackupServiceHandler) ReadLog(context.Context, *connect.Request[v1.ReadLogRequest], *connect.ServerStream[v1.ReadLogResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.BackupService.ReadLog is not implemented"))
+}
+
+func (UnimplementedBackupServiceHandler) NoteBackup(context.Context, *connect.Request[v1.NoteBackupRequest]) (*connect.Response[v1.NoteBackupResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.BackupService.NoteBackup is not implemented"))
 }
