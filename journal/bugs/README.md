@@ -23,7 +23,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [One token's bulk work shares an owner's queues with others' bets and suspensions](bulk-work-needs-no-credit.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
-- [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)
 - [A node that cannot know of a revocation obeys the revoked operator's token](a-lone-node-obeys-a-revoked-operator.md)
 - [A sender that was frozen with its owner gets a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 - [Nodes that a salvage gave up go on if they never hear of it](given-up-nodes-never-hear.md)
@@ -473,6 +472,7 @@ These, and all below, are mended.
 - [A backup that could not be saved counts as taken](a-failed-backup-counts-as-taken.md)
 - [`status` says that shards which wait for room may start by themselves](stopped-for-room-may-start-by-themselves.md)
 - [During a halt, the console shows the sign that bets go on](a-halt-is-only-a-warning.md)
+- [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -1,6 +1,6 @@
 # `/readyz` says 200 at a node that can get no bet answered
 
-**Open.** It does so for as long as that lasts.
+**Mended.** It did so for as long as that lasted.
 
 ## How it showed
 
@@ -12,12 +12,13 @@ An independent test of monitoring killed North, and let the witness spend its bu
 
 ## Fix
 
-None has been tried. Stock clients call only ready nodes, so a fix must leave them a way to read and to suspend.
+An owner's heartbeat says if it refuses bets for want of room or of the other region. A node is not ready if every owner that it reaches says so.
+A backlog does not count, since it passes by itself. The flag is a spare value of the role, which protocol 12 reads as an owner, so it needs no gate.
 
 ## Test
 
-`TestANodeThatCanGetNoBetAnsweredIsNotReady`, which is expected to fail.
+`TestANodeThatCanGetNoBetAnsweredIsNotReady` and `TestNoNodeIsReadyWhileOwnersWaitForARegion`.
 
 ## Cost
 
-A monitor that watches only `/readyz` misses the stop.
+No node is ready then, although reads and suspensions may still work. A client must call an unready node for those, as the shipped HAProxy does.

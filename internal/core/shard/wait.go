@@ -13,6 +13,8 @@ import (
 // Wait says why a shard takes no bets, as far as one replica can tell. The zero value means that it does.
 type Wait struct {
 	Reason Reason
+	// NoRoom is for Refusing. Unlike a backlog, full disks do not pass by themselves.
+	NoRoom bool
 
 	// The rest is for NoOwner. The lists name the voters that stand between the shard and an election.
 	Silent, Stalled, Full, Restarted, Amnesiac []topology.NodeID
@@ -20,6 +22,9 @@ type Wait struct {
 	// Informed is a peer that knows of later voters than these, so that its account is the one to go by.
 	Informed topology.NodeID
 }
+
+// OwnerIsBlocked reports whether the owner refuses every bet until a disk has room or a region is back.
+func (w *Wait) OwnerIsBlocked() bool { return w.NoRoom || w.Reason == AwaitsRegion }
 
 // Reason is the kind of a Wait.
 type Reason uint8
@@ -79,7 +84,7 @@ func (o *outlook) waitingFor() (Wait, string) {
 	case t != nil && !o.trust.vouched():
 		return because(OwnerCatchingUp, "its owner is catching up after a restart, at entry %d of %d", o.log.synced, o.trust.vouchedBy)
 	case t != nil && t.whyRefusing() != "":
-		return because(Refusing, "refusing bets, because %s", t.whyRefusing())
+		return Wait{Reason: Refusing, NoRoom: t.room().whyFull() != ""}, "refusing bets, because " + t.whyRefusing()
 	case t != nil:
 		return Wait{}, ""
 	case o.saver.exhausted:

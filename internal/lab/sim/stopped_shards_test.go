@@ -22,14 +22,26 @@ func stoppedForRoom(t *testing.T) *story {
 }
 
 func TestANodeThatCanGetNoBetAnsweredIsNotReady(t *testing.T) {
-	if knownissue.StillFails(t, "ready-while-no-bet-is-taken", "says that it is ready") {
-		return
-	}
 	for _, n := range stoppedForRoom(t).nodes("south-1,south-2") {
 		if n.process.host.Status().Ready {
 			t.Errorf("%v says that it is ready", n.id)
 		}
 	}
+}
+
+func TestNoNodeIsReadyWhileOwnersWaitForARegion(t *testing.T) {
+	s := &story{T: t}
+	expect := func(ready bool) {
+		for _, n := range s.nodes("south-1,witness-1") {
+			if st := n.process.host.Status(); st.Ready != ready {
+				t.Errorf("%v should be ready: %v, and says %q", n.id, ready, st.NotReady)
+			}
+		}
+	}
+	s.play("cluster 1+1+1 never \n crash north-1 \n run 5s")
+	expect(false)
+	s.play("start north-1 \n run 10s")
+	expect(true)
 }
 
 func TestStatusAsksForRoomWhenOwnersWaitForIt(t *testing.T) {
