@@ -185,7 +185,10 @@ type answerBook map[uint64]shard.Answer
 func (as answerBook) Answer(tag uint64, a *shard.Answer) { as[tag] = *a }
 
 // ask sends valid requests to one node, all at once, and returns their answers.
-func (n *diskNode) ask(reqs ...ledger.Request) answerBook {
+func (n *diskNode) ask(reqs ...ledger.Request) answerBook { return n.askWithTokens(1, reqs) }
+
+// askWithTokens deals the requests out to so many tokens, since one alone may have only some thousands of changes open.
+func (n *diskNode) askWithTokens(tokens int, reqs []ledger.Request) answerBook {
 	answers, calls := answerBook{}, make([]shard.Call, len(reqs))
 	for i, req := range reqs {
 		if req.IsOfHalt() {
@@ -193,7 +196,7 @@ func (n *diskNode) ask(reqs ...ledger.Request) answerBook {
 		} else {
 			n.c.must(req.Validate())
 		}
-		calls[i] = shard.Call{Request: req, Ticket: shard.Ticket{Caller: answers, Tag: uint64(i)}}
+		calls[i] = shard.Call{Request: req, Token: uint16(i % tokens), Ticket: shard.Ticket{Caller: answers, Tag: uint64(i)}}
 	}
 	n.Submit(calls)
 	for deadline := n.c.now + 10*time.Second; len(answers) < len(reqs); n.c.run(clusterTick) {

@@ -213,7 +213,7 @@ func (n *diskNode) createInABurst() (created []string) {
 	for i := range burstMarkets {
 		creations = append(creations, creationOf(fmt.Sprint("north.m", i)))
 	}
-	for i, a := range n.ask(creations...) {
+	for i, a := range n.askWithTokens(2, creations) {
 		if a.Code == shard.OK {
 			created = append(created, creations[i].Market)
 		}
