@@ -24,6 +24,8 @@ It now reads every entry that the old index covers before it drops any of that. 
 - A later start reads that one entry. If it can, and all the others, it replays. If it cannot, or no store answers, it carries on.
 - Any replay ends in a checkpoint once it has passed the evicted volumes, so that the next start needs no store.
 
+The first build of this missed that a copy had come if its store still lacked an earlier volume, and so refused every bet for good. An independent test of upgrades found that.
+
 A kept run may still lack the link of a total, or a row that the old build lost before a merge. Nothing but the lost entry could show that. A node that is restarted while it waits for its peers does not wait again.
 
 ## Test

@@ -176,7 +176,7 @@ func (x *shardIndex) lookForAwaited() {
 	if _, err := shard.WithStores(x.source.log).Entries(entry, entry+1, 0); err != nil {
 		return
 	}
-	if lost, err := x.store.LostThrough(x.id); err == nil && lost != entry { // Until then, an evicted entry's copy is only in memory.
+	if lost, err := x.store.LostThrough(x.id); (err == nil || lost != 0) && lost != entry { // Until then, an evicted entry's copy is only in memory.
 		x.fail(fmt.Errorf("%w: it stems from build 2920495c, and entry %d can now be replayed", ErrDamaged, entry))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // newOldOwner has three runs of format 6, of ten entries each.
@@ -105,6 +106,29 @@ func TestAnUpgradeStartsWithoutAVolumeThatOnlyAPeerCanGive(t *testing.T) {
 	if x, err := newOldOwner(t).upgrade(15, errDown); err != nil || x.saved != 20 || x.awaited != 15 {
 		t.Fatalf("it restored entry %d, waits for entry %d, and says %v", x.saved, x.awaited, err)
 	}
+}
+
+func TestAnUpgradeStopsWaitingForAMendedEntryWhileAnEarlierOneIsLost(t *testing.T) {
+	o := newOldOwner(t)
+	x, err := o.upgrade(25, volume.ErrNotHere)
+	must(t, err)
+	x.source.log = o // A peer has sent entry 25.
+	scrub := func(lost uint64, storeErr error) error {
+		o.store.LostThrough = func(topology.ShardID) (uint64, error) { return lost, storeErr }
+		o.store.scrubber.looksAt = 0
+		o.store.Scrub()
+		return o.store.Err()
+	}
+	must(t, scrub(25, volume.ErrNotHere)) // The copy has yet to reach the store.
+	must(t, scrub(0, errDown))
+	if err := scrub(5, volume.ErrNotHere); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("once the store has entry 25, it says %v", err)
+	}
+	if x, err = o.upgrade(5, volume.ErrNotHere); err != nil || x.saved != 10 || x.awaited != 5 {
+		t.Fatalf("it then restored entry %d, waits for entry %d, and says %v", x.saved, x.awaited, err)
+	}
+	o.store.DoWithout(x.id, ledger.Span{First: 1, Last: 5})
+	must(t, x.Links(1, allEntries, func(ledger.Link) bool { return true }))
 }
 
 func TestNoOldRunIsKeptThatLacksAKey(t *testing.T) {
