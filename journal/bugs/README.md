@@ -4,6 +4,9 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
+- [An upgrade waits on a store that has no volume of a shard](an-upgrade-waits-on-a-store-with-no-volume.md)
+- [A machine that was replaced from a copy of its own disk is forgotten](a-cloned-machine-is-forgotten.md)
+- [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)

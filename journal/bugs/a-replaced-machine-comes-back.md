@@ -30,7 +30,7 @@ A machine that had rebooted while out of touch was a boot that nobody knew, so i
 If it began later, the operator may have put that disk back on purpose, and it takes over.
 The first build of this stopped a sound node in the simulator's seed 1432, where a peer's clock had frozen. So a node that doubts its clock says nothing.
 
-Two limits remain. A node that has neither met the replacement nor been told cannot know. And a copy of a running machine that had made no write since looks like a restart, so its original is forgotten after 64 more. So the old machine must still be stopped.
+Three limits remain. A node that has neither met the replacement nor been told cannot know. A copy of a running machine that had made no write since looks like a restart, so its original [is forgotten](a-cloned-machine-is-forgotten.md) after 64 more. And an old machine that is started again once it has stopped [displaces its replacement](a-supervised-old-machine-stops-its-replacement.md). So the old machine must still be stopped.
 
 ## Test
 
