@@ -35,6 +35,7 @@ type File struct {
 	byKind  map[string][]client.Request
 	lines   map[client.Key]int
 	amounts map[client.Key]int64
+	kinds   map[int]string // By line.
 }
 
 // row is one line's fields.
@@ -47,7 +48,7 @@ func Read(from io.Reader) (*File, error) {
 		return nil, err
 	}
 	var last int
-	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}}
+	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, kinds: map[int]string{}}
 	err = table.EachRow(bytes.NewReader(text), func(line int, fields []string) error {
 		last = line
 		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]}
@@ -59,6 +60,7 @@ func Read(from io.Reader) (*File, error) {
 			return fmt.Errorf("it has the key of line %d, and only one of them can have been accepted", first)
 		}
 		f.lines[keyOf(request)], f.byKind[r.kind] = line, append(f.byKind[r.kind], request)
+		f.kinds[line] = r.kind
 		f.amounts[keyOf(request)], _ = payments.ParseAmount(r.amount) // It is valid, or there is none.
 		return nil
 	})

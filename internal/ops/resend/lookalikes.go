@@ -37,7 +37,7 @@ func (s *sender) findLookalikes(ctx context.Context) error {
 	}
 	var mu sync.Mutex
 	var refusals []error
-	byKind := map[pb.RecordKind][]payments.Line{} // Each kind may have come from another system.
+	byKind := map[string][]payments.Line{} // Each of the file's kinds may have come from another system.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(booksAtOnce)
 	for b, keys := range inDoubt {
@@ -50,7 +50,9 @@ func (s *sender) findLookalikes(ctx context.Context) error {
 			defer mu.Unlock()
 			for kind, lines := range s.linesOf(keys, held) {
 				refusals = append(refusals, payments.CheckRepeats(lines, held.ofKind(kind), held.bettors))
-				byKind[kind] = append(byKind[kind], lines...)
+				for _, l := range lines {
+					byKind[s.kinds[l.Number]] = append(byKind[s.kinds[l.Number]], l)
+				}
 			}
 			return nil
 		})

@@ -159,6 +159,10 @@ func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 	} {
 		b.command(fails, b.resend(sound+lines+"\n"), "line 4", want)
 	}
+	const rounded = sound + "deposit,,north.ana,123456789012345000,5,,\n"
+	for _, whole := range []string{"withdrawal,,north.ana,987654321098765432,1,,\n", "freeze,,north.cy,987654321098765432,,,\n"} {
+		b.command(fails, b.resend(rounded+whole), "line 4", "only zeros after 15 digits")
+	}
 	if a := b.account("north.ana"); a.Balance != 100 {
 		t.Errorf("the refusals left %v", a)
 	}
