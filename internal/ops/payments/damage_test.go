@@ -196,6 +196,24 @@ func TestEveryRespeltLineOfAPaidFileIsNamed(t *testing.T) {
 	}
 }
 
+func TestAnUntouchedFileMayPayAnAccountTheSameAmountTwice(t *testing.T) {
+	for _, ids := range [][]string{
+		{"202701090010", "202701090011"},
+		{"1799494000100", "1799494000137"},
+		{"1799494000100000000", "1799494000137000001"},
+		{"7.1", "7.12"},
+		{"2027-1", "2027-1901"},
+		{"2027-01-09", "2027-01-09-2"},
+		{"2027-01-09T10:15:20Z", "2027-01-09T10:20:15.345Z"},
+	} {
+		for _, ledger := range []map[key]int64{nil, paid500(ids[0]), paid500(ids[1])} {
+			if err := refusal(t, ledger, Options{}, 500, ids...); err != nil {
+				t.Errorf("%v after %v: %v", ids, ledger, err)
+			}
+		}
+	}
+}
+
 func TestASecondPaymentOfTheSameAmountIsMade(t *testing.T) {
 	for _, pair := range [][2]key{
 		{{"ana", "win-11"}, {"ana", "win-12"}},

@@ -11,6 +11,7 @@ import (
 var (
 	wordOrNumeral     = regexp.MustCompile(`[a-z]+|\d+`)
 	fullYear          = regexp.MustCompile(`^(?:19|20)(\d\d)$`)
+	isoDate           = regexp.MustCompile(`^(?:19|20)\d\d-\d`)
 	serialDate        = regexp.MustCompile(`^(?:\d{5}(?:\.\d+)?|0\.\d+)$`)
 	fractionOfASecond = regexp.MustCompile(`(:\d\d)\.\d+`)
 	timeMarks         = []string{"t", "z", "am", "pm"}
@@ -89,8 +90,23 @@ func sameDate(was, now string) bool {
 		return false
 	case pattern(was) == pattern(now):
 		return slices.Equal(a, b)
+	case isoDate.MatchString(was) && isoDate.MatchString(now):
+		return extendsDate(was, now) || extendsDate(now, was)
 	}
 	return hasParts(a, b) || hasParts(b, a)
+}
+
+// extendsDate takes two dates whose parts are in the same order. It reports
+// whether the first is the second, but for its day or its time.
+func extendsDate(long, short string) bool {
+	parts := func(name string) []string {
+		return numerals.FindAllString(fractionOfASecond.ReplaceAllString(name, "$1"), -1)
+	}
+	a, b := parts(long), parts(short)
+	if len(a) > len(b) && (len(a) == 3 || strings.Contains(long, ":")) {
+		a = a[:len(b)]
+	}
+	return slices.EqualFunc(a, b, func(x, y string) bool { return strings.TrimLeft(x, "0") == strings.TrimLeft(y, "0") })
 }
 
 // hasParts reports whether a date has all the wanted parts, in any order. A word may be a month in another language.

@@ -155,10 +155,15 @@ const (
 
 // roundings returns the number, and all that it could become by losing its last digits.
 func (n number) roundings() []number {
-	all, fewest := []number{n}, max(n.point, 1)
 	if n.point > exactDigits {
-		fewest = 3 // As in 1.23E+17.
+		return n.roundingsTo(3) // As in 1.23E+17.
 	}
+	return n.roundingsTo(max(n.point, 1))
+}
+
+// roundingsTo returns the number, and its roundings that keep at least so many digits.
+func (n number) roundingsTo(fewest int) []number {
+	all := []number{n}
 	for keep := fewest; keep < len(n.digits) && keep <= floatDigits; keep++ {
 		kept, _ := strconv.ParseUint(n.digits[:keep], 10, 64)
 		all = append(all, newNumber(n.sign, n.digits[:keep], n.point))
@@ -174,4 +179,20 @@ func sameNumber(a, b string) bool {
 	x, isX := parseNumber(a)
 	y, isY := parseNumber(b)
 	return isX && isY && (slices.Contains(x.roundings(), y) || slices.Contains(y.roundings(), x))
+}
+
+// areTwoNumbers reports whether both names are numbers, and a spreadsheet left to itself saves neither as the other.
+func areTwoNumbers(a, b string) bool {
+	return isNumber(a) && isNumber(b) && !roundsByDefault(a, b) && !roundsByDefault(b, a)
+}
+
+// roundsByDefault takes two numbers. A cell with no format keeps 15 digits, unless it shows an exponent or has too long a fraction.
+func roundsByDefault(was, now string) bool {
+	x, _ := parseNumber(was)
+	y, _ := parseNumber(now)
+	longFraction := len(x.digits) > x.point && len(was) > exactDigits
+	if longFraction || strings.ContainsAny(now, "eE") {
+		return slices.Contains(x.roundings(), y)
+	}
+	return slices.Contains(x.roundingsTo(shownDigits), y)
 }

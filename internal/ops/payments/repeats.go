@@ -118,6 +118,8 @@ func (s *repeats) isListedTwice(r row, other payment) bool {
 		return true
 	case r.account != other.account && s.bettors[r.account] && s.bettors[other.account]:
 		return false
+	case areTwoNumbers(r.account, other.account), areTwoNumbers(r.requestID, other.requestID):
+		return false
 	}
 	return r.amount == other.amount && r.hasValuesOf(other)
 }
