@@ -52,14 +52,14 @@ func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error
 		return Swept{}, err
 	}
 	meant := func(s *Suspension) bool {
-		otherPrefix := strings.HasPrefix(s.RequestId, blanketTagStart) && !strings.HasPrefix(s.RequestId, blanketTag(prefix))
+		otherPrefix := hasPrefixTag(s) && !strings.HasPrefix(s.RequestId, blanketTag(prefix))
 		if prefix != "" && (otherPrefix || s.RequestId == severalSeries) {
 			return false
 		}
 		return s.Blanket && !s.Since.AsTime().After(called)
 	}
 	if prefix != "" {
-		if err := checkOneToken(markets, meant); err != nil {
+		if err := checkOneMaker(markets, meant); err != nil {
 			return Swept{Left: markets}, err
 		}
 	}
@@ -81,16 +81,22 @@ func (c *Client) byClustersClock(ctx context.Context, moment time.Time) (time.Ti
 	return moment, nil
 }
 
-func checkOneToken(markets []*Market, meant func(*Suspension) bool) error {
-	first := ""
+func hasPrefixTag(s *Suspension) bool { return strings.HasPrefix(s.RequestId, blanketTagStart) }
+
+// checkOneMaker refuses to choose between two tokens' suspensions, or between one of this prefix and one whose prefix is unknown.
+// It would not do to end only the former, since a retry would then end the latter.
+func checkOneMaker(markets []*Market, meant func(*Suspension) bool) error {
+	var first *Suspension
 	for _, m := range markets {
 		for _, s := range m.Suspensions {
 			switch {
 			case !meant(s), s.AskedBy == "":
-			case first == "":
-				first = s.AskedBy
-			case s.AskedBy != first:
-				return fmt.Errorf("%w: both %s and %s have suspended these markets, so name the suspension to end", ErrConflict, first, s.AskedBy)
+			case first == nil:
+				first = s
+			case s.AskedBy != first.AskedBy:
+				return fmt.Errorf("%w: both %s and %s have suspended these markets, so name the suspension to end", ErrConflict, first.AskedBy, s.AskedBy)
+			case hasPrefixTag(s) != hasPrefixTag(first):
+				return fmt.Errorf("%w: another client has suspended these markets too, perhaps by another prefix, so name the suspension to end", ErrConflict)
 			}
 		}
 	}

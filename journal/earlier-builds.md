@@ -24,7 +24,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | `recover` [lost bets](bugs/evidence-of-a-commit-is-forgotten.md), if a remaining disk had been put back to a copy | Resolve the bets from between that copy and the recovery |
 | [A replaced machine came back](bugs/a-replaced-machine-comes-back.md) while the regions were cut apart, and both took bets | A node stopped with `homeward.hold` once the cut had healed |
 | After a salvage or a restore, [a rejected bet was accepted with nothing paid](bugs/reconciling-passes-over-a-bad-entry.md) | Reconciling never ended, and funded requests stayed undecided. Restore again from the same source |
-| [The end of a freeze lifted a self-exclusion](bugs/ending-a-freeze-lifts-an-exclusion.md), even [by way of another exclusion](bugs/an-eased-freeze-lifts-an-exclusion.md), or [a reopen ended another suspension](bugs/a-reopen-ends-another-suspension.md) | In the export, look for two accepted stops of one account or market with no reopen between them |
+| [The end of a freeze lifted a self-exclusion](bugs/ending-a-freeze-lifts-an-exclusion.md), even [by way of another exclusion](bugs/an-eased-freeze-lifts-an-exclusion.md), or [a reopen ended another suspension](bugs/a-reopen-ends-another-suspension.md), such as [an older command's](bugs/a-reopen-guesses-a-prefix.md) | In the export, look for two accepted stops of one account or market with no reopen between them |
 | After a loss under an earlier build, and then an upgrade, [a lost reopen ended a new suspension](bugs/an-upgrade-forgets-a-leap.md) | Look among the reopens since the upgrade for a request id from before the loss |
 | An evicted volume [rotted or was lost in a store, unnoticed](bugs/a-store-that-fails-counts-as-a-copy.md) | `homeward verify` on each store |
 | After every disk was put back to a snapshot, [the stores' receipts went back too](bugs/a-rollback-replaces-longer-receipts.md) | Resolve the bets from before you did that |
@@ -32,7 +32,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | After a salvage or a restore, [money was withdrawn or staked twice](bugs/a-loss-lets-money-be-spent-twice.md), [a payout was reversed](bugs/a-lost-penny-reverses-a-payout.md), or [accepted bets were refunded](bugs/refunds-after-a-loss-go-unnamed.md) | Look up the withdrawals and self-exclusions from just before the loss, and resolve its bets. `homeward books check --keys` names the reversals |
 | A local read [stated too late an epoch](bugs/a-local-read-states-a-later-epoch.md) | Nothing records it, and no record was changed |
 | A restore [revived given-up bets if a file was missing](bugs/nothing-shows-where-a-salvage-cut.md) (as did [the first fix](bugs/an-offered-name-places-a-cut.md)), or [missed a history in old pieces](bugs/a-fork-in-old-pieces-goes-unseen.md) | Run `homeward verify` on the old stores with this build |
-| A file paid one line [in two spellings, or again under a name that was cut](bugs/resend-sends-changed-names.md) | Look in an export for equal payments to one account under request ids that are alike |
+| A file paid one line [in two spellings, or again under a name that was cut](bugs/resend-sends-changed-names.md) or [rounded](bugs/a-withdrawal-vouches-for-rounded-deposits.md) | Look in an export for equal payments to one account under request ids that are alike |
 | [The end of a freeze opened an account that had been excluded before it](bugs/an-old-freeze-hides-an-exclusion.md) | Look in statements for an exclusion, a freeze and then a reopen that left the account open |
 | `recover` [went ahead on a copy from a quiet spell, or on disks older than a store](bugs/an-idle-copy-passes-for-the-disk.md) | If you recovered after putting a disk back, compare the ledger with your own records |
 | A list of markets, or a void, [was partly made although its error said otherwise](bugs/more-writes-hide-their-doubt.md). The first fix's check [could pass wrongly](bugs/check-only-passes-an-unread-market.md) | Read the markets of each such call that failed |

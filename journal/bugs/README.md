@@ -81,6 +81,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [With one token, `recover` skipped the stores, and went on from old disks](recover-with-one-token-skips-the-stores.md)
 - [A name that `restore` had offered brought back bets that a salvage gave up](an-offered-name-places-a-cut.md)
 - [`checkOnly` passed a market that it could not read](check-only-passes-an-unread-market.md)
+- [A withdrawal's whole id let rounded deposits be sent](a-withdrawal-vouches-for-rounded-deposits.md)
+- [A reopen of one prefix ended an older command's suspension of another](a-reopen-guesses-a-prefix.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -476,6 +478,7 @@ These, and all below, are mended.
 - [`status` says that shards which wait for room may start by themselves](stopped-for-room-may-start-by-themselves.md)
 - [During a halt, the console shows the sign that bets go on](a-halt-is-only-a-warning.md)
 - [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)
+- [Files that no spreadsheet had touched were refused](untouched-files-are-refused.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

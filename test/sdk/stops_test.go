@@ -95,6 +95,19 @@ func TestAReopenByPrefixEndsOnlyItsOwnSuspensions(t *testing.T) {
 	})
 }
 
+func TestAReopenByPrefixDoesNotGuessThePrefixOfAnotherClientsSuspension(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		own := sweep(t, c, cup, client.Suspended)
+		x.suspendAsOneOfMany(cupWinner, "untagged", own.Changed[0].AskedBy)
+		if swept, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !errors.Is(err, client.ErrConflict) || len(swept.Changed) > 0 {
+			t.Errorf("it changed %v, with the error %v", swept.Changed, err)
+		}
+		_, err := c.ReopenSuspension(t.Context(), cup, own.Suspension)
+		must(t, err)
+		wantOpen(t, c, cupGoals)
+	})
+}
+
 func TestAChangeByPrefixThatIsHalfMadeIsInDoubt(t *testing.T) {
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
 		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool { return r.Market == cupWinner })
