@@ -13,8 +13,12 @@ It refuses, and says which token it lacks, unless another node has read that sto
 
 We did not let one token read a store: it may have been revoked, and a store has every bet.
 
+An independent test of that fix found two new refusals. An empty replacement node refuses every token, which stopped the recovery of a region that was lost with its store. Empty nodes are now not asked.
+And `peek` shared its 2 s with the refusal before it, so a distant operator was refused in a cluster without stores. It now has its own time.
+One gap remains: at 600 ms a call the refusal itself comes too late, and the store is named as one that does not answer.
+
 ## Test
-`TestNoRecoveryGoesOnPastAStoreThatItsTokenMayNotRead`.
+`TestNoRecoveryGoesOnPastAStoreThatItsTokenMayNotRead` and `TestAnEmptyNodesRefusalStopsNoRecovery`.
 
 ## Cost
 In a cluster with a store, `recover` needs the same two tokens as `salvage`, unless the registry's shard has an owner.

@@ -26,14 +26,15 @@ const storePatience = 2 * time.Second
 // It also returns why any store was not compared. That stops no recovery, which is safe unless disks in two sites are bad.
 // But a node's refusal to look does stop it: the store may well be in reach, and the operator can give another token.
 func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unread []error, _ error) {
-	r := newRun(ctx, o, nil, s.Answering())
+	// An empty node reads no store, whatever the token.
+	r := newRun(ctx, o, nil, slices.DeleteFunc(s.Answering(), func(n survey.Node) bool { return n.Generation == "" }))
 	r.o.Report = func(string) {}
 	var refusals sync.Map // By region.
 	r.Call = func(id topology.NodeID, step generation.Request) (generation.Reply, error) {
-		ctx, cancel := context.WithTimeout(ctx, storePatience)
+		brief, cancel := context.WithTimeout(ctx, storePatience)
 		defer cancel()
-		reply, err := o.obey(ctx, r.nodes[id], step)
-		if err != nil && ctx.Err() != nil {
+		reply, err := o.obey(brief, r.nodes[id], step)
+		if err != nil && brief.Err() != nil {
 			return generation.Reply{Store: generation.StoreHangs}, nil
 		}
 		if connect.CodeOf(err) == connect.CodePermissionDenied {
