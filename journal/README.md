@@ -86,7 +86,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 **Speed**
 - [What the fixes cost](what-the-fixes-cost.md): little at the peak or in a region's loss, and a longer wait in an overload.
 - [What became of the bugs that were known at `2920495c`](what-became-of-the-known-bugs.md), with later finds and leads.
-- [What the fixes after `2920495c` cost](what-the-money-fixes-cost.md): some CPU, and about 9 ms of the tail at the peak.
+- [What the fixes after `2920495c` cost](what-the-money-fixes-cost.md): about 9% more CPU.
 - [The baseline](baseline.md), and the same runs now.
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.

@@ -6,57 +6,51 @@ A record, and no decision. It is for whoever tests next, so that no time goes on
 
 | State | Bugs |
 | --- | --- |
-| Mended | K2 to K10 (recovery, salvage, reconciling), K14 (respelt files), K16, K21, K23, K26, K27, K30, K36, K43, K51, K67, K70, K98, K107, K111, K113 |
-| Should follow from another fix, untested | K17 (refunds near the largest balance) |
-| Narrowed, and a known issue with its test | K11 (every disk in reach is old), K32 (a sound disk is called old), K35 (an empty node obeys a revoked operator) |
-| Narrowed, with no test of what is left | K12 (given-up nodes that never hear of it), K13 and K94 (commits that no disk has saved), K18 (text added to an export after a kill), K29 (an owner's own fast clock), K34 (h2spec passes against the package, and misses up to 5 cases against a node), K48, K96, K108, K109, K115 |
-| Not attempted, and a known issue with its test | K1, K33, K47, K54 to K59, K61 to K63, K74, K78 |
-| Not attempted | K15, K19, K20, K22, K24, K25, K28, K31, K37 to K39, K41, K42, K44 to K46, K49, K50, K52, K53, K60, K64 to K66, K69, K71 to K73, K76, K79, K88 to K93, K95, K97, K99 to K106, K110, K112, K114, K116 to K121 |
+| Mended | K2 to K10, K14, K16 to K18, K21, K23, K26, K27, K30, K34, K36, K42, K43, K46, K51, K67, K70, K98, K107, K109 to K111, K113, K114 |
+| A known issue with its test, after an attempt or an argument that no fix exists | K11 and K94 (each with a model), K12, K24, K28, K35, K53, K78 |
+| Argued to have no fix, with no test | K13, K25 and K88, in [the limits of exactly-once](limits-of-exactly-once.md), which names two narrowings that are not built. K37, K38, K95 and K96, in [what a lone node can know](what-a-lone-node-can-know.md) |
+| Narrowed, and a known issue with its test | K32, K61 |
+| Narrowed, with no test of what is left | K39 (one certificate cannot be revoked), K45 (a burst still leaves bets undecided), K48, K102, K108, K115 |
+| Only the pages changed | K15, K97 |
+| Not attempted, and a known issue with its test | K1, K29, K33, K47, K54 to K59, K62, K63, K74 |
+| Attempted in vain | K79, in [places and turns](places-and-turns.md) |
+| Not attempted | K19, K20, K22, K31, K41, K44, K49, K50, K52, K60, K64 to K66, K69, K71 to K73, K76, K89 to K93, K99 to K101, K103 to K106, K112, K116 to K121 |
 | Speed or features, and left | K40, K68, K75, K77, K80 to K87 |
-
-Two got worse. An entry that has rotted in every copy (K1) should now also stop the replay that an upgrade makes, which we have only read. Behind nginx (K102), more calls wait for a dead region.
 
 ## What independent tests have found since
 
-Each was shown on real processes, with a control. About half were found by reading a fix and trying to break it.
+Each was shown on real processes, with a control. About half were found by reading a fix and trying to break it. Those that are mended have their pages in [bugs/](bugs/README.md),
+and those that are open are in [the known issues](../docs/known-issues.md).
 
-| Area | Mended | Open |
-| --- | --- | --- |
-| Reads | `books check` killed the owners of 512 shards. A local read stated a later epoch. Removed selections burst a message | |
-| The index | The upgrade stopped a shard that had lost a volume. A market that had been opened twice still lost bets | An old index that is kept makes later starts need a store |
-| Stores | `mend` saw only four lost volumes. A busy or read-only store hid a rollback. `node restart` went ahead beside a dead store, a wrong URL or a bad endpoint | `serve --check` passes a `data_dir` that is a file, a dangling link or another program's |
-| Restores | An upgrade forgot an earlier restore. A restore preferred an abandoned salvage, or revived a given-up history. `found` took an unmounted store for new. A salvage's names kept changing, and a second one only finished the first | An older store that lacks the first file after a salvage |
-| Members | An emptied region was never ready. A replaced machine was believed by a node that had been rolled back, or that had heard an older list of boots | A list of boots that shares none with a node's own still replaces it, and the ledger can fork. A replaced machine that rebooted out of touch makes its sound replacement exit. `recover` misses a copy made while idle. With `stand_in_after = "never"`, a lost region cannot be replaced elsewhere |
-| Stops | An eased freeze lifted a self-exclusion. Stops burst a message. Nine suspensions of a prefix left markets shut | Ending a freeze from before protocol 13 lifts the exclusion beneath it. An older `reopen --prefix` says that a market is open while another stop holds |
-| Tokens | Two rotten registries vouched for each other. A returning node revived an operator. `roll switch` went on after a failed `roll add`. An old `cluster.json` replaced a new operator's token | A peer that missed a revocation ends the doubt of a node whose registry has rotted. A newer `operator_token` in `cluster.json` is dropped |
-| Proxies | | nginx drops a call that has `Proxy-Connection`, and keeps calling a dead region |
-| SDKs | TypeScript called a cut answer invalid, and sent nulls, dates and misspelt fields. Go's close by prefix was never in doubt, and `SendAll` dropped a request | Go learns no other node from one that is listed with its site |
-| Files | An export that was split after a full disk repeated records. `books resend` paid a plain account twice, ended a halt with no hold, had accepted requests rejected, and took a cut file. Rounded ids were paid twice, and ordinary dated ones refused | Without `--total`, a file that is cut between lines or in its last field is paid as it stands. `books resend` sends a lost line under a rounded id or a respelt account |
+Three rules have been broken by every test that followed a fix to them. They want a simpler design, and not another patch:
+
+- Which boots of a peer a node remembers as replaced.
+- Whether two names in files of payments may be one name that a spreadsheet respelt.
+- What an upgraded node does while it cannot read all of its history.
 
 ## Leads
 
-None of these has been reproduced.
+None of these has been repeated.
 
-- A bad index erases those of all of a node's shards. With an older run damaged, a key that `2920495c` decided twice may get its second record, as it does while that is still in memory. The PostgreSQL export stops at such a market's repeated position.
-- With 1,024 shards, a cursor and an end together should pass the limit on a request.
-- Before the nodes have noticed lost volumes, `mend` exits 0 and changes nothing. `node restart` stays refused once a volume is lost for good.
-- A stale token may disable a restore's guard against a used folder. The planner may misjudge a cluster that was restored before protocol 12. A fork that lies only in old pieces, with no receipt, goes unseen.
-- After a restore, a stop's listed version was once rejected after another stop had ended.
-- `books check`, paused for 35 s, called a healthy node silent. A CSV export that is carried across the upgrade spells an id such as `-x` in two ways.
-- An interrupted `node restart --all`, run again at once, restarted both regions together in one run of six.
+- One run of CI failed among the long tests, and the name of the test was lost. It did not recur in 12 runs of `test/e2e`, nor in 13 of the other long packages but the simulator's. CI's output now ends with what failed.
+- Behind nginx, on starved cores, the Java and TypeScript SDKs left 38 to 63% of requests in doubt for 30 s after a fault. Go and HAProxy left none.
+- With both stores away, under a funded load, `books check` once said that money had not arrived. It passed at rest.
+- The simulator's test of harried reconciling fails its seed 65, which CI does not play. The referee seems to forget the first of two salvages.
+- One `found` among many clusters took over 180 s.
+- A halt that races its own end may answer `already_exists` after it has recorded. An owner that missed the rise to protocol 13 may overwrite a stop.
+- An abandoned salvage's receipts make `recover` refuse sound disks. `status` can advise a `recover` that a node with a lost registry refuses.
+- If `cluster.operator-token` is missing as a salvage ends, the old admin token is saved as the operator's.
+- A salvage or a repair may cut a log below the entry for which an old index was kept. With a volume lost under `2920495c`, `node restart --all` waits for over 200 s.
+- `suspend --prefix` suspends nothing while any shard cannot be listed, and says so. A void with `--timeout 4s` took 16 s to give up.
+- A cluster whose backups have never succeeded raises no alert about them. A halt pages nobody.
+- Java's `read` refuses `CheckRestart` as a write.
 
 ## Tests that an independent check found weaker
 
 | Test | How |
 | --- | --- |
-| The simulator's referee of salvages | It never requires that copied volumes are kept, and takes every refusal as leave to give up |
-| `namedHole`, `checkDropped` | They excuse a stall on any shard, and the frames of any dead boot |
-| `TestWhatASalvageKeeps` | Its rows for stores use a planner that never refuses |
-| `TestASalvageSetsAsideTheVolumeThatItCutsThrough` | It no longer has a volume that is cut through |
-| `FuzzAgainstTheLibrary` | It is stricter for each frame, but compares only 53% of steps |
-| The outside check of funds | It trusts `beginsStop`, and ends the halt itself after `books resend` |
-| The end-to-end test of the books | It excuses every rebuilt refund |
-| `TestAStoreThatHangsCostsFewReadsItsTimeOut` | It no longer plays one probe at a time |
-| `reconcile.pml` | Any negative escrow passes after a loss |
-| The test of a lost registry | It takes any newer copy from a peer |
-| `members.pml` | It lacks the rule for added nodes that never ran |
+| `TestWhileARunWaitsToBeRebuiltOnlyItsBadPagesFail` | Later keys that sort onto a bad page may now be undecided, which is the cost of a fix |
+| `TestThreeReplicasMatchAModel` | A delayed reopen may name an older stop, and it models no merged stops |
+| `twice.pml` | By default its flood of restarts forgets nothing, which hides a known issue |
+| `reconcile.pml` | It no longer asserts directly that the first epoch has no debt |
+| The outside check of a given-up disk | It asks that the disk keeps every entry, where the promise was that it is untouched |

@@ -3,10 +3,10 @@
 2027-01-09. **Stands.**
 
 - **Decision.** Keep every fix. Each page in [bugs/](bugs/README.md) has its own cost.
-- **The number.** At the peak the median is 0.2 to 0.8 ms later, and p99.9 is 7 to 11 ms later. A region's loss is unchanged.
-- **Price.** That tail, and 3 to 17% more CPU for a bet. An upgrade from `2920495c` also [replays each node's whole log](bugs/a-rebuild-joins-two-runs.md).
+- **The number.** At `d6ee7a91` the peak's waits are unchanged. After a region's loss, bets are taken again 12 to 69 ms later.
+- **Price.** About 9% more CPU. An upgrade from `2920495c` also [replays each node's whole log](bugs/a-rebuild-joins-two-runs.md).
 
-## The timing
+## The first timing
 
 Three runs of each, alternated, on a 32-core virtual machine that ran nothing else. Times are in milliseconds unless they say otherwise. No run had a wrong answer.
 
@@ -25,4 +25,17 @@ The tail and the CPU were worse in each of the three pairs, and two runs miss th
 We did not time the fixes one by one. These touch a bet's path: [the index's checks](bugs/a-long-row-spoils-the-index.md), [stops](bugs/a-reopen-ends-another-suspension.md), the decoding of HTTP/2 headers,
 and [the file in which a node keeps what its peers have shown](bugs/evidence-of-a-commit-is-forgotten.md), which a busy node writes every 5 s. That write is our first guess for the tail.
 
-Later commits were not timed. Of those, the numbering of tokens adds a lookup to each call.
+## The second timing
+
+The same drills, after one untimed run of each build, on a quieter host. By then [every write was metered](places-and-turns.md), and an idle disk moved its mark. No run had a wrong answer.
+
+| | `2920495c` | `d6ee7a91` |
+| --- | --- | --- |
+| The peak: p50 | 41.8, 41.7, 41.8 | 41.9, 41.7, 42.0 |
+| p99.9 | 55, 59, 53 | 54, 54, 55 |
+| A region's loss: recovery, s | 0.40, 0.39, 0.37 | 0.41, 0.41, 0.44 |
+| p99.9 around the loss | 378, 382, 349 | 378, 385, 427 |
+| The whole machine's CPU seconds for both drills, with their load and audit | 530, 541, 537 | 572, 585, 606 |
+| Seconds for which its cores waited for its host's | 2, 7, 1 | 2, 2, 2 |
+
+The longer tail did not come back, although nothing was done about it. So the first timing's host probably made it, and our guess was wrong. Later commits were not timed.
