@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -87,14 +88,15 @@ func hasPrefixTag(s *Suspension) bool { return strings.HasPrefix(s.RequestId, bl
 // It would not do to end only the former, since a retry would then end the latter.
 func checkOneMaker(markets []*Market, meant func(*Suspension) bool) error {
 	var first *Suspension
+	var token string // A suspension from before protocol 13 names none.
 	for _, m := range markets {
 		for _, s := range m.Suspensions {
-			switch {
-			case !meant(s), s.AskedBy == "":
-			case first == nil:
-				first = s
-			case s.AskedBy != first.AskedBy:
-				return fmt.Errorf("%w: both %s and %s have suspended these markets, so name the suspension to end", ErrConflict, first.AskedBy, s.AskedBy)
+			if !meant(s) {
+				continue
+			}
+			switch first, token = cmp.Or(first, s), cmp.Or(token, s.AskedBy); {
+			case s.AskedBy != "" && s.AskedBy != token:
+				return fmt.Errorf("%w: both %s and %s have suspended these markets, so name the suspension to end", ErrConflict, token, s.AskedBy)
 			case hasPrefixTag(s) != hasPrefixTag(first):
 				return fmt.Errorf("%w: another client has suspended these markets too, perhaps by another prefix, so name the suspension to end", ErrConflict)
 			}

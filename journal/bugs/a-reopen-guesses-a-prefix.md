@@ -15,9 +15,11 @@ Older commands and other clients record no prefix, and `reopen --prefix` took al
 If it finds both sorts, it lists them and changes nothing. To end only its own would not do, since a retry would then end the others.
 With none of its own it still ends them, as [the manual](../../docs/trading.md) says.
 
+The first fix passed over a suspension from before the upgrade, which names no token. An independent test got a bet past one.
+
 ## Test
 
-`TestAReopenByPrefixDoesNotGuessThePrefixOfAnotherClientsSuspension`.
+`TestAReopenByPrefixDoesNotGuessThePrefixOfAnotherClientsSuspension` and `TestAReopenByPrefixDoesNotGuessThePrefixOfASuspensionFromBeforeTheUpgrade`.
 
 ## Cost
 
