@@ -14,17 +14,29 @@ type Access struct {
 	homewardv1connect.AccessServiceClient
 }
 
-// Access chooses a node that is ready and hears every owner, or else any that answers, which will say what it lacks.
+// Access chooses a node that hears every owner, or else any that answers, which will say what it lacks.
 func (s Surveyor) Access(ctx context.Context) (*Access, error) {
 	found, err := s.Take(ctx)
 	if err != nil {
 		return nil, err
 	}
-	chosen := slices.IndexFunc(found.Nodes, func(n Node) bool { return n.Ready && HearsEveryOwner(n.status) })
-	if chosen < 0 {
-		chosen = max(0, slices.IndexFunc(found.Nodes, func(n Node) bool { return n.Answered() }))
+	return &Access{s.accessAt(bestForAccess(found.Nodes))}, nil
+}
+
+// bestForAccess needs no ready node, since owners that refuse bets may still take a revocation.
+func bestForAccess(nodes []Node) Node {
+	rank := func(n Node) int {
+		switch {
+		case !n.Answered():
+			return 3
+		case !HearsEveryOwner(n.status):
+			return 2
+		case !n.Ready:
+			return 1
+		}
+		return 0
 	}
-	return &Access{s.accessAt(found.Nodes[chosen])}, nil
+	return slices.MinFunc(nodes, func(a, b Node) int { return rank(a) - rank(b) })
 }
 
 // RemovedAt returns when a name was last removed, by the owners' clocks. It is zero if no node says.
