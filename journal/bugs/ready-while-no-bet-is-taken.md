@@ -15,7 +15,7 @@ An independent test of monitoring killed North, and let the witness spend its bu
 An owner's heartbeat says if it refuses bets for want of room or of the other region. A node is not ready if every owner that it reaches says so.
 A backlog does not count, since it passes by itself. The flag is a spare value of the role, which protocol 12 reads as an owner, so it needs no gate.
 
-An independent test of that found two callers that had relied on some node being ready. HAProxy fell back on nodes that merely accept a connection, so half of all suspensions hung in a frozen region. It now keeps a node that gives this reason.
+An independent test of that found two callers that had relied on some node being ready. HAProxy fell back on nodes that merely accept a connection, so without TLS half of all suspensions hung in a frozen region. It now keeps a node that gives this reason.
 And `token revoke` always called the first node, though that was cut off. It now prefers one that hears the owners.
 
 ## Test

@@ -157,7 +157,12 @@ func start(t *testing.T, edits ...string) *proxy {
 // startWithStats also returns the address of the proxy's statistics.
 func startWithStats(t *testing.T, edits ...string) (*proxy, string) {
 	stats := harness.FreeAddress(t)
-	return start(t, append(edits, "\nfrontend homeward", "\nfrontend stats\n    bind "+stats+"\n    stats uri /\n\nfrontend homeward")...), stats
+	return start(t, append(edits, statsAt(stats)...)...), stats
+}
+
+// statsAt is the edit that serves the statistics.
+func statsAt(address string) []string {
+	return []string{"\nfrontend homeward", "\nfrontend stats\n    bind " + address + "\n    stats uri /\n\nfrontend homeward"}
 }
 
 // asOneNode is the cluster as a client sees it that knows only the proxy, and so cannot fail over by itself.

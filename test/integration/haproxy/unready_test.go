@@ -3,6 +3,7 @@ package haproxy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -18,7 +19,8 @@ import (
 )
 
 func TestNoCallGoesToAFrozenRegionWhileTheOwnersRefuseBets(t *testing.T) {
-	p := serve(t, harness.Start(t, rig.Options{Nodes: 3, TLS: true, StandInAfter: "never"}))
+	stats := harness.FreeAddress(t)
+	p := serve(t, harness.Start(t, rig.Options{Nodes: 3, TLS: true, StandInAfter: "never"}), statsAt(stats)...)
 	harness.Must(t, p.Client().CreateMarkets(t.Context(), &client.Market{Id: "south.final", Selections: 2}))
 	p.Fault("pause", "north")
 	defer p.Fault("resume", "north")
@@ -42,6 +44,11 @@ func TestNoCallGoesToAFrozenRegionWhileTheOwnersRefuseBets(t *testing.T) {
 			read := &pb.ReadMarketRequest{Market: "south.final", Consistency: pb.Consistency_CONSISTENCY_LOCAL}
 			if _, err := markets.ReadMarket(ctx, connect.NewRequest(read)); err != nil {
 				return err
+			}
+		}
+		for _, row := range readBackend(t, stats, "south") {
+			if strings.HasPrefix(row["svname"], "south-") && row["status"] != "UP" {
+				return fmt.Errorf("%s is %s, so calls go to any node that accepts a connection", row["svname"], row["status"])
 			}
 		}
 		return nil
