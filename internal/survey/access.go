@@ -14,7 +14,7 @@ type Access struct {
 	homewardv1connect.AccessServiceClient
 }
 
-// Access chooses a node that hears every owner, or else any that answers, which will say what it lacks.
+// Access chooses the node that hears the most owners. If that is not enough, the node will say what it lacks.
 func (s Surveyor) Access(ctx context.Context) (*Access, error) {
 	found, err := s.Take(ctx)
 	if err != nil {
@@ -25,18 +25,21 @@ func (s Surveyor) Access(ctx context.Context) (*Access, error) {
 
 // bestForAccess needs no ready node, since owners that refuse bets may still take a revocation.
 func bestForAccess(nodes []Node) Node {
-	rank := func(n Node) int {
-		switch {
-		case !n.Answered():
-			return 3
-		case !HearsEveryOwner(n.status):
-			return 2
-		case !n.Ready:
-			return 1
+	merit := func(n Node) (points int) {
+		if !n.Answered() {
+			return -1
 		}
-		return 0
+		for _, r := range n.status.GetRoutes() {
+			if r.GetOwner() != "" {
+				points += 2
+			}
+		}
+		if n.Ready {
+			points++
+		}
+		return points
 	}
-	return slices.MinFunc(nodes, func(a, b Node) int { return rank(a) - rank(b) })
+	return slices.MaxFunc(nodes, func(a, b Node) int { return merit(a) - merit(b) })
 }
 
 // RemovedAt returns when a name was last removed, by the owners' clocks. It is zero if no node says.

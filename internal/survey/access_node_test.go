@@ -14,3 +14,12 @@ func TestARevocationGoesToANodeThatHearsTheOwnersWhileNoneIsReady(t *testing.T) 
 		t.Errorf("it goes to %s", got.Name)
 	}
 }
+
+func TestARevocationGoesToNoCutOffNodeWhileAShardIsStopped(t *testing.T) {
+	cutOff := Node{Name: "north-1", status: &pb.GetStatusResponse{Routes: []*pb.Route{{}, {}}}}
+	besideTheStop := Node{Name: "south-2", status: &pb.GetStatusResponse{Routes: []*pb.Route{{Owner: "south-2"}, {}}}}
+	empty := Node{Name: "north-2", status: &pb.GetStatusResponse{}}
+	if got := bestForAccess([]Node{cutOff, empty, besideTheStop}); got.Name != besideTheStop.Name {
+		t.Errorf("it goes to %s", got.Name)
+	}
+}

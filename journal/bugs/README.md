@@ -366,6 +366,7 @@ These, and all below, are mended.
 - [A node whose registry had rotted believed a peer that had missed a revocation](a-stale-peer-ends-a-doubt.md)
 - [One revoked token could stop and read a node that had missed its revocation](one-token-stops-a-lone-node.md)
 - [An early answer in HTTP/2 hid a fault in the rest of its request](an-early-answer-hides-a-fault.md)
+- [A revocation went to a node that was cut off](a-revocation-goes-to-a-cut-off-node.md)
 
 ## Commands and repairs
 - [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)
@@ -484,3 +485,4 @@ These, and all below, are mended.
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
 - [The audit ignored a suspension's mark](audit-ignores-blanket.md)
 - [Checks that failed by chance, or could not fail](checks-that-failed-by-chance.md)
+- [The referee forgot the first of two salvages](the-referee-forgets-the-first-salvage.md)
