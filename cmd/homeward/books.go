@@ -35,8 +35,8 @@ token with the role read. A backup or a store is read whole, and needs no cluste
 	}
 	target := addClusterFlags(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print the findings as JSON")
-	// --keys is off because it may read the whole history (journal/reconciling.md).
-	keys := cmd.Flags().Bool("keys", false, "name each request that was undone or has only one half, from the cluster's history")
+	// --keys is off because it reads the whole history (journal/reconciling.md).
+	keys := cmd.Flags().Bool("keys", false, "name each request that was undone or rebuilt, or has only one half, from the cluster's history")
 	check := func(args []string) (*books.Report, error) {
 		if len(args) > 0 && *keys {
 			return nil, errors.New("--keys is for a running cluster: leave it out")
@@ -53,7 +53,7 @@ token with the role read. A backup or a store is read whole, and needs no cluste
 			return report, err
 		}
 		if err = report.NameUndone(cmd.Context(), sdk); err == nil && *keys {
-			err = report.NameGaps(cmd.Context(), sdk, printInterruption(cmd))
+			err = report.NameFromFeed(cmd.Context(), sdk, printInterruption(cmd))
 		}
 		if err != nil {
 			err = fmt.Errorf("cannot name every request: %w", err)

@@ -480,6 +480,7 @@ These, and all below, are mended.
 - [During a halt, the console shows the sign that bets go on](a-halt-is-only-a-warning.md)
 - [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)
 - [Files that no spreadsheet had touched were refused](untouched-files-are-refused.md)
+- [`books check` named no rebuilt record](books-check-names-no-rebuilt-record.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

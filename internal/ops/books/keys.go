@@ -89,12 +89,9 @@ func (u *Undone) name(ctx context.Context, c *client.Client) error {
 	return nil
 }
 
-// NameGaps fills in the report's Unmatched, by reading the whole feed. It keeps
+// NameFromFeed fills in the report's Unmatched and Rebuilt, by reading the whole feed. It keeps
 // each transfer between two shards with a gap in memory until its other half comes. Under load it also names some that are only on their way.
-func (r *Report) NameGaps(ctx context.Context, cluster Cluster, interrupted func(error)) error {
-	if len(r.Gaps) == 0 {
-		return nil
-	}
+func (r *Report) NameFromFeed(ctx context.Context, cluster Cluster, interrupted func(error)) error {
 	c := &liveCheck{cluster: cluster, interrupted: interrupted, shards: r.shards, unproven: r.left, lone: map[uint64]*loneHalf{}}
 	if err := c.readPass(ctx); err != nil {
 		return err
@@ -103,5 +100,7 @@ func (r *Report) NameGaps(ctx context.Context, cluster Cluster, interrupted func
 		r.Unmatched = append(r.Unmatched, requestOf(h.key, h.sent*int64(h.flow.Sum)))
 	}
 	sortRequests(r.Unmatched)
+	r.Rebuilt = c.rebuilt
+	sortRequests(r.Rebuilt)
 	return nil
 }

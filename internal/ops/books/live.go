@@ -72,6 +72,7 @@ type liveCheck struct {
 	passes   int
 	unproven gaps                 // As the sums have them.
 	lone     map[uint64]*loneHalf // Since the sums, by the transfer's hash.
+	rebuilt  []Request
 }
 
 type loneHalf struct {
@@ -202,12 +203,16 @@ func (c *liveCheck) readPass(ctx context.Context) error {
 func (c *liveCheck) take(page *client.FeedPage) {
 	for _, r := range page.Records {
 		key := ledger.Key{Market: r.Market, Account: r.Account, RequestID: r.RequestId}.As(ledger.Kind(r.Kind))
-		switch {
-		case r.Outcome != client.Accepted || !key.MovesFunds():
-		case r.Kind == client.KindBet:
-			c.see(key, r.Liability, -1)
-		default:
-			c.see(key, r.Amount, 1)
+		if r.Outcome != client.Accepted || !key.MovesFunds() {
+			continue
+		}
+		amount, sent := r.Amount, int64(1)
+		if r.Kind == client.KindBet {
+			amount, sent = r.Liability, -1
+		}
+		c.see(key, amount, sent)
+		if r.Rebuilt {
+			c.rebuilt = append(c.rebuilt, requestOf(key, amount))
 		}
 	}
 	for _, e := range page.Entries {

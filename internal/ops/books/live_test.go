@@ -253,7 +253,7 @@ func TestTheRequestsBehindAGapAreNamed(t *testing.T) {
 	r := check(t, 1, func(b *busy) { b.write(lone) })
 	history := new(client.FeedPage)
 	show(history, []ledger.Record{record(ledger.KindPayoutCredit, "whole", 4), lone, record(ledger.KindPayout, "whole", 4)})
-	err := r.NameGaps(t.Context(), &script{pages: func(int) []*client.FeedPage { return []*client.FeedPage{history} }}, nil)
+	err := r.NameFromFeed(t.Context(), &script{pages: func(int) []*client.FeedPage { return []*client.FeedPage{history} }}, nil)
 	if err != nil || !slices.Equal(r.Unmatched, []Request{{"payout", "south.final", "north.ana", "lone", 9}}) {
 		t.Errorf("got %v and %v", r.Unmatched, err)
 	}

@@ -35,8 +35,10 @@ type Report struct {
 	Gaps       []Gap       `json:"gaps"`
 	Imbalances []Imbalance `json:"imbalances"`
 	Overdrafts []Overdraft `json:"overdrafts"`
-	// Unmatched has the transfers that make the Gaps. Each amount is sent less received. See NameGaps.
+	// Unmatched has the transfers that make the Gaps. Each amount is sent less received. See NameFromFeed.
 	Unmatched []Request `json:"unmatched,omitempty"`
+	// Rebuilt has the accepted requests whose records were lost and made again, with another position and time.
+	Rebuilt []Request `json:"rebuilt,omitempty"`
 
 	shards map[topology.ShardID]*ledger.Books
 	left   gaps
@@ -175,6 +177,9 @@ func (r *Report) Print(w io.Writer) error {
 		for _, request := range u.Requests {
 			fmt.Fprintf(table, "  Undone: %v.\n", request)
 		}
+	}
+	for _, request := range r.Rebuilt {
+		fmt.Fprintf(table, "After a loss, %v, was rebuilt with another position and time.\n", request)
 	}
 	for _, o := range r.Overdrafts {
 		fmt.Fprintf(table, "After a loss, the escrow of %s has a debt of %d: it had paid out stakes that were lost.\n", o.Market, o.Amount)
