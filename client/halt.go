@@ -18,6 +18,9 @@ type (
 	HaltRecord = v1.HaltRecord
 )
 
+// ErrTooManyHalts is the cause of an [*InDoubtError] if each shard that lacks a halt has no room for it. No shard then takes bets.
+var ErrTooManyHalts = errors.New("64 halts are in force, and a shard may have no more")
+
 // Progress says how far SuspendAll, Halt or ReopenAll has got.
 type Progress struct {
 	Halt string // Its id.
@@ -34,7 +37,8 @@ func (c *Client) SuspendAll(ctx context.Context, report func(Progress)) (Progres
 // [Client.ReopenAll] names the same id. It returns nil once every shard has recorded that.
 //
 // A shard that cannot answer holds up no other, and is tried until ctx ends. After an [*InDoubtError], some shards may be
-// halted: call it again with the same id. An id whose halt has been ended is [ErrConflict].
+// halted: call it again with the same id. An id whose halt has been ended is [ErrConflict]. If the call may have halted a shard
+// before it learned that, it is in doubt with that cause: [Client.ReopenAll] then ends the halt everywhere.
 //
 // If report is not nil, it is called after each try that leaves some shards out.
 func (c *Client) Halt(ctx context.Context, id string, report func(Progress)) (Progress, error) {
@@ -76,27 +80,31 @@ func (c *Client) tellEveryShard(ctx context.Context, request haltRequest, report
 	for via := c.firstRegion(); ; via = via.other() {
 		r := c.awaitVia(ctx, via.String(), request)
 		if r.Err != nil && len(p.Unreachable) > 0 {
-			// An earlier pass may have been recorded, whatever became of this one. Only the halt's end settles that.
-			if !errors.Is(r.Err, ErrConflict) {
-				r.Err = inDoubt(request.key(), r.Err)
-			}
-			return p, fmt.Errorf("%w; these shards gave no answer: %v", r.Err, p.Unreachable)
+			// An earlier pass may have been recorded, whatever became of this one.
+			return p, fmt.Errorf("%w; these shards gave no answer: %v", inDoubt(request.key(), r.Err), p.Unreachable)
 		} else if r.Err != nil {
 			return p, r.Err
 		}
 		answered(r)
-		left := r.undecided
-		if before := p.Unreachable; len(before) > 0 {
-			left = slices.DeleteFunc(left, func(shard string) bool { return !slices.Contains(before, shard) })
-		}
-		if p.Unreachable = left; len(left) == 0 {
+		if p.Unreachable = stillLeft(p.Unreachable, r.undecided); len(p.Unreachable) == 0 {
 			return p, nil
+		}
+		if len(stillLeft(p.Unreachable, r.full)) == len(p.Unreachable) {
+			return p, inDoubt(request.key(), ErrTooManyHalts)
 		}
 		if report != nil {
 			report(p)
 		}
 		sleep(ctx, passPause)
 	}
+}
+
+// stillLeft returns the shards that every pass has left out. before is empty at the first.
+func stillLeft(before, now []string) []string {
+	if len(before) == 0 {
+		return now
+	}
+	return slices.DeleteFunc(now, func(shard string) bool { return !slices.Contains(before, shard) })
 }
 
 // inDoubt is for a call of several steps, which fails after one of them may have been recorded.

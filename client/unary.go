@@ -69,7 +69,10 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 		m, err := unary(ctx, s.markets.ResolveAmendment, &v1.ResolveRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
 		return Result{Receipt: Receipt{m.GetRecord(), m.GetDurableIn()}, Err: err}
 	case creation:
-		m, err := unary(ctx, s.markets.CreateMarkets, &v1.CreateMarketsRequest{Markets: r.markets, CheckOnly: r.checkOnly})
+		if r.checkOnly {
+			return Result{Err: s.checkMarkets(ctx, r.markets)}
+		}
+		m, err := unary(ctx, s.markets.CreateMarkets, &v1.CreateMarketsRequest{Markets: r.markets})
 		return Result{created: len(m.GetMarkets()) > 0, Err: err}
 	case statusChanges:
 		m, err := unary(ctx, s.markets.SetMarketStatuses, &v1.SetMarketStatusesRequest{Changes: r})
@@ -86,7 +89,7 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 			return Result{undecided: m.GetUndecided(), resumed: len(m.GetResumed()) > 0, Err: err}
 		}
 		m, err := unary(ctx, s.markets.Halt, &v1.HaltRequest{Halt: r.id, AllowPartial: true})
-		return Result{undecided: m.GetUndecided(), Err: err}
+		return Result{undecided: m.GetUndecided(), full: m.GetFull(), Err: err}
 	case resentWithdrawal:
 		m, err := unary(ctx, s.accounts.ResendWithdrawal, &v1.WithdrawRequest{Account: r.Account, RequestId: r.RequestID, Amount: r.Amount})
 		return Result{Entry: EntryReceipt{m.GetEntry(), m.GetDurableIn()}, Err: err}
@@ -112,6 +115,20 @@ func consistency(local bool) v1.Consistency {
 
 func (s *session) routes(ctx context.Context) (*Status, error) {
 	return unary(ctx, s.cluster.GetStatus, &v1.GetStatusRequest{RoutesOnly: true})
+}
+
+// checkMarkets passes any batch at a node of an earlier release, which judges it, and the token, only as it creates it.
+// Such a node lacks the method, and denies it to all but an admin. It says so only to a small message, so one market goes first.
+func (s *session) checkMarkets(ctx context.Context, markets []*Market) error {
+	_, err := unary(ctx, s.markets.CheckMarkets, &v1.CheckMarketsRequest{Markets: markets[:1]})
+	switch code := connect.CodeOf(err); {
+	case code == connect.CodeUnimplemented, code == connect.CodePermissionDenied:
+		return nil
+	case err != nil:
+		return err
+	}
+	_, err = unary(ctx, s.markets.CheckMarkets, &v1.CheckMarketsRequest{Markets: markets})
+	return err
 }
 
 func unary[Req, Res any](

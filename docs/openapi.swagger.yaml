@@ -397,6 +397,31 @@ paths:
             $ref: '#/definitions/CreateMarketsRequest'
       tags:
         - MarketService
+  /homeward.v1.MarketService/CheckMarkets:
+    post:
+      summary: |-
+        CheckMarkets refuses what CreateMarkets would, and creates nothing. It is for a list of
+        several batches, so that a mistake in a late one does not leave the list half made.
+      operationId: MarketService_CheckMarkets
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/CheckMarketsResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/CheckMarketsRequest'
+      tags:
+        - MarketService
   /homeward.v1.MarketService/SetMarketStatus:
     post:
       summary: |-
@@ -1566,6 +1591,17 @@ definitions:
       betRequestId:
         type: string
         description: The request id of the bet.
+  CheckMarketsRequest:
+    type: object
+    properties:
+      markets:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Market'
+        description: From 1 to 10,000.
+  CheckMarketsResponse:
+    type: object
   CheckRestartRequest:
     type: object
   CheckRestartResponse:
@@ -1600,11 +1636,6 @@ definitions:
           type: object
           $ref: '#/definitions/Market'
         description: From 1 to 10,000.
-      checkOnly:
-        type: boolean
-        description: |-
-          Refuse the batch if it would be refused, but create and return nothing. This is for
-          a list of several batches, so that a mistake in a late one does not leave it half made.
   CreateMarketsResponse:
     type: object
     properties:
@@ -2259,6 +2290,12 @@ definitions:
         description: |-
           The shards that may still take bets, such as north/7. Send the request again, in the
           other region. A shard is done once any answer has left it out.
+      full:
+        type: array
+        items:
+          type: string
+        description: Those of undecided that have 64 halts already. They take no bets,
+          and no other halt until one is ended.
   Item:
     type: object
     properties:

@@ -23,9 +23,13 @@ func addSuspendAll(cmd *cobra.Command, f *requestFlags) {
 	insteadOfOneMarket(cmd, f, "all", "halt every market, and print the halt's id", func(ctx context.Context, c *client.Client, w io.Writer) error {
 		id := cmp.Or(*halt, client.NewRequestID())
 		_, err := c.Halt(ctx, id, waitPrinter(cmd.ErrOrStderr()))
-		switch {
+		switch doubt, inDoubt := errors.AsType[*client.InDoubtError](err); {
 		case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrConflict):
 			return err
+		case inDoubt && errors.Is(doubt.Cause, client.ErrTooManyHalts):
+			return fmt.Errorf("%w, so no market takes bets: to add this one, end some that homeward market reopen --all lists, and run homeward market suspend --all --halt %s", doubt.Cause, id)
+		case inDoubt && errors.Is(doubt.Cause, client.ErrConflict):
+			return fmt.Errorf("%w\nit may first have halted some shards: to end it there too, run %s", doubt.Cause, reopenCommand(id))
 		case err != nil:
 			return fmt.Errorf("some markets may still take bets (%w): to finish, run homeward market suspend --all --halt %s", err, id)
 		case f.json:

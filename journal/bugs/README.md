@@ -83,6 +83,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [`checkOnly` passed a market that it could not read](check-only-passes-an-unread-market.md)
 - [A withdrawal's whole id let rounded deposits be sent](a-withdrawal-vouches-for-rounded-deposits.md)
 - [A reopen of one prefix ended an older command's suspension of another](a-reopen-guesses-a-prefix.md)
+- [A list with an amended market was half made, and an old node took a check for a creation](lists-of-markets.md)
+- [A refused halt gave the wrong reason, or said that it had recorded nothing](a-halt-misreports-its-refusal.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)

@@ -9,7 +9,7 @@ A review of the code found it.
 The check read the node's own replica, and took an undecided read, or a replica that was behind, to mean that the market did not exist.
 
 ## Fix
-With `checkOnly` it asks the owners, and is undecided unless each answers. A real creation still only looks at the node's replica first, since the owners then judge each market, and its error says if others may have been made.
+With `checkOnly`, [now `CheckMarkets`](lists-of-markets.md), it asks the owners, and is undecided unless each answers. A real creation still only looks at the node's replica first, since the owners then judge each market, and its error says if others may have been made.
 
 ## Test
 `TestCheckOnlyPassesNoMarketThatItsOwnerHasNotRead`.

@@ -31,7 +31,7 @@ var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"GetStatus", "bets trading funds read operator doubted", "bets trading funds read operator doubted admin both"},
 	{"GetBet ReadMarket ReadMarkets", "bets trading funds read", ""},
 	{"PlaceBet PlaceBets ResolveBet CancelBet ResolveCancel", "bets", ""},
-	{"CreateMarkets SetMarketStatus SetMarketStatuses AmendMarket AmendMarkets ResolveAmendment Halt Resume", "trading", ""},
+	{"CreateMarkets CheckMarkets SetMarketStatus SetMarketStatuses AmendMarket AmendMarkets ResolveAmendment Halt Resume", "trading", ""},
 	{"ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds Deposit Withdraw SetAccountStatus ResolveEntry", "funds", ""},
 	{"GetEntry ReadAccount ReadAccounts", "bets funds read", ""},
 	{"ListMarkets ListHalts", "trading read", ""},

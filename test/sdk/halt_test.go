@@ -235,3 +235,35 @@ func TestEndingBlanketSuspensionsEndsNoOther(t *testing.T) {
 		wantOpen(t, c, x.ids[2:]...)
 	})
 }
+
+func wantDoubt(t *testing.T, err, cause error) {
+	t.Helper()
+	if doubt, ok := errors.AsType[*client.InDoubtError](err); !ok || !errors.Is(doubt.Cause, cause) {
+		t.Fatalf("got %v, want a doubt caused by %v", err, cause)
+	}
+}
+
+func TestAHaltBeyondTheBoundIsToldWhy(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, _ *exchange, c *client.Client) {
+		var last string
+		for range ledger.MaxHalts {
+			last = suspendAll(t, c)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		p, err := c.SuspendAll(ctx, nil)
+		wantDoubt(t, err, client.ErrTooManyHalts)
+		reopenAll(t, c, last)
+		_, err = c.Halt(t.Context(), p.Halt, nil)
+		must(t, err)
+	})
+}
+
+func TestAHaltThatMeetsItsEndAfterHaltingAShardIsInDoubt(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		x.answer(new(ledger.HaltRequest(ledger.AbortHalt, topology.Shard(topology.North, 0), "h")))
+		time.AfterFunc(time.Second, func() { c.ReopenAll(t.Context(), "h", nil) })
+		_, err := c.Halt(t.Context(), "h", nil)
+		wantDoubt(t, err, client.ErrConflict)
+	})
+}

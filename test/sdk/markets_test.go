@@ -86,6 +86,9 @@ func (x *exchange) answer(r *ledger.Request) *shard.Answer {
 	if r.Op == ledger.Get {
 		return &shard.Answer{Code: shard.NotFound}
 	}
+	if r.Op == ledger.Halt && !l.draft.MayHalt() {
+		return &shard.Answer{Code: shard.Overloaded}
+	}
 	l.draft.KeepOneStatus(x.oneStatus)
 	l.draft.Decide(r, ledger.Micros(time.Now().UnixMicro()))
 	l.log = append(l.log, l.draft.Seal(nil))

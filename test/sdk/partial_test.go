@@ -99,3 +99,15 @@ func TestEveryRequestThatSendAllTakesHasAResult(t *testing.T) {
 		}
 	})
 }
+
+func TestAListWithAnAmendedMarketCreatesNoOther(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		_, err := c.AmendMarket(t.Context(), client.Amendment{Market: x.ids[0], MarketVersion: 1, MaxStake: new(int64(200))})
+		must(t, err)
+		err = c.CreateMarkets(t.Context(), &client.Market{Id: x.ids[0], Selections: 2, MaxStake: 200}, &client.Market{Id: "north.new", Selections: 2})
+		if !errors.Is(err, client.ErrConflict) {
+			t.Errorf("got %v", err)
+		}
+		wantOpen(t, c, x.ids...)
+	})
+}

@@ -81,7 +81,9 @@ type HaltResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that may still take bets, such as north/7. Send the request again, in the
 	// other region. A shard is done once any answer has left it out.
-	Undecided     []string `protobuf:"bytes,1,rep,name=undecided,proto3" json:"undecided,omitempty"`
+	Undecided []string `protobuf:"bytes,1,rep,name=undecided,proto3" json:"undecided,omitempty"`
+	// Those of undecided that have 64 halts already. They take no bets, and no other halt until one is ended.
+	Full          []string `protobuf:"bytes,2,rep,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (*HaltResponse) Descriptor() ([]byte, []int) {
 func (x *HaltResponse) GetUndecided() []string {
 	if x != nil {
 		return x.Undecided
+	}
+	return nil
+}
+
+func (x *HaltResponse) GetFull() []string {
+	if x != nil {
+		return x.Full
 	}
 	return nil
 }
@@ -508,9 +517,10 @@ const file_homeward_v1_halt_proto_rawDesc = "" +
 	"\x16homeward/v1/halt.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"F\n" +
 	"\vHaltRequest\x12\x12\n" +
 	"\x04halt\x18\x01 \x01(\tR\x04halt\x12#\n" +
-	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\",\n" +
+	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\"@\n" +
 	"\fHaltResponse\x12\x1c\n" +
-	"\tundecided\x18\x01 \x03(\tR\tundecided\"H\n" +
+	"\tundecided\x18\x01 \x03(\tR\tundecided\x12\x12\n" +
+	"\x04full\x18\x02 \x03(\tR\x04full\"H\n" +
 	"\rResumeRequest\x12\x12\n" +
 	"\x04halt\x18\x01 \x01(\tR\x04halt\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\"H\n" +

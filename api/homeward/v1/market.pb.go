@@ -79,10 +79,7 @@ func (Consistency) EnumDescriptor() ([]byte, []int) {
 type CreateMarketsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 10,000.
-	Markets []*Market `protobuf:"bytes,1,rep,name=markets,proto3" json:"markets,omitempty"`
-	// Refuse the batch if it would be refused, but create and return nothing. This is for
-	// a list of several batches, so that a mistake in a late one does not leave it half made.
-	CheckOnly     bool `protobuf:"varint,2,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
+	Markets       []*Market `protobuf:"bytes,1,rep,name=markets,proto3" json:"markets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,13 +119,6 @@ func (x *CreateMarketsRequest) GetMarkets() []*Market {
 		return x.Markets
 	}
 	return nil
-}
-
-func (x *CreateMarketsRequest) GetCheckOnly() bool {
-	if x != nil {
-		return x.CheckOnly
-	}
-	return false
 }
 
 type CreateMarketsResponse struct {
@@ -176,6 +166,87 @@ func (x *CreateMarketsResponse) GetMarkets() []*Market {
 	return nil
 }
 
+type CheckMarketsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 10,000.
+	Markets       []*Market `protobuf:"bytes,1,rep,name=markets,proto3" json:"markets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckMarketsRequest) Reset() {
+	*x = CheckMarketsRequest{}
+	mi := &file_homeward_v1_market_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckMarketsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckMarketsRequest) ProtoMessage() {}
+
+func (x *CheckMarketsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckMarketsRequest.ProtoReflect.Descriptor instead.
+func (*CheckMarketsRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckMarketsRequest) GetMarkets() []*Market {
+	if x != nil {
+		return x.Markets
+	}
+	return nil
+}
+
+type CheckMarketsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckMarketsResponse) Reset() {
+	*x = CheckMarketsResponse{}
+	mi := &file_homeward_v1_market_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckMarketsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckMarketsResponse) ProtoMessage() {}
+
+func (x *CheckMarketsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckMarketsResponse.ProtoReflect.Descriptor instead.
+func (*CheckMarketsResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{3}
+}
+
 // Market is a market's id and rules. A limit of zero is no limit.
 type Market struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +279,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_homeward_v1_market_proto_msgTypes[2]
+	mi := &file_homeward_v1_market_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +291,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[2]
+	mi := &file_homeward_v1_market_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +304,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{2}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Market) GetId() string {
@@ -336,7 +407,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_homeward_v1_market_proto_msgTypes[3]
+	mi := &file_homeward_v1_market_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +419,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[3]
+	mi := &file_homeward_v1_market_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +432,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Suspension) GetVersion() uint64 {
@@ -419,7 +490,7 @@ type SetMarketStatusRequest struct {
 
 func (x *SetMarketStatusRequest) Reset() {
 	*x = SetMarketStatusRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[4]
+	mi := &file_homeward_v1_market_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +502,7 @@ func (x *SetMarketStatusRequest) String() string {
 func (*SetMarketStatusRequest) ProtoMessage() {}
 
 func (x *SetMarketStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[4]
+	mi := &file_homeward_v1_market_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +515,7 @@ func (x *SetMarketStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMarketStatusRequest.ProtoReflect.Descriptor instead.
 func (*SetMarketStatusRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{4}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetMarketStatusRequest) GetMarket() string {
@@ -494,7 +565,7 @@ type SetMarketStatusResponse struct {
 
 func (x *SetMarketStatusResponse) Reset() {
 	*x = SetMarketStatusResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[5]
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +577,7 @@ func (x *SetMarketStatusResponse) String() string {
 func (*SetMarketStatusResponse) ProtoMessage() {}
 
 func (x *SetMarketStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[5]
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +590,7 @@ func (x *SetMarketStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMarketStatusResponse.ProtoReflect.Descriptor instead.
 func (*SetMarketStatusResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{5}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetMarketStatusResponse) GetRecord() *Record {
@@ -546,7 +617,7 @@ type SetMarketStatusesRequest struct {
 
 func (x *SetMarketStatusesRequest) Reset() {
 	*x = SetMarketStatusesRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[6]
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +629,7 @@ func (x *SetMarketStatusesRequest) String() string {
 func (*SetMarketStatusesRequest) ProtoMessage() {}
 
 func (x *SetMarketStatusesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[6]
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +642,7 @@ func (x *SetMarketStatusesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMarketStatusesRequest.ProtoReflect.Descriptor instead.
 func (*SetMarketStatusesRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetMarketStatusesRequest) GetChanges() []*SetMarketStatusRequest {
@@ -591,7 +662,7 @@ type SetMarketStatusesResponse struct {
 
 func (x *SetMarketStatusesResponse) Reset() {
 	*x = SetMarketStatusesResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +674,7 @@ func (x *SetMarketStatusesResponse) String() string {
 func (*SetMarketStatusesResponse) ProtoMessage() {}
 
 func (x *SetMarketStatusesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +687,7 @@ func (x *SetMarketStatusesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMarketStatusesResponse.ProtoReflect.Descriptor instead.
 func (*SetMarketStatusesResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetMarketStatusesResponse) GetAnswers() []*Answer {
@@ -649,7 +720,7 @@ type AmendMarketRequest struct {
 
 func (x *AmendMarketRequest) Reset() {
 	*x = AmendMarketRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +732,7 @@ func (x *AmendMarketRequest) String() string {
 func (*AmendMarketRequest) ProtoMessage() {}
 
 func (x *AmendMarketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +745,7 @@ func (x *AmendMarketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendMarketRequest.ProtoReflect.Descriptor instead.
 func (*AmendMarketRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AmendMarketRequest) GetMarket() string {
@@ -743,7 +814,7 @@ type AmendMarketsRequest struct {
 
 func (x *AmendMarketsRequest) Reset() {
 	*x = AmendMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	mi := &file_homeward_v1_market_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +826,7 @@ func (x *AmendMarketsRequest) String() string {
 func (*AmendMarketsRequest) ProtoMessage() {}
 
 func (x *AmendMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	mi := &file_homeward_v1_market_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +839,7 @@ func (x *AmendMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendMarketsRequest.ProtoReflect.Descriptor instead.
 func (*AmendMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AmendMarketsRequest) GetAmendments() []*AmendMarketRequest {
@@ -788,7 +859,7 @@ type AmendMarketsResponse struct {
 
 func (x *AmendMarketsResponse) Reset() {
 	*x = AmendMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	mi := &file_homeward_v1_market_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +871,7 @@ func (x *AmendMarketsResponse) String() string {
 func (*AmendMarketsResponse) ProtoMessage() {}
 
 func (x *AmendMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	mi := &file_homeward_v1_market_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +884,7 @@ func (x *AmendMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendMarketsResponse.ProtoReflect.Descriptor instead.
 func (*AmendMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AmendMarketsResponse) GetAnswers() []*Answer {
@@ -837,7 +908,7 @@ type PayOutRequest struct {
 
 func (x *PayOutRequest) Reset() {
 	*x = PayOutRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[11]
+	mi := &file_homeward_v1_market_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +920,7 @@ func (x *PayOutRequest) String() string {
 func (*PayOutRequest) ProtoMessage() {}
 
 func (x *PayOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[11]
+	mi := &file_homeward_v1_market_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +933,7 @@ func (x *PayOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayOutRequest.ProtoReflect.Descriptor instead.
 func (*PayOutRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PayOutRequest) GetMarket() string {
@@ -913,7 +984,7 @@ type ListMarketsRequest struct {
 
 func (x *ListMarketsRequest) Reset() {
 	*x = ListMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[12]
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +996,7 @@ func (x *ListMarketsRequest) String() string {
 func (*ListMarketsRequest) ProtoMessage() {}
 
 func (x *ListMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[12]
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1009,7 @@ func (x *ListMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMarketsRequest.ProtoReflect.Descriptor instead.
 func (*ListMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListMarketsRequest) GetPrefix() string {
@@ -992,7 +1063,7 @@ type ListMarketsResponse struct {
 
 func (x *ListMarketsResponse) Reset() {
 	*x = ListMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[13]
+	mi := &file_homeward_v1_market_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1075,7 @@ func (x *ListMarketsResponse) String() string {
 func (*ListMarketsResponse) ProtoMessage() {}
 
 func (x *ListMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[13]
+	mi := &file_homeward_v1_market_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1088,7 @@ func (x *ListMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMarketsResponse.ProtoReflect.Descriptor instead.
 func (*ListMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{13}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListMarketsResponse) GetMarkets() []*Market {
@@ -1065,7 +1136,7 @@ type ReadMarketRequest struct {
 
 func (x *ReadMarketRequest) Reset() {
 	*x = ReadMarketRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	mi := &file_homeward_v1_market_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1148,7 @@ func (x *ReadMarketRequest) String() string {
 func (*ReadMarketRequest) ProtoMessage() {}
 
 func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	mi := &file_homeward_v1_market_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1161,7 @@ func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{14}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadMarketRequest) GetMarket() string {
@@ -1160,7 +1231,7 @@ type ReadMarketResponse struct {
 
 func (x *ReadMarketResponse) Reset() {
 	*x = ReadMarketResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[15]
+	mi := &file_homeward_v1_market_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1243,7 @@ func (x *ReadMarketResponse) String() string {
 func (*ReadMarketResponse) ProtoMessage() {}
 
 func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[15]
+	mi := &file_homeward_v1_market_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1256,7 @@ func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{15}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadMarketResponse) GetStatus() MarketStatus {
@@ -1289,7 +1360,7 @@ type ReadMarketsRequest struct {
 
 func (x *ReadMarketsRequest) Reset() {
 	*x = ReadMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[16]
+	mi := &file_homeward_v1_market_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1372,7 @@ func (x *ReadMarketsRequest) String() string {
 func (*ReadMarketsRequest) ProtoMessage() {}
 
 func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[16]
+	mi := &file_homeward_v1_market_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1385,7 @@ func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{16}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadMarketsRequest) GetItems() []*ReadItem {
@@ -1340,7 +1411,7 @@ type ReadItem struct {
 
 func (x *ReadItem) Reset() {
 	*x = ReadItem{}
-	mi := &file_homeward_v1_market_proto_msgTypes[17]
+	mi := &file_homeward_v1_market_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1423,7 @@ func (x *ReadItem) String() string {
 func (*ReadItem) ProtoMessage() {}
 
 func (x *ReadItem) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[17]
+	mi := &file_homeward_v1_market_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1436,7 @@ func (x *ReadItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
 func (*ReadItem) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{17}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadItem) GetMarket() string {
@@ -1419,7 +1490,7 @@ type ReadMarketsResponse struct {
 
 func (x *ReadMarketsResponse) Reset() {
 	*x = ReadMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[18]
+	mi := &file_homeward_v1_market_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1502,7 @@ func (x *ReadMarketsResponse) String() string {
 func (*ReadMarketsResponse) ProtoMessage() {}
 
 func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[18]
+	mi := &file_homeward_v1_market_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1515,7 @@ func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{18}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadMarketsResponse) GetAnswers() []*ReadAnswer {
@@ -1467,7 +1538,7 @@ type ReadAnswer struct {
 
 func (x *ReadAnswer) Reset() {
 	*x = ReadAnswer{}
-	mi := &file_homeward_v1_market_proto_msgTypes[19]
+	mi := &file_homeward_v1_market_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1550,7 @@ func (x *ReadAnswer) String() string {
 func (*ReadAnswer) ProtoMessage() {}
 
 func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[19]
+	mi := &file_homeward_v1_market_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1563,7 @@ func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAnswer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{19}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadAnswer) GetReading() *ReadMarketResponse {
@@ -1520,13 +1591,14 @@ var File_homeward_v1_market_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_market_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15homeward/v1/bet.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"d\n" +
+	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15homeward/v1/bet.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"E\n" +
 	"\x14CreateMarketsRequest\x12-\n" +
-	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\x12\x1d\n" +
-	"\n" +
-	"check_only\x18\x02 \x01(\bR\tcheckOnly\"F\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"F\n" +
 	"\x15CreateMarketsResponse\x12-\n" +
-	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xa1\x03\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"D\n" +
+	"\x13CheckMarketsRequest\x12-\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\x16\n" +
+	"\x14CheckMarketsResponse\"\xa1\x03\n" +
 	"\x06Market\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1648,9 +1720,11 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_OWNER\x10\x01\x12\x15\n" +
-	"\x11CONSISTENCY_LOCAL\x10\x022\xe9\t\n" +
+	"\x11CONSISTENCY_LOCAL\x10\x022\xc3\n" +
+	"\n" +
 	"\rMarketService\x12[\n" +
-	"\rCreateMarkets\x12!.homeward.v1.CreateMarketsRequest\x1a\".homeward.v1.CreateMarketsResponse\"\x03\x90\x02\x02\x12a\n" +
+	"\rCreateMarkets\x12!.homeward.v1.CreateMarketsRequest\x1a\".homeward.v1.CreateMarketsResponse\"\x03\x90\x02\x02\x12X\n" +
+	"\fCheckMarkets\x12 .homeward.v1.CheckMarketsRequest\x1a!.homeward.v1.CheckMarketsResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\x0fSetMarketStatus\x12#.homeward.v1.SetMarketStatusRequest\x1a$.homeward.v1.SetMarketStatusResponse\"\x03\x90\x02\x02\x12g\n" +
 	"\x11SetMarketStatuses\x12%.homeward.v1.SetMarketStatusesRequest\x1a&.homeward.v1.SetMarketStatusesResponse\"\x03\x90\x02\x02\x12I\n" +
 	"\vAmendMarket\x12\x1f.homeward.v1.AmendMarketRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12X\n" +
@@ -1680,105 +1754,110 @@ func file_homeward_v1_market_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_market_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_homeward_v1_market_proto_goTypes = []any{
 	(Consistency)(0),                  // 0: homeward.v1.Consistency
 	(*CreateMarketsRequest)(nil),      // 1: homeward.v1.CreateMarketsRequest
 	(*CreateMarketsResponse)(nil),     // 2: homeward.v1.CreateMarketsResponse
-	(*Market)(nil),                    // 3: homeward.v1.Market
-	(*Suspension)(nil),                // 4: homeward.v1.Suspension
-	(*SetMarketStatusRequest)(nil),    // 5: homeward.v1.SetMarketStatusRequest
-	(*SetMarketStatusResponse)(nil),   // 6: homeward.v1.SetMarketStatusResponse
-	(*SetMarketStatusesRequest)(nil),  // 7: homeward.v1.SetMarketStatusesRequest
-	(*SetMarketStatusesResponse)(nil), // 8: homeward.v1.SetMarketStatusesResponse
-	(*AmendMarketRequest)(nil),        // 9: homeward.v1.AmendMarketRequest
-	(*AmendMarketsRequest)(nil),       // 10: homeward.v1.AmendMarketsRequest
-	(*AmendMarketsResponse)(nil),      // 11: homeward.v1.AmendMarketsResponse
-	(*PayOutRequest)(nil),             // 12: homeward.v1.PayOutRequest
-	(*ListMarketsRequest)(nil),        // 13: homeward.v1.ListMarketsRequest
-	(*ListMarketsResponse)(nil),       // 14: homeward.v1.ListMarketsResponse
-	(*ReadMarketRequest)(nil),         // 15: homeward.v1.ReadMarketRequest
-	(*ReadMarketResponse)(nil),        // 16: homeward.v1.ReadMarketResponse
-	(*ReadMarketsRequest)(nil),        // 17: homeward.v1.ReadMarketsRequest
-	(*ReadItem)(nil),                  // 18: homeward.v1.ReadItem
-	(*ReadMarketsResponse)(nil),       // 19: homeward.v1.ReadMarketsResponse
-	(*ReadAnswer)(nil),                // 20: homeward.v1.ReadAnswer
-	(MarketStatus)(0),                 // 21: homeward.v1.MarketStatus
-	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
-	(*Record)(nil),                    // 23: homeward.v1.Record
-	(*Answer)(nil),                    // 24: homeward.v1.Answer
-	(*Rules)(nil),                     // 25: homeward.v1.Rules
-	(*ItemError)(nil),                 // 26: homeward.v1.ItemError
-	(*ResolveRequest)(nil),            // 27: homeward.v1.ResolveRequest
-	(*PlaceBetsRequest)(nil),          // 28: homeward.v1.PlaceBetsRequest
-	(*HaltRequest)(nil),               // 29: homeward.v1.HaltRequest
-	(*ResumeRequest)(nil),             // 30: homeward.v1.ResumeRequest
-	(*ListHaltsRequest)(nil),          // 31: homeward.v1.ListHaltsRequest
-	(*Receipt)(nil),                   // 32: homeward.v1.Receipt
-	(*PlaceBetsResponse)(nil),         // 33: homeward.v1.PlaceBetsResponse
-	(*HaltResponse)(nil),              // 34: homeward.v1.HaltResponse
-	(*ResumeResponse)(nil),            // 35: homeward.v1.ResumeResponse
-	(*ListHaltsResponse)(nil),         // 36: homeward.v1.ListHaltsResponse
+	(*CheckMarketsRequest)(nil),       // 3: homeward.v1.CheckMarketsRequest
+	(*CheckMarketsResponse)(nil),      // 4: homeward.v1.CheckMarketsResponse
+	(*Market)(nil),                    // 5: homeward.v1.Market
+	(*Suspension)(nil),                // 6: homeward.v1.Suspension
+	(*SetMarketStatusRequest)(nil),    // 7: homeward.v1.SetMarketStatusRequest
+	(*SetMarketStatusResponse)(nil),   // 8: homeward.v1.SetMarketStatusResponse
+	(*SetMarketStatusesRequest)(nil),  // 9: homeward.v1.SetMarketStatusesRequest
+	(*SetMarketStatusesResponse)(nil), // 10: homeward.v1.SetMarketStatusesResponse
+	(*AmendMarketRequest)(nil),        // 11: homeward.v1.AmendMarketRequest
+	(*AmendMarketsRequest)(nil),       // 12: homeward.v1.AmendMarketsRequest
+	(*AmendMarketsResponse)(nil),      // 13: homeward.v1.AmendMarketsResponse
+	(*PayOutRequest)(nil),             // 14: homeward.v1.PayOutRequest
+	(*ListMarketsRequest)(nil),        // 15: homeward.v1.ListMarketsRequest
+	(*ListMarketsResponse)(nil),       // 16: homeward.v1.ListMarketsResponse
+	(*ReadMarketRequest)(nil),         // 17: homeward.v1.ReadMarketRequest
+	(*ReadMarketResponse)(nil),        // 18: homeward.v1.ReadMarketResponse
+	(*ReadMarketsRequest)(nil),        // 19: homeward.v1.ReadMarketsRequest
+	(*ReadItem)(nil),                  // 20: homeward.v1.ReadItem
+	(*ReadMarketsResponse)(nil),       // 21: homeward.v1.ReadMarketsResponse
+	(*ReadAnswer)(nil),                // 22: homeward.v1.ReadAnswer
+	(MarketStatus)(0),                 // 23: homeward.v1.MarketStatus
+	(*timestamppb.Timestamp)(nil),     // 24: google.protobuf.Timestamp
+	(*Record)(nil),                    // 25: homeward.v1.Record
+	(*Answer)(nil),                    // 26: homeward.v1.Answer
+	(*Rules)(nil),                     // 27: homeward.v1.Rules
+	(*ItemError)(nil),                 // 28: homeward.v1.ItemError
+	(*ResolveRequest)(nil),            // 29: homeward.v1.ResolveRequest
+	(*PlaceBetsRequest)(nil),          // 30: homeward.v1.PlaceBetsRequest
+	(*HaltRequest)(nil),               // 31: homeward.v1.HaltRequest
+	(*ResumeRequest)(nil),             // 32: homeward.v1.ResumeRequest
+	(*ListHaltsRequest)(nil),          // 33: homeward.v1.ListHaltsRequest
+	(*Receipt)(nil),                   // 34: homeward.v1.Receipt
+	(*PlaceBetsResponse)(nil),         // 35: homeward.v1.PlaceBetsResponse
+	(*HaltResponse)(nil),              // 36: homeward.v1.HaltResponse
+	(*ResumeResponse)(nil),            // 37: homeward.v1.ResumeResponse
+	(*ListHaltsResponse)(nil),         // 38: homeward.v1.ListHaltsResponse
 }
 var file_homeward_v1_market_proto_depIdxs = []int32{
-	3,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
-	3,  // 1: homeward.v1.CreateMarketsResponse.markets:type_name -> homeward.v1.Market
-	21, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
-	4,  // 3: homeward.v1.Market.suspensions:type_name -> homeward.v1.Suspension
-	22, // 4: homeward.v1.Suspension.since:type_name -> google.protobuf.Timestamp
-	21, // 5: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
-	23, // 6: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
-	5,  // 7: homeward.v1.SetMarketStatusesRequest.changes:type_name -> homeward.v1.SetMarketStatusRequest
-	24, // 8: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
-	9,  // 9: homeward.v1.AmendMarketsRequest.amendments:type_name -> homeward.v1.AmendMarketRequest
-	24, // 10: homeward.v1.AmendMarketsResponse.answers:type_name -> homeward.v1.Answer
-	3,  // 11: homeward.v1.ListMarketsResponse.markets:type_name -> homeward.v1.Market
-	22, // 12: homeward.v1.ListMarketsResponse.listed_at:type_name -> google.protobuf.Timestamp
-	0,  // 13: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
-	21, // 14: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
-	23, // 15: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
-	25, // 16: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
-	4,  // 17: homeward.v1.ReadMarketResponse.suspensions:type_name -> homeward.v1.Suspension
-	18, // 18: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
-	0,  // 19: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
-	20, // 20: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
-	16, // 21: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
-	26, // 22: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
-	1,  // 23: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
-	5,  // 24: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
-	7,  // 25: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
-	9,  // 26: homeward.v1.MarketService.AmendMarket:input_type -> homeward.v1.AmendMarketRequest
-	10, // 27: homeward.v1.MarketService.AmendMarkets:input_type -> homeward.v1.AmendMarketsRequest
-	27, // 28: homeward.v1.MarketService.ResolveAmendment:input_type -> homeward.v1.ResolveRequest
-	12, // 29: homeward.v1.MarketService.PayOut:input_type -> homeward.v1.PayOutRequest
-	27, // 30: homeward.v1.MarketService.ResolvePayout:input_type -> homeward.v1.ResolveRequest
-	28, // 31: homeward.v1.MarketService.MoveFunds:input_type -> homeward.v1.PlaceBetsRequest
-	29, // 32: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
-	30, // 33: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
-	31, // 34: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
-	13, // 35: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
-	15, // 36: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
-	17, // 37: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
-	2,  // 38: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
-	6,  // 39: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
-	8,  // 40: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
-	32, // 41: homeward.v1.MarketService.AmendMarket:output_type -> homeward.v1.Receipt
-	11, // 42: homeward.v1.MarketService.AmendMarkets:output_type -> homeward.v1.AmendMarketsResponse
-	32, // 43: homeward.v1.MarketService.ResolveAmendment:output_type -> homeward.v1.Receipt
-	32, // 44: homeward.v1.MarketService.PayOut:output_type -> homeward.v1.Receipt
-	32, // 45: homeward.v1.MarketService.ResolvePayout:output_type -> homeward.v1.Receipt
-	33, // 46: homeward.v1.MarketService.MoveFunds:output_type -> homeward.v1.PlaceBetsResponse
-	34, // 47: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
-	35, // 48: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
-	36, // 49: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
-	14, // 50: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
-	16, // 51: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
-	19, // 52: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
-	38, // [38:53] is the sub-list for method output_type
-	23, // [23:38] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
+	5,  // 1: homeward.v1.CreateMarketsResponse.markets:type_name -> homeward.v1.Market
+	5,  // 2: homeward.v1.CheckMarketsRequest.markets:type_name -> homeward.v1.Market
+	23, // 3: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
+	6,  // 4: homeward.v1.Market.suspensions:type_name -> homeward.v1.Suspension
+	24, // 5: homeward.v1.Suspension.since:type_name -> google.protobuf.Timestamp
+	23, // 6: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
+	25, // 7: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
+	7,  // 8: homeward.v1.SetMarketStatusesRequest.changes:type_name -> homeward.v1.SetMarketStatusRequest
+	26, // 9: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
+	11, // 10: homeward.v1.AmendMarketsRequest.amendments:type_name -> homeward.v1.AmendMarketRequest
+	26, // 11: homeward.v1.AmendMarketsResponse.answers:type_name -> homeward.v1.Answer
+	5,  // 12: homeward.v1.ListMarketsResponse.markets:type_name -> homeward.v1.Market
+	24, // 13: homeward.v1.ListMarketsResponse.listed_at:type_name -> google.protobuf.Timestamp
+	0,  // 14: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
+	23, // 15: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
+	25, // 16: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
+	27, // 17: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
+	6,  // 18: homeward.v1.ReadMarketResponse.suspensions:type_name -> homeward.v1.Suspension
+	20, // 19: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
+	0,  // 20: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
+	22, // 21: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
+	18, // 22: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
+	28, // 23: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
+	1,  // 24: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
+	3,  // 25: homeward.v1.MarketService.CheckMarkets:input_type -> homeward.v1.CheckMarketsRequest
+	7,  // 26: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
+	9,  // 27: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
+	11, // 28: homeward.v1.MarketService.AmendMarket:input_type -> homeward.v1.AmendMarketRequest
+	12, // 29: homeward.v1.MarketService.AmendMarkets:input_type -> homeward.v1.AmendMarketsRequest
+	29, // 30: homeward.v1.MarketService.ResolveAmendment:input_type -> homeward.v1.ResolveRequest
+	14, // 31: homeward.v1.MarketService.PayOut:input_type -> homeward.v1.PayOutRequest
+	29, // 32: homeward.v1.MarketService.ResolvePayout:input_type -> homeward.v1.ResolveRequest
+	30, // 33: homeward.v1.MarketService.MoveFunds:input_type -> homeward.v1.PlaceBetsRequest
+	31, // 34: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
+	32, // 35: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
+	33, // 36: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
+	15, // 37: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
+	17, // 38: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
+	19, // 39: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
+	2,  // 40: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
+	4,  // 41: homeward.v1.MarketService.CheckMarkets:output_type -> homeward.v1.CheckMarketsResponse
+	8,  // 42: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
+	10, // 43: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
+	34, // 44: homeward.v1.MarketService.AmendMarket:output_type -> homeward.v1.Receipt
+	13, // 45: homeward.v1.MarketService.AmendMarkets:output_type -> homeward.v1.AmendMarketsResponse
+	34, // 46: homeward.v1.MarketService.ResolveAmendment:output_type -> homeward.v1.Receipt
+	34, // 47: homeward.v1.MarketService.PayOut:output_type -> homeward.v1.Receipt
+	34, // 48: homeward.v1.MarketService.ResolvePayout:output_type -> homeward.v1.Receipt
+	35, // 49: homeward.v1.MarketService.MoveFunds:output_type -> homeward.v1.PlaceBetsResponse
+	36, // 50: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
+	37, // 51: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
+	38, // 52: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
+	16, // 53: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
+	18, // 54: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
+	21, // 55: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
+	40, // [40:56] is the sub-list for method output_type
+	24, // [24:40] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_market_proto_init() }
@@ -1789,14 +1868,14 @@ func file_homeward_v1_market_proto_init() {
 	file_homeward_v1_bet_proto_init()
 	file_homeward_v1_halt_proto_init()
 	file_homeward_v1_record_proto_init()
-	file_homeward_v1_market_proto_msgTypes[8].OneofWrappers = []any{}
+	file_homeward_v1_market_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_market_proto_rawDesc), len(file_homeward_v1_market_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,7 @@ func fullBatches() map[string]proto.Message {
 		homewardv1connect.MarketServiceMoveFundsProcedure:         funds,
 		homewardv1connect.MarketServiceReadMarketsProcedure:       markets,
 		homewardv1connect.AccountServiceReadAccountsProcedure:     accounts,
+		homewardv1connect.MarketServiceCheckMarketsProcedure:      &pb.CheckMarketsRequest{Markets: creations.Markets},
 		homewardv1connect.MarketServiceCreateMarketsProcedure:     creations,
 		homewardv1connect.MarketServiceSetMarketStatusesProcedure: changes,
 		homewardv1connect.MarketServiceAmendMarketsProcedure:      amendments,

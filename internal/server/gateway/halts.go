@@ -37,14 +37,14 @@ func (s marketService) Halt(ctx context.Context, req *connect.Request[pb.HaltReq
 	switch ended := call.ended || len(resumed) > 0; {
 	case err != nil:
 		return nil, err
-	case ended && len(resumed) < len(halted): // This call may have halted those, so it cannot say that it recorded nothing.
-		return nil, haltHalfEnded.err()
+	case ended && len(halted) > 0: // This call may have halted those, so it cannot say that it recorded nothing.
+		return nil, haltMetItsEnd.err()
 	case ended:
 		return nil, haltEnded.err()
 	case len(call.undecided) > 0 && !req.Msg.AllowPartial:
 		return nil, call.unfinished()
 	}
-	return connect.NewResponse(&pb.HaltResponse{Undecided: call.undecided}), nil
+	return connect.NewResponse(&pb.HaltResponse{Undecided: call.undecided, Full: call.fullShards(ctx)}), nil
 }
 
 // Resume first keeps the halt out of each shard that it has not reached, and then ends it in the others.
@@ -74,15 +74,16 @@ func (s marketService) Resume(ctx context.Context, req *connect.Request[pb.Resum
 // haltCall is one call of Halt or Resume.
 type haltCall struct {
 	marketService
-	id        ledger.HaltID
-	undecided []string // The shards that gave no answer,
-	why       failure  // and the reason of the first.
-	ended     bool     // A shard has refused the halt, since it has been ended there.
+	id         ledger.HaltID
+	undecided  []string           // The shards that gave no answer,
+	why        failure            // and the reason of the first.
+	overloaded []topology.ShardID // Those of them that had no room, in a queue or among their halts.
+	ended      bool               // A shard has refused the halt, since it has been ended there.
 }
 
 var (
 	haltEnded     = failure{code: connect.CodeAlreadyExists, detail: "the halt with this id has been ended: to halt again, use a new id"}
-	haltHalfEnded = failure{code: connect.CodeUnavailable, detail: "the halt with this id has been ended in only some shards: finish that with Resume, and to halt again use a new id"}
+	haltMetItsEnd = failure{code: connect.CodeUnavailable, detail: "the halt with this id has been ended, but perhaps in only some shards: finish that with Resume, and to halt again use a new id"}
 )
 
 const (
@@ -156,6 +157,9 @@ func (c *haltCall) tally(shards []topology.ShardID, answers []shard.Answer) (acc
 		case a.Code.Undecided():
 			c.undecided = append(c.undecided, shards[i].String())
 			c.why = cmp.Or(c.why, failureOf(a))
+			if a.Code == shard.Overloaded {
+				c.overloaded = append(c.overloaded, shards[i])
+			}
 		case a.Code == shard.Conflict:
 			c.ended = true
 		case a.Code == shard.NotFound:
@@ -168,18 +172,41 @@ func (c *haltCall) tally(shards []topology.ShardID, answers []shard.Answer) (acc
 	return accepted, nil
 }
 
+// fullShards returns the shards that are known to have refused the halt because they have as many as they may.
+func (c *haltCall) fullShards(ctx context.Context) (full []string) {
+	if len(c.overloaded) == 0 {
+		return nil
+	}
+	answers, err := c.askForHalts(ctx, c.overloaded)
+	if err != nil {
+		return nil // They stay undecided, and are asked again.
+	}
+	for i, id := range c.overloaded {
+		if a := &answers[i]; a.Code == shard.OK && len(a.Reading.Halts) >= ledger.MaxHalts && !slices.Contains(each(a.Reading.Halts, haltID), string(c.id)) {
+			full = append(full, id.String())
+		}
+	}
+	return full
+}
+
+// askForHalts asks the owners of some shards for the halts in force.
+func (s marketService) askForHalts(ctx context.Context, shards []topology.ShardID) ([]shard.Answer, error) {
+	all := topology.Shards(s.config.Shards)
+	names := slices.Concat(topology.MarketInEachShard(topology.North, s.config.Shards), topology.MarketInEachShard(topology.South, s.config.Shards))
+	return s.submit(ctx, each(shards, func(id topology.ShardID) ledger.Request {
+		return ledger.Request{Op: ledger.List, Key: ledger.Key{Market: names[slices.Index(all, id)]}}
+	})...)
+}
+
 func (c *haltCall) unfinished() error {
 	f := c.why
-	f.detail = fmt.Sprintf("%d of %d shards gave no answer, such as %s: %s", len(c.undecided), 2*c.config.Shards, c.undecided[0], f.detail)
+	f.detail = fmt.Sprintf("%d of %d shards left it undecided, such as %s: %s", len(c.undecided), 2*c.config.Shards, c.undecided[0], f.detail)
 	return f.err()
 }
 
 func (s marketService) ListHalts(ctx context.Context, _ *connect.Request[pb.ListHaltsRequest]) (_ *connect.Response[pb.ListHaltsResponse], err error) {
 	defer s.metrics.observeCall(ledger.List, time.Now(), &err)
-	names := slices.Concat(topology.MarketInEachShard(topology.North, s.config.Shards), topology.MarketInEachShard(topology.South, s.config.Shards))
-	answers, err := s.submit(ctx, each(names, func(name string) ledger.Request {
-		return ledger.Request{Op: ledger.List, Key: ledger.Key{Market: name}}
-	})...)
+	answers, err := s.askForHalts(ctx, topology.Shards(s.config.Shards))
 	if err != nil {
 		return nil, err
 	}

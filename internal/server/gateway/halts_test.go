@@ -93,7 +93,7 @@ func TestAHaltThatHasBeenEndedNeitherSucceedsNorHaltsAShard(t *testing.T) {
 		return accept(r)
 	})
 	h.Begin(&generation.Plan{Registry: &registry.Registry{Protocol: haltLookupsSince}})
-	for id, code := range map[string]string{"known": "already_exists", "lagging": "already_exists", "cut-off": "unavailable", "racing": "unavailable"} {
+	for id, code := range map[string]string{"known": "already_exists", "lagging": "unavailable", "cut-off": "unavailable", "racing": "unavailable"} {
 		wantError(t, h.post("MarketService/Halt", `{"halt": "`+id+`"}`), code, "")
 	}
 	wantJSON(t, h.post("MarketService/Halt", `{"halt": "new"}`), `{}`)

@@ -15,6 +15,6 @@ func TestCheckOnlyPassesNoMarketThatItsOwnerHasNotRead(t *testing.T) {
 			}
 			return &shard.Answer{Code: code}
 		})
-		wantError(t, h.post("MarketService/CreateMarkets", `{"markets":[{"id":"north.old","selections":2}],"checkOnly":true}`), want, "send it again")
+		wantError(t, h.post("MarketService/CheckMarkets", `{"markets":[{"id":"north.old","selections":2}]}`), want, "send it again")
 	}
 }

@@ -231,7 +231,7 @@ export class Homeward {
     const call = new Call(this.router, this.hedges, this.pacer, {
       attempt: (endpoint, timeoutMs) => endpoint.call(method, request, timeoutMs),
       key,
-      mayBeHalfMade: isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1 && !request.checkOnly,
+      mayBeHalfMade: isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1,
       first: this.options.region ?? homeOf(key ?? keyOf(request)),
       hedgeAfterMs,
       patienceMs,

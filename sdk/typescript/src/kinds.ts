@@ -35,7 +35,7 @@ export function writeOf(method: Pick<DescMethod, "name">): Write | undefined {
 
 /** The schema marks reads and writes alike as safe to repeat, so only a method's name tells them apart. */
 export function onlyReads(method: Pick<DescMethod, "name">): boolean {
-  return /^(Get|List|Read)/.test(method.name);
+  return /^(Check|Get|List|Read)/.test(method.name);
 }
 
 /** The method that resolves the keys of each kind but a bet's. */

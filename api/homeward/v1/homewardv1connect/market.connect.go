@@ -36,6 +36,9 @@ const (
 	// MarketServiceCreateMarketsProcedure is the fully-qualified name of the MarketService's
 	// CreateMarkets RPC.
 	MarketServiceCreateMarketsProcedure = "/homeward.v1.MarketService/CreateMarkets"
+	// MarketServiceCheckMarketsProcedure is the fully-qualified name of the MarketService's
+	// CheckMarkets RPC.
+	MarketServiceCheckMarketsProcedure = "/homeward.v1.MarketService/CheckMarkets"
 	// MarketServiceSetMarketStatusProcedure is the fully-qualified name of the MarketService's
 	// SetMarketStatus RPC.
 	MarketServiceSetMarketStatusProcedure = "/homeward.v1.MarketService/SetMarketStatus"
@@ -81,6 +84,9 @@ type MarketServiceClient interface {
 	// Nor is any if an id was created with other rules or another status, which is already_exists.
 	// Otherwise each is created on its own, so after any other error some may exist.
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
+	// CheckMarkets refuses what CreateMarkets would, and creates nothing. It is for a list of
+	// several batches, so that a mistake in a late one does not leave the list half made.
+	CheckMarkets(context.Context, *connect.Request[v1.CheckMarketsRequest]) (*connect.Response[v1.CheckMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
 	// Once a suspension is acknowledged, no later bet gets in until that very one is ended.
 	// A reopen ends the one whose version it names, and the market opens when none is left.
@@ -143,6 +149,13 @@ func NewMarketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+MarketServiceCreateMarketsProcedure,
 			connect.WithSchema(marketServiceMethods.ByName("CreateMarkets")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		checkMarkets: connect.NewClient[v1.CheckMarketsRequest, v1.CheckMarketsResponse](
+			httpClient,
+			baseURL+MarketServiceCheckMarketsProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("CheckMarkets")),
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
@@ -250,6 +263,7 @@ func NewMarketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // marketServiceClient implements MarketServiceClient.
 type marketServiceClient struct {
 	createMarkets     *connect.Client[v1.CreateMarketsRequest, v1.CreateMarketsResponse]
+	checkMarkets      *connect.Client[v1.CheckMarketsRequest, v1.CheckMarketsResponse]
 	setMarketStatus   *connect.Client[v1.SetMarketStatusRequest, v1.SetMarketStatusResponse]
 	setMarketStatuses *connect.Client[v1.SetMarketStatusesRequest, v1.SetMarketStatusesResponse]
 	amendMarket       *connect.Client[v1.AmendMarketRequest, v1.Receipt]
@@ -269,6 +283,11 @@ type marketServiceClient struct {
 // CreateMarkets calls homeward.v1.MarketService.CreateMarkets.
 func (c *marketServiceClient) CreateMarkets(ctx context.Context, req *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error) {
 	return c.createMarkets.CallUnary(ctx, req)
+}
+
+// CheckMarkets calls homeward.v1.MarketService.CheckMarkets.
+func (c *marketServiceClient) CheckMarkets(ctx context.Context, req *connect.Request[v1.CheckMarketsRequest]) (*connect.Response[v1.CheckMarketsResponse], error) {
+	return c.checkMarkets.CallUnary(ctx, req)
 }
 
 // SetMarketStatus calls homeward.v1.MarketService.SetMarketStatus.
@@ -347,6 +366,9 @@ type MarketServiceHandler interface {
 	// Nor is any if an id was created with other rules or another status, which is already_exists.
 	// Otherwise each is created on its own, so after any other error some may exist.
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
+	// CheckMarkets refuses what CreateMarkets would, and creates nothing. It is for a list of
+	// several batches, so that a mistake in a late one does not leave the list half made.
+	CheckMarkets(context.Context, *connect.Request[v1.CheckMarketsRequest]) (*connect.Response[v1.CheckMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
 	// Once a suspension is acknowledged, no later bet gets in until that very one is ended.
 	// A reopen ends the one whose version it names, and the market opens when none is left.
@@ -405,6 +427,13 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 		MarketServiceCreateMarketsProcedure,
 		svc.CreateMarkets,
 		connect.WithSchema(marketServiceMethods.ByName("CreateMarkets")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceCheckMarketsHandler := connect.NewUnaryHandler(
+		MarketServiceCheckMarketsProcedure,
+		svc.CheckMarkets,
+		connect.WithSchema(marketServiceMethods.ByName("CheckMarkets")),
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -510,6 +539,8 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case MarketServiceCreateMarketsProcedure:
 			marketServiceCreateMarketsHandler.ServeHTTP(w, r)
+		case MarketServiceCheckMarketsProcedure:
+			marketServiceCheckMarketsHandler.ServeHTTP(w, r)
 		case MarketServiceSetMarketStatusProcedure:
 			marketServiceSetMarketStatusHandler.ServeHTTP(w, r)
 		case MarketServiceSetMarketStatusesProcedure:
@@ -549,6 +580,10 @@ type UnimplementedMarketServiceHandler struct{}
 
 func (UnimplementedMarketServiceHandler) CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.CreateMarkets is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) CheckMarkets(context.Context, *connect.Request[v1.CheckMarketsRequest]) (*connect.Response[v1.CheckMarketsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.CheckMarkets is not implemented"))
 }
 
 func (UnimplementedMarketServiceHandler) SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error) {

@@ -139,11 +139,7 @@ final class Call<Q extends Message, R> {
   }
 
   private boolean mayBeHalfMade() {
-    if (!(request instanceof CreateMarketsRequest)) {
-      return false;
-    }
-    CreateMarketsRequest list = (CreateMarketsRequest) request;
-    return list.getMarketsCount() > 1 && !list.getCheckOnly();
+    return request instanceof CreateMarketsRequest && ((CreateMarketsRequest) request).getMarketsCount() > 1;
   }
 
   private void retry(Region failedIn, Reply<R> reply) {

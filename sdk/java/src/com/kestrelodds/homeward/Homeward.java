@@ -217,7 +217,7 @@ public final class Homeward implements AutoCloseable {
 
   public <Q extends Message, R> CompletableFuture<R> readAsync(MethodDescriptor<Q, R> method, Q request) {
     // The schema marks reads and writes alike as safe to repeat, so only a method's name tells them apart.
-    if (Stream.of("Get", "List", "Read").noneMatch(method.getBareMethodName()::startsWith)) {
+    if (Stream.of("Check", "Get", "List", "Read").noneMatch(method.getBareMethodName()::startsWith)) {
       String why = method.getFullMethodName() + " records something, and can be in doubt: use write";
       return CompletableFuture.failedFuture(new HomewardException(Failure.INVALID, why));
     }
