@@ -19,8 +19,20 @@ A spreadsheet saves `007` as `7` and `3-12` as `12-Mar`. Each is a new key, so a
 
 Text is left alone by a spreadsheet, so two texts differ if their bytes do. Two numbers differ unless one is the other, rounded. Any other two values,
 such as a date and a number, count as the same if the amounts are equal, unless they are laid out alike with different numbers, as two days of a year are.
-If the amounts differ, one name must also show the other's date. Two lines of one file must do both, unless their request ids differ only in leading zeros.
+If the amounts differ, one name must also show the other's date.
 [The first rules](bugs/rounded-ids-are-paid-twice.md) were wrong in both directions, and so were [the second](bugs/resend-sends-changed-names.md).
+
+## Two lines of one file
+
+Every rule that judged a pair of names alone was broken, since `7.1` beside `7.12` is a copy in one file and a batch's numbering in another. So the rest of the file decides. For equal amounts to one account:
+
+| The file | Verdict |
+| --- | --- |
+| Counts from one id to the other, with no gap and no repeat | Two payments. A format would have rounded the ids between them too |
+| Has two ids that show one number or date, at any rounding that a format makes | Refused, unless they are its only such pair, its ids rise from first to last, and neither is paid |
+| Is mostly pairs whose ids cannot be shown to differ, and has several such pairs or a paid one | Refused. This needs no list of spellings |
+
+We did not refuse every pair that cannot be shown to differ, as we do against the ledger: a long file from two providers nearly always has one.
 
 ## What it cannot tell
 
@@ -29,10 +41,11 @@ In each of these cases an ordinary file has the same bytes, and meets the same l
 - A file that was changed before its first run, unless the account's true name has a bet on the market, or all its long request ids are rounded. A request that a salvage lost is a first run too.
 - A line whose amount was corrected while its day and month changed places. That is also another day's payment.
 - An original that is a value only in another language and begins with its month, such as `okt-1`. That is also text, like `win-1`.
+- One rounded line that stands where a numbered batch would have it, before its original, on a first run. Or a few lines of a long file, copied with dates in a form that we do not know.
 - A cut between two lines, or inside an amount that ends the file. The whole file later pays the missing lines, or names the short one.
 - A cut inside the last name, on a first run, if what is left looks like the other lines' names.
 
-`--total` catches every cut.
+`--total` catches every cut, and every join.
 
 ## When to decide again
 

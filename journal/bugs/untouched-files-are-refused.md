@@ -20,5 +20,5 @@ Within a file, numbers are alike only as a cell with no format rounds them. Two 
 
 ## Cost
 
-If a cell's format makes `7.1` of `7.12`, a file that joins that copy to its original pays both. The copy of a paid file is still refused by itself.
+If a cell's format makes `7.1` of `7.12`, a file that joins that copy to its original paid both, until [a later fix](a-joined-file-pays-twice.md).
 The same test saw 3,000 deposits to one account, with ids in two ISO forms, take 5 s. We have not worked on that.

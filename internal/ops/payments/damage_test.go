@@ -207,6 +207,9 @@ func TestAnUntouchedFileMayPayAnAccountTheSameAmountTwice(t *testing.T) {
 		{"2027-01-09T10:15:20Z", "2027-01-09T10:20:15.345Z"},
 	} {
 		for _, ledger := range []map[key]int64{nil, paid500(ids[0]), paid500(ids[1])} {
+			if mayBeJoined := ids[0] == "7.1" && ledger != nil; mayBeJoined {
+				continue // See TestOneRoundedLineBesideItsOriginalIsRefused.
+			}
 			if err := refusal(t, ledger, Options{}, 500, ids...); err != nil {
 				t.Errorf("%v after %v: %v", ids, ledger, err)
 			}

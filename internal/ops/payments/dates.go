@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -86,6 +87,8 @@ func sameDate(was, now string) bool {
 	}
 	a, b := partsIfDate(was), partsIfDate(now)
 	switch {
+	case isMoment(was) && isMoment(now):
+		return sameMoment(was, now)
 	case a == nil || b == nil:
 		return false
 	case pattern(was) == pattern(now):
@@ -129,4 +132,24 @@ func hasParts(date, wanted []string) bool {
 		return len(missing) == 0
 	}
 	return isMonth(missing[0]) && take(isWord) || isWord(missing[0]) && take(isMonth)
+}
+
+// parseMoment reads a date and a time in ISO's form. unit is what its last digit counts.
+func parseMoment(name string) (moment time.Time, unit time.Duration, err error) {
+	name = strings.TrimSuffix(name, "Z")
+	_, fraction, _ := strings.Cut(name, ".")
+	moment, err = time.Parse("2006-01-02T15:04:05", name) // This takes a fraction too.
+	return moment, time.Duration(math.Pow10(9 - len(fraction))), err
+}
+
+func isMoment(name string) bool {
+	_, _, err := parseMoment(name)
+	return err == nil
+}
+
+// sameMoment takes two moments, and reports whether they are equal but for rounding.
+func sameMoment(a, b string) bool {
+	x, xUnit, _ := parseMoment(a)
+	y, yUnit, _ := parseMoment(b)
+	return x.Equal(y) || x.Sub(y).Abs() < max(xUnit, yUnit)
 }

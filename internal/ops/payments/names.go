@@ -19,6 +19,8 @@ func mayBecome(was, now string) bool {
 		return true
 	case isNumber(was) && isNumber(now):
 		return sameNumber(was, now)
+	case isMoment(was) && isMoment(now):
+		return sameMoment(was, now)
 	case inOneSeries(was, now) || !isValue(was):
 		return false
 	case isValue(now):
@@ -181,17 +183,21 @@ func sameNumber(a, b string) bool {
 	return isX && isY && (slices.Contains(x.roundings(), y) || slices.Contains(y.roundings(), x))
 }
 
-// areTwoNumbers reports whether both names are numbers, and a spreadsheet left to itself saves neither as the other.
+// areTwoNumbers reports whether both names are numbers, and no cell shows either as the other.
 func areTwoNumbers(a, b string) bool {
-	return isNumber(a) && isNumber(b) && !roundsByDefault(a, b) && !roundsByDefault(b, a)
+	return isNumber(a) && isNumber(b) && !mayShow(a, b) && !mayShow(b, a)
 }
 
-// roundsByDefault takes two numbers. A cell with no format keeps 15 digits, unless it shows an exponent or has too long a fraction.
-func roundsByDefault(was, now string) bool {
+// exponentDigits is how many digits a spreadsheet leaves of a number that it saves with an exponent.
+const exponentDigits = 6
+
+// mayShow takes two numbers. A cell's format may cut a fraction anywhere. A whole number keeps
+// 15 digits, unless it has an exponent, or had one when it was saved before.
+func mayShow(was, now string) bool {
 	x, _ := parseNumber(was)
 	y, _ := parseNumber(now)
-	longFraction := len(x.digits) > x.point && len(was) > exactDigits
-	if longFraction || strings.ContainsAny(now, "eE") {
+	hadExponent := strings.ContainsAny(now, "eE") || len(y.digits) <= exponentDigits
+	if hasFraction := len(x.digits) > x.point; hasFraction || hadExponent {
 		return slices.Contains(x.roundings(), y)
 	}
 	return slices.Contains(x.roundingsTo(shownDigits), y)

@@ -52,10 +52,7 @@ func (f *file) findRepeats(bettors map[string]bool) *repeats {
 			}
 		}
 	}
-	for _, i := range values {
-		p := payment{f.rows[i].key, f.rows[i].amount}
-		s.note(p, fewest(s.accounts.like(p.account), s.requestIDs.like(p.requestID)), s.isListedTwice)
-	}
+	s.findCopies(values)
 	return s
 }
 
@@ -108,20 +105,6 @@ func (r row) mayRepeat(p payment) bool {
 
 func (r row) hasValuesOf(p payment) bool {
 	return sameValue(p.account, r.account) && sameValue(p.requestID, r.requestID)
-}
-
-// isListedTwice compares two lines of a file, which may have been joined from an original and a saved copy.
-// It asks for more than mayRepeat does, since one spreadsheet would have changed both.
-func (s *repeats) isListedTwice(r row, other payment) bool {
-	switch {
-	case r.account == other.account && isNumber(r.requestID) && r.requestID == strings.TrimLeft(other.requestID, "0"):
-		return true
-	case r.account != other.account && s.bettors[r.account] && s.bettors[other.account]:
-		return false
-	case areTwoNumbers(r.account, other.account), areTwoNumbers(r.requestID, other.requestID):
-		return false
-	}
-	return r.amount == other.amount && r.hasValuesOf(other)
 }
 
 // checkBettors refuses a line for an account with no bet, if a bettor's account is the same number or date. It may be somebody else's.
