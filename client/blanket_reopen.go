@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,19 +53,41 @@ func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error
 	if called, err = c.byClustersClock(ctx, called); err != nil {
 		return Swept{}, err
 	}
-	meant := func(s *Suspension) bool {
-		otherPrefix := hasPrefixTag(s) && !strings.HasPrefix(s.RequestId, blanketTag(prefix))
-		if prefix != "" && (otherPrefix || s.RequestId == severalSeries) {
-			return false
-		}
-		return s.Blanket && !s.Since.AsTime().After(called)
+	earlier := func(s *Suspension) bool { return s.Blanket && !s.Since.AsTime().After(called) }
+	if prefix == "" {
+		return c.endSuspensions(ctx, prefix, markets, earlier)
 	}
-	if prefix != "" {
-		if err := checkOneMaker(markets, meant); err != nil {
-			return Swept{Left: markets}, err
-		}
+	switch apart, err := c.keepsStopsApart(ctx, markets); {
+	case err != nil:
+		return Swept{}, err
+	case !apart: // A market has one status, which every suspension of it shares.
+		return c.endSuspensions(ctx, prefix, markets, func(s *Suspension) bool { return s.Blanket && s.RequestId == "" })
 	}
-	return c.endSuspensions(ctx, prefix, markets, meant)
+	own := func(s *Suspension) bool { return earlier(s) && strings.HasPrefix(s.RequestId, blanketTag(prefix)) }
+	if err := checkOneMaker(markets, earlier, own); err != nil {
+		return Swept{Left: markets}, err
+	}
+	return c.endSuspensions(ctx, prefix, markets, own)
+}
+
+// stopsProtocol is the first under which a market lists its suspensions.
+const stopsProtocol = 13
+
+// keepsStopsApart reports whether stopsProtocol is in force. A market that was suspended before then has no list even so.
+func (c *Client) keepsStopsApart(ctx context.Context, markets []*Market) (bool, error) {
+	if slices.ContainsFunc(markets, func(m *Market) bool { return len(m.Suspensions) > 0 }) {
+		return true, nil
+	}
+	status, err := c.Status(ctx)
+	return status.GetProtocol().GetInForce() >= stopsProtocol, err
+}
+
+// suspensionsOf takes a suspended market. If that has no list, its status stands for one suspension.
+func suspensionsOf(m *Market) []*Suspension {
+	if len(m.Suspensions) == 0 {
+		return []*Suspension{{Version: m.Version, Blanket: m.Blanket}}
+	}
+	return m.Suspensions
 }
 
 // byClustersClock returns what a node's clock showed at an earlier moment. It goes by this
@@ -82,23 +105,21 @@ func (c *Client) byClustersClock(ctx context.Context, moment time.Time) (time.Ti
 	return moment, nil
 }
 
-func hasPrefixTag(s *Suspension) bool { return strings.HasPrefix(s.RequestId, blanketTagStart) }
-
-// checkOneMaker refuses to choose between two tokens' suspensions, or between one of this prefix and one whose prefix is unknown.
-// It would not do to end only the former, since a retry would then end the latter.
-func checkOneMaker(markets []*Market, meant func(*Suspension) bool) error {
+// checkOneMaker refuses where a reopen cannot tell which suspensions are meant: two tokens made its own, or an earlier one records no prefix.
+// To end that one might let bets in under a wider suspension, and to leave it might leave the job undone.
+func checkOneMaker(markets []*Market, earlier, own func(*Suspension) bool) error {
 	var first *Suspension
-	var token string // A suspension from before protocol 13 names none.
 	for _, m := range markets {
-		for _, s := range m.Suspensions {
-			if !meant(s) {
+		for _, s := range suspensionsOf(m) {
+			hasPrefix := strings.HasPrefix(s.RequestId, blanketTagStart) || s.RequestId == severalSeries
+			if earlier(s) && !hasPrefix {
+				return fmt.Errorf("%w: %s has a blanket suspension that records no prefix, and may be of a wider one", ErrConflict, m.Id)
+			}
+			if !own(s) {
 				continue
 			}
-			switch first, token = cmp.Or(first, s), cmp.Or(token, s.AskedBy); {
-			case s.AskedBy != "" && s.AskedBy != token:
-				return fmt.Errorf("%w: both %s and %s have suspended these markets, so name the suspension to end", ErrConflict, token, s.AskedBy)
-			case hasPrefixTag(s) != hasPrefixTag(first):
-				return fmt.Errorf("%w: another client has suspended these markets too, perhaps by another prefix, so name the suspension to end", ErrConflict)
+			if first = cmp.Or(first, s); s.AskedBy != first.AskedBy {
+				return fmt.Errorf("%w: both %s and %s have suspended these markets", ErrConflict, first.AskedBy, s.AskedBy)
 			}
 		}
 	}
@@ -126,8 +147,8 @@ func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*M
 		swept.Left = nil
 		for _, m := range markets {
 			suspensions := m.Suspensions
-			if len(suspensions) == 0 && first { // It has no identity, so in a later list it may be another.
-				suspensions = []*Suspension{{Version: m.Version, Blanket: m.Blanket}}
+			if first { // One that is in no list has no identity, so later it may be another.
+				suspensions = suspensionsOf(m)
 			}
 			before := len(reopens)
 			for _, s := range suspensions {

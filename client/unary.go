@@ -81,7 +81,7 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 		}
 		return Result{changed: m, Err: err}
 	case listQuery:
-		m, err := unary(ctx, s.markets.ListMarkets, &v1.ListMarketsRequest{Prefix: r.prefix, After: r.after, Limit: maxMarketsPerCall})
+		m, err := unary(ctx, s.markets.ListMarkets, &v1.ListMarketsRequest{Prefix: r.prefix, After: r.after, Limit: maxMarketsPerCall, AllowPartial: r.partial, Skip: r.skip})
 		return Result{listed: m, Err: err}
 	case haltRequest:
 		if r.resume {

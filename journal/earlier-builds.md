@@ -41,6 +41,8 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | A retry of a key that `2920495c` had decided twice got [its second record](bugs/a-second-record-behind-damage.md), while an index was damaged | `homeward backup --verify` on a new backup names each such key, or its market |
 | A salvage [gave up the bets of an added node that still ran](bugs/a-salvage-passes-over-an-added-node.md) | `cluster.json` names a node that `status` does not list. Keep its data folder, and check the ledger against your own records |
 | `recover` [went on from old disks, although a store had later bets](bugs/recover-with-one-token-skips-the-stores.md) | If disks in two sites had been put back to earlier copies, check the ledger against your own records |
+| [A refused list created some of its markets](bugs/lists-of-markets.md), or [a refused halt stopped some shards](bugs/a-halt-misreports-its-refusal.md) | `market list` shows the markets, and `market reopen --all` the halts |
+| [A file that joined an original and its reformatted copy paid twice](bugs/a-joined-file-pays-twice.md) | Compare what each file paid with the total that its maker intended |
 
 ## Could harm a ledger, up to `ccb1f64`
 

@@ -50,6 +50,9 @@ func addPrefix(cmd *cobra.Command, f *requestFlags, status client.MarketStatus) 
 			if !f.json {
 				printLeft(w, swept.Left)
 			}
+			if errors.Is(err, client.ErrConflict) && status == client.Open {
+				return fmt.Errorf("no market changed: %w\nname the suspension to end with --suspension, or reopen each market by its version: homeward market reopen --blanket ends them all, on every market", err)
+			}
 			return fmt.Errorf("no market changed: %w", err)
 		}
 		if err := f.printSwept(w, swept, *prefix, status); err != nil {

@@ -33,6 +33,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An owner's fast clock makes a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
 - [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
+- [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -85,6 +86,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A reopen of one prefix ended an older command's suspension of another](a-reopen-guesses-a-prefix.md)
 - [A list with an amended market was half made, and an old node took a check for a creation](lists-of-markets.md)
 - [A refused halt gave the wrong reason, or said that it had recorded nothing](a-halt-misreports-its-refusal.md)
+- [A file that joined an original and its reformatted copy paid twice](a-joined-file-pays-twice.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -304,6 +306,7 @@ These, and all below, are mended.
 - [A sparse market whose volumes were in S3 could not be voided, or paid out from a file](a-season-long-market-cannot-be-paid-out.md)
 - [A void of a large old market gave up partway](a-void-gives-up-behind-itself.md)
 - [A suspension by prefix sent one call after another](a-prefix-is-suspended-call-by-call.md)
+- [One stopped shard kept a whole match from being suspended](a-stopped-shard-stops-a-prefix.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)

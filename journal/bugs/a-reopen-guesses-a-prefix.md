@@ -12,10 +12,10 @@ Older commands and other clients record no prefix, and `reopen --prefix` took al
 
 ## Fix
 
-If it finds both sorts, it lists them and changes nothing. To end only its own would not do, since a retry would then end the others.
-With none of its own it still ends them, as [the manual](../../docs/trading.md) says.
+It ends only suspensions that record its own prefix. If it finds one that records none, it lists them, changes nothing, and says how to end each.
+Until protocol 13 is in force a market has one status, and a reopen ends that, as it always did.
 
-The first fix passed over a suspension from before the upgrade, which names no token. An independent test got a bet past one.
+Two earlier fixes refused only beside a suspension of its own, and the first passed over one from before the upgrade, which names no token. Independent tests got a bet past both.
 
 ## Test
 
@@ -23,4 +23,4 @@ The first fix passed over a suspension from before the upgrade, which names no t
 
 ## Cost
 
-Such a reopen needs `--suspension`.
+Such a reopen needs `--suspension`. A suspension from before the upgrade has no id, and needs `--blanket` or its version.

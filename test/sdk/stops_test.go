@@ -3,12 +3,16 @@ package sdk
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 const cup, cupGoals, cupWinner = "north.cup.", "north.cup.goals", "north.cup.winner"
@@ -76,11 +80,12 @@ func TestAReopenByPrefixEndsOnlyItsOwnSuspensions(t *testing.T) {
 		}
 		wantOpen(t, c)
 
-		x.suspendAsOneOfMany(cupWinner, "theirs", "risk")
+		theirs := first.Suspension + "-too" // It has the same prefix.
+		x.suspendAsOneOfMany(cupWinner, theirs, "risk")
 		if swept, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !errors.Is(err, client.ErrConflict) || len(swept.Changed) > 0 {
 			t.Errorf("with two tokens' suspensions it changed %v, with the error %v", swept.Changed, err)
 		}
-		_, err := c.ReopenSuspension(t.Context(), cup, "theirs")
+		_, err := c.ReopenSuspension(t.Context(), cup, theirs)
 		must(t, err)
 
 		sweep(t, c, "north.", client.Suspended)
@@ -99,12 +104,60 @@ func TestAReopenByPrefixDoesNotGuessThePrefixOfAnotherClientsSuspension(t *testi
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
 		own := sweep(t, c, cup, client.Suspended)
 		x.suspendAsOneOfMany(cupWinner, "untagged", own.Changed[0].AskedBy)
-		if swept, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !errors.Is(err, client.ErrConflict) || len(swept.Changed) > 0 {
-			t.Errorf("it changed %v, with the error %v", swept.Changed, err)
-		}
+		wantReopenRefused(t, c)
 		_, err := c.ReopenSuspension(t.Context(), cup, own.Suspension)
 		must(t, err)
 		wantOpen(t, c, cupGoals)
+		wantReopenRefused(t, c) // Now it has none of its own.
+	})
+}
+
+func wantReopenRefused(t *testing.T, c *client.Client) {
+	t.Helper()
+	if swept, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !errors.Is(err, client.ErrConflict) || len(swept.Changed) > 0 {
+		t.Errorf("it changed %v, with the error %v", swept.Changed, err)
+	}
+}
+
+func TestAReopenByPrefixDoesNotGuessThePrefixOfASuspensionFromBeforeTheUpgrade(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		x.oneStatus = true
+		sweep(t, c, "north.", client.Suspended)
+		x.mu.Lock()
+		x.oneStatus = false
+		x.mu.Unlock()
+		for _, n := range x.nodes {
+			n.Begin(&generation.Plan{Registry: &registry.Registry{Protocol: ledger.StopsProtocol}})
+		}
+		wantReopenRefused(t, c)
+		sweep(t, c, cup, client.Suspended)
+		wantReopenRefused(t, c)
+		_, err := c.ReopenBlanket(t.Context())
+		must(t, err)
+		wantOpen(t, c, cupGoals, cupWinner)
+	})
+}
+
+func TestAStoppedShardHoldsUpNoOtherShardsSuspensionByPrefix(t *testing.T) {
+	withMarkets(t, 20, func(t *testing.T, x *exchange, c *client.Client) {
+		stopped := topology.Shard(topology.North, 1)
+		stop := func() { x.refuse(func(id topology.ShardID, _ *ledger.Request) bool { return id == stopped }) }
+		stop()
+		_, err := c.SetStatusByPrefix(t.Context(), "north.", client.Suspended)
+		if wantDoubt(t, err, context.DeadlineExceeded); !strings.Contains(err.Error(), stopped.String()) {
+			t.Errorf("%v does not name the shard", err)
+		}
+		x.refuse(nil)
+		wantOpen(t, c, slices.DeleteFunc(slices.Clone(x.ids), func(market string) bool {
+			id, _ := topology.ShardOf(market, shards)
+			return id != stopped && id.Home() == topology.North
+		})...)
+
+		stop()
+		time.AfterFunc(time.Second, func() { x.refuse(nil) })
+		if swept := sweep(t, c, "north.", client.Suspended); len(swept.Changed) != 20 {
+			t.Errorf("with the shard back in time, it made %d suspensions", len(swept.Changed))
+		}
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -61,4 +62,19 @@ func TestTheLastReleasesCommandCallsNoSuspendedMarketReopened(t *testing.T) {
 	if strings.Contains(said, "reopened north.cup.winner") {
 		t.Errorf("it is still suspended, but the command said:\n%s", said)
 	}
+}
+
+func TestTheLastReleasesCommandSuspendsAMarketThatHasTwoSuspensions(t *testing.T) {
+	if knownissue.StillFails(t, "an-older-command-skips-a-market", `0 open, 1 suspended`) {
+		return
+	}
+	older := buildRelease(t, lastRelease)
+	c := start(t, harness.Binary(t))
+	c.operate("market create north.cup.final.winner")
+	for range 2 {
+		c.operate("market suspend --prefix north.cup.final.")
+	}
+	c.operateWith(older, "market suspend --prefix north.cup.")
+	c.operate("market reopen --prefix north.cup.final.")
+	c.operate("market list --prefix north.cup.", "0 open, 1 suspended")
 }

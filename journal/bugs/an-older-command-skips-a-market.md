@@ -1,0 +1,24 @@
+# The command of `2920495c` skips a market that has several suspensions
+
+**Open.** It is in that release's command and Go SDK alone. No node can mend it. Bets get in once the other suspensions have ended.
+
+## How it showed
+An independent test of upgrades suspended a match twice with the new command, and its competition with the old one, which said "left" and exited 0. The match was reopened, and a bet was accepted.
+
+## Cause
+That command knows of one suspension in a market. It sends nothing for a suspended market unless the list marks it `blanket`, and its reopen ends whatever is so marked, whichever prefix made it.
+
+## Fix
+The new command has neither fault. These fell on paper.
+
+| A node could | Why not |
+| --- | --- |
+| Mark such a market `blanket` | The old reopen would end the newest suspension, whoever made it, and [call a shut market reopened](a-reopen-of-many-leaves-some-shut.md) |
+| Mark it `halted` | That is false, and other programs act on it |
+| Refuse the old command's list or its reopen | Any client that follows the manual sends the same requests. And without its list, the command suspends nothing at all |
+
+## Test
+`TestTheLastReleasesCommandSuspendsAMarketThatHasTwoSuspensions`, which is expected to fail.
+
+## Cost
+Upgrade the command and the Go SDK wherever markets are suspended.
