@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // nameIndex finds the lines whose name may have the same value as another name, so that a long file is not compared pair by pair.
@@ -42,7 +43,7 @@ func (x nameIndex) add(name string, place int) {
 	if parts == nil {
 		return
 	}
-	date, form := strings.Join(parts, " "), pattern(name)
+	date, form := strings.Join(parts, " "), formOf(name)
 	x.byDate[date] = append(x.byDate[date], place)
 	for _, part := range parts {
 		if x.byPart[part] == nil {
@@ -62,10 +63,22 @@ func (x nameIndex) like(was string) places {
 	}
 	parts := partsIfDate(was)
 	found = append(found, x.byDate[strings.Join(parts, " ")])
+	if moment, _, err := parseMoment(was); err == nil {
+		rounded := partsIfDate(moment.Round(time.Second).Format(time.DateTime))
+		found = append(found, x.byDate[strings.Join(rounded, " ")])
+	}
 	for _, part := range parts {
 		others := maps.Clone(x.byPart[part])
-		delete(others, pattern(was)) // Those are in byDate if they are the same, and may be very many.
+		delete(others, formOf(was)) // Those are in byDate if they are the same, and may be very many.
 		found = slices.AppendSeq(found, maps.Values(others))
 	}
 	return found
+}
+
+// formOf is pattern, but is the same for ISO times with and without a fraction of a second.
+func formOf(name string) string {
+	if isMoment(name) {
+		return "ISO"
+	}
+	return pattern(name)
 }

@@ -106,7 +106,8 @@ func TestTimesAreToldApartWithOrWithoutAFractionOfASecond(t *testing.T) {
 		}
 	}
 	for _, now := range []string{"2027-01-09T10:20:59", "2027-01-09T10:21:00", "2027-01-09T10:20:59.7", "2027-01-09", "20:59.7"} {
-		if refusal(t, paid500("2027-01-09T10:20:59.678"), Options{}, 500, now) == nil {
+		const was = "2027-01-09T10:20:59.678"
+		if refusal(t, paid500(was), Options{}, 500, now) == nil || refusal(t, nil, Options{}, 500, was, now) == nil {
 			t.Errorf("it is paid again as %s", now)
 		}
 	}
