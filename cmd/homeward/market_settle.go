@@ -78,7 +78,7 @@ func newMarketVoid(f *requestFlags) *cobra.Command {
 		Short: "Close a market, and give every bet back; safe to run again",
 		Long: `Close a market for good, and release all that is left of every bet. It is safe to stop, and
 to run again. It is refused if the market has a payout, and afterwards payouts are rejected.
-At a terminal it asks first. --timeout applies to each release.
+At a terminal it asks first. --timeout is how long it waits while no release is answered.
 
 It needs the role admin, or funds if a trader has closed the market already.`,
 		Example: "  homeward market void north.final",

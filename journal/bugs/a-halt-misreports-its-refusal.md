@@ -11,7 +11,7 @@ And `already_exists` spoke for one attempt, or for what was in force afterwards,
 
 ## Fix
 The gateway asks each shard that had no room for its halts, and names those with 64 in `full`. Once only those are left, Go stops with `ErrTooManyHalts` as the cause.
-A call that finds its halt's end after any shard has accepted the halt is undecided. In Go, a conflict after another attempt is in doubt, as it is for a list of markets.
+A call that finds its halt's end after any shard has accepted the halt is undecided. In every SDK, a conflict after another attempt is in doubt, as it is for a list of markets.
 
 ## Test
 `TestAHaltBeyondTheBoundIsToldWhy`, `TestAHaltThatMeetsItsEndAfterHaltingAShardIsInDoubt` and `TestAHaltThatHasBeenEndedNeitherSucceedsNorHaltsAShard`.

@@ -15,6 +15,7 @@ import com.kestrelodds.homeward.v1.CreateMarketsRequest;
 import com.kestrelodds.homeward.v1.DepositRequest;
 import com.kestrelodds.homeward.v1.Entry;
 import com.kestrelodds.homeward.v1.EntryReceipt;
+import com.kestrelodds.homeward.v1.HaltRequest;
 import com.kestrelodds.homeward.v1.Market;
 import com.kestrelodds.homeward.v1.MarketServiceGrpc;
 import com.kestrelodds.homeward.v1.PayOutRequest;
@@ -127,6 +128,9 @@ public final class Driver {
       case "create":
         patient(words).write(MarketServiceGrpc.getCreateMarketsMethod(), creation(words));
         return "created";
+      case "halt":
+        patient(words).write(MarketServiceGrpc.getHaltMethod(), HaltRequest.newBuilder().setHalt("storm").build());
+        return "halted";
       case "create-as-read":
         patient(words).read(MarketServiceGrpc.getCreateMarketsMethod(), creation(words));
         return "created";

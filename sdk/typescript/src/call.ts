@@ -144,7 +144,7 @@ export class Call<Response> {
     }
   }
 
-  /** Another may have got in at a node that still took the token, or have created some markets before it met one with other rules. */
+  /** Another may have got in at a node that still took the token, or have been recorded in some shards before it met a conflict. */
   private speaksForOneAttempt({ failure }: HomewardError): boolean {
     return failure === "denied" || (failure === "conflict" && this.plan.mayBeHalfMade);
   }

@@ -17,6 +17,7 @@ import {
 import { BetService, CancelBetRequestSchema, PlaceBetRequestSchema, type ReleaseBetRequestSchema } from "./gen/homeward/v1/bet_pb.js";
 import type { Entry } from "./gen/homeward/v1/entry_pb.js";
 import { ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
+import { HaltRequestSchema } from "./gen/homeward/v1/halt_pb.js";
 import {
   AmendMarketRequestSchema,
   CreateMarketsRequestSchema,
@@ -231,7 +232,8 @@ export class Homeward {
     const call = new Call(this.router, this.hedges, this.pacer, {
       attempt: (endpoint, timeoutMs) => endpoint.call(method, request, timeoutMs),
       key,
-      mayBeHalfMade: isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1,
+      mayBeHalfMade:
+        isMessage(request, HaltRequestSchema) || (isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1),
       first: this.options.region ?? homeOf(key ?? keyOf(request)),
       hedgeAfterMs,
       patienceMs,

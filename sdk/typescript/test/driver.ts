@@ -73,6 +73,9 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
       await homeward[verb === "create" ? "write" : "read"](MarketService.method.createMarkets, { markets }, options);
       return "created";
     }
+    case "halt":
+      await homeward.write(MarketService.method.halt, { halt: "storm" }, options);
+      return "halted";
     case "escrow":
       return `escrow ${(await homeward.read(MarketService.method.readMarket, { market }, options)).escrow}`;
     case "read":

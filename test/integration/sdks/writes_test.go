@@ -80,7 +80,7 @@ func nodesStop(t *testing.T, s sdk) {
 // An attempt that was left undecided may have been recorded, whatever the write and however it was called.
 func everyWriteInDoubt(t *testing.T, s sdk) {
 	p := &puppet{name: "north-1", decide: func(context.Context) *v1.ItemError { return &v1.ItemError{Code: v1.ErrorCode_ERROR_CODE_UNAVAILABLE} }}
-	var lists atomic.Int32
+	var lists, halts atomic.Int32
 	const path = homewardv1connect.MarketServiceCreateMarketsProcedure
 	mux := http.NewServeMux()
 	mux.Handle("/", p.handler())
@@ -92,6 +92,13 @@ func everyWriteInDoubt(t *testing.T, s sdk) {
 			return nil, connect.NewError(connect.CodeAlreadyExists, errors.New("one has other rules"))
 		}
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("some may have been created"))
+	}))
+	const haltPath = homewardv1connect.MarketServiceHaltProcedure
+	mux.Handle(haltPath, connect.NewUnaryHandler(haltPath, func(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
+		if halts.Add(1) > 1 {
+			return nil, connect.NewError(connect.CodeAlreadyExists, errors.New("it has been ended"))
+		}
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("some shards may have been halted"))
 	}))
 	p.nodes = []*v1.Node{{Name: p.name, Site: "north", Url: serve(t, mux)}}
 	d := startBeside(t, s, []*puppet{p})
@@ -113,4 +120,5 @@ func everyWriteInDoubt(t *testing.T, s sdk) {
 		}
 	}
 	d.want(create("north.new,north.old"), "doubt ")
+	d.want(command("halt", "//storm", 0, harness.Patience), "doubt ")
 }

@@ -64,6 +64,9 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 			markets = append(markets, &client.Market{Id: id, Selections: 2})
 		}
 		return "created", sdk.CreateMarkets(ctx, markets...)
+	case "halt":
+		_, err := sdk.Halt(ctx, "storm", nil)
+		return "halted", err
 	case "escrow":
 		reading, err := sdk.ReadMarket(ctx, client.Read{Market: key.Market})
 		return fmt.Sprint("escrow ", reading.GetEscrow()), err

@@ -3,6 +3,7 @@ package com.kestrelodds.homeward;
 import com.google.protobuf.Message;
 import com.kestrelodds.homeward.HomewardException.Failure;
 import com.kestrelodds.homeward.v1.CreateMarketsRequest;
+import com.kestrelodds.homeward.v1.HaltRequest;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -132,14 +133,15 @@ final class Call<Q extends Message, R> {
   }
 
   private void fail(HomewardException error) {
-    // Another attempt may have got in at a node that still took the token, or created some markets before it met one with other rules.
+    // Another attempt may have got in at a node that still took the token, or been recorded in some shards before it met a conflict.
     boolean ofOneAttempt = error.failure() == Failure.DENIED || error.failure() == Failure.CONFLICT && mayBeHalfMade();
     boolean mayHaveGotIn = ofOneAttempt && effect == Effect.WRITES && attempts > 1;
     result.completeExceptionally(mayHaveGotIn ? new InDoubtException(Key.of(method, request), error.getMessage()) : error);
   }
 
   private boolean mayBeHalfMade() {
-    return request instanceof CreateMarketsRequest && ((CreateMarketsRequest) request).getMarketsCount() > 1;
+    return request instanceof HaltRequest
+        || request instanceof CreateMarketsRequest && ((CreateMarketsRequest) request).getMarketsCount() > 1;
   }
 
   private void retry(Region failedIn, Reply<R> reply) {
