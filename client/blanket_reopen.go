@@ -63,7 +63,7 @@ func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error
 	case !apart: // A market has one status, which every suspension of it shares.
 		return c.endSuspensions(ctx, prefix, markets, func(s *Suspension) bool { return s.Blanket && s.RequestId == "" })
 	}
-	own := func(s *Suspension) bool { return earlier(s) && strings.HasPrefix(s.RequestId, blanketTag(prefix)) }
+	own := func(s *Suspension) bool { return earlier(s) && isOfPrefix(s, prefix) }
 	if err := checkOneMaker(markets, earlier, own); err != nil {
 		return Swept{Left: markets}, err
 	}
@@ -172,12 +172,24 @@ func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*M
 		})
 		if err == nil && unopened > 0 {
 			markets, err = c.listSuspended(ctx, prefix)
+		} else if err == nil {
+			err = checkNoneIsLeft(swept.Left, meant)
 		}
 		if err != nil && len(swept.Changed) > 0 {
-			err = inDoubt(reopens.key(), err)
+			err = inDoubt(Key{}, err)
 		}
 		if err != nil || unopened == 0 {
 			return swept, err
 		}
 	}
+}
+
+// checkNoneIsLeft fails if a suspension that was meant could not be ended.
+func checkNoneIsLeft(markets []*Market, meant func(*Suspension) bool) error {
+	for _, m := range markets {
+		if slices.ContainsFunc(m.Suspensions, meant) {
+			return fmt.Errorf("%s keeps a blanket suspension that stands for several, and can be ended only after that market's others", m.Id)
+		}
+	}
+	return nil
 }

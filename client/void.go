@@ -26,14 +26,15 @@ type Voided struct {
 // the ledger gives no bet back more than its liability.
 //
 // A market is either voided or paid out. If a payout was accepted first, the error is [ErrPaidOut],
-// and no bet has been released. Once a bet has been, payouts are rejected.
+// and no bet has been released. If that payout raced this call, which may so have closed the market,
+// ErrPaidOut is the cause of an InDoubtError. Once a bet has been released, payouts are rejected.
 //
 // It needs the role funds. Closing needs trading, so unless the market is closed already it needs admin.
 // progress, if it is not nil, is called after each release, on the caller's goroutine.
 func (c *Client) VoidMarket(ctx context.Context, market string, progress func(Voided)) (Voided, error) {
 	var voided Voided
 	begun, err := c.voidMarket(ctx, market, &voided, progress)
-	if err != nil && begun && !errors.Is(err, ErrPaidOut) {
+	if err != nil && begun {
 		err = inDoubt(Key{}, err)
 	}
 	return voided, err

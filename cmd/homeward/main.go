@@ -58,6 +58,7 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newVersion())
 	root.SetFlagErrorFunc(withExample)
 	useDecimals(root)
+	refuseRepeats(root)
 	return root
 }
 

@@ -39,6 +39,7 @@ never comes back. The exit code is 0 only if the amendment was accepted.`,
 		}
 		return nil
 	})
+	flags.Lookup("remove-selections").Annotations = map[string][]string{keepsEveryValue: nil}
 	addAmountFlag(cmd, &a.MinStake, "min-stake", "the smallest stake, in minor `units`; 0 for no limit")
 	addAmountFlag(cmd, &a.MaxStake, "max-stake", "the largest stake, in minor `units`; 0 for no limit")
 	addAmountFlag(cmd, &a.MaxLiability, "max-liability", "the cap for one account, in minor `units`, if the market has one")

@@ -43,8 +43,12 @@ func addPrefix(cmd *cobra.Command, f *requestFlags, status client.MarketStatus) 
 			swept, err = c.ReopenSuspension(ctx, *prefix, suspension)
 		}
 		if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
-			return fmt.Errorf("%s %s, but did not finish, and others may yet change (%v): it is safe to run again",
-				statusParticiples[status], words.Count(len(changedTo(swept, status)), "market"), doubt.Cause)
+			next := "it is safe to run again"
+			if status == client.Suspended {
+				next = fmt.Sprintf("run it again, which adds a second suspension beside %s\nto end both: homeward market reopen --prefix %s", swept.Suspension, *prefix)
+			}
+			return fmt.Errorf("%s %s, but did not finish, and others may yet change (%v): %s",
+				statusParticiples[status], words.Count(len(changedTo(swept, status)), "market"), doubt.Cause, next)
 		}
 		if err != nil {
 			if !f.json {
@@ -94,10 +98,20 @@ func (f *requestFlags) printSwept(w io.Writer, swept client.Swept, prefix string
 	}
 	printLeft(w, swept.Left)
 	if status == client.Suspended && len(records) > 0 && records[0].BeginsStop {
-		fmt.Fprintf(w, "to end this suspension alone: homeward market reopen --prefix %s --suspension %s\n", prefix, swept.Suspension)
+		printHowToReopen(w, swept, prefix)
 	}
 	_, err := fmt.Fprintf(w, "%s %s\n", statusParticiples[status], words.Count(len(records), "market"))
 	return err
+}
+
+func printHowToReopen(w io.Writer, swept client.Swept, prefix string) {
+	reopen := "homeward market reopen --prefix " + prefix
+	if swept.Again {
+		fmt.Fprintf(w, "this prefix had been suspended already\nto end all its suspensions: %s\n", reopen)
+		fmt.Fprintf(w, "to end this one, and leave the markets suspended: %s --suspension %s\n", reopen, swept.Suspension)
+	} else {
+		fmt.Fprintf(w, "to end this suspension alone: %s --suspension %s\n", reopen, swept.Suspension)
+	}
 }
 
 func printLeft(w io.Writer, left []*client.Market) {

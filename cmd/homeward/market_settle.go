@@ -111,7 +111,9 @@ It needs the role admin, or funds if a trader has closed the market already.`,
 }
 
 func explainVoid(market string, err error) error {
-	switch {
+	switch doubt, inDoubt := errors.AsType[*client.InDoubtError](err); {
+	case inDoubt && errors.Is(doubt.Cause, client.ErrPaidOut):
+		return fmt.Errorf("the market is now closed, but %w", explainVoid(market, doubt.Cause))
 	case errors.Is(err, client.ErrNotFound):
 		return noSuchMarket(market)
 	case errors.Is(err, client.ErrInvalid):

@@ -68,14 +68,17 @@ func (d decimal) Set(text string) error {
 
 // useDecimals applies to every integer flag of a command, and of those below it.
 func useDecimals(cmd *cobra.Command) {
-	for _, flags := range []*pflag.FlagSet{cmd.Flags(), cmd.PersistentFlags()} {
-		flags.VisitAll(func(f *pflag.Flag) {
-			if kind := strings.TrimRight(f.Value.Type(), "0123456789"); kind == "int" || kind == "uint" {
-				f.Value = decimal{f.Value}
-			}
-		})
-	}
+	visitFlags(cmd, func(f *pflag.Flag) {
+		if kind := strings.TrimRight(f.Value.Type(), "0123456789"); kind == "int" || kind == "uint" {
+			f.Value = decimal{f.Value}
+		}
+	})
+}
+
+func visitFlags(cmd *cobra.Command, visit func(*pflag.Flag)) {
+	cmd.Flags().VisitAll(visit)
+	cmd.PersistentFlags().VisitAll(visit)
 	for _, sub := range cmd.Commands() {
-		useDecimals(sub)
+		visitFlags(sub, visit)
 	}
 }

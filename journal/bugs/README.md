@@ -87,6 +87,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A list with an amended market was half made, and an old node took a check for a creation](lists-of-markets.md)
 - [A refused halt gave the wrong reason, or said that it had recorded nothing](a-halt-misreports-its-refusal.md)
 - [A file that joined an original and its reformatted copy paid twice](a-joined-file-pays-twice.md)
+- [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)

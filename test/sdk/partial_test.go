@@ -111,3 +111,23 @@ func TestAListWithAnAmendedMarketCreatesNoOther(t *testing.T) {
 		wantOpen(t, c, x.ids...)
 	})
 }
+
+func TestAVoidThatClosesAMarketAndThenMeetsAPayoutIsInDoubt(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		market := x.ids[0]
+		_, err := c.PlaceBet(t.Context(), bet(market))
+		must(t, err)
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool { return r.Op == ledger.SetStatus })
+		time.AfterFunc(time.Second, func() {
+			if _, err := c.PayOut(t.Context(), client.Payout{Market: market, Account: "ana", RequestID: "early", Amount: 1}); err != nil {
+				t.Error(err)
+			}
+			x.refuse(nil)
+		})
+		_, err = c.VoidMarket(t.Context(), market, nil)
+		wantDoubt(t, err, client.ErrPaidOut)
+		if _, err := c.VoidMarket(t.Context(), market, nil); !errors.Is(err, client.ErrPaidOut) {
+			t.Errorf("a second call got %v", err)
+		}
+	})
+}

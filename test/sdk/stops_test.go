@@ -211,3 +211,20 @@ func TestEveryBlanketSuspensionIsEndedAfterTwoPrefixesWereMerged(t *testing.T) {
 		wantOpen(t, c, cupGoals, cupWinner)
 	})
 }
+
+func TestAReopenThatMustLeaveAMergedSuspensionFails(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		for n := range ledger.MaxStops {
+			if swept := sweep(t, c, cup, client.Suspended); swept.Again != (n > 0) {
+				t.Errorf("after %d suspensions, Again is %t", n, swept.Again)
+			}
+		}
+		x.change(cupWinner, ledger.Suspended, 0)
+		for range 2 {
+			if _, err := c.ReopenBlanket(t.Context()); err == nil || !strings.Contains(err.Error(), cupWinner) {
+				t.Errorf("got %v", err)
+			}
+		}
+		wantOpen(t, c, cupGoals)
+	})
+}
