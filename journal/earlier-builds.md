@@ -33,6 +33,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | A local read [stated too late an epoch](bugs/a-local-read-states-a-later-epoch.md) | Nothing records it, and no record was changed |
 | A restore [revived given-up bets if a file was missing](bugs/nothing-shows-where-a-salvage-cut.md) (as did [the first fix](bugs/an-offered-name-places-a-cut.md)), or [missed a history in old pieces](bugs/a-fork-in-old-pieces-goes-unseen.md) | Run `homeward verify` on the old stores with this build |
 | A file paid one line [in two spellings, or again under a name that was cut](bugs/resend-sends-changed-names.md) or [rounded](bugs/a-withdrawal-vouches-for-rounded-deposits.md) | Look in an export for equal payments to one account under request ids that are alike |
+| `books resend` [succeeded without a listed suspension](bugs/resend-passes-a-rejected-suspension.md) | Run it again with the same file, and it names the line |
 | [The end of a freeze opened an account that had been excluded before it](bugs/an-old-freeze-hides-an-exclusion.md) | Look in statements for an exclusion, a freeze and then a reopen that left the account open |
 | `recover` [went ahead on a copy from a quiet spell, or on disks older than a store](bugs/an-idle-copy-passes-for-the-disk.md) | If you recovered after putting a disk back, compare the ledger with your own records |
 | A list of markets, or a void, [was partly made although its error said otherwise](bugs/more-writes-hide-their-doubt.md). The first fix's check [could pass wrongly](bugs/check-only-passes-an-unread-market.md) | Read the markets of each such call that failed |

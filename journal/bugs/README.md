@@ -88,6 +88,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A refused halt gave the wrong reason, or said that it had recorded nothing](a-halt-misreports-its-refusal.md)
 - [A file that joined an original and its reformatted copy paid twice](a-joined-file-pays-twice.md)
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
+- [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -308,6 +309,8 @@ These, and all below, are mended.
 - [A void of a large old market gave up partway](a-void-gives-up-behind-itself.md)
 - [A suspension by prefix sent one call after another](a-prefix-is-suspended-call-by-call.md)
 - [One stopped shard kept a whole match from being suspended](a-stopped-shard-stops-a-prefix.md)
+- [Behind nginx, one unready node stopped stock gRPC clients](a-watch-through-nginx-stops-a-client.md)
+- [Sixteen bets that needed a store stopped all funded bets between two shards](stuck-bets-stop-a-whole-lane.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)

@@ -17,10 +17,11 @@ A backlog does not count, since it passes by itself. The flag is a spare value o
 
 An independent test of that found two callers that had relied on some node being ready. HAProxy fell back on nodes that merely accept a connection, so without TLS half of all suspensions hung in a frozen region. It now keeps a node that gives this reason.
 And `token revoke` always called the first node, though that was cut off. It now prefers one that hears the owners.
+A later test found a third: a stock gRPC client with the shipped settings sent nothing, since no node was `SERVING`. Health now stays `SERVING` for this reason, also at a node whose own disk is full.
 
 ## Test
 
-`TestANodeThatCanGetNoBetAnsweredIsNotReady` and `TestNoNodeIsReadyWhileOwnersWaitForARegion`. For the two callers, `TestNoCallGoesToAFrozenRegionWhileTheOwnersRefuseBets` and `TestARevocationGoesToANodeThatHearsTheOwnersWhileNoneIsReady`.
+`TestANodeThatCanGetNoBetAnsweredIsNotReady` and `TestNoNodeIsReadyWhileOwnersWaitForARegion`. For the callers, `TestAGRPCLibraryCanStillSuspendWhileEveryOwnerRefusesBets`, `TestNoCallGoesToAFrozenRegionWhileTheOwnersRefuseBets` and `TestARevocationGoesToANodeThatHearsTheOwnersWhileNoneIsReady`.
 
 ## Cost
 

@@ -15,6 +15,7 @@ Only a code that came in a `grpc-status` is final. Every write is held to its sc
 `read` of a method that records something now ends in doubt, as `write` does.
 
 An independent test got past the first version with a `Date` for a timestamp, which went as 1970, a null request id, which drew a new one, and a number for an account. Those are refused too.
+So is anything but a boolean for a flag: a third test voided a market with `wholeMarket: "false"`, which the encoder took for true.
 
 ## Test
 The last two of `sdk/typescript/test/goaway.ts`.

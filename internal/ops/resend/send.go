@@ -131,8 +131,15 @@ func (s *sender) judgeConflict(ctx context.Context, request client.Request, conf
 			return err
 		}
 	case client.StatusChange:
-		if m, err := s.client.ReadMarket(ctx, client.Read{Market: change.Market}); err != nil || m.Status == client.Closed || m.Status == change.Status && !m.Halted {
+		r, err := s.client.ResolveBet(ctx, keyOf(change)) // The key has a record, so this aborts nothing.
+		if err != nil || r.Outcome == client.Accepted && r.Status == change.Status {
 			return err
+		}
+		if m, err := s.client.ReadMarket(ctx, client.Read{Market: change.Market}); err != nil || m.Status == client.Closed {
+			return err
+		}
+		if r.Outcome != client.Accepted {
+			return whyNotAccepted(r.Outcome, r.Reason)
 		}
 	}
 	return conflict

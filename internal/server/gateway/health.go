@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"connectrpc.com/grpchealth"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 	serviceUnknown grpchealth.Status = 3
 )
 
-// health implements grpc.health.v1. For the node and each of its services, it says what /readyz does.
+// health implements grpc.health.v1. For the node and each of its services, it says what serving does.
 type health struct {
 	*Server
 	polling sync.Once
@@ -43,6 +45,13 @@ func (h *health) handler() (string, http.Handler) {
 	})
 }
 
+// serving is /readyz, unless the only trouble is one that every node has. A gRPC library
+// sends nothing at all if no node is serving, not even a suspension.
+func (h *health) serving() bool {
+	status := h.backend.Status()
+	return status.Ready || strings.HasPrefix(status.NotReady, node.OwnersRefuseBets)
+}
+
 // Check implements grpchealth.Checker.
 func (h *health) Check(ctx context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	unknown := r.Service != "" && !slices.Contains(serviceNames, r.Service)
@@ -52,7 +61,7 @@ func (h *health) Check(ctx context.Context, r *grpchealth.CheckRequest) (*grpche
 		return &grpchealth.CheckResponse{Status: serviceUnknown}, nil
 	case unknown:
 		return nil, connect.NewError(connect.CodeNotFound, errors.New(`there is no such service: leave the name empty, or use "liveness"`))
-	case !h.backend.Status().Ready:
+	case !h.serving():
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
@@ -60,7 +69,7 @@ func (h *health) Check(ctx context.Context, r *grpchealth.CheckRequest) (*grpche
 
 // Watch implements grpchealth.Watcher. The library checks again each time that it is told, and sends only changes.
 func (h *health) Watch(_ context.Context, _ *grpchealth.CheckRequest, recheck func()) (stop func(), _ error) {
-	h.polling.Do(func() { go h.poll(h.backend.Status().Ready) })
+	h.polling.Do(func() { go h.poll(h.serving()) })
 	h.watches.Store(&recheck, recheck)
 	return func() { h.watches.Delete(&recheck) }, nil
 }
@@ -69,7 +78,7 @@ func (h *health) Watch(_ context.Context, _ *grpchealth.CheckRequest, recheck fu
 // for each would let anybody keep a core busy without sending a byte.
 func (h *health) poll(wasReady bool) {
 	for looks := 1; pause.For(h.stopping, healthEvery) == nil; looks++ {
-		ready := h.backend.Status().Ready
+		ready := h.serving()
 		if ready != wasReady || looks%looksPerRecheck == 0 {
 			h.watches.Range(func(_, recheck any) bool {
 				recheck.(func())()

@@ -38,6 +38,16 @@ func TestGRPCHealthChecksNeedNoToken(t *testing.T) {
 	}
 }
 
+func TestAGRPCLibraryCanStillSuspendWhileEveryOwnerRefusesBets(t *testing.T) {
+	h := start(t, accept)
+	for reason, want := range map[string]bool{node.OwnersRefuseBets: true, node.OwnersRefuseBets + ", and its disk is full": true, "its disk is full": false} {
+		h.setStatus(node.Status{NotReady: reason})
+		if got, err := healthpb.NewHealthClient(h.grpc).Check(t.Context(), new(healthpb.HealthCheckRequest)); err != nil || (got.Status == serving) != want {
+			t.Errorf("a node that says %q is %v, %v", reason, got, err)
+		}
+	}
+}
+
 func TestAWatchOfHealthFollowsTheNodeUntilItStops(t *testing.T) {
 	h := start(t, accept)
 	watch, err := healthpb.NewHealthClient(h.grpc).Watch(t.Context(), new(healthpb.HealthCheckRequest))

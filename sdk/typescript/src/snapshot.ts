@@ -56,6 +56,8 @@ function requireExactValue(field: DescField, value: unknown): void {
     throw new HomewardError("invalid", `a number cannot hold 64 bits: give the ${name} as a bigint`);
   } else if (scalar === ScalarType.STRING && typeof value !== "string") {
     throw new HomewardError("invalid", `give ${name} as a string`);
+  } else if (scalar === ScalarType.BOOL && typeof value !== "boolean") {
+    throw new HomewardError("invalid", `give ${name} as true or false`);
   }
 }
 

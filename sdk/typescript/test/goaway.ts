@@ -57,7 +57,7 @@ test("a write that would be sent as another is refused", async (t) => {
   const { homeward } = await startNode(t, () => {});
   const soon = { patienceMs: 50 };
   const release = { ...key, betRequestId: "b0", cause: 1 };
-  for (const mistake of [{ Amount: 5n }, { amount: null }, { amount: 2 ** 53 + 1 }, { amount: "" }] as object[]) {
+  for (const mistake of [{ Amount: 5n }, { amount: null }, { amount: 2 ** 53 + 1 }, { amount: "" }, { wholeMarket: "false" }] as object[]) {
     await assert.rejects(homeward.write(BetService.method.releaseBet, { ...release, ...mistake }, soon), { failure: "invalid" });
   }
   for (const mistake of [{ kind: "7" }, { kind: "RECORD_KIND_PAYOUT" }, { kind: 7n }, { kind: 99 }] as object[]) {

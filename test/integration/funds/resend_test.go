@@ -137,6 +137,21 @@ func TestResendKeepsAnExclusionsKeyWhileItsAccountIsFrozen(t *testing.T) {
 	b.command(succeeds, exclude)
 }
 
+func TestResendJudgesASuspensionByItsOwnRecord(t *testing.T) {
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.create("north.m")
+	change := func(id string, status client.MarketStatus, version uint64) client.StatusChange {
+		return client.StatusChange{Market: "north.m", RequestID: id, Status: status, MarketVersion: version}
+	}
+	goal := b.accept(change("goal", client.Suspended, 1))
+	b.accept(change("kick-off", client.Open, goal.Receipt.Version))
+	b.command(succeeds, b.resend(everyColumn+"suspend,north.m,,goal,,,\n"))
+
+	b.accept(change("rain", client.Suspended, 0))
+	b.want("VERSION_CHANGED", change("inquiry", client.Suspended, 1))
+	b.command(fails, b.resend(everyColumn+"suspend,north.m,,inquiry,,,\n"), "line 2", "rejected")
+}
+
 func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
 	b.create("north.m")

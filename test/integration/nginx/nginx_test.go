@@ -78,6 +78,19 @@ func TestBehindNginx(t *testing.T) {
 		})
 	})
 
+	t.Run("no node's health is taken for the proxy's", func(t *testing.T) {
+		watch := connect.NewClient[pb.GetBetRequest, pb.GetBetResponse](web(true), url+"/grpc.health.v1.Health/Watch", connect.WithGRPC())
+		harness.Await(t, "the proxy's own answer", func() error {
+			stream, err := watch.CallServerStream(t.Context(), connect.NewRequest(new(pb.GetBetRequest))) // Any empty message is the same bytes.
+			if err != nil {
+				return err
+			}
+			defer stream.Close()
+			harness.Must(t, harness.Expect(!stream.Receive(), "a node answered the watch"))
+			return harness.Expect(connect.CodeOf(stream.Err()) == connect.CodeUnimplemented, "got %v", stream.Err())
+		})
+	})
+
 	t.Run("no header of a connection spoils a call", func(t *testing.T) {
 		for name, value := range map[string]string{"Proxy-Connection": "keep-alive", "Connection": "keep-alive", "Keep-Alive": "timeout=5", "Upgrade": "h2c", "Te": "gzip"} {
 			bet := connect.NewRequest(new(pb.PlaceBetRequest))
