@@ -1,82 +1,94 @@
 /*
  * A machine is replaced while it still runs, and comes back. It mirrors internal/core/node/boots.go.
  *
- * Any one voter has two copies. The other models take each voter to be one process, which holds as long as any two majorities
- * share a process. So this asks whether a majority with the old copy and one with the new could have no other voter in common.
+ * One voter has several boots, and none of them ever stops. They begin in any order, since disks and clocks may be behind. The other
+ * models take each voter to be one process, which holds as long as any two majorities share a process. So this asks whether majorities
+ * with two different boots could have no other voter in common. All voters count alike here, so the last stands for any.
+ *
+ * A node's whole memory is in the model: one number, which it loses with its disk.
  */
 
 #include "sites.pml"
 
-byte twin = VOTERS; /* The voter that runs twice. */
-byte knewOld;       /* Those that have been in touch with the old copy's last boot, */
-byte metNew;        /* and with the new copy. */
-byte sawEnd;        /* Those that refuse the old one from what they saw, */
-byte heardEnd;      /* and from what they were told. */
-bool newVouched;
+#define TWIN  (VOTERS - 1)
+#define BOOTS 3
 
-hidden byte withOld, withNew, majorities_meet;
+byte newest[VOTERS];
+byte vouched; /* The twin's boots, as bits. */
+byte suspect; /* The others whose disks have gone back, and that have yet to be vouched for. */
 
-inline know() { twin == VOTERS -> printf("%d meets the old copy\n", me); join(knewOld) }
+hidden byte i, a, b, side, knowing, takeA, takeB, majorities_meet;
 
-/* The old copy counts only if it was vouched for. */
-inline replace() { twin == VOTERS && MAJORITY(knewOld & ~ONE(me)) -> printf("%d is replaced\n", me); twin = me }
-
-inline meet() {
-	twin != VOTERS && me != twin -> printf("%d meets the new copy\n", me);
-	join(metNew);
-	sawEnd = sawEnd | knewOld & ONE(me)
-}
-
-#define refuseOld (sawEnd | heardEnd)
-
-#ifdef NO_REMINDERS
-#define INFORMED metNew
-inline hear() { false }
+#ifdef NO_HIGHEST
+inline note(boot) { newest[me] = boot }
 #else
-#define INFORMED (metNew & refuseOld)
-inline hear() { me != twin && refuseOld != 0 -> printf("%d is told of the old copy\n", me); join(heardEnd) }
+inline note(boot) { newest[me] = (boot > newest[me] -> boot : newest[me]) }
 #endif
 
-/* More boots than a list holds: the new copy's restarts, or those on a peer's old disk. */
-inline flood() {
-	printf("%d learns of many other boots\n", me);
-#ifdef NO_SEPARATE_LISTS
-	leave(sawEnd);
-	leave(heardEnd);
-#endif
-	skip
-}
+inline meet(n) { me != TWIN -> printf("%d hears boot %d\n", me, n + 1); note(n + 1) }
 
-/* The Go does not check that the voters which commit the entry have met the new copy, and know of the old. An empty disk has
- * exchanged many heartbeats before it is vouched for, and any node that hears it passes those on. */
+inline hear(from) { me != TWIN && from != TWIN -> printf("%d is told what %d knows\n", me, from); note(newest[from]) }
+
+/* The Go does not check that the voters which commit the entry have heard of the boot. */
 #ifdef NO_MEETING
-#define VOUCHERS (EVERYONE & ~ONE(twin))
+#define KNOWS(voter, boot) true
 #else
-#define VOUCHERS INFORMED
+#define KNOWS(voter, boot) (newest[voter] >= boot)
 #endif
 
-inline vouch() { me == twin && MAJORITY(VOUCHERS) -> printf("the new copy is vouched for\n"); newVouched = true }
+inline vouch(n) {
+	me == TWIN ->
+	knowing = 0;
+	for (i : 0 .. TWIN - 1) { knowing = knowing | KNOWS(i, n + 1) << i }
+	if
+	:: MAJORITY(knowing & ~suspect) -> printf("boot %d is vouched for\n", n + 1); vouched = vouched | ONE(n + 1)
+	:: else
+	fi
+}
 
 inline restart() {
-	printf("%d restarts\n", me);
+	me != TWIN -> printf("%d restarts\n", me);
 #ifdef NO_SAVED_BOOTS
-	leave(sawEnd);
-	leave(heardEnd);
+	newest[me] = 0
 #endif
-	skip
+}
+
+inline goBack(to) { me != TWIN && to < newest[me] -> printf("%d's disk goes back to %d\n", me, to); newest[me] = to; join(suspect) }
+
+/* It is vouched for by a majority of the others, and is assumed to have had their reminders by then. */
+#define VOUCHERS(absent) (EVERYONE & ~suspect & ~ONE(absent))
+
+inline rejoin(absent) {
+	HAS(suspect, me) && MAJORITY(VOUCHERS(absent)) ->
+	printf("%d is vouched for, without %d\n", me, absent);
+#ifndef NO_REMINDERS
+	for (i : 0 .. TWIN - 1) {
+		if
+		:: HAS(VOUCHERS(absent), i) -> note(newest[i])
+		:: else
+		fi
+	}
+#endif
+	leave(suspect)
 }
 
 #ifdef NO_REFUSING
-#define TAKE_OLD EVERYONE
+#define TAKES(voter, boot) true
 #else
-#define TAKE_OLD (EVERYONE & ~refuseOld)
+#define TAKES(voter, boot) (newest[voter] <= boot)
 #endif
 
 inline split() {
-	me == twin && newVouched ->
-	for (withOld : 0 .. EVERYONE) {
-		withNew = EVERYONE & ~withOld | ONE(twin);
-		check(majorities_meet, !(HAS(withOld, twin) && WITHIN(withOld, TAKE_OLD) && MAJORITY(withOld) && MAJORITY(withNew)))
+	me == TWIN ->
+	for (a : 1 .. BOOTS - 1) {
+		for (b : a + 1 .. BOOTS) {
+			takeA = 0; takeB = 0;
+			for (i : 0 .. TWIN - 1) { takeA = takeA | TAKES(i, a) << i; takeB = takeB | TAKES(i, b) << i }
+			for (side : 0 .. ONE(TWIN) - 1) {
+				check(majorities_meet, !(HAS(vouched, a) && HAS(vouched, b) &&
+					MAJORITY(takeA & side & ~suspect | ONE(TWIN)) && MAJORITY(takeB & ~side & ~suspect | ONE(TWIN))))
+			}
+		}
 	}
 }
 
@@ -84,12 +96,11 @@ active [VOTERS] proctype node() {
 end:
 	do
 	either(split())
-	either(replace())
-	either(know())
-	either(meet())
-	either(hear())
-	either(flood())
-	either(vouch())
 	either(restart())
+	of_three(meet)
+	of_three(vouch)
+	of_three(goBack)
+	any_voter(hear)
+	any_voter(rejoin)
 	od
 }

@@ -61,10 +61,6 @@ func (n *NodeID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// Boot tells one run of a node's process from every other. It is drawn at
-// random, because a counter would repeat after a disk was rolled back.
-type Boot uint64
-
 // Incarnation tells one life of a node's disk from every other. It is zero for
 // a disk that a restore made, and drawn anew whenever a disk is found to be empty,
 // damaged or old.

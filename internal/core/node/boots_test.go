@@ -43,10 +43,12 @@ func (r *nodeRig) restart() {
 	}
 }
 
-func (r *nodeRig) toldOfEnded(to topology.NodeID, e endedBoot) bool {
-	return slices.ContainsFunc(r.sent[to], func(p *Packet) bool {
-		return slices.ContainsFunc(p.Frames, func(f *Frame) bool { return slices.Contains(f.ended, e) })
-	})
+func (r *nodeRig) toldOfBoot(to topology.NodeID, b newestBoot) bool {
+	return slices.ContainsFunc(r.framesTo(to), func(f *Frame) bool { return slices.Contains(f.boots, b) })
+}
+
+func (r *nodeRig) hearOfBoot(b newestBoot) {
+	r.receive(&Frame{From: Sender{Node: s1}, boots: []newestBoot{b}})
 }
 
 func TestAReplacedMachineThatComesBackIsRefused(t *testing.T) {
@@ -76,121 +78,81 @@ func TestAReplacedMachineThatRestartsIsToldThatItsDiskIsOld(t *testing.T) {
 	r.exchange(oldMachine, 2)
 	r.exchange(newMachine, 2)
 	rebooted := oldMachine
-	rebooted.Boot++
+	rebooted.Boot = 30
 	r.want("it is taken", r.exchange(rebooted, 2), true)
 	r.want("it is told of a later mark", r.neighbors.get(w1).markToTell().mark > rebooted.Mark, true)
 }
 
-func TestASupersededProcessIsToldOnceTheProtocolAllowsAndStops(t *testing.T) {
+func TestASupersededProcessIsToldWhetherItsSuccessorIsInTouch(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.exchange(newMachine, 2)
+	r.receive(&Frame{From: oldMachine, heartbeat: new(heartbeat)})
+	r.run(tickEvery)
+	r.want("told to stand aside", r.toldOfBoot(w1, newestBoot{w1, newMachine.Boot, false}), true)
+	r.exchange(oldMachine, 10)
+	r.want("told that it is gone", r.toldOfBoot(w1, newestBoot{w1, newMachine.Boot, true}), true)
+}
+
+func TestASupersededProcessTakesNoPartUntilItsSuccessorIsGone(t *testing.T) {
+	r := bootNodeRig(t, n1, 1, func(c *Config) { c.Boot = 10 })
+	r.hearOfBoot(newestBoot{n1, 10, true}) // The answer to a late frame of an earlier boot.
+	r.want("stopped by its own boot", r.fence.stopped(), false)
+	r.hearOfBoot(newestBoot{n1, 20, false})
+	r.want("stopped by a later boot", r.fence.stopped(), true)
+	r.run(standAsideFor - time.Second)
+	r.hearOfBoot(newestBoot{n1, 20, true})
+	r.run(time.Second)
+	defer func() { r.want("it ends with", recover(), Superseded{20}) }()
+	r.hearOfBoot(newestBoot{n1, 20, true})
+}
+
+func TestABootThatHearsNobodySupersedesNobody(t *testing.T) {
 	r := newNodeRig(t, n1)
 	r.exchange(oldMachine, 2)
-	r.exchange(newMachine, 2)
-	r.exchange(oldMachine, 1)
-	r.want("told, in protocol 12", r.toldOfEnded(w1, endedBoot{w1, oldMachine.Boot, restarted}), false)
-	r.roster.Protocol = tellsOfEndedBoots
-	r.exchange(oldMachine, 1)
-	r.want("told, in protocol 13", r.toldOfEnded(w1, endedBoot{w1, oldMachine.Boot, restarted}), true)
-
-	defer func() { r.want("a node that is told so stops with", recover(), ErrSuperseded) }()
-	r.receive(&Frame{From: Sender{Node: s1}, ended: []endedBoot{{n1, r.cfg.Boot, restarted}}})
+	r.receive(&Frame{From: newMachine, heartbeat: new(heartbeat)})
+	r.want("the machine that has the address is taken", r.exchange(oldMachine, 1), true)
 }
 
-func TestANodeOnANewDiskTakesItsPeersWordForAReplacedMachine(t *testing.T) {
+func TestANodeMayGoBackToProtocol12AndOnAgain(t *testing.T) {
 	r := newNodeRig(t, n1)
-	r.receive(&Frame{From: Sender{Node: s1}, ended: []endedBoot{{w1, oldMachine.Boot, restarted}}})
-	r.want("the old machine is taken", r.exchange(oldMachine, 3), false)
-}
-
-func TestAPeerThatRestartsIsToldOfReplacedMachines(t *testing.T) {
-	r := newNodeRig(t, n1)
-	r.roster.Protocol = tellsOfEndedBoots
-	r.exchange(Sender{Node: s1, Boot: 7, Incarnation: 3, Mark: 9}, 2)
-	r.exchange(oldMachine, 2)
-	r.exchange(newMachine, 2)
-	r.exchange(Sender{Node: s1, Boot: 8, Incarnation: 3, Mark: 2}, 2)
-	r.want("it is told", r.toldOfEnded(s1, endedBoot{w1, oldMachine.Boot, restarted}), true)
-}
-
-// hearOfMany has South tell of more of the witness's boots than any list holds.
-func (r *nodeRig) hearOfMany(how ending) {
-	f := &Frame{From: Sender{Node: s1}}
-	for i := range topology.Boot(2 * maxEndedBoots) {
-		f.ended = append(f.ended, endedBoot{w1, 1000 + i, how})
+	for _, boot := range []topology.Boot{1<<63 + 1, 20, 5, 22} {
+		r.want("it is taken", r.exchange(Sender{Node: w1, Boot: boot}, 3), true)
 	}
-	r.receive(f)
 }
 
-func TestHearsayPushesOutNothingThatANodeSawItself(t *testing.T) {
+func TestNothingMakesANodeForgetAReplacedMachine(t *testing.T) {
 	clone := oldMachine
 	clone.Boot = 30
-	for _, replacement := range []Sender{newMachine, clone} {
-		r := newNodeRig(t, n1)
-		r.exchange(oldMachine, 2)
-		r.exchange(replacement, 2)
-		r.hearOfMany(restarted)
-		r.hearOfMany(replaced)
-		r.run(peers.Beat)
-		r.restart()
-		r.want("the old machine is taken", r.exchange(oldMachine, 3), false)
-	}
-}
-
-func TestNoNumberOfRestartsPushesOutAReplacedMachine(t *testing.T) {
-	for name, learn := range map[string]func(*nodeRig){
-		"seen": func(r *nodeRig) { r.exchange(oldMachine, 2) },
-		"heard of": func(r *nodeRig) {
-			r.receive(&Frame{From: Sender{Node: s1}, ended: []endedBoot{{w1, oldMachine.Boot, replaced}}})
-		},
+	for name, learn := range map[string]func(*nodeRig, Sender){
+		"met":      func(r *nodeRig, s Sender) { r.exchange(s, 1) },
+		"heard of": func(r *nodeRig, s Sender) { r.hearOfBoot(newestBoot{node: w1, boot: s.Boot}) },
 	} {
-		r := newNodeRig(t, n1)
-		learn(r)
-		for again := newMachine; again.Boot < newMachine.Boot+2*maxEndedBoots; again.Boot++ {
-			r.exchange(again, 2)
+		for _, again := range []Sender{newMachine, clone} {
+			r := newNodeRig(t, n1) // It has never met the old machine.
+			for range 200 {
+				learn(r, again)
+				again.Boot = again.Boot.Next(0, 0)
+			}
+			for stale := range topology.Boot(200) {
+				r.hearOfBoot(newestBoot{node: w1, boot: stale})
+			}
+			r.run(peers.Beat)
+			r.restart()
+			r.want("it is taken, by a node that has "+name+" its replacement", r.exchange(oldMachine, 3), false)
 		}
-		r.hearOfMany(restarted)
-		r.run(peers.Beat)
-		r.restart()
-		r.want("a machine that was "+name+" is taken", r.exchange(oldMachine, 3), false)
 	}
 }
 
-func TestAPeerThatNeverRestartsIsToldOfAReplacedMachineAgainAndAgain(t *testing.T) {
+func TestPeersAreToldOfTheNewestBootsAgainAndAgain(t *testing.T) {
 	r := newNodeRig(t, n1)
-	r.roster.Protocol = tellsOfEndedBoots
-	r.exchange(oldMachine, 2)
 	r.exchange(newMachine, 2)
+	newest := newestBoot{node: w1, boot: newMachine.Boot}
+	r.run(remindEvery + peers.Beat)
+	r.want("told, in protocol 12", r.toldOfBoot(s1, newest), false)
+	r.roster.Protocol = passesOnBoots
+	defer func() { r.roster.Protocol = 0 }() // The rigs share one plan.
 	for range 2 {
 		r.run(remindEvery + peers.Beat)
-		r.want("it is told", r.toldOfEnded(s1, endedBoot{w1, oldMachine.Boot, replaced}), true)
+		r.want("told, in protocol 13", r.toldOfBoot(s1, newest), true)
 	}
-}
-
-func TestAReplacedMachineThatRestartedIsToldWhenItsReplacementLastRan(t *testing.T) {
-	r := newNodeRig(t, n1)
-	clear(r.beats) // Their clocks stand still.
-	r.restart()
-	r.roster.Protocol = tellsOfEndedBoots
-	r.exchange(oldMachine, 2)
-	r.exchange(newMachine, 2)
-	met := r.now.Mono
-	r.exchange(newMachine, 3)
-	silent := r.now.Mono
-	rebooted := oldMachine
-	rebooted.Boot++
-	r.exchange(rebooted, 1)
-	r.want("it is told", slices.ContainsFunc(r.sent[w1], func(p *Packet) bool {
-		return slices.ContainsFunc(p.Frames, func(f *Frame) bool {
-			return f.rival != nil && f.rival.of == rebooted.Boot && met < f.rival.ranAfter && f.rival.ranAfter < silent
-		})
-	}), true)
-	r.want("the replacement is taken", r.exchange(newMachine, 1), true)
-}
-
-func TestAMachineStopsOnlyIfItRanBesideItsReplacement(t *testing.T) {
-	r := newNodeRig(t, n1)
-	began := r.boots.startedAt
-	r.receive(&Frame{From: Sender{Node: s1}, rival: &rival{r.cfg.Boot, began.Add(-time.Second)}})
-	r.receive(&Frame{From: Sender{Node: s1}, rival: &rival{r.cfg.Boot + 1, began.Add(time.Second)}})
-	defer func() { r.want("it stops with", recover(), ErrSuperseded) }()
-	r.receive(&Frame{From: Sender{Node: s1}, rival: &rival{r.cfg.Boot, began.Add(time.Second)}})
 }

@@ -29,7 +29,9 @@ type fence struct {
 }
 
 // stopped reports whether the node keeps all messages and calls from its replicas.
-func (f *fence) stopped() bool { return f.commanded() || len(f.node.lineage.successors) > 0 }
+func (f *fence) stopped() bool {
+	return f.commanded() || len(f.node.lineage.successors) > 0 || f.node.boots.superseded
+}
 
 // commanded reports whether that is for a run of found or salvage which has yet to finish.
 func (f *fence) commanded() bool { return f.run != 0 || f.node.lineage.Next != nil }
@@ -49,6 +51,8 @@ func (f *fence) whyAbsent() string {
 		return "it has saved the plan of a new generation, and waits for homeward salvage to be run again"
 	case len(l.successors) > 0:
 		return "a salvage has given it up, and begun a later generation: stop it, and move its data folder aside"
+	case f.node.boots.superseded:
+		return "a later process runs under its name: stop one of the two machines for good"
 	case f.stopped():
 		return "homeward found or homeward salvage has stopped it: if that is no longer running, run it again, or restart the node"
 	case len(l.offers) > 1:

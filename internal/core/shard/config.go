@@ -13,6 +13,7 @@ type Config struct {
 	Shard       topology.ShardID
 	Self        topology.NodeID
 	Boot        topology.Boot
+	Seed        uint64 // Random, and new for each boot.
 	Incarnation topology.Incarnation
 	// Founders are where placement put the shard when the cluster was created, best owner first.
 	Founders []topology.NodeID

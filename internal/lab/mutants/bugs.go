@@ -416,7 +416,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Number relayed calls from zero at each boot", "core/node/node.go",
-		"firstID: uint64(cfg.Boot), ",
+		"firstID: cfg.Seed, ",
 		"",
 	},
 	{

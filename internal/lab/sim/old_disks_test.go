@@ -93,9 +93,6 @@ func TestAPeerThatMissedACatchUpLeavesASoundDiskAlone(t *testing.T) {
 
 // The copy knows nothing of the boot whose mark the witness remembers, so it cannot tell that it has caught up since.
 func TestAPeerThatMissedARestartAndACatchUpLeavesASoundDiskAlone(t *testing.T) {
-	if knownissue.StillFails(t, "a-mark-from-before-a-catch-up", "found old") {
-		return
-	}
 	requireSoundAfterAMissedCatchUp(t, "kill south-1 \n backup south-1 \n start south-1 \n run 1s \n bets 100 at north-1", "north-1", "north-2", "south-2")
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -33,6 +34,8 @@ type diskCluster struct {
 	tuning index.Tuning
 
 	markets int // That a shard may have open, from its node's next start.
+
+	linked func(from, to *diskNode) bool // Nil links all.
 }
 
 type diskNode struct {
@@ -86,10 +89,13 @@ func newDiskCluster(t *testing.T, perRegion int, tuning index.Tuning) *diskClust
 var logTuning = store.Tuning{SegmentBytes: 256 << 10, PreallocateBytes: 4 << 10}
 
 func (c *diskCluster) layout() placement.Layout {
-	layout := placement.Layout{Copies: len(c.nodes) / 2, Seats: 1}
+	layout := placement.Layout{Seats: 1}
 	for _, n := range c.nodes {
-		layout.Nodes = append(layout.Nodes, n.id)
+		if !slices.Contains(layout.Nodes, n.id) { // Two machines may have one name.
+			layout.Nodes = append(layout.Nodes, n.id)
+		}
 	}
+	layout.Copies = len(layout.Nodes) / 2
 	return layout
 }
 
@@ -107,10 +113,11 @@ func (n *diskNode) start() {
 	}
 	for attempt := 0; attempt == 0 || n.Host == nil && Repairable(n.exit) && attempt < 5; attempt++ {
 		n.tasks, n.boots = new(background.Manual), n.boots+1
+		superseded, _ := errors.AsType[node.Superseded](n.exit)
 		var err error
 		n.Host, err = Open(Options{
 			Node: node.Config{
-				Cluster: "test", Self: n.id, Boot: topology.Boot(c.random.Uint64() | 1), ShardsPerRegion: 1, Founding: c.layout(), Addresses: addresses,
+				Cluster: "test", Self: n.id, After: superseded.By, Seed: c.random.Uint64() | 1, ShardsPerRegion: 1, Founding: c.layout(), Addresses: addresses,
 				TokenHashes: []string{"0123456789abcdef"}, Lease: 200 * time.Millisecond, StandInAfter: 120 * time.Millisecond,
 				CatchUpBytesPerSecond: 512 << 10, // The disks are small, and so are their reserves.
 				MaxLiveMarkets:        c.markets,
@@ -157,7 +164,7 @@ func (n *diskNode) Send(to topology.NodeID, _ node.Channel, payload []byte) {
 	from := node.Sender{Node: n.id, Boot: n.Node.Boot}
 	from.Incarnation, from.Mark = n.Disk.Mark()
 	for _, other := range n.c.nodes {
-		if other.id == to && other.Host != nil {
+		if other.id == to && other.Host != nil && (n.c.linked == nil || n.c.linked(n, other)) {
 			other.Receive(from, slices.Clone(payload))
 		}
 	}

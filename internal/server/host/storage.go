@@ -87,7 +87,7 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	}
 	s.indexes, err = index.Open(s.disk.IndexDir(), index.Options{
 		FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Shards: 2 * o.Node.ShardsPerRegion, Tuning: so.IndexTuning,
-		Boot: o.Node.Boot, ThinThrough: s.disk.Shelf().EvictedThrough, LostThrough: s.disk.Shelf().LostThrough,
+		Seed: o.Node.Seed, ThinThrough: s.disk.Shelf().EvictedThrough, LostThrough: s.disk.Shelf().LostThrough,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.disk.Close())
@@ -250,7 +250,7 @@ func (s *Storage) resolvesFrom(kept int64) int64 {
 }
 
 // Repairable reports whether a node that stopped with err should be started
-// again, to rebuild what it lost from its own log or from its peers, or to enter a new generation. So should one
+// again, to rebuild what it lost from its own log or from its peers, to enter a new generation, or to take a later boot. So should one
 // whose disk something else has filled at a stroke, until there is room, and one that lacked a file
 // descriptor. A disk that fails its writes is not: nothing that the node could do would make it safe.
 // Nor is one that has met a second ledger, whatever else went wrong as it stopped.
@@ -258,7 +258,7 @@ func Repairable(err error) bool {
 	if errors.Is(err, shard.ErrTwoLedgers) {
 		return false
 	}
-	return errors.Is(err, index.ErrDamaged) || condemnsIndex(err) || AwaitsStore(err) ||
+	return errors.Is(err, index.ErrDamaged) || condemnsIndex(err) || AwaitsStore(err) || errors.As(err, new(node.Superseded)) ||
 		errors.Is(err, store.ErrDamaged) || errors.Is(err, node.ErrNewGeneration) || OutOfSpace(err) || files.OutOfDescriptors(err)
 }
 

@@ -38,7 +38,7 @@ func newWorld(t *testing.T, self topology.NodeID) *world {
 	w, random := &world{T: t}, rand.New(rand.NewPCG(1, 2))
 	w.options = Options{
 		Node: node.Config{
-			Self: self, Boot: 1, ShardsPerRegion: 1, Lease: time.Second, Addresses: map[topology.NodeID]node.Address{south: {Peer: "south"}},
+			Self: self, Seed: 1, ShardsPerRegion: 1, Lease: time.Second, Addresses: map[topology.NodeID]node.Address{south: {Peer: "south"}},
 			Founding: placement.Layout{Nodes: []topology.NodeID{north, south, witness}, Copies: 1, Seats: 1},
 		},
 		Storage: StorageOptions{Dir: "/data", WitnessBudget: mib, FS: memfs.New(random), Runner: &w.runner, Random: random.Uint64},

@@ -85,7 +85,7 @@ func (d *disk) open() *shardIndex {
 	d.tasks = new(background.Manual)
 	d.boots++
 	var err error
-	d.store, err = Open("index", Options{FS: d.fs, Runner: d.tasks, Random: d.luck.Uint64, Boot: d.boots << 32, Tuning: d.tuning})
+	d.store, err = Open("index", Options{FS: d.fs, Runner: d.tasks, Random: d.luck.Uint64, Seed: uint64(d.boots) << 32, Tuning: d.tuning})
 	must(d.t, err)
 	index, err := d.store.Shard(topology.Shard(topology.North, 1), shard.Stored{Last: d.log.last}, d.log)
 	must(d.t, err)

@@ -53,7 +53,7 @@ func Open(dir string, o Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the index: %w", err)
 	}
 	s := &Store{Options: o, dir: dir, pages: pages, tasks: background.NewGroup(o.Runner)}
-	s.nonces.Store(uint64(o.Boot))
+	s.nonces.Store(o.Seed)
 	s.filterRoom.Store(int64(o.Tuning.FilterBytes))
 	s.totalsRoom.Store(int64(o.Tuning.TotalsBytes))
 	s.room.Store(new(space.Of(o.FS, dir)))
