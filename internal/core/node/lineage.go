@@ -1,12 +1,14 @@
 package node
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // Every packet names its sender's generation, and a node drops those of another. To the rest of the node such
@@ -61,13 +63,50 @@ func loadLineage(cfg *Config, disk Disk, out *Effects) (l lineage, err error) {
 		stored := disk.Stored(id)
 		return stored.Unchained() || stored.Last > 0 // A node may save states while it waits to hear of its generation.
 	}
-	if state := disk.Stored(generation.Slot).State; state != nil {
+	logged := disk.Stored(generation.Slot).State
+	state := RecallPlan(logged, disk.PeerMarks(), cfg.Cluster)
+	if !bytes.Equal(state, logged) {
+		out.log(Warn, "a repair has taken this node's log back to before its generation, so it enters that again")
+		out.Writes = append(out.Writes, shard.Write{Shard: generation.Slot, State: state})
+	}
+	if state != nil {
 		l.Saved, err = generation.DecodeSaved(state)
 	} else if slices.ContainsFunc(topology.Shards(cfg.ShardsPerRegion), used) {
 		l.Current = generation.Upgraded(cfg.cluster(), cfg.FirstProtocol)
 	}
 	out.Outbox.generation = l.Current.Name()
 	return l, err
+}
+
+// applied returns the state with which this node applied its plan, or nil if it took that in another way.
+func (l *lineage) applied() []byte {
+	if l.empty() || l.Joined || l.Current.Kind == generation.KindUpgraded {
+		return nil
+	}
+	return generation.Saved{Current: l.Current}.Write().State
+}
+
+// RecallPlan returns the state of generation.Slot with which a disk starts. That is the one in its log, unless a repair
+// has taken the log back to before the node applied its plan. A copy of that state is kept with the marks, outside the log.
+//
+// The replicas then enter the generation once more. Their logs are prefixes of those that the plan checked,
+// and count as having lost data, since a repair changes the incarnation. The plan says nothing of a still earlier generation's logs.
+func RecallPlan(logged, marks []byte, cluster string) []byte {
+	var saved neighbors
+	saved.recallMarks(marks)
+	kept, err := generation.DecodeSaved(saved.plan)
+	if err != nil {
+		return logged
+	}
+	isOfParent := kept.Current.Parent == generation.OfUpgraded(cluster) // That generation has no plan in its log.
+	if logged != nil {
+		found, err := generation.DecodeSaved(logged)
+		isOfParent = err == nil && (found.Current.Name() == kept.Current.Parent || found.Next.Name() == kept.Current.Generation)
+	}
+	if isOfParent {
+		return saved.plan
+	}
+	return logged
 }
 
 func (l *lineage) empty() bool { return l.Current == nil }

@@ -14,20 +14,34 @@ import (
 
 // The plan is saved in the log, and a repair that cannot pin its damage down takes the whole log back to before that.
 func TestARepairKeepsItsNodeInItsGeneration(t *testing.T) {
-	if knownissue.StillFails(t, "a-repair-forgets-a-salvage", "is of generation") {
+	for _, name := range []string{"south-1", "north-1", "witness-1"} {
+		t.Run(name, func(t *testing.T) { repairToBefore(t, name, "salvage") })
+	}
+}
+
+func TestARepairToBeforeTwoSalvagesKeepsItsNodeInItsGeneration(t *testing.T) {
+	if knownissue.StillFails(t, "a-repair-forgets-two-salvages", "is of generation") {
 		return
 	}
+	repairToBefore(t, "south-1", "salvage \n run 2s \n salvage")
+}
+
+func repairToBefore(t *testing.T, name, salvages string) {
 	s := &story{T: t}
-	s.play("cluster 2+2+1 \n bets 20 at north-1 \n crash south-1 \n start south-1 \n run 2s \n bets 20 at north-1 \n salvage \n run 2s \n crash south-1")
-	n := s.nodes("south-1")[0]
+	s.play(fmt.Sprintf("cluster 2+2+1 \n bets 20 at north-1 \n crash %[1]s \n start %[1]s \n run 2s \n bets 20 at north-1 \n %s \n run 2s \n crash %[1]s", name, salvages))
+	n := s.nodes(name)[0]
 	for _, path := range slices.Sorted(slices.Values(n.disk.fs.Files(logDir)))[1:] {
 		n.rotToTheEnd(path)
 		n.rot(path, func(int64) int64 { return 0 }, true) // That may spare the manifest, which has a copy of the plan.
 	}
-	s.play("start south-1 \n run 10s")
+	s.play("start " + name + "\n run 10s")
 	if got := n.process.generation; got != s.c.plan.Generation {
-		t.Errorf("south-1 is of generation %v, and its peers of %v", got, s.c.plan.Generation)
+		t.Fatalf("%s is of generation %v, and its peers of %v", name, got, s.c.plan.Generation)
 	}
+	if role, _ := n.replicas[0].core().Role(); !role.Current() {
+		t.Errorf("it is %v", role)
+	}
+	s.play("rest")
 }
 
 // copyingVolumes stops once south-1 has copied some. The only log with a start is south-2's, which ends in the middle of the first.

@@ -28,8 +28,16 @@ func newPeerFile(d *Disk) *peerFile {
 }
 
 // PeerMarks is to KeepPeerMarks as Registry is to SaveRegistry.
-func (d *Disk) PeerMarks() []byte {
-	marks, _ := hex.AppendDecode(nil, d.peerMarks)
+func (d *Disk) PeerMarks() []byte { return decodePeerMarks(d.peerMarks) }
+
+// SavedPeerMarks is Disk.PeerMarks for a directory that another process may be using.
+func SavedPeerMarks(dir string, o Options) []byte {
+	line, _ := o.at(dir).readLine(peersName)
+	return decodePeerMarks(line)
+}
+
+func decodePeerMarks(line []byte) []byte {
+	marks, _ := hex.AppendDecode(nil, line)
 	return marks
 }
 
