@@ -31,6 +31,16 @@ inline enterGeneration() {
 	seated == VOTERS
 }
 
+/* A repair takes the log back to before the plan, and the replica enters the generation again. See node.RecallPlan. */
+inline repair(kept) {
+	RESTART_LEFT && OURS(me) && WITHIN(kept, log[me]) ->
+#ifndef NO_LOSS_BY_REPAIR
+	join(amnesiac);
+#endif
+	leave(old); floorOf[me] = OPENING;
+	boot(1, kept)
+}
+
 /* A disk keeps the generation that it has until it is emptied. */
 #ifdef NO_EMPTYING
 #define MAY_JOIN HAS(blank | foreign, me)

@@ -427,6 +427,10 @@ end:
 	do
 #ifdef SALVAGED
 	either(hearOwner())
+#ifdef REPAIRS
+	either(repair(0))
+	either(repair(OPENING))
+#endif
 	either(hearParent())
 	either(checkGeneration())
 #endif

@@ -88,11 +88,10 @@ func (w *bootWatch) dismiss(f *Frame) {
 	n.out.Outbox.addNewestBoot(nb.id, newestBoot{node: nb.id, boot: nb.newest, gone: !newest.Alive || len(newest.Hears) == 0})
 }
 
-// follow takes in what a heartbeat shows of its sender's boot and disk. A boot that hears nobody
-// cannot be vouched for, so it supersedes none. An empty node hears every generation, and so keeps no boots.
+// follow takes in what a heartbeat shows of its sender's boot and disk. An empty node hears every generation, and so keeps no boots.
 func (w *bootWatch) follow(f *Frame) {
 	ns := &w.node.neighbors
-	if len(f.heartbeat.vitals.Contacts) > 0 && !w.node.lineage.empty() {
+	if !w.node.lineage.empty() {
 		ns.noteBoot(f.From.Node, f.From.Boot)
 	}
 	if nb := ns.get(f.From.Node); f.From.Boot == nb.newest && f.heartbeat.vouched() {
@@ -133,7 +132,8 @@ func (w *bootWatch) hear(f *Frame) {
 // standAside takes a peer's word that it refuses this boot.
 func (w *bootWatch) standAside(later newestBoot, peer topology.NodeID) {
 	n := w.node
-	if !later.gone {
+	// A successor that has only just begun hears nobody yet. A boot that has had its turn must give that one time.
+	if hadItsTurn := !w.superseded && n.neighbors.caughtUpIn == n.cfg.Boot; hadItsTurn || !later.gone {
 		w.asideUntil = n.now.Mono.Add(standAsideFor)
 	} else if n.now.Mono >= w.asideUntil {
 		invariant.Must(Superseded{later.boot})

@@ -106,13 +106,6 @@ func TestASupersededProcessTakesNoPartUntilItsSuccessorIsGone(t *testing.T) {
 	r.hearOfBoot(newestBoot{n1, 20, true})
 }
 
-func TestABootThatHearsNobodySupersedesNobody(t *testing.T) {
-	r := newNodeRig(t, n1)
-	r.exchange(oldMachine, 2)
-	r.receive(&Frame{From: newMachine, heartbeat: new(heartbeat)})
-	r.want("the machine that has the address is taken", r.exchange(oldMachine, 1), true)
-}
-
 func TestANodeMayGoBackToProtocol12AndOnAgain(t *testing.T) {
 	r := newNodeRig(t, n1)
 	for _, boot := range []topology.Boot{1<<63 + 1, 20, 5, 22} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // stops reports whether do stops the node for a second ledger.
@@ -186,5 +187,15 @@ func TestTwoBootsOpenOneEpochWithDifferentEntries(t *testing.T) {
 	}
 	if a, b := opening(1), opening(2); a.Point != b.Point || a.Hash == b.Hash || a != opening(1) {
 		t.Errorf("they open it with %v and %v", a, b)
+	}
+}
+
+func TestLedgersThatPartedBeforeTheChainDiffer(t *testing.T) {
+	if knownissue.StillFails(t, "a-second-ledger-can-pass-for-the-first", "follows this one's") {
+		return
+	}
+	ours, theirs := Unchained(Point{4, 1}, []byte("ours")), Unchained(Point{4, 1}, []byte("theirs"))
+	if Link(theirs.Place(), 2, []byte("records")).Follows(ours.Place().Hash) {
+		t.Error("the other ledger's next entry follows this one's last")
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -293,6 +294,21 @@ func TestASecondLedgerDestroysNothingOnADiskThatTookNoChangeAtAll(t *testing.T) 
 		w.runner.Advance(0)
 	}
 	store(h, 1, "answered")
+	meetSecondLedgerReadOnly(t, h, fs)
+	h = w.open()
+	store(h, 2, "the-other-ledgers")
+	store(h, 3, "a-later-owners") // What it has taken in this boot, it knows the fate of.
+	f, err := fs.Durable().Open(w.options.Storage.Dir + "/set-aside/replaced.jsonl")
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept, err := io.ReadAll(f)
+	if err != nil || strings.Count(string(kept), "\n") != 1 || !strings.Contains(string(kept), `"RequestID":"answered"`) {
+		t.Errorf("it has kept %q, %v", kept, err)
+	}
+}
+
+func meetSecondLedgerReadOnly(t *testing.T, h *Host, fs *memfs.FS) {
 	fs.Intercept(func(op memfs.Op) error {
 		if slices.Contains([]memfs.Kind{memfs.OpCreate, memfs.OpWrite, memfs.OpRename}, op.Kind) {
 			return syscall.EROFS
@@ -304,15 +320,15 @@ func TestASecondLedgerDestroysNothingOnADiskThatTookNoChangeAtAll(t *testing.T) 
 		t.Fatal(err)
 	}
 	fs.Intercept(nil)
-	h = w.open()
-	store(h, 2, "the-other-ledgers")
-	store(h, 3, "a-later-owners") // What it has taken in this boot, it knows the fate of.
-	f, err := fs.Durable().Open(w.options.Storage.Dir + "/set-aside/replaced.jsonl")
-	if err != nil {
-		t.Fatal(err)
+}
+
+func TestASecondLedgerHoldsADiskThatTookNoChangeAtAll(t *testing.T) {
+	if knownissue.StillFails(t, "a-second-ledger-can-pass-for-the-first", "it starts again") {
+		return
 	}
-	kept, err := io.ReadAll(f)
-	if err != nil || strings.Count(string(kept), "\n") != 1 || !strings.Contains(string(kept), `"RequestID":"answered"`) {
-		t.Errorf("it has kept %q, %v", kept, err)
+	w := newWorld(t, north)
+	meetSecondLedgerReadOnly(t, w.open(), w.options.Storage.FS.(*memfs.FS))
+	if _, err := Open(w.options); err == nil {
+		t.Error("it starts again, and would let the other ledger's owner replace its last entries")
 	}
 }

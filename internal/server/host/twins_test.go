@@ -51,7 +51,7 @@ func TestAReplacementOutlastsAnOldMachineThatIsStartedAgain(t *testing.T) {
 			c.run(3 * time.Second)
 		}
 	}
-	if replacement.Host == nil {
+	if c.run(3 * time.Second); replacement.Host == nil {
 		t.Fatalf("the replacement has exited: %v", replacement.exit)
 	}
 	north.kill()

@@ -100,7 +100,9 @@ func (d *Disk) append(ws []shard.Write) error {
 	if slices.ContainsFunc(ws, func(w shard.Write) bool { return w.State != nil }) {
 		defer d.shelf.Wake() // More entries may be committed.
 	}
-	d.keepReplaced(ws)
+	if err := d.keepReplaced(ws); err != nil {
+		return err
+	}
 	return d.log.Append(ws)
 }
 

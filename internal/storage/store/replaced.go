@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -20,7 +22,7 @@ import (
 
 const (
 	replacedName = "replaced.jsonl"
-	// maxReplacedBytes bounds that file, and what one write adds to it. A full one takes the place of the one before.
+	// maxReplacedBytes bounds that file, but for the last tails that were added to it. A full one takes the place of the one before.
 	maxReplacedBytes = 32 << 20
 )
 
@@ -32,9 +34,9 @@ type replacedRecord struct {
 	Unreadable string `json:",omitempty"` // In place of a record: why the entry's, or the rest of them, are missing.
 }
 
-// keepReplaced must come before ws is stored. A failure is only logged, since the
-// records are nearly always a deposed owner's, and the shard may need this replica.
-func (d *Disk) keepReplaced(ws []shard.Write) {
+// keepReplaced must succeed before ws is stored. The records are nearly always a
+// deposed owner's, but the node cannot tell, so it stops rather than destroy them.
+func (d *Disk) keepReplaced(ws []shard.Write) error {
 	var lines bytes.Buffer
 	for _, w := range ws {
 		if len(w.Entries) == 0 {
@@ -50,19 +52,20 @@ func (d *Disk) keepReplaced(ws []shard.Write) {
 		}
 	}
 	if lines.Len() == 0 {
-		return
+		return nil
 	}
 	path := filepath.Join(d.dir.join(asideName), replacedName)
 	d.logger.Info("an owner replaces entries that this node did not know to be committed, so their records are copied out", "file", path)
 	if err := d.appendReplaced(path, lines.Bytes()); err != nil {
-		d.logger.Warn("cannot copy out the records that are replaced", "err", err)
+		return fmt.Errorf("cannot copy the records that an owner replaces to %s: %w; check the disk and its free space", path, err)
 	}
+	return nil
 }
 
 // describe gives each record a line, and each entry that cannot be read.
 func (d *Disk) describe(lines *bytes.Buffer, id topology.ShardID, first, last uint64) {
 	encoder := json.NewEncoder(lines)
-	for index := first; index <= last && lines.Len() < maxReplacedBytes; index++ {
+	for index := first; index <= last; index++ {
 		entries, err := d.log.Entries(id, index, index+1, 0)
 		if err == nil && entries[0].Batch() != nil {
 			err = ledger.Scan(entries[0].Epoch, entries[0].Batch(), func(r *ledger.Record) {
@@ -77,8 +80,8 @@ func (d *Disk) describe(lines *bytes.Buffer, id topology.ShardID, first, last ui
 
 func (d *Disk) appendReplaced(path string, lines []byte) error {
 	dir := d.dir
-	if !d.Space().Lends(int64(len(lines))) {
-		return errors.New("what is left of the disk is kept for suspensions")
+	if !d.Space().Fits(int64(len(lines))) {
+		return syscall.ENOSPC
 	}
 	if err := durable.MakeDir(dir.fs, filepath.Dir(path)); err != nil {
 		return err

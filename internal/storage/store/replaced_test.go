@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -97,28 +98,38 @@ func TestATailWithARottenEntryHasItsOtherRecordsCopiedOut(t *testing.T) {
 	}
 }
 
-// The tail is nearly always a deposed owner's, and the shard may need this replica. So that is the price: no copy is kept.
-func TestATailThatCannotBeCopiedOutHoldsNoOwnerUp(t *testing.T) {
-	dir := withAnsweredLog(t)
-	d := mustOpen(t, dir)
-	dir.mem().Intercept(func(op memfs.Op) error {
-		if op.Kind == memfs.OpWrite && strings.Contains(op.Path, asideName) {
-			return syscall.ENOSPC
+func TestATailThatCannotBeCopiedOutIsNotReplaced(t *testing.T) {
+	for _, refusal := range []error{syscall.ENOSPC, syscall.EACCES} {
+		dir := withAnsweredLog(t)
+		d := mustOpen(t, dir)
+		dir.mem().Intercept(func(op memfs.Op) error {
+			if op.Kind == memfs.OpWrite && strings.Contains(op.Path, asideName) {
+				return refusal
+			}
+			return nil
+		})
+		for range 2 {
+			if err := write(d, rivalLog); !errors.Is(err, refusal) {
+				t.Errorf("the write ends with %v", err)
+			}
 		}
-		return nil
-	})
-	must(t, write(d, rivalLog))
-	if im, err := readImage(d, shards[0]); err != nil || !sameEntries(im.entries, rivalLog.Entries) {
-		t.Errorf("it holds %v, %v", im.entries, err)
+		_ = d.Close() // It may repeat the refusal.
+		dir.mem().Intercept(nil)
+		d = mustOpen(t, dir)
+		must(t, write(d, rivalLog))
+		must(t, d.Close())
+		if kept := copiedOut(t, dir); !slices.Equal(kept, answeredKeys) {
+			t.Errorf("after %v, it has kept %s", refusal, kept)
+		}
 	}
 }
 
 func TestANearlyFullDiskStillCopiesOutAShortTail(t *testing.T) {
 	dir := withAnsweredLog(t)
 	d := mustOpen(t, dir)
-	putFile(t, dir.fs, "/ballast", make([]byte, 1<<20))
+	putFile(t, dir.fs, "/ballast", make([]byte, 16<<20))
 	s := d.Space()
-	if dir.mem().SetCapacity((s.Size - s.Free) * 100 / 85); !d.Space().NearlyFull() {
+	if dir.mem().SetCapacity((s.Size - s.Free) * 100 / 93); d.Space().RoomForResolves() {
 		t.Fatalf("the disk has %+v", d.Space())
 	}
 	must(t, write(d, rivalLog))
