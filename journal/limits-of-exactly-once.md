@@ -19,10 +19,17 @@ A rule can act only on what a node sees. So any rule that is safe in the first r
 | Entries from before protocol 12 | A cursor or a peer names an index and an epoch of another ledger | It names the same ones, of this ledger | |
 | One request id under two accounts or markets | The client changed a field of its retry | Two clients drew the same id | |
 
+## What was narrowed
+
+- **The copy of replaced records.** Built. It may use the room that a repair may, and a node that still cannot make it stops. Those records are nearly always a deposed owner's, so this can cost a full disk its vote for nothing.
+- **Old entries.** We built a hash that covers an old entry's data, and dropped it. Sound nodes then stopped for a second ledger on the recorded disks of all four releases before protocol 12.
+  A saved state, a witness that has trimmed, and a cursor have only the entry's index and epoch, and every later hash is built on that.
+  Sums beside the chain would avoid this, but each replica would have to read its whole old log, from a store if it has evicted it. They could not say which ledger is right, or help a cursor. Those were not built.
+
+[Both have a test](bugs/a-second-ledger-can-pass-for-the-first.md) that is expected to fail.
+
 ## What could still be narrowed
 
-- **Old entries.** Nodes could hash their old entries and compare the sums. That would show two ledgers that both still exist, and could not say which is right. It cannot help a cursor or a head that has been issued. Not built.
-- **The copy of replaced records.** A node whose disk has no room for it could refuse the new owner. Those records are nearly always a deposed owner's, and the shard may need that node for a suspension. Not built.
 - **[An entry that has rotted everywhere](bugs/rotted-in-every-copy.md).** Its records cannot return. But a shard could go on without them, so that bug is open.
 
 ## What should make us decide again

@@ -1,6 +1,6 @@
 # What a node remembers of its peers
 
-This stands.
+**Partly replaced.** The lists of boots gave way to [an order of boots](an-order-of-boots.md). The rest stands.
 
 - **Decision:** a node saves its peers' marks and the order of their boots, and a replica saves the commits that it hears of.
 - **What settled it:** three losses in `recover` and one fork, in each of which a surviving node had seen enough to prevent it.
@@ -24,9 +24,9 @@ The bugs are [forgotten evidence](bugs/evidence-of-a-commit-is-forgotten.md) and
 | Refuse an earlier disk for good | No | It misses a cloned machine, and refuses the true disk of a node that was once started without its mount |
 | Order boots by the entries that vouch for them | No | It would need no assumption about who has met whom. But a grant names no boots, and a witness skips entries, so it changes the log, the state and the reports |
 | Order boots by one heartbeat that confirms a new frame | No | A dead boot's late heartbeat can confirm a stamp of the receiver's previous boot. The living process would then be refused |
-| Order boots by an exchange: the peer confirms a frame that was sent after it was first heard | Yes | Kept |
+| Order boots by an exchange: the peer confirms a frame that was sent after it was first heard | Yes | Replaced |
 | One list of ended boots for each node | Yes | Dropped. Whatever fills it pushes out a machine that may still run |
-| Lists that cannot push each other out | Yes | Kept |
+| Lists that cannot push each other out | Yes | Replaced |
 | A list with no bound | No | A node that crashes every second would add 700 KB a day to a file that is replaced every 5 s |
 | Have peers deal each boot a rising number | No | One number would replace the lists. But two boots that meet different peers can get the same, so it needs a majority, and so the log |
 

@@ -1,6 +1,6 @@
 # A repair that goes back to before a salvage leaves its node in the old generation
 
-**Open.** The node does not rebuild itself. Its peers refuse it until an operator empties it, as `status` says.
+**Mended.** The node enters its generation again, and rebuilds itself. [Going back past two salvages](a-repair-forgets-two-salvages.md) is open.
 
 ## How it showed
 
@@ -13,12 +13,13 @@ Damage in the very first writes can likewise leave a node in the midst of its fo
 
 ## Fix
 
-None yet. The repair could carry the newest plan over, with every replica marked as having lost its data. That needs Spin first, since the replicas' logs would then end before the plan's.
+A node keeps a copy of the plan that it applied in `homeward.peers`. If its log is of that plan's parent, or has the plan only as saved, it applies it again.
+The repair has changed its incarnation, so its replicas count as having lost data. A file of its own was not built: it would need its own care on a full disk.
 
 ## Test
 
-`TestARepairKeepsItsNodeInItsGeneration`, which is expected to fail.
+`TestARepairKeepsItsNodeInItsGeneration`, `TestOnlyALogFromJustBeforeAPlanTakesItAgain`, and `model/opening.pml` with `REPAIRS`. Without the loss of data, Spin finds two owners of one epoch.
 
 ## Cost
 
-The shards are a copy short until the node is emptied. If it has the only ledger it must not be emptied, and `status` says so.
+That file, which a busy node replaces every 5 s, grows by twice the size of the plan. If it is damaged too, the node must still be emptied.

@@ -1,6 +1,6 @@
 # A replaced machine that came back let both regions accept one key
 
-**Mended.** Its peers now refuse it, and it stops.
+**Mended.** Its peers now refuse it, and it takes no part.
 
 ## How it showed
 
@@ -11,6 +11,8 @@ An independent test of operators' mistakes. The witness dropped off the network 
 A node took frames from any boot of a peer, in any order. The old process had been vouched for long ago, so it counted as a voter at once.
 
 ## Fix
+
+[Boots have an order](../an-order-of-boots.md), and a node refuses any before the newest that it knows. The rest of this section is about the lists that came before.
 
 A node that has exchanged heartbeats with a later boot of a peer refuses the earlier ones, and saves them. From protocol 13 it also tells such a process, which stops, and tells its other peers. A replaced machine that restarts is told that its disk is old, and must be vouched for. [The options](../remembering-peers.md).
 
@@ -30,12 +32,12 @@ A machine that had rebooted while out of touch was a boot that nobody knew, so i
 If it began later, the operator may have put that disk back on purpose, and it takes over.
 The first build of this stopped a sound node in the simulator's seed 1432, where a peer's clock had frozen. So a node that doubts its clock says nothing.
 
-Three limits remain. A node that has neither met the replacement nor been told cannot know. A copy of a running machine that had made no write since looks like a restart, so its original [is forgotten](a-cloned-machine-is-forgotten.md) after 64 more. And an old machine that is started again once it has stopped [displaces its replacement](a-supervised-old-machine-stops-its-replacement.md). So the old machine must still be stopped.
+Three limits remained. A node that has neither met the replacement nor been told cannot know. A copy of a running machine that had made no write since looks like a restart, so its original [is forgotten](a-cloned-machine-is-forgotten.md) after 64 more. And an old machine that is started again once it has stopped [displaces its replacement](a-supervised-old-machine-stops-its-replacement.md). So the old machine must still be stopped.
 
 ## Test
 
-`TestHearsayPushesOutNothingThatANodeSawItself`, `TestNoNumberOfRestartsPushesOutAReplacedMachine` and the others in `core/node/boots_test.go`, and `model/twice.pml`. The simulator's referee lets a node drop a process's frames only once some node has heard a later one.
+Those in `core/node/boots_test.go` and `server/host/twins_test.go`, and `model/twice.pml`.
 
 ## Cost
 
-One comparison for each frame. Every 5 s, a heartbeat has 12 bytes more for each disk that was ever replaced, up to 128 of a node's.
+One comparison for each frame.

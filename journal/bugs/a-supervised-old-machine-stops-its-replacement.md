@@ -1,20 +1,21 @@
 # A replaced machine that its supervisor starts again stops its replacement
 
-**Open.** Disable the old machine's service, or erase its disk, before it is back on the network.
+**Mended.** Neither machine exits. The one that has the address runs the node.
 
 ## How it showed
 An independent test of replacements gave an old witness its address back, and it [stopped as it should](a-replaced-machine-comes-back.md).
 The test started it a second later, as `deploy/homeward@.service` would. The replacement exited once it had the address again, in both of two runs.
 
 ## Cause
-A process that is told to stop leaves no sign of that on its disk. Its next boot begins after the replacement fell silent,
-which is just how a disk looks that an operator has put back on purpose. So that boot takes over.
+A process that is told to stop left no sign of that on its disk. Its next boot began after the replacement fell silent,
+which is just how a disk looks that an operator has put back on purpose. So that boot took over.
 
 ## Fix
-None yet. A mark on the disk would keep it down, but would also keep down a replacement that was stopped by mistake.
+Nothing can tell those two apart, so no process exits for it any more. One that is refused [stands aside](../an-order-of-boots.md) while the later one is in touch,
+and starts again by itself once that has been silent for 3 s. A supervisor has nothing to restart.
 
 ## Test
-`TestAReplacementOutlastsAnOldMachineThatIsStartedAgain`, which is expected to fail. It plays only a peer's side, so a fix on the old machine needs another test.
+`TestAReplacementOutlastsAnOldMachineThatIsStartedAgain`, which now plays both machines, and ends with a bet that needs the replacement's vote. `TestTwoMachinesInReachDoNotTakeTurns`.
 
 ## Cost
-The replacement exits, and its node runs on an old disk that must be vouched for again.
+An old machine that has the address does run the node meanwhile. It counts as an old disk, and must be vouched for.

@@ -21,4 +21,4 @@ The script `a-late-proof-leaves-a-sound-disk-alone`, and `TestAPeerIsToldTheFurt
 ## Cost
 
 A rollback whose only proof comes late, or from a boot that never heard the peer, goes unnoticed. Every boot is suspect, so only `recover` rests on noticing, and it says so.
-A peer that alone saw the higher mark, and was out of touch for the whole of the boot that caught up, can still tell a later boot that it is old: see [a-mark-from-before-a-catch-up](a-mark-from-before-a-catch-up.md).
+A peer that alone saw the higher mark, and was out of touch for the whole of the boot that caught up, could still tell a later boot that it was old: see [a-mark-from-before-a-catch-up](a-mark-from-before-a-catch-up.md).

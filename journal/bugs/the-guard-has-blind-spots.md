@@ -1,6 +1,6 @@
 # A node may follow a second ledger that it cannot tell from its own
 
-**Mended.** Landmarks are gone. A loss now begins another of the [generations](../one-history.md), and within one the hash chain covers every entry, however long ago two ledgers parted. Two limits remain. Entries from before protocol 12 have no hash of their data. And a node that could leave no hold may have forgotten that its last entries are committed, and let them be replaced. No rule can tell those from a deposed owner's, so their records are now copied to `set-aside/replaced.jsonl` first, unless the disk refuses the copy or has room left only for suspensions. An entry that cannot be read gets a line that says so. A replica that has been quiet for 5 s saves its commit index, so this concerns only the last seconds of its bets. The tests are `TestAReplicaTakesNothingFromAnotherLedgerOfTheSameEpochs`, `TestWhatAReplicaChecksBeforeItRejoins` and `TestASecondLedgerDestroysNothingOnADiskThatTookNoChangeAtAll`.
+**Mended.** Landmarks are gone. A loss now begins another of the [generations](../one-history.md), and within one the hash chain covers every entry, however long ago two ledgers parted. [Two limits remain](a-second-ledger-can-pass-for-the-first.md). Entries from before protocol 12 have no hash of their data. And a node that could leave no hold may have forgotten that its last entries are committed, and let them be replaced. No rule can tell those from a deposed owner's, so their records are now copied to `set-aside/replaced.jsonl` first, or else the node stops. An entry that cannot be read gets a line that says so. A replica that has been quiet for 5 s saves its commit index, so this concerns only the last seconds of its bets. The tests are `TestAReplicaTakesNothingFromAnotherLedgerOfTheSameEpochs`, `TestWhatAReplicaChecksBeforeItRejoins` and `TestASecondLedgerDestroysNothingOnADiskThatTookNoChangeAtAll`.
 
 The rest of this page is from while it was open. It should stop and keep its records. Instead it may let some be replaced, append the other ledger's to them, or set its log aside. It takes a second ledger, which no covered fault is known to start.
 

@@ -183,3 +183,31 @@ func TestStatesOfThisReleaseMakeNoDiskAnUpgradedOne(t *testing.T) {
 		t.Errorf("it has the plan %+v, %v", l.Current, err)
 	}
 }
+
+func TestOnlyALogFromJustBeforeAPlanTakesItAgain(t *testing.T) {
+	plan := func(name, parent topology.Generation) *generation.Plan {
+		return &generation.Plan{Summary: generation.Summary{Generation: name, Parent: parent}}
+	}
+	state := func(current, next *generation.Plan) []byte {
+		return generation.Saved{Current: current, Next: next}.Write().State
+	}
+	founded, first, second := plan(1, 0), plan(2, 1), plan(3, 2)
+	for name, c := range map[string]struct {
+		logged  []byte
+		applied *generation.Plan
+		takes   bool
+	}{
+		"in the midst of its founding": {state(nil, founded), founded, true},
+		"before a salvage":             {state(founded, nil), first, true},
+		"before there were plans":      {nil, plan(4, generation.OfUpgraded("c")), true},
+		"emptied":                      {nil, founded, false},
+		"before two salvages":          {state(founded, nil), second, false},
+		"with a later plan saved":      {state(first, second), first, false},
+		"with a later plan applied":    {state(second, nil), first, false},
+	} {
+		marks := (&neighbors{plan: state(c.applied, nil)}).encodeMarks()
+		if takes := string(RecallPlan(c.logged, marks, "c")) != string(c.logged); takes != c.takes {
+			t.Errorf("a log %s takes the plan: %v", name, takes)
+		}
+	}
+}

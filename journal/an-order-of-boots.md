@@ -1,0 +1,43 @@
+# An order of boots
+
+This stands.
+
+- **Decision:** a boot's number begins with a count. A node keeps the highest that it knows of each peer, and refuses any lower one.
+- **What settled it:** independent tests forked the ledger through each of four designs that listed ended boots. Every list had a bound, and so could be made to forget.
+- **Price:** a node whose disk and clock are both behind starts twice. A stray start of a replaced machine costs the node about 3 s and a restart.
+
+It retires four lists for each peer, the exchange that proved which boot was later, the guess from clocks at whether two machines had run side by side, and the exit of a refused process.
+
+## How it works
+
+The count is the wall clock in sixteenths of a second, or one more than the disk's last, whichever is higher. So an empty disk usually starts high enough. If it does not, its peers tell it their number, and it starts again above that.
+No clock is needed for safety: a boot never changes its number, and each new one must be vouched for.
+
+A refused process is told so at each heartbeat, and takes no part. Silence would not do, since it may still be sent entries, and would count its own copy of them.
+It starts again once no peer has called the later boot in touch for 3 s. So the machine that has the address ends up running the node.
+
+Below the count are 27 random bits, where there were 63. They matter only when a count repeats, which takes a disk that has gone back and a clock that is behind the count.
+Boots of `2920495c` are odd, and new ones even. An odd one is never refused, so a node can go back to that release during an upgrade.
+
+## The options
+
+| Option | Built | Outcome |
+| --- | --- | --- |
+| A rank beside the boot, which a process raises until it is vouched for | No | Frames name only their boot. Each would have to wait for a heartbeat, or change its header |
+| A count with no clock | No | Every empty or old disk would start twice |
+| A mark on the disk that keeps a refused machine down | No | If the old machine starts last, it is the replacement that stays down |
+| Only a boot that hears somebody supersedes | Yes | Dropped. A later boot with no address was taken beside the replacement, which was then never vouched for |
+| Any boot supersedes at its first heartbeat | Yes | Kept |
+
+## What checks it
+
+[twice.pml](../model/twice.pml) has a node's whole memory, and loses it with the disk. The earlier model had one bit for each list, and took it on trust that nothing overflowed.
+It holds in 285 states of 1+1+1 and 22,417 of 2+2+1, and breaks without any one of five guards.
+
+The simulator draws boots as a node does, with wrong clocks and old disks, and its referee fails a node that takes a superseded one. It has one machine for each name,
+so `server/host/twins_test.go` plays the two machines, on whole nodes in simulated time.
+
+## What should make us decide again
+
+It is still assumed that those who vouch for a boot have heard of it, and that a node on an old disk has had its peers' reminders before it votes.
+If a fork is ever seen through either gap, the vouching entry must carry the order.
