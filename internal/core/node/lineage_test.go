@@ -159,6 +159,8 @@ type usedDisk struct {
 	stored shard.Stored
 }
 
+func (usedDisk) PeerMarks() []byte { return nil }
+
 func (d usedDisk) Stored(id topology.ShardID) (stored shard.Stored) {
 	if id == topology.Shard(topology.South, 0) {
 		return d.stored
