@@ -28,6 +28,8 @@ Boots of `2920495c` are odd, and new ones even. An odd one is never refused, so 
 | A mark on the disk that keeps a refused machine down | No | If the old machine starts last, it is the replacement that stays down |
 | Only a boot that hears somebody supersedes | Yes | Dropped. A later boot with no address was taken beside the replacement, which was then never vouched for |
 | Any boot supersedes at its first heartbeat | Yes | Kept |
+| Tell every peer of the newest boots every 5 s | Yes | Dropped. With it, a script over a thin link had 55 of 1,000 bets refused |
+| Tell each boot of a peer at every heartbeat, until it answers | Yes | Kept. It sends nothing while no node restarts |
 
 ## What checks it
 

@@ -34,8 +34,6 @@ func (Superseded) Error() string {
 const (
 	// passesOnBoots is the first protocol in which every node can read itemNewestBoot. Any whose boot has an order can.
 	passesOnBoots protocol.Version = 13
-	// remindEvery is how often peers are told again of the newest boots, if nothing has changed.
-	remindEvery = 5 * time.Second
 	// standAsideFor is how long no peer must have called the later boot in touch. One that can hear it only by a relay needs time to find that path.
 	standAsideFor = 3 * time.Second
 	// beyondAnyMark is told to a disk whose node has since been vouched for on another. It is old however far it had come.
@@ -54,6 +52,13 @@ type newestBoot struct {
 	node topology.NodeID
 	boot topology.Boot
 	gone bool // Only told to an earlier boot of that node, which may then take its place.
+	asks bool // The receiver should say what it knows of that node.
+}
+
+// bootReport is what a peer has said, in its present boot, of another node's newest.
+type bootReport struct {
+	boot  topology.Boot
+	asked bool // It waits for an answer.
 }
 
 // refuses reports whether a sender's boot has been superseded.
@@ -62,7 +67,7 @@ func (ns *neighbors) refuses(from Sender) bool { return from.Boot.Before(ns.get(
 func (ns *neighbors) noteBoot(id topology.NodeID, boot topology.Boot) {
 	if nb := ns.get(id); nb.newest.Before(boot) {
 		nb.newest = boot
-		ns.saveSoon, ns.remindSoon = true, true
+		ns.saveSoon = true
 	}
 }
 
@@ -99,18 +104,23 @@ func (w *bootWatch) follow(f *Frame) {
 	}
 }
 
-// remind goes with a heartbeat. A peer may have been cut off while a machine was replaced, or have lost its disk since.
+// remind goes with a heartbeat. A peer may have been cut off while a machine was replaced, or
+// have lost its disk since. So each of its boots is told of every other node's newest, until it has said that it knows.
 func (w *bootWatch) remind() {
 	n := w.node
-	ns := &n.neighbors
-	if due := ns.reminders.due(n.now.Mono, remindEvery); !due && !ns.remindSoon || n.roster.InForce() < passesOnBoots {
+	if n.roster.InForce() < passesOnBoots {
 		return
 	}
-	ns.remindSoon = false
 	for _, to := range n.roster.contacts {
-		for _, id := range n.roster.contacts {
-			if boot := ns.get(id).newest; id != to && boot != 0 {
-				n.out.Outbox.addNewestBoot(to, newestBoot{node: id, boot: boot})
+		peer := n.neighbors.get(to)
+		if !peer.alive || peer.generation == 0 {
+			continue
+		}
+		for _, nb := range n.neighbors.all {
+			said := peer.reports[nb.id]
+			if lacks := said.boot < nb.newest && nb != peer && nb.id != n.cfg.Self; lacks || said.asked {
+				n.out.Outbox.addNewestBoot(to, newestBoot{node: nb.id, boot: nb.newest, asks: lacks})
+				peer.reports[nb.id] = bootReport{boot: said.boot}
 			}
 		}
 	}
@@ -125,6 +135,7 @@ func (w *bootWatch) hear(f *Frame) {
 			w.standAside(b, f.From.Node)
 		case !own && !n.lineage.empty():
 			n.neighbors.noteBoot(b.node, b.boot)
+			n.neighbors.get(f.From.Node).reports[b.node] = bootReport{b.boot, b.asks}
 		}
 	}
 }

@@ -88,22 +88,22 @@ func TestASupersededProcessIsToldWhetherItsSuccessorIsInTouch(t *testing.T) {
 	r.exchange(newMachine, 2)
 	r.receive(&Frame{From: oldMachine, heartbeat: new(heartbeat)})
 	r.run(tickEvery)
-	r.want("told to stand aside", r.toldOfBoot(w1, newestBoot{w1, newMachine.Boot, false}), true)
+	r.want("told to stand aside", r.toldOfBoot(w1, newestBoot{node: w1, boot: newMachine.Boot, gone: false}), true)
 	r.exchange(oldMachine, 10)
-	r.want("told that it is gone", r.toldOfBoot(w1, newestBoot{w1, newMachine.Boot, true}), true)
+	r.want("told that it is gone", r.toldOfBoot(w1, newestBoot{node: w1, boot: newMachine.Boot, gone: true}), true)
 }
 
 func TestASupersededProcessTakesNoPartUntilItsSuccessorIsGone(t *testing.T) {
 	r := bootNodeRig(t, n1, 1, func(c *Config) { c.Boot = 10 })
-	r.hearOfBoot(newestBoot{n1, 10, true}) // The answer to a late frame of an earlier boot.
+	r.hearOfBoot(newestBoot{node: n1, boot: 10, gone: true}) // The answer to a late frame of an earlier boot.
 	r.want("stopped by its own boot", r.fence.stopped(), false)
-	r.hearOfBoot(newestBoot{n1, 20, false})
+	r.hearOfBoot(newestBoot{node: n1, boot: 20, gone: false})
 	r.want("stopped by a later boot", r.fence.stopped(), true)
 	r.run(standAsideFor - time.Second)
-	r.hearOfBoot(newestBoot{n1, 20, true})
+	r.hearOfBoot(newestBoot{node: n1, boot: 20, gone: true})
 	r.run(time.Second)
 	defer func() { r.want("it ends with", recover(), Superseded{20}) }()
-	r.hearOfBoot(newestBoot{n1, 20, true})
+	r.hearOfBoot(newestBoot{node: n1, boot: 20, gone: true})
 }
 
 func TestANodeMayGoBackToProtocol12AndOnAgain(t *testing.T) {
@@ -136,16 +136,19 @@ func TestNothingMakesANodeForgetAReplacedMachine(t *testing.T) {
 	}
 }
 
-func TestPeersAreToldOfTheNewestBootsAgainAndAgain(t *testing.T) {
+func TestEachBootOfAPeerIsToldOfTheNewestUntilItKnows(t *testing.T) {
 	r := newNodeRig(t, n1)
 	r.exchange(newMachine, 2)
-	newest := newestBoot{node: w1, boot: newMachine.Boot}
-	r.run(remindEvery + peers.Beat)
-	r.want("told, in protocol 12", r.toldOfBoot(s1, newest), false)
+	south, newest := Sender{Node: s1, Boot: 2}, newestBoot{node: w1, boot: newMachine.Boot, asks: true}
+	told := func(b newestBoot) bool { r.exchange(south, 2); return r.toldOfBoot(s1, b) }
+	r.want("told, in protocol 12", told(newest), false)
 	r.roster.Protocol = passesOnBoots
-	defer func() { r.roster.Protocol = 0 }() // The rigs share one plan.
-	for range 2 {
-		r.run(remindEvery + peers.Beat)
-		r.want("told, in protocol 13", r.toldOfBoot(s1, newest), true)
-	}
+	r.want("told, in protocol 13", told(newest), true)
+	r.want("told again", told(newest), true)
+	r.receive(&Frame{From: south, Generation: rigPlan.Generation, boots: []newestBoot{newest}})
+	r.run(peers.Beat)
+	r.want("answered", r.toldOfBoot(s1, newestBoot{node: w1, boot: newMachine.Boot}), true)
+	r.want("told, once it knows", told(newest), false)
+	south.Boot += 2
+	r.want("told, after it has restarted", told(newest), true)
 }
