@@ -4,9 +4,9 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
+- [In two cases, a node cannot tell a second ledger from its own](a-second-ledger-can-pass-for-the-first.md)
+- [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [An upgrade waits on a store that has no volume of a shard](an-upgrade-waits-on-a-store-with-no-volume.md)
-- [A machine that was replaced from a copy of its own disk is forgotten](a-cloned-machine-is-forgotten.md)
-- [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)
@@ -17,9 +17,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A bet from long before its market makes that market need a store](an-early-bet-ties-its-market-to-a-store.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
-- [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
-- [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
 - [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
@@ -43,6 +41,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
+- [A machine that was replaced from a copy of its own disk is forgotten](a-cloned-machine-is-forgotten.md)
 - [`recover` lost bets that the remaining nodes had known of](evidence-of-a-commit-is-forgotten.md)
 - [A replaced machine that came back let both regions accept one key](a-replaced-machine-comes-back.md)
 - [A restore left out bets that its stores held, and exited 0](a-restore-drops-what-the-stores-hold.md)
@@ -178,6 +177,7 @@ These, and all below, are mended.
 - [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
 
 ## Stalls
+- [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
 - [Two added nodes that never ran stopped shards after a power cut](adds-that-never-ran-block-a-start.md)
 - [Each refusal of a salvage changed the name that it asked for](a-salvages-names-keep-moving.md)
 - [One lost request for a vote held up an election for 9 s](a-lost-vote-holds-up-an-election.md)
@@ -378,6 +378,8 @@ These, and all below, are mended.
 - [A revocation went to a node that was cut off](a-revocation-goes-to-a-cut-off-node.md)
 
 ## Commands and repairs
+- [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
+- [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)
 - [`market list` left out that a market was for funded accounts only](the-list-hides-funded-only.md)
 - [A `books check` that was paused reported lost money](a-paused-check-reports-lost-money.md)
