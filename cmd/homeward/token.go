@@ -117,17 +117,7 @@ what they may still do for it. The revocation stands: run it again once they are
 		Args:    wantArgs(1, 1),
 	}
 	cmd.RunE = addSurveyFlags(cmd).withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {
-		listed, err := access.ListTokens(cmd.Context(), connect.NewRequest(&pb.ListTokensRequest{}))
-		if err != nil {
-			return err
-		}
-		revocation := &pb.RevokeTokenRequest{Name: args[0], Id: registry.NoTokensID} // Then it only confirms an earlier one.
-		for _, t := range listed.Msg.Tokens {
-			if t.Name == args[0] {
-				revocation.Id = t.Id
-			}
-		}
-		if _, err := access.RevokeToken(cmd.Context(), connect.NewRequest(revocation)); err != nil {
+		if err := revokeToken(cmd.Context(), access, args[0]); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Every node refuses it.\n", args[0])

@@ -12,6 +12,8 @@ import (
 // Access manages a cluster's tokens through one of its nodes.
 type Access struct {
 	homewardv1connect.AccessServiceClient
+	// Answering has a client for every node that answered.
+	Answering []homewardv1connect.AccessServiceClient
 }
 
 // Access chooses the node that hears the most owners. If that is not enough, the node will say what it lacks.
@@ -20,7 +22,13 @@ func (s Surveyor) Access(ctx context.Context) (*Access, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Access{s.accessAt(bestForAccess(found.Nodes))}, nil
+	access := &Access{AccessServiceClient: s.accessAt(bestForAccess(found.Nodes))}
+	for _, n := range found.Nodes {
+		if n.Answered() {
+			access.Answering = append(access.Answering, s.accessAt(n))
+		}
+	}
+	return access, nil
 }
 
 // bestForAccess needs no ready node, since owners that refuse bets may still take a revocation.

@@ -376,6 +376,7 @@ These, and all below, are mended.
 - [One revoked token could stop and read a node that had missed its revocation](one-token-stops-a-lone-node.md)
 - [An early answer in HTTP/2 hid a fault in the rest of its request](an-early-answer-hides-a-fault.md)
 - [A revocation went to a node that was cut off](a-revocation-goes-to-a-cut-off-node.md)
+- [An operator's token could not be revoked once one node had dropped it](a-token-that-one-node-lacks-is-not-revoked.md)
 
 ## Commands and repairs
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)

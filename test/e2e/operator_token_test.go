@@ -106,6 +106,20 @@ func TestANodeThatJoinsAfterASalvageBringsBackNoOperator(t *testing.T) {
 	r.mustRefuseOperator("north-1", "CreateToken")
 }
 
+func TestAnOperatorsTokenIsRevokedWhileOnlySomeNodesListIt(t *testing.T) {
+	slow(t)
+	r := operatorsRig(t)
+	r.tokens["second"] = strings.Repeat("S", 26)
+	r.configurer()(r.tokens["second"])
+	r.Fault("kill", "north")
+	r.Fault("start", "north")
+	r.awaitAdmitted("north-1", "second", "ListTokens")
+	r.AwaitEveryCopy()
+
+	r.revokeOperator("Every node refuses it")
+	r.mustRefuseOperator("south-1", "CreateToken")
+}
+
 func TestAnEmptyNodeObeysNoRevokedOperator(t *testing.T) {
 	slow(t)
 	if knownissue.StillFails(t, "a-lone-node-obeys-a-revoked-operator", "takes stop from the revoked token") {
