@@ -2697,6 +2697,10 @@ definitions:
         type: string
         description: The id of its generation, if that is not this node's. They then
           exchange nothing else.
+      metSecondLedger:
+        type: boolean
+        description: It has stopped because an owner contradicted its committed entries.
+          This node forgets that at a restart.
     description: Peer is another node, as heard from this one.
   PlaceBetRequest:
     type: object
@@ -3595,6 +3599,11 @@ definitions:
         type: boolean
         description: 'From the owner only: it has funded accounts, whose bets and
           withdrawals wait for AccountService.ResumeFunds.'
+      evicted:
+        type: string
+        format: uint64
+        description: The last entry that may have left its disk for its region's store.
+          Zero if none has.
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object

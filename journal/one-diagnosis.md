@@ -1,6 +1,6 @@
 # One diagnosis for the status and the console
 
-2027-01-05. This stands. It overtakes the part of [the console](console.md) on how its banner is chosen.
+2027-01-05. This stands. It overtakes the part of [the console](console.md) on how its banner is chosen. The alerts [now go by it too](alerts-from-the-diagnosis.md).
 
 - **Decision:** package `survey` lists every trouble, each with its cure and its alert, and works out what one more failure would stop. `homeward status` prints that, and the console shows it.
 - **The number:** with North dead and `south-1` restarted, no shard took bets, and `status` exited 0 without naming `recover`. It now exits 1, and gives the command.

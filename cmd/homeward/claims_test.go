@@ -2,6 +2,7 @@ package main
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -17,6 +18,19 @@ func TestRecoverTellsOfEarlierLossesBesideItsTimes(t *testing.T) {
 	}
 	if said := describeStopped(survey.Of(statuses...), nil); !strings.Contains(said, "was salvaged") {
 		t.Errorf("it says:\n%s", said)
+	}
+}
+
+func TestStatusDoesNotPassOnOneGoodMoment(t *testing.T) {
+	var looks atomic.Int64
+	cluster := &stoppedCluster{world: surveytest.New(), urls: map[string]string{}}
+	cluster.amend = func(status *pb.GetStatusResponse) {
+		if status.Node == "north-1" && looks.Add(1) > 1 {
+			status.Replicas[0].Waiting = "waiting for a majority to renew its lease"
+		}
+	}
+	if s, err := lookAgain(t.Context(), cluster.serve(t)); err != nil || passes(s) {
+		t.Errorf("it passes after %d looks, or fails with %v", looks.Load(), err)
 	}
 }
 

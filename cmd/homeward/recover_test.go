@@ -49,6 +49,7 @@ type stoppedCluster struct {
 	world   *surveytest.World
 	urls    map[string]string
 	repeats atomic.Uint64
+	amend   func(*pb.GetStatusResponse) // Unless nil, it may change each answer.
 }
 
 func (c *stoppedCluster) serve(t *testing.T) survey.Surveyor {
@@ -78,6 +79,9 @@ func (n stoppedNode) GetStatus(context.Context, *connect.Request[pb.GetStatusReq
 	}
 	for _, r := range status.Replicas {
 		r.LostData = n.name == restarter && n.repeats.Load() > 0
+	}
+	if n.amend != nil {
+		n.amend(status)
 	}
 	return connect.NewResponse(status), nil
 }

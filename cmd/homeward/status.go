@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,11 +13,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/ops/operate"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // statusSettle is longer than a shard needs to change its owner.
 const statusSettle = 800 * time.Millisecond
+
+// statusRehearsal bounds the wait for the stores.
+const statusRehearsal = 3 * time.Second
 
 func newStatus() *cobra.Command {
 	cmd := &cobra.Command{
@@ -44,22 +49,7 @@ it can say that bets are safe.`,
 		} else {
 			printSurvey(cmd.OutOrStdout(), s)
 		}
-		if stopped := len(s.Waiting()); err == nil && stopped > 0 {
-			return fmt.Errorf("%d of %d shards take no bets", stopped, len(s.Shards))
-		}
-		if unconfirmed := len(s.Unconfirmed()); err == nil && unconfirmed > 0 {
-			return fmt.Errorf("%d of %d shards may take no bets, since their owner does not answer", unconfirmed, len(s.Shards))
-		}
-		if halted := s.Halted(); err == nil && halted > 0 {
-			return fmt.Errorf("%d of %d shards are halted, and reject every bet", halted, len(s.Shards))
-		}
-		if lost := s.ShardsWithLostVolumes(); err == nil && lost > 0 {
-			return fmt.Errorf("%d of %d shards have lost volumes", lost, len(s.Shards))
-		}
-		if err == nil && diagnosis.Safe != survey.Safe {
-			return fmt.Errorf("bets are not known to be safe. %s", diagnosis.Bets.Detail)
-		}
-		return err
+		return cmp.Or(err, diagnosis.Err())
 	}
 	return cmd
 }
@@ -69,19 +59,42 @@ type statusJSON struct {
 	Diagnosis survey.Diagnosis `json:"diagnosis"`
 }
 
-// takeSettled looks again if shards wait, so that a change of owner is not taken for an outage.
-// It does so under a halt too, since what a node reports may be from just before the halt ended.
+// takeSettled looks again before it gives bad news, so that a change of owner is not taken for an outage.
 func takeSettled(cmd *cobra.Command, f *surveyFlags) (*survey.Survey, error) {
-	settled := func(s *survey.Survey) bool { return s.Tally().TakingBets-s.Halted() == len(s.Shards) }
 	s, err := f.take(cmd)
-	if err != nil || settled(s) {
+	if err != nil || passes(s) {
 		return s, err
 	}
 	surveyor, err := f.surveyor()
 	if err != nil {
 		return nil, err
 	}
-	return surveyor.Await(cmd.Context(), statusSettle, settled)
+	return lookAgain(cmd.Context(), surveyor)
+}
+
+func passes(s *survey.Survey) bool { return s.Diagnose(false).Err() == nil }
+
+// lookAgain believes good news only if it still holds a lease later. A shard that keeps losing its owner is well for moments.
+func lookAgain(ctx context.Context, surveyor survey.Surveyor) (*survey.Survey, error) {
+	s, err := surveyor.Await(ctx, statusSettle, passes)
+	if err != nil {
+		return nil, err
+	} else if passes(s) {
+		return surveyor.Outlast(ctx, s)
+	}
+	if s.Remedy().Action == survey.Recover {
+		rehearseRecovery(ctx, surveyor, s)
+	}
+	return s, nil
+}
+
+// rehearseRecovery makes the one check of homeward recover for which a survey is not enough. If that fails in any other way, recover will say so.
+func rehearseRecovery(ctx context.Context, surveyor survey.Surveyor, s *survey.Survey) {
+	ctx, cancel := context.WithTimeout(ctx, statusRehearsal)
+	defer cancel()
+	if _, err := (operate.Operator{Surveyor: surveyor}).CompareWithStores(ctx, s); errors.Is(err, operate.ErrBehindStores) {
+		s.RuleOutRecovery(err)
+	}
 }
 
 func printSurvey(w io.Writer, s *survey.Survey) {

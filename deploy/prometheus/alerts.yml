@@ -20,13 +20,22 @@ groups:
         expr: |
           max by (site) (homeward_takeover_election_seconds{site!="witness"}) + sum by (site) (homeward_takeover_catch_up_seconds)
 
-      # The least count is the one to believe: a node that is cut off hears no owner at all.
+      # Each node makes the diagnosis of homeward status from the nodes that it reaches. One that is
+      # cut off sees no owner at all, so believe those that reach the most sites, and then the most nodes.
+      - record: node:homeward_diagnosis_nodes:rank
+        expr: 1000 * homeward_diagnosis_sites + homeward_diagnosis_nodes
+      - record: runbook:homeward_alarm:max
+        expr: |
+          max by (runbook) (
+            homeward_alarm and on (node) node:homeward_diagnosis_nodes:rank == scalar(max(node:homeward_diagnosis_nodes:rank))
+          )
+
       - alert: HomewardShardsStopped
-        expr: min(homeward_shards_ownerless) + sum(homeward_shards_refusing) > 0
+        expr: runbook:homeward_alarm:max{runbook="HomewardShardsStopped"} == 1
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "Shards that take no bets: {{ $value }}."
+          summary: Some shards take no bets.
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardshardsstopped
 
       - alert: HomewardRegionLost
@@ -97,13 +106,13 @@ groups:
           summary: "No majority agrees with the clock of {{ $labels.node }}, so bets with a deadline are undecided on {{ $value }} shards."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardclockdisputed
 
-      # A halt is somebody's decision, so this is only for one that may have been forgotten.
+      # A halt is somebody's decision, but it stops every bet. Silence this for one that is planned.
       - alert: HomewardHalted
-        expr: sum(homeward_shards_halted) > 0
-        for: 15m
-        labels: {severity: ticket}
+        expr: runbook:homeward_alarm:max{runbook="HomewardHalted"} == 1
+        for: 1m
+        labels: {severity: page}
         annotations:
-          summary: "{{ $value }} shards are halted, and reject every bet."
+          summary: Shards are halted, and reject every bet.
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardhalted
 
       # A region that is lost has an alert of its own, and could not take over at all.
@@ -118,11 +127,11 @@ groups:
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardtakeoverslow
 
       - alert: HomewardUnwatched
-        expr: absent(up{job="homeward"} == 1)
+        expr: absent(up{job="homeward"} == 1) or (count(homeward_ready) unless count(homeward_alarm))
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Prometheus reaches no node, so no other alert can fire."
+          summary: "Prometheus gets a diagnosis from no node, so other alerts cannot fire."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardunwatched
 
       - alert: HomewardWitnessLost
@@ -257,11 +266,11 @@ groups:
 
       # Damage that a peer can mend is gone in seconds.
       - alert: HomewardNoSoundCopy
-        expr: count(max by (site) (homeward_log_damaged_entries) > 0) > 1
+        expr: runbook:homeward_alarm:max{runbook="HomewardNoSoundCopy"} == 1
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Two sites have damaged entries that no peer or store has mended.
+          summary: Entries are damaged, and no node that answers has a sound copy.
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnosoundcopy
 
       - alert: HomewardDiskWasRepaired
@@ -297,19 +306,34 @@ groups:
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardarchivedamaged
 
       - alert: HomewardArchiveLost
-        expr: count(max by (site) (homeward_archive_lost_volumes) > 0) > 1
+        expr: runbook:homeward_alarm:max{runbook="HomewardArchiveLost"} == 1
         for: 2m
         labels: {severity: page}
         annotations:
           summary: Neither store is seen to have volumes that have left the disks.
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardarchivelost
 
+      - alert: HomewardBetsInDoubt
+        expr: runbook:homeward_alarm:max{runbook="HomewardBetsInDoubt"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The nodes cannot show that every answered bet still has a copy. Erase no disk.
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardbetsindoubt
+
       - alert: HomewardLedgerWentBack
-        expr: sum(homeward_archive_parted_shards) > 0
+        expr: runbook:homeward_alarm:max{runbook="HomewardLedgerWentBack"} == 1
         labels: {severity: page}
         annotations:
           summary: The archive has entries that the ledger has lost.
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardledgerwentback
+
+      - alert: HomewardTwoLedgers
+        expr: runbook:homeward_alarm:max{runbook="HomewardTwoLedgers"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: A node has stopped, to keep committed records that an owner contradicts. Erase no disk.
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardtwoledgers
 
       # A node forgets its last backup when it restarts, so this rule remembers its own value.
       - record: cluster:homeward_backup_timestamp_seconds:max
@@ -321,6 +345,14 @@ groups:
         annotations:
           summary: "The last backup began {{ $value | humanizeDuration }} ago."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardbackupold
+
+      - alert: HomewardNoBackup
+        expr: count(homeward_backup_timestamp_seconds) unless cluster:homeward_backup_timestamp_seconds:max
+        for: 2d
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup of this cluster is known to have succeeded.
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnobackup
 
       - alert: HomewardCertificateExpiring
         expr: homeward_certificate_expiry_timestamp_seconds - time() < 30 * 86400
@@ -377,14 +409,14 @@ groups:
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardreconciling
 
       - alert: HomewardReconcilingInVain
-        expr: sum(homeward_shards_reconciling_in_vain) > 0
+        expr: runbook:homeward_alarm:max{runbook="HomewardReconcilingInVain"} == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} shards have compared all that they can read, and their funds still differ."
+          summary: Shards have compared all that they can read, and their funds still differ.
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardreconcilinginvain
 
       - alert: HomewardFundsOnHold
-        expr: sum(homeward_shards_with_funds_on_hold) > 0
+        expr: runbook:homeward_alarm:max{runbook="HomewardFundsOnHold"} == 1
         for: 5m
         labels: {severity: page}
         annotations:

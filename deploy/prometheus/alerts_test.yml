@@ -42,21 +42,25 @@ tests:
       - {series: 'homeward_peer_heard{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 0x5}
       - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="south-1", peer_site="south"}', values: 1x5}
       - {series: 'up{job="homeward", node="witness-1", site="witness"}', values: 1x5}
-      - {series: 'homeward_shards_ownerless{node="north-1", site="north"}', values: 48x5}
-      - {series: 'homeward_shards_ownerless{node="south-1", site="south"}', values: 0x5}
-      - {series: 'homeward_shards_refusing{node="south-1", site="south"}', values: 0x5}
+      - {series: 'homeward_diagnosis_sites{node="north-1"}', values: 1x5}
+      - {series: 'homeward_diagnosis_nodes{node="north-1"}', values: 4x5}
+      - {series: 'homeward_alarm{node="north-1", runbook="HomewardShardsStopped"}', values: 1x5}
+      - {series: 'homeward_diagnosis_sites{node="south-1"}', values: 2x5}
+      - {series: 'homeward_diagnosis_nodes{node="south-1"}', values: 3x5}
+      - {series: 'homeward_alarm{node="south-1", runbook="HomewardShardsStopped"}', values: 0x5}
     promql_expr_test:
       - expr: *firing
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="HomewardRegionLost", peer_site="north"}', value: 1}
 
-  - name: Shards have no owner, and later have one that refuses bets.
+  - name: Shards stop twice.
     interval: 1m
     input_series:
       - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x9}
-      - {series: 'homeward_shards_ownerless{node="south-1", site="south"}', values: 0 2 2 0 0 0 0}
-      - {series: 'homeward_shards_refusing{node="south-1", site="south"}', values: 0 0 0 0 0 3 3}
+      - {series: 'homeward_diagnosis_sites{node="south-1"}', values: 3x9}
+      - {series: 'homeward_diagnosis_nodes{node="south-1"}', values: 5x9}
+      - {series: 'homeward_alarm{node="south-1", runbook="HomewardShardsStopped"}', values: 0 1 1 0 0 1 1}
     promql_expr_test:
       - expr: *firing
         eval_time: 1m
@@ -111,10 +115,12 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x20}
-      - {series: 'homeward_shards_halted{node="south-1", site="south"}', values: 0 24x19}
+      - {series: 'homeward_diagnosis_sites{node="south-1"}', values: 3x20}
+      - {series: 'homeward_diagnosis_nodes{node="south-1"}', values: 5x20}
+      - {series: 'homeward_alarm{node="south-1", runbook="HomewardHalted"}', values: 0 1x19}
     promql_expr_test:
       - expr: *firing
-        eval_time: 18m
+        eval_time: 3m
         exp_samples:
           - {labels: '{alertname="HomewardHalted"}', value: 1}
 
@@ -400,8 +406,9 @@ tests:
     input_series:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x30}
       - {series: 'homeward_archive_behind_seconds{node="north-1", site="north"}', values: 900+60x20 0+60x9}
-      - {series: 'homeward_archive_lost_volumes{node="north-1", site="north"}', values: 3x30}
-      - {series: 'homeward_archive_lost_volumes{node="south-1", site="south"}', values: 0x20 1x9}
+      - {series: 'homeward_diagnosis_sites{node="north-1"}', values: 3x30}
+      - {series: 'homeward_diagnosis_nodes{node="north-1"}', values: 5x30}
+      - {series: 'homeward_alarm{node="north-1", runbook="HomewardArchiveLost"}', values: 0x20 1x9}
     promql_expr_test:
       - expr: *firing
         eval_time: 19m
@@ -413,12 +420,48 @@ tests:
           - {labels: '{alertname="HomewardArchiveBehind", node="north-1"}', value: 1}
           - {labels: '{alertname="HomewardArchiveLost"}', value: 1}
 
+  - name: Disks go bad in two sites.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
+      - {series: 'homeward_diagnosis_sites{node="north-1"}', values: 3x5}
+      - {series: 'homeward_diagnosis_nodes{node="north-1"}', values: 5x5}
+      - {series: 'homeward_alarm{node="north-1", runbook="HomewardBetsInDoubt"}', values: 0 1x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="HomewardBetsInDoubt"}', value: 1}
+
+  - name: Every node is of a release that makes no diagnosis.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
+      - {series: 'homeward_ready{node="north-1", site="north"}', values: 1x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="HomewardUnwatched"}', value: 1}
+
+  - name: Every backup has failed from the first.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x2900}
+      - {series: 'homeward_backup_timestamp_seconds{node="north-1", site="north"}', values: 0x2900}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2890m
+        exp_samples:
+          - {labels: '{alertname="HomewardNoBackup"}', value: 1}
+
   - name: An entry rots in both regions.
     interval: 1m
     input_series:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
-      - {series: 'homeward_log_damaged_entries{node="north-1", site="north"}', values: 1x5}
-      - {series: 'homeward_log_damaged_entries{node="south-1", site="south"}', values: 0 1x4}
+      - {series: 'homeward_diagnosis_sites{node="north-1"}', values: 3x5}
+      - {series: 'homeward_diagnosis_nodes{node="north-1"}', values: 5x5}
+      - {series: 'homeward_alarm{node="north-1", runbook="HomewardNoSoundCopy"}', values: 0 1x4}
     promql_expr_test:
       - expr: *firing
         eval_time: 4m
@@ -429,12 +472,27 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
-      - {series: 'homeward_archive_parted_shards{node="north-1", site="north"}', values: 0x2 1x2}
+      - {series: 'homeward_diagnosis_sites{node="north-1"}', values: 3x5}
+      - {series: 'homeward_diagnosis_nodes{node="north-1"}', values: 5x5}
+      - {series: 'homeward_alarm{node="north-1", runbook="HomewardLedgerWentBack"}', values: 0x2 1x2}
     promql_expr_test:
       - expr: *firing
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="HomewardLedgerWentBack"}', value: 1}
+
+  - name: A node meets a second ledger.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
+      - {series: 'homeward_diagnosis_sites{node="north-1"}', values: 3x5}
+      - {series: 'homeward_diagnosis_nodes{node="north-1"}', values: 5x5}
+      - {series: 'homeward_alarm{node="north-1", runbook="HomewardTwoLedgers"}', values: 0x2 1x2}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="HomewardTwoLedgers"}', value: 1}
 
   - name: A transfer is stuck, reconciling does not end, an account owes money, and a shard has little room left for more accounts.
     interval: 1m
@@ -442,8 +500,10 @@ tests:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x30}
       - {series: 'homeward_oldest_transfer_seconds{node="north-1", site="north"}', values: 0 30 0 30+60x20}
       - {series: 'homeward_shards_reconciling{node="north-1", site="north"}', values: 2x20}
-      - {series: 'homeward_shards_reconciling_in_vain{node="north-1", site="north"}', values: 0x3 1x20}
-      - {series: 'homeward_shards_with_funds_on_hold{node="north-1", site="north"}', values: 1x20}
+      - {series: 'homeward_diagnosis_sites{node="north-1"}', values: 3x20}
+      - {series: 'homeward_diagnosis_nodes{node="north-1"}', values: 5x20}
+      - {series: 'homeward_alarm{node="north-1", runbook="HomewardReconcilingInVain"}', values: 0x3 1x20}
+      - {series: 'homeward_alarm{node="north-1", runbook="HomewardFundsOnHold"}', values: 1x20}
       - {series: 'homeward_accounts_in_debt{node="north-1", site="north"}', values: 0x3 1x20}
       - {series: 'homeward_shard_fullest_ratio{node="north-1", site="north", of="accounts"}', values: 0.9x20}
       - {series: 'homeward_shard_fullest_ratio{node="north-1", site="north", of="markets"}', values: 0.7x20}

@@ -12,7 +12,7 @@ func (e examination) reconciling() []Trouble {
 	if shards == 0 {
 		return nil
 	}
-	if inVain := e.countShards(func(shard Shard) bool { return shard.ReconcilingInVain }); inVain > 0 {
+	if inVain := e.reconcilingInVain(); inVain > 0 {
 		return []Trouble{{
 			Level: Alarm,
 			Happened: Answer{"Funds cannot be reconciled", fmt.Sprintf(
@@ -29,6 +29,10 @@ func (e examination) reconciling() []Trouble {
 		Do:    Answer{"Wait", "It ends by itself once every shard has an owner. Then run homeward books resend."},
 		Alert: "HomewardReconciling",
 	}}
+}
+
+func (s *Survey) reconcilingInVain() int {
+	return s.countShards(func(shard Shard) bool { return shard.ReconcilingInVain })
 }
 
 func (e examination) fundsOnHold() []Trouble {

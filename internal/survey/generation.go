@@ -153,7 +153,7 @@ func (e examination) unfounded() []Trouble {
 	if absent := e.where(func(n *Node) bool { return !n.Answered() }); len(absent) > 0 {
 		t.Happened = Answer{"No node that answers has a ledger", "Their disks are empty."}
 		t.Do = Answer{"Start " + absent.String(), "If this cluster is new, then run homeward found. If it had a ledger and those disks are gone too, restore a backup or a store."}
-		t.Remedy = Remedy{BringBack, absent.names()}
+		t.Remedy = Remedy{Action: BringBack, Nodes: absent.names()}
 	}
 	return []Trouble{t}
 }
@@ -168,7 +168,7 @@ func (e examination) commandUnfinished() []Trouble {
 	if e.Generation.IsZero() && slices.ContainsFunc(held, savedASalvage) {
 		return nil // The disks that it would have kept are gone or silent, so it cannot be finished yet.
 	}
-	t := Trouble{Level: Alarm, Remedy: Remedy{Salvage, e.lostForSalvage()}, Alert: "HomewardShardsStopped"}
+	t := Trouble{Level: Alarm, Remedy: Remedy{Action: Salvage, Nodes: e.lostForSalvage()}, Alert: "HomewardShardsStopped"}
 	t.Happened.Detail = "It may have yet to put the new token in the cluster file, or to permit the first elections."
 	if len(held) > 0 {
 		t.Happened.Detail = fmt.Sprintf("It has stopped %v from voting and answering.", held)
@@ -196,7 +196,7 @@ func (e examination) commandUnfinished() []Trouble {
 	}
 	if needless && !e.tokenIsHeld && !slices.ContainsFunc(e.where(e.reached), hasPlan) {
 		t.Do = Answer{"Unless it is still running, restart " + held.String(), why}
-		t.Remedy = Remedy{Restart, held.names()}
+		t.Remedy = Remedy{Action: Restart, Nodes: held.names()}
 	}
 	return []Trouble{t}
 }
@@ -229,7 +229,7 @@ func (s *Survey) fallBack(ledgers nodes) (Answer, Remedy) {
 	return Answer{
 		fmt.Sprintf("Start a node in a region that has a disk of generation %s, and do not empty %v", s.Generation.ID(), ledgers),
 		fmt.Sprintf("If there is none, the only ledger left is on %v, and is of another generation. To go on from that, stop %v, move the data folder of %[2]v aside, start again, and look again.", ledgers, witnesses),
-	}, Remedy{Empty, witnesses.names()}
+	}, Remedy{Action: Empty, Nodes: witnesses.names()}
 }
 
 // nodesForeign is for nodes that a salvage or a restore left behind, and that have come back with their disks.
@@ -242,7 +242,7 @@ func (e examination) nodesForeign() []Trouble {
 		Level:    Warning,
 		Happened: Answer{foreign.saying("is of another generation", "are of another generation"), "The others refuse such a node, and leave its disk as it is."},
 		Do:       Answer{"Empty " + foreign.String(), howToEmpty},
-		Remedy:   Remedy{Empty, foreign.names()},
+		Remedy:   Remedy{Action: Empty, Nodes: foreign.names()},
 		Alert:    "HomewardOtherGeneration",
 	}
 	if owners := foreign.where(func(n *Node) bool { return n.ownsElsewhere }); len(owners) > 0 {
@@ -270,7 +270,7 @@ func (e examination) strangersOwn() []Trouble {
 		Level:    Alarm,
 		Happened: Answer{"Another generation still takes bets, on " + words.List(names), "This ledger will never have them, and no empty disk joins it meanwhile."},
 		Do:       Answer{"Stop " + words.List(names) + " now", "Keep each data folder: it may hold bets that this generation lacks."},
-		Remedy:   Remedy{Empty, names},
+		Remedy:   Remedy{Action: Empty, Nodes: names},
 		Alert:    "HomewardOtherGeneration",
 	}}
 }

@@ -159,7 +159,7 @@ func TestTheOnlyLedgerIsNeverToBeEmptied(t *testing.T) {
 	statuses[2].Generation = salvaged()
 	d := Of(statuses...).Diagnose(false)
 	for _, trouble := range d.Troubles {
-		if last := (Diagnosis{Remedy: trouble.Remedy, IfLost: trouble.IfLost}).LastResort(); last.Action != "" && fmt.Sprint(last) != "{empty [witness-1]}" {
+		if last := (Diagnosis{Remedy: trouble.Remedy, IfLost: trouble.IfLost}).LastResort(); last.Action != "" && fmt.Sprint(last.Action, last.Nodes) != "empty[witness-1]" {
 			t.Errorf("it advises: %v", trouble.Do)
 		}
 	}
@@ -187,7 +187,7 @@ func TestANodeThatBeganASalvageEmptyIsNoLedger(t *testing.T) {
 func TestAStoppedNodeOfAClusterThatTakesBetsNeedsNoSalvage(t *testing.T) {
 	statuses := statusesOf()
 	statuses[1].Stopped = true
-	if d := Of(statuses...).Diagnose(false); fmt.Sprint(d.Remedy) != "{restart [north-2]}" {
+	if d := Of(statuses...).Diagnose(false); fmt.Sprint(d.Remedy.Action, d.Remedy.Nodes) != "restart[north-2]" {
 		t.Errorf("it advises %v, as %v", d.Do, d.Remedy)
 	}
 }

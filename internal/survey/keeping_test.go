@@ -47,6 +47,14 @@ func withStores(w *world, north, south *pb.Archive) *Survey {
 	statuses := w.Statuses()
 	for _, st := range statuses {
 		st.Archive = map[string]*pb.Archive{"north": north, "south": south}[st.Node[:5]]
+		for _, r := range st.Replicas {
+			if st.Archive != nil {
+				r.Last, r.Evicted = 1000, 1000*uint64(len(st.Archive.Shards))
+			}
+			if r.Shard != "north/0" {
+				r.Evicted = 0
+			}
+		}
 	}
 	return Of(statuses...)
 }
@@ -84,7 +92,7 @@ func TestAVolumeIsLostOnlyIfNeitherRegionHasIt(t *testing.T) {
 	}
 	for inSouth, want := range map[uint64]Level{0: Warning, 900: Warning, 1: Alarm} {
 		d := withStores(surveytest.New(), lacking(1), lacking(inSouth)).Diagnose(false)
-		if d.Level != want || (d.Bets.Short == "Not certain") != (inSouth > 0) { // North has not said that it has entry 900.
+		if d.Level != want || (d.Bets.Short == "Not certain") != (inSouth == 1) {
 			t.Errorf("with entry %d lost in South: %+v", inSouth, d)
 		}
 	}

@@ -3,7 +3,10 @@ package survey
 import (
 	"fmt"
 	"iter"
+	"maps"
+	"math"
 	"slices"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/words"
@@ -18,15 +21,15 @@ func (s *Survey) ShardsWithLostVolumes() int {
 		for n, held := range s.holdings(shard) {
 			edges, tried = append(edges, edgesOfGaps(held)...), tried || n.status.Archive.Trouble != ""
 		}
-		for _, held := range s.holdings(shard) {
-			edges = slices.DeleteFunc(edges, func(entry uint64) bool { return !lacks(held, entry) })
+		for _, k := range s.keepers(shard) {
+			edges = slices.DeleteFunc(edges, func(entry uint64) bool { return k.held != nil && k.mayHave(entry) })
 		}
 		return tried && len(edges) > 0
 	})
 }
 
 func edgesOfGaps(held *pb.ArchivedShard) []uint64 {
-	if held.FirstLost == 0 {
+	if held.GetFirstLost() == 0 {
 		return nil
 	}
 	return append([]uint64{held.FirstLost}, held.LostEdges...)
@@ -38,30 +41,56 @@ func lacks(held *pb.ArchivedShard, entry uint64) bool {
 	return edgesPassed%2 == 1
 }
 
-// shardsWithUnseenVolumes counts those for which one region's store lacks an evicted volume, and no node of the other region has just seen that.
-func (s *Survey) shardsWithUnseenVolumes() int {
-	return s.countShards(func(shard Shard) bool {
-		for lacker, held := range s.holdings(shard) {
-			if held.FirstLost > 0 && !s.seenOutside(lacker.Site, shard, held.FirstLost) {
-				return true
-			}
-		}
-		return false
-	})
+// keeper is a replica, with what its node knows of the shard's files in its store.
+type keeper struct {
+	replica
+	held *pb.ArchivedShard // Nil until it has looked.
 }
 
-func (s *Survey) seenOutside(site string, shard Shard, entry uint64) bool {
-	for n, held := range s.holdings(shard) {
-		if n.Site == site || held.ListedAgo == nil || lacks(held, entry) {
-			continue
-		}
-		onItsDisk := held.EvictedBytes == 0
-		inItsStore := held.Entries >= entry && held.ListedAgo.AsDuration() < listingIsOld
-		if onItsDisk || inItsStore {
-			return true
-		}
+func (s *Survey) keepers(shard Shard) (keepers []keeper) {
+	holdings := maps.Collect(s.holdings(shard))
+	for _, r := range s.replicas(shard.Name) {
+		keepers = append(keepers, keeper{r, holdings[r.node]})
 	}
-	return false
+	return keepers
+}
+
+// mayHave is false of an entry that the replica has yet to get. An empty disk misses no volume, and that shows nothing.
+func (k keeper) mayHave(entry uint64) bool {
+	return k.Base < entry && entry <= k.Last && !lacks(k.held, entry)
+}
+
+// hasSeen reports whether an entry is on the replica's disk, or was in its store within some time.
+func (k keeper) hasSeen(entry uint64, within time.Duration) bool {
+	onItsDisk := entry > k.Evicted && (k.Evicted > 0 || k.held.GetEvictedBytes() == 0) // A node of protocol 12 gives only the size.
+	inItsStore := k.held.GetListedAgo() != nil && k.held.ListedAgo.AsDuration() < within
+	return k.mayHave(entry) && (onItsDisk || inItsStore)
+}
+
+// hasUnseenVolumes reports whether an entry has left some disk, and no node has seen it anywhere. Once one store
+// is known to lack it, the other has the last copy, and only a recent listing will do.
+func (s *Survey) hasUnseenVolumes(shard Shard) bool {
+	keepers := s.keepers(shard)
+	edges := []uint64{1} // A run of such entries begins at one of these.
+	for _, k := range keepers {
+		edges = append(append(edges, k.Last+1), edgesOfGaps(k.held)...)
+	}
+	return slices.ContainsFunc(edges, func(entry uint64) bool {
+		evicted, within := false, time.Duration(math.MaxInt64)
+		missedIn := map[string]bool{}
+		for _, k := range keepers {
+			evicted = evicted || entry <= k.Evicted
+			if lacks(k.held, entry) {
+				evicted, within, missedIn[k.node.Site] = true, listingIsOld, true
+			}
+		}
+		return evicted && !slices.ContainsFunc(keepers, func(k keeper) bool {
+			if missedIn[k.node.Site] { // It shares that store, so only its disk counts.
+				return k.hasSeen(entry, 0)
+			}
+			return k.hasSeen(entry, within)
+		})
+	})
 }
 
 // holdings yields what each node says that its store has of a shard.
@@ -87,6 +116,19 @@ func (e examination) volumesLost() []Trouble {
 		Happened: Answer{"The archive has lost volumes", fmt.Sprintf("Old records of %s have left the disks, and no store in reach has them.", words.Count(count, "shard"))},
 		Do:       Answer{"Bring a store back, or put the files back in either", e.storeTrouble() + "Do it while old versions or snapshots of the stores last, and keep every backup."},
 		Alert:    "HomewardArchiveLost",
+	}}
+}
+
+func (e examination) volumesUnseen() []Trouble {
+	count := e.countShards(e.hasUnseenVolumes)
+	if count == 0 || e.ShardsWithLostVolumes() > 0 {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Alarm,
+		Happened: Answer{"The archive is in doubt", fmt.Sprintf("Old records of %s have left the disks, and no node that answers has lately seen them in a store.", words.Count(count, "shard"))},
+		Do:       Answer{"If it lasts, bring back the stores and any silent node", e.storeTrouble() + "A node lists its store within seconds of its start. Erase no disk."},
+		Alert:    "HomewardBetsInDoubt",
 	}}
 }
 

@@ -43,6 +43,7 @@ type Survey struct {
 	wasFounded  bool     // The operator's file has had a generation's token.
 	unlisted    []string // Nodes that the operator's file names, that are silent, and that are neither members nor known to have been.
 	removed     []Node   // See outsiders.
+	noRecovery  error    // See RuleOutRecovery.
 	byURL       bool     // The operator gave no file, so nothing says which nodes to expect.
 }
 

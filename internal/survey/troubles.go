@@ -11,12 +11,15 @@ import (
 
 // troubles lists causes before their symptoms.
 func (e examination) troubles() []Trouble {
+	if forked := e.ledgerForked(); forked != nil {
+		return forked // The cures for its symptoms would go on without the node that may have the true ledger.
+	}
 	if unfinished := e.commandUnfinished(); unfinished != nil {
 		return unfinished // A stopped node's symptoms would only hide it.
 	}
 	outdated := e.nodesOutdated()
 	if outdated != nil && len(e.Waiting()) > 0 {
-		outdated[0].Level = Alarm
+		outdated[0].Level, outdated[0].Alert = Alarm, "HomewardShardsStopped"
 		return outdated // They would pass for lost, and the cures for that give up their disks.
 	}
 	if e.Generation.IsZero() {
@@ -25,7 +28,7 @@ func (e examination) troubles() []Trouble {
 	found := slices.Concat(
 		outdated, e.ledgerWentBack(), e.nodesForeign(), e.strangersOwn(), e.nodesNotAsked(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
 		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
-		e.disksFull(), e.shardsStopped(), e.volumesLost(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
+		e.disksFull(), e.shardsStopped(), e.volumesLost(), e.volumesUnseen(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
 	)
 	if len(found) == 0 {
@@ -187,7 +190,7 @@ func (e examination) disksFull() (found []Trouble) {
 			Level:    Alarm,
 			Happened: Answer{"The disk of " + n.Name + " is full", "It has reached the reserve that it keeps for elections and repairs, and bets that need it are refused."},
 			Do:       Answer{"Make room on " + n.Name, "The node carries on by itself once there is room."},
-			Remedy:   Remedy{MakeRoom, []string{n.Name}},
+			Remedy:   Remedy{Action: MakeRoom, Nodes: []string{n.Name}},
 			Alert:    "HomewardDiskFull",
 		})
 	}
@@ -237,7 +240,7 @@ func (e examination) disksInDoubt() []Trouble {
 		Level:    Alarm,
 		Happened: Answer{e.where(hasLostData).saying("has lost data", "have lost data"), "Disks may go bad in only one site at a time."},
 		Do:       Answer{"Erase no disk", "Copy every data folder before any recovery or salvage."},
-		Alert:    "HomewardShortOfACopy",
+		Alert:    "HomewardBetsInDoubt",
 	}}
 }
 

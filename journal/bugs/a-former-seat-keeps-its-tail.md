@@ -1,6 +1,6 @@
 # A witness keeps the last entries of a shard that has left it
 
-**Open.** Those that it never learned to be committed count against its budget for good. With the default budget, which is the disk, that is too little to notice.
+**Mended.** Those that it never learned to be committed counted against its budget for good, so with a small one it said that its disk was full.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ A former member forgets only up to its own commit index, and no owner sends it a
 
 ## Fix
 
-None yet. The owner could confirm the hash at the end of that log. That would not free a deposed owner's entries, and to drop those changes what the replica says in an election, which needs Spin first.
+They count against no budget, once the shard is in place elsewhere and the witness has forgotten all that it may. Its free space still counts them.
+
+We did not make it drop them. The owner could confirm the hash at the end of that log, but that would not free a deposed owner's entries, and to drop those changes what the replica says in an election.
 
 ## Test
 
-`TestAFormerSeatAsksToForgetItsLastEntries`, which is expected to fail.
+`TestTheLastEntriesOfAFormerSeatSpendNoBudget`.
 
 ## Cost
 
-At most one round trip's entries for each shard that has left. Raising `witness_budget`, or emptying the node, ends it.
+A witness may keep, beyond `witness_budget`, the entries that were in flight for each shard that has left it, and the segments that they are in. Emptying the node frees them.

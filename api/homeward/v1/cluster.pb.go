@@ -1220,7 +1220,9 @@ type Replica struct {
 	// From the owner only: it has offered the others all that it can read, and their funds still differ.
 	ReconcilingInVain bool `protobuf:"varint,50,opt,name=reconciling_in_vain,json=reconcilingInVain,proto3" json:"reconciling_in_vain,omitempty"`
 	// From the owner only: it has funded accounts, whose bets and withdrawals wait for AccountService.ResumeFunds.
-	FundsOnHold   bool `protobuf:"varint,51,opt,name=funds_on_hold,json=fundsOnHold,proto3" json:"funds_on_hold,omitempty"`
+	FundsOnHold bool `protobuf:"varint,51,opt,name=funds_on_hold,json=fundsOnHold,proto3" json:"funds_on_hold,omitempty"`
+	// The last entry that may have left its disk for its region's store. Zero if none has.
+	Evicted       uint64 `protobuf:"varint,52,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1486,13 @@ func (x *Replica) GetFundsOnHold() bool {
 		return x.FundsOnHold
 	}
 	return false
+}
+
+func (x *Replica) GetEvicted() uint64 {
+	if x != nil {
+		return x.Evicted
+	}
+	return 0
 }
 
 // The last entry of a log. Both fields are zero if it is empty.
@@ -1751,6 +1760,8 @@ type Peer struct {
 	Speed *Speed `protobuf:"bytes,8,opt,name=speed,proto3" json:"speed,omitempty"`
 	// The id of its generation, if that is not this node's. They then exchange nothing else.
 	OtherGeneration string `protobuf:"bytes,9,opt,name=other_generation,json=otherGeneration,proto3" json:"other_generation,omitempty"`
+	// It has stopped because an owner contradicted its committed entries. This node forgets that at a restart.
+	MetSecondLedger bool `protobuf:"varint,10,opt,name=met_second_ledger,json=metSecondLedger,proto3" json:"met_second_ledger,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1846,6 +1857,13 @@ func (x *Peer) GetOtherGeneration() string {
 		return x.OtherGeneration
 	}
 	return ""
+}
+
+func (x *Peer) GetMetSecondLedger() bool {
+	if x != nil {
+		return x.MetSecondLedger
+	}
+	return false
 }
 
 // Disk describes a node's storage.
@@ -2305,7 +2323,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
 	"\x06placed\x18\x06 \x01(\bR\x06placed\x12\x1b\n" +
 	"\tplaced_in\x18\a \x03(\tR\bplacedIn\x12\x18\n" +
-	"\areaders\x18\b \x03(\tR\areaders\"\xcb\b\n" +
+	"\areaders\x18\b \x03(\tR\areaders\"\xe5\b\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -2343,7 +2361,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x06copied\x18! \x01(\x04R\x06copied\x12 \n" +
 	"\vreconciling\x18) \x01(\bR\vreconciling\x12.\n" +
 	"\x13reconciling_in_vain\x182 \x01(\bR\x11reconcilingInVain\x12\"\n" +
-	"\rfunds_on_hold\x183 \x01(\bR\vfundsOnHoldJ\x04\b\x19\x10\x1d\"2\n" +
+	"\rfunds_on_hold\x183 \x01(\bR\vfundsOnHold\x12\x18\n" +
+	"\aevicted\x184 \x01(\x04R\aevictedJ\x04\b\x19\x10\x1d\"2\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"K\n" +
@@ -2358,7 +2377,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05Speed\x12)\n" +
 	"\x04slow\x18\x01 \x01(\x0e2\x15.homeward.v1.SlownessR\x04slow\x126\n" +
 	"\tsync_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\x12>\n" +
-	"\rturn_lateness\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fturnLateness\"\xb3\x02\n" +
+	"\rturn_lateness\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fturnLateness\"\xdf\x02\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x121\n" +
@@ -2369,7 +2388,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"round_trip\x18\a \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x12(\n" +
 	"\x05speed\x18\b \x01(\v2\x12.homeward.v1.SpeedR\x05speed\x12)\n" +
-	"\x10other_generation\x18\t \x01(\tR\x0fotherGeneration\"\xb1\x04\n" +
+	"\x10other_generation\x18\t \x01(\tR\x0fotherGeneration\x12*\n" +
+	"\x11met_second_ledger\x18\n" +
+	" \x01(\bR\x0fmetSecondLedger\"\xb1\x04\n" +
 	"\x04Disk\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12\x14\n" +

@@ -896,6 +896,13 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Evicted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Evicted))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.FundsOnHold {
 		i--
 		if m.FundsOnHold {
@@ -1439,6 +1446,16 @@ func (m *Peer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MetSecondLedger {
+		i--
+		if m.MetSecondLedger {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.OtherGeneration) > 0 {
 		i -= len(m.OtherGeneration)
@@ -2307,6 +2324,9 @@ func (m *Replica) SizeVT() (n int) {
 	if m.FundsOnHold {
 		n += 3
 	}
+	if m.Evicted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Evicted))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2429,6 +2449,9 @@ func (m *Peer) SizeVT() (n int) {
 	l = len(m.OtherGeneration)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MetSecondLedger {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5753,6 +5776,25 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FundsOnHold = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Evicted", wireType)
+			}
+			m.Evicted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Evicted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6555,6 +6597,26 @@ func (m *Peer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OtherGeneration = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetSecondLedger", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MetSecondLedger = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

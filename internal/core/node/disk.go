@@ -32,6 +32,8 @@ type Disk interface {
 	SaveRegistry([]byte) error
 	// Earmark says how many markets the reserve must have the room to stop. It never overlaps Inspect.
 	Earmark(markets int)
+	// WriteOff names the shards whose entries count against no budget. It never overlaps Inspect.
+	WriteOff([]topology.ShardID)
 	// PeerMarks returns what KeepPeerMarks had last saved when the node started, or nil.
 	PeerMarks() []byte
 	// KeepPeerMarks saves in the background. It alone never waits, so it needs no Job.
@@ -118,7 +120,7 @@ func newDiskWatch(disk Disk, j *jobs, out *Effects) diskWatch {
 // watchDisk connects the diskWatch to the replicas and the neighbours. It runs on every tick.
 func (n *Node) watchDisk() {
 	d := &n.disk
-	d.inspect(n.now.Mono, n.liveMarkets())
+	d.inspect(n.now.Mono, n.liveMarkets(), n.formerSeats)
 	if d.marketCounts.due(n.now.Mono, marketCountEvery) {
 		n.tellWitnessesOfMarkets()
 	}
@@ -224,14 +226,27 @@ func (n *Node) reincarnate(incarnation topology.Incarnation) {
 	n.eachShard(func(s *shard.Shard) { s.Upkeep().Reincarnate(incarnation) })
 }
 
-func (d *diskWatch) inspect(now lease.Instant, markets int) {
+// formerSeats lists the shards that have left a witness, which has forgotten all that it may of them. The rest was in flight
+// when they left, and stays for good. If that counted against its budget, the other shards could find it full for ever.
+func (n *Node) formerSeats() (shards []topology.ShardID) {
+	for slot, r := range n.replicas {
+		if !n.cfg.Self.Site().IsRegion() && n.router.routes[slot].left() && r.Upkeep().FullyTrimmed() {
+			shards = append(shards, r.ID())
+		}
+	}
+	return shards
+}
+
+func (d *diskWatch) inspect(now lease.Instant, markets int, formerSeats func() []topology.ShardID) {
 	if d.inspecting || !d.inspections.dueOnBeat(now, inspectEvery) {
 		return
 	}
 	d.inspecting = true
 	var state DiskState
+	left := formerSeats()
 	run := func() {
 		d.disk.Earmark(markets)
+		d.disk.WriteOff(left)
 		state = d.disk.Inspect()
 	}
 	d.jobs.start(inspectLane, run, func() {

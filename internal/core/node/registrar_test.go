@@ -32,6 +32,7 @@ func (d *fakeDisk) SaveRegistry(b []byte) error          { d.registry, d.lost = 
 func (d *fakeDisk) PeerMarks() []byte                    { return d.marks }
 func (d *fakeDisk) KeepPeerMarks(marks []byte)           { d.marks = marks }
 func (d *fakeDisk) Inspect() DiskState                   { return d.state }
+func (d *fakeDisk) WriteOff([]topology.ShardID)          {}
 func (d *fakeDisk) Earmark(int)                          {}
 func (d *fakeDisk) Reclaim() error                       { return nil }
 func (d *fakeDisk) Renew() (topology.Incarnation, error) { return 99, nil }

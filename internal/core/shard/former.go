@@ -9,12 +9,15 @@ import "github.com/kestrel-odds/homeward/internal/base/topology"
 
 // AskToTrim reports whether it has asked.
 func (s *Shard) AskToTrim(owner topology.NodeID) bool {
-	if s.log.base.Index >= s.raft.committed {
+	if s.Upkeep().FullyTrimmed() {
 		return false
 	}
 	s.out.send(owner, s.outlook.report())
 	return true
 }
+
+// FullyTrimmed reports whether the replica keeps no entry that it knows to be committed.
+func (u Upkeep) FullyTrimmed() bool { return u.log.base.Index >= u.raft.committed }
 
 // tellFormerMember answers AskToTrim. A full copy is given up only while every present member has its own.
 func (t *tenure) tellFormerMember(p *peer) {

@@ -126,6 +126,7 @@ func (c *cluster) step() {
 	next := c.agenda.pop()
 	c.now = next.at
 	next.do()
+	c.operator.judgeClaims()
 	if len(c.agenda.items) > maxAgenda || c.agenda.count > maxSteps {
 		c.fail("work stays bounded", "%d steps have been taken, and %d are waiting", c.agenda.count, len(c.agenda.items))
 	}

@@ -31,6 +31,7 @@ func (o *operator) obey() {
 		o.follow(seen)
 		diagnosis := seen.Diagnose(false)
 		o.logf("homeward status says: %v %v", diagnosis.Happened, diagnosis.Do)
+		o.judgeRemedy(seen, diagnosis.Remedy)
 		// A graver trouble that passes by itself may hide this step for one look.
 		toEmpty := slices.ContainsFunc(diagnosis.Troubles, func(t survey.Trouble) bool { return t.Remedy.Action == survey.Empty })
 		if !o.takeStep(seen, diagnosis.LastResort()) && len(seen.Waiting()) == 0 && !toEmpty && o.reopen() {

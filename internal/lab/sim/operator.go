@@ -27,6 +27,7 @@ type operator struct {
 	changing int               // Changes that it has yet to hear the outcome of.
 	tokens   int               // How many it has created.
 	advice   advice
+	claims   claims
 
 	// beforeStep, unless nil, may disturb a found or a salvage.
 	beforeStep func(*run, *machine, generation.Step)
@@ -173,7 +174,10 @@ func (o *operator) recoverWithout(lost []*machine) {
 func (o *operator) permit(without []topology.NodeID, told []*machine) {
 	o.logf("an operator recovers without %v", without)
 	for _, n := range told {
-		o.client.command(n, "recover", func(core *node.Node, done func(error)) { done(core.Recover(lease.Permission{Without: without})) }, func(error) {})
+		o.client.command(n, "recover", func(core *node.Node, done func(error)) {
+			core.Recover(lease.Permission{Without: without})
+			done(nil)
+		}, func(error) {})
 	}
 }
 

@@ -51,6 +51,9 @@ func (o *operator) survey(members []*machine) *survey.Survey {
 		st.NeverStandsIn = o.standInAfter == 0
 		known := n.process.host.Registry()
 		st.Protocol = &pb.Protocol{InForce: uint32(known.InForce())}
+		if archiver := n.process.archiver; archiver != nil {
+			st.Archive = gateway.EncodeArchive(archiver.Status(), o.archiveTime())
+		}
 		statuses = append(statuses, st)
 	}
 	return survey.Of(statuses...)

@@ -17,6 +17,7 @@ type replica struct {
 
 	// synced is what the disk durably holds, read from its bytes.
 	synced       image
+	unreadable   []uint64             // The indexes of those of its entries that have rotted.
 	everHeld     map[shard.Point]bool // The entries themselves, unlike those that a witness skipped.
 	rottenPacked uint64               // An entry that its volume has lost, if any.
 	destroyed    []image              // What the disk held each time that a fault took it.
@@ -78,7 +79,7 @@ func (r *replica) sawImage(now image, unreadable []uint64) {
 			r.sawOnDisk(e)
 		}
 	}
-	r.synced = now
+	r.synced, r.unreadable = now, unreadable
 }
 
 func (r *replica) sawVolumes(found segment.Image) {

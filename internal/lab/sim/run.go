@@ -105,6 +105,7 @@ func (c *cluster) play() {
 		return
 	}
 	w, s := newWorkload(c), newStorm(c)
+	c.operator.watch()
 	c.keepsCopies = s.rollsBack
 	if c.plot != storms || !c.oneIn(10) { // Otherwise the storm meets a cluster that has never had an owner.
 		c.requireRest()

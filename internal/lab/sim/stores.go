@@ -65,13 +65,12 @@ func (p *process) openStores() shelf.Stores {
 	if p.stores.keepsAll {
 		keep = archive.Forever
 	}
-	now := func() time.Time { return time.Unix(5e9, 0).Add(p.now * (archive.Interval / roundEvery)) }
 	var round func()
 	round = func() {
 		if p.dead {
 			return
 		} else if p.archiver == nil {
-			p.archiver = p.newArchiver(own, p.library, keep, now, p.stores.Rand)
+			p.archiver = p.newArchiver(own, p.library, keep, p.archiveTime, p.stores.Rand)
 		}
 		p.after(roundEvery, round)
 		if !p.paused && !p.disk.stalled {
@@ -82,6 +81,10 @@ func (p *process) openStores() shelf.Stores {
 	}
 	p.after(p.stores.upTo(roundEvery), round)
 	return p.library
+}
+
+func (c *cluster) archiveTime() time.Time {
+	return time.Unix(5e9, 0).Add(c.now * (archive.Interval / roundEvery))
 }
 
 func (p *process) newArchiver(store archive.Store, library *archive.Library, keep time.Duration, now func() time.Time, random *rand.Rand) *archive.Archiver {

@@ -12,10 +12,13 @@
 //	diary.go     what one node remembers
 //	gather.go    asking the others, and answering them
 //	view.go      what the page is sent; with sites.go, charts.go and timeline.go
+//	metrics.go   the same diagnosis, for the alerts
+//	forks.go     the last word of a node that has met a second ledger
 //	page/        the page, which is served as it is written
 package console
 
 import (
+	"compress/flate"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -26,6 +29,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/server/driver"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // ViewPath is where the page asks for what it shows.
@@ -48,13 +52,15 @@ type Options struct {
 	Node   Node
 	Status func() *pb.GetStatusResponse // As GetStatus gives it.
 	Bets   func() Bets                  // Since the node started.
+	Forks  *Forks                       // The console fills it, and Status should show it.
 	Log    *slog.Logger
 }
 
 // Console is one node's.
 type Console struct {
 	Options
-	replies chan *note
+	asking sync.Map // The channel for the replies to each open question, by its id.
+	packer *flate.Writer
 
 	writing sync.Mutex
 	diarist diarist
@@ -62,6 +68,10 @@ type Console struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	judging    sync.Mutex
+	surveyed   *survey.Survey // For scrapes.
+	surveyedAt time.Time
 
 	viewing  sync.Mutex // Guards the rest, and is held while the nodes are asked.
 	diaries  map[topology.NodeID]*diary
@@ -71,7 +81,7 @@ type Console struct {
 
 // Open starts the node's diary, and answers the other nodes' consoles, until Close.
 func Open(o Options) *Console {
-	c := &Console{Options: o, replies: make(chan *note, maxReplies), diaries: make(map[topology.NodeID]*diary)}
+	c := &Console{Options: o, diaries: make(map[topology.NodeID]*diary)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.diarist.begin(time.Now())
 	c.running.Go(c.run)

@@ -48,7 +48,7 @@ func open(t *testing.T, w *world) (map[string]*Console, map[string]*fakeNode) {
 	}
 	for name, n := range nodes {
 		consoles[name] = Open(Options{
-			Self: idOf(name), Node: n, Log: slog.Default(),
+			Self: idOf(name), Node: n, Log: slog.Default(), Forks: new(Forks),
 			Status: func() *pb.GetStatusResponse { return w.Status(name) },
 			Bets:   func() Bets { return Bets{Answered: 10 * uint64(time.Since(began).Seconds())} },
 		})

@@ -1,9 +1,12 @@
 package console
 
 import (
+	"bytes"
 	"cmp"
+	"compress/flate"
 	"encoding/json"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -14,6 +17,10 @@ import (
 const (
 	// patience is how long a node that is being heard has to reply.
 	patience = 600 * time.Millisecond
+	// scrapePatience allows for longer links. Nobody watches a scrape, and it must end within two seconds.
+	scrapePatience = 1500 * time.Millisecond
+	// maxStatusBytes bounds a status once it is unpacked.
+	maxStatusBytes = 16 << 20
 	// maxReplies bounds the replies that wait to be read. Further ones are dropped.
 	maxReplies = 256
 )
@@ -26,8 +33,12 @@ type note struct {
 	Via      topology.NodeID // To itself, or a node that passes the question and the reply on.
 
 	After time.Time // In a question: where the asker's copy of the diary ends.
+	// Brief asks for the status alone, and packed. Every node is scraped all day, and notes share the links with bets.
+	Brief  bool `json:",omitempty"`
+	Forked bool `json:",omitempty"` // See forks.go.
 
 	Status []byte // In a reply: a GetStatusResponse.
+	Packed bool   `json:",omitempty"` // With DEFLATE. A node of protocol 12 never does that.
 	Diary  diary
 }
 
@@ -36,37 +47,69 @@ type note struct {
 func (c *Console) gather() []*pb.GetStatusResponse {
 	own, part := c.report(c.diaryOf(c.Self).Until)
 	c.diaryOf(c.Self).extend(part)
-	// Each question takes the path that the node's own frames do. When the regions are cut
-	// apart, each still takes bets, and must not be shown as dead to the other.
-	paths := make(map[topology.NodeID]topology.NodeID)
-	for _, p := range own.Peers {
-		if p.Heard {
-			paths[idOf(p.Node)] = idOf(cmp.Or(p.Via, p.Node))
-		}
-	}
-	return append([]*pb.GetStatusResponse{own}, c.ask(paths)...)
+	question := func(to topology.NodeID) note { return note{After: c.diaryOf(to).Until} }
+	return c.ask(own, patience, question, func(reply *note) { c.diaryOf(reply.From).extend(reply.Diary) })
 }
 
-// ask waits until the nodes have all replied, or its patience is spent.
-func (c *Console) ask(paths map[topology.NodeID]topology.NodeID) (statuses []*pb.GetStatusResponse) {
-	id := rand.Uint64()
-	for to, via := range paths {
-		c.send(&note{ID: id, From: c.Self, To: to, Via: via, After: c.diaryOf(to).Until})
+// gatherStatuses is gather without the diaries.
+func (c *Console) gatherStatuses() []*pb.GetStatusResponse {
+	question := func(topology.NodeID) note { return note{After: time.Now(), Brief: true} }
+	return c.ask(c.Status(), scrapePatience, question, func(*note) {})
+}
+
+// ask waits until the nodes that this one hears have all replied, or its patience is spent.
+func (c *Console) ask(own *pb.GetStatusResponse, patience time.Duration, question func(to topology.NodeID) note, take func(reply *note)) []*pb.GetStatusResponse {
+	id, replies := rand.Uint64(), make(chan *note, maxReplies)
+	c.asking.Store(id, replies)
+	defer c.asking.Delete(id)
+
+	awaited := make(map[topology.NodeID]bool)
+	for _, p := range own.Peers {
+		if to := idOf(p.Node); p.Heard {
+			// Each question takes the path that the node's own frames do. When the regions are cut
+			// apart, each still takes bets, and must not be shown as dead to the other.
+			q := question(to)
+			q.ID, q.From, q.To, q.Via = id, c.Self, to, idOf(cmp.Or(p.Via, p.Node))
+			c.send(&q)
+			awaited[to] = true
+		}
 	}
-	for timeout := time.After(patience); len(paths) > 0; {
+	statuses := []*pb.GetStatusResponse{own}
+	for timeout := time.After(patience); len(awaited) > 0; {
 		select {
 		case <-timeout:
 			return statuses
-		case reply := <-c.replies:
-			status := new(pb.GetStatusResponse)
-			if reply.ID == id && paths[reply.From] != 0 && status.UnmarshalVT(reply.Status) == nil {
-				delete(paths, reply.From)
+		case reply := <-replies:
+			if status, err := reply.status(); err == nil && awaited[reply.From] {
+				delete(awaited, reply.From)
 				statuses = append(statuses, status)
-				c.diaryOf(reply.From).extend(reply.Diary)
+				take(reply)
 			}
 		}
 	}
 	return statuses
+}
+
+func (n *note) status() (_ *pb.GetStatusResponse, err error) {
+	raw, status := n.Status, new(pb.GetStatusResponse)
+	if n.Packed {
+		if raw, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(raw)), maxStatusBytes)); err != nil {
+			return nil, err
+		}
+	}
+	return status, status.UnmarshalVT(raw)
+}
+
+// pack is called only by the console's own goroutine. Writes to a buffer cannot fail.
+func (c *Console) pack(raw []byte) []byte {
+	var packed bytes.Buffer
+	if c.packer == nil {
+		c.packer, _ = flate.NewWriter(nil, flate.DefaultCompression)
+	}
+	c.packer.Reset(&packed)
+	_, _ = c.packer.Write(raw)
+	_ = c.packer.Close()
+	return packed.Bytes()
 }
 
 // diaryOf returns this node's copy, which outlives the node that wrote it.
@@ -86,11 +129,16 @@ func (c *Console) receive(raw []byte) {
 		c.Node.SendNote(n.To, raw)
 	case n.To != c.Self:
 	case n.Status == nil:
+		if n.Forked {
+			c.Forks.toldAt.Store(n.From.String(), time.Now())
+		}
 		c.reply(n)
 	default:
-		select {
-		case c.replies <- n:
-		default:
+		if replies, awaited := c.asking.Load(n.ID); awaited {
+			select {
+			case replies.(chan *note) <- n:
+			default:
+			}
 		}
 	}
 }
@@ -102,6 +150,9 @@ func (c *Console) reply(question *note) {
 		reply.Via = reply.To
 	}
 	reply.Status, _ = status.MarshalVT() // A status has nothing that could fail to encode.
+	if question.Brief {
+		reply.Status, reply.Packed, reply.Diary = c.pack(reply.Status), true, diary{}
+	}
 	c.send(reply)
 }
 

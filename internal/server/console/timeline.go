@@ -137,7 +137,7 @@ func onTheMove(now time.Time, s *survey.Survey, events []placedEvent) bool {
 	if flapping(now, events) {
 		return false
 	}
-	if slices.ContainsFunc(s.Nodes, func(n survey.Node) bool { return !n.Answered() && s.Silence(n.Name) < moveTime }) {
+	if slices.ContainsFunc(s.Nodes, func(n survey.Node) bool { return n.Silent() && s.Silence(n.Name) < moveTime }) {
 		return true
 	}
 	handedOver := make(map[string]bool)

@@ -62,6 +62,8 @@ func compose(now time.Time, statuses []*pb.GetStatusResponse, diaries map[topolo
 	v.Verdict = s.Diagnose(moving)
 	if lost := slices.DeleteFunc(s.Sites(), func(site survey.Site) bool { return !site.Lost() }); len(lost) > 1 {
 		v.Verdict = alone(v.ServedBy, lost)
+	} else if v.Verdict.Err() != nil && v.Verdict.Level != survey.Alarm && len(s.Waiting()) == 0 {
+		v.Verdict.Level = blind // The milder levels mean that bets go on, and some owner has not said so.
 	}
 	return v
 }

@@ -109,3 +109,15 @@ func TestThePageGetsNoEpochAsANumber(t *testing.T) {
 		}
 	}
 }
+
+// South hears North, which does not hear it, and so gives no status.
+func TestANodeThatIsHeardAndDoesNotAnswerIsNoSignThatBetsGoOn(t *testing.T) {
+	for owner, want := range map[string]survey.Level{"": survey.Alarm, "north-1": blind} {
+		w := surveytest.New()
+		w.Silence, w.Owners["north/0"] = 0, owner
+		statuses := []*pb.GetStatusResponse{w.Status("south-1"), w.Status("south-2")}
+		if v := compose(time.Now(), statuses, nil).Verdict; v.Level != want {
+			t.Errorf("with the owner %q, it is %s: %v", owner, v.Level, v.Bets)
+		}
+	}
+}

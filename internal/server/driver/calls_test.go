@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 func TestANodeThatTakesNoTurnsIsNotReadyAndHearsNoOwner(t *testing.T) {
@@ -16,6 +17,17 @@ func TestANodeThatTakesNoTurnsIsNotReadyAndHearsNoOwner(t *testing.T) {
 	}
 	if got := unlessHung(last, time.Second); !got.Ready || got.Routes[0].Owner == 0 {
 		t.Errorf("after a second, it says %+v", got)
+	}
+}
+
+func TestANodeThatTakesNoTurnsHearsNoPeerAndTakesNoBets(t *testing.T) {
+	last := node.Status{Replicas: []shard.Status{{Role: shard.Owning, Redundant: true}}, Peers: make([]node.Peer, 1)}
+	last.Peers[0].Alive = true
+	if got := unlessHung(last, time.Minute); got.Peers[0].Alive || got.Replicas[0].Waiting == "" || got.Replicas[0].Redundant {
+		t.Errorf("after a minute, it says %+v", got)
+	}
+	if !last.Peers[0].Alive || !last.Replicas[0].Redundant {
+		t.Error("it changed the status that the node published")
 	}
 }
 

@@ -41,6 +41,7 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 		m.NeverStandsIn = s.config.StandInAfter == 0
 		m.RemovedAt = each(status.Removed, s.removedAt)
 		s.keeping.addTo(m)
+		s.forks.AddTo(m)
 	}
 	return m
 }
@@ -60,7 +61,7 @@ func EncodeStatus(status node.Status, routesOnly bool) *pb.GetStatusResponse {
 		m.Nodes = append(m.Nodes, &pb.Node{Name: n.ID.String(), Site: n.ID.Site().String(), Url: n.URL, Draining: n.Draining})
 	}
 	if !routesOnly {
-		m.Replicas = each(status.Replicas, encodeReplica)
+		m.Replicas = each(status.Replicas, func(r shard.Status) *pb.Replica { return encodeReplica(r, status.Evicted[r.Shard]) })
 		m.MayBeOld = each(status.MayBeOld, topology.ShardID.String)
 		m.RemovedNodes = each(status.Removed, topology.NodeID.String)
 		m.Peers = each(status.Peers, encodePeer)
@@ -143,7 +144,7 @@ var roles = [...]pb.Role{
 
 var cures = map[shard.Cure]pb.Cure{shard.CureRecover: pb.Cure_CURE_RECOVER, shard.CureSalvage: pb.Cure_CURE_SALVAGE, shard.CureAllEmpty: pb.Cure_CURE_SALVAGE}
 
-func encodeReplica(r shard.Status) *pb.Replica {
+func encodeReplica(r shard.Status, evicted uint64) *pb.Replica {
 	m := &pb.Replica{
 		Shard:     r.Shard.String(),
 		Role:      roles[r.Role],
@@ -164,6 +165,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		LostData:       r.Amnesiac,
 		Unassigned:     r.Unassigned,
 		Copied:         r.Copied,
+		Evicted:        evicted,
 		Voters:         each(r.Members.Voters, nodeName),
 		OutgoingVoters: each(r.Members.Outgoing, nodeName),
 		Base:           r.Base,

@@ -16,7 +16,7 @@ import (
 // The page is the same in every cluster, so only the data that it fetches needs a token.
 func (s *Server) OpenConsole(n console.Node) *console.Console {
 	c := console.Open(console.Options{
-		Self: s.self, Node: n, Log: s.log,
+		Self: s.self, Node: n, Log: s.log, Forks: &s.forks,
 		Status: func() *pb.GetStatusResponse { return s.status(false) },
 		Bets:   s.metrics.bets,
 	})

@@ -58,21 +58,29 @@ func (k *keeping) addTo(m *pb.GetStatusResponse) {
 		m.Disk.FullIn = durationpb.New(left)
 	}
 	if st := k.keeper.Archive(); st != nil {
-		// A store's words may be any bytes, and those would make the whole status fail to encode.
-		m.Archive = &pb.Archive{Trouble: strings.ToValidUTF8(st.Trouble, "?"), Shards: each(st.Shards, encodeArchivedShard)}
+		m.Archive = EncodeArchive(st, time.Now())
 	}
 }
 
-func encodeArchivedShard(s archive.ShardStatus) *pb.ArchivedShard {
+// EncodeArchive returns the part of a node's status that is about its store. now is by the archiver's clock.
+func EncodeArchive(st *archive.Status, now time.Time) *pb.Archive {
+	return &pb.Archive{
+		// A store's words may be any bytes, and those would make the whole status fail to encode.
+		Trouble: strings.ToValidUTF8(st.Trouble, "?"),
+		Shards:  each(st.Shards, func(s archive.ShardStatus) *pb.ArchivedShard { return encodeArchivedShard(s, now) }),
+	}
+}
+
+func encodeArchivedShard(s archive.ShardStatus, now time.Time) *pb.ArchivedShard {
 	m := &pb.ArchivedShard{Shard: s.Shard.String(), Entries: s.Entries, Bytes: s.Bytes, LackingBytes: s.LackingBytes, EvictedBytes: s.EvictedBytes, PartedReceipt: s.Parted}
 	if edges := edgesOf(s.Lost); len(edges) > 0 {
 		m.FirstLost, m.LostEdges = edges[0], edges[1:]
 	}
 	if !s.ListedAt.IsZero() {
-		m.ListedAgo = durationpb.New(time.Since(s.ListedAt))
+		m.ListedAgo = durationpb.New(now.Sub(s.ListedAt))
 	}
 	if !s.Through.IsZero() {
-		m.WholeThrough, m.Behind = timestamppb.New(s.Through), durationpb.New(time.Since(s.Through))
+		m.WholeThrough, m.Behind = timestamppb.New(s.Through), durationpb.New(now.Sub(s.Through))
 	}
 	return m
 }

@@ -56,6 +56,8 @@ type Storage struct {
 	budget  int64        // Zero in a region.
 	level   space.Fullness
 
+	writtenOff []topology.ShardID
+
 	spentFor int   // Inspections in a row that have found the budget spent, up to inFlightInspections.
 	spentTo  int64 // What the log kept at the last of those.
 
@@ -185,11 +187,14 @@ func (s *Storage) Earmark(markets int) {
 	s.indexes.Earmark(int64(markets))
 }
 
+// WriteOff implements node.Disk.
+func (s *Storage) WriteOff(shards []topology.ShardID) { s.writtenOff = shards }
+
 // Inspect implements node.Disk.
 func (s *Storage) Inspect() node.DiskState {
 	state := node.DiskState{BootMark: s.disk.BootMark(), Failure: s.disk.Failure()}
 	state.Incarnation, state.Mark = s.Mark()
-	state.Found, state.LogBytes = s.disk.Found().String(), s.disk.LogBytes()
+	state.Found, state.LogBytes = s.disk.Found().String(), s.disk.LogBytes(s.writtenOff...)
 	v := s.disk.Verification()
 	state.Verified, state.VerifiedBytes, state.VerifyBytes = v.Done, v.Bytes, v.Target
 	state.LastingHoles = v.LastingHoles

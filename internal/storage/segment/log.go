@@ -152,17 +152,26 @@ func (l *Log) Stored(id topology.ShardID) shard.Stored {
 
 // Bytes estimates the size of the entries that are still kept. Beyond two segments it
 // counts whole files, because a few entries can keep a segment on disk, and a witness's
-// budget must allow for that.
-func (l *Log) Bytes() int64 {
+// budget must allow for that. It leaves out the entries of some shards.
+func (l *Log) Bytes(except ...topology.ShardID) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	kept, excepted := l.replicas.bytes(), map[*segment]int{}
+	for _, id := range except {
+		if r := l.replicas[id]; r != nil {
+			kept -= r.Bytes
+			for _, s := range r.spans {
+				excepted[s.segment]++
+			}
+		}
+	}
 	held := -2 * l.tuning.SegmentBytes
 	for _, s := range l.older {
-		if s.spans > 0 {
+		if s.spans > excepted[s] {
 			held += s.end
 		}
 	}
-	return max(l.replicas.bytes(), held)
+	return max(kept, held)
 }
 
 // Close must be the last call, and overlap no other.

@@ -151,7 +151,9 @@ func (d *Disk) Failure() error {
 }
 
 // LogBytes estimates the size of the entries that are still kept.
-func (d *Disk) LogBytes() int64 { return d.log.Bytes() + d.shelf.Bytes() }
+func (d *Disk) LogBytes(except ...topology.ShardID) int64 {
+	return d.log.Bytes(except...) + d.shelf.Bytes()
+}
 
 // Space returns the room on the directory's file system.
 func (d *Disk) Space() space.Space { return space.Of(d.dir.fs, d.dir.path).With(d.markets.Load()) }

@@ -41,6 +41,10 @@ func TestARecoveryIsRefusedOnDisksThatAreOlderThanAStore(t *testing.T) {
 		said, _ := harness.Homeward(t, "recover", "--without", "north", "--dir", c.Dir)
 		return harness.Mentions(said, "which no remaining log has", "homeward salvage --without north")
 	})
+	harness.Await(t, "status to advise the same", func() error {
+		said, _ := harness.Homeward(t, "status", "--dir", c.Dir)
+		return harness.Mentions(said, "which no remaining log has", "homeward salvage --without north", "Are bets safe? Not certain")
+	})
 	succeeds(t, "salvage", "--without", "north", "--yes", "--dir", c.Dir)
 	c.Reload()
 	again, err := c.Client().PlaceBet(t.Context(), bet("later"))

@@ -150,7 +150,7 @@ func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
 	b.await("the link to another node", says{"#source": {"north-1"}, "#happened": {"South is lost"}, "#bets": {"all 4 shards take bets"}})
 
 	c.Fault("kill", "north-2")
-	b.await("a second failure", says{"#bets": {"Yes, but 4 of 4 shards take no new ones"}, "#do": {"Bring north-2 and South back now", "Too few voters", "with empty disks"}})
+	b.await("a second failure", says{"#bets": {"Not certain", "New bets on the stopped shards are left undecided"}, "#do": {"Bring north-2 and South back now", "Too few voters", "with empty disks"}})
 	b.look("8-stopped")
 
 	// Two voters of five can elect nobody, whatever is given up. Three can.
@@ -216,4 +216,15 @@ func TestNoTokenShowsNothing(t *testing.T) {
 	b.do(chromedp.Reload())
 	wantNothing()
 	b.wantRequestsOnlyTo(c.URL("north-1"), c.Token)
+}
+
+func TestANodeThatCannotCheckTheTokenIsNotCalledDown(t *testing.T) {
+	c := harness.Start(t, rig.Options{})
+	c.Fault("kill", "north")
+	c.Fault("kill", "south")
+	c.Fault("wipe", "witness")
+	c.Fault("start", "witness")
+	b := newBrowser(t)
+	b.do(chromedp.Navigate(c.URL("witness-1") + "/#token=" + c.Token))
+	b.await("an empty node", says{"#happened": {"cannot show the cluster", "It is running"}})
 }

@@ -74,3 +74,17 @@ func TestAlertsFollowARegionsLossAndReturn(t *testing.T) {
 	s.awaitValue(`sum(homeward_shards_away) == 0 and sum(homeward_ready) == 5`)
 	s.awaitAlerts()
 }
+
+// North, being cut off, sees no owner, and must not be believed.
+func TestAHaltPagesAndARegionThatIsCutOffStopsNoShard(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, rig.Options{TLS: true})
+	s := watch(t, c)
+	if out, err := harness.Homeward(t, "market", "suspend", "--all", "--dir", c.Dir); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	s.awaitValue(`ALERTS{alertname="HomewardHalted", severity="page"}`)
+
+	c.Fault("cut", "north")
+	s.awaitValue(`homeward_alarm{site="north", runbook="HomewardShardsStopped"} == 1 and on (runbook) runbook:homeward_alarm:max == 0`)
+}

@@ -77,8 +77,8 @@ func (s server) awaitValue(expr string) {
 
 // mayBePending lists the alerts whose expressions can be true in a sound test, though
 // never for long enough to fire. The disk is the test machine's, and may really be slow or
-// nearly full. Moves are remembered for ten minutes, and it takes thirty to call them flapping.
-var mayBePending = []string{"HomewardDiskSlow", "HomewardDiskFillingUp", "HomewardDiskRunsOut", "HomewardOwnersFlapping"}
+// nearly full. Moves are remembered for ten minutes, and it takes thirty to call them flapping. No test takes a backup.
+var mayBePending = []string{"HomewardDiskSlow", "HomewardDiskFillingUp", "HomewardDiskRunsOut", "HomewardOwnersFlapping", "HomewardNoBackup"}
 
 // pendingIfBusy lists those that are true, and rightly, while the test machine's cores are crowded.
 var pendingIfBusy = []string{"HomewardNodeStarved", "HomewardNodeSidelined", "HomewardLinkThin"}

@@ -1,7 +1,7 @@
 // Asks the node for a view every second, while the tab can be seen, and shows it.
 
 import { $, clock, fill, html } from "./dom.js";
-import { adoptFragment, call, signIn, signOut, token } from "./session.js";
+import { adoptFragment, call, Failure, signIn, signOut, token } from "./session.js";
 import { showCharts, showMarkets } from "./charts.js";
 import { showShards, showWitness } from "./shards.js";
 import { showSites, showTimeline } from "./sites.js";
@@ -31,7 +31,7 @@ async function refresh() {
   timer = setTimeout(refresh, everyMs - (performance.now() - began));
   reveal(true);
   if (outcome.view) show(outcome.view);
-  else showStale();
+  else showStale(outcome.error);
 }
 
 function show(view) {
@@ -49,11 +49,11 @@ function show(view) {
   fill($("keeping"), (view.keeping ?? []).map((line) => html("p", {}, line)));
 }
 
-function showStale() {
+function showStale(error) {
   $("panels").hidden = !last;
   $("panels").classList.add("stale");
   if (!last) fill($("source"));
-  showNoAnswer(last);
+  showNoAnswer(last, error instanceof Failure && error.message);
 }
 
 function reveal(signedIn) {

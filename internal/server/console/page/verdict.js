@@ -53,12 +53,13 @@ export function showVerdict(view) {
   });
 }
 
-export function showNoAnswer(last) {
+// showNoAnswer is given the node's reason, if it is running and gave one.
+export function showNoAnswer(last, refusal) {
   banner({
     level: "blind",
     happened: {
-      short: `${last?.served_by ?? "This node"} does not answer`,
-      detail: "It serves this page. It is down, or this browser cannot reach it." +
+      short: `${last?.served_by ?? "This node"} ${refusal ? "cannot show the cluster" : "does not answer"}`,
+      detail: (refusal ? `It is running, and says: “${refusal}”.` : "It serves this page. It is down, or this browser cannot reach it.") +
         (last ? ` All below is as it was at ${clock(last.at)}.` : ""),
     },
     bets: { short: "Cannot tell from here", detail: "No answered bet depends on one node, or on one site. Whether new bets are taken, another node can say." },

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// Run lets only one store go bad at a time. Here both lose an evicted volume, or hang, while nodes restart and lose their disks.
+func TestTheStatusIsTrueWhileBothStoresFail(t *testing.T) {
+	t.Parallel()
+	seeds, losses := uint64(24), 0
+	if testing.Short() {
+		seeds = 3
+	}
+	for seed := uint64(1); seed <= seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := failBothStores(seed)
+			if c.violation != nil {
+				t.Error(c.violation)
+			}
+			for _, ref := range c.referees {
+				if ref.firstLost().Index > 0 {
+					losses++
+					break
+				}
+			}
+		})
+	}
+	if losses < int(seeds)/3 {
+		t.Errorf("only %d of %d seeds lost a bet", losses, seeds)
+	}
+}
+
+func failBothStores(seed uint64) *cluster {
+	d := newDice(seed)
+	shape := drawShape(d)
+	shape.plot, shape.storeSeed, shape.witnessBudget = storms, seed, 1<<30
+	shape.fixtures = false
+	c := newCluster(shape, d, nil)
+	c.requireRest()
+	c.operator.watch()
+	w, s := newWorkload(c), newStorm(c)
+	w.gap, w.left = 5*ms, 2000
+	w.run()
+	c.await(patience, func() string {
+		for _, r := range c.referees[0].replicas {
+			if r.steady && r.id.Site().IsRegion() && len(r.stubs()) == 0 {
+				return r.String() + " has evicted nothing"
+			}
+		}
+		return ""
+	})
+	w.left = 0
+
+	regions := []topology.Site{topology.North, topology.South}
+	c.Shuffle(2, func(i, j int) { regions[i], regions[j] = regions[j], regions[i] })
+	doomed, all := 1+c.Uint64N(20), c.oneIn(3)
+	for _, region := range regions {
+		store := c.stores.of[region]
+		for _, file := range store.Names(".volume") {
+			if all || storedVolume(file).Range().Contains(doomed) {
+				delete(store.Files, file)
+			}
+		}
+		if c.oneIn(4) {
+			store.Hangs = 1
+		}
+	}
+	for range 3 {
+		c.runFor(c.upTo(2 * time.Second))
+		struck := pick(d, c.installed, c.site(regions[0]), c.site(regions[0]), c.site(regions[1]))
+		for _, n := range struck {
+			if s.kill(n); n.id.Site() == regions[0] && !c.oneIn(3) {
+				n.wipe()
+			}
+			c.after(c.upTo(time.Second), n.start)
+		}
+		c.runFor(2 * time.Second)
+	}
+	return c
+}
