@@ -57,7 +57,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
 - [Three SDKs](three-sdks.md), one set of scenarios, and installs that need no tag.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
-- [One diagnosis](one-diagnosis.md) for the status and the console: every trouble with its cure, and what one more failure would stop.
+- [One diagnosis](one-diagnosis.md) for the status and the console: every trouble with its cure, and what one more failure would stop. [The alerts go by it too](alerts-from-the-diagnosis.md).
 
 **Whether it keeps those promises**
 - [The node as one machine](one-machine.md), so that the simulator can run all of it, and no turn reads a disk.

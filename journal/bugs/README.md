@@ -18,7 +18,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
-- [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
 - [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
 - [One token's bulk work shares an owner's queues with others' bets and suspensions](bulk-work-needs-no-credit.md)
@@ -493,6 +492,11 @@ These, and all below, are mended.
 - [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)
 - [Files that no spreadsheet had touched were refused](untouched-files-are-refused.md)
 - [`books check` named no rebuilt record](books-check-names-no-rebuilt-record.md)
+- [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
+- [`status` said "safe" and "every copy" for want of bad news](safe-for-want-of-bad-news.md)
+- [The alerts, the console and the exit code each had a verdict of their own](alerts-judge-for-themselves.md)
+- [`status` advised a `recover` that was refused, and a restore that gave up more than a salvage](advice-that-cannot-be-followed.md)
+- [A node that had met a second ledger passed for any dead node](a-fork-passes-for-a-dead-node.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
