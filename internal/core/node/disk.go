@@ -120,7 +120,7 @@ func newDiskWatch(disk Disk, j *jobs, out *Effects) diskWatch {
 // watchDisk connects the diskWatch to the replicas and the neighbours. It runs on every tick.
 func (n *Node) watchDisk() {
 	d := &n.disk
-	d.inspect(n.now.Mono, n.liveMarkets(), n.formerSeats)
+	d.inspect(n.now.Mono, n.liveMarkets(), func() []topology.ShardID { return formerSeats(n) })
 	if d.marketCounts.due(n.now.Mono, marketCountEvery) {
 		n.tellWitnessesOfMarkets()
 	}
@@ -228,7 +228,7 @@ func (n *Node) reincarnate(incarnation topology.Incarnation) {
 
 // formerSeats lists the shards that have left a witness, which has forgotten all that it may of them. The rest was in flight
 // when they left, and stays for good. If that counted against its budget, the other shards could find it full for ever.
-func (n *Node) formerSeats() (shards []topology.ShardID) {
+func formerSeats(n *Node) (shards []topology.ShardID) {
 	for slot, r := range n.replicas {
 		if !n.cfg.Self.Site().IsRegion() && n.router.routes[slot].left() && r.Upkeep().FullyTrimmed() {
 			shards = append(shards, r.ID())
