@@ -503,3 +503,4 @@ These, and all below, are mended.
 - [The audit ignored a suspension's mark](audit-ignores-blanket.md)
 - [Checks that failed by chance, or could not fail](checks-that-failed-by-chance.md)
 - [The referee forgot the first of two salvages](the-referee-forgets-the-first-salvage.md)
+- [The upgrade tests failed when a revoked token's bet took two attempts](a-test-wants-a-denial-at-the-first-attempt.md)

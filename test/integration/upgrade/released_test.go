@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -67,9 +66,7 @@ func TestAnOlderReleaseIsUpgradedUnderLoadWithOneStop(t *testing.T) {
 				t.Errorf("a retry across the upgrade got %v, and at first %v", again, before)
 			}
 			c.place(wallet, "after")
-			if _, err := revoked.PlaceBet(t.Context(), bet("revoked")); !errors.Is(err, client.ErrDenied) {
-				t.Errorf("a token that had been revoked got %v", err)
-			}
+			c.mustDeny(revoked, wallet)
 			audited()
 			readers.mustCarryOn(c, newer)
 			c.mustKeepOut(older, newer)

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -52,9 +50,7 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 		t.Errorf("a retry across the upgrade got %v, and at first %v", again, before)
 	}
 	c.place(wallet, "after")
-	if _, err := revoked.PlaceBet(t.Context(), bet("revoked")); !errors.Is(err, client.ErrDenied) {
-		t.Errorf("a token that had been revoked got %v", err)
-	}
+	c.mustDeny(revoked, wallet)
 	audited()
 	c.operate("books check")
 	readers.mustCarryOn(c, newer)
