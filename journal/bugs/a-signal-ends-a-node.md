@@ -16,7 +16,7 @@ We then looked for the rest of the kind.
 | A name in `api_listen` or `peer_listen` was looked up at every start and repair | With no name server a node exited, and ten exits make systemd give up | It waits for the first answer, and keeps it |
 
 We chose not to have SIGHUP reload anything: certificates are followed already, and the rest needs the checks of `node restart`.
-A panic still writes straight to standard error, and hangs if that is full. The node is then silent, and its peers take it for dead.
+A panic that meets a full pipe has [its own page](a-crash-waits-for-its-log.md).
 
 ## Test
 `TestANodeOutlivesItsLogsReaderAndItsTerminal`, `TestANodeThatFailsExitsThoughItsLogIsNotRead` and `TestInterruptedSystemCallsAreMadeAgain` (`test/e2e`);

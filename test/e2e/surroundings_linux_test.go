@@ -42,8 +42,23 @@ func TestANodeThatFailsExitsThoughItsLogIsNotRead(t *testing.T) {
 	f := foundFleet(t, 1, 1)
 	f.stderr = fullPipe(t)
 	f.serve("twin", f.dir, "north-1")
+	awaitZombie(t, f.running["twin"].Process.Pid)
+}
+
+// On SIGABRT, Go prints the stacks and exits just as it does for a panic.
+func TestANodeThatCrashesExitsThoughItsLogIsNotRead(t *testing.T) {
+	f := foundFleet(t, 1, 1)
+	f.stderr = fullPipe(t)
+	f.kill("south-1")
+	f.start("south-1")
+	f.awaitStatus("and 2 have every copy")
+	must(t, f.running["south-1"].Process.Signal(unix.SIGABRT))
+	awaitZombie(t, f.running["south-1"].Process.Pid)
+}
+
+func awaitZombie(t *testing.T, pid int) {
 	await(t, "it to exit", func() error {
-		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", f.running["twin"].Process.Pid))
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 		return errors.Join(err, mentions(string(stat), ") Z "))
 	})
 }
