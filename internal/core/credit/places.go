@@ -1,5 +1,7 @@
 package credit
 
+import "github.com/kestrel-odds/homeward/api/admission"
+
 // Places is how many changes of one kind a token may have unanswered at a node. It is the largest
 // message, and room for single calls beside that.
 //
@@ -12,13 +14,15 @@ const Places = 12 << 10
 type Kind uint8
 
 type holder struct {
-	token uint16
-	kind  Kind
+	token  uint16
+	kind   Kind
+	parked bool
 }
 
-// LendPlace returns a loan for one change, or false if the change must be refused.
-func (p *Pool) LendPlace(token uint16, kind Kind) (Loan, bool) {
-	h := holder{token, kind}
+// LendPlace returns a loan for one change, or false if the change must be refused. Those
+// for shards with no owner have places apart, or they would keep out the changes for all other shards.
+func (p *Pool) LendPlace(token uint16, kind Kind, f admission.Flow) (Loan, bool) {
+	h := holder{token, kind, p.Silent(f)}
 	if p.places[h] >= Places {
 		return Loan{}, false
 	}

@@ -10,6 +10,7 @@ import (
 	weighted "golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -57,6 +58,30 @@ func (x *exchange) awaitLine(ctx context.Context, batch []ledger.Request) (*weig
 		return nil, context.Cause(ctx)
 	}
 	return room, nil
+}
+
+// park takes the calls for shards with no owner out of their line, just before a batch is submitted. They
+// may wait for seconds, and use none of the places that the next batch needs. See credit.Pool.LendPlace.
+func (w *waiter) park(calls []shard.Call) {
+	s := w.exchange.server
+	if w.room == nil || s.statement == nil {
+		return
+	}
+	slots := s.statement(calls[0].Token).Silent
+	if len(slots) == 0 {
+		return
+	}
+	shards, silent := topology.Shards(s.config.Shards), map[topology.ShardID]bool{}
+	for _, slot := range slots {
+		silent[shards[slot]] = true
+	}
+	w.parked = make([]bool, len(calls))
+	for i := range calls {
+		if id, _ := topology.ShardOf(calls[i].Request.Book(), s.config.Shards); silent[id] {
+			w.parked[i] = true
+			w.leaveLine(1)
+		}
+	}
 }
 
 const (

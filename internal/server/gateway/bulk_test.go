@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -52,6 +53,31 @@ func TestATokensBatchesTakeTurnsButNoneHoldsUpItsStops(t *testing.T) {
 	acceptHeld(inNode...)
 	answers = append(answers, change("OPEN", maxChanges))
 	acceptHeld(h.takeHeld(maxChanges)...)
+	for _, answer := range answers {
+		if r := <-answer; r.StatusCode != http.StatusOK {
+			t.Errorf("a batch got %s", r.body)
+		}
+	}
+}
+
+func TestBatchesForAStoppedShardHoldUpNoneForAnother(t *testing.T) {
+	h := start(t, hold)
+	var norths []uint32
+	for slot := range h.server.config.Shards {
+		norths = append(norths, uint32(slot))
+	}
+	h.server.statement = func(uint16) credit.Statement { return credit.Statement{Silent: norths} }
+	suspend := func(home string) <-chan response {
+		return h.postBatch("SetMarketStatuses", "changes", `{"market": "`+home+`.m%d", "requestId": "r", "status": "MARKET_STATUS_SUSPENDED"}`, maxChanges)
+	}
+	var answers []<-chan response
+	for range maxBatch / maxChanges {
+		answers = append(answers, suspend("north"))
+	}
+	stuck := h.takeHeld(maxBatch)
+	answers = append(answers, suspend("south"))
+	acceptHeld(h.takeHeld(maxChanges)...)
+	acceptHeld(stuck...)
 	for _, answer := range answers {
 		if r := <-answer; r.StatusCode != http.StatusOK {
 			t.Errorf("a batch got %s", r.body)

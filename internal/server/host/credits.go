@@ -53,7 +53,10 @@ func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []ref
 				why = c.whyNot(call.Token, flow, why)
 			}
 		} else if call.Request.Op.Writes() {
-			if call.Loan, ok = c.pool.LendPlace(call.Token, shard.KindOfChange(&call.Request)); !ok {
+			flow := c.config.FlowOf(&call.Request)
+			if call.Loan, ok = c.pool.LendPlace(call.Token, shard.KindOfChange(&call.Request), flow); !ok && c.pool.Silent(flow) {
+				why = c.whyNot(call.Token, flow, why)
+			} else if !ok {
 				why = noPlace
 			}
 		}
