@@ -20,4 +20,4 @@ and erases the index's folder whole. Those fail across volumes, so such a node w
 
 ## Cost
 An operator who had split a data directory must join it before an upgrade. Before Linux 6.2, counting descriptors reads a directory as long as their number.
-The index still keeps every run open, so a limit that is too low for the ledger itself stops the node, which says so.
+The index still keeps every run open, so a limit that is too low for the ledger itself [stops the node](an-index-outgrows-the-descriptors.md), which says so.
