@@ -102,6 +102,15 @@ func (a *Account) Take(f Flow, allowance int, silent bool) (Credit, bool) {
 	return c, true
 }
 
+// Backlogged reports whether a flow's shard has parked writes of the same class, and together with those that hold credits they fill the allowance.
+func (a *Account) Backlogged(f Flow, allowance int) bool {
+	if a.parked == 0 {
+		return false
+	}
+	shard, class := &a.shards[f.Shard], a.classOf(f, allowance)
+	return shard.parked[class] > 0 && shard.parked[class]+shard.old[class]+shard.young[class] >= allowance
+}
+
 // IsHeavy reports whether a market holds so much that it competes apart from the others.
 func (a *Account) IsHeavy(market uint16, allowance int) bool {
 	return a.markets.estimate(market) > allowance/heavyPart

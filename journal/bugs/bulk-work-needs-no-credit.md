@@ -1,6 +1,6 @@
-# One token's bulk work shares an owner's queues with others' bets and suspensions
+# One token's bulk work shared an owner's queues with others' bets and suspensions
 
-**Open.** One token's ordinary job fails another's bets and suspensions.
+**Mended.** One token's ordinary job failed another's bets and suspensions. Every refusal was undecided, so nothing was lost.
 
 ## How it showed
 
@@ -8,16 +8,16 @@ An independent test of overload sent self-exclusions on two streams, and up to h
 
 ## Cause
 
-Neither kind was metered. A change of an account shares one queue with suspensions and halts. A creation shares the bets' queue, which refuses every token once it has stood for 300 ms.
+Neither kind was metered. A change of an account shared one queue with suspensions and halts. A creation shared the bets' queue, which refused every token once it had stood for 300 ms.
 
 ## Fix
 
-Half is done. Every change now needs [a place](../places-and-turns.md), and a token's batches take turns. But at an owner, tokens still share each queue, and stops share theirs with other changes. Turns there were built, and left out.
+Every change needs [a place](../places-and-turns.md), and a token's batches take turns. At a replica, stops have a queue of their own ahead of all others, and in each queue a token's calls wait apart from the others'.
 
 ## Test
 
-`TestWritesThatComeInBulkAreMetered` floods with each kind of write. Its part for an entrance passes, and that for a slow owner is expected to fail.
+`TestWritesThatComeInBulkAreMetered` floods with each kind of write in simulated time, and `TestNoFloodOfWritesShutsOutAnotherToken` on real processes. The second fails on `2920495c`. It gives each kind five rounds to show a clean one, since a busy machine can spoil any.
 
 ## Cost
 
-A market takes bets for longer than its trader meant. Every refusal is undecided, so nothing is lost.
+A stop can overtake a reopen that was sent just before it. Calls that are open together never had an order.

@@ -16,13 +16,16 @@ const (
 // model is a node as its pool sees it: one queue, a server of some capacity, and then a path.
 type model struct {
 	*Pool
-	now      time.Duration
-	capacity int           // Writes a second.
-	path     time.Duration // The true one. The pool knows only what SetPath says.
-	bunch    time.Duration // If set, answers come only this often, as from a slow disk.
+	now        time.Duration
+	capacity   int           // Writes a second.
+	path       time.Duration // The true one. The pool knows only what SetPath says.
+	bunch      time.Duration // If set, answers come only this often, as from a slow disk.
+	turnsEvery int           // If set, tokens take turns at one write in so many, as at an owner. The rest go in order of arrival, as all do at a disk.
 
 	queue, onPath, onDisk fifo.Queue[write]
-	stuck                 []write // They wait for a silent shard.
+	second                fifo.Queue[write] // Token 1's, if they take turns.
+	stuck                 []write           // They wait for a silent shard.
+	served                int
 	serial                uint16
 }
 
@@ -84,24 +87,44 @@ func (m *model) offer(s *sender) {
 	}
 	switch loan, ok := m.Lend(s.token, flow); {
 	case !ok:
-		s.refused++
+		if s.refused++; !m.Silent(flow) {
+			m.TurnAway(s.token)
+		}
 	case m.Silent(flow):
 		m.stuck = append(m.stuck, write{loan: loan, from: s, sent: m.now})
 	case s.retry:
 		m.Repay(loan, true)
 	case s.cold:
 		m.onDisk.Push(write{loan: loan, ends: m.now + time.Second})
+	case m.turnsEvery > 0 && s.token == 1:
+		m.second.Push(write{loan: loan, from: s, sent: m.now})
 	default:
 		m.queue.Push(write{loan: loan, from: s, sent: m.now})
 	}
+}
+
+func (m *model) nextQueue() *fifo.Queue[write] {
+	m.served++
+	second := m.queue.Len() == 0
+	switch {
+	case second || m.second.Len() == 0:
+	case m.served%m.turnsEvery == 0:
+		second = m.served/m.turnsEvery%2 == 0
+	default:
+		second = m.second.At(0).sent < m.queue.At(0).sent
+	}
+	if second {
+		return &m.second
+	}
+	return &m.queue
 }
 
 func (m *model) serve() {
 	for m.onDisk.Len() > 0 && m.onDisk.At(0).ends <= m.now {
 		m.Repay(m.onDisk.Pop().loan, false)
 	}
-	for range min(m.inThisMillisecond(m.capacity), m.queue.Len()) {
-		w := m.queue.Pop()
+	for range min(m.inThisMillisecond(m.capacity), m.queue.Len()+m.second.Len()) {
+		w := m.nextQueue().Pop()
 		w.ends = m.now + m.path - m.bunch
 		m.onPath.Push(w)
 	}

@@ -51,8 +51,9 @@ type Pool struct {
 // account is one token's.
 type account struct {
 	*admission.Account
-	answers              int // Since the last review.
-	usualShare, reserved int // See reviewHabits.
+	answers              int           // Since the last review.
+	usualShare, reserved int           // See reviewHabits.
+	surgesUntil          time.Duration // See TurnAway.
 }
 
 // Loan is what a write holds. The zero Loan is none, and repaying it does nothing.
@@ -80,8 +81,13 @@ func (p *Pool) Lend(token uint16, f admission.Flow) (Loan, bool) {
 		a = &account{Account: admission.NewAccount(len(p.silent))}
 		p.accounts[token] = a
 	}
-	before := a.Held()
-	c, ok := a.Take(f, p.allowance(a)*3/2, p.silent[f.Shard])
+	before, allowance := a.Held(), p.allowance(a)*3/2
+	// Parking lets a usual load wait out a failover. A token that surges has more to send than any owner can decide.
+	// If it too got more credits once its writes were parked, each owner's stumble would treble the next one's burst.
+	if p.reviewedAt < a.surgesUntil && a.Backlogged(f, allowance) {
+		return Loan{}, false
+	}
+	c, ok := a.Take(f, allowance, p.silent[f.Shard])
 	if !ok {
 		return Loan{}, false
 	}

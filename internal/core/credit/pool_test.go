@@ -139,3 +139,18 @@ func TestAFailoverOfHalfTheShardsRefusesNothing(t *testing.T) {
 		t.Errorf("the pool is left at %+v", m.Usage())
 	}
 }
+
+// All that is let in meanwhile reaches the next owner at once.
+func TestAFloodGetsNoMoreInWhileItsShardChangesOwners(t *testing.T) {
+	m, flood := newModel(0, 45*ms), &sender{rate: 500_000, hot: true}
+	m.run(100*ms, flood)
+	before := flood.offered - flood.refused
+	m.SetSilent([]uint32{0})
+	m.run(300*ms, flood)
+	m.SetSilent(nil)
+	other := &sender{rate: 1000}
+	m.run(100*ms, flood, other)
+	if after := flood.offered - flood.refused; after > before*11/10 || other.refused > 0 {
+		t.Errorf("%d were in before, and %d afterwards; %d bets on other markets were refused", before, after, other.refused)
+	}
+}

@@ -21,6 +21,9 @@ func (p *Pool) TurnAway(token uint16) time.Duration {
 	gap := returnShare * p.supply.horizon() / time.Duration(p.supply.credits())
 	queue := min(p.turnedAway[token]+gap, longestPushback)
 	p.turnedAway[token] = queue
+	if a := p.accounts[token]; a != nil && queue > p.supply.horizon() { // More were refused than a hiccup would explain.
+		a.surgesUntil = p.reviewedAt + longestPushback
+	}
 	// It goes up in steps, since a refusal that is the same as the last costs much less to write.
 	wait := p.Pushback()
 	for wait < queue {

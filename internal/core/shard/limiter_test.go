@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -33,7 +34,7 @@ func TestQueuedResolvesLeaveBetsAShareOfEachTake(t *testing.T) {
 	}
 	r.submit(&Call{Request: bet("a")}, 0)
 	r.take()
-	r.want(r.ordinary.Len(), "0")
+	r.want(r.ordinary.count, "0")
 }
 
 func TestNeitherReadsNorBetsWaitInTheOthersQueue(t *testing.T) {
@@ -80,13 +81,73 @@ func TestAStandingQueueTakesOnlySuspensions(t *testing.T) {
 	r := newCallsRig(t)
 	r.submit(&Call{Request: bet("bet")}, 0)
 	r.submit(&Call{Request: as(ledger.Resolve, "resolve")}, 0)
-	r.now = r.now.Add(maxQueueDelay + 1)
+	r.now = r.now.Add(maxWriteDelay + 1)
 	r.submit(&Call{Request: bet("forwarded")}, south)
 	suspension := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "suspension"}, Status: ledger.Suspended}
 	r.ask(bet("late"), as(ledger.Resolve, "late"), suspension)
 	r.want(r.answers(), "[overloaded overloaded]")
 	r.want(r.sent[0].(*Refusal).Keys[0].RequestID, "forwarded")
-	r.want(r.decided, "[resolve suspension bet]")
+	r.want(r.decided, "[suspension resolve bet]")
+}
+
+func TestOnlyAStopQueuesAheadOfAStop(t *testing.T) {
+	r := newCallsRig(t)
+	change := func(op ledger.Op, id string, status ledger.Status) *Call {
+		return &Call{Request: ledger.Request{Op: op, Key: ledger.Key{Market: "north.m", RequestID: id}, Status: status}}
+	}
+	for _, op := range []ledger.Op{ledger.Place, ledger.Resolve, ledger.Create, ledger.Amend, ledger.SetStatus} {
+		r.submit(change(op, "other", ledger.Open), 0)
+	}
+	r.submit(change(ledger.SetStatus, "suspension", ledger.Suspended), 0)
+	r.submit(change(ledger.SetStatus, "close", ledger.Closed), south)
+	r.take()
+	r.want(r.decided[:2], "[suspension close]")
+}
+
+func TestATokensStandingQueueNeitherDelaysNorRefusesAnothersBet(t *testing.T) {
+	r := newCallsRig(t)
+	forward := func(id string, bearer uint64) {
+		req := bet(id)
+		req.Bearer = bearer
+		r.submit(&Call{Request: req}, south)
+	}
+	for range 4 * callsPerTake {
+		forward("flood", 1)
+	}
+	r.now = r.now.Add(maxWriteDelay + 1)
+	forward("quiet", 1<<16+1)
+	if r.take(); !slices.Contains(r.decided, "quiet") {
+		t.Error("it was not among the first to be decided")
+	}
+}
+
+// Its credits may give a token more than half of the owner. See fairQueue.nextOrOldest.
+func TestTheTokenThatHasWaitedLongerGetsMostOfATake(t *testing.T) {
+	r := newCallsRig(t)
+	for token := range uint16(2) {
+		for range callsPerTake {
+			r.submit(&Call{Request: bet("a"), Token: token}, south)
+		}
+		r.now++
+	}
+	r.take()
+	r.want(r.ordinary.tokens[0].Len(), fmt.Sprint(callsPerTake/4))
+}
+
+func TestACallIsTakenForLostOnlyIfItsOwnTokensOvertakeIt(t *testing.T) {
+	for bearer, lost := range map[uint64]bool{1: true, 2: false} {
+		var w waiting
+		oldest, later := bet("oldest"), bet("later")
+		oldest.Bearer, later.Bearer = 1, bearer
+		w.add(&queued{Call: Call{Request: oldest}}, 1)
+		for range 3 {
+			w.add(&queued{Call: Call{Request: later}}, 2)
+		}
+		w.take(&later.Key, 2, func(*waiter) {})
+		if w.overtaken() != lost {
+			t.Errorf("behind the answered calls of token %d, that of token 1 is taken for lost: %v", bearer, !lost)
+		}
+	}
 }
 
 func TestALateQueueWithNoOwnerIsNotCalledAnOverload(t *testing.T) {

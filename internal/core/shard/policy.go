@@ -104,7 +104,7 @@ func NeedsCredit(req *ledger.Request) (needed, resolves bool) {
 }
 
 // IsStop reports whether a request stops a market, an account or a shard, or else may be needed to: a
-// halt has lookups, and a token is revoked through the registry.
+// halt has lookups, and a token is revoked through the registry. No other call queues ahead of one.
 func IsStop(req *ledger.Request) bool {
 	switch p := policyOf(req); p {
 	case &policies[ledger.SetStatus], &policies[ledger.SetAccountStatus]:

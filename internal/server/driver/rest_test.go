@@ -3,6 +3,8 @@ package driver
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/node"
 )
 
 func TestANodeRestsOnlyWhileItIsShortOfCPU(t *testing.T) {
@@ -27,6 +29,20 @@ func TestANodeRestsOnlyWhileItIsShortOfCPU(t *testing.T) {
 		}
 		if r.beats != step.beats {
 			t.Fatalf("%s, it rests for %d beats", step.what, r.beats)
+		}
+	}
+}
+
+// A node that refuses a whole flood has no calls in its turns, and that is when its streams must rest.
+func TestANodeThatTakesNoCallsCanBeShortOfCPU(t *testing.T) {
+	d := startAlone(t)
+	longTurn := func(_ *node.Node, done func(error)) {
+		time.Sleep(strainWindow)
+		done(nil)
+	}
+	for turns := 0; !d.ShortOfCPU(); turns++ {
+		if err := d.ask(t.Context(), longTurn); err != nil || turns == 200 {
+			t.Fatalf("it has cores to spare after %d long turns: %v", turns, err)
 		}
 	}
 }

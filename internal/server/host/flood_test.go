@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
 
@@ -84,9 +83,6 @@ func TestWritesThatComeInBulkAreMetered(t *testing.T) {
 	t.Run("owner", func(t *testing.T) {
 		if testing.Short() {
 			t.Skip("it floods a whole cluster")
-		}
-		if knownissue.StillFails(t, "bulk-work-needs-no-credit", "were let in, and then refused") {
-			return
 		}
 		floodAnOwner(t)
 	})
