@@ -1,6 +1,6 @@
 # Places for changes, and turns for tokens
 
-2027-01-09. Places stand, beside [credits](credits.md). Turns for tokens at the owner were built, and are not in the tree.
+2027-01-09. Both stand, beside [credits](credits.md). Turns at the owner were first left out, and then kept [for half of the time](#turns-for-half-of-the-time).
 
 - **Decision:** a write that needs no credit needs one of its token's places, and a token's batches take turns. A stream that earns refusals rests while its node is short of CPU.
 - **The number:** a token can have 12,288 changes of a kind open at a node, where it could have hundreds of thousands.
@@ -22,7 +22,7 @@
 | Refusals | Always limit their rate | Not built. With cores to spare, a refusal should come at once |
 | | **Rest only while the loop is short of CPU** | See below |
 
-If a shard is stopped, its changes hold their places for 2 s. So a long list of suspensions reaches the other shards more slowly meanwhile. A halt has places of its own.
+A halt has places of its own, and so have [the changes for stopped shards](bugs/a-stopped-shard-holds-up-batches.md).
 
 ## Turns at the owner
 Each of a replica's queues became a `fairQueue` by bearer, and stops got one of their own. The question was how long a token's queue may stand before the owner refuses a write that holds a credit.
@@ -39,17 +39,47 @@ The burst is four streams that heed no credits, on five nodes that share two cor
 With 1.5 s, the floods of `TestWritesThatComeInBulkAreMetered` all passed. But no option mended the burst without sometimes costing the other token far more. We guess that its own queue then stands, since it gets only half of the owner's time.
 Single calls at twice capacity showed no sure change: 109 and 52% of capacity in time before, and 124 and 122% with turns.
 
+## Turns for half of the time
+The guess was right. A surge costs capacity, so a token that sent half of it needs more than half of what is left. Its credits allow for that, and equal turns overrule them.
+In the model of `internal/core/credit`, this percentage of the other token's writes is in time:
+
+| It sends, of the capacity; the surge leaves | One queue | Turns alone | **Every second by turns, the rest by age** | Every fourth |
+| --- | --- | --- | --- | --- |
+| A quarter; all | 94 | 100 | 100 | 98 |
+| A quarter; 80% | 87 | 100 | 100 | 90 |
+| Half; all | 95 | 100 | 98 | 95 |
+| Half; 80% | 79 | **23** | 73 | 78 |
+
+We read a second cause in the code. An entrance took a call for lost once most later ones were answered, and forwarded everything again. With turns, other tokens' answers did that. It now counts only the same token's.
+
+The drill had also misled us. With `--times`, the load follows a measure of capacity that varied from 103,000 to 168,000, and one queue had 94 and 61% at those two. So we fixed the rates.
+These ran alternately, with `--cores 1 --nodes 1 --copies 1 --markets 2000`, on cores that other tests kept busy. They show a direction, and no more. No owner changed in any drill.
+
+| | One queue | As it is now |
+| --- | --- | --- |
+| The burst: let in and left undecided | 24,000 | 0 in five runs, with no new epoch |
+| `token-surge --rate 70000`: the other token's bets in time, % | 89.6; 99.6; 99.6 | 100; 100; 100 |
+| The same at 120,000, which is about the capacity | 84 | 54, when the capacity was 85,000; 88 |
+| `overload --rate 200000`: thousands a second in time | 81; 99 | 105; 73 |
+| `overload --times 2 --protocol json`: the same | 28; 21 | 26; 33 |
+| `overload --times 10`: the same, and the capacity | 59 of 120; 21 of 128 | **29** of 148; **5** of 171 |
+
+The last row may be a cost of keeping writes for 1.5 s. But its load was larger too, on three shared cores, so it wants a quiet machine.
+Turns did not mend the burst by themselves: on those busy cores they left 144,000 to 349,000 undecided, with 18 to 39 new epochs. That took [two more changes](bugs/a-burst-overruns-its-owner.md), which we did not run apart.
+
 ## The start of a surge
 Turns mend the other token's part of [that bug](bugs/a-surge-begins-with-a-long-queue.md) in the model of `internal/core/credit`: over 99% of its writes are in time, against 94.6%.
-For the surging token's own wait we tried two more things there. The rise is from nothing to 250,000 writes a second, on a node that can carry it. The stall is of 250 ms, at 40,000 a second.
+For the surging token's own wait we tried more things there. The rise is from nothing to 250,000 writes a second, on a node that can carry it. The stall is of 250 ms, at 40,000 a second.
 
 | | Longest wait in the surge, against a goal of 400 ms | The rise: held back by an SDK; refused without one | The stall: held back |
 | --- | --- | --- | --- |
 | **As it is** | 525 | 5,033; 0 | 1,083 |
 | 5,120 spare credits, and not 8,192 | 372 | 12,402; 2,797 | 1,083 |
 | Streams are told half of the spare credits, and the rest as answers come | 418 | 9,744; 0 | 3,280 |
+| A late answer uses up two spare credits, and not one | 482 | Not run; 3,262 | Not run |
+| It uses up eight | 459 | Not run; 4,000 | Not run |
 
-Both turn away load that the cluster could carry, to shorten the first half second of one that it cannot. We kept neither.
+All turn away load that the cluster could carry, to shorten the first half second of one that it cannot. We kept none.
 
 ## When to decide again
-Turns with 300 ms did no harm that we saw, and should be tried next, with an owner's refusal costing its entrance a credit. If a node on a long path needs more than 12,288 changes open, scale the places by the path.
+If ten times capacity does worse on a quiet machine too, cut the streams' grants while writes are late. If a node on a long path needs more than 12,288 changes open, scale the places by the path.

@@ -20,7 +20,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
 - [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
-- [One token's bulk work shares an owner's queues with others' bets and suspensions](bulk-work-needs-no-credit.md)
+- [An overload costs capacity](an-overload-costs-capacity.md)
+- [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
 - [A node that cannot know of a revocation obeys the revoked operator's token](a-lone-node-obeys-a-revoked-operator.md)
@@ -310,6 +311,10 @@ These, and all below, are mended.
 - [One stopped shard kept a whole match from being suspended](a-stopped-shard-stops-a-prefix.md)
 - [Behind nginx, one unready node stopped stock gRPC clients](a-watch-through-nginx-stops-a-client.md)
 - [Sixteen bets that needed a store stopped all funded bets between two shards](stuck-bets-stop-a-whole-lane.md)
+- [One token's bulk work shared an owner's queues with others' bets and suspensions](bulk-work-needs-no-credit.md)
+- [A burst on one market overran its owner, and deposed it](a-burst-overruns-its-owner.md)
+- [A stopped shard held up its token's batches for other shards](a-stopped-shard-holds-up-batches.md)
+- [A node that crashed hung if its log was not read](a-crash-waits-for-its-log.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)

@@ -3,7 +3,7 @@
 **Open.** A node whose limit is too low for its index stops, says why, and tries again. No record is lost.
 
 ## How it showed
-It was left over from [the tests of low limits](descriptors-and-volumes.md). A limit of 4,096, or the 262,144 of the systemd unit, does not meet it with the default number of shards.
+It was left over from [the tests of low limits](descriptors-and-volumes.md). The manual asks for at least 4,096, and the systemd unit sets 262,144.
 
 ## Cause
 The index keeps every run open, and each shard has a few for each tier.
