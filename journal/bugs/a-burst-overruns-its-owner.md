@@ -20,4 +20,4 @@ The owner keeps a write unless its own token's queue has stood for 1.5 s. Any no
 
 ## Cost
 At the start of a surge, its token's bets may wait for up to 1.5 s where they would have been refused. In a failover during the surge, fewer of them can wait for the new owner.
-A node that really is kept from running still gives up its shards, whatever took its cores. Single calls have only their quota to stop them from doing that.
+A node that really is kept from running still gives up its shards, whatever took its cores. With other tests on the same four cores, an owner changed in 4 of 56 rounds of `TestNoFloodOfWritesShutsOutAnotherToken`. We did not trace those. Single calls have only their quota to stop them from doing that.
