@@ -116,7 +116,7 @@ With credits, the new beat and volumes, 31 cells miss where 29 did. `2+2+1/starv
 | `2+2+3/thin@north:south/dead@witness` | 4.2 to 10.4 | 4.3 to 8.2 |
 | `2+2+3/dead@witness/starved@north` | 3.0 to 4.4, and once 11.7 | 7.8 to 11.0 |
 
-The first two are the dice. The third is a real loss, which bisects to [credits](credits.md) (`21cab2d1`). We have not traced how. The guess is that a starved majority is now given more than the old window let through.
+The first two are the dice. The third is a real loss, which bisects to [credits](credits.md) (`21cab2d1`). It has since been [traced and mended](bugs/a-narrow-path-is-flooded.md), with the other lines that joined the list after `ccb1f64`.
 
 ## That it can fail
 Besides those 1,637, `TestEachLimitCanBeMissed` plays clusters that are worse than their cell says, or better, and five of the limits must each object.

@@ -148,7 +148,7 @@ Founding draws random numbers, so it dealt every scripted test another run, and 
 | Test | Failed before, with other dice | What it was |
 | --- | ---: | --- |
 | `TestShardsDoNotChaseIndexesThatAreStuckInTurn` | 4 of 4 | Six to eight moves, where its own run had three. Now [a known issue](bugs/shards-tour-disks-that-all-crawl.md), beside a test of the stalls that passes |
-| `TestARegionIsEmptiedAndReturnedOverALongPath` | 3 of 4 | Partly the test, whose return could overtake its emptying. With that mended, 2+2+1 still fails with three dice of eight: the home region's nodes call their links slow for good, and are handed nothing. It passes with its own |
+| `TestARegionIsEmptiedAndReturnedOverALongPath` | 3 of 4 | Partly the test, whose return could overtake its emptying. With that mended, 2+2+1 still fails with three dice of eight: the home region's nodes call their links slow for good, and are handed nothing. That is [mended too](bugs/a-region-change-waits-for-a-late-link.md) |
 | `TestManyShardsTakeBetsOverAVeryThinLink` | 1 of 4 | Now 12 of 12, since each entry is 32 bytes longer. [A known issue](bugs/pairs-miss-the-limits.md) |
 | `TestAStallEndsWhileItsFaultLasts`, one cell | 1 of 4 | The same known issue. Its test now plays seeds until one fails |
 | `TestAStarvedOwnerBesideAStarvedRegionStopsNoShard` | It passed in 2 of 4 | It is expected to fail, and named three seeds. It now looks for one |

@@ -21,16 +21,19 @@ Leaving the distance out of the node's reported delay was tried first. The empti
 Beyond 1 s there is no fix yet, and the handover is not what is missing. With South 1.5 s from both other sites, it took no bet in the 15 s after North had died.
 Letting a full owner hand over at any distance was tried: such an heir was given the shard every 6 s, and took no bet.
 
-Nor does every `region return` end below 1 s. In 2+2+1, with the regions 300 ms apart and the witness 150 ms from each, a shard had not gone home after 40 s in two seeds of eight, and in one of those not after 160 s.
-The home region's nodes [go on calling their links slow](../simulation.md#tests-that-passed-by-their-dice), and are handed nothing.
+Below 1 s, some returns never ended. In 2+2+1, with the regions 300 ms apart and the witness 150 ms from each, a shard had not gone home after 40 s in 4 seeds of 16.
+A node learned a link's usual round trip only while the link was not late. So one that had found its link to the witness late as it grew longer called it slow for good, beside others that had not.
+It now learns that of a far link too, up to the same 150 ms as a node that has just started. All 16 are home within 12 s.
+
+A chosen node also believes a neighbour that has been well since, and then finds its links slow. It used to win the shard from that neighbour, behind the same thin link, and take no bets.
 
 Seed 3305930837 of the outside check may be the same, which we did not confirm. In 2+2+3, with the regions 600 ms apart and the witness 150 ms from each, no shard had every copy a minute after the last of 16 faults, in two runs of two.
 There was no load by then, and yet nodes of South still went round their links to the witness. Six short plans with a few such faults each became whole, as did power cuts in the simulator. So no test but that seed shows it.
 
 ## Test
-`TestARegionReturnsAlthoughItsShardsFailOverMeanwhile`, `TestARegionIsEmptiedIntoOneThatIsFarFromBothOtherSites` and `TestAFarRegionKeepsTheShardsOfOneThatIsEmptiedUntilItHasReasonNotTo`.
+`TestARegionReturnsAlthoughItsShardsFailOverMeanwhile`, `TestARegionReturnsOverALongPathInEverySeed`, `TestARegionIsEmptiedIntoOneThatIsFarFromBothOtherSites` and `TestAFarRegionKeepsTheShardsOfOneThatIsEmptiedUntilItHasReasonNotTo`.
 
-`TestARegionReturnsOverALongPathInEverySeed`, `TestARegionIsEmptiedIntoOneThatIsOverASecondAway` and `TestAFullRegionHandsOverToOneThatIsOverASecondAway` are expected to fail.
+`TestARegionIsEmptiedIntoOneThatIsOverASecondAway` and `TestAFullRegionHandsOverToOneThatIsOverASecondAway` are expected to fail.
 
 ## Cost
 One more stamp in the registry, once a region has been returned. In the simulator such an emptying takes 12 to 16 s, and stops a shard for 1 s at 300 ms and 2.8 s at 900 ms. Every bet then waits for that round trip, until the region is returned.

@@ -10,7 +10,7 @@ A long catch-up is throttled: one append is in flight, and the window starts fro
 So the replica fell further behind. When North died, the witness was elected to pass its log on, and began the same slow start again.
 
 ## Fix
-If the follower's writes take over 350 ms, its path is not blocked, and two syncs explain the time that an append took, the window is at least 4 KiB and grows up to eightfold (`windowForSlowDisk`).
+If the follower's writes take over 350 ms, its path is not blocked, and two syncs explain the time that an append took, the window is at least 4 KiB and grows up to eightfold (`windowAfterFixedDelay`).
 It grows less if the next append could otherwise spend over 4 s on the link.
 
 ## Test

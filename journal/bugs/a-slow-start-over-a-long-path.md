@@ -1,6 +1,6 @@
-# A region that is 900 ms away and a little behind needs over 10 s to take over
+# A region that is 900 ms away and a little behind needed over 10 s to take over
 
-**Open.** Bets wait for up to 14 s, and then go on. Nothing is lost. `status` does not show every copy beforehand.
+**Mended.** Bets waited for up to 14 s, and then went on. Nothing was lost.
 
 ## How it showed
 In the simulator, in a search for relatives of [another stall](a-restarted-voter-hides-the-distance.md). South's round trip to both other sites grew to 900 ms, and North died 3 to 20 s later.
@@ -12,19 +12,22 @@ Resolves were refused in the last seconds. The simulator shows such refusals for
 
 In seed 4087176149 of the outside check only the witness was 600 ms away. South was paused for 3.7 s while North restarted on old disks. South's new owner then committed nothing for 4.85 s, and held
 an election by everyone. A key was in doubt for 11.75 s. That fits a slow start towards the witnesses, which we did not confirm either.
-With the regions 600 ms apart and the witness 150 ms from each, a pause of South for 2.5 s alone kept a key in doubt for 12.1 s. That was one run, on two shared cores, and was not traced.
+With the regions 600 ms apart and the witness 150 ms from each, a pause of South for 2.5 s alone kept a key in doubt for 12.1 s. That was one run, on two shared cores, and may have had [another cause](a-witness-is-elected-again-and-again.md).
 
 ## Cause
 A path whose round trip has just grown is presumed narrow, so South is throttled and falls a few seconds behind. The witness then has the longest log, and is elected to pass it on.
 Its throttle starts from one entry and doubles with each round trip (`core/shard/throttle.go`). For 84 entries that took 8 s.
 
 ## Fix
-None yet. Growing the window faster was tried, while an append takes little longer than a round trip of over 500 ms. Fourfold left a wait of 10.4 s, and eightfold one of 9.5 s.
-Neither was kept. A larger backlog would need more round trips again, and on a thin link a long round trip is a queue, which such a window would lengthen.
-To take resolves whatever the backlog, [as beside a slow disk](slow-disks-prolong-the-doubt.md), was tried too. It had no effect while the path is presumed narrow, and on one that really is, resolves would crowd out bets.
+The throttle treats distance [as it treats a slow disk](a-slow-start-on-a-slow-disk.md). If the link is far, and its round trip explains the time that an append took, the window is at least 4 KiB and grows up to eightfold. So do the reads of old entries.
+A link counts as far only once it has been long and without a queue for 2 s, which keeps a thin one out.
+In 24 runs, with North dead 3 to 15 s after the links grew, 13 had stalled for over 10 s, and the worst for 12.4. Of the first 12 none now does, and the worst stalls for 8.5 s. We did not play the outside check's seeds again, nor the longer lease.
+
+Two earlier attempts failed. To grow the window faster whenever a round trip was over 500 ms left a wait of 9.5 s, and on a thin link a long round trip is a queue.
+To take resolves whatever the backlog, [as beside a slow disk](slow-disks-prolong-the-doubt.md), had no effect while the path was presumed narrow.
 
 ## Test
-`TestARegionTakesOverJustAfterItsLinksHaveTurnedLong` and `TestALongPathTakesTheResolvesOfAFailover` are expected to fail.
+`TestARegionTakesOverJustAfterItsLinksHaveTurnedLong` and `TestALongPathTakesTheResolvesOfAFailover`.
 
 ## Cost
-None.
+A far link that is also thin may be sent one append that takes up to 4 s.

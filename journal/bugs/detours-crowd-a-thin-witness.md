@@ -12,7 +12,15 @@ From the ninth second to the eleventh, 142 entries reached South that way. The w
 That the one caused the other is read from that trace, and was not tested.
 
 ## Fix
-None yet. The rest could be shared by all the paths that use one site's links.
+None yet. We built three, and played each with 96 seeds, of which 10 refuse bets without any.
+
+| Attempt | Seeds that refuse bets |
+| --- | ---: |
+| A relay rests for up to 16 s even if the peer has no other path | 10 |
+| Its probation lasts for 1.5 s in place of 0.6 | 7 |
+| All of a node's paths leave a relay as soon as one finds it overloaded | 3 |
+
+None is a cure, so none was kept. The last is the one to go on from: the other nodes of both regions still try the relay in their own time, and would have to share the rest too.
 
 ## Test
 `TestADetourByAThinWitnessCostsNoBetInAnySeed` is expected to fail.

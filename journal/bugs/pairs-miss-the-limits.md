@@ -13,6 +13,8 @@ Every single fault passes, and no pair that leaves a majority of sound parts is 
 | `stall` | No replica that is needed lags, but the only way to a majority is through a narrow path |
 | `moves` | The shard changes owner three times for one fault. One cell |
 | `no-end` | Either of those, and the shard had taken no bet two minutes after the second fault. Six cells, all of them catch-ups through a thin uplink |
+Much of what the tables below call queued already was [our own doing, and is mended](a-narrow-path-is-flooded.md). Their figures are from before that.
+No cell misses `stall` now in the seed that CI plays. The three whose only relay is behind a thin uplink still do in 2, 5 and 8 of 24 seeds.
 
 ## Cause
 A full replica's log has no gaps, so it must fetch all that it missed through the same bottleneck. The limit is 10 s.
@@ -80,6 +82,12 @@ neighbour, which every majority needs, acknowledged none. [Its test had passed b
 
 With North dead, 48 shards of 2+2+3 at four bets a second each fill a link of 700 kbit/s to the witness site, and some shard waits for 10 to 25 s. Before each entry held a hash, that was so in
 one run of four, and it is now in every run. At 1 and at 1.5 Mbit/s it is so in about one run of eight.
+
+With those causes mended, one run at 700 kbit/s waited for 10.9 s, where it had waited for 18.2.
+
+Keys stay in doubt for as long as a thin link is offered more than it carries, since each resolve needs a record too, and takes turns with the bets. The outside check saw 11.8 s with North's links at 3 Mbit/s, and `chaos` 10.3 s with the witness dead and 5 Mbit/s.
+In the simulator, 6,000 bets a second on the latter keep a key in doubt for 15.2 s. We built a rule that refuses all bets for half a second after any resolve was refused. That left 11.4 s, and would let resolves stop every bet, so we did not keep it.
+`TestKeysInDoubtGetTheirTurnOnAThinLink` is expected to fail.
 
 A suspension waits too, if large bursts of bets come as the link turns thin. With the witness dead, the regions are left 2 Mbit/s and offered twice what that carries, on four shards.
 Each shard takes its bursts whole until its path is known to be narrow, and [a suspension must follow them](suspension-behind-a-thin-link.md). In one simulated run of each, the slowest took 4.2 s with bursts of 600 bets, 8.9 s with 1,200,

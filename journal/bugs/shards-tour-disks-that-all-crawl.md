@@ -15,7 +15,8 @@ One slow disk is judged badly too. Its owner steps aside only after 3 s, and [no
 
 ## Fix
 None. To undo that fix would be worse: one slow disk then leaves bets undecided for as long as it lasts, while its neighbours are sound.
-To doubt a node for longer would keep a shard on a stuck disk beside one that has been mended. A cure needs evidence that an idle node does not give, such as searches made only to time them. We built neither.
+We built a doubt of 120 s in place of 10. It changed nothing: a shard moved six times with every search slow, and seven with indexes stuck in turn, as without it. So the end of the doubt is not what moves them in these tests.
+It would also keep a shard on a stuck disk beside one that has been mended. A cure needs evidence that an idle node does not give, such as searches made only to time them. We did not build that.
 
 ## Test
 `TestNoShardMovesIfEveryDisksSearchesCrawl` and `TestShardsDoNotChaseIndexesThatAreStuckInTurn` are expected to fail.

@@ -10,13 +10,15 @@ Another saw two such voters elect nobody at all. That is not arithmetic, and is 
 ## Cause
 A failover takes three or four syncs in a row: the candidate's vote, the voters', and the grant with the first bet. And a disk that takes over 4.8 s counts as hung.
 
-A slow voter that is behind adds more, and that part is our own doing: it is sent one append for each sync, and those start small. With syncs of 3.3 s, a busy shard had not begun to take bets 29 s after its election. We did not trace those appends.
+A slow voter that is behind adds more, and that part was our own doing: it is sent one append for each sync, and those start small. With syncs of 3.3 s, a busy shard had not begun to take bets 29 s after its election.
+We traced that in the simulator, at 1,000 bets a second. One such sync leaves a voter over 64 entries behind, which begins a catch-up from a single entry. Its appends held 1, 22 and 183 entries, and each took a sync.
+A neighbour with a slow disk is now spared that slow start, since no link between sites leads to it. In 2+2+1 the stall fell from 15 to 22 s to 11.9 s, which is under four syncs. A voter in another site still starts slowly.
 
 ## Fix
 None. Each of those syncs must end before the next begins, so no rule could meet the 10 s at 4 s a sync. The limit of 4.8 s could be raised, but a shard would then wait as long for a disk that has really hung.
 
 ## Test
-`TestAFailoverAmongDisksThatTakeSecondsKeepsTheLimit`, which is expected to fail.
+`TestAFailoverAmongDisksThatTakeSecondsKeepsTheLimit`, which is expected to fail, and `TestABusyShardNeedsFewSyncsOfASlowNeighbourToTakeBets`.
 
 ## Cost
 None.

@@ -23,13 +23,14 @@ func (n *Node) Leave(done func()) {
 // handedOver is false while any shard is yet to be handed over, or is being. The heir
 // may need this node's vote, and its copy of the grant.
 func (n *Node) handedOver() bool {
+	handoverTime := n.cfg.Lease + 3*n.view.LongestLateTrip() // For the handover, the votes and the grant.
 	for slot, r := range n.router.routes {
 		status := n.replicas[slot].status
 		if r.Owner == n.cfg.Self || status != nil && status.Owner == n.cfg.Self {
 			if status != nil && status.Replaceable {
 				return false
 			}
-		} else if r.Owner == 0 && r.hadOwnerWithin(n.cfg.Lease, n.now.Mono) {
+		} else if r.Owner == 0 && r.hadOwnerWithin(handoverTime, n.now.Mono) {
 			return false
 		}
 	}

@@ -131,7 +131,7 @@ func (v *View) judgeWidth(p *Peer, local Local) {
 	p.LatelyCongested = now < c.narrowUntil || onHearsay || p.Via != 0 && v.narrowToRelay(p)
 	// A node that is without an owner or behind may hold a crowd for minutes. A new path looks wide, but its bottleneck may be the same.
 	// So may one whose peer is starved. That path is clear only because the crowd is kept off it.
-	p.CrowdWaits = wasNarrow && (local.Ownerless || local.CatchingUp || p.Slow == Starved)
+	p.CrowdWaits = wasNarrow && (local.Ownerless || local.CatchingUp || v.speed.linksWereSlow() || p.Slow == Starved || p.ShortOfCPU())
 	p.ration.review(p, now)
 }
 
@@ -139,11 +139,8 @@ func (v *View) judgeWidth(p *Peer, local Local) {
 // because this node has little to say there, while a neighbour's bets depend on the same wire.
 func (v *View) narrowToRelay(p *Peer) bool {
 	relay := v.Peer(p.Via)
-	findsUnfit := func(other *Peer) bool {
-		c := other.contact(relay.ID)
-		return other.ID.Site() == v.self.Site() && c.Node == relay.ID && c.Leg == 0
-	}
-	return v.now.Awake < relay.congestion.narrowUntil || !v.sharesLink(relay, p) && !p.path.oneWay && slices.ContainsFunc(v.all, findsUnfit)
+	findsUnfit := func(other *Peer) bool { return other.ID.Site() == v.self.Site() && other.findsUnfit(relay.ID) }
+	return v.now.Awake < relay.congestion.narrowUntil || !v.sharesLink(relay, p) && !p.path.oneWay && (p.findsUnfit(relay.ID) || slices.ContainsFunc(v.all, findsUnfit))
 }
 
 // overdue reports whether a frame on Live has gone unconfirmed for much longer than is usual. Unlike congestion

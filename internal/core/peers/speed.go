@@ -59,6 +59,8 @@ func (s *speed) turned(gap, overdue time.Duration) {
 	average(&s.turnLateness, min(max(overdue, 0), averageOver)/2, gap)
 }
 
+func (s *speed) linksWereSlow() bool { return s.suspectLinks && s.ran < s.suspectUntil }
+
 func (v *View) judgeSpeed(local Local) {
 	s, own := &v.speed, &v.own
 	held := s.ran.Since(s.judgedAt)
@@ -75,7 +77,7 @@ func (v *View) judgeSpeed(local Local) {
 		average(&s.secondSite, secondSite, held)
 	}
 	// Links that were slow look well once the shards have left them, and are no standard for others.
-	own.Loaded = !(s.suspectLinks && s.ran < s.suspectUntil) && slices.ContainsFunc(v.all, func(p *Peer) bool {
+	own.Loaded = !s.linksWereSlow() && slices.ContainsFunc(v.all, func(p *Peer) bool {
 		return p.Alive && p.ID.Site() != v.self.Site() && p.link.sampledAt != 0 && v.now.Awake.Since(p.link.sampledAt) < slowAfter
 	})
 	own.SyncTime = s.syncTime
@@ -96,7 +98,7 @@ func (v *View) judgeSpeed(local Local) {
 	}
 	own.Faltering = s.unwell.on && s.cause() == Starved
 	own.Stalling = own.Faltering && s.stalls > 1
-	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound() && !own.Chosen
+	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound()
 	if s.unwell.on || shared {
 		s.unwellAt = s.ran
 	}
@@ -131,6 +133,7 @@ func (v *View) judgeChosen() {
 	v.own.Chosen = wanted(v.self) && slices.ContainsFunc(v.all, func(p *Peer) bool { return p.Far && p.ID.Site() != v.self.Site() })
 	for _, p := range v.all {
 		p.Chosen = wanted(p.ID) && p.Far
+		p.wellSinceChosen = v.own.Chosen && (p.wellSinceChosen || p.Alive && p.Slow == Well)
 	}
 }
 
@@ -139,6 +142,9 @@ func (v *View) judgeChosen() {
 // It does not if the link to that neighbour was lately cut: the trouble is then the neighbour's own. Nor can a clock that runs wrong time a link.
 // A neighbour that turned slow as it came back may stay so for seconds, on its detours, so it is not believed until it has been well again.
 func (v *View) sharesSlowLinks(p *Peer) bool {
+	if v.own.Chosen && !p.wellSinceChosen {
+		return false // The neighbour may be slow only for the distance, which an operator has accepted.
+	}
 	steady := p.InTouch && v.now.Awake.Since(p.InTouchSince) > steadyAfter && !p.slowSinceCut
 	return p.ID.Site() == v.self.Site() && steady && !p.ClockOff && !p.Late && p.Via == 0 && p.Slow == SlowLinks && p.Delay-p.ownDelay() > slowBy
 }

@@ -64,6 +64,8 @@ type Peer struct {
 	doubtedUntil lease.Instant // By Time.Awake. See doubtFor.
 	wasCut       bool          // This boot of it has been out of touch, after being in touch.
 	slowSinceCut bool          // It has found its links slow ever since just after it came back. See sharesSlowLinks.
+
+	wellSinceChosen bool // It has been well at some time since this node became Chosen.
 }
 
 // Facts is the verdict on one node. The zero value describes a node that was never heard.
@@ -185,6 +187,16 @@ func (p *Peer) Confirmed() lease.Instant { return p.confirmed }
 
 // SilentFor returns the time since a peer was last seen alive, or since it was first known of.
 func (v *View) SilentFor(p *Peer) time.Duration { return v.now.Awake.Since(p.aliveAt) }
+
+// LongestLateTrip returns the longest round trip to a peer that is in touch by a late path, or zero.
+func (v *View) LongestLateTrip() (longest time.Duration) {
+	for _, p := range v.all {
+		if p.InTouch && p.Late {
+			longest = max(longest, p.RoundTrip)
+		}
+	}
+	return longest
+}
 
 // Local is how a node's own disk and replicas stand. See Condition.
 type Local struct {
@@ -401,6 +413,12 @@ func (p *Peer) contact(id topology.NodeID) Contact {
 		return p.contacts[i]
 	}
 	return Contact{}
+}
+
+// findsUnfit reports whether the peer hears a node, and would not have their direct link pass frames on.
+func (p *Peer) findsUnfit(id topology.NodeID) bool {
+	c := p.contact(id)
+	return c.Node == id && c.Leg == 0
 }
 
 // Backlog counts the frames with bets in them that are kept for sending again.

@@ -51,6 +51,9 @@ func (c *Condition) ownDelay() time.Duration { return c.SyncTime + 2*c.TurnLaten
 // Delayed reports whether the node adds enough to a bet's wait that another could be much quicker.
 func (c *Condition) Delayed() bool { return c.Delay > slowBy }
 
+// ShortOfCPU reports whether the node is often kept from running. Unlike Slow, that holds even if no other does better.
+func (c *Condition) ShortOfCPU() bool { return 2*c.TurnLateness > slowBy }
+
 // MuchSlowerThan compares two nodes, with their links and without.
 func (c *Condition) MuchSlowerThan(other *Condition) bool {
 	return muchSlower(c.Delay, other.Delay) || muchSlower(c.ownDelay(), other.ownDelay())

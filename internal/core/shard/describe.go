@@ -43,7 +43,7 @@ func (o *outlook) status() Status {
 		st.Lag = t.followers.takeoverLag()
 		st.CatchUp = t.followers.catchUpTime(st.Lag)
 		st.Takeover = t.lease.Newest().Length + o.cfg.electionTime() + st.CatchUp
-		st.Replaceable = t.followers.replaceable()
+		st.Replaceable = t.followers.replaceableBy((*progress).possibleHeir)
 		st.PlacedAs, st.PlacedIn = o.group.rank, t.placedIn()
 		for _, p := range t.followers.all() {
 			if o.group.members.Has(p.node) {

@@ -107,6 +107,15 @@ func TestAWitnessThatLeadsPassesTheShardOn(t *testing.T) {
 			r.acks(south)
 			r.runWith(r.cfg.electionTime(), only(func(m *said) { m.Resting = true }, south))
 		},
+		"only a slow one does, and others soon will: it leads": func(r *replicaRig) {
+			r.acks(south)
+			wait(r, only(func(m *said) { m.Slow = peers.SlowLinks }, south))
+		},
+		"only a slow one ever does: it steps down": func(r *replicaRig) {
+			r.acks(south)
+			r.tenure.since = 0
+			wait(r, only(func(m *said) { m.Slow = peers.SlowLinks }, south))
+		},
 		"too few are vouched for to elect another: it leads": func(r *replicaRig) {
 			r.acks(south)
 			wait(r, only(func(m *said) { m.Trust = lease.Rejoining }, north, north2, south2))

@@ -192,6 +192,9 @@ func clockIsAgreed(sv *service, req *ledger.Request) *Refusal {
 
 // refuseBet gives bets the next turn on a narrow path, if a resolve had the last. See turns.
 func refuseBet(sv *service, req *ledger.Request) *Refusal {
+	if !sv.intake.full {
+		sv.tenure.followers.noteCrowd()
+	}
 	pathIsFull := sv.tenure.backlogged && sv.tenure.whyRefusingResolves() != ""
 	if pathIsFull && sv.turns.resolved {
 		sv.turns.betsUntil = sv.now.Awake.Add(MaxWait / 2)

@@ -50,14 +50,20 @@ func (th *throttle) acknowledged(node *peers.Facts, now lease.Instant) {
 	th.window = int(int64(th.size) * int64(trip) / int64(took))
 	// A small append says little: it may have passed in a burst, or held no bets at all.
 	th.window = min(th.window, 3*th.size)
-	firstSign := took > throttledTrip && !th.queues
+	fixed := fixedDelay(node, took)
+	firstSign := took-fixed > throttledTrip && !th.queues
 	th.queues = th.queues || firstSign
 	if !node.Congested && !firstSign {
 		th.window = max(th.window, 2*th.size)
 	}
-	th.window = max(th.window, windowForSlowDisk(node, th.size, took))
+	th.read = nextRead(th.carried, took)
+	if fixed > 0 {
+		th.window = max(th.window, windowAfterFixedDelay(th.size, took-fixed))
+		th.read = th.window
+		th.queues = node.Narrow() || firstSign
+	}
 	th.window = min(th.window, maxAppendBytes)
-	th.read = min(nextRead(th.carried, took), th.window)
+	th.read = min(th.read, th.window)
 }
 
 // nextRead returns how much of a backlog to read for one append, if the last carried so many bytes and took so long.
@@ -69,16 +75,25 @@ func nextRead(carried int, took time.Duration) int {
 	return min(int(int64(carried)*int64(backlogTrip)/int64(took)), 3*carried)
 }
 
-// windowForSlowDisk returns the next window if a slow disk explains the time that an append took, or else zero. Such a
-// disk takes as long over a small append as over a large one, so a dozen doublings would last for over ten seconds.
-//
-// All but one sync of that time may yet have been spent on a thin link. The next append would then take 2*MaxWait at most.
-func windowForSlowDisk(node *peers.Facts, size int, took time.Duration) int {
-	if !syncsSlowly(node) || node.Blocked() || took > 2*node.LastSync+node.RoundTrip+probeEvery {
+// fixedDelay returns the part of an append's time that a slow disk or a long path takes, whatever its size.
+// It is zero if they do not explain that time.
+func fixedDelay(node *peers.Facts, took time.Duration) time.Duration {
+	switch {
+	case node.Blocked() || took > 2*node.LastSync+node.RoundTrip+probeEvery:
 		return 0
+	case node.Far && node.Via == 0 && node.RoundTrip > throttledTrip/2:
+		return node.LastSync + node.RoundTrip
+	case syncsSlowly(node):
+		return node.LastSync
 	}
+	return 0
+}
+
+// windowAfterFixedDelay grows a window quickly, since a dozen doublings would last for over ten seconds.
+// The rest of the append's time may yet have been spent on a thin link. The next would then take 2*MaxWait at most.
+func windowAfterFixedDelay(size int, rest time.Duration) int {
 	const mostGrowth = 8
-	onLink := max(took-node.LastSync, 2*MaxWait/mostGrowth)
+	onLink := max(rest, 2*MaxWait/mostGrowth)
 	return max(int(int64(size)*int64(2*MaxWait)/int64(onLink)), ampleWindow)
 }
 
@@ -112,19 +127,26 @@ func (f *followers) transmit(p *progress, a *Append) {
 	}
 	th, node := &p.throttle, f.group.node(p.node)
 	congested := node.Congested
-	th.queues = th.queues || node.Narrow() || f.overdueOnBulk(p)
+	th.queues = th.queues || f.narrow(p) || f.overdueOnBulk(p)
 	if th.on || th.queues || f.beginsCatchUp(p, a) {
 		th.on = true
-		th.unsent = true
-		if p.match < p.sent {
+		if p.match < p.sent || f.neededOnlyAsRelay(p) {
+			th.unsent = true
 			return
 		}
+		offered := len(a.Entries)
 		backlog := a.Entries[len(a.Entries)-1].Index < f.log.last
 		a.Entries = th.fit(a.Entries, backlog && !congested, f.now.Awake)
 		a.Bulk = a.Bulk && !th.queues // The view sees queues only on Live.
 		// A backlog must go too, or it would congest the path again at once.
-		if caughtUp := a.Entries[len(a.Entries)-1].Index == f.log.last; !node.Narrow() && (caughtUp || th.window >= maxAppendBytes) {
-			*th = throttle{unsent: true, passed: true}
+		// So must a crowd that waits outside the log: the path may be clear only because its bets are refused.
+		caughtUp := a.Entries[len(a.Entries)-1].Index == f.log.last
+		crowdWaits := th.queues && f.now.Awake.Since(f.crowdAt) < crowdReturnsIn
+		if !node.Narrow() && (caughtUp && !crowdWaits || th.window >= maxAppendBytes) {
+			// After a needless rewind, Raft would send these entries again with each probe, and nothing would hold them back.
+			*th = throttle{unsent: th.unsent || len(a.Entries) < offered, passed: true}
+		} else {
+			th.unsent = true
 		}
 	}
 	p.sent = a.Prev.Index + uint64(len(a.Entries))
@@ -141,10 +163,34 @@ func (f *followers) transmit(p *progress, a *Append) {
 	f.out.send(p.node, a)
 }
 
+// noteCrowd is called when a bet is refused for a backlog.
+func (f *followers) noteCrowd() { f.crowdAt = f.now.Awake }
+
 // beginsCatchUp reports whether an append is the first of a long backlog for a full replica. That must start
 // slowly, as TCP does. Whatever left the replica behind may still be there, and would show only once all was queued.
+//
+// A neighbour with a slow disk is spared that. No link between sites leads to it, and each step would cost a whole sync.
 func (f *followers) beginsCatchUp(p *progress, a *Append) bool {
+	if node := f.group.node(p.node); p.node.Site() == f.cfg.Self.Site() && node.Via == 0 && syncsSlowly(node) {
+		return false
+	}
 	return p.node.Site().IsRegion() && a.Prev.Index+lagEntries < f.log.last && !p.throttle.passed
+}
+
+// neededOnlyAsRelay reports whether a laggard's narrow path also carries the frames of a voter that completes a majority
+// without it. Bets can go on long before the laggard has caught up, unless its old entries fill that path.
+func (f *followers) neededOnlyAsRelay(p *progress) bool {
+	current := func(n topology.NodeID) bool {
+		other := f.of(n)
+		takesEntries := f.group.answering(other.peer) && other.standing.Trust == lease.Vouched && !other.standing.Stalled
+		return other == f.own || takesEntries && max(other.match, other.standing.End.Index)+lagEntries >= f.log.last
+	}
+	relayed := func(n topology.NodeID) bool { return f.group.node(n).Via == p.node && current(n) }
+	if !f.narrow(p) || p.match+lagEntries >= f.log.last {
+		return false
+	}
+	direct := func(n topology.NodeID) bool { return current(n) && !relayed(n) }
+	return f.group.members.Majority(current) && !f.group.members.Majority(direct)
 }
 
 // overdueOnBulk reports whether an append has queued on the channel that the view does not watch.
@@ -174,7 +220,7 @@ func (f *followers) batchBytes() int {
 			switch node := f.group.node(n); {
 			case !node.InTouch || f.of(n).leftBehind(f.group, f.openedAfter):
 				return -1
-			case node.Narrow():
+			case f.narrow(f.of(n)):
 				return ifNarrow(f.of(n))
 			}
 			return maxBatchBytes
@@ -189,21 +235,48 @@ func (f *followers) batchBytes() int {
 }
 
 // dependsOn reports whether every majority needs a voter whose path is poor in some way.
-func (f *followers) dependsOn(poor func(*peers.Facts) bool) bool {
-	bad := func(n topology.NodeID) bool { return f.group.node(n).InTouch && poor(f.group.node(n)) }
+func (f *followers) dependsOn(poor func(*progress) bool) bool {
+	bad := func(n topology.NodeID) bool { return f.group.node(n).InTouch && poor(f.of(n)) }
 	good := func(n topology.NodeID) bool {
 		return f.group.node(n).InTouch && !bad(n) && !f.of(n).leftBehind(f.group, f.openedAfter)
 	}
 	return slices.ContainsFunc(f.group.members.Voters, bad) && !f.group.members.Majority(good)
 }
 
-func (f *followers) dependsOnNarrowPath() bool { return f.dependsOn((*peers.Facts).Narrow) }
+func (f *followers) dependsOnNarrowPath() bool { return f.dependsOn(f.narrow) }
+
+// narrow goes by the throttle too, which outlasts the view's verdict, and sees queues on Bulk.
+func (f *followers) narrow(p *progress) bool {
+	node := f.group.node(p.node)
+	if f.stillQueues(p) || node.Narrow() {
+		return true
+	}
+	if node.Via == 0 {
+		return false
+	}
+	// A detour looks wide until it is loaded. It is no wider than the way to its relay,
+	// nor than another path between the same two sites, unless it goes by the third.
+	sameSites := node.Via.Site() == f.cfg.Self.Site() || node.Via.Site() == p.node.Site()
+	return slices.ContainsFunc(f.all(), func(other *progress) bool {
+		sharesLink := sameSites && other.node.Site() == p.node.Site() && f.group.node(other.node).InTouch
+		return (other.node == node.Via || sharesLink) && f.stillQueues(other)
+	})
+}
+
+// stillQueues is false for a throttle that is only left on because no append has come to end it.
+func (f *followers) stillQueues(p *progress) bool {
+	th := &p.throttle
+	return th.queues && (p.match < p.sent || f.now.Awake.Since(max(th.movedAt, f.crowdAt)) < crowdReturnsIn)
+}
 
 // dependsOnFullPath asks for more: a queue that is there now, and has lasted too long to be a lost packet.
 // It holds only with an ample window.
 func (f *followers) dependsOnFullPath() bool {
 	ample := slices.ContainsFunc(f.all(), func(p *progress) bool { return p.throttle.window >= ampleWindow })
-	return ample && f.dependsOn(func(node *peers.Facts) bool { return node.Congested && node.LatelyCongested })
+	return ample && f.dependsOn(func(p *progress) bool {
+		node := f.group.node(p.node)
+		return node.Congested && node.LatelyCongested
+	})
 }
 
 // trickling reports whether some voter's entries are queued on their way, or have lately been let through.
@@ -219,7 +292,7 @@ func (f *followers) majorityHasRoom() bool {
 	return f.group.members.Majority(func(n topology.NodeID) bool {
 		p := f.of(n)
 		helps := f.group.answering(p.peer) && !p.leftBehind(f.group, f.openedAfter)
-		return p == f.own || helps && (!p.throttle.on || p.room(f.log) >= 0)
+		return p == f.own || helps && (!p.throttle.on && !f.narrow(p) || p.room(f.log) >= 0)
 	})
 }
 

@@ -51,17 +51,17 @@ func (c *trial) emptyAndReturnNorth(t *testing.T) {
 	}
 }
 
-// The test below plays one seed. In about one of four, a shard has not gone home in time.
+// The test below plays one seed. In one of four, the home region used to find its links slow for good.
 func TestARegionReturnsOverALongPathInEverySeed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-region-change-waits-for-a-late-link", "has not gone home") {
-		return
-	}
 	for seed := range uint64(48) {
-		newTrial(Cell{Layout: Layout{2, 1}}, seed, nil).moveApart(300*ms, 150*ms).emptyAndReturnNorth(t)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			newTrial(Cell{Layout: Layout{2, 1}}, seed, nil).moveApart(300*ms, 150*ms).emptyAndReturnNorth(t)
+		})
 	}
 }
 
@@ -439,9 +439,6 @@ func TestARegionTakesOverJustAfterItsLinksHaveTurnedLong(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-slow-start-over-a-long-path", "decided no bet") {
-		return
-	}
 	for _, after := range []time.Duration{3 * time.Second, 4 * time.Second, 5 * time.Second} {
 		c := newTrial(Cell{Layout: Layout{1, 1}}, 1, nil)
 		south := c.site(topology.South)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // longestGap sends a thousand bets a second to a node, each once, and returns the longest time in which none was decided.
@@ -49,6 +48,23 @@ func TestASlowDiskCatchesUpInTimeToTakeOver(t *testing.T) {
 				t.Errorf("no bet was decided for %v; elected: %v", gap, s.elected)
 			}
 		})
+	}
+}
+
+// One sync of south-2's is enough to leave it behind, and each step of a slow start would take another.
+func TestABusyShardNeedsFewSyncsOfASlowNeighbourToTakeBets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	t.Parallel()
+	const sync = 3300 * ms
+	s := &story{T: t, lease: 200 * ms, seed: 4}
+	s.play("cluster 2+2+1")
+	s.nodes("south-2")[0].disk.slowBy = sync
+	s.offer(8*time.Second, "north-1")
+	s.play("crash north")
+	if gap := s.longestGap(6*sync, "south-1"); gap > 4*sync {
+		t.Errorf("no bet was decided for %v", gap)
 	}
 }
 
@@ -113,15 +129,12 @@ func TestARestartedOwnerTakesResolvesBesideSlowDisks(t *testing.T) {
 	s.requireThatResolvesGetIn()
 }
 
-// The path is wide, but its throttle needs many round trips to find that out. Meanwhile resolves compete with bets.
+// The path is wide, and its throttle must find that out in few round trips. Meanwhile resolves compete with bets.
 func TestALongPathTakesTheResolvesOfAFailover(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes seconds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-slow-start-over-a-long-path", "resolves were twice refused") {
-		return
-	}
 	s := &story{T: t, lease: 200 * ms}
 	s.play("cluster 2+2+1")
 	south, others := s.nodes("south"), s.nodes("north,witness")

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// loseNorthAmongBusyMachines has every node run for 20 ms at a time, and wait for up to so long in between.
+func loseNorthAmongBusyMachines(seed uint64, longestPause time.Duration) *trial {
+	c := newTrial(Cell{Layout: Layout{2, 1}}, seed, nil)
+	for _, n := range c.installed {
+		var stop func()
+		stop = func() {
+			n.pause()
+			pause := c.upTo(longestPause)
+			c.after(pause, n.resume)
+			c.after(pause+20*ms, stop)
+		}
+		stop()
+	}
+	c.runFor(5 * time.Second)
+	for _, n := range c.site(topology.North) {
+		n.crash(powerLost)
+	}
+	return c
+}
+
+func TestMarketsThatStayKeepTheirLimitOnBusyMachines(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays seeds until one misses")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "busy-machines-miss-the-limits", "a market that stayed waited") {
+		return
+	}
+	for seed := range uint64(128) {
+		c := loseNorthAmongBusyMachines(seed, 60*ms)
+		began := c.now
+		if c.runFor(3 * time.Second); c.violation != nil {
+			t.Fatal(c.violation)
+		}
+		for _, b := range c.load.bets {
+			if wait := b.decidedAt - b.dueAt; c.shards[b.slot].Home() == topology.South && b.decidedAt > began && wait > 250*ms {
+				t.Fatalf("seed %d: a bet on a market that stayed waited %v", seed, wait)
+			}
+		}
+	}
+}
+
+func TestAFailoverAmongStarvedMachinesKeepsTheLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays seeds until one misses")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "busy-machines-miss-the-limits", "decided no bet for") {
+		return
+	}
+	for seed := range uint64(64) {
+		c := loseNorthAmongBusyMachines(seed, 2*time.Second)
+		began := c.now
+		if c.runFor(25 * time.Second); c.violation != nil {
+			t.Fatal(c.violation)
+		}
+		for slot, id := range c.shards {
+			if stall := c.longestStall(slot, began); stall >= stallLimit {
+				t.Fatalf("seed %d: %v decided no bet for %v", seed, id, stall)
+			}
+		}
+	}
+}
+
+// The regions are left 5 Mbit/s, which is less than the bets need. One bettor in seven resolves a key that has been in doubt for 3 s.
+func TestKeysInDoubtGetTheirTurnOnAThinLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes some seconds")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "pairs-miss-the-limits", "a key was in doubt for") {
+		return
+	}
+	s := &story{T: t, lease: 200 * ms}
+	s.play("cluster 2+2+1\ncrash witness\nrun 1s")
+	s.c.network.queueBytes = 16 << 20
+	s.narrow("north", "south", 5e6/8)
+	s.narrow("south", "north", 5e6/8)
+	entrances := s.nodes("north-1,south-1")
+	var longest time.Duration
+	var resolve func(key ledger.Key, since time.Duration, turn int)
+	resolve = func(key ledger.Key, since time.Duration, turn int) {
+		s.c.client.call(entrances[turn%2], ledger.Request{Op: ledger.Resolve, Key: key}, func(a *shard.Answer) {
+			longest = max(longest, s.c.now-since)
+			if a.Code.Undecided() {
+				s.c.after(retryAfter, func() { resolve(key, since, turn+1) })
+			}
+		})
+	}
+	for i := range 90_000 {
+		bet := storyRequest("bet", fmt.Sprintf("%064d", i))
+		bet.Account = strings.Repeat("a", 64)
+		sentAt, decided := s.c.now, false
+		s.c.client.call(entrances[i%2], bet, func(a *shard.Answer) { decided = !a.Code.Undecided() })
+		if i%7 == 0 {
+			s.c.after(3*time.Second, func() {
+				if !decided {
+					resolve(bet.Key, sentAt, i)
+				}
+			})
+		}
+		if i%300 == 0 {
+			s.c.runFor(50 * ms)
+		}
+	}
+	if s.play("run 10s"); longest >= stallLimit {
+		t.Errorf("a key was in doubt for %v", longest.Round(100*ms))
+	}
+}

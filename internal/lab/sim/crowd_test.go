@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// In each, a narrow path was given a whole crowd of bets, or the same ones twice. CI's matrix plays only one seed.
+func TestANarrowPathThatEveryMajorityNeedsIsNotFlooded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second or so")
+	}
+	for name, limit := range map[string]time.Duration{
+		"1+1+1/starved@north-1/starved@witness-1": stallLimit / 2,
+		"2+2+3/dead@witness/starved@north":        stallLimit / 2,
+		"2+2+1/uplink-thin@witness-1/dead@north":  stallLimit,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(4) {
+				c := newTrial(mustFindCell(t, name), seed, nil)
+				c.playPhase(0)
+				if phase := c.playPhase(1); phase.Stall >= limit || c.violation != nil {
+					t.Errorf("seed %d: a shard decided no bet for %v, with %v", seed, phase.Stall, c.violation)
+				}
+			}
+		})
+	}
+}
