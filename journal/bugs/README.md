@@ -12,7 +12,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
-- [A region that is 900 ms away and a little behind needs over 10 s to take over](a-slow-start-over-a-long-path.md)
+- [On busy machines, the limits on time are missed](busy-machines-miss-the-limits.md)
 - [Detours by way of a thin witness crowd out its own copy](detours-crowd-a-thin-witness.md)
 - [A bet from long before its market makes that market need a store](an-early-bet-ties-its-market-to-a-store.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
@@ -315,6 +315,10 @@ These, and all below, are mended.
 - [A burst on one market overran its owner, and deposed it](a-burst-overruns-its-owner.md)
 - [A stopped shard held up its token's batches for other shards](a-stopped-shard-holds-up-batches.md)
 - [A node that crashed hung if its log was not read](a-crash-waits-for-its-log.md)
+- [A region that is 900 ms away and a little behind needed over 10 s to take over](a-slow-start-over-a-long-path.md)
+- [A narrow path was given a whole crowd of bets, or the same ones twice](a-narrow-path-is-flooded.md)
+- [A witness was elected again and again, since only slow nodes got its log](a-witness-is-elected-again-and-again.md)
+- [An owner that was restarted handed nothing over across a long path](a-restart-hands-nothing-over-a-long-path.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
