@@ -127,10 +127,10 @@ func (f *followers) transmit(p *progress, a *Append) {
 	}
 	th, node := &p.throttle, f.group.node(p.node)
 	congested := node.Congested
-	th.queues = th.queues || f.narrow(p) || f.overdueOnBulk(p)
+	th.queues = th.queues || widthsOf(f).narrow(p) || f.overdueOnBulk(p)
 	if th.on || th.queues || f.beginsCatchUp(p, a) {
 		th.on = true
-		if p.match < p.sent || f.neededOnlyAsRelay(p) {
+		if p.match < p.sent || widthsOf(f).neededOnlyAsRelay(p) {
 			th.unsent = true
 			return
 		}
@@ -177,22 +177,6 @@ func (f *followers) beginsCatchUp(p *progress, a *Append) bool {
 	return p.node.Site().IsRegion() && a.Prev.Index+lagEntries < f.log.last && !p.throttle.passed
 }
 
-// neededOnlyAsRelay reports whether a laggard's narrow path also carries the frames of a voter that completes a majority
-// without it. Bets can go on long before the laggard has caught up, unless its old entries fill that path.
-func (f *followers) neededOnlyAsRelay(p *progress) bool {
-	current := func(n topology.NodeID) bool {
-		other := f.of(n)
-		takesEntries := f.group.answering(other.peer) && other.standing.Trust == lease.Vouched && !other.standing.Stalled
-		return other == f.own || takesEntries && max(other.match, other.standing.End.Index)+lagEntries >= f.log.last
-	}
-	relayed := func(n topology.NodeID) bool { return f.group.node(n).Via == p.node && current(n) }
-	if !f.narrow(p) || p.match+lagEntries >= f.log.last {
-		return false
-	}
-	direct := func(n topology.NodeID) bool { return current(n) && !relayed(n) }
-	return f.group.members.Majority(current) && !f.group.members.Majority(direct)
-}
-
 // overdueOnBulk reports whether an append has queued on the channel that the view does not watch.
 func (f *followers) overdueOnBulk(p *progress) bool {
 	node := f.group.node(p.node)
@@ -212,7 +196,7 @@ func (f *followers) rewindThrottled() {
 // batchBytes returns the size at which to seal a batch. A throttle cannot split an entry, so while
 // bets depend on a narrow path, a crowd that has been waiting must not all go into one.
 func (f *followers) batchBytes() int {
-	if !f.dependsOnNarrowPath() {
+	if !widthsOf(f).dependsOnNarrowPath() {
 		return maxBatchBytes
 	}
 	majorityTakes := func(ifNarrow func(*progress) int) int {
@@ -220,7 +204,7 @@ func (f *followers) batchBytes() int {
 			switch node := f.group.node(n); {
 			case !node.InTouch || f.of(n).leftBehind(f.group, f.openedAfter):
 				return -1
-			case f.narrow(f.of(n)):
+			case widthsOf(f).narrow(f.of(n)):
 				return ifNarrow(f.of(n))
 			}
 			return maxBatchBytes
@@ -232,51 +216,6 @@ func (f *followers) batchBytes() int {
 		size = room
 	}
 	return min(1+size, maxBatchBytes)
-}
-
-// dependsOn reports whether every majority needs a voter whose path is poor in some way.
-func (f *followers) dependsOn(poor func(*progress) bool) bool {
-	bad := func(n topology.NodeID) bool { return f.group.node(n).InTouch && poor(f.of(n)) }
-	good := func(n topology.NodeID) bool {
-		return f.group.node(n).InTouch && !bad(n) && !f.of(n).leftBehind(f.group, f.openedAfter)
-	}
-	return slices.ContainsFunc(f.group.members.Voters, bad) && !f.group.members.Majority(good)
-}
-
-func (f *followers) dependsOnNarrowPath() bool { return f.dependsOn(f.narrow) }
-
-// narrow goes by the throttle too, which outlasts the view's verdict, and sees queues on Bulk.
-func (f *followers) narrow(p *progress) bool {
-	node := f.group.node(p.node)
-	if f.stillQueues(p) || node.Narrow() {
-		return true
-	}
-	if node.Via == 0 {
-		return false
-	}
-	// A detour looks wide until it is loaded. It is no wider than the way to its relay,
-	// nor than another path between the same two sites, unless it goes by the third.
-	sameSites := node.Via.Site() == f.cfg.Self.Site() || node.Via.Site() == p.node.Site()
-	return slices.ContainsFunc(f.all(), func(other *progress) bool {
-		sharesLink := sameSites && other.node.Site() == p.node.Site() && f.group.node(other.node).InTouch
-		return (other.node == node.Via || sharesLink) && f.stillQueues(other)
-	})
-}
-
-// stillQueues is false for a throttle that is only left on because no append has come to end it.
-func (f *followers) stillQueues(p *progress) bool {
-	th := &p.throttle
-	return th.queues && (p.match < p.sent || f.now.Awake.Since(max(th.movedAt, f.crowdAt)) < crowdReturnsIn)
-}
-
-// dependsOnFullPath asks for more: a queue that is there now, and has lasted too long to be a lost packet.
-// It holds only with an ample window.
-func (f *followers) dependsOnFullPath() bool {
-	ample := slices.ContainsFunc(f.all(), func(p *progress) bool { return p.throttle.window >= ampleWindow })
-	return ample && f.dependsOn(func(p *progress) bool {
-		node := f.group.node(p.node)
-		return node.Congested && node.LatelyCongested
-	})
 }
 
 // trickling reports whether some voter's entries are queued on their way, or have lately been let through.
@@ -292,7 +231,7 @@ func (f *followers) majorityHasRoom() bool {
 	return f.group.members.Majority(func(n topology.NodeID) bool {
 		p := f.of(n)
 		helps := f.group.answering(p.peer) && !p.leftBehind(f.group, f.openedAfter)
-		return p == f.own || helps && (!p.throttle.on && !f.narrow(p) || p.room(f.log) >= 0)
+		return p == f.own || helps && (!p.throttle.on && !widthsOf(f).narrow(p) || p.room(f.log) >= 0)
 	})
 }
 

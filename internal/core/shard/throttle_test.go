@@ -164,7 +164,7 @@ func TestASlowLaggardIsNoWayRoundANarrowPath(t *testing.T) {
 		}
 	}
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
-		return []bool{r.tenure.followers.dependsOnNarrowPath(), r.tenure.followers.batchBytes() < maxBatchBytes}
+		return []bool{widthsOf(r.tenure.followers).dependsOnNarrowPath(), r.tenure.followers.batchBytes() < maxBatchBytes}
 	}, map[string]func(*replicaRig){
 		"starved, and far behind: [true true]":     southIs(peers.Starved, 2*lagEntries),
 		"starved, and close behind: [false false]": southIs(peers.Starved, lagEntries),

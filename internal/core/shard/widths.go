@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// widths judges which followers' paths are narrow, and whether a majority needs them. It has no state, and changes none.
+type widths struct {
+	followers *followers
+	group     *group
+}
+
+func widthsOf(f *followers) widths { return widths{f, f.group} }
+
+// narrow goes by the throttle too, which outlasts the view's verdict, and sees queues on Bulk.
+func (w widths) narrow(p *progress) bool {
+	node := w.group.node(p.node)
+	if w.stillQueues(p) || node.Narrow() {
+		return true
+	}
+	if node.Via == 0 {
+		return false
+	}
+	// A detour looks wide until it is loaded. It is no wider than the way to its relay,
+	// nor than another path between the same two sites, unless it goes by the third.
+	sameSites := node.Via.Site() == w.followers.cfg.Self.Site() || node.Via.Site() == p.node.Site()
+	return slices.ContainsFunc(w.followers.all(), func(other *progress) bool {
+		sharesLink := sameSites && other.node.Site() == p.node.Site() && w.group.node(other.node).InTouch
+		return (other.node == node.Via || sharesLink) && w.stillQueues(other)
+	})
+}
+
+// stillQueues is false for a throttle that is only left on because no append has come to end it.
+func (w widths) stillQueues(p *progress) bool {
+	th := &p.throttle
+	return th.queues && (p.match < p.sent || w.followers.now.Awake.Since(max(th.movedAt, w.followers.crowdAt)) < crowdReturnsIn)
+}
+
+// dependsOn reports whether every majority needs a voter whose path is poor in some way.
+func (w widths) dependsOn(poor func(*progress) bool) bool {
+	bad := func(n topology.NodeID) bool { return w.group.node(n).InTouch && poor(w.followers.of(n)) }
+	good := func(n topology.NodeID) bool {
+		return w.group.node(n).InTouch && !bad(n) && !w.followers.of(n).leftBehind(w.group, w.followers.openedAfter)
+	}
+	return slices.ContainsFunc(w.group.members.Voters, bad) && !w.group.members.Majority(good)
+}
+
+func (w widths) dependsOnNarrowPath() bool { return w.dependsOn(w.narrow) }
+
+// dependsOnFullPath asks for more: a queue that is there now, and has lasted too long to be a lost packet.
+// It holds only with an ample window.
+func (w widths) dependsOnFullPath() bool {
+	ample := slices.ContainsFunc(w.followers.all(), func(p *progress) bool { return p.throttle.window >= ampleWindow })
+	return ample && w.dependsOn(func(p *progress) bool {
+		node := w.group.node(p.node)
+		return node.Congested && node.LatelyCongested
+	})
+}
+
+// neededOnlyAsRelay reports whether a laggard's narrow path also carries the frames of a voter that completes a majority
+// without it. Bets can go on long before the laggard has caught up, unless its old entries fill that path.
+func (w widths) neededOnlyAsRelay(p *progress) bool {
+	current := func(n topology.NodeID) bool {
+		other := w.followers.of(n)
+		takesEntries := w.group.answering(other.peer) && other.standing.Trust == lease.Vouched && !other.standing.Stalled
+		return other == w.followers.own || takesEntries && max(other.match, other.standing.End.Index)+lagEntries >= w.followers.log.last
+	}
+	relayed := func(n topology.NodeID) bool { return w.group.node(n).Via == p.node && current(n) }
+	if !w.narrow(p) || p.match+lagEntries >= w.followers.log.last {
+		return false
+	}
+	direct := func(n topology.NodeID) bool { return current(n) && !relayed(n) }
+	return w.group.members.Majority(current) && !w.group.members.Majority(direct)
+}
