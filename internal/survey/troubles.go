@@ -28,7 +28,7 @@ func (e examination) troubles() []Trouble {
 	found := slices.Concat(
 		outdated, e.ledgerWentBack(), e.nodesForeign(), e.strangersOwn(), e.nodesNotAsked(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
 		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
-		e.disksFull(), e.shardsStopped(), e.volumesLost(), e.volumesUnseen(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
+		e.disksFull(), e.shardsStopped(), e.volumesLost(), e.volumesUnseen(), e.entriesInDoubt(), e.nodesCatchingUp(), e.disksInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
 	)
 	if len(found) == 0 {

@@ -54,6 +54,9 @@ func (o *operator) follow(seen *survey.Survey) {
 // takeStep carries out a remedy, and reports whether there was anything to do.
 func (o *operator) takeStep(seen *survey.Survey, remedy survey.Remedy) bool {
 	named, stopped := o.named(remedy.Nodes), len(seen.Waiting()) > 0
+	if remedy.FromBackup {
+		remedy.Action = survey.Restore // It is as impossible here.
+	}
 	switch remedy.Action {
 	case survey.Recover:
 		o.recoverAsAdvised(seen, remedy.Nodes)

@@ -213,6 +213,10 @@ func (o *operator) judgeRemedy(seen *survey.Survey, remedy survey.Remedy) {
 	var keeps func(*replica) bool
 	switch remedy.Action {
 	case survey.Restore, survey.Found:
+		rotten := o.where(func(n *machine) bool { return n.up() && n.id.Site().IsRegion() && n.disk.rotten })
+		if o.referees[0].inherits() && len(rotten) > 0 {
+			return // No other step brings such a shard back: see journal/bugs/rotted-in-every-copy.md.
+		}
 		keeps = func(*replica) bool { return false }
 	case survey.Empty:
 		keeps = func(r *replica) bool { return !slices.Contains(o.named(remedy.Nodes), r.machine) }
