@@ -129,3 +129,13 @@ func (w *responseWriter) SetWriteDeadline(at time.Time) error {
 	w.stream.setWriteDeadline(at)
 	return nil
 }
+
+// Ping shows the client that this server lives, unless the stream has ended or other frames wait to leave. Any goroutine may call it.
+func (w *responseWriter) Ping() {
+	c := w.stream.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if w.stream.closed == nil && c.backlog() == 0 {
+		c.sent(c.framer.WritePing(false, [8]byte{}))
+	}
+}

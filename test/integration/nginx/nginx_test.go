@@ -185,6 +185,11 @@ func withToken[T any](message *T, token string) *connect.Request[T] {
 // serve changes only what an operator would: addresses and paths. Edits are pairs of old and new text.
 // It returns the proxy's URL, and the path of its log.
 func serve(t *testing.T, c *harness.Cluster, edits ...string) (url, log string) {
+	return serveAt(t, c, func(node string) string { return strings.TrimPrefix(c.URL(node), "https://") }, edits...)
+}
+
+// serveAt is serve, given the address of each node that the file lists.
+func serveAt(t *testing.T, c *harness.Cluster, addressOf func(node string) string, edits ...string) (url, log string) {
 	program := harness.Need(t, "nginx", "nginx", "/usr/sbin")
 	dir, address := t.TempDir(), harness.FreeAddress(t)
 	credentials := filepath.Join(c.Dir, "north-1", "credentials") // A node's certificate is good for loopback, so it does for the proxy too.
@@ -195,7 +200,7 @@ func serve(t *testing.T, c *harness.Cluster, edits ...string) (url, log string) 
 	}
 	for i, region := range []string{"north", "south"} {
 		for n := 1; n <= 3; n++ {
-			changes = append(changes, fmt.Sprintf("10.0.%d.%d:7401", i+1, n), strings.TrimPrefix(c.URL(fmt.Sprint(region, "-", n)), "https://"))
+			changes = append(changes, fmt.Sprintf("10.0.%d.%d:7401", i+1, n), addressOf(fmt.Sprint(region, "-", n)))
 		}
 	}
 	shipped, err := os.ReadFile(harness.Path("deploy/nginx.conf"))

@@ -18,7 +18,7 @@ func TestBothProxiesMarkEveryWrite(t *testing.T) {
 	haproxy, err := os.ReadFile(harness.Path("deploy/haproxy.cfg"))
 	harness.Must(t, err)
 	nginxMarks := regexp.MustCompile(string(regexp.MustCompile(`~(\S+) \?1;`).FindSubmatch(nginx)[1]))
-	reads := regexp.MustCompile(`^/(Get|Read|List)`)
+	reads := regexp.MustCompile(`^/(Get|Read|List|Check)`)
 	for _, name := range []protoreflect.FullName{"homeward.v1.BetService", "homeward.v1.MarketService", "homeward.v1.AccountService"} {
 		service, err := protoregistry.GlobalFiles.FindDescriptorByName(name)
 		harness.Must(t, err)

@@ -1,0 +1,80 @@
+package nginx
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+// breaksWithin is the proxy's 3 s, and ample time for a busy machine.
+const breaksWithin = 9 * time.Second
+
+// oneNode is a proxy that sends every call to south-1.
+type oneNode struct {
+	*harness.Cluster
+	t    *testing.T
+	bets homewardv1connect.BetServiceClient
+}
+
+// serveOneNode returns once the proxy has an idle connection to the node.
+func serveOneNode(t *testing.T) oneNode {
+	c := harness.Start(t, rig.Options{Nodes: 1, TLS: true})
+	c.AwaitEveryCopy()
+	address := strings.TrimPrefix(c.URL("south-1"), "https://")
+	url, _ := serveAt(t, c, func(string) string { return address }, "server 10.0.1.", "# ", "server 10.0.2.2", "# ", "server 10.0.2.3", "# ")
+	transport := &http.Transport{TLSClientConfig: c.TLS(), ForceAttemptHTTP2: true}
+	t.Cleanup(transport.CloseIdleConnections)
+	p := oneNode{c, t, homewardv1connect.NewBetServiceClient(&http.Client{Transport: transport}, url, connect.WithGRPC())}
+	harness.Await(t, "the node's answer", func() error {
+		_, err := p.bets.GetBet(t.Context(), withToken(new(pb.GetBetRequest), c.Token))
+		return harness.Expect(connect.CodeOf(err) == connect.CodeInvalidArgument, "got %v", err)
+	})
+	return p
+}
+
+// openStream returns what sends an empty item on a new stream, and waits for its refusal or the stream's end.
+func (p oneNode) openStream() (send func() error) {
+	ctx, hangUp := context.WithCancel(p.t.Context())
+	stream := p.bets.PlaceBets(ctx)
+	stream.RequestHeader().Set("Authorization", "Bearer "+p.Token)
+	end := func() { hangUp(); _ = stream.CloseRequest() }
+	p.t.Cleanup(end)
+	return func() error {
+		silence := time.AfterFunc(breaksWithin, end)
+		_ = stream.Send(&pb.PlaceBetsRequest{Items: []*pb.Item{{}}}) // Receive says why.
+		_, err := stream.Receive()
+		harness.Must(p.t, harness.Expect(silence.Stop(), "the stream was silent for %v", breaksWithin))
+		return err
+	}
+}
+
+func TestAStreamBreaksIfItsNodeFallsSilent(t *testing.T) {
+	t.Parallel()
+	p := serveOneNode(t)
+	send := p.openStream()
+	harness.Must(t, send())
+	p.Fault("pause", "south")
+	harness.Await(t, "the stream to break", func() error { return harness.Expect(send() != nil, "it was answered") })
+}
+
+func TestAStreamThatIsOpenedToASilentNodeBreaks(t *testing.T) {
+	t.Parallel()
+	harness.Need(t, "nginx", "nginx", "/usr/sbin")
+	if knownissue.StillFails(t, "nginx-waits-for-a-silent-node", `the stream was silent`) {
+		return
+	}
+	p := serveOneNode(t)
+	p.Fault("pause", "south")
+	time.Sleep(time.Second) // A signal does not stop every thread at once.
+	harness.Must(t, harness.Expect(p.openStream()() != nil, "a paused node answered"))
+}
