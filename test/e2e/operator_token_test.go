@@ -104,6 +104,22 @@ func TestANodeThatJoinsAfterASalvageBringsBackNoOperator(t *testing.T) {
 	r.Fault("start", "north")
 	r.awaitAdmitted("north-1", "third", "CreateToken")
 	r.mustRefuseOperator("north-1", "CreateToken")
+
+	// Once the owners trust that hash, it outlasts a new disk. The one that none of them lists stays in doubt.
+	r.AwaitEveryCopy()
+	r.Fault("kill", "south")
+	configure(r.tokens["third"])
+	r.Fault("start", "south")
+	r.awaitAdmitted("south-1", "third", "CreateToken")
+	r.AwaitEveryCopy()
+	r.Fault("wipe", "north")
+	configure(r.tokens["operator"], r.tokens["third"])
+	r.Fault("start", "north")
+	r.awaitAdmitted("north-1", "admin", "ListTokens")
+	if admitted, err := r.admits("north-1", "third", r.calls["CreateToken"]); !admitted {
+		t.Errorf("a new disk doubts a token that was added after the salvage (%v)", err)
+	}
+	r.mustRefuseOperator("north-1", "CreateToken")
 }
 
 func TestAnOperatorsTokenIsRevokedWhileOnlySomeNodesListIt(t *testing.T) {

@@ -249,16 +249,20 @@ type Saved struct {
 	// Brought has the hashes of the configured tokens with which it joined, and of which the salvage that began Current
 	// knew nothing. Any may have been revoked in an earlier generation, so this node doubts them too.
 	Brought []string `json:",omitempty"`
+	// Trusted is only in an owner's offer, and never on a disk. It has the hashes of the configured tokens that
+	// the owner does not doubt. Those can administer the cluster already, so to doubt them elsewhere protects nothing.
+	Trusted []string `json:",omitempty"`
 }
 
-// Joining returns what an empty node saves as it takes an owner's plan, given the hashes in its configuration.
-func Joining(plan *Plan, configured []string) Saved {
+// Joining returns what an empty node saves as it takes an owner's offer, given the hashes in its configuration.
+func Joining(offer Saved, configured []string) Saved {
+	plan := offer.Current
 	s := Saved{Current: plan, Joined: true}
 	if plan.Kind != KindSalvaged {
 		return s
 	}
 	for _, t := range plan.Registry.Accepted(configured) {
-		if t.Role == registry.Steward {
+		if t.Role == registry.Steward && !slices.Contains(offer.Trusted, t.Hash) {
 			s.Brought = append(s.Brought, t.Hash)
 		}
 	}

@@ -43,7 +43,7 @@ type heardGeneration struct {
 }
 
 type offer struct {
-	plan        *generation.Plan
+	generation.Saved
 	from        topology.NodeID // The last to have made it.
 	since, last lease.Instant
 }
@@ -163,14 +163,14 @@ func (l *lineage) foreigners(now lease.Instant) (heard []Foreign) {
 }
 
 // offerPlan is called on each beat. owns says whether the node holds the lease of any shard.
-func (l *lineage) offerPlan(heard *neighbors, owns bool, now lease.Instant) {
+func (l *lineage) offerPlan(heard *neighbors, owns bool, tokens *registrar, now lease.Instant) {
 	for id := range heard.beating() {
 		last, offered := l.offeredAt[id]
 		if id == l.cfg.Self || heard.get(id).generation != 0 {
 			delete(l.offeredAt, id)
 		} else if owns && (!offered || now.Since(last) >= offerEvery) {
 			l.offeredAt[id] = now
-			l.out.Outbox.addPlan(id, l.Current)
+			l.out.Outbox.addPlan(id, l.Current, tokens.trustedOperators()...)
 		}
 	}
 }
@@ -184,19 +184,20 @@ func (l *lineage) receiveOffer(f *Frame, now lease.Instant) {
 	}
 	o, known := l.offers[plan.Generation]
 	if !known {
-		o = offer{plan: plan, since: now}
+		o = offer{Saved: generation.Saved{Current: plan}, since: now}
 	}
+	o.Trusted = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.Trusted, offered.Trusted))))
 	o.from, o.last = f.From.Node, now
 	l.offers[plan.Generation] = o
 }
 
-// soleOffer returns the plan of the one generation whose owners an empty node hears, or nil. If it hears two, the
+// soleOffer returns that of the one generation whose owners an empty node hears, or nil. If it hears two, the
 // operator has yet to stop the side that was given up, and only the operator knows which that is.
-func (l *lineage) soleOffer(now lease.Instant) *generation.Plan {
+func (l *lineage) soleOffer(now lease.Instant) *generation.Saved {
 	maps.DeleteFunc(l.offers, func(_ topology.Generation, o offer) bool { return now.Since(o.last) > 3*offerEvery })
 	for _, o := range l.offers {
 		if len(l.offers) == 1 && now.Since(o.since) >= weighOfferFor {
-			return o.plan
+			return &o.Saved
 		}
 	}
 	return nil
@@ -210,9 +211,10 @@ func (l *lineage) save(s generation.Saved) {
 }
 
 // join need not wait for the disk. The log keeps writes in order, so nothing that follows can outlast this one.
-func (n *Node) join(plan *generation.Plan) {
+func (n *Node) join(offered generation.Saved) {
+	plan := offered.Current
 	n.out.log(Info, "this node's disk is empty, so it joins the generation of the owners that it hears", "generation", plan.Generation.String())
-	n.lineage.save(generation.Joining(plan, n.cfg.TokenHashes))
+	n.lineage.save(generation.Joining(offered, n.cfg.TokenHashes))
 	n.neighbors.forgetOtherThan(plan.Generation)
 	for _, r := range n.replicas {
 		n.wake(r).Upkeep().Join(n.lineage.Start(r.ID(), n.cfg.Self))

@@ -105,6 +105,20 @@ func (g *registrar) setNewest(r *registry.Registry) {
 	}
 }
 
+// trustedOperators returns the hashes of the configured tokens that this node does not doubt.
+// It returns none in a cluster's first generation, where a node that joins doubts none either.
+func (g *registrar) trustedOperators() (hashes []string) {
+	if !g.newest.Inherited {
+		return nil
+	}
+	for _, t := range cmp.Or(g.inDoubt, g.doubtingBrought, g.newest).Accepted(g.cfg.TokenHashes) {
+		if t.Role == registry.Steward {
+			hashes = append(hashes, t.Hash)
+		}
+	}
+	return hashes
+}
+
 // ForTokens returns the registry by which callers are judged.
 func (v *RegistryView) ForTokens() *registry.Registry { return cmp.Or(v.inDoubt, v.Registry) }
 
