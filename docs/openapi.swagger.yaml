@@ -2213,6 +2213,10 @@ definitions:
       stopped:
         type: boolean
         description: One of those commands has stopped it. It neither votes nor answers.
+      registryLost:
+        type: boolean
+        description: Its homeward.registry was lost or damaged. Until it reaches the
+          registry's owner, it takes no part in a recovery or a salvage.
       archive:
         $ref: '#/definitions/Archive'
         description: Absent if its site has no store.

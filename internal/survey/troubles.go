@@ -206,7 +206,7 @@ func (e examination) shardsStopped() []Trouble {
 	return []Trouble{e.sparingTheSilent(Trouble{
 		Level:    Alarm,
 		Happened: Answer{words.Count(len(waiting), "shard") + " stopped", fmt.Sprintf("%s says: “%s”.", waiting[0].Name, waiting[0].Waiting)},
-		Do:       do,
+		Do:       e.mindingRegistries(do, remedy),
 		Remedy:   remedy,
 		Alert:    "HomewardShardsStopped",
 	})}

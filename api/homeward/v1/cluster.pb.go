@@ -361,6 +361,8 @@ type GetStatusResponse struct {
 	NextGeneration *Generation `protobuf:"bytes,32,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
 	// One of those commands has stopped it. It neither votes nor answers.
 	Stopped bool `protobuf:"varint,33,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Its homeward.registry was lost or damaged. Until it reaches the registry's owner, it takes no part in a recovery or a salvage.
+	RegistryLost bool `protobuf:"varint,67,opt,name=registry_lost,json=registryLost,proto3" json:"registry_lost,omitempty"`
 	// Absent if its site has no store.
 	Archive *Archive `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Since the start of the last backup that it was told is saved. Absent if it has heard of none since it started.
@@ -570,6 +572,13 @@ func (x *GetStatusResponse) GetNextGeneration() *Generation {
 func (x *GetStatusResponse) GetStopped() bool {
 	if x != nil {
 		return x.Stopped
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetRegistryLost() bool {
+	if x != nil {
+		return x.RegistryLost
 	}
 	return false
 }
@@ -2238,7 +2247,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xaf\b\n" +
+	"routesOnly\"\xd4\b\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -2269,7 +2278,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x18\x1f \x01(\v2\x17.homeward.v1.GenerationR\n" +
 	"generation\x12@\n" +
 	"\x0fnext_generation\x18  \x01(\v2\x17.homeward.v1.GenerationR\x0enextGeneration\x12\x18\n" +
-	"\astopped\x18! \x01(\bR\astopped\x12.\n" +
+	"\astopped\x18! \x01(\bR\astopped\x12#\n" +
+	"\rregistry_lost\x18C \x01(\bR\fregistryLost\x12.\n" +
 	"\aarchive\x18( \x01(\v2\x14.homeward.v1.ArchiveR\aarchive\x128\n" +
 	"\n" +
 	"backup_age\x18) \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\"W\n" +

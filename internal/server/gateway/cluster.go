@@ -68,6 +68,7 @@ func EncodeStatus(status node.Status, routesOnly bool) *pb.GetStatusResponse {
 		m.Disk = encodeDisk(status.Disk)
 		m.Speed = encodeSpeed(status.Condition)
 		m.NotReady = status.NotReady
+		m.RegistryLost = status.RegistryLost
 		m.Origin = originOf(status.Plan, status.Origin)
 		m.Generation, m.NextGeneration, m.Stopped = encodeGeneration(status.Plan), encodeGeneration(status.Next), status.Stopped
 		for _, foreign := range status.Foreign {
