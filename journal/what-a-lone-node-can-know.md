@@ -17,6 +17,17 @@ To refuse the token in one is to refuse a good token in the other. So each case 
 
 The minute in the third row is also the exception to "a resolve that finds a record always answers". To drop either exception is to make the other unlimited.
 
+## The tests that hold each bound
+| Bound | Test |
+| --- | --- |
+| An empty node, which is a known issue | `TestAnEmptyNodeObeysNoRevokedOperator` |
+| It takes two tokens | `TestANodeThatMissedARevocationObeysNoRevokedOperator` |
+| Tokens are used 55 s into a cut, and not 61 s into it | `TestANodeThatStaysCutOffStopsUsingItsTokensAfterAMinute`, `TestAStreamEndsOnceItsNodeCannotVouchForAnyToken` |
+| The command fails while a node is cut off or frozen | `TestARevokedTokenChangesNothingThroughANodeThatMissedIt`, `TestAFrozenNodeAnswersNoLocalReadForARevokedToken` |
+| Only the nodes that it names take bets, and only until they hear | `TestARevokedTokenBetsOnlyWhereAndWhileTheCommandSaysThatItMay` |
+| After a salvage, only the status | `TestEveryCallByEveryHolderAtANodeInEveryState` |
+| A removed node comes back only if it takes part, and only to drain | `TestARemovedNodeThatTakesPartInASalvageComesBackOnlyToDrain` |
+
 ## Options
 | Option | Built | Verdict |
 | --- | --- | --- |
@@ -29,8 +40,8 @@ The minute in the third row is also the exception to "a resolve that finds a rec
 
 ## Its neighbours
 - **A removed node that takes part in a salvage comes back, as draining.** It may have the best log that is left, and only the operator can start it and have it take part. To refuse it would lose those bets.
-- **No one certificate can be revoked.** A list would reach only the nodes that are in touch, and those already refuse a removed node. For the rest, [replace the authority](../docs/security.md#replace-the-authority).
-- **A flood from a node's own address delays that node's return.** Until a handshake ends, a peer knows only the address and the hint from `ca.crt`. Telling the two apart sooner needs a secret that all nodes share and no client has, with its own rotation. We did not build that, nor limits on a token's CPU and bandwidth.
+- **[No one certificate can be revoked](bugs/one-certificate-cannot-be-revoked.md).** A list would reach only the nodes that are in touch, and those already refuse a removed node. For the rest, [replace the authority](../docs/security.md#replace-the-authority).
+- **[A flood from a node's own address](bugs/a-flood-from-a-nodes-address.md) delays that node's return.** Until a handshake ends, a peer knows only the address and the hint from `ca.crt`. Telling the two apart sooner needs a secret that all nodes share and no client has, with its own rotation. We did not build that, nor limits on a token's CPU and bandwidth.
 
 ## What should make us decide again
 A key service outside the cluster, which every node can be required to reach.

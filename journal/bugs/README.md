@@ -32,6 +32,9 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)
+- [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
+- [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
+- [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -319,6 +322,7 @@ These, and all below, are mended.
 - [A narrow path was given a whole crowd of bets, or the same ones twice](a-narrow-path-is-flooded.md)
 - [A witness was elected again and again, since only slow nodes got its log](a-witness-is-elected-again-and-again.md)
 - [An owner that was restarted handed nothing over across a long path](a-restart-hands-nothing-over-a-long-path.md)
+- [Behind nginx, a stream stayed silent for two minutes after its node died](a-stream-hangs-behind-nginx.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
@@ -385,6 +389,7 @@ These, and all below, are mended.
 - [An early answer in HTTP/2 hid a fault in the rest of its request](an-early-answer-hides-a-fault.md)
 - [A revocation went to a node that was cut off](a-revocation-goes-to-a-cut-off-node.md)
 - [An operator's token could not be revoked once one node had dropped it](a-token-that-one-node-lacks-is-not-revoked.md)
+- [After a salvage, a new disk put a new operator's token in doubt](a-new-disk-doubts-a-new-operator.md)
 
 ## Commands and repairs
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
@@ -506,6 +511,7 @@ These, and all below, are mended.
 - [The alerts, the console and the exit code each had a verdict of their own](alerts-judge-for-themselves.md)
 - [`status` advised a `recover` that was refused, and a restore that gave up more than a salvage](advice-that-cannot-be-followed.md)
 - [A node that had met a second ledger passed for any dead node](a-fork-passes-for-a-dead-node.md)
+- [`status` advised a `recover` that a node with a lost registry refused](status-advises-a-recover-that-is-refused.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

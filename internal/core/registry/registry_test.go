@@ -128,6 +128,17 @@ func TestANewGenerationKeepsNodesAndRevocationsAndNoToken(t *testing.T) {
 	}
 }
 
+func TestARemovedNodeThatTakesPartInASalvageComesBackOnlyToDrain(t *testing.T) {
+	r := Founding("c", []topology.NodeID{north1})
+	r.setNode(Node{ID: north2, State: Removed})
+	if got := r.WithGuest(Node{ID: north1}).Successor(Token{}); got.Node(north1).State != Active || got.Node(north2).State != Removed {
+		t.Errorf("if it takes no part, the nodes are %v", got.Nodes)
+	}
+	if got := r.WithGuest(Node{ID: north2}).Successor(Token{}); got.Node(north2).State != Draining {
+		t.Errorf("if it takes part, the nodes are %v", got.Nodes)
+	}
+}
+
 func TestAnOldReturnOfARegionMeansWhatItDid(t *testing.T) {
 	for inForce, recalls := range map[protocol.Version]bool{recallsSince - 1: false, recallsSince: true} {
 		r := &Registry{Cluster: "c", Protocol: inForce}

@@ -94,6 +94,27 @@ func TestARevocationFailsWhileAShardRunsWhereItNoLongerBelongs(t *testing.T) {
 	}
 }
 
+// Those who are cut off are a majority of one shard, and not of the registry's.
+func TestARevokedTokenBetsOnlyWhereAndWhileTheCommandSaysThatItMay(t *testing.T) {
+	s := withStolenToken(t, "2+2+1 extra")
+	s.play("cut north-2,south-2,witness from north-1,north-3,south-1,south-3\nrun 3s")
+	said, away := fmt.Sprint(s.revoke("north-1")), s.nodes("north-2,south-2,witness")
+	if !strings.Contains(said, "may take bets") {
+		t.Errorf("the command said: %s", said)
+	}
+	for _, n := range s.c.where((*machine).up) {
+		takes := holdsTokenLease(n) && slices.Contains(n.process.host.Registry().Tokens, stolenToken)
+		if takes != slices.Contains(away, n) || takes && !strings.Contains(said, n.id.String()) {
+			t.Errorf("%v takes writes with the token: %v, and the command said: %s", n.id, takes, said)
+		}
+	}
+	s.play("heal all\nrun 3s")
+	s.must(s.confirmRevocations("north-1"))
+	s.requireNoLeaseOnStolenToken()
+	s.betWith(stolenToken, "late", away[0])
+	s.requireNoRecord("late")
+}
+
 // Of those who should keep each shard only the witness is left. But north-1 is still a voter, so bets, and a recovery, can go on.
 func TestAMajorityOfVotersRenewsTheLeaseOnTokensInTheMiddleOfAMove(t *testing.T) {
 	s := withStolenToken(t, "1+1+1")

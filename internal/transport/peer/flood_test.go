@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // floodSize is more connections than may be in their handshake at once.
@@ -81,6 +82,17 @@ func TestAFloodEvictsOnlyItsOwnHandshakes(t *testing.T) {
 	}
 	if hs.limit > maxHandshakes || hs.count != hs.limit || evicted != 19*hs.limit+2 {
 		t.Errorf("%d handshakes are held, and %d were evicted", hs.count, evicted)
+	}
+}
+
+func TestAFloodWithTheHintFromAPeersOwnAddressSparesItsHandshake(t *testing.T) {
+	if knownissue.StillFails(t, "a-flood-from-a-nodes-address", "the peer was evicted") {
+		return
+	}
+	hs := newHandshakes()
+	hs.markHinted(hs.begin("10.0.0.1", func() { t.Error("the peer was evicted") }))
+	for range 50 * hs.limit {
+		hs.markHinted(hs.begin("10.0.0.1", func() {}))
 	}
 }
 

@@ -3,8 +3,10 @@ package peer
 import (
 	"crypto/tls"
 	"io"
+	"sync/atomic"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
@@ -81,4 +83,32 @@ func TestDroppingAnAuthorityCutsOffWhoeverDependsOnIt(t *testing.T) {
 	p.eventually("North sends South nothing", func() bool { return !n.Send(south, Live, nil) })
 	p.eventually("South can send North nothing", func() bool { return !s.Send(north, Live, nil) })
 	p.eventually("North says why", n.logged("unknown authority"))
+}
+
+func TestACertificateThatWasReplacedIsRefused(t *testing.T) {
+	if knownissue.StillFails(t, "one-certificate-cannot-be-revoked", "the replaced key still gets in") {
+		return
+	}
+	p := newPair(t, 0)
+	n, leaked := p.start(north, 1), p.credentials(south).ForPeer()
+	for _, node := range p.config.Nodes {
+		p.must(bootstrap.Issue(p.dir, p.config, node, bootstrap.DefaultLifetime))
+	}
+	_, err := n.opts.Credentials.Reload()
+	p.must(err)
+
+	leaked.InsecureSkipVerify = true
+	c, err := tls.Dial("tcp", p.config.Nodes[0].PeerListen, leaked)
+	p.must(err)
+	defer c.Close()
+	c.Write(withForgedFrame(n.helloAsSouth()))
+	var hungUp atomic.Bool
+	go func() {
+		io.Copy(io.Discard, c)
+		hungUp.Store(true)
+	}()
+	p.eventually("North hangs up, or takes the frame", func() bool { return hungUp.Load() || n.has("forged") })
+	if n.has("forged") {
+		t.Error("the replaced key still gets in")
+	}
 }
