@@ -137,6 +137,9 @@ func (b *book) checkAnswer(r *request, rec *history.Record) {
 	case history.OK:
 		answer := &r.Record
 		if b.check(Kept, rec != nil, func() string { return fmt.Sprintf("%s was answered, and is not in the ledger", describe(answer)) }) {
+			if b.sent.beforeStops[r.machine] {
+				answer.BeginsStop, answer.EndsStop = rec.BeginsStop, rec.EndsStop
+			}
 			b.check(SameAnswer, *answer == *rec, func() string {
 				return fmt.Sprintf("the answer was %s, but the ledger has %s", describe(answer), describe(rec))
 			})

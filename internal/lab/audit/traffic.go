@@ -27,12 +27,13 @@ func groupOf(account string) int { return int(maphash.String(groupSeed, account)
 
 // traffic is the histories of all machines, merged, and sorted by market and by funded account.
 type traffic struct {
-	start     time.Time       // Of the first history.
-	offsets   []time.Duration // For each machine, when its history started.
-	chunks    []chunk
-	byMarket  map[string][]ref
-	created   map[string]bool
-	byAccount [accountGroups][]ref // All that name a funded account.
+	start       time.Time       // Of the first history.
+	offsets     []time.Duration // For each machine, when its history started.
+	beforeStops []bool          // Likewise, History.BeforeStops.
+	chunks      []chunk
+	byMarket    map[string][]ref
+	created     map[string]bool
+	byAccount   [accountGroups][]ref // All that name a funded account.
 
 	requests, unanswered int64
 	inDoubt              []history.Key // Of the unanswered requests that a resolve can settle.
@@ -69,6 +70,7 @@ func (t *traffic) add(h *history.History) {
 		t.chunks = append(t.chunks, chunk{c, len(t.offsets)})
 	}
 	t.offsets = append(t.offsets, h.Start().Sub(t.start))
+	t.beforeStops = append(t.beforeStops, h.BeforeStops)
 
 	shares := make([]traffic, min(runtime.GOMAXPROCS(0), maxSorters))
 	var wg sync.WaitGroup

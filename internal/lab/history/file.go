@@ -14,7 +14,10 @@ import (
 // A file is the magic line and then blocks: a kind, a length, the bytes, and a
 // checksum of all three. The last block says when the history began and how
 // many blocks came before, so a file that lost any is never taken for whole.
-const magic = "homeward history 3\n"
+const magic = "homeward history 4\n"
+
+// magicBeforeStops begins a file that is laid out the same, by a load that knew no Record.BeginsStop or Record.EndsStop.
+const magicBeforeStops = "homeward history 3\n"
 
 const (
 	blockEntries = iota + 1
@@ -42,7 +45,11 @@ func (h *History) Save(path string) error {
 
 func (h *History) write(to io.Writer) error {
 	w := bufio.NewWriter(to) // It keeps its first error for Flush.
-	w.WriteString(magic)
+	if h.BeforeStops {
+		w.WriteString(magicBeforeStops)
+	} else {
+		w.WriteString(magic)
+	}
 	chunks, faults := h.Chunks(), h.Faults()
 	for _, c := range chunks {
 		writeBlock(w, blockEntries, c.packed)
@@ -82,10 +89,11 @@ func Load(path string) (*History, error) {
 
 func read(from io.Reader) (*History, error) {
 	var first [len(magic)]byte
-	if n, _ := io.ReadFull(from, first[:]); string(first[:n]) != magic[:n] { // If it ends here, the first block is found missing.
+	n, _ := io.ReadFull(from, first[:])
+	h := &History{BeforeStops: string(first[:]) == magicBeforeStops}
+	if !h.BeforeStops && string(first[:n]) != magic[:n] { // If it ends here, the first block is found missing.
 		return nil, errors.New("this is not a history in a format that this version knows: write one with homeward load")
 	}
-	h := new(History)
 	for blocks := uint64(0); ; blocks++ {
 		kind, body, err := readBlock(from)
 		if err != nil {

@@ -28,6 +28,9 @@ const (
 // History is what the clients of one machine saw, timed by one monotonic
 // clock. It is safe for concurrent use.
 type History struct {
+	// BeforeStops means that an earlier release wrote it, and left Record.BeginsStop and Record.EndsStop out of its answers.
+	BeforeStops bool
+
 	start   time.Time
 	buffers [buffers]buffer
 
