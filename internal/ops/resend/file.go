@@ -6,6 +6,7 @@ package resend
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ const (
 	// Header names the columns that a file must have. A release needs bet_request_id and cause too.
 	Header = "kind,market,account,request_id,amount"
 	// Kinds lists what a line may be.
-	Kinds = "close, suspend, exclude, freeze, deposit, release, payout or withdrawal"
+	Kinds = "close, void, suspend, exclude, freeze, deposit, release, payout or withdrawal"
 )
 
 var table = input.Table{Columns: strings.Split(Header, ","), Optional: []string{"bet_request_id", "cause", "outcome"}, Figure: "amount"}
@@ -85,9 +86,12 @@ func (r row) parse() (request client.Request, err error) {
 			return nil, err
 		}
 	}
+	if r.kind == "void" { // The command makes up its request ids, so the operator may have none.
+		r.requestID = cmp.Or(r.requestID, "resent-void")
+	}
 	check := ledger.Request{Key: ledger.Key{Market: r.market, Account: r.account, RequestID: r.requestID}, Amount: amount}
 	switch r.kind {
-	case "close":
+	case "close", "void":
 		check.Op, check.Status = ledger.SetStatus, ledger.Closed
 		request = client.StatusChange{Market: r.market, RequestID: r.requestID, Status: client.Closed}
 	case "suspend":

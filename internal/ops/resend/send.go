@@ -29,13 +29,15 @@ func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool
 		return func(ctx context.Context) error { return s.send(ctx, s.requests(kinds...)) }
 	}
 	for _, step := range []func(context.Context) error{
+		s.checkVoids,
 		s.checkHold,
 		s.findLookalikes,
 		s.checkMarkets,
 		s.checkExclusions,
-		send("close", "suspend", "exclude", "deposit"), // Plain accounts can bet as soon as the halt ends.
+		send("close", "void", "suspend", "exclude", "deposit"), // Plain accounts can bet as soon as the halt ends.
 		s.endHalts, // No money leaves a market or an account until then.
 		s.release,  // A payout could take the escrow that one of these needs.
+		s.void,     // It would leave nothing for a release.
 		s.checkPayees,
 		send("payout"),
 		s.withdraw,     // It may need all the money above.
@@ -104,6 +106,15 @@ func (s *sender) release(ctx context.Context) error {
 		return err
 	}
 	return s.send(ctx, byAll[true])
+}
+
+// void gives back what is left of every bet, on markets that its lines have already closed.
+func (s *sender) void(ctx context.Context) error {
+	for _, request := range s.requests("void") {
+		_, err := s.client.VoidMarket(ctx, keyOf(request).Market, nil)
+		s.fault(keyOf(request), err)
+	}
+	return nil
 }
 
 func (s *sender) send(ctx context.Context, requests []client.Request) error {
@@ -242,7 +253,8 @@ func (s *sender) checkAccounts(ctx context.Context, lost map[string][]client.Wit
 		}
 		switch first := lost[account][0].Key(); {
 		case r.Account.GetBalance()+r.Account.GetHeld() < sum: // What is held is about to be refunded.
-			s.fault(first, fmt.Errorf("%s has %d, and its lost withdrawals come to %d: add the deposits and payouts that paid for them, or a deposit that writes the rest off",
+			s.fault(first, fmt.Errorf("%s has %d, and its lost withdrawals come to %d: add a line for each deposit, payout, release and void that paid for them. "+
+				"Write the rest off with a deposit only if the file has them all, or the account gets that money twice",
 				account, r.Account.GetBalance()-r.Account.GetDebt(), sum))
 		case r.Account.Status == client.AccountFrozen:
 			s.fault(first, isFrozen(account))

@@ -197,3 +197,32 @@ func TestResendKeepsTheKeysOfLinesWhoseMarketOrAccountWasLost(t *testing.T) {
 	b.command(succeeds, b.resend(lost+"deposit,,north.house,float,1,,\n"))
 	b.awaitBalance("north.house", 6)
 }
+
+func TestResendMakesALostVoidBeforeTheWithdrawalThatItPaidFor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a salvage")
+	}
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
+	name := b.nameIn("north/0") // Of the market, and of the account.
+	b.create(name)
+	b.accept(client.Deposit{Account: name, RequestID: "card", Amount: 1000})
+	b.accept(bet(name, name, "b", 1000))
+	b.accept(client.Release{Market: name, Account: name, RequestID: "part", BetRequestID: "b", Cause: client.Lapsed, Amount: 1}) // So the account has heard of the bet.
+	b.AwaitEveryCopy()
+	b.Fault("kill", "south-1")
+	b.command(succeeds, "market void --yes "+name)
+	b.accept(client.Withdrawal{Account: name, RequestID: "bank", Amount: 1000})
+	b.salvageWithoutNorth()
+
+	withdrawal, void := everyColumn+"withdrawal,,"+name+",bank,1000,,\n", "void,"+name+",,,,,\n"
+	b.command(fails, b.resend(withdrawal+void+"payout,"+name+","+name+",win,5,,\n"), "line 4: line 3 voids its market")
+	b.command(fails, b.resend(withdrawal), "release and void that paid for them")
+	for range 2 {
+		b.command(succeeds, b.resend(withdrawal+void))
+	}
+	b.command(succeeds, "market void --yes "+name)
+	if a := b.account(name); a.Balance != 0 || a.Debt != 0 {
+		t.Errorf("the account ends as %v", a)
+	}
+	b.command(succeeds, "books check")
+}
