@@ -2,6 +2,7 @@ package generation
 
 import (
 	"math"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -46,21 +47,41 @@ func isAcceptedBet(r *ledger.Record) bool {
 
 // lookBack returns the newest time among the records that it reads, which it does until it has found one that it seeks.
 // It passes over halts, and over times that have yet to come. After a clock that ran ahead, a market repeats such a time, in the bets
-// that are lost too. So no record counts as later than the clock of the owner that decided it.
+// that are lost too. So no record counts as later than the clock of the owner that decided it, or of any entry after it.
 func lookBack(first, last uint64, now ledger.Micros, read func(uint64) (shard.Entry, error), seeks func(*ledger.Record) bool) (newest ledger.Micros, found bool, err error) {
+	later := laterClocks{now: now, earliest: math.MaxInt64}
 	for index := last; !found && err == nil && index >= max(first, 1) && last-index < maxLookBack; index-- {
 		var e shard.Entry
 		var clock ledger.Micros
 		if e, err = read(index); err == nil {
 			clock, err = ledger.ClockOf(e.Batch())
 		}
-		if err == nil && e.Batch() != nil {
+		if err == nil && e.Batch() != nil && !later.showFast(clock) {
 			err = ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) {
-				if at := min(r.DecidedAt, clock); !r.IsOfHalt() && at <= now {
+				if at := min(r.DecidedAt, later.earliest); !r.IsOfHalt() && at <= now {
 					newest, found = max(newest, at), found || seeks(r)
 				}
 			})
 		}
 	}
 	return newest, found, err
+}
+
+// commandTime is more than a command takes from reading its clock to stopping the shards, which may take bets meanwhile.
+const commandTime = ledger.Micros(time.Minute / time.Microsecond)
+
+// laterClocks is what the entries after some place in a log show of the time before it.
+type laterClocks struct {
+	now, earliest ledger.Micros
+	lead          ledger.Micros // The clock of the next entry was fast by at least this much.
+}
+
+// showFast takes each entry's clock, from the last. A clock that is an hour fast has also written times that have come by now, and look true.
+// It can have been right only before a leap of as much as it is known to have led by.
+func (l *laterClocks) showFast(clock ledger.Micros) bool {
+	if l.earliest-clock >= l.lead {
+		l.lead = 0
+	}
+	l.lead, l.earliest = max(l.lead, max(clock-l.now, 0)-commandTime), min(l.earliest, clock)
+	return l.lead > 0
 }

@@ -64,7 +64,27 @@ func TestWhatDatesAShard(t *testing.T) {
 	}
 }
 
-// The owner's clock says 50 at the true time 1. A later owner, whose clock is right, takes a bet at time 2, and that is lost.
+func TestAClockThatTheLogShowsToBeFastDatesNothing(t *testing.T) {
+	const minute = 60e6
+	for name, c := range map[string]struct {
+		clocks []ledger.Micros // In minutes. The command runs at 100.
+		want   ledger.Micros
+	}{
+		"it leapt by an hour":            {[]ledger.Micros{29, 30, 91, 99, 105, 120}, 30},
+		"it always was":                  {[]ledger.Micros{91, 99, 105, 120}, 0},
+		"bets came as the command began": {[]ledger.Micros{99, 100, 101}, 100},
+	} {
+		read := func(index uint64) (shard.Entry, error) {
+			rec := ledger.Record{Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: ledger.Aborted, DecidedAt: c.clocks[index-1] * minute}
+			return shard.Link(shard.Root, 1, batchOf(rec)), nil
+		}
+		if got, err := NewestRecord(nil, Request{First: 1, Last: uint64(len(c.clocks)), Now: 100 * minute}, read); got != c.want*minute || err != nil {
+			t.Errorf("%s: it is verified through minute %d, with error %v", name, got/minute, err)
+		}
+	}
+}
+
+// Most voters' clocks say 50 at the true time 1. They are set right, and a bet is taken at time 2, and lost.
 func TestAFastClockDatesNoShardAfterABetThatItLacks(t *testing.T) {
 	if knownissue.StillFails(t, "a-fast-clock-dates-a-log-too-late", "verified through 50") {
 		return

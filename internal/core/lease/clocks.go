@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,16 +55,20 @@ func (cs WallClocks) Outvoted(members quorum.Members, node topology.NodeID) bool
 	return !cs.Agreed(members, node) && slices.ContainsFunc(cs, func(c WallClock) bool { return cs.Agreed(members, c.Node) })
 }
 
-// Median returns the middle clock's time since 1970. Of two middle ones it takes the earlier:
-// a market's timestamps never decrease, so one from the future would be repeated on every
-// later record.
-func (cs WallClocks) Median(now Instant) time.Duration {
-	offsets := make([]time.Duration, len(cs))
-	for i, c := range cs {
-		offsets[i] = c.Offset
+// Reached returns the latest time since 1970 that the clocks of a majority of the voters are known to have reached, or else the earliest clock's.
+// The middle of those that were read would not do: with one region dead, the other's two fast clocks would outweigh the witness.
+// A time from the future is repeated on a market's later records, and would have a salvage call a log verified past bets that it lacks.
+func (cs WallClocks) Reached(members quorum.Members, now Instant) time.Duration {
+	latestFirst := slices.SortedFunc(slices.Values(cs), func(a, b WallClock) int { return cmp.Compare(b.Offset, a.Offset) })
+	count := 1
+	isAmongThem := func(n topology.NodeID) bool {
+		_, found := WallClocks(latestFirst[:count]).of(n)
+		return found
 	}
-	slices.Sort(offsets)
-	return offsets[(len(offsets)-1)/2] + time.Duration(now)
+	for count < len(cs) && !members.Majority(isAmongThem) {
+		count++
+	}
+	return latestFirst[count-1].Offset + time.Duration(now)
 }
 
 func (cs WallClocks) of(node topology.NodeID) (WallClock, bool) {

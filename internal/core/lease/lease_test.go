@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -179,15 +180,35 @@ func TestOnlyAClockThatAMajorityAgreesWithCounts(t *testing.T) {
 	if clocks.Agreed(five, n1) || !clocks.Outvoted(five, n1) || !clocks.Agreed(five, s1) || clocks.Outvoted(five, s2) {
 		t.Error("a whole region's clocks outweighed the other three")
 	}
-	if got := clocks.Median(5); got != ClockTolerance+5 {
+	if got := clocks.Reached(five, 5); got != ClockTolerance+5 {
 		t.Errorf("the median is %v", got)
 	}
-	if split := clocks[:4]; split.Agreed(five, s1) || split.Outvoted(five, n1) || split.Median(0) != ClockTolerance {
+	if split := clocks[:4]; split.Agreed(five, s1) || split.Outvoted(five, n1) || split.Reached(five, 0) != ClockTolerance {
 		t.Error("two against two is no majority")
 	}
 	slow := WallClocks{clock(n1, 0), clock(n2, 0), {Node: s1, Offset: -time.Second, Delay: time.Second}}
 	if !slow.Agreed(five, n1) {
 		t.Error("a slow link passed for a wrong clock")
+	}
+}
+
+func TestNoMinorityOfFastClocksDatesARecord(t *testing.T) {
+	nodes := []topology.NodeID{n1, n2, s1, s2, w1}
+	for fast := range uint(1 << len(nodes)) {
+		for read := range uint(1 << len(nodes)) {
+			if bits.OnesCount(fast) > 2 || bits.OnesCount(read) < 3 { // An owner hears a majority.
+				continue
+			}
+			var clocks WallClocks
+			for i, n := range nodes {
+				if read>>i&1 == 1 {
+					clocks = append(clocks, WallClock{Node: n, Offset: time.Duration(fast>>i&1) * time.Hour})
+				}
+			}
+			if got := clocks.Reached(five, 0); got != 0 {
+				t.Errorf("%v give a time that is %v ahead", clocks, got)
+			}
+		}
 	}
 }
 
