@@ -22,7 +22,7 @@ Replicas already answer each renewal with a report, so the report now carries th
   round trip of the renewal. Without that allowance, a slow link would pass for a wrong clock. The 250 ms is a choice, not a measurement.
 - No site is a majority, so a region whose clocks are all wrong together is outvoted too. Its shards stay away until they are right.
 - An owner hands over only if some other clock has a majority. If none has, one owner is as good as another.
-- Records of a disputed owner are stamped with the median of the clocks, and of two the earlier. A market's `decidedAt` never decreases,
+- Records of a disputed owner are stamped with the latest time that most voters' clocks have reached. [The median would not do](bugs/a-fast-clock-dates-a-log-too-late.md). A market's `decidedAt` never decreases,
   so one stamp that was too late would stay until the true time caught up.
 
 `status`, the console, `homeward_shards_clock_disputed` and an alert show a disputed owner.

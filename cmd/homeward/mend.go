@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -50,7 +51,9 @@ whichever backup or store has it, and exits 1 if any is left.`,
 		}
 		for _, p := range patches {
 			outcome := "mended"
-			if p.Err != nil {
+			if errors.Is(p.Err, operate.ErrUnlisted) {
+				outcome, err = "not checked", cmp.Or(err, p.Err)
+			} else if p.Err != nil {
 				outcome, err = "not mended: "+p.Err.Error(), errors.New("some entries are still damaged: try another backup")
 			}
 			fmt.Fprintf(w, "%v, entries %d to %d of %v: %s\n", p.Node, p.First, p.Last, p.Shard, outcome)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -146,8 +145,10 @@ func printGivenUp(w io.Writer, names []string) {
 // describeGone gives the entries that a shard is known to lack.
 func describeGone(s generation.ShardPlan, found generation.Survey) string {
 	var gone []string
-	if slices.Contains(found.Unstored, s.Shard) {
-		gone = append(gone, "the oldest (evicted)")
+	for _, h := range found.Unstored {
+		if h.Shard == s.Shard {
+			gone = append(gone, fmt.Sprintf("%d to %d (evicted)", h.First, h.Last))
+		}
 	}
 	for _, h := range found.Unreadable {
 		if h.Shard == s.Shard {

@@ -2,7 +2,6 @@ package survey
 
 import (
 	"slices"
-	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
@@ -15,18 +14,6 @@ func (s *Survey) FurthestLog(shard string) (index, epoch uint64) {
 		index, epoch = max(index, r.Last), max(epoch, r.LastEpoch)
 	}
 	return index, epoch
-}
-
-// Unlisted names a node that has evicted volumes, misses none, and has not looked for them all within some time.
-func (s *Survey) Unlisted(within time.Duration) (name string) {
-	for _, shard := range s.Shards {
-		for n, held := range s.holdings(shard) {
-			if held.EvictedBytes > 0 && held.FirstLost == 0 && (held.ListedAgo == nil || held.ListedAgo.AsDuration() > within) {
-				return n.Name
-			}
-		}
-	}
-	return ""
 }
 
 // MissesVolumes reports whether any node has evicted one that it has not seen in its store. It may yet get that from the other region.

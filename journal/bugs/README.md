@@ -91,6 +91,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A file that joined an original and its reformatted copy paid twice](a-joined-file-pays-twice.md)
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
+- [`recover` took a slow link for a dead store, and read a slow store for 43 s](recover-times-a-store-from-afar.md)
+- [`books resend` advised a write-off that returned a stake twice](resend-advises-paying-a-void-twice.md)
 These, and all below, are mended.
 
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -512,6 +514,10 @@ These, and all below, are mended.
 - [`status` advised a `recover` that was refused, and a restore that gave up more than a salvage](advice-that-cannot-be-followed.md)
 - [A node that had met a second ledger passed for any dead node](a-fork-passes-for-a-dead-node.md)
 - [`status` advised a `recover` that a node with a lost registry refused](status-advises-a-recover-that-is-refused.md)
+- [`mend` and a salvage said nothing of a volume that no node had yet missed](an-unmissed-volume-goes-unmentioned.md)
+- [`recover` failed beside an abandoned salvage, or a node that had just caught up](recover-refuses-what-it-should-do.md)
+- [A salvage saved the old admin token as the operator's](a-salvage-saves-the-wrong-operators-token.md)
+- [A node that a salvage had given up went on rewriting its disk](a-given-up-node-packs-its-log.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
@@ -519,3 +525,4 @@ These, and all below, are mended.
 - [Checks that failed by chance, or could not fail](checks-that-failed-by-chance.md)
 - [The referee forgot the first of two salvages](the-referee-forgets-the-first-salvage.md)
 - [The upgrade tests failed when a revoked token's bet took two attempts](a-test-wants-a-denial-at-the-first-attempt.md)
+- [`audit` reported broken promises for a load that ran through the upgrade](audit-fails-an-old-history.md)

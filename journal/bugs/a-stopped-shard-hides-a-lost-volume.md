@@ -1,6 +1,6 @@
 # Before a salvage, `mend` missed a lost volume and exited 0
 
-**Mended.** Two short windows remain, which are among [the known issues](../../docs/known-issues.md#have-no-test-yet).
+**Mended.** It left two short windows, which [a later fix](an-unmissed-volume-goes-unmentioned.md) closed.
 
 ## How it showed
 An independent test took a volume from both stores, wiped North and the witness, and restarted South. After 45 s `mend` found nothing to do, and the salvage's plan listed nothing as gone.

@@ -40,7 +40,7 @@ var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"AddNode DrainNode RemoveNode EmptyRegion ReturnRegion Restart CheckRestart CreateToken ListTokens RevokeToken ListActions", "operator", ""},
 	{"Recover", "operator", "operator admin both"},
 	{"Obey peek date", "operator doubted", "operator doubted admin both"},
-	{"flank fill release", "operator", "operator admin both"},
+	{"seek flank fill release", "operator", "operator admin both"},
 	{"stop save extend apply", "operator", "founder both"},
 	{"read list fetch", "", "both"},
 }

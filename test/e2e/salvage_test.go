@@ -106,6 +106,7 @@ func TestASalvageReopensNothingAndIsToldForEver(t *testing.T) {
 type dyingKeyring struct{ devdir.Keyring }
 
 func (dyingKeyring) Adopt(context.Context, string) error { return errors.New("killed") }
+func (dyingKeyring) Renew(context.Context, string) error { return errors.New("killed") }
 
 func TestASalvageThatIsCutShortIsFinishedByDoingWhatTheStatusSays(t *testing.T) {
 	skipIfShort(t)

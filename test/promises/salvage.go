@@ -1,9 +1,12 @@
 package main
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -267,6 +270,17 @@ func (c *Case) idsOnDisk(node string) map[string]bool {
 	return ids
 }
 
+// ledgerFiles gives the sum of every file in a node's log and volumes.
+func (c *Case) ledgerFiles(node string) map[string][sha256.Size]byte {
+	sums := map[string][sha256.Size]byte{}
+	volumes, _ := filepath.Glob(filepath.Join(c.home(node), "data/shard-volumes/*/*"))
+	for _, path := range append(c.segments(node), volumes...) {
+		text, _ := os.ReadFile(path)
+		sums[path] = sha256.Sum256(text)
+	}
+	return sums
+}
+
 // rememberDisks notes the answered bets that are on the disks of the region which a salvage has just given up.
 func (c *Case) rememberDisks(without string) {
 	site, _, _ := strings.Cut(without, ",")
@@ -311,7 +325,13 @@ func (c *Case) emptyGivenUp() {
 	}
 	status, _ := c.try("status")
 	judgeStatusAfterSalvage(c.expect, status)
+	before := map[string]map[string][sha256.Size]byte{}
+	for node := range c.givenUp {
+		before[node] = c.ledgerFiles(node)
+	}
+	time.Sleep(3 * time.Second) // in which they would go on packing
 	for node, bets := range c.givenUp {
+		c.expect("given-up-disk-is-kept", maps.Equal(before[node], c.ledgerFiles(node)), "%s has changed its log or its volumes", node)
 		code := c.call(node, c.admin, "BetService/PlaceBet", betJSON(c.markets[0], c.newID(), 5), nil)
 		told := !slices.Contains(members, node) || regexp.MustCompile(node+`.* of another generation`).MatchString(status)
 		c.expect("given-up-node-is-refused", slices.Contains(strangers, node) && code != success && told, "%s is not among the strangers %v, or answered a bet (%s), or status does not name it (%v)", node, strangers, code, told)

@@ -37,8 +37,8 @@ type Survey struct {
 	CutOff []CutOff
 	// Unreadable are kept entries that are known to have rotted on every remaining disk. No empty node can catch up past them.
 	Unreadable []Hole
-	// Unstored is for the caller to fill in, from Command.Unstored.
-	Unstored []topology.ShardID
+	// Unstored is for the caller to fill in, from the function of that name.
+	Unstored []Hole
 }
 
 type answer struct {

@@ -426,24 +426,3 @@ func TestASalvageKeepsAnAnsweredEntryThatNoDiskKnowsToBeCommitted(t *testing.T) 
 		t.Error("the answered entry is cut off")
 	}
 }
-
-func TestASalvageTellsOfEvictedEntriesThatNoNodeCanGet(t *testing.T) {
-	for _, storeless := range [][]topology.NodeID{{s1}, {s2}, {s1, s2}} {
-		cmd := fakes{s1: holding("1 1 1 |"), s2: holding("1 1 |"), w1: holding("-")}.command(1)
-		call := cmd.Call
-		cmd.Call = func(n topology.NodeID, req Request) (Reply, error) {
-			if req.Step == Read && req.First <= 2 && slices.Contains(storeless, n) {
-				return Reply{Damaged: true, Evicted: true}, nil
-			}
-			return call(n, req)
-		}
-		var unstored []topology.ShardID
-		cmd.Agree = func(plan *Plan, _ Survey) (err error) {
-			unstored, err = cmd.Unstored(plan)
-			return err
-		}
-		if _, err := cmd.Salvage(); err != nil || len(unstored) != len(storeless)-1 {
-			t.Errorf("with no store for %v, it tells of %v: %v", storeless, unstored, err)
-		}
-	}
-}

@@ -147,25 +147,3 @@ func (c *Command) readCopies(req Request) (reply Reply, err error) {
 	}
 	return reply, err
 }
-
-// Unstored lists the shards whose first entries every stopped node has evicted, and can get from no store. Only Agree may call it.
-func (c *Command) Unstored(plan *Plan) (shards []topology.ShardID, _ error) {
-	for slot, s := range plan.Shards {
-		gone := false
-		for _, a := range c.stopped {
-			if h := (held{node: a.node, Holding: a.Holdings[slot]}); h.isTail() || h.End.Index == 0 {
-				continue
-			}
-			reply, err := c.call(a.node, Request{Step: Read, Shard: s.Shard, First: 1, Last: 1})
-			if err != nil {
-				return nil, err
-			} else if gone = reply.Evicted; !gone {
-				break
-			}
-		}
-		if gone {
-			shards = append(shards, s.Shard)
-		}
-	}
-	return shards, nil
-}

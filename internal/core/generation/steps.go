@@ -1,6 +1,8 @@
 package generation
 
 import (
+	"time"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -17,6 +19,7 @@ const (
 	List    Step = "list"  // It lists a folder of a store, or the volumes that it has copied of a shard that it is rebuilding, and goes on likewise.
 	Fetch   Step = "fetch" // It gives some bytes of such a file, and goes on likewise.
 	Flank   Step = "flank" // It says which batches lie next to a range of entries, and goes on likewise.
+	Seek    Step = "seek"  // It lists the stores, says which of its evicted volumes they lack, and goes on likewise.
 	Fill    Step = "fill"  // It takes copies of damaged entries, and goes on likewise. See mend.go.
 	Stop    Step = "stop"
 	Release Step = "release"
@@ -52,6 +55,9 @@ type Request struct {
 	Path         string `json:",omitzero"` // For List and Fetch. In a store, it is within the cluster's folder.
 	After        string `json:",omitzero"` // For List: the last name of the reply before.
 	Offset, Size int64  `json:",omitzero"` // For Fetch.
+
+	Patience  time.Duration `json:",omitzero"` // For a List or a Fetch of a store, if it is to have less time than the node would give it.
+	MakeHoles bool          `json:",omitzero"` // For Seek: of the volumes that are lost, so that it takes copies of them.
 }
 
 // HasRange reports whether a Fetch asks for bytes that a reply can carry.
@@ -113,4 +119,6 @@ type Reply struct {
 	Evicted bool          `json:",omitzero"`  // With Damaged: it has left the disk instead, and no store gives it.
 	Newest  ledger.Micros `json:",omitzero"`  // After Date. Zero if there is no record.
 	Flanks  Flanks        `json:",omitzero"`  // After Flank.
+
+	Sighting Sighting `json:",omitzero"` // After Seek.
 }

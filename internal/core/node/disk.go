@@ -36,16 +36,20 @@ type Disk interface {
 	WriteOff([]topology.ShardID)
 	// PeerMarks returns what KeepPeerMarks had last saved when the node started, or nil.
 	PeerMarks() []byte
-	// KeepPeerMarks saves in the background. It alone never waits, so it needs no Job.
+	// KeepPeerMarks saves in the background. It never waits, so it needs no Job.
 	KeepPeerMarks([]byte)
 	// Inspect is never called twice at once.
 	Inspect() DiskState
 	// Unjoined lists some of the volumes that a rebuild has copied, after an entry. A salvage may find them nowhere else.
 	Unjoined(id topology.ShardID, after uint64) []File
+	// Seek takes that step, and waits for the stores. Only jobs of storeLane call it.
+	Seek(ids []topology.ShardID, makeHoles bool) generation.Sighting
 	// Renew durably takes a new incarnation.
 	Renew() (topology.Incarnation, error)
 	// Fill offers copies of damaged entries.
 	Fill(topology.ShardID, []shard.Entry)
+	// Preserve says whether to leave the log and the volumes as they are. It never waits either.
+	Preserve(asItIs bool)
 	// Reclaim deletes some of what earlier repairs set aside, if the disk needs the room.
 	Reclaim() error
 }
@@ -107,6 +111,7 @@ type diskWatch struct {
 	state DiskState
 
 	old                      bool // A peer has seen this disk further on than it booted.
+	preserved                bool
 	inspecting, reclaiming   bool
 	copyJobs, round          int
 	inspections, heals, warn every
@@ -133,7 +138,12 @@ func (n *Node) watchDisk() {
 		r.Upkeep().SetEvicted(d.state.Evicted[r.ID()])
 		n.rebuilder.askForLoans(r)
 	}
-	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {
+	// The disk of a node that was given up may be the only copy of the bets that the salvage lost.
+	if givenUp := len(n.lineage.successors) > 0; givenUp != d.preserved {
+		d.preserved = givenUp
+		d.disk.Preserve(givenUp)
+	}
+	if !d.heals.dueOnBeat(n.now.Mono, healEvery) || d.preserved {
 		return
 	}
 	n.getByWithoutCopies()

@@ -24,8 +24,9 @@ func TestNodesThatHearOfALaterGenerationTakeNoMoreBets(t *testing.T) {
 	north.want("the shards that North owns", north.owned()+old[1].owned(), 0)
 	north.want("its answer", north.replies[0].Answer.Code, shard.Unavailable)
 	north.want("the later generation is stopped", south.fence.stopped(), false)
+	north.want("its disk is left as it is", north.store.preserved, true)
 
 	mixed[2] = quiet(bootNodeRigOn(t, nil, s1, 1, func(cfg *Config) { cfg.Boot = 3 }))
 	mixed.run(2 * time.Second)
-	north.want("it is stopped once that generation has been erased", north.fence.stopped(), false)
+	north.want("it is stopped once that generation has been erased", north.fence.stopped() || north.store.preserved, false)
 }

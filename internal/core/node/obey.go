@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -86,6 +87,10 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 			return
 		}
 		err = errors.New("that is no shard of this cluster")
+	case req.Step == generation.Seek:
+		ids := topology.Shards(n.cfg.ShardsPerRegion)
+		n.jobs.start(storeLane, func() { reply.Sighting = n.disk.disk.Seek(ids, req.MakeHoles) }, func() { done(reply, nil) })
+		return
 	case req.Step == generation.Date:
 		plan := n.lineage.Current
 		n.jobs.start(storeLane, func() { reply.Newest, err = newestRecord(n.disk.disk, plan, req) }, func() { done(reply, err) })

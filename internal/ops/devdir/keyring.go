@@ -1,7 +1,6 @@
 package devdir
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,6 +53,15 @@ func (k Keyring) Held() map[string]string {
 
 // Adopt makes a generation's token the file's own. The first that it replaces is init's, which stays as the operator's token.
 func (k Keyring) Adopt(ctx context.Context, generation string) error {
+	return k.replace(ctx, generation, true)
+}
+
+// Renew is Adopt for a cluster that has had a generation's token. It never takes that for init's, even if the operator's file is missing.
+func (k Keyring) Renew(ctx context.Context, generation string) error {
+	return k.replace(ctx, generation, false)
+}
+
+func (k Keyring) replace(ctx context.Context, generation string, mayHaveInits bool) error {
 	return k.edit(ctx, func(cluster *client.Cluster) error {
 		token, ok := k.Held()[generation]
 		if !ok {
@@ -62,10 +70,12 @@ func (k Keyring) Adopt(ctx context.Context, generation string) error {
 		if cluster.Token == token {
 			return nil
 		}
-		if err := k.retire(*cluster); err != nil {
+		if mayHaveInits && cluster.OperatorToken == "" {
+			cluster.OperatorToken = cluster.Token
+		} else if err := k.retire(*cluster); err != nil {
 			return err
 		}
-		cluster.Token, cluster.OperatorToken = token, cmp.Or(cluster.OperatorToken, cluster.Token)
+		cluster.Token = token
 		return nil
 	})
 }
@@ -86,9 +96,6 @@ func (k Keyring) Former() (tokens []string) {
 }
 
 func (k Keyring) retire(cluster client.Cluster) error {
-	if cluster.OperatorToken == "" { // It is init's.
-		return nil
-	}
 	tokens := slices.Compact(append([]string{cluster.Token}, k.Former()...))
 	return bootstrap.SaveSecret(filepath.Join(filepath.Dir(k.File), formerFile), tokens[:min(len(tokens), maxFormer)])
 }

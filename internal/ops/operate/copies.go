@@ -116,7 +116,7 @@ func (r *run) openStore(region topology.Site) (sources []*copies.Source, trouble
 		case v.owner != region:
 			unseen = cmp.Or(unseen, cannot(fmt.Errorf("it finds %v at that path; mount the other anywhere on this machine, and name it with --from", topology.StoreOf(v.owner))))
 		case !tried || failure != nil:
-			if contents, err := archive.InspectFolder(r.ctx, storeName(region), v.Remote, ""); err != nil {
+			if contents, err := archive.InspectFolder(r.ctx, storeName(region), archive.ReadingAhead(v.Remote), ""); err != nil {
 				failures[v.id] = cannot(err)
 			} else {
 				sources, failures[v.id] = append(sources, &contents.Source), nil

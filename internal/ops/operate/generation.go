@@ -48,6 +48,8 @@ type Keyring interface {
 	Hold(generation, token string) error
 	Held() map[string]string
 	Adopt(ctx context.Context, generation string) error
+	// Renew is Adopt, where the token that gives way is an earlier generation's, and not the one from homeward init.
+	Renew(ctx context.Context, generation string) error
 }
 
 // Founding is what only the operator can give homeward found.
@@ -144,11 +146,13 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 		run.Without = append(run.Without, idOf(name))
 	}
 	hold, planned := run.Agree, false
-	run.Agree = func(plan *generation.Plan, found generation.Survey) (err error) {
+	run.Agree = func(plan *generation.Plan, found generation.Survey) error {
 		planned = true
-		if found.Unstored, err = run.Unstored(plan); err != nil {
+		sightings, err := run.seek(false)
+		if err != nil {
 			return err
 		}
+		found.Unstored = generation.Subtract(generation.Unstored(sightings), found.Unreadable)
 		if err := salvage.Agree(plan, found, s); err != nil {
 			return err
 		}
@@ -209,46 +213,50 @@ func newRun(ctx context.Context, o Operator, keys Keyring, nodes []survey.Node) 
 }
 
 // finish takes the steps, unless an earlier run took them all and was cut short while it still held its token.
-func (r *run) finish(takeSteps func() (*generation.Plan, error)) (id string, err error) {
-	if id, err = r.unadopted(); err != nil {
-		return "", err
-	} else if id == "" {
-		plan, err := takeSteps()
-		if err != nil {
-			return "", err
-		}
-		id = plan.Generation.String()
+func (r *run) finish(takeSteps func() (*generation.Plan, error)) (string, error) {
+	plan, err := r.unadopted()
+	if err == nil && plan == nil {
+		plan, err = takeSteps()
 	}
-	if r.keys.Held()[id] == "" {
+	if err != nil {
+		return "", err
+	}
+	id := plan.Generation.String()
+	hadFirstToken := func(g generation.Summary) bool {
+		return g.Generation == plan.Parent && g.Kind != generation.KindUpgraded
+	}
+	switch {
+	case r.keys.Held()[id] == "":
 		r.o.Report("The run that began this generation has its token. Copy that cluster.json.")
 		return id, nil
+	case plan.Kind == generation.KindSalvaged && slices.ContainsFunc(plan.Lineage(), hadFirstToken):
+		return id, r.keys.Renew(r.ctx, id)
 	}
 	return id, r.keys.Adopt(r.ctx, id)
 }
 
 // unadopted returns a generation whose token is held, and which every node that saved it has begun, if there is one.
 // It returns none if that has since lost a disk that signed it, and needs a salvage of its own.
-func (r *run) unadopted() (id string, err error) {
-	var saved []string
-	var signers []generation.Signer
+func (r *run) unadopted() (plan *generation.Plan, _ error) {
+	var saved []topology.Generation
 	for _, n := range r.Nodes {
 		reply, err := r.call(n, generation.Request{Step: generation.Peek})
 		if err != nil {
-			return "", fmt.Errorf("%v: %w", n, err)
+			return nil, fmt.Errorf("%v: %w", n, err)
 		}
-		if current := reply.Current.Name().String(); r.o.Held[current] != "" {
-			id, signers = current, reply.Current.Signers
+		if r.o.Held[reply.Current.Name().String()] != "" {
+			plan = reply.Current
 		}
-		saved = append(saved, reply.Next.Name().String())
+		saved = append(saved, reply.Next.Name())
 	}
 	emptied := func(s generation.Signer) bool {
 		n := r.nodes[s.Node]
 		return n != nil && n.Answered() && n.Incarnation() != uint64(s.Incarnation)
 	}
-	if slices.Contains(saved, id) || r.beyondRecovery && slices.ContainsFunc(signers, emptied) {
-		return "", nil
+	if plan == nil || slices.Contains(saved, plan.Generation) || r.beyondRecovery && slices.ContainsFunc(plan.Signers, emptied) {
+		return nil, nil
 	}
-	return id, nil
+	return plan, nil
 }
 
 // call sends a step until it is answered. Any may be repeated.

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -17,15 +20,18 @@ import (
 // roundOfArchive is a node's rest between two rounds, and some time for the round itself.
 const roundOfArchive = archive.Interval + 5*time.Second
 
+// ErrUnlisted is a Patch's error for evicted entries that may or may not be lost.
+var ErrUnlisted = errors.New("a store cannot be listed, so nobody can tell whether it has lost volumes: see homeward status")
+
 // Mend offers a backup's or a store's entries to every node that answers, and returns what became of each hole.
 func (o Operator) Mend(ctx context.Context, from *generation.Lender) (patches []generation.Patch, _ error) {
-	s, err := o.awaitListings(ctx)
+	s, err := o.Take(ctx)
 	if err != nil {
 		return nil, err
 	}
 	r := newRun(ctx, o, nil, s.Answering())
 	patches, err = holesOf(r, from)
-	// A node makes holes of only a few lost volumes in each round, and can check no copy of one whose neighbour is lost too.
+	// Volumes that have rotted in a store are still listed. A node makes holes of only a few in each round, and can check no copy of one whose neighbour is lost too.
 	for lost := s.MissesVolumes(); lost && err == nil; {
 		before := patches
 		if err = pause.For(ctx, roundOfArchive); err == nil {
@@ -37,7 +43,7 @@ func (o Operator) Mend(ctx context.Context, from *generation.Lender) (patches []
 		return nil, err
 	}
 	for i := range patches {
-		if p := &patches[i]; from.Locate != nil {
+		if p := &patches[i]; from.Locate != nil && p.Err == nil {
 			var reply generation.Reply
 			if reply, p.Err = r.call(p.Node, generation.Request{Step: generation.Flank, Shard: p.Shard, First: p.First, Last: p.Last}); p.Err == nil {
 				from.Locate(p.Hole, reply.Flanks)
@@ -48,16 +54,27 @@ func (o Operator) Mend(ctx context.Context, from *generation.Lender) (patches []
 	return patches, nil
 }
 
-// awaitListings waits until each node has looked for its evicted volumes. Until then, one that has just been lost is no hole.
-func (o Operator) awaitListings(ctx context.Context) (*survey.Survey, error) {
-	began, waited := time.Now(), time.Duration(0)
-	return o.await(ctx, func(s *survey.Survey) string {
-		name := s.Unlisted(waited) // That was measured before the survey began, so no earlier listing passes for a later one.
-		if waited = time.Since(began); name == "" {
-			return ""
+// seek has every node of the regions look for its evicted volumes now. By itself a node may not miss one for minutes.
+func (r *run) seek(makeHoles bool) ([]generation.Sighting, error) {
+	sightings := make([]generation.Sighting, len(r.Nodes))
+	var asking errgroup.Group
+	for i, id := range r.Nodes {
+		n := r.nodes[id]
+		switch {
+		case !id.Site().IsRegion() || n.Generation == "" || slices.Contains(r.Without, id):
+		case n.Speaks < uint32(protocol.Newest): // An upgrade may need a mend to get further.
+			r.o.Report(fmt.Sprintf("%v runs an earlier release, so it tells only of the volumes that it has already missed.", id))
+		default:
+			asking.Go(func() error {
+				reply, err := r.call(id, generation.Request{Step: generation.Seek, MakeHoles: makeHoles})
+				if sightings[i] = reply.Sighting; err != nil {
+					return fmt.Errorf("%v: %w", id, err)
+				}
+				return nil
+			})
 		}
-		return "waiting for " + name + " to list its store"
-	})
+	}
+	return sightings, asking.Wait()
 }
 
 // AwaitMended follows a Mend that filled every hole. It fails if a volume is still lost, of which no node had made one.
@@ -69,8 +86,10 @@ func (o Operator) AwaitMended(ctx context.Context) error {
 	return err
 }
 
+// holesOf also returns, as failed, the entries of which no node can tell whether a store has them.
 func holesOf(r *run, from *generation.Lender) (patches []generation.Patch, _ error) {
-	for _, id := range r.Nodes {
+	holes := make([][]generation.Hole, len(r.Nodes))
+	for i, id := range r.Nodes {
 		reply, err := r.call(id, generation.Request{Step: generation.Peek})
 		if err != nil {
 			return nil, fmt.Errorf("%v: %w", id, err)
@@ -78,7 +97,24 @@ func holesOf(r *run, from *generation.Lender) (patches []generation.Patch, _ err
 		if reply.Current != nil && !descends(reply.Current, from) {
 			return nil, fmt.Errorf("that is a copy of cluster %s, and this cluster is neither that one nor restored from it", from.Cluster)
 		}
-		patches = append(patches, generation.PatchesFor(id, reply.Holes)...)
+		holes[i] = reply.Holes
+	}
+	sightings, err := r.seek(true)
+	if err != nil {
+		return nil, err
+	}
+	var accountedFor []generation.Hole
+	for i, seen := range sightings {
+		if !seen.Unlisted {
+			holes[i] = append(holes[i], seen.Unstored...)
+		}
+		accountedFor = slices.Concat(accountedFor, seen.Held, holes[i])
+		patches = append(patches, generation.PatchesFor(r.Nodes[i], holes[i])...)
+	}
+	for i, seen := range sightings {
+		for _, h := range generation.Subtract(seen.Unstored, accountedFor) {
+			patches = append(patches, generation.Patch{Node: r.Nodes[i], Hole: h, Err: ErrUnlisted})
+		}
 	}
 	return patches, nil
 }

@@ -19,29 +19,30 @@ import (
 // ErrBehindStores is wrapped by the error for disks that are older than a store.
 var ErrBehindStores = errors.New("the remaining disks are old, or are those of nodes that were replaced")
 
-// storePatience is how long a recovery waits for each answer about a store. Shards are stopped meanwhile, and a lost region's store is often lost too.
+// storePatience is how long a node gives a store for each request of a recovery. Shards are stopped meanwhile, and a lost region's store is often lost too.
+// The node does the timing, or a slow link to the operator would pass for a store that hangs.
 const storePatience = 2 * time.Second
 
 // CompareWithStores holds the stopped shards against the receipts in both stores, which are the only evidence left if every disk in reach is old.
+// It passes over those of the generations that the operator has given up.
+//
 // It also returns why any store was not compared. That stops no recovery, which is safe unless disks in two sites are bad.
-// But a node's refusal to look does stop it: the store may well be in reach, and the operator can give another token.
-func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unread []error, _ error) {
+// But a node that refuses to look, or whose answer does not come, does stop it: the store may well be in reach.
+func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey, givenUp []string) (unread []error, _ error) {
 	// An empty node reads no store, whatever the token.
 	r := newRun(ctx, o, nil, slices.DeleteFunc(s.Answering(), func(n survey.Node) bool { return n.Generation == "" }))
 	r.o.Report = func(string) {}
 	var refusals sync.Map // By region.
 	r.Call = func(id topology.NodeID, step generation.Request) (generation.Reply, error) {
-		brief, cancel := context.WithTimeout(ctx, storePatience)
-		defer cancel()
-		reply, err := o.obey(brief, r.nodes[id], step)
-		if err != nil && brief.Err() != nil {
-			return generation.Reply{Store: generation.StoreHangs}, nil
-		}
+		step.Patience = storePatience
+		reply, err := o.obey(ctx, r.nodes[id], step)
 		if connect.CodeOf(err) == connect.CodePermissionDenied {
 			if node, err := o.obey(ctx, r.nodes[id], generation.Request{Step: generation.Peek}); err == nil && slices.Contains(node.Storeless, step.Store) {
 				return generation.Reply{Store: generation.StoreNotConfigured}, nil
 			}
 			refusals.Store(step.Store, fmt.Errorf("%v refuses to read %v, which may show that these disks are old: %w", id, topology.StoreOf(step.Store), withoutCode(err)))
+		} else if err != nil && !isFinal(err) {
+			refusals.LoadOrStore(step.Store, fmt.Errorf("%v gave no answer about %v, so run this again: %w", id, topology.StoreOf(step.Store), withoutCode(err)))
 		}
 		return reply, withoutCode(err)
 	}
@@ -53,8 +54,8 @@ func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unre
 	reading.Wait()
 	for _, store := range slices.Concat(stores...) {
 		for _, c := range store.Claims {
-			if beyond := describeBeyond(s, c); beyond != "" {
-				return nil, fmt.Errorf("%s has a receipt of %s for %s: %w", store.Name, c.Through.UTC().Format(time.DateTime+" MST"), beyond, ErrBehindStores)
+			if err := requireHeld(s, c, givenUp); err != nil {
+				return nil, fmt.Errorf("%s has a receipt of %s for %w", store.Name, c.Through.UTC().Format(time.DateTime+" MST"), err)
 			}
 		}
 		if err := store.Unread[s.Generation.ID()]; err != nil {
@@ -69,16 +70,18 @@ func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unre
 	return slices.DeleteFunc(troubles, func(err error) bool { return err == nil }), ctx.Err()
 }
 
-// describeBeyond is empty unless a claim is of something that no node has.
-func describeBeyond(s *survey.Survey, c copies.Claim) string {
+// requireHeld fails if a claim is of something that no node has, and names that.
+func requireHeld(s *survey.Survey, c copies.Claim, givenUp []string) error {
 	own := slices.IndexFunc(c.Lineage, func(g generation.Summary) bool { return g.Generation.String() == s.Generation.ID() })
 	isStopped := slices.ContainsFunc(s.Waiting(), func(shard survey.Shard) bool { return shard.Name == c.Shard.String() })
 	switch index, epoch := s.FurthestLog(c.Shard.String()); {
 	case own < 0 || !isStopped:
 	case own < len(c.Lineage)-1:
-		return fmt.Sprintf("the later generation %v", c.Lineage[len(c.Lineage)-1].Generation)
+		if later := c.Lineage[len(c.Lineage)-1].Generation.String(); !slices.Contains(givenUp, later) {
+			return fmt.Errorf("the later generation %s: %w. If you have abandoned that generation, with every bet that it took, add --give-up %[1]s", later, ErrBehindStores)
+		}
 	case c.End.Index > index || uint64(c.End.Epoch) > epoch:
-		return fmt.Sprintf("entry %d of %v, in epoch %d, which no remaining log has", c.End.Index, c.Shard, c.End.Epoch)
+		return fmt.Errorf("entry %d of %v, in epoch %d, which no remaining log has: %w", c.End.Index, c.Shard, c.End.Epoch, ErrBehindStores)
 	}
-	return ""
+	return nil
 }

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,7 +21,7 @@ func (d *Driver) obeyForStore(ctx context.Context, req generation.Request) (gene
 	} else if store == nil {
 		return generation.Reply{Store: generation.StoreNotConfigured}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := context.WithTimeout(ctx, min(cmp.Or(req.Patience, storePatience), storePatience))
 	defer cancel()
 	return archive.Serve(ctx, store, d.Config.Cluster, req)
 }

@@ -27,7 +27,7 @@ const (
 
 var reachOf = map[generation.Step]reach{
 	generation.Peek: looks, generation.Date: looks,
-	generation.Flank: repairs, generation.Fill: repairs, generation.Release: repairs,
+	generation.Seek: repairs, generation.Flank: repairs, generation.Fill: repairs, generation.Release: repairs,
 	generation.Stop: commands, generation.Save: commands, generation.Extend: commands, generation.Apply: commands,
 }
 

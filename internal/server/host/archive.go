@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // Replicas is archive.Node's. A region's voters take turns, by the shard's number, to be the first to upload.
@@ -31,12 +33,52 @@ func (h *Host) Replicas() (list []archive.Replica, _ []generation.Summary) {
 	return list, st.Plan.Lineage()
 }
 
+// Seek implements node.Disk.
+func (s *Storage) Seek(ids []topology.ShardID, makeHoles bool) (seen generation.Sighting) {
+	unseen, unlisted := s.disk.Shelf().Seek()
+	seen.Unlisted = unlisted != nil
+	var logs []node.Hole
+	for _, id := range ids {
+		if stored := s.Stored(id); stored.Last > stored.Base.Index {
+			logs = append(logs, node.Hole{Shard: id, First: stored.Base.Index + 1, Last: stored.Last})
+		}
+		for _, name := range unseen[id] {
+			if makeHoles && unlisted == nil {
+				s.disk.Shelf().AskPeers(id, name, shard.ErrNoStore)
+			}
+			seen.Unstored = append(seen.Unstored, node.Hole{Shard: id, First: name.After + 1, Last: name.Last})
+		}
+	}
+	seen.Held = generation.Subtract(logs, seen.Unstored)
+	seen.Unstored = generation.Subtract(logs, seen.Held) // A store that is away then costs one range for each shard.
+	return seen
+}
+
 // Shelf returns the node's logs, for an archiver to read.
 func (s *Storage) Shelf() archive.Disk { return archiveDisk{s.disk.Shelf(), s} }
 
 type archiveDisk struct {
 	*shelf.Shelf
 	storage *Storage
+}
+
+// Preserve implements node.Disk.
+func (s *Storage) Preserve(asItIs bool) { s.disk.Preserve(asItIs) }
+
+var errPreserved = errors.New("a salvage has given this node up, so it leaves its volumes as they are")
+
+func (d archiveDisk) Evict(id topology.ShardID, name volume.Name) error {
+	if d.storage.disk.Preserved() {
+		return errPreserved
+	}
+	return d.Shelf.Evict(id, name)
+}
+
+func (d archiveDisk) Recall(id topology.ShardID, name volume.Name, pace func(bytes int) error) error {
+	if d.storage.disk.Preserved() {
+		return errPreserved
+	}
+	return d.Shelf.Recall(id, name, pace)
 }
 
 func (d archiveDisk) Indexed(id topology.ShardID, wanted uint64) (uint64, error) {

@@ -3,6 +3,7 @@ package shelf
 import (
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -15,7 +16,12 @@ type Stores interface {
 	// Use shows read a volume that holds an entry of this very log, and tries another store's if that fails.
 	// own gives the log's place at an index, if the disk can tell.
 	Use(id topology.ShardID, entry uint64, own func(index uint64) (shard.Place, bool), read func(*volume.Reader) error) error
+	// Listings lists some shards' volumes in one store after another, from the region's own. With an error it gives what it could list.
+	Listings([]topology.ShardID) iter.Seq2[Listing, error]
 }
+
+// Listing returns the end of a listed volume that holds an entry of this very log, or zero.
+type Listing = func(id topology.ShardID, entry uint64, own func(index uint64) (shard.Place, bool)) uint64
 
 // cachedStubs are about 300 bytes each, but for the few that keep entries.
 const cachedStubs = 8192

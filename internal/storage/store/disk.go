@@ -50,8 +50,10 @@ type Disk struct {
 	// inherited is how much of each replica's log is from before this boot. Only the queue uses it. See keepReplaced.
 	inherited map[topology.ShardID]uint64
 
-	damage  atomic.Pointer[error] // The first that was given up on since Open.
-	markets atomic.Int64          // See Earmark.
+	damage atomic.Pointer[error] // The first that was given up on since Open.
+
+	preserved atomic.Bool
+	markets   atomic.Int64 // See Earmark.
 
 	identityMu sync.Mutex // Held while the identity is being replaced.
 	identity   atomic.Pointer[identity]

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"iter"
 	"maps"
 	"math"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -26,6 +28,10 @@ func (s storedVolumes) Use(id topology.ShardID, entry uint64, _ func(uint64) (sh
 		}
 	}
 	return errors.New("no such volume")
+}
+
+func (storedVolumes) Listings([]topology.ShardID) iter.Seq2[shelf.Listing, error] {
+	return func(func(shelf.Listing, error) bool) {}
 }
 
 func packedWith(t *testing.T, stored storedVolumes) (*packer, []volume.Name) {
@@ -137,4 +143,18 @@ func TestPiecesBeforeAVolumeAreJoined(t *testing.T) {
 	must(t, errors.Join(w.Close(), piece.Close()))
 	p.open()
 	p.expectTidy(want)
+}
+
+func TestAPreservedDiskPacksNothingUntilItIsFreed(t *testing.T) {
+	p := newPacker(t)
+	p.Preserve(true)
+	p.grow(storyRounds)
+	log := contentsOf(t, p.dir.fs, p.dir.join(logName))
+	if p.settle(); len(p.files(volumesName)) > 0 || !maps.Equal(log, contentsOf(t, p.dir.fs, p.dir.join(logName))) {
+		t.Errorf("it has changed its log, or made %v", p.files(volumesName))
+	}
+	p.Preserve(false)
+	if p.settle(); len(p.volumes()) == 0 {
+		t.Error("it has not gone on packing")
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
 
@@ -17,7 +18,7 @@ func (d *Disk) openShelf() (err error) {
 		newAside = dir.newLastingAside
 	}
 	d.shelf, err = shelf.Open(d.log, shelf.Options{
-		FS: dir.fs, Runner: dir.runner, Log: dir.logger, Tuning: dir.volumes, Dir: dir.join(volumesName), Stores: dir.stores,
+		FS: dir.fs, Runner: background.Gate{Runner: dir.runner, Shut: &d.preserved}, Log: dir.logger, Tuning: dir.volumes, Dir: dir.join(volumesName), Stores: dir.stores,
 		Space: d.Space, Packs: d.identity.Load().Node.Site().IsRegion(), Record: d.recordPacked,
 		NewAside: newAside, NewLastingAside: dir.newLastingAside,
 	})
@@ -26,6 +27,12 @@ func (d *Disk) openShelf() (err error) {
 	}
 	return nil
 }
+
+// Preserve stops or resumes the packing of the log, and with that the deleting of segments and pieces.
+func (d *Disk) Preserve(asItIs bool) { d.preserved.Store(asItIs) }
+
+// Preserved reports what Preserve was last told.
+func (d *Disk) Preserved() bool { return d.preserved.Load() }
 
 // recordPacked shares the sync of whatever else is being written.
 func (d *Disk) recordPacked(id topology.ShardID, through shard.Point, done func(error)) {

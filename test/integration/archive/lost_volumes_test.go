@@ -3,12 +3,15 @@ package archive
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
+	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -17,11 +20,15 @@ func TestABackupBringsBackARunOfVolumesThatBothStoresHaveLost(t *testing.T) {
 	t.Run("before the nodes notice", lossOfVolumes{}.mend)
 	t.Run("once status reports it", lossOfVolumes{statusSays: "have lost volumes"}.mend)
 	t.Run("before a salvage", lossOfVolumes{statusSays: "The archive has lost volumes", onlySouthRemains: true}.mend)
+	t.Run("before a salvage and any round", lossOfVolumes{onlySouthRemains: true, spared: 1}.mend)
 }
+
+var endInName = regexp.MustCompile(`^\d+\D0*(\d+)`)
 
 type lossOfVolumes struct {
 	statusSays       string // Before the mend begins.
 	onlySouthRemains bool
+	spared           int // So many of the oldest volumes are not lost.
 }
 
 func (l lossOfVolumes) mend(t *testing.T) {
@@ -54,14 +61,16 @@ func (l lossOfVolumes) mend(t *testing.T) {
 		c.Fault("wipe", "north")
 		c.Fault("wipe", "witness")
 	}
+	var lastLost string
 	for _, folder := range []string{north, south} {
 		pieces, _ := filepath.Glob(filepath.Join(folder, "*", "pieces", "north-0"))
 		for _, name := range pieces { // They have expired, or the nodes would need no backup.
 			harness.Must(t, os.Rename(name, filepath.Join(t.TempDir(), "expired")))
 		}
 		volumes, _ := filepath.Glob(filepath.Join(folder, "*", "volumes", "north-0", "*.volume"))
-		for _, name := range volumes[:lost] {
+		for _, name := range volumes[l.spared:lost] {
 			harness.Must(t, os.Remove(name))
+			lastLost = endInName.FindStringSubmatch(filepath.Base(name))[1]
 		}
 	}
 	if l.onlySouthRemains {
@@ -71,6 +80,21 @@ func (l lossOfVolumes) mend(t *testing.T) {
 		harness.Await(t, "the loss to be noticed", func() error {
 			said, _ := harness.Homeward(t, "status", "--dir", c.Dir)
 			return harness.Mentions(said, l.statusSays)
+		})
+	}
+	if l.spared > 0 {
+		c.Fault("start", "witness")
+		var plan string
+		harness.Await(t, "a plan", func() error {
+			plan, _ = harness.Homeward(t, "salvage", "--without", "north,witness", "--dir", c.Dir)
+			return harness.Mentions(plan, "Type yes")
+		})
+		harness.Must(t, harness.Mentions(plan, " to "+lastLost+" ("))
+		c.Fault("kill", "south")
+		c.Fault("start", "south")
+		harness.Await(t, "South to answer", func() error {
+			_, err := survey.Surveyor{Cluster: c.Cluster, Timeout: time.Second}.Take(t.Context())
+			return err
 		})
 	}
 

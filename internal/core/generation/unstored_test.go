@@ -1,0 +1,29 @@
+package generation
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestASalvageTellsOfEvictedEntriesThatNoNodeCanGet(t *testing.T) {
+	sighting := func(last uint64, unstored ...Hole) Sighting {
+		return Sighting{Unstored: unstored, Held: Subtract([]Hole{{first, 1, last}}, unstored)}
+	}
+	lacking := sighting(90, Hole{first, 11, 20}, Hole{first, 21, 30}, Hole{first, 51, 60})
+	for name, c := range map[string]struct {
+		peer Sighting
+		want []Hole
+	}{
+		"can get them all":           {sighting(90), nil},
+		"lacks others":               {sighting(90, Hole{first, 1, 10}), nil},
+		"has cut its volumes higher": {sighting(90, Hole{first, 26, 55}), []Hole{{first, 26, 30}, {first, 51, 55}}},
+		"is far behind":              {sighting(40), []Hole{{first, 51, 60}}},
+		"has only another shard":     {Sighting{Held: []Hole{{first + 1, 1, 90}}}, []Hole{{first, 11, 30}, {first, 51, 60}}},
+	} {
+		for _, all := range [][]Sighting{{lacking, c.peer}, {c.peer, lacking}} {
+			if got := Unstored(all); !slices.Equal(got, c.want) {
+				t.Errorf("beside a peer that %s, it tells of %v", name, got)
+			}
+		}
+	}
+}
