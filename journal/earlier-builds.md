@@ -9,6 +9,8 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| `recover` [did not compare old disks with a store](bugs/recover-times-a-store-from-afar.md) | Resolve the keys from before it |
+| After a loss, [a write-off and a repeated void returned one stake twice](bugs/resend-advises-paying-a-void-twice.md) | The statement has the void's credit after the write-off |
 | A file of payouts or deposits [was misread](bugs/a-damaged-file-pays-the-wrong-money.md), or [paid again after a spreadsheet had saved it](bugs/a-respelt-file-pays-again.md), even [with a corrected amount](bugs/rounded-ids-are-paid-twice.md) | Compare an export's payouts and deposits with the source of each file |
 | [An empty or drawn id bet or released twice, or a null amount released a whole bet](bugs/nothing-is-taken-for-a-default.md) | Compare an export's bets and releases with your own records |
 | A withdrawal was rejected for want of [money that a repeated settlement said it had paid](bugs/a-settlement-succeeds-before-its-credits.md) | The statement has the rejection just before the credit |
