@@ -28,7 +28,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A sender that was frozen with its owner gets a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 - [Nodes that a salvage gave up go on if they never hear of it](given-up-nodes-never-hear.md)
 - [A salvage may cut off an answered entry that a remaining disk holds](a-salvage-cannot-tell-two-tails-apart.md)
-- [An owner's fast clock makes a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
+- [Fast clocks on most voters make a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
 - [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)
