@@ -1,21 +1,31 @@
-# An upgrade waits on a store that has no volume of a shard
+# An upgraded node that could not read its history stayed down, or took a shard that it could not serve
 
-**Open.** Let the node reach the other region's store, or copy the shard's volumes from there.
+**Mended.** No release had this.
 
 ## How it showed
-An independent test of upgrades gave each region only its own store, and deleted all of one shard's volumes from North's.
-`serve --check` exited 0, but the upgraded node never started. `2920495c` starts, and refills the store from its peers.
+An independent test of upgrades gave each region only its own store, and deleted all of one shard's volumes from North's. The upgraded node never started.
+With only one volume gone it did start, took the shard from a sound peer, and refused every bet for about 30 s while `status` said that it took them.
 
 ## Cause
-A folder that is away may list nothing. So `archive.Library` takes an empty listing for no answer, and [the upgrade](an-upgrade-meets-an-unreadable-entry.md) waits for one before it asks any peer.
+[A node that could not yet tell](an-upgrade-meets-an-unreadable-entry.md) whether its old index must stay had two states of its own. In one it did not start.
+In the other it loaded its ledger from the old index, and failed each search. Elections knew nothing of that one, so the replica looked up to date.
 
 ## Fix
-None yet. We tried believing a store that shows any other file of the cluster's. The node then started, and took the shard from a sound peer.
-But its old index answers nothing until the last volume is back, and a lookup was still undecided 35 s after the first had come.
-That trades a stopped node for a stopped shard, so we took it out. First, a replica that waits for an entry must keep from owning its shard.
+Both states are gone. The node starts, leaves the old files alone, and gives that replica an empty index which takes no entry. To the rest of Homeward that is a replay which waits,
+so the replica votes, is reported as behind, and serves nothing. No rule of elections has changed. Each second the node tries the entry again.
+
+| Then | It |
+| --- | --- |
+| Every entry can be read | Drops the old files and replays, with no restart |
+| Its peers have been asked in vain for 30 s | [Checks the old files](a-kept-index-may-lack-a-lost-key.md) and notes that they stay. It restarts to use them once it hears every node, since a restart in an outage could stop its other shards |
+| It is restarted before either | Waits again |
+
+It no longer matters whether a store that lists nothing is empty or away. An earlier try guessed that from the store's other files, and only turned the first fault into the second.
+
+The runs are also judged only once their chain is known. Before, a log that was cut below the noted entry lost all of its old runs, even those that covered an earlier lost entry.
 
 ## Test
-`TestAStoreWithNoVolumeLacksOneUnlessItMayBeAway`, which is expected to fail.
+`TestAnUpgradedNodeThatWaitsLeavesItsShardToASoundPeer`, `TestAnUpgradeThatCannotTellStartsWithNoLedgerAndChangesNothing`, `TestAnUpgradeKeepsItsRunsForAnEntryThatNoPeerHas` and `TestAKeptIndexOutlastsACutBelowItsEntry`.
 
 ## Cost
-The node stays down, and its shards are short of a copy.
+A node with a replica that waits counts as slow, so it leaves its other shards to its peers too. If all of a shard's replicas wait, the shard takes no bets. If a node is down as well, that lasts until it is back, or an operator restarts one of them.

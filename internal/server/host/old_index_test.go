@@ -68,3 +68,27 @@ func TestAnUpgradeGetsPastARottenEntry(t *testing.T) {
 		}
 	}
 }
+
+// North cannot tell yet whether its old index must stay. South's is sound, so no bet may wait for North.
+func TestAnUpgradedNodeThatWaitsLeavesItsShardToASoundPeer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
+	north, south := c.nodes[0], c.nodes[1]
+	north.accept(creationOf("north.derby"))
+	north.accept(betOn("north.derby", "the-rotten-bet"))
+	north.pushOutOfMemory("north.derby")
+	c.rotEverywhere("the-rotten-bet")
+	north.kill()
+	north.eachFooter(func(footer []byte) { footer[0] = 6 })
+	north.start()
+	for second := range 60 {
+		c.run(time.Second)
+		if a := south.insist(2*time.Second, betOn("north.derby", second)); a.Code.Undecided() {
+			t.Fatalf("after %d s, a bet gets %q", second, a.Detail)
+		}
+	}
+	south.kill()
+	north.accept(betOn("north.derby", "without-south"))
+}

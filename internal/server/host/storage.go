@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"syscall"
@@ -89,7 +90,7 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	}
 	s.indexes, err = index.Open(s.disk.IndexDir(), index.Options{
 		FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Shards: 2 * o.Node.ShardsPerRegion, Tuning: so.IndexTuning,
-		Seed: o.Node.Seed, ThinThrough: s.disk.Shelf().EvictedThrough, LostThrough: s.disk.Shelf().LostThrough,
+		Seed: o.Node.Seed, ThinThrough: s.disk.Shelf().EvictedThrough, LastUnreadable: s.disk.Shelf().LastUnreadable,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.disk.Close())
@@ -215,11 +216,16 @@ func (s *Storage) Inspect() node.DiskState {
 		if state.DamagedRuns = s.indexes.DamagedRuns(); s.indexes.NeedsRoom() && !slices.ContainsFunc(state.Holes, s.wouldReplay) {
 			state.Postponed = fmt.Errorf("the disk has no room to mend it while the node runs: %w", index.ErrDamaged)
 		}
+		if state.Urgent = s.indexes.NeedsRestart(); state.Urgent {
+			state.Postponed = errKeptIndex
+		}
 		state.SlowToMend = state.Postponed != nil || s.indexes.ThinRunIsDamaged()
 	}
 	s.describeSpace(s.disk.Space(), &state)
 	return state
 }
+
+var errKeptIndex = errors.New("no peer has an entry that a replay needs, so a replica goes back to its index of build 2920495c")
 
 // wouldReplay reports whether a restart would leave a replica waiting at a hole, which is worse than a bad page in its index.
 func (s *Storage) wouldReplay(h node.Hole) bool { return h.Last > s.indexes.SoundUpTo(h.Shard) }
@@ -263,12 +269,9 @@ func Repairable(err error) bool {
 	if errors.Is(err, shard.ErrTwoLedgers) {
 		return false
 	}
-	return errors.Is(err, index.ErrDamaged) || condemnsIndex(err) || AwaitsStore(err) || errors.As(err, new(node.Superseded)) ||
+	return errors.Is(err, index.ErrDamaged) || condemnsIndex(err) || errors.Is(err, errKeptIndex) || errors.As(err, new(node.Superseded)) ||
 		errors.Is(err, store.ErrDamaged) || errors.Is(err, node.ErrNewGeneration) || OutOfSpace(err) || files.OutOfDescriptors(err)
 }
-
-// AwaitsStore reports whether err comes from a start that cannot go on until a store answers.
-func AwaitsStore(err error) bool { return errors.Is(err, index.ErrAwaitsStore) }
 
 // canReplay reports whether a shard's log has no known hole, and the stores are known to have all that the disk has left to them.
 func (s *Storage) canReplay(id topology.ShardID) bool {
@@ -277,8 +280,8 @@ func (s *Storage) canReplay(id topology.ShardID) bool {
 			return false
 		}
 	}
-	lost, err := s.disk.Shelf().LostThrough(id)
-	return lost == 0 && err == nil
+	unreadable, _ := s.disk.Shelf().LastUnreadable(id, math.MaxUint64)
+	return unreadable == 0
 }
 
 func condemnsIndex(err error) bool {

@@ -85,7 +85,6 @@ func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shard
 		}
 	}
 	failures := make([]string, len(l.sources))
-	ownLacksIt := false
 	hasOthers, allAnswer := false, true // A folder that is away lists nothing.
 	for _, some := range [][]int{well, failed} {
 		for _, afresh := range []bool{false, true} { // A listing may be long, so none is made while an old one leads to the entry.
@@ -99,15 +98,12 @@ func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shard
 					l.doubt(s, id, f)
 				}
 				hasOthers, allAnswer = hasOthers || afresh && len(all) > 0, allAnswer && (err == nil || isOfFile(err))
-				ownLacksIt = ownLacksIt || i == 0 && afresh && len(all) > 0 && (err == nil || isOfFile(err))
 				failures[i] = fmt.Sprintf("%s store: %v", [...]string{"this region's", "the other"}[i], cmp.Or(err, errNoVolume))
 			}
 		}
 	}
 	if hasOthers && allAnswer {
 		return fmt.Errorf("%w: %s", volume.ErrLost, strings.Join(failures, "; "))
-	} else if ownLacksIt {
-		return fmt.Errorf("%w: %s", volume.ErrNotHere, strings.Join(failures, "; "))
 	}
 	return errors.New(strings.Join(failures, "; "))
 }

@@ -2,7 +2,6 @@ package archive_test
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"runtime"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -54,27 +52,6 @@ func TestAVolumeOfAHistoryThatWasGivenUpIsNeverRead(t *testing.T) {
 	mustSay(t, read(givenUp.store), "other entries than its name says")
 	maps.Copy(givenUp.store.Files, kept.store.Files)
 	must(t, read(givenUp.store))
-}
-
-func TestAStoreWithNoVolumeLacksOneUnlessItMayBeAway(t *testing.T) {
-	if knownissue.StillFails(t, "an-upgrade-waits-on-a-store-with-no-volume", "has lost only its volumes") {
-		return
-	}
-	r := newRegion(t)
-	r.rounds(1)
-	read := func() error {
-		return readEvicted(t, archive.NewLibrary(t.Context(), "c", r.store), r.logs[firstShard], 5)
-	}
-	for _, name := range r.store.Names(".volume") {
-		delete(r.store.Files, name)
-	}
-	if err := read(); !errors.Is(err, volume.ErrNotHere) {
-		t.Errorf("a store that has lost only its volumes gives %v", err)
-	}
-	clear(r.store.Files)
-	if err := read(); err == nil || errors.Is(err, volume.ErrNotHere) || errors.Is(err, volume.ErrLost) {
-		t.Errorf("a store that lists nothing at all gives %v", err)
-	}
 }
 
 func TestVolumesThatWereCutElsewhereAreRead(t *testing.T) {

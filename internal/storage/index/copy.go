@@ -141,6 +141,9 @@ func (s *Store) Receive(id topology.ShardID, offered RunFile) (*durable.Incoming
 // Secure is SoundUpTo, and makes that hold after a power cut too. A new run's name is not synced otherwise, since its loss costs only a short replay.
 func (s *Store) Secure(id topology.ShardID) (entry uint64, _ error) {
 	entry = s.SoundUpTo(id)
+	if f := s.unused(id); f != nil { // Its peers may have to send more volumes than the disk can hold at once.
+		entry = f.Saved()
+	}
 	return entry, errors.Join(s.FS.SyncDir(s.folder(id)), s.FS.SyncDir(s.dir), s.FS.SyncDir(filepath.Dir(s.dir)))
 }
 

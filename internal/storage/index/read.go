@@ -109,8 +109,6 @@ func (x *shardIndex) seekIn(runs []*run, within ledger.Span, which func(*footer)
 func (x *shardIndex) pin(runs []*run, within ledger.Span) error {
 	if x.err != nil {
 		return x.err
-	} else if x.awaited != 0 {
-		return errAwaitsCopy
 	}
 	for _, r := range runs {
 		if r.overlaps(within) {

@@ -13,49 +13,29 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// Restore implements ledger.Index. It builds the chain of runs from the start of
-// the log, always by the longest sound run that fits, and deletes every other file.
+// Restore implements ledger.Index.
 func (x *shardIndex) Restore() (ledger.Restored, error) {
+	f := &foundIndex{shardIndex: newShardIndex(x.store, x.id, x.dir, x.source)}
+	states, err := f.load()
+	if err == nil {
+		err = f.judge()
+	}
+	waits := f.awaited.Load() != 0
+	if err == nil && !waits {
+		err = f.dropUnproved(f.noted)
+	}
+	if err != nil {
+		return ledger.Restored{}, fmt.Errorf("restoring the index: %w", errors.Join(err, f.close()))
+	}
+
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	names, err := x.store.FS.List(x.dir)
-	if err != nil {
-		return ledger.Restored{}, err
+	if waits {
+		x.unused.Store(f)
+	} else {
+		x.runs, x.salt, x.saved = f.runs, f.salt, f.saved
 	}
-	slices.SortFunc(names, func(a, b string) int {
-		first, _ := parseFileName(a)
-		second, _ := parseFileName(b)
-		return cmp.Or(cmp.Compare(first.after, second.after), cmp.Compare(second.last, first.last), cmp.Compare(b, a)) // A thin one first.
-	})
-
-	var states [][]byte
-	old := newObstacle(x, names)
-	for _, name := range names {
-		if notedEntry(name) != 0 {
-			continue
-		}
-		path := filepath.Join(x.dir, name)
-		if s, ok := parseFileName(name); ok && s.after == x.saved {
-			state, err := x.extend(path, s, old)
-			if err == nil {
-				states = append(states, state)
-				continue
-			} else if !errors.Is(err, errUnsound) {
-				return ledger.Restored{}, fmt.Errorf("restoring the index: %w", err)
-			}
-			x.store.Log.Warn("dropping an index run, to rebuild it from the log", "file", path, "reason", err)
-		}
-		if err := x.store.FS.RemoveAll(path); err != nil {
-			return ledger.Restored{}, err
-		}
-	}
-	if err := x.dropUnproved(old.entry); err != nil {
-		return ledger.Restored{}, fmt.Errorf("restoring the index: %w", err)
-	}
-	if err := old.settle(names); err != nil {
-		return ledger.Restored{}, fmt.Errorf("restoring the index: %w", err)
-	}
-	if states = states[:len(x.runs)]; len(x.runs) == 0 {
+	if len(x.runs) == 0 {
 		x.salt = x.store.Random()
 	}
 	x.moveHorizon()
@@ -63,7 +43,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	x.recent.after, x.previous.after = x.saved, x.saved
 	t := x.store.Tuning
 	return ledger.Restored{
-		Salt: x.salt, Applied: x.saved, States: states,
+		Salt: x.salt, Applied: x.saved, States: states[:len(x.runs)],
 		Tuning: ledger.Tuning{
 			CacheBytes: t.MarketCacheBytes / x.store.Shards, TotalsRoom: &x.store.totalsRoom, FilterRoom: &x.store.filterRoom,
 			RecountAbove: t.CheckpointWork, KeysPerBlock: t.KeysPerBlock, IgnoredHashBits: t.IgnoredHashBits,
@@ -71,22 +51,54 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	}, nil
 }
 
+// load builds the chain of runs from the start of the log, always by the longest sound run that fits, and deletes every other file but a note.
+func (f *foundIndex) load() (states [][]byte, _ error) {
+	names, err := f.store.FS.List(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(names, func(a, b string) int {
+		first, _ := parseFileName(a)
+		second, _ := parseFileName(b)
+		return cmp.Or(cmp.Compare(first.after, second.after), cmp.Compare(second.last, first.last), cmp.Compare(b, a)) // A thin one first.
+	})
+
+	for _, name := range names {
+		if entry := notedEntry(name); entry != 0 {
+			f.noted = max(f.noted, entry)
+			continue
+		}
+		path := filepath.Join(f.dir, name)
+		if s, ok := parseFileName(name); ok && s.after == f.saved {
+			state, err := f.extend(path, s)
+			if err == nil {
+				states = append(states, state)
+				continue
+			} else if !errors.Is(err, errUnsound) {
+				return nil, err
+			}
+			f.store.Log.Warn("dropping an index run, to rebuild it from the log", "file", path, "reason", err)
+		}
+		if err := f.store.FS.RemoveAll(path); err != nil {
+			return nil, err
+		}
+	}
+	return states, nil
+}
+
 // errUnsound means that the run itself is damaged or foreign. Any other failure, such as a lack of file
 // descriptors, is no reason to throw away what may take minutes to rebuild.
 var errUnsound = errors.New("the run is unsound")
 
 // extend adds a run to the end of the chain, and returns its state.
-func (x *shardIndex) extend(path string, s span, old *obstacle) ([]byte, error) {
+func (x *shardIndex) extend(path string, s span) ([]byte, error) {
 	r, state, err := openRun(x.store, path)
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && !files.Unreadable(err) && errno != syscall.EISDIR {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnsound, err)
 	}
-	if err = x.checkNext(r, s); err == nil {
-		err = old.judge(r)
-	}
-	if err != nil {
+	if err := x.checkNext(r, s); err != nil {
 		r.release()
 		return nil, err
 	}
@@ -139,6 +151,8 @@ func (x *shardIndex) dropUnproved(keptFor uint64) error {
 func (x *shardIndex) dropLast() error {
 	r := x.runs[len(x.runs)-1]
 	r.release()
+	x.mu.Lock()
 	x.runs, x.saved = x.runs[:len(x.runs)-1], r.after
+	x.mu.Unlock()
 	return x.store.FS.RemoveAll(r.path)
 }

@@ -58,7 +58,7 @@ func (s *Store) Scrub() (pause time.Duration) {
 	if sc.clock >= sc.looksAt {
 		sc.looksAt = sc.clock + retryPause
 		for _, x := range shards {
-			x.lookForAwaited()
+			x.judgeAgain()
 		}
 	}
 	s.thinNext(shards)

@@ -38,6 +38,8 @@ type Store struct {
 	scrubMu  sync.Mutex                  // Held through each step of the scrubber.
 	scrubber scrubber
 
+	keptUnused atomic.Bool // See NeedsRestart.
+
 	filterRoom atomic.Int64 // What the ledgers have left of Tuning.FilterBytes,
 	totalsRoom atomic.Int64 // and of Tuning.TotalsBytes.
 

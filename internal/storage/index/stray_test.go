@@ -153,3 +153,36 @@ func TestAMarketThatIsOpenAgainKnowsItsEarlierKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondRecordInMemoryIsNoAnswer(t *testing.T) {
+	for name, forget := range waysToForget {
+		t.Run(name, func(t *testing.T) {
+			o := newThinOwner(t, func(t *Tuning) { t.MarketCacheBytes, t.CheckpointWork = 1<<20, 1<<12 })
+			first := o.send(opening("m"), betOn("m", 0))
+			o.send(closing("m"))
+			forget(o)
+			o.decideBlindly(o.rest, betOn("m", 0))
+			o.ledger.DoubtThrough(o.ledger.Applied())
+			for range 3 { // The first retry brings the market into memory.
+				o.retry(betOn("m", 0), first)
+			}
+			o.forget()
+			must(t, o.auditThrough(o.store.shards[0]))
+		})
+	}
+}
+
+func TestADepositThatWasMadeTwiceGivesItsFirstRecord(t *testing.T) {
+	for _, before := range waysToForget {
+		for _, after := range waysToForget {
+			o, req := newThinOwner(t, func(t *Tuning) { t.CheckpointWork = 1 << 12 }), deposit(0)
+			first := o.send(req)
+			before(o)
+			o.draft.Decide(&req, o.now) // As an owner does whose index has lost the link.
+			o.commit()
+			after(o)
+			o.ledger.DoubtThrough(o.ledger.Applied())
+			o.retry(req, first)
+		}
+	}
+}

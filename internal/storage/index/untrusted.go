@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -13,39 +15,16 @@ import (
 
 // A run of format 6 may lack keys, so the log is replayed in its place. But no replay gets past an entry that nothing has.
 // The old runs are then all that is left of that entry, and without them the replica would serve nothing for ever.
+// So the log is read before any run is dropped, and there are three answers:
 //
-// So Restore reads the log before it drops any. It keeps those up to the last entry that cannot be read, unless they are shown to
-// lack something. A note beside them names that entry. It outlasts merges, so the first start that can read the entry drops them after all.
-
-// ErrAwaitsStore means that Restore has left an old index as it is, until a store shows whether it can be made again.
-var ErrAwaitsStore = errors.New("the index of build 2920495c must be made again from the archive")
-
-var errAwaitsCopy = fmt.Errorf("%w: the index of build 2920495c is not used while a peer may have the entry that a replay lacks", ledger.ErrMending)
+//   - Every entry can be read. The runs go.
+//   - One is lost. The runs up to it stay, unless they are shown to lack something. A note beside them names
+//     that entry. It outlasts merges, so the first start that can read the entry drops them after all.
+//   - One cannot be read yet, and a store or a peer may have it. The runs lie unused, and the ledger gets an empty
+//     index that takes no entry. That is a replay which waits at its start: the replica votes, is known to be behind, and serves nothing.
 
 // noteName is that of an empty folder, which needs no room and cannot be torn.
 const noteName = "kept-for-entry-%d"
-
-// obstacle is what one Restore knows of the entry at which a replay would stop.
-type obstacle struct {
-	index      *shardIndex
-	reach      uint64 // Where the runs on the disk end.
-	noted      uint64 // What an earlier start found, or zero.
-	sought     bool
-	from       uint64 // Where the first untrusted run begins.
-	entry      uint64 // Zero if there is none.
-	awaitsPeer bool   // One may have the entry, and none has been asked yet.
-}
-
-func newObstacle(x *shardIndex, names []string) *obstacle {
-	o := &obstacle{index: x}
-	for _, name := range names {
-		if s, ok := parseFileName(name); ok && s.last <= x.source.atBoot.Last {
-			o.reach = max(o.reach, s.last)
-		}
-		o.noted = max(o.noted, notedEntry(name))
-	}
-	return o
-}
 
 // notedEntry is zero if the name is not a note's.
 func notedEntry(name string) (entry uint64) {
@@ -53,147 +32,143 @@ func notedEntry(name string) (entry uint64) {
 	return entry
 }
 
-// judge returns errUnsound for a run that a replay must replace.
-func (o *obstacle) judge(r *run) error {
-	if r.version != untrustedFormat && r.after >= o.noted {
+// foundIndex is the chain of runs that a start has found, until it is known how much of that may be used.
+type foundIndex struct {
+	*shardIndex
+	noted   uint64        // The entry in its note, or zero.
+	awaited atomic.Uint64 // The last entry that cannot be read yet. It is zero once the runs have been judged.
+	inVain  atomic.Uint64 // An awaited entry for which the peers have long been asked.
+}
+
+func isUntrusted(r *run) bool { return r.version == untrustedFormat }
+
+// judge drops the runs that a replay must replace, or else sets awaited and changes no file.
+func (f *foundIndex) judge() error {
+	if f.noted == 0 && !slices.ContainsFunc(f.runs, isUntrusted) {
 		return nil
 	}
-	if !o.sought {
-		if err := o.seek(r.after); err != nil {
-			return err
-		}
+	// A salvage or a repair may have cut the log below the noted entry, and an earlier one may be lost too.
+	if covered := 0 < f.noted && f.noted <= f.saved; covered && !f.source.canRead(f.noted) {
+		return f.keepFor(f.noted)
 	}
-	if r.after >= o.entry {
-		return fmt.Errorf("%w: it stems from build 2920495c, whose runs may lack keys", errUnsound)
+	entry, lost, err := f.lastUnreadable()
+	switch {
+	case err != nil:
+		return err
+	case entry == 0 || f.noted != 0: // Runs that have been in use stay so for as long as no replay could replace them.
+		return f.keepFor(min(entry, f.noted))
+	case lost:
+		return f.keepIfSound(entry)
 	}
-	if o.noted == 0 && !r.isThin() {
-		if err := o.index.source.audit(r); err != nil {
-			return err
-		}
+	if f.awaited.Swap(entry) != entry {
+		f.store.Log.Warn("a replica must replace its index of build 2920495c, and waits for a store or a peer to give an entry", "shard", f.id, "entry", entry)
 	}
-	o.index.store.Log.Warn("keeping an index run of build 2920495c, since a replay would stop at an entry that cannot be read", "file", r.path, "entry", o.entry)
 	return nil
 }
 
-// seek finds the last entry after a given one that cannot be read. Once there is a note, it stands for as long as no store can say otherwise.
-func (o *obstacle) seek(after uint64) error {
-	x := o.index
-	if o.sought, o.from, o.entry = true, after, o.noted; o.noted != 0 {
-		if _, err := shard.WithStores(x.source.log).Entries(o.noted, o.noted+1, 0); err != nil {
-			return nil
-		}
-	}
-	rotted, err := x.source.eachOnDisk(max(after, x.store.ThinThrough(x.id)), o.reach, func(shard.Entry) error { return nil })
+// lastUnreadable returns zero if a replay would find every entry that the runs cover. lost means that both stores say so.
+func (f *foundIndex) lastUnreadable() (entry uint64, lost bool, _ error) {
+	rotted, err := eachReadable(f.source.log, f.store.ThinThrough(f.id), f.saved, func(shard.Entry) error { return nil })
 	if err != nil || rotted != 0 {
-		o.entry, o.awaitsPeer = rotted, true
+		return rotted, false, err
+	}
+	entry, lost = f.store.LastUnreadable(f.id, f.saved)
+	return entry, lost, nil
+}
+
+func (f *foundIndex) keepIfSound(entry uint64) error {
+	if err := f.dropBeyond(entry); err != nil {
 		return err
 	}
-	if lost, err := x.store.LostThrough(x.id); err == nil || lost != 0 {
-		o.entry, o.awaitsPeer = lost, err != nil
-	} else if o.noted == 0 {
-		return fmt.Errorf("%w: %v", ErrAwaitsStore, err)
+	if err := f.audit(); errors.Is(err, ledger.ErrBadIndex) {
+		f.store.Log.Error("an index of build 2920495c is spoiled, so its replica must wait for a lost entry", "shard", f.id, "entry", entry, "reason", err)
+		return f.keepFor(0)
+	} else if err != nil {
+		return err
+	}
+	return f.keepFor(entry)
+}
+
+// dropBeyond drops the old runs that begin after an entry, and all that rest on those.
+func (f *foundIndex) dropBeyond(entry uint64) error {
+	needless := func(r *run) bool { return r.after >= entry && (isUntrusted(r) || r.after < f.noted) }
+	for slices.ContainsFunc(f.runs, needless) {
+		f.store.Log.Warn("dropping an index run that stems from build 2920495c, to rebuild it from the log", "file", f.runs[len(f.runs)-1].path)
+		if err := f.dropLast(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// settle brings the note up to date, once the chain is known.
-func (o *obstacle) settle(names []string) error {
-	x := o.index
-	if o.sought && (o.entry <= o.from || o.entry > x.saved) { // No untrusted run covers it, so none is of any use.
-		for x.saved > o.from {
-			if err := x.dropLast(); err != nil {
-				return err
-			}
-		}
-		o.entry = 0
+// keepFor leaves the old runs up to an entry, and a note of it. For zero it leaves neither.
+func (f *foundIndex) keepFor(entry uint64) error {
+	if err := f.dropBeyond(entry); err != nil {
+		return err
 	}
-	if o.entry == o.noted {
-		return nil
-	}
-	if o.entry != 0 {
-		if err := durable.MakeDir(x.store.FS, filepath.Join(x.dir, fmt.Sprintf(noteName, o.entry))); err != nil {
+	if entry != 0 {
+		f.store.Log.Warn("keeping an index of build 2920495c, since a replay would stop at an entry that cannot be read", "shard", f.id, "entry", entry)
+		if err := durable.MakeDir(f.store.FS, filepath.Join(f.dir, fmt.Sprintf(noteName, entry))); err != nil {
 			return err
 		}
 	}
-	if o.awaitsPeer {
-		x.awaited = o.entry
-	}
-	err := x.store.FS.SyncDir(x.dir) // No run that was dropped may come back without its note.
+	names, err := f.store.FS.List(f.dir)
+	err = errors.Join(err, f.store.FS.SyncDir(f.dir)) // No run that was dropped may come back without its note.
 	for _, name := range names {
-		if entry := notedEntry(name); err == nil && entry != 0 && entry != o.entry {
-			err = x.store.FS.RemoveAll(filepath.Join(x.dir, name))
+		if noted := notedEntry(name); err == nil && noted != 0 && noted != entry {
+			err = f.store.FS.RemoveAll(filepath.Join(f.dir, name))
 		}
+	}
+	if err == nil {
+		f.noted = entry
+		f.awaited.Store(0)
 	}
 	return err
 }
 
-// eachOnDisk visits the entries of a span that the disk can give, and returns the last that has rotted, or zero.
-func (s source) eachOnDisk(after, last uint64, visit func(shard.Entry) error) (rotted uint64, _ error) {
-	for after < last {
-		entries, err := s.log.Entries(after+1, last+1, replayStepBytes)
-		switch {
-		case shard.Rotted(err):
-			after++
-			rotted = after
-		case errors.Is(err, shard.ErrArchived):
-			after++
-		case err != nil:
-			return 0, err
-		default:
-			for _, e := range entries {
-				if err := visit(e); err != nil {
-					return 0, err
-				}
-			}
-			after += uint64(len(entries))
-		}
-	}
-	return rotted, nil
-}
-
-// audit checks that a run is well formed, and links every key that the disk still has.
-func (s source) audit(r *run) error {
-	if err := r.checkRange(0, r.stateAt()); err != nil {
-		return fmt.Errorf("%w: %w", errUnsound, err)
-	}
-	_, err := s.eachOnDisk(r.after, r.last, func(e shard.Entry) error {
-		linked := true
-		err := ledger.EachTag(r.salt, r.store.Tuning.IgnoredHashBits, e.Epoch, e.Batch(), func(tag ledger.Tag) { linked = linked && r.hasLink(tag, e.Index) })
-		if err == nil && !linked {
-			return fmt.Errorf("%w: it lacks a key of entry %d", errUnsound, e.Index)
-		}
-		return err
-	})
-	return err
-}
-
-// lookForAwaited has the node start again once a peer has mended the entry, so that the old runs are dropped unused.
-func (x *shardIndex) lookForAwaited() {
-	entry := x.awaitedEntry()
-	if entry == 0 {
+// judgeAgain is a step of Scrub. If the unused runs go, the replay begins. If they stay, only a restart can give them to a ledger.
+func (x *shardIndex) judgeAgain() {
+	f := x.unused.Load()
+	if f == nil || f.awaited.Load() == 0 {
 		return
 	}
-	if _, err := shard.WithStores(x.source.log).Entries(entry, entry+1, 0); err != nil {
-		return
+	var err error
+	if entry := f.awaited.Load(); f.source.canRead(entry) {
+		err = f.judge()
+	} else if f.inVain.Load() == entry {
+		err = f.keepIfSound(entry)
 	}
-	if lost, err := x.store.LostThrough(x.id); (err == nil || lost != 0) && lost != entry { // Until then, an evicted entry's copy is only in memory.
-		x.fail(fmt.Errorf("%w: it stems from build 2920495c, and entry %d can now be replayed", ErrDamaged, entry))
+	for err == nil && f.awaited.Load() == 0 && f.noted == 0 && len(f.runs) > 0 {
+		err = f.dropLast() // It is of an earlier format, and sound. But the ledger has begun without it.
+	}
+	switch {
+	case err != nil:
+		x.fail(err)
+	case f.awaited.Load() != 0:
+	case f.noted == 0:
+		x.unused.Store(nil)
+	default:
+		x.store.Log.Warn("the node will restart to use that index, once it hears every other node", "shard", x.id)
+		x.store.keptUnused.Store(true)
 	}
 }
 
-func (x *shardIndex) awaitedEntry() uint64 {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return x.awaited
-}
-
-// DoWithout says that peers have long been asked in vain for some entries. Old runs that waited for one of those are used from now on.
+// DoWithout says that peers have long been asked in vain for some entries. Old runs that wait for one of those may then be kept.
 func (s *Store) DoWithout(id topology.ShardID, entries ledger.Span) {
-	if x := s.find(id); x != nil {
-		x.mu.Lock()
-		defer x.mu.Unlock()
-		if entries.Contains(x.awaited) {
-			x.awaited = 0
+	if f := s.unused(id); f != nil {
+		if entry := f.awaited.Load(); entries.Contains(entry) {
+			f.inVain.Store(entry)
 		}
 	}
+}
+
+// NeedsRestart reports whether some replica serves nothing until a new Store has restored the runs that were kept for it.
+func (s *Store) NeedsRestart() bool { return s.keptUnused.Load() }
+
+// unused returns nil unless a shard's replica waits, beside runs that it does not use.
+func (s *Store) unused(id topology.ShardID) *foundIndex {
+	if x := s.find(id); x != nil {
+		return x.unused.Load()
+	}
+	return nil
 }

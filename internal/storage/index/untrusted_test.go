@@ -2,13 +2,13 @@ package index
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // newOldOwner has three runs of format 6, of ten entries each.
@@ -26,117 +26,126 @@ func newOldOwner(t *testing.T) *thinOwner {
 	return o
 }
 
-// evictedLog has left its entries to the stores, up to a few after one.
-type evictedLog struct {
-	shard.Log
-	entry uint64
-	err   error
+// oldStores are those of an owner that has evicted some entries.
+type oldStores struct {
+	*thinOwner
+	lacking []uint64
+	answer  bool // Both say that they have lost those.
 }
 
-func (l evictedLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
-	if lo <= l.entry+5 && l.err != nil {
-		return nil, l.err
+func (s *oldStores) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+	if slices.Contains(s.lacking, lo) {
+		return nil, shard.ErrArchived
 	}
-	return l.Log.Entries(lo, hi, maxBytes)
+	return s.thinOwner.Entries(lo, hi, maxBytes)
 }
 
-// upgrade restores the index beside stores that have lost an entry, or give an error.
-func (o *thinOwner) upgrade(lost uint64, storeErr error) (*shardIndex, error) {
-	x := o.open()
+func (s *oldStores) WithStores() shard.Log { return storedLog{s} }
+
+type storedLog struct{ stores *oldStores }
+
+func (l storedLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+	entries, err := l.stores.Entries(lo, hi, maxBytes)
+	if err == shard.ErrArchived {
+		err = shard.ErrNoStore
+	}
+	return entries, err
+}
+
+// upgrade restores the index, which must then cover the log up to an entry.
+func (s *oldStores) upgrade(saved uint64) *shardIndex {
+	s.t.Helper()
+	x := s.open()
+	x.source.log, x.source.atBoot.Last = s, uint64(len(s.Log))
 	x.source.atBoot.Epochs = []shard.Point{{Index: 1, Epoch: ledgertest.Epoch}}
-	if x.source.log = o; lost != 0 {
-		x.source.log = evictedLog{o, lost, shard.ErrArchived}
+	s.store.LastUnreadable = func(_ topology.ShardID, through uint64) (last uint64, _ bool) {
+		for _, entry := range s.lacking {
+			if entry <= through {
+				last = max(last, entry)
+			}
+		}
+		return last, s.answer
 	}
-	o.store.LostThrough = func(topology.ShardID) (uint64, error) { return lost, storeErr }
-	_, err := x.Restore()
-	return x, err
+	if restored, err := x.Restore(); err != nil || restored.Applied != saved {
+		s.t.Fatalf("it restored entry %d and not %d, and says %v", restored.Applied, saved, err)
+	}
+	return x
+}
+
+// waits lets the index look again, and reports whether it still takes no entry.
+func (s *oldStores) waits() bool {
+	s.store.scrubber.looksAt = 0
+	s.store.Scrub()
+	must(s.t, s.store.Err())
+	return s.store.shards[0].Full(0)
 }
 
 func TestARunOfFormat6StaysUnlessItCanBeMadeAgain(t *testing.T) {
-	o := newOldOwner(t)
-	if _, err := o.upgrade(0, errDown); !errors.Is(err, ErrAwaitsStore) || len(o.files()) != 3 {
-		t.Fatalf("with no store it has left %d files, and says %v", len(o.files()), err)
+	s := &oldStores{newOldOwner(t), []uint64{15}, true}
+	s.upgrade(20)
+	s.tuning.MergeWidth, s.answer = 2, false
+	s.upgrade(20)
+	if s.rest(); s.store.shards[0].runs[0].version != formatVersion || s.waits() {
+		t.Fatal("the runs were not merged, or are not in use")
 	}
-	want := func(when string, lost uint64, storeErr error, saved uint64) {
-		t.Helper()
-		if x, err := o.upgrade(lost, storeErr); err != nil || x.saved != saved {
-			t.Fatalf("%s it restored entry %d, and says %v", when, x.saved, err)
-		}
-	}
-	want("with entry 15 lost", 15, nil, 20)
-	o.tuning.MergeWidth = 2
-	want("at a later start with no store", 15, errDown, 20)
-	if o.rest(); o.store.shards[0].runs[0].version != formatVersion {
-		t.Fatal("the runs were not merged")
-	}
-	want("once the entry is back", 0, nil, 0)
-	o.restart()
-	o.forget()
-	want("after the replay", 0, errDown, 30)
+	s.lacking = nil
+	s.upgrade(0)
+	s.restart()
+	s.forget()
+	s.lacking = []uint64{25}
+	s.upgrade(30)
 }
 
-func TestAnUpgradeKeepsTheRunsThatCoverARottenEntry(t *testing.T) {
-	for _, healed := range []bool{false, true} {
-		o := newOldOwner(t)
-		o.rotted = 15
-		x, err := o.upgrade(0, nil)
-		look := func() error { return x.Links(1, allEntries, func(ledger.Link) bool { return true }) }
-		if o.store.Scrub(); err != nil || x.saved != 20 || !errors.Is(look(), ledger.ErrMending) || !x.MayHaveRow(1) {
-			t.Fatalf("it restored entry %d with error %v, and before any peer was asked a lookup gives %v", x.saved, err, look())
+func TestAnUpgradeThatCannotTellStartsWithNoLedgerAndChangesNothing(t *testing.T) {
+	s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{5, 25}}
+	for range 2 {
+		x := s.upgrade(0)
+		if secure, err := s.store.Secure(x.id); !s.waits() || len(s.files()) != 3 || secure != 30 || len(s.store.Offer(x.id)) > 0 {
+			t.Fatalf("it has the files %v, lets volumes go up to entry %d, and says %v", s.files(), secure, err)
 		}
-		if !healed {
-			o.store.DoWithout(x.id, ledger.Span{First: 15, Last: 15})
-			must(t, look())
-			continue
-		}
-		o.rotted = 0
-		for range 100 {
-			o.store.Scrub()
-		}
-		if !errors.Is(o.store.Err(), ErrDamaged) {
-			t.Fatalf("once the entry is mended, it says %v", o.store.Err())
-		}
-		if x, err = o.upgrade(0, nil); err != nil || x.saved != 0 {
-			t.Fatalf("it then restored entry %d, and says %v", x.saved, err)
-		}
+	}
+	if s.lacking = []uint64{5}; !s.waits() {
+		t.Fatal("it replays while an earlier entry is lacking")
+	}
+	if s.lacking = nil; s.waits() || len(s.files()) > 0 || s.store.NeedsRestart() {
+		t.Fatalf("once every entry has come, it does not simply replay, and has the files %v", s.files())
 	}
 }
 
-func TestAnUpgradeStartsWithoutAVolumeThatOnlyAPeerCanGive(t *testing.T) {
-	if x, err := newOldOwner(t).upgrade(15, errDown); err != nil || x.saved != 20 || x.awaited != 15 {
-		t.Fatalf("it restored entry %d, waits for entry %d, and says %v", x.saved, x.awaited, err)
+func TestAnUpgradeKeepsItsRunsForAnEntryThatNoPeerHas(t *testing.T) {
+	for _, rotted := range []uint64{0, 15} {
+		s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{15 - rotted, 25}}
+		s.rotted = rotted
+		x := s.upgrade(0)
+		s.lacking = s.lacking[:1] // A peer has sent entry 25.
+		for _, asked := range []uint64{25, 15} {
+			s.store.DoWithout(x.id, ledger.Span{First: asked, Last: asked})
+			if !s.waits() || s.store.NeedsRestart() != (asked == 15) {
+				t.Fatalf("after entry %d was asked for in vain, it needs a restart: %v", asked, s.store.NeedsRestart())
+			}
+		}
+		if s.upgrade(20); s.waits() {
+			t.Fatal("it waits again")
+		}
 	}
 }
 
-func TestAnUpgradeStopsWaitingForAMendedEntryWhileAnEarlierOneIsLost(t *testing.T) {
-	o := newOldOwner(t)
-	x, err := o.upgrade(25, volume.ErrNotHere)
-	must(t, err)
-	x.source.log = o // A peer has sent entry 25.
-	scrub := func(lost uint64, storeErr error) error {
-		o.store.LostThrough = func(topology.ShardID) (uint64, error) { return lost, storeErr }
-		o.store.scrubber.looksAt = 0
-		o.store.Scrub()
-		return o.store.Err()
-	}
-	must(t, scrub(25, volume.ErrNotHere)) // The copy has yet to reach the store.
-	must(t, scrub(0, errDown))
-	if err := scrub(5, volume.ErrNotHere); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("once the store has entry 25, it says %v", err)
-	}
-	if x, err = o.upgrade(5, volume.ErrNotHere); err != nil || x.saved != 10 || x.awaited != 5 {
-		t.Fatalf("it then restored entry %d, waits for entry %d, and says %v", x.saved, x.awaited, err)
-	}
-	o.store.DoWithout(x.id, ledger.Span{First: 1, Last: 5})
-	must(t, x.Links(1, allEntries, func(ledger.Link) bool { return true }))
+func TestAKeptIndexOutlastsACutBelowItsEntry(t *testing.T) {
+	s := &oldStores{newOldOwner(t), []uint64{5, 25}, true}
+	s.upgrade(30)
+	s.Log = s.Log[:22]
+	s.upgrade(10)
+	s.lacking = nil
+	s.upgrade(0)
 }
 
 func TestNoOldRunIsKeptThatLacksAKey(t *testing.T) {
 	o, other := newOldOwner(t), newThinOwner(t, nil)
 	other.send(betOn("m", 99))
-	o.Log[11], o.rotted = other.Log[0], 15
-	if x, err := o.upgrade(0, nil); err != nil || x.saved != 0 {
-		t.Fatalf("it restored entry %d, and says %v", x.saved, err)
+	o.Log[11] = other.Log[0]
+	s := &oldStores{o, []uint64{3, 4, 5, 6, 7, 8, 9, 11, 15}, true}
+	if s.upgrade(0); s.waits() || len(s.files()) > 0 {
+		t.Fatalf("it has kept %v", s.files())
 	}
 }
 

@@ -2,7 +2,6 @@ package shelf
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -10,36 +9,40 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
-// LostThrough returns the last evicted entry that the stores have lost, or zero if a replay would find
-// them all. It reads each volume, since one may have rotted in both stores, and fails if it cannot tell.
-// If only a peer can tell whether an entry is lost, it returns that entry with volume.ErrNotHere.
-func (s *Shelf) LostThrough(id topology.ShardID) (uint64, error) {
-	for _, f := range slices.Backward(s.chain(id).through(s.log.Packed(id))) {
-		if !f.Stub {
+// LastUnreadable returns the last evicted entry up to a given one that no store gives, or zero if a replay would find them all.
+// It reads each volume, since one may have rotted in both stores. lost means that both have answered.
+func (s *Shelf) LastUnreadable(id topology.ShardID, through uint64) (entry uint64, lost bool) {
+	for _, f := range slices.Backward(s.chain(id)) {
+		last := min(f.Last, through, s.log.Packed(id))
+		if !f.Stub || last <= f.After {
 			continue
 		}
-		if lost, err := s.lastLostIn(id, f.Range()); lost != 0 || err != nil {
-			return lost, err
+		if entry, err := s.lastUnreadable(id, f.After+1, last); err != nil {
+			return entry, errors.Is(err, volume.ErrLost)
 		}
 	}
-	return 0, nil
+	return 0, false
 }
 
-// lastLostIn halves a range until it has found the entry, since a read says only where damage begins.
-func (s *Shelf) lastLostIn(id topology.ShardID, r volume.Range) (uint64, error) {
-	lost, err := s.firstLost(id, r.First, r.Last)
-	for last := r.Last; lost != 0 && lost < last; {
-		middle := last - (last-lost)/2
-		if later, failure := s.firstLost(id, middle, last); later != 0 || failure != nil {
-			lost, err = later, failure
+// lastUnreadable halves a range until it has found the entry, since a read says only where damage begins.
+// It tries the end first, so that a store which hangs is not waited for again and again.
+func (s *Shelf) lastUnreadable(id topology.ShardID, first, last uint64) (uint64, error) {
+	entry, err := s.firstUnreadable(id, last, last)
+	if err == nil {
+		entry, err = s.firstUnreadable(id, first, last)
+	}
+	for err != nil && entry < last {
+		middle := last - (last-entry)/2
+		if later, failure := s.firstUnreadable(id, middle, last); failure != nil {
+			entry, err = later, failure
 		} else {
 			last = middle - 1
 		}
 	}
-	return lost, err
+	return entry, err
 }
 
-func (s *Shelf) firstLost(id topology.ShardID, first, last uint64) (uint64, error) {
+func (s *Shelf) firstUnreadable(id topology.ShardID, first, last uint64) (uint64, error) {
 	const stepBytes = 4 << 20
 	for v := s.View(id); first <= last; {
 		var entries []shard.Entry
@@ -47,12 +50,8 @@ func (s *Shelf) firstLost(id topology.ShardID, first, last uint64) (uint64, erro
 			entries, err = v.decode(r, first, min(last, r.End.Index)+1, stepBytes)
 			return err
 		})
-		if errors.Is(err, volume.ErrLost) {
-			return first, nil
-		} else if errors.Is(err, volume.ErrNotHere) {
-			return first, volume.ErrNotHere
-		} else if err != nil {
-			return 0, fmt.Errorf("%w: entry %d of shard %v: %v", shard.ErrNoStore, first, id, err)
+		if err != nil {
+			return first, err
 		}
 		first += uint64(len(entries))
 	}

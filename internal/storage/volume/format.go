@@ -51,9 +51,6 @@ var ErrCorrupt = errors.New("the volume is corrupt")
 // ErrLost is wrapped by the error of stores that all answer, and have other volumes of a shard, but not the one that is wanted.
 var ErrLost = errors.New("the volume is lost")
 
-// ErrNotHere means that this region's store answers and has no sound volume with an entry, and that the other cannot tell.
-var ErrNotHere = errors.New("this region's store lacks the volume")
-
 func corrupt(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
 }
