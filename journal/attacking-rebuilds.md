@@ -33,7 +33,7 @@ The random stories used a build with three smaller constants: it skips from 128 
 ## Left as it is
 
 - One wrong bit in a volume's footer makes all of its entries unreadable, though their blocks are sound. If no other copy is left, a rebuild stops at that volume. `status` raises an alarm. That takes two bad sites. The footer has since got [a spare](season.md#what-else-was-mended).
-- Twice a rebuild fell to 40 to 80 KiB/s for some seconds, on a link that could carry far more. The machine was starved, and we did not trace it.
+- Twice a rebuild fell to 40 to 80 KiB/s for some seconds, on a link that could carry far more. The machine was starved, which [would explain it](bugs/a-rebuild-crawls-beside-a-starved-node.md).
 
 ## Limits
 

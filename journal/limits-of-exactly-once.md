@@ -30,7 +30,7 @@ A rule can act only on what a node sees. So any rule that is safe in the first r
 
 ## What could still be narrowed
 
-- **[An entry that has rotted everywhere](bugs/rotted-in-every-copy.md).** Its records cannot return. But a shard could go on without them, so that bug is open.
+- **[An entry that has rotted everywhere](bugs/rotted-in-every-copy.md).** Its records cannot return. A shard now goes on without them, and is rebuilt, for as long as some index covers the entry.
 
 ## What should make us decide again
 

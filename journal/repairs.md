@@ -67,7 +67,7 @@ showed every copy.
 ## What is left
 - **Rot in the newest segment of a stopped node** still costs that segment's later frames and the index, since no seal says where its entries lie. When we
   did that in both regions at once, the shards waited for an operator.
-- An entry that is rotten in every copy stops catch-up there, and [in the end its shard](bugs/rotted-in-every-copy.md). No command skips it.
+- An entry that is rotten in every copy stops a replay there, and [may stop its shard](bugs/rotted-in-every-copy.md). No command skips it.
 - A log that parted from the cluster's is never deleted from `set-aside/`, so that node needs room for two, or an operator.
 - A write that meets ENOSPC is final, like any failed write. If another program takes the whole reserve at a stroke, the node restarts once there is room.
 - Damage that is mended within five minutes is in the node's log, and raises no alert.

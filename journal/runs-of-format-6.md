@@ -25,7 +25,7 @@ Formats 3 to 5 are kept. Their builds had neither removed selections nor copied 
 The first guess was that a replay would just work. It did not: where the old build had begun a closed market again at position 1, the replay stopped the node, at every start.
 
 The second was that every log can be replayed. An independent test of upgrades had both stores lose a volume first. The runs were all that covered it, and the shard never served again.
-So a node now opens each evicted volume before it drops anything. It keeps the runs up to the last that is lost, and if it cannot tell, it does not start until a store answers. `TestARunOfFormat6StaysUnlessItCanBeMadeAgain` shows both.
+So a node now opens each evicted volume before it drops anything. It keeps the runs up to the last that is lost, and if it cannot tell, [that replica waits as a replay would](bugs/an-upgrade-waits-on-a-store-with-no-volume.md).
 That look missed rot, and was made again at each start. So a node now [reads every entry, and notes what it found](bugs/an-upgrade-meets-an-unreadable-entry.md).
 
 ## What should make us decide again

@@ -107,7 +107,7 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 		fmt.Fprintf(w, "  %v: %d to %d on %v; %s\n", cut.Shard, cut.First, cut.Last, cut.Node, why)
 	}
 	for _, h := range found.Unreadable {
-		fmt.Fprintf(w, "\nEntries %d to %d of %v have rotted on every remaining disk. No empty node can catch up past them, so\nthat shard may stay stopped. After this salvage, no disk that it gives up can mend them.\nFirst bring back a node that has them, or run homeward mend on a backup.\n", h.First, h.Last, h.Shard)
+		fmt.Fprintf(w, "\nEntries %d to %d of %v have rotted on every remaining disk. Calls that need them stay undecided, and\nthat shard may stay stopped. After this salvage, no disk that it gives up can mend them.\nFirst bring back a node that has them, or run homeward mend on a backup.\n", h.First, h.Last, h.Shard)
 	}
 	if len(found.Unstored) > 0 {
 		fmt.Fprintln(w, "\nThose evicted entries have left the disks, and the nodes can get them from no store. Calls that need them stay undecided\nuntil a store is back, or homeward mend has been given a backup.")

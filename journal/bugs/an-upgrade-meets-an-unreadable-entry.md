@@ -19,14 +19,12 @@ To learn whether [an old index](../runs-of-format-6.md) could be made again, a n
 
 It now reads every entry that the old index covers before it drops any of that. If one cannot be read, it keeps the runs up to there, beside a note that names the entry.
 
-- A run that is not thin must be well formed, and link every key that can still be read. Otherwise it goes, and the replica waits for the entry.
-- If a peer may have the entry, the kept runs answer nothing. The node restarts and replays once a copy has come, or uses them once it has long asked in vain.
+- The runs must pass [a check against all that can be read](a-kept-index-may-lack-a-lost-key.md). Otherwise they go, and the replica waits for the entry.
+- If a store or a peer may have the entry, [the replica waits, and the runs lie unused](an-upgrade-waits-on-a-store-with-no-volume.md).
 - A later start reads that one entry. If it can, and all the others, it replays. If it cannot, or no store answers, it carries on.
 - Any replay ends in a checkpoint once it has passed the evicted volumes, so that the next start needs no store.
 
 The first build of this missed that a copy had come if its store still lacked an earlier volume, and so refused every bet for good. An independent test of upgrades found that.
-
-A kept run may still lack the link of a total, or a row that the old build lost before a merge. Nothing but the lost entry could show that. A node that is restarted while it waits for its peers does not wait again.
 
 ## Test
 

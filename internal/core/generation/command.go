@@ -35,7 +35,7 @@ type Command struct {
 // Survey is what a run has found beside its plan.
 type Survey struct {
 	CutOff []CutOff
-	// Unreadable are kept entries that are known to have rotted on every remaining disk. No empty node can catch up past them.
+	// Unreadable are kept entries that are known to have rotted on every remaining disk. No replay can get past them.
 	Unreadable []Hole
 	// Unstored is for the caller to fill in, from the function of that name.
 	Unstored []Hole

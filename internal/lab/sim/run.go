@@ -64,7 +64,7 @@ func playSeed(seed uint64, funds, stores bool, trace io.Writer) Result {
 }
 
 // onlyNamedHolesStopShards reports whether some shards have not come to rest, and each has an entry that the salvage
-// named as unreadable. No empty node can catch up past that, so such a shard may never return. Every other must.
+// named as unreadable. An empty node cannot always catch up past that, so such a shard may never return. Every other must.
 func (c *cluster) onlyNamedHolesStopShards() (some bool) {
 	for _, ref := range c.referees {
 		if ref.unfinished() == "" {

@@ -537,13 +537,9 @@ func TestACutBackKeepsWhatIsCommittedThoughAManifestIsBad(t *testing.T) {
 }
 
 // Every copy of one old bet has rotted. South then loses its disk, and a minute later North's node restarts.
-// The mending of this needs a way to give one entry up, which the test will have to call.
 func TestAShardOutlivesAnEntryThatHasRottedEverywhere(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
-	}
-	if knownissue.StillFails(t, "rotted-in-every-copy", `the sound bets around the rotten one have a single copy`) {
-		return
 	}
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
 	north, south := c.nodes[0], c.nodes[1]

@@ -86,7 +86,7 @@ func (s *Storage) Select(id topology.ShardID, offered []node.File) (lacking []no
 	return lacking, err
 }
 
-// weighIndex declines an index that cannot be checked, or would have to be completed from a store. Its donor may be replaying or mending it.
+// weighIndex declines an index that cannot be checked, or would have to be completed from a store or across a hole. Its donor may be replaying or mending it.
 func (s *Storage) weighIndex(id topology.ShardID, runs []index.RunFile) error {
 	var last uint64
 	for _, run := range runs {
@@ -96,6 +96,8 @@ func (s *Storage) weighIndex(id topology.ShardID, runs []index.RunFile) error {
 	}
 	if evicted := s.disk.Shelf().LastStubbed(id); evicted > 0 && last <= evicted {
 		return fmt.Errorf("%w: it ends at entry %d, and those up to %d are only in the archive", node.ErrPoorIndex, last, evicted)
+	} else if hole := s.disk.Shelf().CopiedWithout(id); last < hole {
+		return fmt.Errorf("%w: it ends at entry %d, and no replay would get past entry %d", node.ErrPoorIndex, last, hole)
 	}
 	return nil
 }

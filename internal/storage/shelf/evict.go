@@ -135,18 +135,19 @@ func (s *Shelf) EvictedThrough(id topology.ShardID) uint64 {
 
 // Unstored returns the last evicted entry of each replica that is no copy, because the region's store has not been seen in this
 // boot to have its stubs' volumes. That includes any that is being rebuilt, which may be given stubs at any moment.
+// Nor is one a copy up to a hole that it was rebuilt with.
 func (s *Shelf) Unstored() map[topology.ShardID]uint64 {
-	if s.Stores == nil {
-		return nil
-	}
 	ends := map[topology.ShardID]uint64{}
 	for _, id := range s.log.Shards() {
 		rebuilding := s.log.Base(id) > 0 // It is read first: by the time that it is false, every stub has come.
 		s.mu.Lock()
-		if stored := s.evicted[id] <= s.listed[id]; rebuilding {
+		if stored := s.evicted[id] <= s.listed[id]; rebuilding && s.Stores != nil {
 			ends[id] = math.MaxUint64
 		} else if !stored {
 			ends[id] = s.evicted[id]
+		}
+		if marked := s.holes[id].marked; marked > ends[id] {
+			ends[id] = marked
 		}
 		s.mu.Unlock()
 	}

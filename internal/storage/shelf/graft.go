@@ -43,6 +43,9 @@ func (s *Shelf) Offer(id topology.ShardID, after, through uint64) (list []Offere
 		}
 		list = append(list, Offered{f.Name, f.size})
 	}
+	if bridge, ok := s.bridge(id); ok && len(list) == 0 && after >= bridge.After && bridge.Last >= through {
+		return []Offered{bridge}
+	}
 	return list
 }
 
@@ -54,6 +57,9 @@ func (s *Shelf) wantedThrough(id topology.ShardID) uint64 {
 
 // Path returns where a file is, if the shelf has it.
 func (s *Shelf) Path(id topology.ShardID, name volume.Name) string {
+	if bridge, ok := s.bridge(id); ok && bridge.Name == name {
+		return filepath.Join(s.folder(id), bridgeName)
+	}
 	return s.path(&file{Name: name, shard: id})
 }
 
@@ -92,18 +98,22 @@ func (s *Shelf) Receive(id topology.ShardID, offered Offered) (*durable.Incoming
 		return nil, errors.New("the donor has left old volumes to the archive, and this node has no store: give it the same configuration")
 	}
 	in, err := durable.Receive(s.FS, s.path(f))
+	check := new(volume.Check)
 	in.Installed = func() {
-		s.replace(id, f.Range(), f)
+		if s.replace(id, f.Range(), f); check.Err != nil {
+			s.noteDamage(f, check.Err, check.Lost...)
+		}
 		s.scrubber.job.Schedule(passPause)
 	}
 	in.Check = func(handle files.File) error {
 		// An earlier try may have made the folders and failed to sync them.
-		return errors.Join(s.checkCopy(f, handle), s.FS.SyncDir(s.Dir), s.FS.SyncDir(filepath.Dir(s.Dir)))
+		return errors.Join(s.checkCopy(f, handle, check), s.FS.SyncDir(s.Dir), s.FS.SyncDir(filepath.Dir(s.Dir)))
 	}
 	return in, err
 }
 
-func (s *Shelf) checkCopy(f *file, handle files.File) error {
+// checkCopy leaves in check what it has found of a volume or a piece.
+func (s *Shelf) checkCopy(f *file, handle files.File, check *volume.Check) error {
 	if f.Stub {
 		_, err := s.readStub(f, handle)
 		return err
@@ -112,7 +122,14 @@ func (s *Shelf) checkCopy(f *file, handle files.File) error {
 	if err != nil {
 		return err
 	}
-	return r.Scrub().Run()
+	*check = *r.Scrub()
+	for done := false; !done; {
+		_, done = check.Step(1 << 20)
+	}
+	if check.Err != nil {
+		return s.settleFor(f, check)
+	}
+	return nil
 }
 
 // Trace follows the hashes of the copied files from the start of the log to a place, and returns the first

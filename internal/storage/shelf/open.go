@@ -38,7 +38,7 @@ func Open(log *segment.Log, o Options) (*Shelf, error) {
 	s := &Shelf{
 		Options: o, log: log, footers: footers, stubs: stubs, tasks: background.NewGroup(o.Runner), chains: map[topology.ShardID]chain{},
 		wanted: map[topology.ShardID]uint64{}, evicted: map[topology.ShardID]uint64{}, listed: map[topology.ShardID]uint64{},
-		strays: map[topology.ShardID]volume.Name{},
+		strays: map[topology.ShardID]volume.Name{}, holes: map[topology.ShardID]holes{},
 	}
 	s.worker.init(s)
 	s.scrubber.init(s)
@@ -118,7 +118,7 @@ func (s *Shelf) load(id topology.ShardID, aside func() (string, error)) error {
 	if c = c.withGapTo(id, packed); len(c) > 0 {
 		s.replace(id, volume.Range{First: 1, Last: math.MaxUint64}, c...)
 	}
-	return errors.Join(s.removeLeftovers(id, superseded), s.setAside(volume.Folder(id), unplaced, aside))
+	return errors.Join(s.loadMarks(id), s.removeLeftovers(id, superseded), s.setAside(volume.Folder(id), unplaced, aside))
 }
 
 func (s *Shelf) extend(c chain, f *file) (chain, error) {
@@ -148,7 +148,7 @@ func newGap(id topology.ShardID, name volume.Name, d *damage) *file {
 
 func (s *Shelf) removeLeftovers(id topology.ShardID, names []volume.Name) (err error) {
 	folder := s.folder(id)
-	for _, scratch := range []string{scratchName, archiveScratchName, durable.IncomingName} {
+	for _, scratch := range []string{scratchName, archiveScratchName, bridgeName, durable.IncomingName} {
 		if _, missing := s.FS.Stat(filepath.Join(folder, scratch)); missing == nil {
 			err = errors.Join(err, s.FS.Remove(filepath.Join(folder, scratch)))
 		}

@@ -49,6 +49,11 @@ func (w *worker) plan() *task {
 			return t
 		}
 	}
+	for _, b := range backlogs {
+		if t := w.planBridge(b); t != nil {
+			return t
+		}
+	}
 	return nil
 }
 
@@ -177,7 +182,7 @@ func (w *worker) planMending() *task {
 		if f == nil {
 			return nil
 		}
-		t := w.newTask(subject{f.shard, f}, volume.Name{After: f.After, Last: through, Whole: f.Whole && through == f.Last})
+		t := w.newTask(subject{shard: f.shard, damaged: f}, volume.Name{After: f.After, Last: through, Whole: f.Whole && through == f.Last})
 		if !f.missing {
 			return t
 		}
@@ -195,7 +200,7 @@ func (w *worker) nextMendable() (_ *file, through uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, f := range w.damaged {
-		if through := w.mendableThrough(f); through > 0 && !w.failed[subject{f.shard, f}] {
+		if through := w.mendableThrough(f); through > 0 && !w.failed[subject{shard: f.shard, damaged: f}] {
 			return f, through
 		}
 	}

@@ -87,6 +87,9 @@ func (sc *scrubber) step() {
 		sc.Log.Warn("cannot check a volume, and will try again", "err", err)
 	}
 	over := sc.file == nil && len(sc.pending) == 0
+	if over {
+		sc.dropMarks()
+	}
 	if sc.passed = sc.passed || over; over || err != nil {
 		pause = passPause
 	}

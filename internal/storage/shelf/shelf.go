@@ -39,6 +39,7 @@ type Shelf struct {
 	evicted map[topology.ShardID]uint64      // Where the last stub ends.
 	strays  map[topology.ShardID]volume.Name // See chain.strayPieces.
 	listed  map[topology.ShardID]uint64      // See Listed.
+	holes   map[topology.ShardID]holes       // See bridge.go.
 	bytes   int64                            // Of all the files.
 	damaged []*file                          // In the order in which that was found.
 }

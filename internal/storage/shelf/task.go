@@ -89,6 +89,8 @@ func (t *task) step() (done bool, err error) {
 		return false, t.copy()
 	case t.proof == nil:
 		return false, t.finish()
+	case t.bridges:
+		return true, t.installBridge()
 	}
 	if t.stepBytes, done = t.proof.Step(t.shelf.Tuning.StepBytes); t.proof.Err != nil {
 		return false, fmt.Errorf("it does not read back: %w", t.proof.Err)
@@ -164,6 +166,9 @@ func (t *task) copy() error {
 	s := t.shelf
 	if err := t.needRoom(int64(s.Tuning.StepBytes)); err != nil {
 		return err
+	}
+	if t.bridges && t.skipHole() {
+		return nil
 	}
 	entries, err := s.View(t.shard).WithStores().Entries(t.writer.End.Index+1, t.name.Last+1, s.Tuning.StepBytes)
 	for _, e := range entries {

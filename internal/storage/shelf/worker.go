@@ -54,10 +54,11 @@ type worker struct {
 	stale              atomic.Pointer[[]segment.Hole] // See StaleCommits.
 }
 
-// subject is what a task is for: a shard's backlog, or one of its damaged files.
+// subject is what a task is for: a shard's backlog, one of its damaged files, or its bridge.
 type subject struct {
 	shard   topology.ShardID
 	damaged *file
+	bridges bool
 }
 
 func (w *worker) init(s *Shelf) {
@@ -155,9 +156,9 @@ func (w *worker) finish(t *task) {
 	w.scrubber.job.Schedule(passPause)
 	if t.damaged != nil {
 		w.Log.Info("mended a damaged volume", "shard", t.shard, "file", t.writer.Name().String())
-		return
+	} else if !t.bridges {
+		w.record(t.shard, t.writer.End.Point)
 	}
-	w.record(t.shard, t.writer.End.Point)
 }
 
 func (w *worker) record(id topology.ShardID, through shard.Point) {

@@ -66,6 +66,11 @@ func (b *blockBuilder) add(prev shard.Place, e shard.Entry) {
 	case len(e.Data) == 0:
 		b.put(heads, emptyEntry)
 		return
+	case !prev.Hash.Known(): // See Writer.afterSkip.
+		b.put(heads, unchainedEntry)
+		b.put(heads, uint64(e.Data[0]))
+		b.split(e.Data[1:])
+		return
 	case e.Chained():
 		b.put(heads, chainedEntry)
 	default:

@@ -40,6 +40,8 @@ func (d *decoder) pick(block []byte, holds Range, index uint64, key []byte) (e s
 		}
 		if kind := byte(head.Uint()); e.Index < index {
 			d.passBody()
+		} else if e.Index == holds.First && !prev.Hash.Known() { // Its hash comes before its records. See Writer.afterSkip.
+			e.Data = append([]byte{kind}, d.join()...)
 		} else {
 			e.Data = d.appendPicked([]byte{kind}, key)
 		}

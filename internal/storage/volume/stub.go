@@ -140,12 +140,14 @@ func (r *Reader) appendEpochs(epochs []shard.Point, after, last shard.Point) ([]
 	case after.Index+1 == last.Index:
 		return append(epochs, last), nil
 	}
-	middle, err := r.Place((after.Index + last.Index) / 2)
-	if err == nil {
-		epochs, err = r.appendEpochs(epochs, after, middle.Point)
+	low, high, err := r.pointsAround((after.Index+last.Index)/2, after, last)
+	if err == nil && low.Epoch != high.Epoch {
+		err = &ReadError{Range{low.Index + 1, high.Index - 1}, corrupt("an epoch may begin in a damaged block")}
+	} else if err == nil {
+		epochs, err = r.appendEpochs(epochs, after, low)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return r.appendEpochs(epochs, middle.Point, last)
+	return r.appendEpochs(epochs, high, last)
 }

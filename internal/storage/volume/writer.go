@@ -32,6 +32,7 @@ type Writer struct {
 	out     io.Writer
 	written int64
 	err     error
+	skipped bool // The last entry has been. See Skip.
 
 	block     blockBuilder
 	stored    []byte // Scratch space.
@@ -56,6 +57,10 @@ func NewWriter(out io.Writer, id topology.ShardID, prev shard.Place, whole bool)
 
 // Add takes the next entry, and keeps none of its memory. It refuses one that breaks the chain.
 func (w *Writer) Add(e shard.Entry) error {
+	if w.skipped && w.err == nil {
+		w.err = w.afterSkip(e)
+		return w.err
+	}
 	prev := w.End
 	if w.err == nil {
 		w.err = w.add(e)
