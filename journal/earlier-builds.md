@@ -47,6 +47,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | [A refused list created some of its markets](bugs/lists-of-markets.md), or [a refused halt stopped some shards](bugs/a-halt-misreports-its-refusal.md) | `market list` shows the markets, and `market reopen --all` the halts |
 | [A file that joined an original and its reformatted copy paid twice](bugs/a-joined-file-pays-twice.md) | Compare what each file paid with the total that its maker intended |
 | [A command dropped the first of two prefixes or files, or a refused void closed its market](bugs/commands-leave-part-undone.md) | Search your scripts for a repeated flag. `market read` shows who closed a market |
+| A retry of a key that had been decided twice got [its second record](bugs/a-second-record-from-memory.md), if that was recent, or was a deposit or a withdrawal | `homeward backup --verify` on a new backup |
 
 ## Could harm a ledger, up to `ccb1f64`
 

@@ -6,7 +6,10 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [In two cases, a node cannot tell a second ledger from its own](a-second-ledger-can-pass-for-the-first.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
-- [An upgrade waits on a store that has no volume of a shard](an-upgrade-waits-on-a-store-with-no-volume.md)
+- [An index that is kept for a lost entry may lack that entry's keys](a-kept-index-may-lack-a-lost-key.md)
+- [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
+- [A new key on an old market needs a store](new-keys-on-old-markets-need-a-store.md)
+- [A rebuild crawls beside a starved node](a-rebuild-crawls-beside-a-starved-node.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A surge begins with a long queue](a-surge-begins-with-a-long-queue.md)
@@ -15,7 +18,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [On busy machines, the limits on time are missed](busy-machines-miss-the-limits.md)
 - [Detours by way of a thin witness crowd out its own copy](detours-crowd-a-thin-witness.md)
 - [A bet from long before its market makes that market need a store](an-early-bet-ties-its-market-to-a-store.md)
-- [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
+- [An entry that has rotted in every copy can stop its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
@@ -80,6 +83,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [The SDKs dropped a bet's conditions and some shards' books, and a command an empty id](sdks-drop-fields.md)
 - [A renewal ended a wider suspension](a-renewal-ends-a-wider-suspension.md)
 - [A damaged index gave a key's second record, and a bad one cost every shard's](a-second-record-behind-damage.md)
+- [A key that `2920495c` had decided twice could get its second record](a-second-record-from-memory.md)
 - [A salvage passed over a running node that no remaining registry listed](a-salvage-passes-over-an-added-node.md)
 - [With one token, `recover` skipped the stores, and went on from old disks](recover-with-one-token-skips-the-stores.md)
 - [A name that `restore` had offered brought back bets that a salvage gave up](an-offered-name-places-a-cut.md)
@@ -310,6 +314,8 @@ These, and all below, are mended.
 - [A new reader of the feed hears nothing while its node waits for a dead peer](the-feed-waits-for-a-silent-peer.md)
 - [The only detour between the regions is rested for up to 16 s](the-only-detour-rests.md)
 - [The upgrade could not get past an entry that it could not read](an-upgrade-meets-an-unreadable-entry.md)
+- [An upgraded node that could not read its history stayed down, or took a shard that it could not serve](an-upgrade-waits-on-a-store-with-no-volume.md)
+- [No node could be rebuilt past an entry that had rotted everywhere](no-rebuild-past-a-lost-entry.md)
 - [A sparse market whose volumes were in S3 could not be voided, or paid out from a file](a-season-long-market-cannot-be-paid-out.md)
 - [A void of a large old market gave up partway](a-void-gives-up-behind-itself.md)
 - [A suspension by prefix sent one call after another](a-prefix-is-suspended-call-by-call.md)
