@@ -159,6 +159,9 @@ func TestTheOnlyLedgerIsNeverToBeEmptied(t *testing.T) {
 	statuses[2].Generation = salvaged()
 	d := Of(statuses...).Diagnose(false)
 	for _, trouble := range d.Troubles {
+		if trouble.Remedy.Action == Empty {
+			t.Errorf("a program would take this step unasked: %v", trouble.Do)
+		}
 		if last := (Diagnosis{Remedy: trouble.Remedy, IfLost: trouble.IfLost}).LastResort(); last.Action != "" && fmt.Sprint(last.Action, last.Nodes) != "empty[witness-1]" {
 			t.Errorf("it advises: %v", trouble.Do)
 		}

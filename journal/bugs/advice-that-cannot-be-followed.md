@@ -15,6 +15,7 @@ With no ledger left in a region and no store in sight, the remedy was `restore`,
 
 A node takes any name, since the command has checked the names against every node's list. Before `status` advises a recovery, it makes that command's comparison with the stores, for up to 3 s, if its tokens allow that.
 The console cannot, so there `recover` itself is the one to name the salvage. A restore is advised only if no disk in reach has an entry. Otherwise the advice is `salvage --from BACKUP`.
+The simulator then found a `remedy` that emptied the last disk of a generation, to go on from another. That step is now only `if_lost`.
 
 ## Test
 
