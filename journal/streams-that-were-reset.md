@@ -44,6 +44,8 @@ We ran h2spec 2.6 with `--strict`, three times each way. This package passes all
 Against a node with TLS it passes all 147 too, at `/` and at `PlaceBet`, now that [an early answer waits for its request](bugs/an-early-answer-hides-a-fault.md). At `/healthz` it skips one, and passes the rest.
 It cannot fill the limit on streams at a path whose answer has no body. Without TLS one case fails: that port, which only loopback may have, speaks HTTP/1.1 too, and takes a bad preface for it. We lowered the largest frame from 32 to 16 KiB for the case of an oversized one.
 
+A later run had only h2spec 2.2.1, which passed 145 of 146 against a node. In the other, a stranger opens over 8,192 streams, and the node cuts its connection off. The case allows a closed connection, but that version does not take a TCP reset for one.
+
 ## Behind the shipped files
 `HOMEWARD_PEAK=1 go test -C test/integration ./nginx ./haproxy -run DelayNoBet` changes only their addresses and paths. Ten wallets place 3,000 bets, with the regions 35 ms apart, beside eleven kinds of misbehaving caller.
 In three runs each, on three cores, every bet was answered. p99.9 was 154 to 173 ms behind nginx, and 83 to 120 ms behind HAProxy.

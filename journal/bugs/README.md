@@ -38,6 +38,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
 - [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
+- [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
