@@ -26,7 +26,7 @@ type oneNode struct {
 	bets homewardv1connect.BetServiceClient
 }
 
-// serveOneNode returns once the proxy has an idle connection to the node.
+// serveOneNode returns once the node answers through the proxy.
 func serveOneNode(t *testing.T) oneNode {
 	c := harness.Start(t, rig.Options{Nodes: 1, TLS: true})
 	c.AwaitEveryCopy()
@@ -35,11 +35,15 @@ func serveOneNode(t *testing.T) oneNode {
 	transport := &http.Transport{TLSClientConfig: c.TLS(), ForceAttemptHTTP2: true}
 	t.Cleanup(transport.CloseIdleConnections)
 	p := oneNode{c, t, homewardv1connect.NewBetServiceClient(&http.Client{Transport: transport}, url, connect.WithGRPC())}
-	harness.Await(t, "the node's answer", func() error {
-		_, err := p.bets.GetBet(t.Context(), withToken(new(pb.GetBetRequest), c.Token))
+	p.awaitAnswer()
+	return p
+}
+
+func (p oneNode) awaitAnswer() {
+	harness.Await(p.t, "the node's answer", func() error {
+		_, err := p.bets.GetBet(p.t.Context(), withToken(new(pb.GetBetRequest), p.Token))
 		return harness.Expect(connect.CodeOf(err) == connect.CodeInvalidArgument, "got %v", err)
 	})
-	return p
 }
 
 // openStream returns what sends an empty item on a new stream, and waits for its refusal or the stream's end.
@@ -74,7 +78,14 @@ func TestAStreamThatIsOpenedToASilentNodeBreaks(t *testing.T) {
 		return
 	}
 	p := serveOneNode(t)
-	p.Fault("pause", "south")
-	time.Sleep(time.Second) // A signal does not stop every thread at once.
-	harness.Must(t, harness.Expect(p.openStream()() != nil, "a paused node answered"))
+	// It takes an idle connection, and nginx does not keep every new one. So many calls come first, in each of several rounds.
+	for range 8 {
+		for range 200 {
+			p.awaitAnswer()
+		}
+		p.Fault("pause", "south")
+		time.Sleep(time.Second) // A signal does not stop every thread at once.
+		harness.Must(t, harness.Expect(p.openStream()() != nil, "a paused node answered"))
+		p.Fault("resume", "south")
+	}
 }
