@@ -148,8 +148,9 @@ func (r *readers) mustCarryOn(c *cluster, program string) {
 			c.t.Errorf("the old %s ends with %d records, which are not the ledger's %d", name, len(got), len(want))
 		}
 	}
+	heads := c.saveHeads() // Even at rest, a change of owner adds an entry.
 	c.operateWith(program, "backup "+r.backup)
-	c.mustHoldTheLedger(r.backup)
+	c.mustHoldTheLedger(heads, r.backup)
 	if !c.funded { // The count has the accounts' records too.
 		c.operateWith(program, "backup --verify "+r.backup, fmt.Sprintf("It holds %d records", len(want)))
 	}

@@ -54,7 +54,7 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	audited()
 	c.operate("books check")
 	readers.mustCarryOn(c, newer)
-	c.mustHoldTheLedger(north, south)
+	c.mustHoldTheLedger(c.saveHeads(), north, south)
 
 	c.install(older)
 	c.refuse(newer, "node restart --all", "no node was touched")
@@ -67,12 +67,17 @@ func (c *cluster) rebuild(nodes string) {
 	c.AwaitEveryCopy()
 }
 
-// mustHoldTheLedger takes stores and backups.
-func (c *cluster) mustHoldTheLedger(sources ...string) {
+// saveHeads returns a file that says where each log ends now.
+func (c *cluster) saveHeads() string {
 	table, err := exec.Command(harness.Binary(c.t), "heads", "--dir", c.Dir).Output()
 	harness.Must(c.t, err)
 	heads := filepath.Join(c.t.TempDir(), "heads")
 	harness.Must(c.t, os.WriteFile(heads, table, 0o600))
+	return heads
+}
+
+// mustHoldTheLedger takes stores, and backups that were begun after the heads were saved.
+func (c *cluster) mustHoldTheLedger(heads string, sources ...string) {
 	for _, source := range sources {
 		harness.Await(c.t, source+" to have the whole ledger", func() error {
 			said, _ := c.run(harness.Binary(c.t), fmt.Sprintf("verify %s --heads %s", source, heads))
