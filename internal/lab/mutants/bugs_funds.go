@@ -205,7 +205,7 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: go on debiting for a market that has stopped", "core/shard/sweeper.go",
-		"l.overdue < maxOverdue && ",
+		`l.blamed[""] < maxOverdue && `,
 		"",
 	},
 
