@@ -59,8 +59,20 @@ func (r room) witnessFull(full func(topology.NodeID) bool) topology.NodeID {
 // That is for a full witness. Its reserve is shared by all its shards, and is for the suspensions of those that need
 // it. So a shard that can do without it sends it nothing. Once such a shard does need it, the witness must first take
 // all that it has missed. If that cannot fit, sending it would gain this shard nothing, and stop the others.
+// It may then skip the backlog instead: see pastBacklog.
 func (r room) withholds(n topology.NodeID) bool {
-	return r.wouldOverfill(n) && (r.canDoWithout(n) || !r.backlogFits(r.followers.of(n)))
+	return r.wouldOverfill(n) && (r.canDoWithout(n) || !r.backlogFits(r.followers.of(n), r.followers.trimIndex()))
+}
+
+// waitsFor reports whether an entry cannot commit without a full witness, and could if the full witnesses took it.
+func (r room) waitsFor(witness topology.NodeID) bool {
+	f := r.followers
+	if f.raft.committed == f.log.last || r.canDoWithout(witness) {
+		return false
+	}
+	return r.group.members.Majority(func(n topology.NodeID) bool {
+		return f.healthy(n) || r.wouldOverfill(n) && r.group.answering(r.group.peer(n))
+	})
 }
 
 // wouldOverfill reports whether a node is a full witness that could not trim what it is sent.
@@ -80,11 +92,11 @@ func (r room) canDoWithout(n topology.NodeID) bool {
 	return r.enoughHaveRoom(r.noRoomForBets)
 }
 
-// backlogFits reports whether a full witness has the room for the entries that were committed without it.
+// backlogFits reports whether a full witness has the room for the entries that were committed without it, if it skips to one.
 // A long backlog may use only the part of the reserve that is for resolves, and stops when that is spent.
-func (r room) backlogFits(p *progress) bool {
+func (r room) backlogFits(p *progress, skipTo uint64) bool {
 	f, node := r.followers, r.group.node(p.node)
-	has := max(p.match, p.standing.End.Index, f.trimIndex())
+	has := max(p.match, p.standing.End.Index, skipTo)
 	if has >= f.raft.committed || f.log.roomAfter(has, maxBatchBytes) >= 0 {
 		return true
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
@@ -31,9 +33,7 @@ func (f *followers) trimIndex() uint64 { return f.trimPlace().Index }
 //
 // A witness that skips there needs the entry's hash, to go on with the chain. While that is being read, an earlier place will do.
 func (f *followers) trimPlace() Place {
-	// A store may have lost entries that the witness has already forgotten. To keep later
-	// ones would not bring those back, and a full witness could not stand in for a region.
-	forgotten := max(f.skipped, f.trimmable.Index)
+	forgotten := f.forgotten()
 	held := quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 {
 		if f.isCopyAfter(n, forgotten) {
 			return f.match(n)
@@ -60,6 +60,53 @@ func (f *followers) trimPlace() Place {
 	}
 	return place
 }
+
+// offerSkip is for a full witness that is sent no entries. Once it has acknowledged the skip, the rest fits, and is sent.
+func (f *followers) offerSkip(p *progress) {
+	if to := f.pastBacklog(p); to != nil {
+		p.probeAt = f.now.Mono.Add(probeEvery)
+		f.out.send(p.node, &Append{Prev: to.Point, Trim: to, Cursors: f.cursors(p)})
+	}
+}
+
+// pastBacklog returns the point to which a full witness should skip, or nil. It is the one exception to trimPoint's rule.
+//
+// Beside three witnesses, a shard takes bets without a full one. If it later needs that one, the backlog may never fit,
+// and no suspension could commit. So the witness skips what is committed, and whole in each region. The loss of one
+// site's disks then still loses nothing. The price is that a later majority with none of those copies must wait for
+// one, so it is paid only while an entry waits that could not commit otherwise. model/backlog.pml checks this.
+func (f *followers) pastBacklog(p *progress) *TrimPoint {
+	room := roomOf(f)
+	// Whatever has committed without a lone witness is held by a majority of full replicas, so the trim point will do.
+	another := func(n topology.NodeID) bool { return n != p.node && n.Site() == topology.Witness }
+	oneOfSeveral := slices.Contains(f.group.members.Voters, p.node) && slices.ContainsFunc(f.group.members.Voters, another)
+	if !oneOfSeveral || f.trimWaits() || !room.waitsFor(p.node) {
+		return nil
+	}
+	index := min(f.raft.committed, f.heldIn(topology.North), f.heldIn(topology.South))
+	if index <= p.match || index < f.group.membersAt || !room.backlogFits(p, index) {
+		return nil
+	}
+	place, _ := f.backlogHash.find(f.log, f.out.Effects, index)
+	if !place.Hash.Known() {
+		return nil
+	}
+	return f.raft.trimPointAt(place)
+}
+
+// heldIn returns the entry up to which some voter in a region is a full copy. One that a swap is replacing does not count.
+func (f *followers) heldIn(region topology.Site) (held uint64) {
+	for _, n := range f.group.members.Voters {
+		if n.Site() == region && f.isCopyAfter(n, f.forgotten()) {
+			held = max(held, f.match(n))
+		}
+	}
+	return held
+}
+
+// forgotten returns the entry after which a copy must be whole. A store may have lost entries that the witness has already
+// forgotten. To keep later ones would not bring those back, and a full witness could not stand in for a region.
+func (f *followers) forgotten() uint64 { return max(f.skipped, f.trimmable.Index) }
 
 // onTrimPoint trims the witness's log, or restarts it at the trim point if it falls short.
 func (f *following) onTrimPoint(owner *peer, trim *TrimPoint) {

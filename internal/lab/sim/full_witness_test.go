@@ -187,9 +187,6 @@ func TestAShardThatNeedsAFullWitnessAgainTakesASuspension(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-full-witness-is-needed-again", "the suspension got") {
-		return
-	}
 	s := &story{T: t}
 	s.play("cluster 2+2+3 \n crash north-2 \n run 2s")
 	s.nodes("witness-1")[0].leaveFree(3350 << 10)
@@ -203,6 +200,69 @@ func TestAShardThatNeedsAFullWitnessAgainTakesASuspension(t *testing.T) {
 		crash witness-2,witness-3
 		run 5s`)
 	s.requireSuspension("north-1")
+}
+
+// goOnWithoutAFullWitness takes far more bets than witness-1 has room for, while some nodes are down.
+func goOnWithoutAFullWitness(t *testing.T, down string) *story {
+	s := &story{T: t, catchUp: 32 << 20}
+	s.play("cluster 2+2+3 \n crash " + down + " \n run 3s")
+	s.nodes("witness-1")[0].leaveFree(3350 << 10)
+	s.play("run 1s")
+	s.writeLongBets(s.nodes("south-1")[0], 5000)
+	return s
+}
+
+func TestAFullWitnessSkipsItsBacklogAndNothingIsLost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes seconds")
+	}
+	t.Parallel()
+	const others = "witness-2,witness-3"
+	for name, c := range map[string]struct{ down, lost, after string }{
+		"a node of each region is down": {"north-2,south-2", "witness-2", "start north-2,south-2,witness-2"},
+		"North's disks are then lost":   {"north-2", others, "start " + others + " \n run 3s \n crash north-1 \n wipe north \n start north"},
+		"South's disks are then lost":   {"north-2", others, "start " + others + " \n run 3s \n crash south \n wipe south \n start south,north-2"},
+		"the power then fails":          {"north-2", others, "crash north-1,south,witness-1 \n start all"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := goOnWithoutAFullWitness(t, c.down)
+			s.play("crash " + c.lost + " \n run 5s")
+			s.requireSuspension("south-1")
+			if kept := statusOf(s.nodes("witness-1")[0]); kept.Last-kept.Base > 2 {
+				t.Errorf("the full witness keeps the entries from %d to %d", kept.Base, kept.Last)
+			}
+			s.play(c.after + " \n run 10s \n enlarge all \n rest \n bet late at north-1")
+			s.requireSaid("bet late: rejected")
+		})
+	}
+}
+
+// The entry that waits is the new owner's grant.
+func TestAnOwnerIsElectedWithAFullWitnessThatHasABacklog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	for _, lost := range []string{"north-1", "north-2"} {
+		s := goOnWithoutAFullWitness(t, "south-2")
+		s.play("crash witness-2," + lost + " \n run 5s")
+		s.requireSuspension("south-1")
+	}
+}
+
+// Only one region has the backlog, so the witness may not skip it.
+func TestAShardThatNeedsAFullWitnessAgainDuringAnOutageTakesASuspension(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-full-witness-is-needed-in-an-outage", "the suspension got") {
+		return
+	}
+	s := goOnWithoutAFullWitness(t, "north")
+	s.play("crash witness-2 \n run 5s")
+	s.requireSuspension("south-1")
 }
 
 func TestANodeIsReplacedBesideAFullWitness(t *testing.T) {
