@@ -2224,6 +2224,16 @@ definitions:
         type: string
         description: Since the start of the last backup that it was told is saved.
           Absent if it has heard of none since it started.
+      certificateEnds:
+        type: string
+        format: date-time
+        description: When the certificate that it shows its peers ends. Absent with
+          routes_only.
+      judgesCertificatesAt:
+        type: string
+        format: date-time
+        description: The time by which it judges its peers' certificates. It refuses
+          one that ended earlier. Absent with routes_only.
   Grant:
     type: object
     properties:

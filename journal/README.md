@@ -99,6 +99,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [No index run of `2920495c` is trusted](runs-of-format-6.md): only the log shows what a merged one lacks.
 - [Three limits of storage that stay](three-limits-of-storage.md): a volume that every copy has lost, a mount inside `data_dir`, and one stop.
 - [What exactly-once cannot cover](limits-of-exactly-once.md): two runs look alike, and need opposite answers.
+- [Why the promises of time have conditions](limits-on-the-promises.md): what it would cost to drop each.
 - [A season](season.md): all of that at 30 and 300 million bets, what it mended, and what still misses.
 - [Memory and history](memory-and-history.md): a filter for each open market, and reads that run beside the ledger.
 - [Tallies](tallies.md): the newest record states what is left of a bet, or an account's total. They replaced [rows in the index](capped-markets.md).

@@ -25,9 +25,13 @@ func (e examination) troubles() []Trouble {
 	if e.Generation.IsZero() {
 		return e.unfounded()
 	}
+	refused, cutOff, links := e.certificatesRefused(), e.sitesCutOff(), slices.Concat(e.uplinksBad(), e.linksBad())
+	if refused != nil {
+		cutOff, links = nil, nil // A refusal looks like a cut.
+	}
 	found := slices.Concat(
-		outdated, e.ledgerWentBack(), e.nodesForeign(), e.strangersOwn(), e.nodesNotAsked(), e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
-		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
+		outdated, e.ledgerWentBack(), e.nodesForeign(), e.strangersOwn(), e.nodesNotAsked(), refused, e.sitesLost(), cutOff, e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
+		links, e.nodesSlow(slowLinks), e.slowAlike(),
 		e.disksFull(), e.shardsStopped(), e.volumesLost(), e.volumesUnseen(), e.entriesInDoubt(), e.nodesCatchingUp(), e.disksInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
 	)

@@ -20,9 +20,9 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A bet from long before its market makes that market need a store](an-early-bet-ties-its-market-to-a-store.md)
 - [An entry that has rotted in every copy can stop its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
-- [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
+- [A clock that is fast past the end of a certificate refuses it](a-fast-clock-refuses-certificates.md)
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
-- [A shard that went on without a full witness takes no suspension once it needs it](a-full-witness-is-needed-again.md)
+- [With a region dead, a shard that needs a full witness again takes no suspension](a-full-witness-is-needed-in-an-outage.md)
 - [An overload costs capacity](an-overload-costs-capacity.md)
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)

@@ -17,6 +17,18 @@ and when the witness then died, the suspension was undecided as before.
 
 A pace cannot mend this. Once a shard has gone on without a disk, that disk must take all that it missed before it can take a suspension. The shard would have to refuse creations, and bets, whenever any one voter's disk is full.
 That makes a full disk worse than a dead node, which `TestASmallDiskThatIsNotNeededHoldsUpNoCreation` forbids.
+
+Both other ways were built too. In these runs the work came in batches of 500, the witness was then killed, and each new market was suspended three times. Each cell ends with the fate of one more suspension.
+
+| Rule | 15,000 creations | 30,000 creations | 150,000 bets |
+| --- | --- | --- | --- |
+| As now | All suspended. Undecided | 21,000 suspended. Undecided | Undecided |
+| Full disks take only a market's first suspension | All suspended. Decided | 21,000 suspended. Undecided | Undecided |
+| Pace by every disk, and create nothing while one in a region is full | 1,096 created. Decided | 1,096 created. Decided | Undecided |
+
+The first only moves the bound, and refuses a second trader's suspension. The second lets one full disk stop a healthy cluster's creations. Bets overrun the disk under both, so neither was kept.
+Nor can the replica skip, as [a witness may](a-full-witness-is-needed-again.md): it would give up its region's only copy.
+
 Give every node a disk of 10 GiB or more, and make room when `status` says that one is full.
 
 ## Test

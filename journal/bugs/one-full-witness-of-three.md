@@ -22,7 +22,7 @@ Two earlier fixes were undone. Each lacked some of those rules:
 | Take bets if the voters with room are enough | The bets [spent the full witness's reserve](bets-spend-a-full-witness.md), and the shards that needed it could not be suspended |
 | Also hold all entries back from it | Once it was needed after all, its backlog did not fit. No market could be suspended, and in two runs of five its disk had no byte left. `node remove` waited for it without end |
 
-We did not build a witness that skips what the other two hold. It would stay a voter with no backlog. But it could then win an election with a log whose bytes only another witness has, and trimming would need a new proof.
+A witness that skips its backlog [came later](a-full-witness-is-needed-again.md).
 
 ## Test
 `TestOneFullWitnessOfThreeIsNoWorseThanADeadOne` and `TestAFullWitnessGetsNoBets`. `TestABacklogDoesNotSpendAFullWitness`, `TestANodeIsReplacedBesideAFullWitness` and
@@ -32,4 +32,4 @@ The first of those three replaces `TestBetsDoNotSpendAFullWitnessWhoseDiskHangs`
 It could pass only if the bets had been refused, which is this bug. The new test plays the same faults. It requires that bets are taken, that the witness gets no entry of that shard, that another shard is suspended meanwhile, and that this one is once there is room.
 
 ## Cost
-A shard that has taken many bets without the full witness, and then loses so many voters that it needs it, takes no suspension either until a voter returns or the witness has room. A dead witness would cost the same. [That is open](a-full-witness-is-needed-again.md).
+A shard that had taken many bets without the full witness, and then needed it, took no suspension either. [That is mended](a-full-witness-is-needed-again.md), unless a region is dead.

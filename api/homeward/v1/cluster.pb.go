@@ -366,9 +366,13 @@ type GetStatusResponse struct {
 	// Absent if its site has no store.
 	Archive *Archive `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Since the start of the last backup that it was told is saved. Absent if it has heard of none since it started.
-	BackupAge     *durationpb.Duration `protobuf:"bytes,41,opt,name=backup_age,json=backupAge,proto3" json:"backup_age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BackupAge *durationpb.Duration `protobuf:"bytes,41,opt,name=backup_age,json=backupAge,proto3" json:"backup_age,omitempty"`
+	// When the certificate that it shows its peers ends. Absent with routes_only.
+	CertificateEnds *timestamppb.Timestamp `protobuf:"bytes,70,opt,name=certificate_ends,json=certificateEnds,proto3" json:"certificate_ends,omitempty"`
+	// The time by which it judges its peers' certificates. It refuses one that ended earlier. Absent with routes_only.
+	JudgesCertificatesAt *timestamppb.Timestamp `protobuf:"bytes,71,opt,name=judges_certificates_at,json=judgesCertificatesAt,proto3" json:"judges_certificates_at,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -593,6 +597,20 @@ func (x *GetStatusResponse) GetArchive() *Archive {
 func (x *GetStatusResponse) GetBackupAge() *durationpb.Duration {
 	if x != nil {
 		return x.BackupAge
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetCertificateEnds() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CertificateEnds
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetJudgesCertificatesAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.JudgesCertificatesAt
 	}
 	return nil
 }
@@ -2247,7 +2265,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xd4\b\n" +
+	"routesOnly\"\xed\t\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -2282,7 +2300,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rregistry_lost\x18C \x01(\bR\fregistryLost\x12.\n" +
 	"\aarchive\x18( \x01(\v2\x14.homeward.v1.ArchiveR\aarchive\x128\n" +
 	"\n" +
-	"backup_age\x18) \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\"W\n" +
+	"backup_age\x18) \x01(\v2\x19.google.protobuf.DurationR\tbackupAge\x12E\n" +
+	"\x10certificate_ends\x18F \x01(\v2\x1a.google.protobuf.TimestampR\x0fcertificateEnds\x12P\n" +
+	"\x16judges_certificates_at\x18G \x01(\v2\x1a.google.protobuf.TimestampR\x14judgesCertificatesAt\"W\n" +
 	"\aArchive\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.homeward.v1.ArchivedShardR\x06shards\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xb2\x03\n" +
@@ -2514,41 +2534,43 @@ var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	8,  // 10: homeward.v1.GetStatusResponse.next_generation:type_name -> homeward.v1.Generation
 	6,  // 11: homeward.v1.GetStatusResponse.archive:type_name -> homeward.v1.Archive
 	25, // 12: homeward.v1.GetStatusResponse.backup_age:type_name -> google.protobuf.Duration
-	7,  // 13: homeward.v1.Archive.shards:type_name -> homeward.v1.ArchivedShard
-	24, // 14: homeward.v1.ArchivedShard.whole_through:type_name -> google.protobuf.Timestamp
-	25, // 15: homeward.v1.ArchivedShard.behind:type_name -> google.protobuf.Duration
-	25, // 16: homeward.v1.ArchivedShard.listed_ago:type_name -> google.protobuf.Duration
-	0,  // 17: homeward.v1.Generation.kind:type_name -> homeward.v1.GenerationKind
-	24, // 18: homeward.v1.Generation.made_at:type_name -> google.protobuf.Timestamp
-	24, // 19: homeward.v1.Generation.verified_through:type_name -> google.protobuf.Timestamp
-	24, // 20: homeward.v1.Generation.newest_kept:type_name -> google.protobuf.Timestamp
-	8,  // 21: homeward.v1.Generation.earlier:type_name -> homeward.v1.Generation
-	2,  // 22: homeward.v1.Replica.role:type_name -> homeward.v1.Role
-	14, // 23: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	25, // 24: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
-	15, // 25: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	25, // 26: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	25, // 27: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
-	1,  // 28: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
-	13, // 29: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
-	3,  // 30: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
-	25, // 31: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
-	25, // 32: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
-	25, // 33: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	25, // 34: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
-	16, // 35: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
-	25, // 36: homeward.v1.Disk.full_in:type_name -> google.protobuf.Duration
-	4,  // 37: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	19, // 38: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	21, // 39: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
-	5,  // 40: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	20, // 41: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	22, // 42: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
-	40, // [40:43] is the sub-list for method output_type
-	37, // [37:40] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	24, // 13: homeward.v1.GetStatusResponse.certificate_ends:type_name -> google.protobuf.Timestamp
+	24, // 14: homeward.v1.GetStatusResponse.judges_certificates_at:type_name -> google.protobuf.Timestamp
+	7,  // 15: homeward.v1.Archive.shards:type_name -> homeward.v1.ArchivedShard
+	24, // 16: homeward.v1.ArchivedShard.whole_through:type_name -> google.protobuf.Timestamp
+	25, // 17: homeward.v1.ArchivedShard.behind:type_name -> google.protobuf.Duration
+	25, // 18: homeward.v1.ArchivedShard.listed_ago:type_name -> google.protobuf.Duration
+	0,  // 19: homeward.v1.Generation.kind:type_name -> homeward.v1.GenerationKind
+	24, // 20: homeward.v1.Generation.made_at:type_name -> google.protobuf.Timestamp
+	24, // 21: homeward.v1.Generation.verified_through:type_name -> google.protobuf.Timestamp
+	24, // 22: homeward.v1.Generation.newest_kept:type_name -> google.protobuf.Timestamp
+	8,  // 23: homeward.v1.Generation.earlier:type_name -> homeward.v1.Generation
+	2,  // 24: homeward.v1.Replica.role:type_name -> homeward.v1.Role
+	14, // 25: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
+	25, // 26: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	15, // 27: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
+	25, // 28: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	25, // 29: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	1,  // 30: homeward.v1.Replica.cure:type_name -> homeward.v1.Cure
+	13, // 31: homeward.v1.Replica.floor:type_name -> homeward.v1.LogEnd
+	3,  // 32: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
+	25, // 33: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
+	25, // 34: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
+	25, // 35: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	25, // 36: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
+	16, // 37: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
+	25, // 38: homeward.v1.Disk.full_in:type_name -> google.protobuf.Duration
+	4,  // 39: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	19, // 40: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	21, // 41: homeward.v1.ClusterService.Obey:input_type -> homeward.v1.ObeyRequest
+	5,  // 42: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	20, // 43: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	22, // 44: homeward.v1.ClusterService.Obey:output_type -> homeward.v1.ObeyResponse
+	42, // [42:45] is the sub-list for method output_type
+	39, // [39:42] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }

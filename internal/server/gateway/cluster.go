@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
@@ -42,6 +43,10 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 		m.RemovedAt = each(status.Removed, s.removedAt)
 		s.keeping.addTo(m)
 		s.forks.AddTo(m)
+		if s.dates != nil {
+			ends, judgesAt := s.dates()
+			m.CertificateEnds, m.JudgesCertificatesAt = timestamppb.New(ends), timestamppb.New(judgesAt)
+		}
 	}
 	return m
 }

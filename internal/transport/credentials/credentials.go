@@ -2,7 +2,7 @@
 // that they come from.
 //
 // It promises that what it hands out was checked as a whole: the key fits the
-// certificate, which names this node, is in date, and comes from an authority that
+// certificate, which names this node, has not expired, and comes from an authority that
 // the node trusts. Files that fail that check, as half-copied ones do, change nothing.
 //
 // It assumes that only the node's operator can write to the folder.
@@ -11,8 +11,8 @@ package credentials
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +52,11 @@ type Folder struct {
 func Open(dir string, subject Subject) (*Folder, error) {
 	f := &Folder{dir: dir, subject: subject, now: time.Now}
 	if _, err := f.Reload(); err != nil {
-		return nil, fmt.Errorf("the credentials in %s: %w; copy the ones that `homeward init` or `homeward certificate renew` made for this node", dir, err)
+		cure := "copy the ones that `homeward init` or `homeward certificate renew` made for this node"
+		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+			cure = "set this machine's clock if that time is wrong, or else " + cure
+		}
+		return nil, fmt.Errorf("the credentials in %s: %w; %s", dir, err, cure)
 	}
 	return f, nil
 }
@@ -63,10 +67,11 @@ func (f *Folder) Reload() (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if old := f.current.Load(); old != nil && old.files == found {
+	old := f.current.Load()
+	if old != nil && old.files == found {
 		return false, nil
 	}
-	s, err := found.check(f.subject)
+	s, err := found.check(f.subject, old == nil)
 	if err != nil {
 		return false, err
 	}
@@ -74,22 +79,6 @@ func (f *Folder) Reload() (changed bool, err error) {
 	_ = durable.SyncAll(files.OS, f.dir)
 	f.current.Store(s)
 	return true, nil
-}
-
-// ForPeer returns the settings for one connection to or from another node.
-func (f *Folder) ForPeer() *tls.Config {
-	s := f.current.Load()
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{s.node},
-		RootCAs:      s.pool,
-		ClientCAs:    s.pool,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		Time:         func() time.Time { return s.judgeDatesAt(f.now()) },
-		// A resumed session would outlive the trust that it began under.
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true, // Small records only help browsers.
-	}
 }
 
 // ForClients returns the settings of the client port. Each handshake uses the newest certificate.
@@ -103,12 +92,3 @@ func (f *Folder) ForClients() *tls.Config {
 
 // Issuer returns the authority that signed the node's certificate.
 func (f *Folder) Issuer() *x509.Certificate { return f.current.Load().issuer }
-
-// Trusts reports whether the authority that signed the other end's certificate is
-// still among the node's. It ignores dates: an expiry must not cut a link that works.
-func (f *Folder) Trusts(peer tls.ConnectionState) bool {
-	authorities := f.current.Load().authorities
-	return slices.ContainsFunc(peer.VerifiedChains, func(chain []*x509.Certificate) bool {
-		return slices.ContainsFunc(authorities, chain[len(chain)-1].Equal)
-	})
-}

@@ -73,9 +73,7 @@ func (c *cluster) visit(f *credentials.Folder, host string) (*x509.Certificate, 
 
 // link has South call North, and returns what South saw.
 func (c *cluster) link() (tls.ConnectionState, error) {
-	settings := c.south.ForPeer()
-	settings.ServerName = c.config.CertificateName(c.config.Nodes[0].ID)
-	return handshake(settings, c.north.ForPeer())
+	return handshake(c.south.ToPeer(c.config.CertificateName(c.config.Nodes[0].ID)), c.north.ForPeer())
 }
 
 func handshake(caller, callee *tls.Config) (tls.ConnectionState, error) {
@@ -244,9 +242,6 @@ func TestCertificatesThatHaveAllReallyExpiredAreRefused(t *testing.T) {
 }
 
 func TestASlowClockTakesAPeersNewerCertificate(t *testing.T) {
-	if knownissue.StillFails(t, "a-wild-clock-refuses-certificates", "cannot talk") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		const year = 365 * 24 * time.Hour
 		c := newCluster(t)
@@ -255,4 +250,55 @@ func TestASlowClockTakesAPeersNewerCertificate(t *testing.T) {
 		c.reload(c.north)
 		c.requireLinkWithClocksOff(-2 * credentials.Backdating)
 	})
+}
+
+// A bubble's clock begins in the year 2000, long before these certificates are made.
+func TestANodeStartsWithAClockThatIsYearsSlow(t *testing.T) {
+	c := newCluster(t)
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		c.north, err = c.config.OpenCredentials(c.config.Nodes[0])
+		must(t, err)
+		c.south, err = c.config.OpenCredentials(c.config.Nodes[1])
+		must(t, err)
+		_, err = c.link()
+		must(t, err)
+		time.Sleep(bootstrap.DefaultLifetime + time.Hour)
+		if _, err := c.link(); err == nil {
+			t.Error("a certificate is taken after its whole lifetime has passed")
+		}
+	})
+}
+
+func TestARunningNodeTakesUpNoCertificateThatClientsWouldRefuse(t *testing.T) {
+	c := newCluster(t)
+	nextYear := time.Now().AddDate(1, 0, 0)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(nextYear))
+		must(t, bootstrap.Issue(c.dir, c.config, c.config.Nodes[0], time.Hour))
+	})
+	if changed, err := c.north.Reload(); changed || err == nil {
+		t.Errorf("got %v and %v", changed, err)
+	}
+}
+
+func TestACallerChecksWhomItHasReached(t *testing.T) {
+	c, other := newCluster(t), newCluster(t)
+	if _, err := handshake(c.south.ToPeer(c.config.CertificateName(c.config.Nodes[2].ID)), c.north.ForPeer()); !errors.As(err, new(x509.HostnameError)) {
+		t.Errorf("North in the witness's place got %v", err)
+	}
+	if _, err := handshake(c.south.ToPeer(other.config.CertificateName(other.config.Nodes[0].ID)), other.north.ForClients()); !errors.As(err, new(x509.UnknownAuthorityError)) {
+		t.Errorf("another cluster's node got %v", err)
+	}
+}
+
+// To South, this is the same as a clock that was slow and has been set right, beside a certificate that has expired.
+func TestAFastClockTakesAPeersOlderCertificate(t *testing.T) {
+	if knownissue.StillFails(t, "a-fast-clock-refuses-certificates", "cannot talk") {
+		return
+	}
+	c := newCluster(t)
+	must(t, bootstrap.Issue(c.dir, c.config, c.config.Nodes[0], 100*24*time.Hour))
+	c.reload(c.north)
+	c.requireLinkWithClocksOff(200 * 24 * time.Hour)
 }

@@ -10,19 +10,24 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/kestrel-odds/homeward/api/input"
 )
 
-// set is the checked content of a folder. It never changes.
+// set is the checked content of a folder. Only its cache changes.
 type set struct {
 	files       folderText
 	node, api   tls.Certificate
 	issuer      *x509.Certificate // Of node.
 	authorities []*x509.Certificate
 	pool        *x509.CertPool
-	checkedAt   time.Time // When node was found to be in date. It has a reading of the monotonic clock.
+	checkedAt   time.Time // It has a reading of the monotonic clock.
+
+	// signed caches Trusts, which every connection asks at every heartbeat. It has one
+	// entry for each certificate that has passed a handshake, by its hash.
+	signed sync.Map
 }
 
 // folderText is the text of a folder. The last two are empty unless an operator added them.
@@ -41,7 +46,9 @@ func readFiles(dir string) (folderText, error) {
 	return found, cmp.Or(failures...)
 }
 
-func (f folderText) check(subject Subject) (s *set, err error) {
+// check lets a node start with certificates whose dates have yet to begin, since its clock may be slow and it has no
+// others. A node that runs keeps those that work: if it was the maker's clock that was wrong, every client would refuse the new ones.
+func (f folderText) check(subject Subject, starting bool) (s *set, err error) {
 	s = &set{files: f, pool: x509.NewCertPool(), checkedAt: time.Now()}
 	if s.authorities, err = ParseAuthorities([]byte(f.ca)); err != nil {
 		return nil, fmt.Errorf("%s: %w", CAFile, err)
@@ -52,17 +59,23 @@ func (f folderText) check(subject Subject) (s *set, err error) {
 	if s.node, err = parsePair(f.certificate, f.key); err != nil {
 		return nil, fmt.Errorf("%s and %s: %w", CertificateFile, KeyFile, err)
 	}
-	chains, err := s.node.Leaf.Verify(x509.VerifyOptions{Roots: s.pool, DNSName: subject.Name})
+	timeFor := func(c *x509.Certificate) time.Time {
+		if starting {
+			return later(s.checkedAt, c.NotBefore)
+		}
+		return s.checkedAt
+	}
+	chains, err := s.node.Leaf.Verify(x509.VerifyOptions{Roots: s.pool, DNSName: subject.Name, CurrentTime: timeFor(s.node.Leaf)})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CertificateFile, err)
 	}
 	s.issuer = chains[0][len(chains[0])-1]
-	return s, s.chooseForClients(subject.Host)
+	return s, s.chooseForClients(subject.Host, timeFor)
 }
 
 // chooseForClients prefers the operator's certificate. Who signed that one is for
 // the clients to judge.
-func (s *set) chooseForClients(host string) (err error) {
+func (s *set) chooseForClients(host string, timeFor func(*x509.Certificate) time.Time) (err error) {
 	name := CertificateFile
 	if s.api = s.node; s.files.apiCertificate != "" || s.files.apiKey != "" {
 		name = APICertificateFile
@@ -73,29 +86,13 @@ func (s *set) chooseForClients(host string) (err error) {
 	if host == "" {
 		return nil
 	}
-	if now, leaf := time.Now(), s.api.Leaf; now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+	if now, leaf := timeFor(s.api.Leaf), s.api.Leaf; now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
 		return fmt.Errorf("%s is good only from %s to %s", name, leaf.NotBefore.Format(time.DateOnly), leaf.NotAfter.Format(time.DateOnly))
 	}
 	if err := s.api.Leaf.VerifyHostname(host); err != nil {
 		return fmt.Errorf("%s does not name the host of the node's url: %w", name, err)
 	}
 	return nil
-}
-
-// judgeDatesAt returns the time by which to judge a peer's certificate.
-//
-// A wall clock that has left the dates of the node's own certificate has either jumped, or that has really expired.
-// The monotonic clock tells which, since it has counted only the time that has passed. The true time is also no
-// earlier than the certificate's making.
-func (s *set) judgeDatesAt(now time.Time) time.Time {
-	own := s.node.Leaf
-	if !now.Before(own.NotBefore) && !now.After(own.NotAfter) {
-		return now
-	}
-	if steady := s.checkedAt.Add(time.Since(s.checkedAt)); steady.After(IssuedAt(own)) {
-		return steady
-	}
-	return IssuedAt(own)
 }
 
 // parsePair words its own error, since the library's may quote a key's file.

@@ -74,6 +74,9 @@ func (f *Folder) reloadAndLog(log *slog.Logger, lastError string) string {
 
 func (f *Folder) warnOfExpiry(log *slog.Logger) {
 	for label, find := range inUse {
+		if start := find(f.current.Load()).NotBefore; time.Now().Before(start) {
+			log.Warn("a certificate's dates have yet to begin: this machine's clock is slow, or else clients will refuse it", "certificate", label, "begins", start)
+		}
 		if end := find(f.current.Load()).NotAfter; time.Until(end) < warnBefore {
 			log.Warn("a certificate is about to run out: see homeward certificate --help", "certificate", label, "expires", end)
 		}

@@ -176,8 +176,7 @@ func TestAnotherClusterIsRefused(t *testing.T) {
 func TestANodeCannotClaimAnotherName(t *testing.T) {
 	p := newPair(t, 0)
 	n := p.start(north, 1)
-	credentials := p.credentials(witness).ForPeer()
-	credentials.ServerName = p.config.CertificateName(north)
+	credentials := p.credentials(witness).ToPeer(p.config.CertificateName(north))
 	c, err := tls.Dial("tcp", p.config.Nodes[0].PeerListen, credentials)
 	p.must(err)
 	defer c.Close()

@@ -132,8 +132,7 @@ func (o *outbound) handshake(tcp net.Conn, p purpose) (*conn, hello, error) {
 	m := o.mesh
 	defer context.AfterFunc(o.ctx, func() { tcp.Close() })()
 
-	credentials := m.opts.Credentials.ForPeer()
-	credentials.ServerName = m.opts.Config.CertificateName(o.to)
+	credentials := m.opts.Credentials.ToPeer(m.opts.Config.CertificateName(o.to))
 	credentials.NextProtos = []string{m.opts.Credentials.Hint()}
 	c := newConn(tcp, tcp, tls.Client, credentials)
 	c.measure = m.opts.measure
