@@ -332,6 +332,8 @@ These, and all below, are mended.
 - [A witness was elected again and again, since only slow nodes got its log](a-witness-is-elected-again-and-again.md)
 - [An owner that was restarted handed nothing over across a long path](a-restart-hands-nothing-over-a-long-path.md)
 - [Behind nginx, a stream stayed silent for two minutes after its node died](a-stream-hangs-behind-nginx.md)
+- [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
+- [A shard that went on without a full witness took no suspension once it needed it](a-full-witness-is-needed-again.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)

@@ -33,7 +33,7 @@ func (f *followers) trimIndex() uint64 { return f.trimPlace().Index }
 //
 // A witness that skips there needs the entry's hash, to go on with the chain. While that is being read, an earlier place will do.
 func (f *followers) trimPlace() Place {
-	forgotten := f.forgotten()
+	forgotten := lastForgotten(f)
 	held := quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 {
 		if f.isCopyAfter(n, forgotten) {
 			return f.match(n)
@@ -61,9 +61,12 @@ func (f *followers) trimPlace() Place {
 	return place
 }
 
-// offerSkip is for a full witness that is sent no entries. Once it has acknowledged the skip, the rest fits, and is sent.
-func (f *followers) offerSkip(p *progress) {
-	if to := f.pastBacklog(p); to != nil {
+// backlogSkip is the owner's side of letting a full witness skip its backlog.
+type backlogSkip struct{ hash hashFinder }
+
+// offer is for a full witness that is sent no entries. Once it has acknowledged the skip, the rest fits, and is sent.
+func (b *backlogSkip) offer(f *followers, p *progress) {
+	if to := b.pastBacklog(f, p); to != nil {
 		p.probeAt = f.now.Mono.Add(probeEvery)
 		f.out.send(p.node, &Append{Prev: to.Point, Trim: to, Cursors: f.cursors(p)})
 	}
@@ -75,7 +78,7 @@ func (f *followers) offerSkip(p *progress) {
 // and no suspension could commit. So the witness skips what is committed, and whole in each region. The loss of one
 // site's disks then still loses nothing. The price is that a later majority with none of those copies must wait for
 // one, so it is paid only while an entry waits that could not commit otherwise. model/backlog.pml checks this.
-func (f *followers) pastBacklog(p *progress) *TrimPoint {
+func (b *backlogSkip) pastBacklog(f *followers, p *progress) *TrimPoint {
 	room := roomOf(f)
 	// Whatever has committed without a lone witness is held by a majority of full replicas, so the trim point will do.
 	another := func(n topology.NodeID) bool { return n != p.node && n.Site() == topology.Witness }
@@ -83,11 +86,11 @@ func (f *followers) pastBacklog(p *progress) *TrimPoint {
 	if !oneOfSeveral || f.trimWaits() || !room.waitsFor(p.node) {
 		return nil
 	}
-	index := min(f.raft.committed, f.heldIn(topology.North), f.heldIn(topology.South))
+	index := min(f.raft.committed, heldIn(f, topology.North), heldIn(f, topology.South))
 	if index <= p.match || index < f.group.membersAt || !room.backlogFits(p, index) {
 		return nil
 	}
-	place, _ := f.backlogHash.find(f.log, f.out.Effects, index)
+	place, _ := b.hash.find(f.log, f.out.Effects, index)
 	if !place.Hash.Known() {
 		return nil
 	}
@@ -95,18 +98,18 @@ func (f *followers) pastBacklog(p *progress) *TrimPoint {
 }
 
 // heldIn returns the entry up to which some voter in a region is a full copy. One that a swap is replacing does not count.
-func (f *followers) heldIn(region topology.Site) (held uint64) {
+func heldIn(f *followers, region topology.Site) (held uint64) {
 	for _, n := range f.group.members.Voters {
-		if n.Site() == region && f.isCopyAfter(n, f.forgotten()) {
+		if n.Site() == region && f.isCopyAfter(n, lastForgotten(f)) {
 			held = max(held, f.match(n))
 		}
 	}
 	return held
 }
 
-// forgotten returns the entry after which a copy must be whole. A store may have lost entries that the witness has already
+// lastForgotten returns the entry after which a copy must be whole. A store may have lost entries that the witness has already
 // forgotten. To keep later ones would not bring those back, and a full witness could not stand in for a region.
-func (f *followers) forgotten() uint64 { return max(f.skipped, f.trimmable.Index) }
+func lastForgotten(f *followers) uint64 { return max(f.skipped, f.trimmable.Index) }
 
 // onTrimPoint trims the witness's log, or restarts it at the trim point if it falls short.
 func (f *following) onTrimPoint(owner *peer, trim *TrimPoint) {
