@@ -48,6 +48,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
+These, and all below, are mended.
+
 - [A machine that was replaced from a copy of its own disk is forgotten](a-cloned-machine-is-forgotten.md)
 - [`recover` lost bets that the remaining nodes had known of](evidence-of-a-commit-is-forgotten.md)
 - [A replaced machine that came back let both regions accept one key](a-replaced-machine-comes-back.md)
@@ -98,8 +100,6 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
 - [`recover` took a slow link for a dead store, and read a slow store for 43 s](recover-times-a-store-from-afar.md)
 - [`books resend` advised a write-off that returned a stake twice](resend-advises-paying-a-void-twice.md)
-These, and all below, are mended.
-
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
 - [Ending a freeze lifted a self-exclusion](ending-a-freeze-lifts-an-exclusion.md)
 - [A freeze that was eased to an exclusion took a self-exclusion with it](an-eased-freeze-lifts-an-exclusion.md)

@@ -56,10 +56,9 @@ func TestEveryOpenBugIsAKnownIssueAndHasATestThatFails(t *testing.T) {
 	wantSame(t, "the Open pages", open, "the names given to knownissue.StillFails", slices.Compact(marked))
 }
 
-func TestTheREADMETellsOfEachIssueThatCanLoseMoney(t *testing.T) {
-	costly, _ := section(t, knownIssues, "Can lose money")
+func TestTheREADMETellsOfEveryKnownIssue(t *testing.T) {
 	linked := findAll(bugs+`/([^)]+)\.md\)`, read(t, "README.md"))
-	wantSame(t, "the issues that can lose money", findAll(issueHeading, costly), "the bugs in the README", linked)
+	wantSame(t, "the known issues", findAll(issueHeading, read(t, knownIssues)), "the bugs in the README", linked)
 }
 
 func TestEveryRequirementIsStatedAndHasATestThatFails(t *testing.T) {
