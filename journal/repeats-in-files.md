@@ -29,10 +29,11 @@ Every rule that judged a pair of names alone was broken, since `7.1` beside `7.1
 | The file | Verdict |
 | --- | --- |
 | Counts from one id to the other, with no gap and no repeat | Two payments. A format would have rounded the ids between them too |
+| Has one of them paid | The other is refused, as beside any payment in the ledger, unless they are two numbers or two ISO dates that differ |
 | Has two ids that show one number or date, at any rounding that a format makes | Refused, unless they are its only such pair, its ids rise from first to last, and neither is paid |
 | Is mostly pairs whose ids cannot be shown to differ, and has several such pairs or a paid one | Refused. This needs no list of spellings |
 
-We did not refuse every pair that cannot be shown to differ, as we do against the ledger: a long file from two providers nearly always has one.
+We did not refuse every unpaid pair that cannot be shown to differ, as we do against the ledger: a long file from two providers nearly always has one.
 
 ## What it cannot tell
 
@@ -41,7 +42,7 @@ In each of these cases an ordinary file has the same bytes, and meets the same l
 - A file that was changed before its first run, unless the account's true name has a bet on the market, or all its long request ids are rounded. A request that a salvage lost is a first run too.
 - A line whose amount was corrected while its day and month changed places. That is also another day's payment.
 - An original that is a value only in another language and begins with its month, such as `okt-1`. That is also text, like `win-1`.
-- One rounded line that stands where a numbered batch would have it, before its original, on a first run. Or a few lines of a long file, copied with dates in a form that we do not know.
+- One rounded line that stands where a numbered batch would have it, before its original, on a first run. Or, also on a first run, pairs that make up to half of a file, whose copies have dates in a form that we do not know.
 - A cut between two lines, or inside an amount that ends the file. The whole file later pays the missing lines, or names the short one.
 - A cut inside the last name, on a first run, if what is left looks like the other lines' names.
 

@@ -42,8 +42,11 @@ func dateParts(name string) []string {
 	return parts
 }
 
-// asDate returns the date or the time for which a spreadsheet saves a number: days since dayZero, and a fraction of a day. It leaves other names alone.
+// asDate returns the date or the time for which a spreadsheet saves a number: days since dayZero, and a fraction of a day, or else 20270312. It leaves other names alone.
 func asDate(name string) string {
+	if day, err := time.Parse("20060102", name); err == nil {
+		return day.Format(time.DateOnly)
+	}
 	if !serialDate.MatchString(name) {
 		return name
 	}
@@ -134,9 +137,14 @@ func hasParts(date, wanted []string) bool {
 	return isMonth(missing[0]) && take(isWord) || isWord(missing[0]) && take(isMonth)
 }
 
+const isoMinute = "2006-01-02T15:04"
+
 // parseMoment reads a date and a time in ISO's form. unit is what its last digit counts.
 func parseMoment(name string) (moment time.Time, unit time.Duration, err error) {
 	name = strings.TrimSuffix(name, "Z")
+	if moment, err := time.Parse(isoMinute, name); err == nil {
+		return moment, time.Minute, nil
+	}
 	_, fraction, _ := strings.Cut(name, ".")
 	moment, err = time.Parse("2006-01-02T15:04:05", name) // This takes a fraction too.
 	return moment, time.Duration(math.Pow10(9 - len(fraction))), err
@@ -151,5 +159,8 @@ func isMoment(name string) bool {
 func sameMoment(a, b string) bool {
 	x, xUnit, _ := parseMoment(a)
 	y, yUnit, _ := parseMoment(b)
-	return x.Equal(y) || x.Sub(y).Abs() < max(xUnit, yUnit)
+	if xUnit > yUnit {
+		return sameMoment(b, a)
+	}
+	return y.Equal(x.Truncate(yUnit)) || y.Equal(x.Round(yUnit))
 }

@@ -13,6 +13,8 @@ type nameIndex struct {
 	byNumber map[number][]int
 	byDate   map[string][]int            // By all the parts of a date.
 	byPart   map[string]map[string][]int // By each part of a date, and then by pattern.
+	byForm   map[string][]int
+	byPieces map[string][]int
 }
 
 // places is several lists of places in a file's rows. One may be in more than one list.
@@ -30,10 +32,12 @@ func fewest(all ...places) places {
 }
 
 func newNameIndex() nameIndex {
-	return nameIndex{map[string][]int{}, map[number][]int{}, map[string][]int{}, map[string]map[string][]int{}}
+	return nameIndex{map[string][]int{}, map[number][]int{}, map[string][]int{}, map[string]map[string][]int{}, map[string][]int{}, map[string][]int{}}
 }
 
 func (x nameIndex) add(name string, place int) {
+	form, pieces := formOf(name), piecesOf(name)
+	x.byForm[form], x.byPieces[pieces] = append(x.byForm[form], place), append(x.byPieces[pieces], place)
 	if n, numbered := parseNumber(asNumeral(name)); numbered {
 		x.byNumber[n] = append(x.byNumber[n], place)
 	} else {
@@ -43,7 +47,7 @@ func (x nameIndex) add(name string, place int) {
 	if parts == nil {
 		return
 	}
-	date, form := strings.Join(parts, " "), formOf(name)
+	date := strings.Join(parts, " ")
 	x.byDate[date] = append(x.byDate[date], place)
 	for _, part := range parts {
 		if x.byPart[part] == nil {
@@ -61,11 +65,16 @@ func (x nameIndex) like(was string) places {
 			found = append(found, x.byNumber[rounded])
 		}
 	}
+	if fraction := grouped(was); fraction != was {
+		n, _ := parseNumber(fraction)
+		found = append(found, x.byNumber[n])
+	}
 	parts := partsIfDate(was)
 	found = append(found, x.byDate[strings.Join(parts, " ")])
 	if moment, _, err := parseMoment(was); err == nil {
-		rounded := partsIfDate(moment.Round(time.Second).Format(time.DateTime))
-		found = append(found, x.byDate[strings.Join(rounded, " ")])
+		for _, rounded := range []string{moment.Round(time.Second).Format(time.DateTime), moment.Round(time.Minute).Format(isoMinute), moment.Format(isoMinute)} {
+			found = append(found, x.byDate[strings.Join(partsIfDate(rounded), " ")])
+		}
 	}
 	for _, part := range parts {
 		others := maps.Clone(x.byPart[part])
@@ -75,9 +84,30 @@ func (x nameIndex) like(was string) places {
 	return found
 }
 
-// formOf is pattern, but is the same for ISO times with and without a fraction of a second.
+// reformatted returns the places of every name for which mayBeReformatted(was, name) holds.
+func (x nameIndex) reformatted(was string) places {
+	found, own := places{x.byPieces[piecesOf(was)]}, formOf(was)
+	for form, list := range x.byForm {
+		if form != own {
+			found = append(found, list)
+		}
+	}
+	return found
+}
+
+// mayBeReformatted reports whether two names differ in form, or only in the order of their parts. Any others can be compared by value.
+func mayBeReformatted(a, b string) bool { return formOf(a) != formOf(b) || piecesOf(a) == piecesOf(b) }
+
+func piecesOf(name string) string {
+	return strings.Join(slices.Sorted(slices.Values(dateParts(name))), " ")
+}
+
+// formOf is pattern, but is the same for all numbers, and for ISO times with and without a fraction of a second.
 func formOf(name string) string {
-	if isMoment(name) {
+	switch {
+	case isNumber(name):
+		return "number"
+	case isMoment(name):
 		return "ISO"
 	}
 	return pattern(name)

@@ -8,8 +8,9 @@ import (
 	"strings"
 )
 
-// A file may have been joined from an original and a copy that a spreadsheet saved. There are two signs of that: a line
-// that shows the same values as another, and, whatever the spellings, a file that lists most of its payments twice.
+// A file may have been joined from an original and a copy that a spreadsheet saved. Once the original is paid, it counts as any
+// payment in the ledger does. Until then there are two signs: a line that shows the same values as another,
+// and, whatever the spellings, a file that lists most of its payments twice.
 
 // findCopies takes the places of the lines that have a name which a spreadsheet may have written.
 func (s *repeats) findCopies(values []int) {
@@ -18,9 +19,15 @@ func (s *repeats) findCopies(values []int) {
 		lostZeros := r.account == original.account && isNumber(r.requestID) && r.requestID == strings.TrimLeft(original.requestID, "0")
 		return lostZeros || r.amount == original.amount && !s.showsTwo(r.key, original.key, series) && r.hasValuesOf(original)
 	}
+	repeatsPaid := func(r row, p payment) bool {
+		return r.mayRepeat(p) && mayBeReformatted(p.requestID, r.requestID) && s.mayBeOne(r.key, p.key, series)
+	}
 	for _, i := range values {
 		p := s.rows[i].payment()
 		s.note(p, fewest(s.accounts.like(p.account), s.requestIDs.like(p.requestID)), isCopy)
+		if s.rows[i].paid {
+			s.note(p, fewest(s.mayPayAlike(p), s.requestIDs.reformatted(p.requestID)), repeatsPaid)
+		}
 	}
 	if s.isCoincidence() {
 		clear(s.found)
@@ -35,7 +42,20 @@ func (r row) payment() payment { return payment{r.key, r.amount} }
 func (s *repeats) showsTwo(a, b key, series map[string]int) bool {
 	twoBettors := a.account != b.account && s.bettors[a.account] && s.bettors[b.account]
 	counted := a.requestID != b.requestID && series[a.requestID] != 0 && series[a.requestID] == series[b.requestID]
-	return twoBettors || counted || areTwoNumbers(a.account, b.account) || areTwoNumbers(a.requestID, b.requestID)
+	outlined := s.heads(a, b, series) || s.heads(b, a, series)
+	return twoBettors || counted || outlined || areTwoNumbers(a.account, b.account) || areTwoNumbers(a.requestID, b.requestID)
+}
+
+// heads reports whether a line stands once beside a run of its parts, as 1 does beside 1.1 and 1.2. A format would
+// have made a 1 of each. But repeated lines may have been deleted since, so that clears no new line beside a paid part.
+func (s *repeats) heads(whole, part key, series map[string]int) bool {
+	run := series[part.requestID]
+	if run == 0 || series[whole.requestID] == 0 {
+		return false
+	}
+	hasParts := series[whole.requestID+".1"] == run && series[whole.requestID+".2"] == run
+	mayRepeatPart := s.rows[s.byKey[part]].paid && !s.rows[s.byKey[whole]].paid
+	return hasParts && !mayRepeatPart
 }
 
 // noteIfDoubled pairs each line with the first unpaired one before it that pays its account the same, if either request id may be the other's copy.

@@ -112,3 +112,43 @@ func TestTimesAreToldApartWithOrWithoutAFractionOfASecond(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfAPaidLineIsRefusedWhateverElseTheFileHas(t *testing.T) {
+	var others []string
+	for n := range 20 {
+		others = append(others, fmt.Sprintf("north.new%d,card-%[1]d,7", n), fmt.Sprintf("north.new%d,%[1]d,8", n))
+	}
+	copies := map[string]string{
+		"2027-03-12": "20270312", "2027-03-12T10:00:00": "46458.42", "12001": "12.001", "2027-03-12T10:20:45": "2027-03-12T10:21", "03-04-27": "04-03-27",
+	}
+	for seed := range uint64(48) {
+		was, now := reformatted(rand.New(rand.NewPCG(seed, 3)), seed)
+		copies[was] = now
+	}
+	for was, now := range copies {
+		lines := append([]string{"north.ana," + was + ",500", "north.ana," + now + ",500"}, others...)
+		if err := judge(t, lines, paid500(was), Options{}); !strings.HasPrefix(fmt.Sprint(err), "line 3:") {
+			t.Errorf("%s beside the paid %s gets %v", now, was, err)
+		}
+	}
+	if judge(t, append(others, "north.ana,2027-03-12,500", "north.ana,20270312,500"), nil, Options{}) == nil {
+		t.Error("a date is paid with its dashes and without")
+	}
+}
+
+func TestIdsThatOnlyStandCloseArePaid(t *testing.T) {
+	for _, ids := range [][]string{
+		{"1", "1.1", "1.2"}, {"1", "1.1", "1.2", "2", "2.1", "2.2", "2.3"}, {"2027-01-09T10:20:58.250Z", "2027-01-09T10:20:59Z"},
+	} {
+		paid := map[key]int64{}
+		for _, id := range ids {
+			if err := refusal(t, paid, Options{}, 500, ids...); err != nil {
+				t.Errorf("after %v: %v", paid, err)
+			}
+			paid[key{"north.ana", id}] = 500
+		}
+	}
+	if refusal(t, paid500("1.1"), Options{}, 500, "1", "1.1", "1.2") == nil {
+		t.Error("1.1 is paid again as 1")
+	}
+}

@@ -18,7 +18,7 @@ func mayBecome(was, now string) bool {
 	case was == now:
 		return true
 	case isNumber(was) && isNumber(now):
-		return sameNumber(was, now)
+		return sameNumber(was, now) || grouped(was) == now
 	case isMoment(was) && isMoment(now):
 		return sameMoment(was, now)
 	case inOneSeries(was, now) || !isValue(was):
@@ -33,7 +33,7 @@ func mayBecome(was, now string) bool {
 
 // sameValue asks more than mayBecome does: the new name must show the old one's number or date.
 func sameValue(was, now string) bool {
-	if was == now || sameNumber(asNumeral(was), asNumeral(now)) {
+	if was == now || grouped(was) == now || sameNumber(asNumeral(was), asNumeral(now)) {
 		return true
 	}
 	return layout(was) != layout(now) && mayBecome(was, now) && sameDate(was, now)
@@ -50,7 +50,11 @@ func asNumeral(name string) string {
 	return name
 }
 
+// grouped returns 12.001 for 12001, and leaves alone any name that would not read as a fraction with its thousands set apart.
+func grouped(name string) string { return thousands.ReplaceAllString(name, "$1.$2") }
+
 var (
+	thousands  = regexp.MustCompile(`^0*([1-9]\d{0,2})(\d{3})$`)
 	numberForm = regexp.MustCompile(`^(-?)(\d*)\.?(\d*)(?:[eE](-?\d{1,3}))?$`)
 	letters    = regexp.MustCompile(`[a-z]+`)
 	numerals   = regexp.MustCompile(`\d+`)
@@ -194,6 +198,9 @@ const exponentDigits = 6
 // mayShow takes two numbers. A cell's format may cut a fraction anywhere. A whole number keeps
 // 15 digits, unless it has an exponent, or had one when it was saved before.
 func mayShow(was, now string) bool {
+	if grouped(was) == now {
+		return true
+	}
 	x, _ := parseNumber(was)
 	y, _ := parseNumber(now)
 	hadExponent := strings.ContainsAny(now, "eE") || len(y.digits) <= exponentDigits

@@ -65,12 +65,17 @@ func (s *repeats) add(r row, place int) {
 	}
 }
 
-// compare holds one of the ledger's payments against the unpaid lines.
+// compare holds one of the ledger's payments against the unpaid lines. findCopies has done so for those that are in the file.
 func (s *repeats) compare(p payment) {
 	if _, inFile := s.byKey[p.key]; !inFile {
-		s.note(p, slices.Concat(s.accounts.like(p.account), s.sameAmount(p)), row.mayRepeat)
+		s.note(p, s.mayPayAlike(p), row.mayRepeat)
 		s.cut = cmp.Or(s.cut, s.checkLastAgainst(p))
 	}
+}
+
+// mayPayAlike returns the unpaid lines whose account may be a payment's.
+func (s *repeats) mayPayAlike(p payment) places {
+	return slices.Concat(s.accounts.like(p.account), s.sameAmount(p))
 }
 
 // sameAmount leaves out numbered accounts if the payment's is one too, since the index has any that it could have become.
