@@ -28,7 +28,7 @@ import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
 import { onlyReads, resolvers, writeOf } from "./kinds.js";
 import { Pacer } from "./pacer.js";
 import { Router } from "./router.js";
-import { fieldsOf, requireExact, snapshot } from "./snapshot.js";
+import { fieldsOf, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
 
 interface Timing {
   /** How long a request is tried. Default 30 s. */
@@ -124,9 +124,12 @@ export class Homeward {
 
   /** Ends doubt about any market's key. Returns its record, or else aborts it, so that a request still on its way cannot get in. */
   async resolveBet(key: Key, options?: CallOptions): Promise<Receipt> {
-    const resolver = resolvers.get(key.kind ?? RecordKind.BET);
+    // A key with no kind is a bet's, so a field that no bet has may be its kind misspelt, or show that it is another's.
+    if (key.kind === undefined) requireKnownFields(PlaceBetRequestSchema, key);
+    const { kind = RecordKind.BET } = key;
+    const resolver = resolvers.get(kind);
     if (resolver !== undefined) return receipt(await this.write(resolver, keyOf(key), options), key);
-    if ((key.kind ?? RecordKind.BET) !== RecordKind.BET && key.kind !== RecordKind.UNSPECIFIED) {
+    if (kind !== RecordKind.BET && kind !== RecordKind.UNSPECIFIED) {
       throw new HomewardError("invalid", `the ${typeof key.kind} ${key.kind} is not the RecordKind of a market's key`);
     }
     return receipt(await this.write(BetService.method.resolveBet, keyOf(key), options), key);

@@ -8,6 +8,8 @@ import {
   ScalarType,
   toBinary,
 } from "@bufbuild/protobuf";
+import { scalarZeroValue } from "@bufbuild/protobuf/reflect";
+import { TimestampSchema } from "@bufbuild/protobuf/wkt";
 import { HomewardError } from "./errors.js";
 
 /**
@@ -33,32 +35,44 @@ export function fieldsOf<Init extends object>(schema: DescMessage, init: Init): 
  * A release whose amount was misspelt, or null, would otherwise release all that is left.
  */
 export function requireExact(schema: DescMessage, init: object, kind?: number): void {
-  for (const [name, value] of Object.entries(fieldsOf(schema, init))) {
-    const field = schema.fields.find(({ localName }) => localName === name);
-    if (value === undefined || name.startsWith("$")) continue;
-    if (field === undefined) {
-      const isOfItsKey = value === "" || (name === "kind" && value === kind);
-      if (!isOfItsKey) throw new HomewardError("invalid", `${schema.name} has no field ${name}`);
-    } else {
-      for (const item of field.fieldKind === "list" && Array.isArray(value) ? value : [value]) requireExactValue(field, item);
-    }
+  requireKnownFields(schema, init, kind);
+  for (const field of schema.fields) {
+    const value: unknown = Reflect.get(init, field.localName);
+    if (value === undefined) continue;
+    const items = field.fieldKind === "list" ? value : [value];
+    if (!Array.isArray(items)) throw new HomewardError("invalid", `give ${field.localName} as an array`);
+    for (const item of items) requireExactValue(field, item);
+  }
+}
+
+/** It lets in what protobuf adds to a message, and what a `Key` of this kind has beyond its request's fields. */
+export function requireKnownFields(schema: DescMessage, init: object, kind?: number): void {
+  for (const [name, value] of Object.entries(init)) {
+    const isOfItsKey = name === "kind" ? value === kind : value === "" && ["market", "account", "requestId"].includes(name);
+    const isKnown = Object.hasOwn(schema.field, name) || name === "$typeName" || name === "$unknown";
+    if (value !== undefined && !isKnown && !isOfItsKey) throw new HomewardError("invalid", `${schema.name} has no field ${name}`);
   }
 }
 
 function requireExactValue(field: DescField, value: unknown): void {
-  const { localName: name, scalar, message } = field;
+  const { localName: name, scalar = ScalarType.INT32, message } = field; // An enum is an int32.
+  const type = typeof scalarZeroValue(scalar, false);
   if (value === null) {
     throw new HomewardError("invalid", `${name} is null: give it a value, or leave it out`);
   } else if (message !== undefined) {
-    if (typeof value !== "object" || value instanceof Date) throw new HomewardError("invalid", `give ${name} as a ${message.name}`);
+    if (!mayBeMessage(message, value)) throw new HomewardError("invalid", `give ${name} as a ${message.name}`);
     requireExact(message, value);
-  } else if ((scalar === ScalarType.INT64 || scalar === ScalarType.UINT64) && !isExactInteger(field, value)) {
-    throw new HomewardError("invalid", `a number cannot hold 64 bits: give the ${name} as a bigint`);
-  } else if (scalar === ScalarType.STRING && typeof value !== "string") {
-    throw new HomewardError("invalid", `give ${name} as a string`);
-  } else if (scalar === ScalarType.BOOL && typeof value !== "boolean") {
-    throw new HomewardError("invalid", `give ${name} as true or false`);
+  } else if (type === "bigint") {
+    if (!isExactInteger(field, value)) throw new HomewardError("invalid", `a number cannot hold 64 bits: give the ${name} as a bigint`);
+  } else if (typeof value !== type) {
+    throw new HomewardError("invalid", `give ${name} as a ${type}`);
   }
+}
+
+/** A Date, a Map or another library's time shows no fields, and would go as an empty message. For a time, that is 1970. */
+function mayBeMessage(schema: DescMessage, value: unknown): value is object {
+  if (Object.prototype.toString.call(value) !== "[object Object]") return false;
+  return schema.typeName !== TimestampSchema.typeName || Reflect.get(value as object, "seconds") !== undefined;
 }
 
 /** Money is never a number, however small, so that a program fails at its first bet and not at its first large one. */

@@ -71,6 +71,27 @@ test("a write that would be sent as another is refused", async (t) => {
   await assert.rejects(homeward.read(BetService.method.releaseBet, release, soon), InDoubtError);
 });
 
+test("every kind of field takes only its own kind of value", async (t) => {
+  const { homeward } = await startNode(t, () => {});
+  const soon = { patienceMs: 50 };
+  const amend = (change: object) => homeward.amendMarket({ market: key.market, marketVersion: 1n, ...change }, soon);
+  for (const removedSelections of ["12", 12, new Set([12]), { 0: 12 }, null, [""], [[12]], [undefined]]) {
+    await assert.rejects(amend({ removedSelections }), { failure: "invalid" });
+  }
+  await assert.rejects(amend({ removedSelections: [12] }), InDoubtError);
+
+  const place = (terms: object) => homeward.placeBet({ ...key, ...terms }, soon);
+  for (const notAfter of [{}, [], new Map(), { $d: new Date() }]) await assert.rejects(place({ notAfter }), { failure: "invalid" });
+  for (const bet of [new Map(), { selection: "" }, { side: "1" }, { Stake: "" }]) {
+    await assert.rejects(place({ bet }), { failure: "invalid" });
+  }
+  await assert.rejects(place({ notAfter: { seconds: 5n } }), InDoubtError);
+
+  const resolve = (more: object) => homeward.resolveBet({ ...key, ...more }, soon);
+  for (const more of [{ Kind: 7 }, { kind: null }, { amount: 5n }]) await assert.rejects(resolve(more), { failure: "invalid" });
+  await assert.rejects(resolve({ ref: "slip-7" }), InDoubtError);
+});
+
 test("a field that is inherited, as a getter is, is sent, and is checked", async (t) => {
   let sent = "";
   const { homeward } = await startNode(t, (stream) => {
