@@ -138,13 +138,17 @@ func (s *sender) send(ctx context.Context, requests []client.Request) error {
 func (s *sender) judgeConflict(ctx context.Context, request client.Request, conflict error) error {
 	switch change := request.(type) {
 	case client.AccountChange:
-		if e, err := s.client.GetEntry(ctx, change.Key()); err != nil || e.Outcome == client.Accepted && e.Status == change.Status {
+		if e, err := s.client.GetEntry(ctx, change.Key()); err != nil || e.Outcome == client.Accepted && e.Status == change.Status && !isReopen(e) {
 			return err
 		}
 	case client.StatusChange:
 		r, err := s.client.ResolveBet(ctx, keyOf(change)) // The key has a record, so this aborts nothing.
-		if err != nil || r.Outcome == client.Accepted && r.Status == change.Status {
+		if err != nil {
 			return err
+		}
+		askedForIt := r.Status == change.Status && r.Amendment == nil && !isReopen(r)
+		if r.Outcome == client.Accepted && askedForIt {
+			return nil
 		}
 		if m, err := s.client.ReadMarket(ctx, client.Read{Market: change.Market}); err != nil || m.Status == client.Closed {
 			return err
@@ -155,6 +159,15 @@ func (s *sender) judgeConflict(ctx context.Context, request client.Request, conf
 	}
 	return conflict
 }
+
+// stopChange is a record or an entry.
+type stopChange interface {
+	GetBeginsStop() bool
+	GetEndsStop() uint64
+}
+
+// isReopen reports whether a change only ended one of several stops. Its status is then that of those which it left.
+func isReopen(c stopChange) bool { return c.GetEndsStop() != 0 && !c.GetBeginsStop() }
 
 func whyNotAccepted(outcome pb.Outcome, reason pb.Reason) error {
 	switch outcome {

@@ -150,6 +150,17 @@ func TestResendJudgesASuspensionByItsOwnRecord(t *testing.T) {
 	b.accept(change("rain", client.Suspended, 0))
 	b.want("VERSION_CHANGED", change("inquiry", client.Suspended, 1))
 	b.command(fails, b.resend(everyColumn+"suspend,north.m,,inquiry,,,\n"), "line 2", "rejected")
+
+	// The records of these two say suspended, since the rain goes on.
+	fog := b.accept(change("fog", client.Suspended, 0))
+	lifted := b.accept(change("reopen", client.Open, fog.Receipt.Version))
+	_, err := b.sdk.AmendMarket(t.Context(), client.Amendment{Market: "north.m", RequestID: "amendment", MarketVersion: lifted.Receipt.Version, MaxStake: new(int64(500))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range []string{"reopen", "amendment"} {
+		b.command(fails, b.resend(everyColumn+"suspend,north.m,,"+id+",,,\n"), "line 2")
+	}
 }
 
 func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
