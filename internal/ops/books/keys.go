@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -41,6 +42,10 @@ func sortRequests(all []Request) {
 	slices.SortFunc(all, func(a, b Request) int {
 		return cmp.Or(cmp.Compare(a.Market, b.Market), cmp.Compare(a.Account, b.Account), cmp.Compare(a.RequestID, b.RequestID), cmp.Compare(a.Kind, b.Kind))
 	})
+}
+
+func keyOf(r *client.Record) ledger.Key {
+	return ledger.Key{Market: r.Market, Account: r.Account, RequestID: r.RequestId}.As(ledger.Kind(r.Kind))
 }
 
 // transferOf returns the key of the bet, release or payout that an entry belongs to.
@@ -89,13 +94,20 @@ func (u *Undone) name(ctx context.Context, c *client.Client) error {
 	return nil
 }
 
-// NameFromFeed fills in the report's Unmatched and Rebuilt, by reading the whole feed. It keeps
+// NameFromFeed fills in the report's Unmatched, Rebuilt and LostRejections, by reading the whole feed. It keeps
 // each transfer between two shards with a gap in memory until its other half comes. Under load it also names some that are only on their way.
 func (r *Report) NameFromFeed(ctx context.Context, cluster Cluster, interrupted func(error)) error {
 	c := &liveCheck{cluster: cluster, interrupted: interrupted, shards: r.shards, unproven: r.left, lone: map[uint64]*loneHalf{}}
-	if err := c.readPass(ctx); err != nil {
+	refused := newRejections()
+	if err := c.readPass(ctx, c.take, refused.take); err != nil {
 		return err
 	}
+	// A record is made before its refund, so one that the first pass came too early for is in the next.
+	if err := c.readPass(ctx, refused.takeRecords); err != nil {
+		return err
+	}
+	r.LostRejections = slices.Collect(maps.Values(refused.lost))
+	sortRequests(r.LostRejections)
 	for _, h := range c.lone {
 		r.Unmatched = append(r.Unmatched, requestOf(h.key, h.sent*int64(h.flow.Sum)))
 	}

@@ -23,19 +23,51 @@ func TestARebuiltRecordIsNamedAlthoughTheBooksBalance(t *testing.T) {
 	bet := func(id string, rebuilt bool) *pb.Record {
 		return &pb.Record{Kind: client.KindBet, Market: "south.final", Account: "north.ana", RequestId: id, Outcome: client.Accepted, Liability: 40, Rebuilt: rebuilt}
 	}
+	report, text := nameFrom(t, &onePage{Records: []*pb.Record{bet("kept", false), bet("lost", true)}})
+	if !strings.Contains(text, "the bet lost of north.ana on south.final, for 40, was rebuilt") || strings.Contains(text, "kept") || report.Err() != nil {
+		t.Errorf("it ends with %v, and says:\n%s", report.Err(), text)
+	}
+}
+
+// nameFrom returns the report of books that balance, and its text.
+func nameFrom(t *testing.T, feed Cluster) (*Report, string) {
+	t.Helper()
 	shards := map[topology.ShardID]*ledger.Books{}
 	for _, id := range topology.Shards(1) {
 		shards[id] = &ledger.Books{}
 	}
 	report := newReport(shards, nil)
-	if err := report.NameFromFeed(t.Context(), &onePage{Records: []*pb.Record{bet("kept", false), bet("lost", true)}}, nil); err != nil {
+	if err := report.NameFromFeed(t.Context(), feed, nil); err != nil {
 		t.Fatal(err)
 	}
 	var out strings.Builder
 	if err := report.Print(&out); err != nil {
 		t.Fatal(err)
 	}
-	if text := out.String(); !strings.Contains(text, "the bet lost of north.ana on south.final, for 40, was rebuilt") || strings.Contains(text, "kept") || report.Err() != nil {
+	return report, out.String()
+}
+
+// pagePerPass is a cluster whose feed gains a page each time that it is read.
+type pagePerPass []*onePage
+
+func (p *pagePerPass) ReadFeed(ctx context.Context, ask client.Feed) iter.Seq2[*client.FeedPage, error] {
+	page := (*p)[0]
+	*p = (*p)[1:]
+	return page.ReadFeed(ctx, ask)
+}
+
+func TestARefundedBetIsNamedIfItsRejectionWasLost(t *testing.T) {
+	rejected := func(id string) []*pb.Record {
+		return []*pb.Record{{Kind: client.KindBet, Market: "south.final", Account: "north.ana", RequestId: id, Outcome: client.Rejected}}
+	}
+	refund := func(id string) *pb.Entry {
+		return &pb.Entry{Kind: pb.EntryKind_ENTRY_KIND_REFUND, RecordKind: client.KindBet, Market: "south.final", Account: "north.ana", RequestId: id, Outcome: client.Accepted, Amount: 40}
+	}
+	report, text := nameFrom(t, &pagePerPass{
+		{Records: rejected("kept"), Entries: []*pb.Entry{refund("kept"), refund("kept"), refund("lost"), refund("overtaken")}},
+		{Records: rejected("overtaken"), Entries: []*pb.Entry{refund("newer")}},
+	})
+	if len(report.LostRejections) != 1 || !strings.Contains(text, "refused the bet lost of north.ana on south.final, for 40") || report.Err() != nil {
 		t.Errorf("it ends with %v, and says:\n%s", report.Err(), text)
 	}
 }

@@ -49,7 +49,7 @@ func Check(ctx context.Context, cluster Cluster, interrupted func(error)) (*Repo
 		if c.passes > 0 && time.Now().After(deadline) {
 			late++
 		}
-		if err := c.readPass(ctx); err != nil {
+		if err := c.readPass(ctx, c.take); err != nil {
 			return nil, err
 		}
 		if c.passes == 0 {
@@ -190,19 +190,21 @@ var sentBy = map[pb.EntryKind]int64{
 	pb.EntryKind_ENTRY_KIND_CREDIT: -1, pb.EntryKind_ENTRY_KIND_REVERSAL: 1,
 }
 
-func (c *liveCheck) readPass(ctx context.Context) error {
+func (c *liveCheck) readPass(ctx context.Context, takers ...func(*client.FeedPage)) error {
 	for page, err := range c.cluster.ReadFeed(ctx, client.Feed{After: c.cursor, AllKinds: true, Entries: true, Interrupted: c.interrupted}) {
 		if err != nil {
 			return err
 		}
-		c.take(page)
+		for _, take := range takers {
+			take(page)
+		}
 	}
 	return nil
 }
 
 func (c *liveCheck) take(page *client.FeedPage) {
 	for _, r := range page.Records {
-		key := ledger.Key{Market: r.Market, Account: r.Account, RequestID: r.RequestId}.As(ledger.Kind(r.Kind))
+		key := keyOf(r)
 		if r.Outcome != client.Accepted || !key.MovesFunds() {
 			continue
 		}

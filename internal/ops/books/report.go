@@ -39,6 +39,8 @@ type Report struct {
 	Unmatched []Request `json:"unmatched,omitempty"`
 	// Rebuilt has the accepted requests whose records were lost and made again, with another position and time.
 	Rebuilt []Request `json:"rebuilt,omitempty"`
+	// LostRejections has the bets that were refused and refunded, and whose records were lost. A retry of one is decided afresh.
+	LostRejections []Request `json:"lost_rejections,omitempty"`
 
 	shards map[topology.ShardID]*ledger.Books
 	left   gaps
@@ -180,6 +182,9 @@ func (r *Report) Print(w io.Writer) error {
 	}
 	for _, request := range r.Rebuilt {
 		fmt.Fprintf(table, "After a loss, %v, was rebuilt with another position and time.\n", request)
+	}
+	for _, request := range r.LostRejections {
+		fmt.Fprintf(table, "A loss took the record that refused %v, so a retry may be accepted.\n", request)
 	}
 	for _, o := range r.Overdrafts {
 		fmt.Fprintf(table, "After a loss, the escrow of %s has a debt of %d: it had paid out stakes that were lost.\n", o.Market, o.Amount)
