@@ -14,6 +14,8 @@ type Access struct {
 	homewardv1connect.AccessServiceClient
 	// Answering has a client for every node that answered.
 	Answering []homewardv1connect.AccessServiceClient
+	// Silent names the others.
+	Silent []string
 }
 
 // Access chooses the node that hears the most owners. If that is not enough, the node will say what it lacks.
@@ -26,6 +28,8 @@ func (s Surveyor) Access(ctx context.Context) (*Access, error) {
 	for _, n := range found.Nodes {
 		if n.Answered() {
 			access.Answering = append(access.Answering, s.accessAt(n))
+		} else {
+			access.Silent = append(access.Silent, n.Name)
 		}
 	}
 	return access, nil

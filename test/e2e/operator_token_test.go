@@ -136,6 +136,21 @@ func TestAnOperatorsTokenIsRevokedWhileOnlySomeNodesListIt(t *testing.T) {
 	r.mustRefuseOperator("south-1", "CreateToken")
 }
 
+func TestARevocationNamesTheSilentNodeThatMayListTheToken(t *testing.T) {
+	slow(t)
+	r := operatorsRig(t)
+	r.tokens["second"] = strings.Repeat("S", 26)
+	r.configurer()(r.tokens["second"])
+	for _, region := range []string{"north", "south"} {
+		r.Fault("kill", region)
+		r.Fault("start", region)
+		r.awaitAdmitted(region+"-1", "second", "ListTokens")
+		r.AwaitEveryCopy()
+	}
+	r.Fault("kill", "witness")
+	r.revokeOperator("may have it in token_hashes: no answer from witness-1")
+}
+
 func TestAnEmptyNodeObeysNoRevokedOperator(t *testing.T) {
 	slow(t)
 	if knownissue.StillFails(t, "a-lone-node-obeys-a-revoked-operator", "takes stop from the revoked token") {
