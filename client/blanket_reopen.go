@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,10 @@ import (
 // Suspension is one of a market's suspensions that are in force.
 type Suspension = v1.Suspension
 
+// ErrMerged is why a reopen of many markets fails if it has done all that it can, and what it was to end may
+// be part of a merged suspension. It is the Cause of an [InDoubtError] if any market was changed.
+var ErrMerged = errors.New("a suspension that was meant may have been merged with others")
+
 // ReopenSuspension ends one suspension that [Client.SetStatusByPrefix] made, on the markets whose ids start with prefix.
 // id is its Swept.Suspension. However long the call is delayed, it ends no other.
 func (c *Client) ReopenSuspension(ctx context.Context, prefix, id string) (Swept, error) {
@@ -24,7 +29,18 @@ func (c *Client) ReopenSuspension(ctx context.Context, prefix, id string) (Swept
 	if err != nil {
 		return Swept{}, err
 	}
-	return c.endSuspensions(ctx, prefix, markets, func(s *Suspension) bool { return s.Blanket && s.RequestId == id })
+	swept, err := c.endSuspensions(ctx, prefix, markets, func(s *Suspension) bool { return s.Blanket && s.RequestId == id })
+	if err != nil {
+		return swept, err
+	}
+	ended := map[string]bool{}
+	for _, r := range swept.Changed {
+		ended[r.Market] = true
+	}
+	series := id[:strings.LastIndexByte(id, ':')+1] + "*"
+	return swept, swept.checkNoneIsLeft(func(m *Market, s *Suspension) bool {
+		return !ended[m.Id] && (s.RequestId == series || isMixed(s))
+	})
 }
 
 // ReopenBlanket ends every blanket suspension that was made before it was called, whatever its prefix or
@@ -41,6 +57,12 @@ func (c *Client) ReopenBlanket(ctx context.Context) (reopened int, err error) {
 
 // severalSeries is the request id of a merged suspension that stands for those of several prefixes or tokens.
 const severalSeries = "*:*"
+
+// isMixed reports whether a suspension stands for several that may be of any prefix.
+// If they were not all blanket ones it has no id, and only its time tells it from one of an earlier release.
+func isMixed(s *Suspension) bool {
+	return s.RequestId == severalSeries || s.RequestId == "" && s.Since != nil
+}
 
 // reopenEarlier is a reopen that names no suspension. Its list may be held up for any
 // time, and so may show suspensions that its caller cannot have meant. Their times tell those apart.
@@ -67,7 +89,11 @@ func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error
 	if err := checkOneMaker(markets, earlier, own); err != nil {
 		return Swept{Left: markets}, err
 	}
-	return c.endSuspensions(ctx, prefix, markets, own)
+	swept, err := c.endSuspensions(ctx, prefix, markets, own)
+	if err != nil {
+		return swept, err
+	}
+	return swept, swept.checkNoneIsLeft(func(_ *Market, s *Suspension) bool { return isMixed(s) })
 }
 
 // stopsProtocol is the first under which a market lists its suspensions.
@@ -173,23 +199,28 @@ func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*M
 		if err == nil && unopened > 0 {
 			markets, err = c.listSuspended(ctx, prefix)
 		} else if err == nil {
-			err = checkNoneIsLeft(swept.Left, meant)
+			return swept, swept.checkNoneIsLeft(func(_ *Market, s *Suspension) bool { return meant(s) })
 		}
 		if err != nil && len(swept.Changed) > 0 {
 			err = inDoubt(Key{}, err)
 		}
-		if err != nil || unopened == 0 {
+		if err != nil {
 			return swept, err
 		}
 	}
 }
 
-// checkNoneIsLeft fails if a suspension that was meant could not be ended.
-func checkNoneIsLeft(markets []*Market, meant func(*Suspension) bool) error {
-	for _, m := range markets {
-		if slices.ContainsFunc(m.Suspensions, meant) {
-			return fmt.Errorf("%s keeps a blanket suspension that stands for several, and can be ended only after that market's others", m.Id)
+// checkNoneIsLeft fails if a suspension is left that may stand for one that was meant.
+func (swept Swept) checkNoneIsLeft(mayBeMeant func(*Market, *Suspension) bool) error {
+	for _, m := range swept.Left {
+		if !slices.ContainsFunc(m.Suspensions, func(s *Suspension) bool { return mayBeMeant(m, s) }) {
+			continue
 		}
+		err := fmt.Errorf("%s: %w: end the merged one by its version, once that market's others have ended", m.Id, ErrMerged)
+		if len(swept.Changed) > 0 {
+			return inDoubt(Key{}, err)
+		}
+		return err
 	}
 	return nil
 }

@@ -42,7 +42,15 @@ func addPrefix(cmd *cobra.Command, f *requestFlags, status client.MarketStatus) 
 		default:
 			swept, err = c.ReopenSuspension(ctx, *prefix, suspension)
 		}
-		if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
+		doubt, inDoubt := errors.AsType[*client.InDoubtError](err)
+		cause := err
+		if inDoubt {
+			cause = doubt.Cause
+		}
+		if errors.Is(cause, client.ErrMerged) { // To run it again would not help.
+			return cmp.Or(f.printSwept(w, swept, *prefix, status), cause)
+		}
+		if inDoubt {
 			next := "it is safe to run again"
 			if status == client.Suspended {
 				next = fmt.Sprintf("run it again, which adds a second suspension beside %s\nto end both: homeward market reopen --prefix %s", swept.Suspension, *prefix)

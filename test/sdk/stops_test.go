@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 const cup, cupGoals, cupWinner = "north.cup.", "north.cup.goals", "north.cup.winner"
@@ -179,12 +180,19 @@ func TestAReopenByPrefixEndsItsSuspensionsThatWereMerged(t *testing.T) {
 		for range ledger.MaxStops + 1 {
 			sweep(t, c, cup, client.Suspended)
 		}
-		if swept, err := c.ReopenSuspension(t.Context(), cup, first.Suspension); err != nil || len(swept.Changed) > 0 {
+		if swept, err := c.ReopenSuspension(t.Context(), cup, first.Suspension); !blamesAMerge(err) || len(swept.Changed) > 0 {
 			t.Errorf("the reopen of one that was merged changed %v, with the error %v", swept.Changed, err)
 		}
 		sweep(t, c, cup, client.Open)
 		wantOpen(t, c, cupGoals, cupWinner)
 	})
+}
+
+func blamesAMerge(err error) bool {
+	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
+		err = doubt.Cause
+	}
+	return errors.Is(err, client.ErrMerged)
 }
 
 // mergeTwoPrefixes leaves a match with suspensions of which the oldest stands for a wider one too.
@@ -198,7 +206,9 @@ func mergeTwoPrefixes(t *testing.T, c *client.Client) {
 func TestAReopenByPrefixEndsNoWiderSuspensionThatWasMergedWithItsOwn(t *testing.T) {
 	withAMatch(t, func(t *testing.T, _ *exchange, c *client.Client) {
 		mergeTwoPrefixes(t, c)
-		sweep(t, c, cup, client.Open)
+		if _, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !blamesAMerge(err) {
+			t.Errorf("got %v", err)
+		}
 		wantOpen(t, c)
 	})
 }
@@ -226,5 +236,44 @@ func TestAReopenThatMustLeaveAMergedSuspensionFails(t *testing.T) {
 			}
 		}
 		wantOpen(t, c, cupGoals)
+	})
+}
+
+func TestAReopenByPrefixFailsIfItsSuspensionWasMergedOnOneMarket(t *testing.T) {
+	for _, blanket := range []bool{true, false} {
+		withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+			wide := sweep(t, c, cup, client.Suspended)
+			if !blanket {
+				x.change(cupGoals, ledger.Suspended, 0)
+			}
+			var last client.Swept
+			for range ledger.MaxStops {
+				last = sweep(t, c, cupGoals, client.Suspended)
+			}
+			_, err := c.ReopenSuspension(t.Context(), cupGoals, last.Suspension)
+			must(t, err)
+			if _, err := c.ReopenSuspension(t.Context(), cup, wide.Suspension); !blamesAMerge(err) {
+				t.Errorf("by its id, beside blanket ones only (%t): got %v", blanket, err)
+			}
+			if _, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !blamesAMerge(err) {
+				t.Errorf("by its prefix, beside blanket ones only (%t): got %v", blanket, err)
+			}
+			wantOpen(t, c, cupWinner)
+		})
+	}
+}
+
+func TestUnderProtocol12ANarrowerReopenLeavesAWiderSuspension(t *testing.T) {
+	if knownissue.StillFails(t, "protocol-12-keeps-one-suspension", "open while its match is suspended") {
+		return
+	}
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		x.oneStatus = true
+		sweep(t, c, cup, client.Suspended)
+		sweep(t, c, cupGoals, client.Suspended)
+		swept, _ := c.SetStatusByPrefix(t.Context(), cupGoals, client.Open) // It may refuse.
+		if len(swept.Changed) > 0 && swept.Changed[0].Status == client.Open {
+			t.Error("a market is open while its match is suspended")
+		}
 	})
 }
