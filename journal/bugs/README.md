@@ -39,6 +39,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
+- [Until protocol 13 is in force, a narrower reopen ends a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -185,6 +186,9 @@ These, and all below, are mended.
 - [Behind HAProxy, an accepted bet was answered `unauthenticated` by way of a hidden retry](a-library-repeats-what-a-proxy-lost.md)
 - [A command's first attempt, left in a paused node, undid a later command](a-paused-attempt-undoes-a-later-command.md)
 - [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
+- [A copy of a paid line was paid if the file had enough other lines](other-lines-hide-a-joined-copy.md)
+- [The TypeScript SDK removed other selections than were meant](typescript-takes-a-string-for-a-list.md)
+- [`books resend` took a reopen or an amendment for a listed suspension](resend-takes-a-reopen-for-a-suspension.md)
 
 ## Stalls
 - [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
@@ -401,6 +405,7 @@ These, and all below, are mended.
 - [A revocation went to a node that was cut off](a-revocation-goes-to-a-cut-off-node.md)
 - [An operator's token could not be revoked once one node had dropped it](a-token-that-one-node-lacks-is-not-revoked.md)
 - [After a salvage, a new disk put a new operator's token in doubt](a-new-disk-doubts-a-new-operator.md)
+- [`token revoke` denied a token that only a silent node listed](a-revocation-overlooks-a-silent-node.md)
 
 ## Commands and repairs
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
@@ -527,6 +532,8 @@ These, and all below, are mended.
 - [`recover` failed beside an abandoned salvage, or a node that had just caught up](recover-refuses-what-it-should-do.md)
 - [A salvage saved the old admin token as the operator's](a-salvage-saves-the-wrong-operators-token.md)
 - [A node that a salvage had given up went on rewriting its disk](a-given-up-node-packs-its-log.md)
+- [`books check --keys` did not name a bet whose rejection was lost](a-lost-rejection-is-not-named.md)
+- [`reopen --prefix` exited 0 and left a suspension that had been merged](a-reopen-by-prefix-passes-over-a-merged-suspension.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
