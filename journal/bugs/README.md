@@ -188,7 +188,6 @@ These, and all below, are mended.
 - [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
 - [A copy of a paid line was paid if the file had enough other lines](other-lines-hide-a-joined-copy.md)
 - [The TypeScript SDK removed other selections than were meant](typescript-takes-a-string-for-a-list.md)
-- [`books resend` took a reopen or an amendment for a listed suspension](resend-takes-a-reopen-for-a-suspension.md)
 
 ## Stalls
 - [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
@@ -534,6 +533,7 @@ These, and all below, are mended.
 - [A node that a salvage had given up went on rewriting its disk](a-given-up-node-packs-its-log.md)
 - [`books check --keys` did not name a bet whose rejection was lost](a-lost-rejection-is-not-named.md)
 - [`reopen --prefix` exited 0 and left a suspension that had been merged](a-reopen-by-prefix-passes-over-a-merged-suspension.md)
+- [`books resend` took a reopen or an amendment for a listed suspension](resend-takes-a-reopen-for-a-suspension.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
