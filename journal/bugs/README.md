@@ -99,6 +99,7 @@ These, and all below, are mended.
 - [A file that joined an original and its reformatted copy paid twice](a-joined-file-pays-twice.md)
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
+- [`books resend` took a reopen or an amendment for a listed suspension](resend-takes-a-reopen-for-a-suspension.md)
 - [`recover` took a slow link for a dead store, and read a slow store for 43 s](recover-times-a-store-from-afar.md)
 - [`books resend` advised a write-off that returned a stake twice](resend-advises-paying-a-void-twice.md)
 - [A reopen ended a suspension that it did not name](a-reopen-ends-another-suspension.md)
@@ -533,7 +534,6 @@ These, and all below, are mended.
 - [A node that a salvage had given up went on rewriting its disk](a-given-up-node-packs-its-log.md)
 - [`books check --keys` did not name a bet whose rejection was lost](a-lost-rejection-is-not-named.md)
 - [`reopen --prefix` exited 0 and left a suspension that had been merged](a-reopen-by-prefix-passes-over-a-merged-suspension.md)
-- [`books resend` took a reopen or an amendment for a listed suspension](resend-takes-a-reopen-for-a-suspension.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
