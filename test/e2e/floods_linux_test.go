@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/procfs"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
@@ -21,22 +23,26 @@ import (
 )
 
 // With each kind of write in turn, one token floods the derby's shard through every node, and heeds no credits.
-// Another bets on that shard, suspends and halts, and sends nothing twice.
+// Another bets on that shard, suspends and halts.
 //
-// A busy machine can starve a node by itself, and so spoil a round. So each kind has five rounds in which to show a clean one.
-// TestWritesThatComeInBulkAreMetered plays the same in simulated time, where it allows no second try.
+// In every round, each stop must be recorded while the flood goes on, none may be refused for load, and memory must stay bounded.
+//
+// The rest needs cores that nothing else takes: that no owner changes, and that every call is decided at its first attempt. A busy
+// machine can starve a node by itself, so for that part alone each kind has five rounds in which to show a clean one.
+// TestWritesThatComeInBulkAreMetered asks the same in simulated time, where it allows no second try.
 func TestNoFloodOfWritesShutsOutAnotherToken(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it floods a cluster")
 	}
-	const rounds, mostMemory = 5, 1536 << 20
+	const rounds = 5
 	c := start(t, rig.Options{Threads: 1})
 	c.operate("market create " + busyMarketOn(0))
 	secret := c.newToken("flood", "admin")
 	for _, kind := range floods() {
 		var spoiled []error
 		for range rounds {
-			err := c.floodOnce(secret, kind.send)
+			err := c.floodOnce(secret, kind)
+			c.mustHaveBoundedMemory(kind)
 			if err == nil {
 				break
 			}
@@ -47,19 +53,23 @@ func TestNoFloodOfWritesShutsOutAnotherToken(t *testing.T) {
 		if len(spoiled) == rounds {
 			t.Errorf("no flood of %s left the other token alone", kind.name)
 		}
-		for _, node := range founders {
-			process, err := procfs.NewProc(c.pid(node))
-			must(t, err)
-			status, err := process.NewStatus()
-			if must(t, err); status.VmHWM > mostMemory {
-				t.Fatalf("after a flood of %s, %s has had %d MiB", kind.name, node, status.VmHWM>>20)
-			}
+	}
+}
+
+func (c *cluster) mustHaveBoundedMemory(kind kindOfFlood) {
+	const mostMemory = 1536 << 20
+	for _, node := range founders {
+		process, err := procfs.NewProc(c.pid(node))
+		must(c.t, err)
+		status, err := process.NewStatus()
+		if must(c.t, err); status.VmHWM > mostMemory {
+			c.t.Fatalf("after a flood of %s, %s has had %d MiB", kind.name, node, status.VmHWM>>20)
 		}
 	}
 }
 
-// floodOnce plays one round, and returns what went wrong in it.
-func (c *cluster) floodOnce(secret string, send func(*flooder)) error {
+// floodOnce plays one round. A stop that is shut out fails the test. It returns only the trouble that a starved node could explain.
+func (c *cluster) floodOnce(secret string, kind kindOfFlood) error {
 	const length, fewestRecords = time.Second, 1000
 	before := c.ownersEpochs()
 	ctx, stop := context.WithCancel(c.t.Context())
@@ -72,15 +82,15 @@ func (c *cluster) floodOnce(secret string, send func(*flooder)) error {
 		f := &flooder{ctx: ctx, transport: transport, secret: secret, keys: &c.keys, recorded: &recorded}
 		f.bets = homewardv1connect.NewBetServiceClient(f, c.node(node).URL)
 		f.markets = homewardv1connect.NewMarketServiceClient(f, c.node(node).URL)
-		flooders.Go(func() { send(f) })
+		flooders.Go(func() { kind.send(f) })
 	}
 	var err error
-	for began, i := time.Now(), 0; err == nil && (time.Since(began) < length || recorded.Load() < fewestRecords); i++ {
-		err = errors.Join(c.betAndStop(founders[i%len(founders)]), expect(time.Since(began) < patience, "the flood made only %d records", recorded.Load()))
+	for began, i := time.Now(), 0; time.Since(began) < length || err == nil && recorded.Load() < fewestRecords; i++ {
+		err = errors.Join(err, c.betAndStop(kind, founders[i%len(founders)]), expect(time.Since(began) < patience, "the flood made only %d records", recorded.Load()))
 	}
 	// The halt comes last, since it changes what the flood costs.
 	halt := fmt.Sprint("halt-", c.keys.Add(1))
-	_, unhalted := attempt[pb.HaltResponse](c, "south-1", "MarketService/Halt", &pb.HaltRequest{Halt: halt})
+	unhalted := mustStop[pb.HaltResponse](c, kind, "south-1", "MarketService/Halt", &pb.HaltRequest{Halt: halt})
 	stop()
 	flooders.Wait()
 	var ended *pb.ResumeResponse
@@ -97,7 +107,7 @@ func (c *cluster) floodOnce(secret string, send func(*flooder)) error {
 }
 
 // betAndStop sends some bets, a suspension and a self-exclusion at once, all for the derby's shard.
-func (c *cluster) betAndStop(node string) error {
+func (c *cluster) betAndStop(kind kindOfFlood, node string) error {
 	const bets = 8
 	id := fmt.Sprint("stop-", c.keys.Add(1))
 	var calls sync.WaitGroup
@@ -107,14 +117,29 @@ func (c *cluster) betAndStop(node string) error {
 	}
 	calls.Go(func() {
 		suspension := &pb.SetMarketStatusRequest{Market: busyMarketOn(0), RequestId: id, Status: pb.MarketStatus_MARKET_STATUS_SUSPENDED}
-		_, failures[bets] = attempt[pb.SetMarketStatusResponse](c, node, setStatus, suspension)
+		failures[bets] = mustStop[pb.SetMarketStatusResponse](c, kind, node, setStatus, suspension)
 	})
 	calls.Go(func() {
 		exclusion := &pb.SetAccountStatusRequest{Account: busyMarketOn(0), RequestId: id, Status: pb.AccountStatus_ACCOUNT_STATUS_EXCLUDED}
-		_, failures[bets+1] = attempt[pb.EntryReceipt](c, node, "AccountService/SetAccountStatus", exclusion)
+		failures[bets+1] = mustStop[pb.EntryReceipt](c, kind, node, "AccountService/SetAccountStatus", exclusion)
 	})
 	calls.Wait()
 	return errors.Join(failures...)
+}
+
+// mustStop sends a stop until it is recorded, and returns the error of its first attempt. A starved node may leave a stop
+// undecided, but only a flood can have it refused for load. That fails the test, as does a stop that never gets through.
+func mustStop[R any](c *cluster, kind kindOfFlood, node, method string, stop proto.Message) (first error) {
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		_, err := attempt[R](c, node, method, stop)
+		if first = cmp.Or(first, err); err == nil {
+			return first
+		}
+		if refused(err, "resource_exhausted", "") == nil || time.Since(began) > patience {
+			c.t.Errorf("a flood of %s shut out %s at %s: %v", kind.name, method, node, err)
+			return first
+		}
+	}
 }
 
 func (c *cluster) ownersEpochs() (epochs []uint64) {
