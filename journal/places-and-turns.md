@@ -64,8 +64,46 @@ These ran alternately, with `--cores 1 --nodes 1 --copies 1 --markets 2000`, on 
 | `overload --times 2 --protocol json`: the same | 28; 21 | 26; 33 |
 | `overload --times 10`: the same, and the capacity | 59 of 120; 21 of 128 | **29** of 148; **5** of 171 |
 
-The last row may be a cost of keeping writes for 1.5 s. But its load was larger too, on three shared cores, so it wants a quiet machine.
+The last row may be a cost of keeping writes for 1.5 s. But its load was larger too, on three shared cores, and [a quiet machine](#a-regression-that-was-a-change-of-load) showed no such cost.
 Turns did not mend the burst by themselves: on those busy cores they left 144,000 to 349,000 undecided, with 18 to 39 new epochs. That took [two more changes](bugs/a-burst-overruns-its-owner.md), which we did not run apart.
+
+## A regression that was a change of load
+We then ran `drill token-surge --times 3 --cores 4 --markets 20000 --fault-at 2s --outage 6s --duration 11s` with two builds alternately, on an idle machine of 32 cores.
+
+| | The other token's bets in time, % | Those on the hot shard | In time, of all that were decided | p99.9 until told, ms |
+| --- | --- | --- | --- | --- |
+| `2920495c` | 98.3; 99.0; 95.5 | 96.9; 97.8; 90.7 | 98; 99; 98 | 527; 423; 571 |
+| `5982eab8`, at capacities of 271,000, 359,000 and 221,000 | 80.8; 58.2; 92.6 | 60.5; 10.8; 84.5 | 88; 75; 96 | 983; 1,028; 560 |
+
+`hot-surge --times 3` and `overload --times 10` were no worse. We guessed that turns held the other token below its rate, and that the 1.5 s let its queue stand.
+So we took each change out of `4ae95f6a`. These runs had `--rate 270000 --hot-rate 112500 --duration 9s` and no `--times`. Four ran at once on eight cores each, which was too few: most capacities were near 190,000, and refusals took seconds.
+
+| | The other token's bets in time, % |
+| --- | --- |
+| `2920495c` | 71; 85; 99 |
+| `4ae95f6a` | 4; 2; 3 |
+| With order of age alone | 2; 0; 8 |
+| With 300 ms | 12; 1; 4 |
+| With no rests | 1; 1; 20 |
+| Age, and 300 ms | 7; 3; one timed out |
+| Age, and no rests | 2; 3; 29 |
+| All three | 3; 5; 51 |
+
+Nothing closed the gap, because **the two builds' drills send different loads.** At `2920495c` the other token sends a quarter of the capacity. Since `fab18934` it sends half.
+So we built each with the other's load too. These had `--rate 240000 --hot-rate 100000`, two at once on cores of their own. The first two rows ran side by side, and so did the last two.
+
+| The build, and what the other token sends | Capacity, thousands | Its bets in time, % | Those on the hot shard | All in time, thousands a second | p99.9 until told, ms |
+| --- | --- | --- | --- | --- | --- |
+| `2920495c`, half | 240; 332; 326 | 68.7; 99.4; 89.0 | 40.9; 98.7; 78.0 | 189; 296; 268 | 1,129; 422; 682 |
+| **`4ae95f6a`, half** | 255; 297; 289 | 80.3; 95.7; 91.5 | 74.6; 90.9; 85.3 | 179; 269; 250 | 1,382; 556; 736 |
+| The same, with order of age alone | 333; 280; 306 | 98.1; 86.1; 95.3 | 95.8; 70.2; 90.7 | 287; 257; 258 | 467; 719; 518 |
+| **`4ae95f6a`, a quarter** | 308; 303; 311 | 100; 94.6; 100 | 100; 90.6; 100 | 274; 256; 257 | 350; 712; 382 |
+
+The host took CPU from the second run of the last two rows.
+With equal loads, three runs show no difference for the other token, so we changed nothing. Neither build keeps 99% of its bets in time when it sends half: [that is open](bugs/an-overload-costs-capacity.md).
+In each pair, the newer build decided 5 to 9% fewer bets of both tokens in time. We did not trace that.
+
+A drill is part of the program that it times. Before comparing two builds, compare their drills.
 
 ## The start of a surge
 Turns mend the other token's part of [that bug](bugs/a-surge-begins-with-a-long-queue.md) in the model of `internal/core/credit`: over 99% of its writes are in time, against 94.6%.
@@ -82,4 +120,4 @@ For the surging token's own wait we tried more things there. The rise is from no
 All turn away load that the cluster could carry, to shorten the first half second of one that it cannot. We kept none.
 
 ## When to decide again
-If ten times capacity does worse on a quiet machine too, cut the streams' grants while writes are late. If a node on a long path needs more than 12,288 changes open, scale the places by the path.
+If ten times capacity comes to do worse on a quiet machine, cut the streams' grants while writes are late. If a node on a long path needs more than 12,288 changes open, scale the places by the path.
