@@ -132,7 +132,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 The bugs that are open are the [known issues](../docs/known-issues.md). These are the other weaknesses, worst first.
 
 1. **[Generations, salvage and the floor](one-history.md) are young.** Most of [the bugs that could lose a bet](bugs/README.md#lost-data-and-wrong-answers) were in what they replace, and independent attacks have kept finding faults around them.
-   The latest found that `mend` trusted a damaged backup, and that a salvage could delete the last copy of volumes which it gave up. Those are mended, but for [the one volume that straddles its cut](../docs/promises.md#while-a-safe-majority-can-talk).
+   The latest found that `mend` trusted a damaged backup, and that a salvage could delete the last copy of volumes which it gave up. Those are mended.
    Spin leaves out the hash chain, a second salvage, and swaps in a generation's first epochs. Where every disk in reach is old, no node can tell.
 2. **The tests miss more than they should.** Readers of the source found most of [the bugs](bugs/README.md), which every test had passed. [Large searches](searches.md) of the simulator have each found a few violations, and it
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
@@ -146,6 +146,5 @@ The bugs that are open are the [known issues](../docs/known-issues.md). These ar
 9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. The one from `2920495c` replays each node's whole log.
 10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours a revoked token of its configuration until it joins. Nothing is limited by address.
 11. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.
-12. **Seen by [the outside check](../test/promises) or a tester, and not traced.** With 1% of packets lost, the witness stood in for 6 to 10% of answers in several runs, against a limit of 5%, and for under 3% in others.
-    With the sites 600 ms apart, seeds 3901072639 and 3938847871 kept a key in doubt for 11.7 s, and in the second `status` exited 0 while a shard had taken no bet for 5 s.
-    On four cores that could not carry its load, seed 101 kept keys in doubt for 12.5 s. With round trips of 300 and 600 ms, a restarted owner handed nothing over, and its shards stopped for 5 s.
+12. **Seen by [the outside check](../test/promises), and traced only in the simulator.** [Busy machines miss the limits on time](bugs/busy-machines-miss-the-limits.md), and the witness stands in too often when 1% of packets are lost.
+    The fixes for sites that are 600 ms apart were not tried on that check's seeds 3901072639 and 3938847871.

@@ -60,6 +60,10 @@ At first the hold left funded bets undecided. Their retries could then have been
 
 `books resend` refuses a request id that a spreadsheet may have made of one in the ledger, unless it is given `--allow-lookalikes`. `books check` names single requests only during the hold or with `--keys`, because that reads history, and the check is run every few minutes.
 
+## Why a loss can leave a debt
+An account's shard loses a deposit of 100 and the debit that spent it, while the market's shard keeps the accepted bet. Either the account is 100 short, or a bet whose record survived, and which may have been matched, gets another answer.
+The disks cannot show the deposit, so no rule avoids both. We keep the answer. The hold stops the account from spending, and the deposit pays the debt when it is sent again.
+
 ## How it was checked
 A seed of the simulator seldom loses half of a transfer. So `TestNoLossesMakeOrDestroyMoney` joins two real owners by errands that are late, lost and repeated, and cuts their logs six times a run, half of them before they have come to rest.
 Its first 1,500 runs ended with 6,729 repairs in their logs, of all nine kinds, and no money made or lost. `make mutants` plants twelve bugs in these rules.
@@ -67,7 +71,7 @@ Its first 1,500 runs ended with 6,729 repairs in their logs, of all nine kinds, 
 A storm's faults seldom meet the fraction of a second in which shards reconcile. `TestReconcilingUnderAimedFaultsEndsOrRaisesItsAlarm` therefore aims them: it rots an owner's newest money records, hangs both stores, and kills owners.
 In its first 400 seeds, 325 rebuilt a half, 44 raised the alarm, and none made money. In 75, the entry that rotted had [no other copy](bugs/rotted-in-every-copy.md), so the shard needed a backup.
 It found one mistake, in the referee, which expected an escrow in debt to reject a cancel.
-Of 200 seeds at `a05998d3`, seed 65 failed. After a second salvage, an empty replica skipped to entry 115, which both regions had held before the first. The referee goes by the second plan alone, which says 0. That looks like its mistake, and is not mended.
+Later seeds found [another there](bugs/the-referee-forgets-the-first-salvage.md). With that mended, 600 pass.
 
 ## Decide again if
 Clusters are often salvaged with [a shard that stays stopped](bugs/a-stopped-shard-holds-up-all-funds.md), and their operators would rather risk debts than wait.

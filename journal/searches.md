@@ -41,6 +41,9 @@ G's seed passes on `9d4ee4b` with the fix, and `storage/segment/resync_test.go` 
 its frames were given up, so a power cut would have cost that disk its log from there on. One gap is left. A disk with no room for a copy still heals in place, and if that sync fails and the
 process restarts before it tries again, the damage is hidden until the cache lets go of it. The scrub then finds it again. *It now [reads past the cache](bugs/rot-that-the-scrub-misses.md).*
 
+## After `2920495c`
+At `0c17680d`, 30,000 seeds from 9300000000 had no violation.
+
 ## Planted bugs
 After `Shard` was split and routing rewritten, `make mutants` at `409223b` missed three of its 82 bugs, with 5,000 seeds for each. Two had slipped past their tests,
 and the third met seed F first. A fourth was caught only at seed 1840, and by a stall that may not have been its own. All four now name a test that fails.
