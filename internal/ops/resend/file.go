@@ -116,6 +116,11 @@ func (r row) parse() (request client.Request, err error) {
 	default:
 		return nil, fmt.Errorf("kind %.40q is not valid: use %s", r.kind, Kinds)
 	}
+	// A field that was passed over would make the request wider than its line: a void of one bet would void the market.
+	isChange := check.Op == ledger.SetStatus || check.Op == ledger.SetAccountStatus
+	if isChange && r.amount+r.bet+r.cause != "" {
+		return nil, fmt.Errorf("kind %s applies to a whole market or account, so it takes no amount, bet_request_id or cause: to give back one bet's stake, list a release", r.kind)
+	}
 	check.Tagged = check.Op.Tag()
 	return request, check.Validate()
 }

@@ -31,6 +31,10 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		"withdrawal,,north.ana,bank-2,5.00,,,":     "amount",
 		"withdrawal,,north.ana,bank-2,5,,,aborted": "outcome",
 		"deposit,,ana,card-2,5,,,":                 "funded account",
+		"void,north.oaks,,v1,100,,,":               "a whole market or account",
+		"void,north.oaks,,v1,,b1,,":                "a whole market or account",
+		"void,north.oaks,,v1,,,void,":              "a whole market or account",
+		"freeze,,north.ana,part,100,,,":            "a whole market or account",
 		"close,north.oaks,,,,,,":                   "requestId",
 		"release,north.final,north.ana,r2,5,b1,,":  "cause",
 	} {
