@@ -112,6 +112,9 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	if len(found.Unstored) > 0 {
 		fmt.Fprintln(w, "\nThose evicted entries have left the disks, and the nodes can get them from no store. Calls that need them stay undecided\nuntil a store is back, or homeward mend has been given a backup.")
 	}
+	for _, h := range found.Unchecked {
+		fmt.Fprintf(w, "\nEntries %d to %d of %v were not checked. They are evicted, and their store could not be listed in time.\nIt may well have them: homeward verify reads a store whole.\n", h.First, h.Last, h.Shard)
+	}
 	var givenUp []string
 	for _, id := range plan.Without {
 		if n := before.Node(id.String()); n == nil || !n.Answered() {
@@ -121,7 +124,9 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 	if len(givenUp) > 0 {
 		fmt.Fprintf(w, "\nYou must stop %s for good. Nothing here can, and a node that stays cut off may go on taking bets.\n", words.List(givenUp))
 	}
-	if len(before.Waiting()) == 0 && before.Remedy().Action != survey.Salvage {
+	if found.Behind {
+		fmt.Fprintln(w, "\nA store or a backup shows that these disks lack answered records.")
+	} else if len(before.Waiting()) == 0 && before.Remedy().Action != survey.Salvage {
 		fmt.Fprintln(w, "\nEvery shard had an owner, so this salvage is not needed.")
 	} else if remedy := before.Remedy(); remedy.Action == survey.Recover {
 		fmt.Fprintf(w, "\nThis salvage is not needed: %s would do, with no halt and no new tokens.\n", remedy.Command())

@@ -92,7 +92,7 @@ func lookAgain(ctx context.Context, surveyor survey.Surveyor) (*survey.Survey, e
 func rehearseRecovery(ctx context.Context, surveyor survey.Surveyor, s *survey.Survey) {
 	ctx, cancel := context.WithTimeout(ctx, statusRehearsal)
 	defer cancel()
-	if _, err := (operate.Operator{Surveyor: surveyor}).CompareWithStores(ctx, s, nil); errors.Is(err, operate.ErrBehindStores) {
+	if _, err := (operate.Operator{Surveyor: surveyor}).CompareWithStores(ctx, s); errors.Is(err, operate.ErrBehindStores) {
 		s.RuleOutRecovery(err)
 	}
 }

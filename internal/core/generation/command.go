@@ -37,8 +37,10 @@ type Survey struct {
 	CutOff []CutOff
 	// Unreadable are kept entries that are known to have rotted on every remaining disk. No replay can get past them.
 	Unreadable []Hole
-	// Unstored is for the caller to fill in, from the function of that name.
-	Unstored []Hole
+
+	// The rest is for the caller to fill in.
+	Unstored, Unchecked []Hole // From the function Unstored.
+	Behind              bool   // A store or a backup shows that the disks lack answered records.
 }
 
 type answer struct {

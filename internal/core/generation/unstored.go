@@ -8,13 +8,19 @@ type Sighting struct {
 	Unlisted bool `json:",omitzero"`
 }
 
-// Unstored returns the entries that some node has evicted, and that no node can get.
-func Unstored(all []Sighting) []Hole {
-	var unstored, held []Hole
+// Unstored returns the entries that some node has evicted, and that no node has found. They are gone if a node missed them
+// in a listing, and unchecked if none of those that evicted them could list its store.
+func Unstored(all []Sighting) (gone, unchecked []Hole) {
+	var held []Hole
 	for _, s := range all {
-		unstored, held = append(unstored, s.Unstored...), append(held, s.Held...)
+		if held = append(held, s.Held...); s.Unlisted {
+			unchecked = append(unchecked, s.Unstored...)
+		} else {
+			gone = append(gone, s.Unstored...)
+		}
 	}
-	return Subtract(unstored, held)
+	gone = Subtract(gone, held)
+	return gone, Subtract(unchecked, append(held, gone...))
 }
 
 // Subtract returns the entries of some ranges that are in none of some others.

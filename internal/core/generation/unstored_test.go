@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestASalvageTellsOfEvictedEntriesThatNoNodeCanGet(t *testing.T) {
+func TestEvictedEntriesAreGoneIfNoNodeCanGetThem(t *testing.T) {
 	sighting := func(last uint64, unstored ...Hole) Sighting {
 		return Sighting{Unstored: unstored, Held: Subtract([]Hole{{first, 1, last}}, unstored)}
 	}
@@ -21,7 +21,7 @@ func TestASalvageTellsOfEvictedEntriesThatNoNodeCanGet(t *testing.T) {
 		"has only another shard":     {Sighting{Held: []Hole{{first + 1, 1, 90}}}, []Hole{{first, 11, 30}, {first, 51, 60}}},
 	} {
 		for _, all := range [][]Sighting{{lacking, c.peer}, {c.peer, lacking}} {
-			if got := Unstored(all); !slices.Equal(got, c.want) {
+			if got, unchecked := Unstored(all); !slices.Equal(got, c.want) || len(unchecked) > 0 {
 				t.Errorf("beside a peer that %s, it tells of %v", name, got)
 			}
 		}

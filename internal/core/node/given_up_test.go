@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // North and the witness were only cut off while South was salvaged. They are still a majority of their own generation.
@@ -29,4 +30,20 @@ func TestNodesThatHearOfALaterGenerationTakeNoMoreBets(t *testing.T) {
 	mixed[2] = quiet(bootNodeRigOn(t, nil, s1, 1, func(cfg *Config) { cfg.Boot = 3 }))
 	mixed.run(2 * time.Second)
 	north.want("it is stopped once that generation has been erased", north.fence.stopped() || north.store.preserved, false)
+}
+
+func TestAGivenUpNodeStillLeavesItsDiskAloneAfterARestart(t *testing.T) {
+	if knownissue.StillFails(t, "a-given-up-node-forgets-at-a-restart", "after a restart") {
+		return
+	}
+	north := foundedRigs(t, 1)[0]
+	later := generation.Found(north.cfg.cluster(), nil, generation.Occasion{Seed: 2})
+	later.Earlier = north.status.Plan.Lineage()
+	south := quiet(bootNodeRigOn(t, generation.Saved{Current: later}.Write().State, s1, 1, func(cfg *Config) { cfg.Boot = 2 }))
+	rigs{north, south}.run(3 * time.Second)
+	north.want("its disk is left as it is", north.store.preserved, true)
+
+	again := quiet(bootNodeRigOn(t, north.lineage.Saved.Write().State, n1, 1, func(cfg *Config) { cfg.Boot = 3 }))
+	rigs{again}.run(time.Second)
+	again.want("its disk is left as it is after a restart", again.store.preserved, true)
 }

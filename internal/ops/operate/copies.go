@@ -95,6 +95,7 @@ func (r *run) openCopies(found generation.Remains, salvage Salvage) (generation.
 	if err := copies.Refuse(doubts, salvage.GiveUp); err != nil {
 		return nil, err
 	}
+	r.sources = slices.Clone(sources)
 	return copies.ForSalvage(r.ctx, found, sources, salvage.GiveUp, r.Call)
 }
 

@@ -152,7 +152,9 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 		if err != nil {
 			return err
 		}
-		found.Unstored = generation.Subtract(generation.Unstored(sightings), found.Unreadable)
+		gone, unchecked := generation.Unstored(sightings)
+		found.Unstored, found.Unchecked = generation.Subtract(gone, found.Unreadable), generation.Subtract(unchecked, found.Unreadable)
+		found.Behind = isBehind(s, run.sources)
 		if err := salvage.Agree(plan, found, s); err != nil {
 			return err
 		}
@@ -187,6 +189,8 @@ type run struct {
 	nodes map[topology.NodeID]*survey.Node
 	// beyondRecovery means that only a salvage can start some shard.
 	beyondRecovery bool
+
+	sources []*copies.Source // The stores and backups that a salvage has opened.
 }
 
 // NewOccasion draws what a generation that begins now needs, and returns the secret of its first token.

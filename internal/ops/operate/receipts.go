@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,11 +25,10 @@ var ErrBehindStores = errors.New("the remaining disks are old, or are those of n
 const storePatience = 2 * time.Second
 
 // CompareWithStores holds the stopped shards against the receipts in both stores, which are the only evidence left if every disk in reach is old.
-// It passes over those of the generations that the operator has given up.
 //
 // It also returns why any store was not compared. That stops no recovery, which is safe unless disks in two sites are bad.
 // But a node that refuses to look, or whose answer does not come, does stop it: the store may well be in reach.
-func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey, givenUp []string) (unread []error, _ error) {
+func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unread []error, _ error) {
 	// An empty node reads no store, whatever the token.
 	r := newRun(ctx, o, nil, slices.DeleteFunc(s.Answering(), func(n survey.Node) bool { return n.Generation == "" }))
 	r.o.Report = func(string) {}
@@ -47,15 +47,23 @@ func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey, given
 		return reply, withoutCode(err)
 	}
 	stores, troubles := make([][]*copies.Source, len(regions)), make([]error, len(regions))
+	older := slices.DeleteFunc(slices.Clone(r.Nodes), func(id topology.NodeID) bool { return !r.onlyInspects(id) })
+	r.Nodes = slices.DeleteFunc(r.Nodes, r.onlyInspects)
 	var reading sync.WaitGroup
 	for i, region := range regions {
-		reading.Go(func() { stores[i], troubles[i] = r.openStore(region) })
+		reading.Go(func() {
+			stores[i], troubles[i] = r.openStore(region)
+			if len(stores[i]) == 0 {
+				inspected, trouble := r.inspectStore(region, older, topology.Shards(len(s.Shards)/len(regions)))
+				stores[i], troubles[i] = inspected, cmp.Or(troubles[i], trouble)
+			}
+		})
 	}
 	reading.Wait()
 	for _, store := range slices.Concat(stores...) {
 		for _, c := range store.Claims {
-			if err := requireHeld(s, c, givenUp); err != nil {
-				return nil, fmt.Errorf("%s has a receipt of %s for %w", store.Name, c.Through.UTC().Format(time.DateTime+" MST"), err)
+			if err := requireHeld(s, c); err != nil {
+				return nil, fmt.Errorf("%s has %s for %w", store.Name, describeReceipt(c), err)
 			}
 		}
 		if err := store.Unread[s.Generation.ID()]; err != nil {
@@ -70,18 +78,40 @@ func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey, given
 	return slices.DeleteFunc(troubles, func(err error) bool { return err == nil }), ctx.Err()
 }
 
+func describeReceipt(c copies.Claim) string {
+	if c.Through.IsZero() {
+		return "a receipt"
+	}
+	return "a receipt of " + c.Through.UTC().Format(time.DateTime+" MST")
+}
+
 // requireHeld fails if a claim is of something that no node has, and names that.
-func requireHeld(s *survey.Survey, c copies.Claim, givenUp []string) error {
-	own := slices.IndexFunc(c.Lineage, func(g generation.Summary) bool { return g.Generation.String() == s.Generation.ID() })
+func requireHeld(s *survey.Survey, c copies.Claim) error {
 	isStopped := slices.ContainsFunc(s.Waiting(), func(shard survey.Shard) bool { return shard.Name == c.Shard.String() })
+	since := generationsSince(s, c)
 	switch index, epoch := s.FurthestLog(c.Shard.String()); {
-	case own < 0 || !isStopped:
-	case own < len(c.Lineage)-1:
-		if later := c.Lineage[len(c.Lineage)-1].Generation.String(); !slices.Contains(givenUp, later) {
-			return fmt.Errorf("the later generation %s: %w. If you have abandoned that generation, with every bet that it took, add --give-up %[1]s", later, ErrBehindStores)
-		}
+	case since < 0 || !isStopped:
+	case since > 0:
+		return fmt.Errorf("the later generation %v: %w. To keep that generation, restore from the stores. "+
+			"To abandon it, with every bet, payment and close that it answered, salvage with --give-up %[1]v", c.Lineage[len(c.Lineage)-1].Generation, ErrBehindStores)
 	case c.End.Index > index || uint64(c.End.Epoch) > epoch:
 		return fmt.Errorf("entry %d of %v, in epoch %d, which no remaining log has: %w", c.End.Index, c.Shard, c.End.Epoch, ErrBehindStores)
 	}
 	return nil
+}
+
+// generationsSince counts the generations from the nodes' own to a claim's. It is negative if that does not come down from theirs.
+func generationsSince(s *survey.Survey, c copies.Claim) int {
+	own := slices.IndexFunc(c.Lineage, func(g generation.Summary) bool { return g.Generation.String() == s.Generation.ID() })
+	if own < 0 {
+		return -1
+	}
+	return len(c.Lineage) - 1 - own
+}
+
+// isBehind reports whether a copy shows that the disks lack answered records. To go on from them then takes a salvage's halt and hold.
+func isBehind(s *survey.Survey, sources []*copies.Source) bool {
+	return slices.ContainsFunc(sources, func(source *copies.Source) bool {
+		return slices.ContainsFunc(source.Claims, func(c copies.Claim) bool { return generationsSince(s, c) > 0 || requireHeld(s, c) != nil })
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
@@ -42,7 +43,7 @@ func (n waryNode) Obey(_ context.Context, req *connect.Request[pb.ObeyRequest]) 
 // compareAt has one wary node. Its disk is empty if it has no generation.
 func compareAt(t *testing.T, of *pb.Generation, storeless []topology.Site) (unread []error, _ error) {
 	o, s := operatorOf(t, waryNode{loneNode(of), storeless})
-	return o.CompareWithStores(t.Context(), s, nil)
+	return o.CompareWithStores(t.Context(), s)
 }
 
 func loneNode(of *pb.Generation) *fakeNode {
@@ -105,7 +106,7 @@ func TestALateOrLostAnswerIsNotTakenForAStoreThatHangs(t *testing.T) {
 				time.Sleep(storePatience * 11 / 10)
 				return generation.Reply{}, connect.NewError(code, errors.New("no"))
 			}})
-			if unread, err := o.CompareWithStores(t.Context(), s, nil); err == nil {
+			if unread, err := o.CompareWithStores(t.Context(), s); err == nil {
 				t.Errorf("it goes on, past %v", unread)
 			}
 		})
@@ -139,21 +140,48 @@ func TestARecoveryReadsReceiptsSideBySide(t *testing.T) {
 		}
 		return reply, nil
 	}})
-	if _, err := o.CompareWithStores(t.Context(), s, nil); err != nil || asked.Load() != receipts || gaveUp.Load() > 0 {
+	if _, err := o.CompareWithStores(t.Context(), s); err != nil || asked.Load() != receipts || gaveUp.Load() > 0 {
 		t.Errorf("it made %d reads, of which %d waited in vain: %v", asked.Load(), gaveUp.Load(), err)
 	}
 }
 
-func TestALaterGenerationStopsARecoveryUntilItIsGivenUp(t *testing.T) {
+func TestOnlyASalvageGoesOnPastALaterGeneration(t *testing.T) {
 	id := topology.Shards(1)[0]
 	_, s := operatorOf(t, loneNode(&pb.Generation{Id: "00000000000000f0"}))
-	s.Shards = []survey.Shard{{Name: id.String(), Waiting: "waiting for an owner"}}
 	claim := copies.Claim{Shard: id, Lineage: []generation.Summary{{Generation: 0xf0}, {Generation: 0x5a}}}
-	if err := requireHeld(s, claim, []string{"north-store"}); !errors.Is(err, ErrBehindStores) || !strings.Contains(err.Error(), "--give-up 000000000000005a") {
-		t.Errorf("at first it gives %v", err)
+	if !isBehind(s, []*copies.Source{{Claims: []copies.Claim{claim}}}) {
+		t.Error("a salvage is taken to be needless")
 	}
-	if err := requireHeld(s, claim, []string{"000000000000005a"}); err != nil {
-		t.Error(err)
+	s.Shards = []survey.Shard{{Name: id.String(), Waiting: "waiting for an owner"}}
+	if err := requireHeld(s, claim); !errors.Is(err, ErrBehindStores) || !strings.Contains(err.Error(), "salvage with --give-up 000000000000005a") {
+		t.Errorf("a recovery gives %v", err)
+	}
+}
+
+func TestARecoveryComparesTheStoresThroughNodesOfTheLastRelease(t *testing.T) {
+	for name, c := range map[string]struct {
+		stored  []shard.Place
+		refusal string
+		want    error
+		unread  int
+	}{
+		"no store":           {},
+		"nothing more":       {stored: make([]shard.Place, 2)},
+		"a later receipt":    {stored: []shard.Place{{Point: shard.Point{Index: 9}}, {}}, want: ErrBehindStores},
+		"a later generation": {refusal: "it holds generation 000000000000005a, which came after that of these disks", want: ErrBehindStores},
+		"out of reach":       {refusal: "it is empty, or out of this node's reach", unread: 2},
+	} {
+		o, s := operatorOf(t, scriptedNode{loneNode(&pb.Generation{Id: "00000000000000f0"}), func(step generation.Request) (generation.Reply, error) {
+			if step.Step != generation.Inspect || step.Generation != 0xf0 || c.refusal != "" {
+				return generation.Reply{}, connect.NewError(connect.CodeFailedPrecondition, errors.New(c.refusal))
+			}
+			return generation.Reply{Stored: c.stored}, nil
+		}})
+		s.Nodes[0].Speaks = inspectingProtocol
+		s.Shards = []survey.Shard{{Name: "north/0", Waiting: "waiting for an owner"}, {Name: "south/0"}}
+		if unread, err := o.CompareWithStores(t.Context(), s); !errors.Is(err, c.want) || len(unread) != c.unread {
+			t.Errorf("%s: it did not read %v, and has error %v", name, unread, err)
+		}
 	}
 }
 

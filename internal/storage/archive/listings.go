@@ -20,22 +20,22 @@ const (
 )
 
 // Listing is shelf.Listing.
-type Listing = func(id topology.ShardID, entry uint64, own func(uint64) (shard.Place, bool)) uint64
+type Listing = func(id topology.ShardID, entry uint64, size int64, own func(uint64) (shard.Place, bool)) (uint64, error)
 
 // Listings implements shelf.Stores. It passes the circuit breakers by, so an operator's command neither trips one nor is stopped by one.
 func (l *Library) Listings(ids []topology.ShardID) iter.Seq2[Listing, error] {
 	return func(yield func(Listing, error) bool) {
 		for _, s := range l.sources {
-			if !yield(l.listAfresh(s, ids)) {
+			ctx, cancel := context.WithTimeout(l.ctx, listingTime)
+			more := yield(l.listAfresh(ctx, s, ids))
+			if cancel(); !more {
 				return
 			}
 		}
 	}
 }
 
-func (l *Library) listAfresh(s *source, ids []topology.ShardID) (Listing, error) {
-	ctx, cancel := context.WithTimeout(l.ctx, listingTime)
-	defer cancel()
+func (l *Library) listAfresh(ctx context.Context, s *source, ids []topology.ShardID) (Listing, error) {
 	listed := make([][]file, len(ids))
 	var listing errgroup.Group
 	listing.SetLimit(listingsAtOnce)
@@ -47,15 +47,27 @@ func (l *Library) listAfresh(s *source, ids []topology.ShardID) (Listing, error)
 			return err
 		})
 	}
-	return func(id topology.ShardID, entry uint64, own func(uint64) (shard.Place, bool)) uint64 {
+	return func(id topology.ShardID, entry uint64, size int64, own func(uint64) (shard.Place, bool)) (_ uint64, unread error) {
 		all := listed[slices.Index(ids, id)]
 		later := sort.Search(len(all), func(i int) bool { return all[i].prev.index >= entry })
 		for _, f := range slices.Backward(all[:later]) {
-			if entry <= f.end.index && leadsToLog(all, f.end, own) {
-				return f.end.index
+			if entry > f.end.index || !leadsToLog(all, f.end, own) {
+				continue
+			}
+			var err error
+			if f.size < size { // It has been cut short, or another replica packed it smaller. Its footer tells which.
+				_, err = openVolume(ranges{ctx, s.store, f.path()}, id, f)
+			}
+			switch {
+			case err == nil:
+				return f.end.index, nil
+			case isOfFile(err):
+				l.doubt(s, id, f)
+			default:
+				unread = err
 			}
 		}
-		return 0
+		return 0, unread
 	}, listing.Wait()
 }
 

@@ -1,11 +1,12 @@
 package shelf
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -24,14 +25,18 @@ func (s *Shelf) Seek() (unseen map[topology.ShardID][]volume.Name, unlisted erro
 	}
 	isOwn := true
 	for reach, err := range s.Stores.Listings(slices.Collect(maps.Keys(unseen))) {
-		if isOwn {
-			unlisted, isOwn = err, false
-		}
 		for id, names := range unseen {
-			shown := func(name volume.Name) bool { return shows(reach, id, name, s.View(id).ownPlace) }
+			shown := func(name volume.Name) bool {
+				found, unread := s.shows(reach, id, name)
+				err = cmp.Or(err, unread)
+				return found
+			}
 			if unseen[id] = slices.DeleteFunc(names, shown); len(unseen[id]) == 0 {
 				delete(unseen, id)
 			}
+		}
+		if isOwn {
+			unlisted, isOwn = err, false
 		}
 		if len(unseen) == 0 {
 			break
@@ -41,11 +46,15 @@ func (s *Shelf) Seek() (unseen map[topology.ShardID][]volume.Name, unlisted erro
 }
 
 // shows may take several files, since the other region may have cut its volumes elsewhere.
-func shows(reach Listing, id topology.ShardID, name volume.Name, own func(uint64) (shard.Place, bool)) bool {
+func (s *Shelf) shows(reach Listing, id topology.ShardID, name volume.Name) (_ bool, err error) {
+	_, size, err := s.Describe(id, name)
+	if err != nil { // The stub has rotted, so no size vouches for a file.
+		size = math.MaxInt64
+	}
 	for at := name.After; at < name.Last; {
-		if at = reach(id, at+1, own); at == 0 {
-			return false
+		if at, err = reach(id, at+1, size, s.View(id).ownPlace); at == 0 {
+			return false, err
 		}
 	}
-	return true
+	return true, nil
 }

@@ -20,8 +20,9 @@ type Stores interface {
 	Listings([]topology.ShardID) iter.Seq2[Listing, error]
 }
 
-// Listing returns the end of a listed volume that holds an entry of this very log, or zero.
-type Listing = func(id topology.ShardID, entry uint64, own func(index uint64) (shard.Place, bool)) uint64
+// Listing returns the end of a listed volume that holds an entry of this very log, or zero. A file of less than the evicted
+// volume's size counts only if it opens, and the error says why that is unknown. It is valid until the next store is listed.
+type Listing = func(id topology.ShardID, entry uint64, size int64, own func(index uint64) (shard.Place, bool)) (uint64, error)
 
 // cachedStubs are about 300 bytes each, but for the few that keep entries.
 const cachedStubs = 8192

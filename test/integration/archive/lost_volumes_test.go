@@ -31,10 +31,10 @@ type lossOfVolumes struct {
 	spared           int // So many of the oldest volumes are not lost.
 }
 
-func (l lossOfVolumes) mend(t *testing.T) {
-	t.Parallel()
-	const lost = 6
-	north, south := t.TempDir(), t.TempDir()
+const lostVolumes = 6
+
+// evicting returns a cluster whose regions have each evicted more volumes than a test will lose, and how many bets it took.
+func evicting(t *testing.T, north, south string) (*harness.Cluster, int) {
 	c := harness.Start(t, rig.Options{Nodes: 1, Copies: 1, Shards: 1, VolumeBytes: "4KiB", KeepLocal: "0s", Archive: "north=file://" + north + ",south=file://" + south})
 	sdk := c.Client()
 	harness.Must(t, sdk.CreateMarkets(t.Context(), &client.Market{Id: market, Selections: 2}))
@@ -51,9 +51,16 @@ func (l lossOfVolumes) mend(t *testing.T) {
 		harness.Await(t, n.Name+" to evict", func() error {
 			place()
 			stubs, _ := filepath.Glob(filepath.Join(store.VolumesDir(n.DataDir), "north-0", "*.stub"))
-			return harness.Expect(len(stubs) > lost || n.Site == "witness", "it has %d stubs", len(stubs))
+			return harness.Expect(len(stubs) > lostVolumes || n.Site == "witness", "it has %d stubs", len(stubs))
 		})
 	}
+	return c, bets
+}
+
+func (l lossOfVolumes) mend(t *testing.T) {
+	t.Parallel()
+	north, south := t.TempDir(), t.TempDir()
+	c, bets := evicting(t, north, south)
 	backup := t.TempDir()
 	succeeds(t, "backup", backup, "--dir", c.Dir)
 	if l.onlySouthRemains {
@@ -68,7 +75,7 @@ func (l lossOfVolumes) mend(t *testing.T) {
 			harness.Must(t, os.Rename(name, filepath.Join(t.TempDir(), "expired")))
 		}
 		volumes, _ := filepath.Glob(filepath.Join(folder, "*", "volumes", "north-0", "*.volume"))
-		for _, name := range volumes[l.spared:lost] {
+		for _, name := range volumes[l.spared:lostVolumes] {
 			harness.Must(t, os.Remove(name))
 			lastLost = endInName.FindStringSubmatch(filepath.Base(name))[1]
 		}
