@@ -142,6 +142,7 @@ and a node that restarted [could wait for good](bugs/a-restart-replays-a-hole.md
 - A reader of the feed that took over 100 ms a message [fell ever further behind, and a slow one was reset](bugs/slow-readers-of-the-feed.md) as it caught up. It now has 250 ms, and 3 minutes.
 - With round trips of over half a second between the sites, an export, a backup or a feed without `follow` could not find its end.
 - A cursor was refused although only [a recovery](bugs/a-cursor-names-a-lost-recovery.md) had been given up, and none of its records.
+- No release had these three. After [`recover --give-up`](bugs/recover-gives-up-a-generation.md), or [a `recover` that said "has not inspected that store"](bugs/recover-reads-no-store-through-old-nodes.md), check the ledger against your own records. [A resent `void` with an amount or a bet](bugs/a-void-of-one-bet-voids-its-market.md) voided its whole market: look for such a line in your file.
 
 ## Other fixes up to `ccb1f64`
 

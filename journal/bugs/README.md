@@ -40,6 +40,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
 - [Until protocol 13 is in force, a narrower reopen ends a wider suspension](protocol-12-keeps-one-suspension.md)
+- [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -189,6 +190,9 @@ These, and all below, are mended.
 - [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
 - [A copy of a paid line was paid if the file had enough other lines](other-lines-hide-a-joined-copy.md)
 - [The TypeScript SDK removed other selections than were meant](typescript-takes-a-string-for-a-list.md)
+- [`recover --give-up` let money be withdrawn twice](recover-gives-up-a-generation.md)
+- [A `void` line about one bet voided its whole market](a-void-of-one-bet-voids-its-market.md)
+- [`recover` compared no store through nodes of `2920495c`](recover-reads-no-store-through-old-nodes.md)
 
 ## Stalls
 - [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
@@ -534,6 +538,7 @@ These, and all below, are mended.
 - [A node that a salvage had given up went on rewriting its disk](a-given-up-node-packs-its-log.md)
 - [`books check --keys` did not name a bet whose rejection was lost](a-lost-rejection-is-not-named.md)
 - [`reopen --prefix` exited 0 and left a suspension that had been merged](a-reopen-by-prefix-passes-over-a-merged-suspension.md)
+- [An empty file passed for a volume, and a slow store for one that had lost them](a-listing-misjudges-evicted-volumes.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -9,10 +9,10 @@ Independent tests left both as leads. Once, under random losses, the command tha
 A later generation's receipts refuse the disks of an earlier one, and an operator who had gone back on purpose had no way to say so. And a node that is named for its lost data refuses the whole permission if it has caught up since the survey.
 
 ## Fix
-`recover` takes `--give-up GENERATION`, as `restore` and `salvage` do, and its refusal gives the name. A node that will not give itself up is told of the others alone, and later permissions leave it out.
+The refusal names the generation, for `salvage --give-up`. At first `recover` took that flag itself, which [was unsafe](recover-gives-up-a-generation.md). A node that will not give itself up is told of the others alone, and later permissions leave it out.
 
 ## Test
-`TestALaterGenerationStopsARecoveryUntilItIsGivenUp` and `TestANamedNodeThatCatchesUpFailsNoRecovery`.
+`TestOnlyASalvageGoesOnPastALaterGeneration` and `TestANamedNodeThatCatchesUpFailsNoRecovery`.
 
 ## Cost
 None.

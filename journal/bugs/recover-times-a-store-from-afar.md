@@ -15,4 +15,4 @@ The node now times the store, and says if that hangs. If the node's own answer d
 `TestALateOrLostAnswerIsNotTakenForAStoreThatHangs` and `TestARecoveryReadsReceiptsSideBySide`.
 
 ## Cost
-A node of `2920495c` gives a store 10 s, and not 2. A slow store still costs five requests in a row.
+A node of `2920495c` is [asked in its own way](recover-reads-no-store-through-old-nodes.md), and gives a store 10 s, and not 2. A slow store still costs five requests in a row.
