@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 const testDelay = 2 * time.Millisecond
@@ -116,10 +118,26 @@ func TestOrderHoldsAcrossAHeal(t *testing.T) {
 	}
 }
 
+func TestASecondMachineOfOneNameDoesNotCutOffTheFirst(t *testing.T) {
+	var in inbound
+	running, sent := in.attach(t.Context(), 20, purpose{stream: 1}, 1), uint64(0)
+	delivers := func(s *inboundStream, offset uint64) (delivered bool) {
+		_ = in.add(s, piece{offset, appendFrame(nil, frame{})}, func(frame) { delivered = true })
+		return delivered
+	}
+	for i, boot := range []topology.Boot{10, 10, 30, 40, 7} {
+		other := in.attach(t.Context(), boot, purpose{stream: streamID(i + 2)}, uint64(i+2))
+		if !delivers(other, 0) || !delivers(running, sent) {
+			t.Fatalf("once boot %d has dialled, want both machines heard", boot)
+		}
+		sent = running.received.Load()
+	}
+}
+
 func TestOnlyTheNewestStreamDelivers(t *testing.T) {
 	var in inbound
 	attach := func(id streamID, joins bool, serial uint64) *inboundStream {
-		return in.attach(t.Context(), purpose{stream: id, joins: joins}, serial)
+		return in.attach(t.Context(), 2, purpose{stream: id, joins: joins}, serial)
 	}
 	old, newest := attach(10, false, 1), attach(30, false, 3)
 	if old == nil || newest == nil || attach(20, false, 2) != nil {
