@@ -4,7 +4,7 @@ This stands.
 
 - **Decision:** a boot's number begins with a count. A node keeps the highest that it knows of each peer, and refuses any lower one.
 - **What settled it:** independent tests forked the ledger through each of four designs that listed ended boots. Every list had a bound, and so could be made to forget.
-- **Price:** a node whose disk and clock are both behind starts twice. A stray start of a replaced machine costs the node about 3 s and a restart.
+- **Price:** a node whose disk and clock are both behind starts twice. A stray start of a replaced machine that peers can reach costs the node about 3 s and a restart, after which a majority must vouch for it.
 
 It retires four lists for each peer, the exchange that proved which boot was later, the guess from clocks at whether two machines had run side by side, and the exit of a refused process.
 
@@ -17,7 +17,7 @@ A refused process is told so at each heartbeat, and takes no part. Silence would
 It starts again once no peer has called the later boot in touch for 3 s. So the machine that has the address ends up running the node.
 
 Below the count are 27 random bits, where there were 63. They matter only when a count repeats, which takes a disk that has gone back and a clock that is behind the count.
-Boots of `2920495c` are odd, and new ones even. An odd one is never refused, so a node can go back to that release during an upgrade.
+Boots of `2920495c` are odd, and new ones even. An odd one [takes its place when a node first meets it](bugs/a-replaced-machine-of-the-last-release.md), so a node can go back to that release during an upgrade.
 
 ## The options
 
@@ -27,7 +27,8 @@ Boots of `2920495c` are odd, and new ones even. An odd one is never refused, so 
 | A count with no clock | No | Every empty or old disk would start twice |
 | A mark on the disk that keeps a refused machine down | No | If the old machine starts last, it is the replacement that stays down |
 | Only a boot that hears somebody supersedes | Yes | Dropped. A later boot with no address was taken beside the replacement, which was then never vouched for |
-| Any boot supersedes at its first heartbeat | Yes | Kept |
+| Any boot supersedes at its first heartbeat | Yes | Kept, but [a deaf one on an old disk is ignored](bugs/a-stray-start-stops-every-shard.md) while its node is in touch |
+| Never refuse an odd boot | Yes | Dropped. A replaced witness of `2920495c` forked the ledger |
 | Tell every peer of the newest boots every 5 s | Yes | Dropped. With it, a script over a thin link had 55 of 1,000 bets refused |
 | Tell each boot of a peer at every heartbeat, until it answers | Yes | Kept. It sends nothing while no node restarts |
 

@@ -18,13 +18,17 @@ const (
 // Next returns a boot that comes after this one, whatever the clock says. It is never zero.
 func (b Boot) Next(sinceUnixEpoch time.Duration, random uint64) Boot {
 	count := Boot(min(max(sinceUnixEpoch/bootTick-bootClockZero/bootTick, 1), maxBootTicks))
-	if b.ordered() {
+	if b.Ordered() {
 		count = max(count, b>>bootCountShift+1)
 	}
 	return count<<bootCountShift | Boot(random)%(1<<bootCountShift)&^1
 }
 
 // Before reports whether both boots have an order, and this is the earlier. Zero is before all that have one.
-func (b Boot) Before(other Boot) bool { return b < other && b.ordered() && other.ordered() }
+func (b Boot) Before(other Boot) bool { return b < other && b.Ordered() && other.Ordered() }
 
-func (b Boot) ordered() bool { return b&1 == 0 }
+// Ordered reports whether the boot's number says where it comes.
+func (b Boot) Ordered() bool { return b&1 == 0 }
+
+// JustAfter returns the first place in the order after an ordered boot. No result of Next is before it.
+func (b Boot) JustAfter() Boot { return b + 2 }

@@ -62,7 +62,24 @@ type bootReport struct {
 }
 
 // refuses reports whether a sender's boot has been superseded.
-func (ns *neighbors) refuses(from Sender) bool { return from.Boot.Before(ns.get(from.Node).newest) }
+func (ns *neighbors) refuses(from Sender) bool {
+	nb := ns.get(from.Node)
+	if from.Boot.Ordered() {
+		return from.Boot.Before(nb.newest)
+	}
+	return !nb.isNewest(from.Boot) && !nb.unordered.canPlace(from.Boot)
+}
+
+// isStray reports whether a sender looks like a replaced machine that has been started again: its node is in touch as another
+// boot, on another disk or a later state of this one. Such a boot is ignored until it hears somebody. One that has no address can
+// never be vouched for, and would only make its replacement start again, perhaps with no majority left to vouch for that.
+func (ns *neighbors) isStray(from Sender, generation topology.Generation) bool {
+	running := ns.get(from.Node).spoke
+	if from.Boot == running.Boot || generation == 0 || !ns.view.Of(from.Node).InTouch {
+		return false
+	}
+	return !from.Incarnation.SameLineage(running.Incarnation) || from.Mark < running.Mark
+}
 
 func (ns *neighbors) noteBoot(id topology.NodeID, boot topology.Boot) {
 	if nb := ns.get(id); nb.newest.Before(boot) {
@@ -88,6 +105,9 @@ func (w *bootWatch) dismiss(f *Frame) {
 	if nb.dismissals.due(n.now.Mono, warnEvery) {
 		n.out.log(Warn, "refusing frames from an earlier process of a peer; if this goes on, two machines run under its name", "peer", nb.id)
 	}
+	if !f.From.Boot.Ordered() {
+		return // See passesOnBoots.
+	}
 	// A machine that has lost its address to another can still be heard, but hears nobody.
 	newest := n.view.Of(nb.id)
 	n.out.Outbox.addNewestBoot(nb.id, newestBoot{node: nb.id, boot: nb.newest, gone: !newest.Alive || len(newest.Hears) == 0})
@@ -96,10 +116,15 @@ func (w *bootWatch) dismiss(f *Frame) {
 // follow takes in what a heartbeat shows of its sender's boot and disk. An empty node hears every generation, and so keeps no boots.
 func (w *bootWatch) follow(f *Frame) {
 	ns := &w.node.neighbors
+	nb := ns.get(f.From.Node)
 	if !w.node.lineage.empty() {
-		ns.noteBoot(f.From.Node, f.From.Boot)
+		ns.noteBoot(nb.id, f.From.Boot)
+		// A dead boot's late heartbeat must not displace a living one, which in protocol 12 would not start again by itself.
+		if f.From.Boot == ns.view.Peer(nb.id).NewestBoot {
+			ns.placeBoot(nb, f.From.Boot)
+		}
 	}
-	if nb := ns.get(f.From.Node); f.From.Boot == nb.newest && f.heartbeat.vouched() {
+	if nb.isNewest(f.From.Boot) && f.heartbeat.vouched() {
 		nb.outdateOtherLineages(f.From.Incarnation)
 	}
 }

@@ -74,3 +74,27 @@ func TestTwoMachinesInReachDoNotTakeTurns(t *testing.T) {
 		})
 	}
 }
+
+func TestAStrayStartInAnOutageStopsNoShard(t *testing.T) {
+	for name, cloned := range map[string]bool{"replaced by an empty disk": false, "replaced by a copy": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newDiskCluster(t, 1, index.Tuning{})
+			north, south, old := c.nodes[0], c.nodes[1], c.nodes[2]
+			disk := memfs.New(c.random)
+			if cloned {
+				disk = old.fs.Clone()
+			}
+			c.replace(old, disk)
+			old.kill()
+			south.accept(creationOf("south.final"))
+			north.kill()
+			south.accept(betOn("south.final", "before"))
+			c.linked = func(_, to *diskNode) bool { return to != old }
+			old.start()
+			c.run(2 * time.Second)
+			old.kill()
+			c.run(6 * time.Second)
+			south.accept(betOn("south.final", "after"))
+		})
+	}
+}
