@@ -24,7 +24,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | [Backups succeeded over a rotten part](bugs/backups-over-a-rotten-part.md), and cannot be restored whole | `homeward backup --verify` |
 | An accepted bet was not found, and was decided again, after a market with [many removed selections](bugs/a-long-row-spoils-the-index.md) had closed, or [a node had been rebuilt](bugs/a-rebuild-joins-two-runs.md). A closed market could be [opened again](bugs/a-market-that-began-again.md) | `homeward backup --verify` on a new backup names each such key, or its market |
 | `recover` [lost bets](bugs/evidence-of-a-commit-is-forgotten.md), if a remaining disk had been put back to a copy | Resolve the bets from between that copy and the recovery |
-| [A replaced machine came back](bugs/a-replaced-machine-comes-back.md), or [a cloned one](bugs/a-cloned-machine-is-forgotten.md), while the regions were cut apart, and both took bets | A node stopped with `homeward.hold` once the cut had healed |
+| [A replaced machine came back](bugs/a-replaced-machine-comes-back.md), [on whichever release it ran](bugs/a-replaced-machine-of-the-last-release.md), or [a cloned one](bugs/a-cloned-machine-is-forgotten.md), while the regions were cut apart, and both took bets | A node stopped with `homeward.hold` once the cut had healed |
 | After a salvage or a restore, [a rejected bet was accepted with nothing paid](bugs/reconciling-passes-over-a-bad-entry.md) | Reconciling never ended, and funded requests stayed undecided. Restore again from the same source |
 | [The end of a freeze lifted a self-exclusion](bugs/ending-a-freeze-lifts-an-exclusion.md), even [by way of another exclusion](bugs/an-eased-freeze-lifts-an-exclusion.md), or [a reopen ended another suspension](bugs/a-reopen-ends-another-suspension.md), such as [an older command's](bugs/a-reopen-guesses-a-prefix.md) | In the export, look for two accepted stops of one account or market with no reopen between them |
 | After a loss under an earlier build, and then an upgrade, [a lost reopen ended a new suspension](bugs/an-upgrade-forgets-a-leap.md) | Look among the reopens since the upgrade for a request id from before the loss |

@@ -41,6 +41,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
 - [Until protocol 13 is in force, a narrower reopen ends a wider suspension](protocol-12-keeps-one-suspension.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
+- [A replaced machine of the last release is believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -193,6 +194,7 @@ These, and all below, are mended.
 - [`recover --give-up` let money be withdrawn twice](recover-gives-up-a-generation.md)
 - [A `void` line about one bet voided its whole market](a-void-of-one-bet-voids-its-market.md)
 - [`recover` compared no store through nodes of `2920495c`](recover-reads-no-store-through-old-nodes.md)
+- [A replaced machine that ran the last release was never refused](a-replaced-machine-of-the-last-release.md)
 
 ## Stalls
 - [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
@@ -342,6 +344,8 @@ These, and all below, are mended.
 - [Behind nginx, a stream stayed silent for two minutes after its node died](a-stream-hangs-behind-nginx.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [A shard that went on without a full witness took no suspension once it needed it](a-full-witness-is-needed-again.md)
+- [A short start of a replaced machine, while a region was down, stopped every shard](a-stray-start-stops-every-shard.md)
+- [A refused machine kept cutting off its replacement](two-machines-cut-each-other-off.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
