@@ -143,6 +143,7 @@ and a node that restarted [could wait for good](bugs/a-restart-replays-a-hole.md
 - With round trips of over half a second between the sites, an export, a backup or a feed without `follow` could not find its end.
 - A cursor was refused although only [a recovery](bugs/a-cursor-names-a-lost-recovery.md) had been given up, and none of its records.
 - No release had these three. After [`recover --give-up`](bugs/recover-gives-up-a-generation.md), or [a `recover` that said "has not inspected that store"](bugs/recover-reads-no-store-through-old-nodes.md), check the ledger against your own records. [A resent `void` with an amount or a bet](bugs/a-void-of-one-bet-voids-its-market.md) voided its whole market: look for such a line in your file.
+- An upgrade from `2920495c` could [keep a spoiled index while the stores were away](bugs/an-old-index-is-kept-while-the-stores-are-away.md). No release had this. Such a node logged `keeping an index of build 2920495c`, and a restart with the stores in place replaces the index.
 
 ## Other fixes up to `ccb1f64`
 

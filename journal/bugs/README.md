@@ -195,6 +195,7 @@ These, and all below, are mended.
 - [A `void` line about one bet voided its whole market](a-void-of-one-bet-voids-its-market.md)
 - [`recover` compared no store through nodes of `2920495c`](recover-reads-no-store-through-old-nodes.md)
 - [A replaced machine that ran the last release was never refused](a-replaced-machine-of-the-last-release.md)
+- [A spoiled index was kept because the stores were away](an-old-index-is-kept-while-the-stores-are-away.md)
 
 ## Stalls
 - [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
@@ -346,6 +347,7 @@ These, and all below, are mended.
 - [A shard that went on without a full witness took no suspension once it needed it](a-full-witness-is-needed-again.md)
 - [A short start of a replaced machine, while a region was down, stopped every shard](a-stray-start-stops-every-shard.md)
 - [A refused machine kept cutting off its replacement](two-machines-cut-each-other-off.md)
+- [An upgraded replica ignored a mend once it had chosen to keep its old index](an-upgraded-replica-ignores-a-mend.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)

@@ -17,10 +17,10 @@ so the replica votes, is reported as behind, and serves nothing. No rule of elec
 | Then | It |
 | --- | --- |
 | Every entry can be read | Drops the old files and replays, with no restart |
-| Its peers have been asked in vain for 30 s | [Checks the old files](a-kept-index-may-lack-a-lost-key.md) and notes that they stay. It restarts to use them once it hears every node, since a restart in an outage could stop its other shards |
+| Its peers have been asked in vain for 30 s, and [the stores are not away](an-old-index-is-kept-while-the-stores-are-away.md) | [Checks the old files](a-kept-index-may-lack-a-lost-key.md) and notes that they stay. It restarts to use them once it hears every node, since a restart in an outage could stop its other shards |
 | It is restarted before either | Waits again |
 
-It no longer matters whether a store that lists nothing is empty or away. An earlier try guessed that from the store's other files, and only turned the first fault into the second.
+A store that lists nothing may be empty or away. An earlier try guessed which from the store's other files, and only turned the first fault into the second.
 
 The runs are also judged only once their chain is known. Before, a log that was cut below the noted entry lost all of its old runs, even those that covered an earlier lost entry.
 
@@ -28,4 +28,4 @@ The runs are also judged only once their chain is known. Before, a log that was 
 `TestAnUpgradedNodeThatWaitsLeavesItsShardToASoundPeer`, `TestAnUpgradeThatCannotTellStartsWithNoLedgerAndChangesNothing`, `TestAnUpgradeKeepsItsRunsForAnEntryThatNoPeerHas` and `TestAKeptIndexOutlastsACutBelowItsEntry`.
 
 ## Cost
-A node with a replica that waits counts as slow, so it leaves its other shards to its peers too. If all of a shard's replicas wait, the shard takes no bets. If a node is down as well, that lasts until it is back, or an operator restarts one of them.
+A node with a replica that waits counts as slow, so it leaves its other shards to its peers too. If all of a shard's replicas wait, the shard takes no bets. If a node is down as well, that lasts until it is back, or [the entry is mended](an-upgraded-replica-ignores-a-mend.md).

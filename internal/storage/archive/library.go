@@ -85,7 +85,7 @@ func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shard
 		}
 	}
 	failures := make([]string, len(l.sources))
-	hasOthers, allAnswer := false, true // A folder that is away lists nothing.
+	oneLacksIt, allAnswer := false, true // A folder that is away lists nothing.
 	for _, some := range [][]int{well, failed} {
 		for _, afresh := range []bool{false, true} { // A listing may be long, so none is made while an old one leads to the entry.
 			for _, i := range some {
@@ -97,12 +97,15 @@ func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shard
 					}
 					l.doubt(s, id, f)
 				}
-				hasOthers, allAnswer = hasOthers || afresh && len(all) > 0, allAnswer && (err == nil || isOfFile(err))
+				answers := err == nil || isOfFile(err)
+				oneLacksIt, allAnswer = oneLacksIt || answers && afresh && len(all) > 0, allAnswer && answers
 				failures[i] = fmt.Sprintf("%s store: %v", [...]string{"this region's", "the other"}[i], cmp.Or(err, errNoVolume))
 			}
 		}
 	}
-	if hasOthers && allAnswer {
+	if !oneLacksIt {
+		return fmt.Errorf("%w: %s", volume.ErrAway, strings.Join(failures, "; "))
+	} else if allAnswer {
 		return fmt.Errorf("%w: %s", volume.ErrLost, strings.Join(failures, "; "))
 	}
 	return errors.New(strings.Join(failures, "; "))

@@ -7,9 +7,11 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // audit returns ledger.ErrBadIndex unless the untrusted runs are well formed, and lead to every record that can still be read.
+// It returns volume.ErrAway if it cannot tell which those are.
 func (f *foundIndex) audit() error {
 	for _, r := range f.runs {
 		if err := r.checkRange(0, r.stateAt()); err != nil && isUntrusted(r) {
@@ -30,9 +32,16 @@ func (f *foundIndex) audit() error {
 	return err
 }
 
-func (s source) canRead(entry uint64) bool {
+func (s source) try(entry uint64) error {
 	_, err := shard.WithStores(s.log).Entries(entry, entry+1, 0)
-	return err == nil
+	return err
+}
+
+func (s source) canRead(entry uint64) bool { return s.try(entry) == nil }
+
+// storesLack reports whether a read has failed for more than that the stores are away.
+func storesLack(err error) bool {
+	return errors.Is(err, shard.ErrNoStore) && !errors.Is(err, volume.ErrAway)
 }
 
 // eachReadable visits the entries of a span that a log can give, and returns the last that it cannot, or zero.
@@ -42,7 +51,7 @@ func eachReadable(log shard.Log, after, last uint64, visit func(shard.Entry) err
 		switch {
 		case errors.Is(err, shard.ErrArchived): // It was evicted a moment ago, and this log reads no store.
 			after++
-		case errors.Is(err, shard.ErrNoStore):
+		case storesLack(err):
 			after = source{log: log}.endOfGap(after+1, last)
 			unreadable = after
 		case shard.Rotted(err):
@@ -61,11 +70,11 @@ func eachReadable(log shard.Log, after, last uint64, visit func(shard.Entry) err
 	return unreadable, nil
 }
 
-// endOfGap takes an entry that no store gives, and returns the last of those that follow it. Each failure lists both stores, so it takes strides.
+// endOfGap takes an entry that the stores lack, and returns the last of those that follow it. Each failure lists both stores, so it takes strides.
 func (s source) endOfGap(entry, last uint64) uint64 {
 	stride := uint64(1)
-	for ; entry+stride <= last && !s.canRead(entry+stride); stride *= 2 {
+	for ; entry+stride <= last && storesLack(s.try(entry+stride)); stride *= 2 {
 		entry += stride
 	}
-	return entry + uint64(sort.Search(int(min(stride, last-entry)), func(i int) bool { return s.canRead(entry + 1 + uint64(i)) }))
+	return entry + uint64(sort.Search(int(min(stride, last-entry)), func(i int) bool { return !storesLack(s.try(entry + 1 + uint64(i))) }))
 }

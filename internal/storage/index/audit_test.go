@@ -91,5 +91,5 @@ func TestAKeptIndexThatLacksAKeyOfTheLostEntryIsNotUsed(t *testing.T) {
 	o, other := newOldOwner(t), newThinOwner(t, nil)
 	other.send(betOn("m", 99))
 	o.Log[14] = other.Log[0]
-	(&oldStores{o, []uint64{15}, true}).upgrade(0)
+	(&oldStores{thinOwner: o, lacking: []uint64{15}, answer: true}).upgrade(0)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // A run of format 6 may lack keys, so the log is replayed in its place. But no replay gets past an entry that nothing has.
@@ -38,6 +39,8 @@ type foundIndex struct {
 	noted   uint64        // The entry in its note, or zero.
 	awaited atomic.Uint64 // The last entry that cannot be read yet. It is zero once the runs have been judged.
 	inVain  atomic.Uint64 // An awaited entry for which the peers have long been asked.
+	lacking uint64        // The last entry that could not be read when the log was last gone through.
+	kept    bool          // It counts in Store.keptUnused.
 }
 
 func isUntrusted(r *run) bool { return r.version == untrustedFormat }
@@ -49,9 +52,11 @@ func (f *foundIndex) judge() error {
 	}
 	// A salvage or a repair may have cut the log below the noted entry, and an earlier one may be lost too.
 	if covered := 0 < f.noted && f.noted <= f.saved; covered && !f.source.canRead(f.noted) {
+		f.lacking = f.noted
 		return f.keepFor(f.noted)
 	}
 	entry, lost, err := f.lastUnreadable()
+	f.lacking = entry
 	switch {
 	case err != nil:
 		return err
@@ -60,10 +65,14 @@ func (f *foundIndex) judge() error {
 	case lost:
 		return f.keepIfSound(entry)
 	}
+	f.await(entry)
+	return nil
+}
+
+func (f *foundIndex) await(entry uint64) {
 	if f.awaited.Swap(entry) != entry {
 		f.store.Log.Warn("a replica must replace its index of build 2920495c, and waits for a store or a peer to give an entry", "shard", f.id, "entry", entry)
 	}
-	return nil
 }
 
 // lastUnreadable returns zero if a replay would find every entry that the runs cover. lost means that both stores say so.
@@ -76,13 +85,22 @@ func (f *foundIndex) lastUnreadable() (entry uint64, lost bool, _ error) {
 	return entry, lost, nil
 }
 
+// keepIfSound goes on waiting while the stores are away, since they may have the entry, or records that the runs lack.
 func (f *foundIndex) keepIfSound(entry uint64) error {
+	// The audit would find this too, but only after reading every run. The first entry is the first to be evicted.
+	if errors.Is(errors.Join(f.source.try(1), f.source.try(entry)), volume.ErrAway) {
+		f.await(entry)
+		return nil
+	}
 	if err := f.dropBeyond(entry); err != nil {
 		return err
 	}
 	if err := f.audit(); errors.Is(err, ledger.ErrBadIndex) {
 		f.store.Log.Error("an index of build 2920495c is spoiled, so its replica must wait for a lost entry", "shard", f.id, "entry", entry, "reason", err)
 		return f.keepFor(0)
+	} else if errors.Is(err, volume.ErrAway) {
+		f.await(entry)
+		return nil
 	} else if err != nil {
 		return err
 	}
@@ -127,16 +145,17 @@ func (f *foundIndex) keepFor(entry uint64) error {
 }
 
 // judgeAgain is a step of Scrub. If the unused runs go, the replay begins. If they stay, only a restart can give them to a ledger.
+// That may be long in coming, so they still go if the entry comes first.
 func (x *shardIndex) judgeAgain() {
 	f := x.unused.Load()
-	if f == nil || f.awaited.Load() == 0 {
+	if f == nil || f.lacking == 0 { // With none lacking, the index has failed.
 		return
 	}
 	var err error
-	if entry := f.awaited.Load(); f.source.canRead(entry) {
+	if f.source.canRead(f.lacking) {
 		err = f.judge()
-	} else if f.inVain.Load() == entry {
-		err = f.keepIfSound(entry)
+	} else if !f.kept && f.inVain.Load() == f.lacking {
+		err = f.keepIfSound(f.lacking)
 	}
 	for err == nil && f.awaited.Load() == 0 && f.noted == 0 && len(f.runs) > 0 {
 		err = f.dropLast() // It is of an earlier format, and sound. But the ledger has begun without it.
@@ -146,10 +165,13 @@ func (x *shardIndex) judgeAgain() {
 		x.fail(err)
 	case f.awaited.Load() != 0:
 	case f.noted == 0:
-		x.unused.Store(nil)
-	default:
+		if x.unused.Store(nil); f.kept {
+			x.store.keptUnused.Add(-1)
+		}
+	case !f.kept:
 		x.store.Log.Warn("the node will restart to use that index, once it hears every other node", "shard", x.id)
-		x.store.keptUnused.Store(true)
+		f.kept = true
+		x.store.keptUnused.Add(1)
 	}
 }
 
@@ -163,7 +185,7 @@ func (s *Store) DoWithout(id topology.ShardID, entries ledger.Span) {
 }
 
 // NeedsRestart reports whether some replica serves nothing until a new Store has restored the runs that were kept for it.
-func (s *Store) NeedsRestart() bool { return s.keptUnused.Load() }
+func (s *Store) NeedsRestart() bool { return s.keptUnused.Load() > 0 }
 
 // unused returns nil unless a shard's replica waits, beside runs that it does not use.
 func (s *Store) unused(id topology.ShardID) *foundIndex {

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // newOldOwner has three runs of format 6, of ten entries each.
@@ -31,6 +32,7 @@ type oldStores struct {
 	*thinOwner
 	lacking []uint64
 	answer  bool // Both say that they have lost those.
+	away    bool // Neither lists any volume.
 }
 
 func (s *oldStores) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
@@ -47,7 +49,9 @@ type storedLog struct{ stores *oldStores }
 func (l storedLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
 	entries, err := l.stores.Entries(lo, hi, maxBytes)
 	if err == shard.ErrArchived {
-		err = shard.ErrNoStore
+		if err = shard.ErrNoStore; l.stores.away {
+			err = errors.Join(err, volume.ErrAway)
+		}
 	}
 	return entries, err
 }
@@ -81,7 +85,7 @@ func (s *oldStores) waits() bool {
 }
 
 func TestARunOfFormat6StaysUnlessItCanBeMadeAgain(t *testing.T) {
-	s := &oldStores{newOldOwner(t), []uint64{15}, true}
+	s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{15}, answer: true}
 	s.upgrade(20)
 	s.tuning.MergeWidth, s.answer = 2, false
 	s.upgrade(20)
@@ -130,8 +134,47 @@ func TestAnUpgradeKeepsItsRunsForAnEntryThatNoPeerHas(t *testing.T) {
 	}
 }
 
+func TestAnUpgradeReplaysOnceRotIsMended(t *testing.T) {
+	for name, decided := range map[string]bool{"while it waits": false, "after it has kept its runs": true} {
+		t.Run(name, func(t *testing.T) {
+			s := &oldStores{thinOwner: newOldOwner(t)}
+			s.rotted = 15
+			if x := s.upgrade(0); decided {
+				s.store.DoWithout(x.id, allEntries)
+			}
+			for range 2 {
+				if !s.waits() || s.store.NeedsRestart() != decided {
+					t.Fatalf("it does not wait, or it needs a restart: %v", s.store.NeedsRestart())
+				}
+			}
+			if s.rotted = 0; s.waits() || len(s.files()) > 0 || s.store.NeedsRestart() {
+				t.Fatalf("once the entry is mended, it does not simply replay, and has the files %v", s.files())
+			}
+		})
+	}
+}
+
+func TestNoOldRunIsKeptWhileTheStoresAreAway(t *testing.T) {
+	for name, c := range map[string]struct{ evicted, rotted uint64 }{
+		"with the entry": {25, 0}, "beside rot": {1, 25}, "in the middle of the audit": {12, 25},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{c.evicted}, away: true}
+			s.rotted = c.rotted
+			s.store.DoWithout(s.upgrade(0).id, allEntries)
+			if !s.waits() || s.store.NeedsRestart() || len(s.files()) != 3 {
+				t.Fatalf("it has judged runs that it cannot check, and has the files %v", s.files())
+			}
+			s.lacking = nil
+			if keeps := c.rotted != 0; s.waits() != keeps || s.store.NeedsRestart() != keeps {
+				t.Fatalf("with the stores back, it needs a restart: %v", s.store.NeedsRestart())
+			}
+		})
+	}
+}
+
 func TestAKeptIndexOutlastsACutBelowItsEntry(t *testing.T) {
-	s := &oldStores{newOldOwner(t), []uint64{5, 25}, true}
+	s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{5, 25}, answer: true}
 	s.upgrade(30)
 	s.Log = s.Log[:22]
 	s.upgrade(10)
@@ -143,7 +186,7 @@ func TestNoOldRunIsKeptThatLacksAKey(t *testing.T) {
 	o, other := newOldOwner(t), newThinOwner(t, nil)
 	other.send(betOn("m", 99))
 	o.Log[11] = other.Log[0]
-	s := &oldStores{o, []uint64{3, 4, 5, 6, 7, 8, 9, 11, 15}, true}
+	s := &oldStores{thinOwner: o, lacking: []uint64{3, 4, 5, 6, 7, 8, 9, 11, 15}, answer: true}
 	if s.upgrade(0); s.waits() || len(s.files()) > 0 {
 		t.Fatalf("it has kept %v", s.files())
 	}

@@ -51,6 +51,9 @@ var ErrCorrupt = errors.New("the volume is corrupt")
 // ErrLost is wrapped by the error of stores that all answer, and have other volumes of a shard, but not the one that is wanted.
 var ErrLost = errors.New("the volume is lost")
 
+// ErrAway is wrapped by the error of stores none of which shows that it lacks a volume: each fails, or lists no volume of the shard.
+var ErrAway = errors.New("the stores may be away")
+
 func corrupt(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
 }
