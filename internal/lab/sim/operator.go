@@ -197,6 +197,9 @@ func (o *operator) attend() {
 	}
 	if slices.ContainsFunc(members, midCommand) {
 		if seen := o.survey(members); seen.Remedy().Action == survey.Found || seen.Remedy().Action == survey.Restart {
+			if seen.Remedy().Action == survey.Found {
+				o.reach(FoundRunAgain)
+			}
 			o.takeStep(seen, seen.Remedy())
 			return
 		}

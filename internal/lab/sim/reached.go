@@ -88,6 +88,9 @@ const (
 // StoppedByANamedHole is the known issue rotted-in-every-copy. It is too rare to be among the States.
 const StoppedByANamedHole State = "a salvage kept a hole that it had named"
 
+// FoundRunAgain is counted because that second run could hide a command that leaves its work undone.
+const FoundRunAgain State = "an operator ran found again after the faults"
+
 // States lists those that a search must reach.
 var States = []State{
 	WitnessLed, WitnessSkipped, WitnessStoodIn, UnanimousElection, ChangedRegion, HandedOver, TwoLeadersAtOnce,

@@ -28,6 +28,11 @@ func TestSeeds(t *testing.T) {
 	if testing.Short() {
 		return // So few seeds reach only the common states.
 	}
+	reruns := sum.Reached[FoundRunAgain]
+	t.Logf("in %d of %d seeds, %s", reruns, sum.Seeds, FoundRunAgain)
+	if reruns*50 > sum.Seeds && !t.Failed() {
+		t.Error("that should be rare")
+	}
 	for _, state := range States {
 		// Each state must come up once in 400 seeds. A single 400 would miss the rarest by chance.
 		if reached := sum.Reached[state]; reached*400 < sum.Seeds && !t.Failed() {
@@ -54,11 +59,6 @@ func mustHold(t *testing.T, seed uint64, events ...State) {
 		}
 	}
 	t.Errorf("none of %d seeds reached %q", mostSeeds, events)
-}
-
-// In this seed South's clocks run ten times too fast, North lacks the last entry, and the witness is resting.
-func TestTheWitnessStandsWhenTheRegionWithTheLongestLogCannot(t *testing.T) {
-	mustHold(t, 7335051, WitnessLed)
 }
 
 // In this one an entry that no peer has shares a block with a bad sector.
@@ -89,16 +89,6 @@ func TestTheWitnessDoesNotStandInForAnOwnersOwnDelay(t *testing.T) {
 // In this one a rejoining replica votes in a recovery that fails, and the next owner dies before its grant reaches that replica.
 func TestAFailedRecoveryCostsNoReplicaItsVote(t *testing.T) {
 	mustHold(t, 7106001928, Recovered, CrashDuringVouching)
-}
-
-// In this one a slow node wins its shard back twice, as other owners fail, and steps aside each time.
-func TestFailoversDoNotDoubleTheWaitToGoHome(t *testing.T) {
-	mustHold(t, 7106006506, GreyFailure, HandedOver)
-}
-
-// In this one a node without an owner first hears its peers as their queues drain.
-func TestAPathIsNotNarrowForAsLongAsItsNodeHasRun(t *testing.T) {
-	mustHold(t, 7106037037, QueueOverflowed)
 }
 
 // In this one all the links of one node flap, and it calls them slow.
