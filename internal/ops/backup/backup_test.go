@@ -170,22 +170,28 @@ func TestGoodChecksumsHideNeitherAGapNorABrokenChain(t *testing.T) {
 	log, other := chain(batches...), chain(nil, batches[1], batches[2])
 	changed := shard.Entry{Point: log[0].Point, Data: slices.Clone(log[0].Data)}
 	changed.Data[len(changed.Data)-1]++
-	for want, cluster := range map[string]oneShard{
-		"position 3 where 2 should be": chain(batches[0], batches[2]),
-		"entry 3 where 2 should be":    {log[0], log[2]},
-		"is broken at entry 1":         {changed, log[1]},
-		"is broken at entry 3":         {log[0], log[1], other[2]},
-		"is broken at entry 2":         {log[0], shard.Unchained(log[1].Point, batches[1])},
+	for want, c := range map[string]struct {
+		cluster  oneShard
+		brokenAt int // Zero if its chain is whole.
+	}{
+		"position 3 where 2 should be": {chain(batches[0], batches[2]), 0},
+		"entry 3 where 2 should be":    {oneShard{log[0], log[2]}, 2},
+		"is broken at entry 1":         {oneShard{changed, log[1]}, 1},
+		"is broken at entry 3":         {oneShard{log[0], log[1], other[2]}, 3},
+		"is broken at entry 2":         {oneShard{log[0], shard.Unchained(log[1].Point, batches[1])}, 2},
 	} {
-		if _, err := unpackedFolder(t, cluster).Verify(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+		if _, err := unpackedFolder(t, c.cluster).Verify(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 		// A packed part cannot hold a broken chain, so the run that would write one fails.
 		f := on(newDisk())
-		if _, _, err := f.Take(t.Context(), cluster, nil); strings.Contains(fmt.Sprint(err), "is broken") {
-			continue
+		_, _, err := f.Take(t.Context(), c.cluster, nil)
+		if c.brokenAt > 0 {
+			want = fmt.Sprint("is broken at or shortly before entry ", c.brokenAt)
+		} else {
+			_, err = f.Verify(t.Context())
 		}
-		if _, err := f.Verify(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("packed, got %v, want %q", err, want)
 		}
 	}
