@@ -24,6 +24,10 @@ type stop struct {
 // stopsKeptApart is the bound that the API states.
 const stopsKeptApart = 8
 
+func seriesOf(rec *history.Record) string {
+	return rec.RequestID[:strings.LastIndex(rec.RequestID, ":")+1]
+}
+
 func (s *stop) count(fits func(*stop) bool) (n int) {
 	for ; s != nil; s = s.older {
 		if fits(s) {
@@ -65,8 +69,7 @@ func (s *stop) after(rec *history.Record, met int) *stop {
 	if !rec.BeginsStop {
 		return s
 	}
-	series := rec.RequestID[:strings.LastIndex(rec.RequestID, ":")+1]
-	s = &stop{version: rec.Version, status: rec.Status, blanket: rec.Blanket, askedBy: rec.AskedBy, series: series, met: met, older: s}
+	s = &stop{version: rec.Version, status: rec.Status, blanket: rec.Blanket, askedBy: rec.AskedBy, series: seriesOf(rec), met: met, older: s}
 	if s.count(func(*stop) bool { return true }) <= stopsKeptApart {
 		return s
 	}
@@ -129,7 +132,8 @@ func (s state) keepsStops(rec *history.Record) bool {
 	if newest == nil || newest.find(rec.EndsStop) != newest || rec.MarketVersion != s.version {
 		return false
 	}
-	renews := rec.Blanket && newest.blanket && !newest.mixed && (newest.askedBy == rec.AskedBy || newest.askedBy == "")
+	own := newest.series == seriesOf(rec) && (newest.askedBy == rec.AskedBy || newest.askedBy == "")
+	renews := rec.Blanket && newest.blanket && !newest.mixed && own
 	thaws := rec.Status == history.Excluded && newest.status == history.Frozen
 	return renews || thaws
 }

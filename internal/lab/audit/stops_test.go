@@ -33,6 +33,18 @@ func TestAChangeMayEndOnlyTheStopThatItNames(t *testing.T) {
 	}
 }
 
+func TestABlanketSuspensionRenewsOnlyOneOfItsOwnSeries(t *testing.T) {
+	rec := history.Record{Key: history.Key{RequestID: "derby:1"}, Outcome: history.Accepted, Status: history.Suspended, Version: 2, Blanket: true, BeginsStop: true}
+	s := state{status: history.Open, version: 1}.after(&rec)
+	for id, right := range map[string]bool{"derby:2": true, "final:2": false, "derby": false} {
+		renewal := rec
+		renewal.RequestID, renewal.Version, renewal.MarketVersion, renewal.EndsStop = id, 3, 2, 2
+		if got := s.explains(&renewal, rules{}, 0); got != right {
+			t.Errorf("the audit lets %s renew derby:1: %v", id, got)
+		}
+	}
+}
+
 func TestAnExclusionOutlastsAFreezeThatIsEasedAndThenEnded(t *testing.T) {
 	var s *stop
 	for _, rec := range []history.Record{
