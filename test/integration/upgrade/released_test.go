@@ -117,13 +117,13 @@ func (c *cluster) beginReaders(program string) *readers {
 	c.operateWith(program, "backup "+r.backup)
 	r.piped = c.operateWith(program, "export")
 	r.cursor = lastWord(r.piped)
-	go r.follow(c.t.Context(), c.Client())
+	go r.follow(c.t.Context(), c.Client(), c.funded)
 	return r
 }
 
-func (r *readers) follow(ctx context.Context, sdk *client.Client) {
+func (r *readers) follow(ctx context.Context, sdk *client.Client, allKinds bool) {
 	positions := map[string]uint64{}
-	for page, err := range sdk.ReadFeed(ctx, client.Feed{Follow: true, AllKinds: true}) {
+	for page, err := range sdk.ReadFeed(ctx, client.Feed{Follow: true, AllKinds: allKinds}) {
 		for _, record := range page.GetRecords() {
 			if positions[record.Market]++; record.Position != positions[record.Market] {
 				err = fmt.Errorf("record %d of its market was %v", positions[record.Market], record)
