@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -101,13 +102,16 @@ func (s *fundsStory) followTheSteps() {
 	}
 }
 
-// resend repeats the command, since a node may be down or the shards still reconciling.
+// notYet matches what a command says of a call that was left undecided, or of shards that are reconciling.
+var notYet = regexp.MustCompile(`is in doubt|unavailable|resource_exhausted|deadline.exceeded|could not be asked|have yet to reconcile`)
+
+// resend repeats the command only if it says that it cannot tell yet. Any other refusal counts, and so does a crash.
 func (s *fundsStory) resend(what string) {
 	var out string
 	within(mendLimit, func() (ok bool) {
 		out, ok = s.try("books resend " + what)
 		s.load.books.Resent = ok
-		return ok
+		return ok || !notYet.MatchString(lastLines(out, 2)) // Earlier lines name the nodes that it left.
 	})
 	if !s.expect("the-steps-restore-accounts", s.load.books.Resent, "%s", lastLines(out, 6)) {
 		s.abandon(errors.New("funds are on hold"))
