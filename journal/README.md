@@ -82,6 +82,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [A third](a-third-new-operator.md) took one cluster through every task, and `status` then vouched for too much.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
 - [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
+- [The tests that changed after `2920495c`](changed-tests.md): an independent verdict on each, and which are still weak.
 - [Checks that can fail](checks-that-can-fail.md): time in a drill's verdict, deadlines in the audit, and a real sync.
 
 **Speed**

@@ -13,7 +13,7 @@ the node won counted as a return too, and those wait for nothing.
 If a node gets the shard before its wait is over and soon loses it again, the wait stays as it was (`core/shard/homecoming.go`). No longer wait would have prevented that.
 
 ## Test
-`TestAShardThatComesBackBeforeItsWaitIsOverDoesNotDoubleIt`, and the seed in `TestFailoversDoNotDoubleTheWaitToGoHome`.
+`TestAShardThatComesBackBeforeItsWaitIsOverDoesNotDoubleIt`, and the story in `TestFailoversDoNotDoubleTheWaitToGoHome`.
 
 ## Cost
 A node that has failed only after such elections is tried again sooner. So is one whose loss the next owner heard of late.

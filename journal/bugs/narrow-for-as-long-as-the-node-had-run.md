@@ -13,7 +13,7 @@ a boot set that last tick to zero. If the path was found narrow before the next,
 The count begins at that first frame (`core/peers/view.go`).
 
 ## Test
-`TestAPathThatIsFoundNarrowAsItsPeerRestartsIsSoonWideAgain`, and the seed in `TestAPathIsNotNarrowForAsLongAsItsNodeHasRun`.
+`TestAPathThatIsFoundNarrowAsItsPeerRestartsIsSoonWideAgain`, and the story in `TestAPathIsNotNarrowForAsLongAsItsNodeHasRun`.
 
 ## Cost
 None.

@@ -14,7 +14,7 @@ A resting replica that could win waits 3 s for the better ones, as a slow one al
 That covers every reason for which a better one may hold back. It changes only when a replica stands. The Spin models let one stand at any moment, so they cover it as they are.
 
 ## Test
-`TestARestingReplicaDoesNotWaitForEverForABetterOne`, and `TestTheWitnessStandsWhenTheRegionWithTheLongestLogCannot`, which plays the seed.
+`TestARestingReplicaDoesNotWaitForEverForABetterOne`, and `TestTheWitnessStandsWhenTheRegionWithTheLongestLogCannot`, a story in which the better replica's requests for votes are lost.
 
 ## Cost
 None while a better candidate stands. In that seed the shard is without an owner for 3.4 s.
