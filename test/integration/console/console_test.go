@@ -150,7 +150,11 @@ func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
 	b.await("the link to another node", says{"#source": {"north-1"}, "#happened": {"South is lost"}, "#bets": {"all 4 shards take bets"}})
 
 	c.Fault("kill", "north-2")
-	b.await("a second failure", says{"#bets": {"Not certain", "New bets on the stopped shards are left undecided"}, "#do": {"Bring north-2 and South back now", "Too few voters", "with empty disks"}})
+	b.await("a second failure", says{
+		"#bets":    {"Not certain", "New bets on the stopped shards are left undecided"},
+		"#summary": {"0 of 4 shards take bets"}, "body": {"4 shards stopped"},
+		"#do": {"Bring north-2 and South back now", "Too few voters", "with empty disks"},
+	})
 	b.look("8-stopped")
 
 	// Two voters of five can elect nobody, whatever is given up. Three can.
