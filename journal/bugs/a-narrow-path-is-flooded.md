@@ -47,6 +47,6 @@ We traced the seed that CI plays first, so that seed flatters these rules. The t
 `TestANarrowPathThatEveryMajorityNeedsIsNotFlooded`, and the matrix itself.
 
 ## Cost
-After a stall on a path that has queued, waiting bets are let in over a few round trips, and not at once. Resolves go first, so the sweep aborts more of the funded bets that had waited for seconds.
+After a stall on a path that has queued, waiting bets are let in over a few round trips, and not at once. Resolves went first, so the sweep aborted more of the funded bets that had waited for seconds, until [that was mended](sweeps-overtake-retries.md).
 In the script `funds-a-stopped-market-takes-no-more`, six dice had 1 to 20 of its 20 bets accepted, with a median of 4. Before, they had 4 to 20, with a median of 17.
 A laggard that is the only relay does not catch up while its path queues.

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/kestrel-odds/homeward/internal/core/ledger"
+import (
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
 
 // This file has the rules that the table in policy.go needs for funded accounts.
 
@@ -10,12 +13,13 @@ var (
 	accountBehind   = &Refusal{Code: Unavailable, Detail: "the account's shard has yet to credit earlier releases and payouts: see `homeward status`, and send this again"}
 	haltedAccount   = &Refusal{Code: Unavailable, Detail: "this account's shard is halted, so nothing is withdrawn: end the halt (see `homeward market reopen --all`), and send this again"}
 	fundsOnHold     = &Refusal{Code: Unavailable, Detail: "since a salvage or a restore, nothing is withdrawn until the operator has run `homeward books resend`: send this again"}
+	retriesFirst    = &Refusal{Code: Overloaded, Detail: "bets that were kept waiting may be sent again before they are aborted"}
 	ownerIsFull     = &Refusal{Code: Overloaded, Detail: "the market's owner takes no bets, because a disk is full or a witness has spent its budget: see `homeward status`"}
 )
 
 // sweepPolicy is for the resolve of a bet that has been paid for. No disk is too full for it, or its
 // money would stay held. There are few, since no bet is debited for a shard that is known to be full.
-var sweepPolicy = policy{urgent: true, flow: transferring, whileClosed: refuseIfBehind}
+var sweepPolicy = policy{urgent: true, flow: transferring, whileOpen: paceSweep, whileClosed: paceSweep}
 
 // whyFull returns the refusal that a bet would get for lack of disk, as far as this replica knows.
 func (sv *service) whyFull() *Refusal {
@@ -60,10 +64,28 @@ func rationAccountChange(sv *service, req *ledger.Request) *Refusal {
 	return rationOther(sv, req)
 }
 
-// refuseIfBehind is paceResolve, but for the disks.
-func refuseIfBehind(sv *service, req *ledger.Request) *Refusal {
-	if sv.tenure.whyBehindForResolves() != "" {
-		return refuseAll(sv, req)
+// sweepRun is a series of sweeps with no gap as long as resolveAfter. A refused sweep
+// is back sooner than that, so it stays in one run, and a run gives way to bets only once.
+type sweepRun struct {
+	lastAt      lease.Instant // By Time.Awake.
+	yieldsUntil lease.Instant // Zero until it has given way.
+}
+
+// paceSweep is paceResolve, but for the disks. It also gives bets that were kept out of
+// the log time to come back. Sweeps are urgent, so they would overtake those and abort them.
+func paceSweep(sv *service, req *ledger.Request) *Refusal {
+	now, run := sv.now.Awake, &sv.sweepRun
+	if now.Since(run.lastAt) >= resolveAfter {
+		*run = sweepRun{}
 	}
-	return nil
+	run.lastAt = now
+	switch {
+	case sv.intake.closed != "" && sv.tenure.whyBehindForResolves() != "":
+		return refuseAll(sv, req)
+	case now.Since(sv.tenure.followers.crowdAt) >= crowdReturnsIn:
+		return nil
+	case run.yieldsUntil == 0:
+		run.yieldsUntil = now.Add(sweepsYieldFor)
+	}
+	return unless(now >= run.yieldsUntil, retriesFirst)
 }
