@@ -348,6 +348,7 @@ These, and all below, are mended.
 - [A short start of a replaced machine, while a region was down, stopped every shard](a-stray-start-stops-every-shard.md)
 - [A refused machine kept cutting off its replacement](two-machines-cut-each-other-off.md)
 - [An upgraded replica ignored a mend once it had chosen to keep its old index](an-upgraded-replica-ignores-a-mend.md)
+- [After a stall, sweeps overtook the bettors' retries and aborted their bets](sweeps-overtake-retries.md)
 
 ## Security
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
@@ -545,6 +546,7 @@ These, and all below, are mended.
 - [`books check --keys` did not name a bet whose rejection was lost](a-lost-rejection-is-not-named.md)
 - [`reopen --prefix` exited 0 and left a suspension that had been merged](a-reopen-by-prefix-passes-over-a-merged-suspension.md)
 - [An empty file passed for a volume, and a slow store for one that had lost them](a-listing-misjudges-evicted-volumes.md)
+- [In an upgrade, a lone new node that was cut off paged for shards that took bets](a-lone-upgraded-node-pages-falsely.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -1,6 +1,6 @@
 # In an upgrade, a lone new node that was cut off paged for shards that took bets
 
-**Mended.**
+**Mended.** The page was false, and nothing was lost.
 
 ## How it showed
 An independent test of the upgrade loaded the new alerts when only the witness had been upgraded, as the changelog allowed, and cut the witness off. `HomewardShardsStopped` paged after 22 s.

@@ -1,6 +1,6 @@
 # After a stall, sweeps overtook the bettors' retries and aborted their bets
 
-**Mended.**
+**Mended.** Funded bets were aborted although their bettors were still sending them. No money was lost.
 
 ## How it showed
 An independent review of changed fault tests found it. Since [a narrow path lets a crowd in by steps](a-narrow-path-is-flooded.md), the script
