@@ -71,7 +71,7 @@ The hot market's owner does not seem to be the limit: the busiest node used at m
 In proportion, the 160 million of five minutes at full scale would take 90 GB. That is an upper bound, since part of it does not grow.
 
 ## At full scale
-[Performance](../docs/performance.md#the-big-day) has the whole days. The rate between bursts now holds. A burst does not, and nothing in the nodes was changed.
+[Performance](the-figures-of-2920495c.md#the-big-day) has the whole days. The rate between bursts now holds. A burst does not, and nothing in the nodes was changed.
 
 **The collapse between bursts was partly the machine's.** On a new VM, `9a5b947c` decided 34,000 bets in its first second, and the host kept the cores waiting for 127 s in a run of 47.
 On the next we first had 16 `dd` fill 2 GB each, which took 190 s of system time. The same build then kept up for three seconds, until the host took 22% of the CPU.

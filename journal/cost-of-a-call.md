@@ -62,7 +62,7 @@ The answer to a ping now follows the data in the next write, or leaves by itself
 
 **HTTP/1.1** stays with `net/http`. The Poller alone took it from 156 to 117 µs, at 10,000 calls a second. Connect is about a twentieth of its profile, so we built no way round that.
 
-**A region's loss** with a JSON call for each bet, from the drill's lean client, now passes `--strict` on one machine: [one short run](../docs/performance.md#one-call-for-each-bet).
+**A region's loss** with a JSON call for each bet, from the drill's lean client, now passes `--strict` on one machine: [one short run](the-figures-of-2920495c.md#one-call-for-each-bet).
 That also has the new credits and the cheaper client, and we did not time the three apart.
 
 ## Why this is not the HTTP shortcut again

@@ -50,7 +50,7 @@ A market that a trader suspended for a reason of its own survives the reopen aft
 
 ## Measured
 
-On an idle 32-core VM, at the peak, three runs of each in turn. The commands are [with the figures](../docs/performance.md#cancels-and-payouts).
+On an idle 32-core VM, at the peak, three runs of each in turn. The commands are [with the figures](the-figures-of-2920495c.md#cancels-and-payouts).
 
 | Run | p99.9 of bets | Of cancels | Of releases | A million payouts | Bets' p99.9 in their worst second |
 | --- | --- | --- | --- | --- | --- |

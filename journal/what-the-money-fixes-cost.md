@@ -38,4 +38,45 @@ The same drills, after one untimed run of each build, on a quieter host. By then
 | The whole machine's CPU seconds for both drills, with their load and audit | 530, 541, 537 | 572, 585, 606 |
 | Seconds for which its cores waited for its host's | 2, 7, 1 | 2, 2, 2 |
 
-The longer tail did not come back, although nothing was done about it. So the first timing's host probably made it, and our guess was wrong. Later commits were not timed.
+The longer tail did not come back, although nothing was done about it. So the first timing's host probably made it, and our guess was wrong.
+
+## The third timing
+
+With `--not-after 5s`, at the lengths that [the manual](../docs/performance.md#the-peak) gives. The host was busy, so no difference stands out from its noise. No run had a wrong answer.
+
+| | `2920495c` | `c1519b76` |
+| --- | --- | --- |
+| The peak: p50 | **63.0**, 42.3, 44.0 | 48.7, 42.9, 41.9 |
+| p99.9 | **288**, 57, 84 | 73, 66, 62 |
+| CPU seconds a million bets | 73, 67, 80 | 83, 79, 65 |
+| A region's loss: recovery, s | 0.42, 0.39, 0.37 | 0.38, 0.40, 0.41 |
+| p99.9 around the loss | 392, 373, 359 | 364, 385, 382 |
+| Markets that stay | 177, 179, 178 | 191, 185, 181 |
+| The funded peak: p50, and p99.9 | Not run | 142, 85.4, 84.0, and 305, 135, 148 |
+| Its CPU seconds a million bets | | 131, 135, 131 |
+| A funded loss: recovery, s | | 0.48, 0.58, 0.51 |
+| p99.9 around it, and the bets that stay | | 432, 508, 472, and 237, 270, 232 |
+| A halt | | 124, 121, 134 |
+| Seconds for which the cores waited for the host's | 114, 184, 17 | 450, 37, 9, in runs three times as long |
+
+A halt took 53 to 74 ms at `1aaa1867`. We did not time one at `2920495c`, so we cannot say which change added that.
+
+## Overload
+
+The manual's drills, alternated. The three runs of a cell are in order.
+
+| | `2920495c` | `5982eab8` |
+| --- | --- | --- |
+| `overload --times 10`: capacity, thousands a second | 198, 336, 321 | 250, 389, 221 |
+| Decided in time, of that | 53, 81, 78% | 82, 57, 103% |
+| p99.9 to be refused | 2,488, 57, 310 | 73, 141, 61 |
+| Changes of owner | 7, 0, 0 | 0, 0, 0 |
+| `hot-surge --times 3`: decided in time | 84, 95, 89% | 88, 83, 89% |
+| `token-surge --times 3`: decided in time | 95, 94, 78% | 79, 63, 100% |
+
+The last row compares [two different loads](places-and-turns.md).
+
+## The widest markets
+
+`drill widest-markets` ran three times at the full peak, at `ad74d25c`. Each run had 2.7 million bets audited, with none wrong and no limit on time missed.
+Bets were taken again after 0.46, 0.38 and 0.39 s, and the markets that stayed had a p99 of 179, 177 and 177 ms.
