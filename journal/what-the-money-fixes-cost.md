@@ -80,3 +80,7 @@ The last row compares [two different loads](places-and-turns.md).
 
 `drill widest-markets` ran three times at the full peak, at `ad74d25c`. Each run had 2.7 million bets audited, with none wrong and no limit on time missed.
 Bets were taken again after 0.46, 0.38 and 0.39 s, and the markets that stayed had a p99 of 179, 177 and 177 ms.
+
+## Behind the proxies
+
+At `f41463ff`, `TestCallersWhoMisbehaveDelayNoBet` kept p99.9 under 400 ms in three runs of three, behind nginx and behind HAProxy.
