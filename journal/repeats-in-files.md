@@ -29,7 +29,7 @@ Every rule that judged a pair of names alone was broken, since `7.1` beside `7.1
 | The file | Verdict |
 | --- | --- |
 | Counts from one id to the other, with no gap and no repeat | Two payments. A format would have rounded the ids between them too |
-| Has one of them paid | The other is refused, as beside any payment in the ledger, unless they are two numbers or two ISO dates that differ |
+| Has one of them paid | The other is refused, as beside any payment in the ledger, unless they are two numbers or two ISO dates that differ. [A respelt time wrongly counts as differing](bugs/a-joined-copy-keeps-its-iso-date.md) |
 | Has two ids that show one number or date, at any rounding that a format makes | Refused, unless they are its only such pair, its ids rise from first to last, and neither is paid |
 | Is mostly pairs whose ids cannot be shown to differ, and has several such pairs or a paid one | Refused. This needs no list of spellings |
 

@@ -42,6 +42,12 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Until protocol 13 is in force, a narrower reopen ends a wider suspension](protocol-12-keeps-one-suspension.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
 - [A replaced machine of the last release is believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
+- [A joined copy that keeps its ISO date is paid again](a-joined-copy-keeps-its-iso-date.md)
+- [A short start of a second machine in an outage stops every shard](a-deaf-machine-stops-every-shard.md)
+- [A node of the last release stays refused after a spare has run](a-sound-old-node-stays-refused.md)
+- [A salvage calls entries gone that the other region's store has](a-slow-other-store-counts-as-empty.md)
+- [An interrupted file of daily payments is refused](a-file-of-dates-cannot-be-finished.md)
+- [A half-paid file for one account is slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
