@@ -6,13 +6,13 @@ A record, and no decision. It is for whoever tests next, so that no time goes on
 
 | State | Bugs |
 | --- | --- |
-| Mended | K2 to K10, K14, K16 to K19, K21 to K23, K26, K27, K30, K32 to K34, K36, K42, K43, K45, K46, K49 to K51, K67, K70, K74, K107, K109 to K111, K113, K114 |
+| Mended | K2 to K10, K14, K16 to K19, K21 to K23, K26, K27, K30, K32 to K34, K36, K42, K43, K46, K49 to K51, K67, K70, K74, K107, K109 to K111, K113, K114 |
 | A likely cause was mended, and the first run was not repeated | K20, K44, K64, K99, K104 |
 | Narrowed, and what is left is a known issue with its test | K1, K13, K29, K39, K41, K47, K48, K54, K56, K58, K61, K65, K78, K97, K102, K112 |
 | A known issue with its test, after an attempt or an argument that no fix exists | K11 and K94 (each with a model), K12, K24, K25, K28, K35, K53, K55, K57, K63, K66, K71 to K73, K76, K79 |
 | A known issue with its test, and nothing was built | K52, K59, K60, K62 |
 | A limit on the promises, argued to have no fix | K88, in [the limits of exactly-once](limits-of-exactly-once.md). K37, K38, K95 and K96, in [what a lone node can know](what-a-lone-node-can-know.md). K15, K100 and K101, in [three limits of storage](three-limits-of-storage.md). K89 to K93 and K103, in [limits on the promises](limits-on-the-promises.md). K98, in [reconciling](reconciling.md#why-a-loss-can-leave-a-debt). K31, since rot is known only once it has been read |
-| Narrowed, with no test of what is left | K108, K115, K116 |
+| Narrowed, with no test of what is left | K45 (on a machine with twice as much work as cores, a burst still made 42 new epochs), K108, K115, K116 |
 | Checks that are still owed | K69, K105, K106, K117 to K121 |
 | Speed or features, and left | K40, K68, K75, K77, K80 to K87 |
 
