@@ -10,6 +10,9 @@ import (
 )
 
 func TestNoDeafMachineStopsAShardInAnOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a cluster")
+	}
 	for name, erased := range map[string]bool{"its disk is empty": true, "the sound one is briefly out of touch": false} {
 		t.Run(name, func(t *testing.T) {
 			if knownissue.StillFails(t, "a-deaf-machine-stops-every-shard", "after the extra machine has gone, a bet is undecided") {
