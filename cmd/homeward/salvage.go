@@ -113,7 +113,7 @@ func printPlan(w io.Writer, plan *generation.Plan, found generation.Survey, befo
 		fmt.Fprintln(w, "\nThose evicted entries have left the disks, and the nodes can get them from no store. Calls that need them stay undecided\nuntil a store is back, or homeward mend has been given a backup.")
 	}
 	for _, h := range found.Unchecked {
-		fmt.Fprintf(w, "\nEntries %d to %d of %v were not checked. They are evicted, and their store could not be listed in time.\nIt may well have them: homeward verify reads a store whole.\n", h.First, h.Last, h.Shard)
+		fmt.Fprintf(w, "\nEntries %d to %d of %v were not checked. They are evicted, and no node found them, but a store could not be listed in time,\nor showed no volume of that shard. It may well have them: homeward verify reads a store whole.\nIf it lacks them, calls that need them stay undecided: first bring back a node that has them, or run homeward mend on a backup.\n", h.First, h.Last, h.Shard)
 	}
 	var givenUp []string
 	for _, id := range plan.Without {

@@ -45,7 +45,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A joined copy that keeps its ISO date is paid again](a-joined-copy-keeps-its-iso-date.md)
 - [A short start of a second machine in an outage stops every shard](a-deaf-machine-stops-every-shard.md)
 - [A node of the last release stays refused after a spare has run](a-sound-old-node-stays-refused.md)
-- [A salvage calls entries gone that the other region's store has](a-slow-other-store-counts-as-empty.md)
 - [An interrupted file of daily payments is refused](a-file-of-dates-cannot-be-finished.md)
 - [A half-paid file for one account is slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
 
@@ -552,6 +551,7 @@ These, and all below, are mended.
 - [`books check --keys` did not name a bet whose rejection was lost](a-lost-rejection-is-not-named.md)
 - [`reopen --prefix` exited 0 and left a suspension that had been merged](a-reopen-by-prefix-passes-over-a-merged-suspension.md)
 - [An empty file passed for a volume, and a slow store for one that had lost them](a-listing-misjudges-evicted-volumes.md)
+- [A salvage calls entries gone that the other region's store has](a-slow-other-store-counts-as-empty.md)
 - [In an upgrade, a lone new node that was cut off paged for shards that took bets](a-lone-upgraded-node-pages-falsely.md)
 
 ## Checks

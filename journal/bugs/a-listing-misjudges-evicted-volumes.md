@@ -16,4 +16,4 @@ A file that is smaller than the volume which was evicted counts only if its foot
 
 ## Cost
 One read for each smaller file, within the listing's 6 s. Rot that keeps a file's size still shows only to the scrub and `verify`.
-A slow listing of the other region's store [still counts as an empty one](a-slow-other-store-counts-as-empty.md).
+A slow listing of the other region's store [still counted as an empty one](a-slow-other-store-counts-as-empty.md).

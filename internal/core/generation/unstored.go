@@ -6,21 +6,23 @@ type Sighting struct {
 	Unstored, Held []Hole `json:",omitempty"`
 	// Unlisted means that it could not list its region's store. It has then made no hole, since the volumes may well be there.
 	Unlisted bool `json:",omitzero"`
+	// Away means that the other store could not be listed, or that either showed no volume of a shard. A mend need not wait for such a store.
+	Away bool `json:",omitzero"`
 }
 
-// Unstored returns the entries that some node has evicted, and that no node has found. They are gone if a node missed them
-// in a listing, and unchecked if none of those that evicted them could list its store.
+// Unstored returns the entries that some node has evicted, and that no node has found. They are unchecked
+// if any node that sought them could not see into a store, since each region may reach only its own.
 func Unstored(all []Sighting) (gone, unchecked []Hole) {
 	var held []Hole
 	for _, s := range all {
-		if held = append(held, s.Held...); s.Unlisted {
+		if held = append(held, s.Held...); s.Unlisted || s.Away {
 			unchecked = append(unchecked, s.Unstored...)
 		} else {
 			gone = append(gone, s.Unstored...)
 		}
 	}
-	gone = Subtract(gone, held)
-	return gone, Subtract(unchecked, append(held, gone...))
+	unchecked = Subtract(unchecked, held)
+	return Subtract(gone, append(held, unchecked...)), unchecked
 }
 
 // Subtract returns the entries of some ranges that are in none of some others.

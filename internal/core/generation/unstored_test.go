@@ -27,3 +27,12 @@ func TestEvictedEntriesAreGoneIfNoNodeCanGetThem(t *testing.T) {
 		}
 	}
 }
+
+func TestEntriesAreNotGoneWhileAnyNodeCannotSeeIntoAStore(t *testing.T) {
+	evicted := []Hole{{first, 1, 10}}
+	for _, peer := range []Sighting{{Unstored: evicted, Unlisted: true}, {Unstored: evicted, Away: true}} {
+		if gone, unchecked := Unstored([]Sighting{{Unstored: evicted}, peer}); len(gone) > 0 || !slices.Equal(unchecked, evicted) {
+			t.Errorf("beside %+v, %v are gone and %v unchecked", peer, gone, unchecked)
+		}
+	}
+}

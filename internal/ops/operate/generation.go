@@ -153,7 +153,8 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 			return err
 		}
 		gone, unchecked := generation.Unstored(sightings)
-		found.Unstored, found.Unchecked = generation.Subtract(gone, found.Unreadable), generation.Subtract(unchecked, found.Unreadable)
+		found.Unreadable = generation.Subtract(found.Unreadable, unchecked) // A node makes a hole of a volume that it misses, whoever else may have it.
+		found.Unstored, found.Unchecked = generation.Subtract(gone, found.Unreadable), unchecked
 		found.Behind = isBehind(s, run.sources)
 		if err := salvage.Agree(plan, found, s); err != nil {
 			return err

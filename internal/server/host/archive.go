@@ -36,14 +36,15 @@ func (h *Host) Replicas() (list []archive.Replica, _ []generation.Summary) {
 // Seek implements node.Disk.
 func (s *Storage) Seek(ids []topology.ShardID, makeHoles bool) (seen generation.Sighting) {
 	unseen, unlisted := s.disk.Shelf().Seek()
-	seen.Unlisted = unlisted != nil
+	seen.Away = errors.Is(unlisted, volume.ErrAway)
+	seen.Unlisted = unlisted != nil && !seen.Away
 	var logs []node.Hole
 	for _, id := range ids {
 		if stored := s.Stored(id); stored.Last > stored.Base.Index {
 			logs = append(logs, node.Hole{Shard: id, First: stored.Base.Index + 1, Last: stored.Last})
 		}
 		for _, name := range unseen[id] {
-			if makeHoles && unlisted == nil {
+			if makeHoles && !seen.Unlisted {
 				s.disk.Shelf().AskPeers(id, name, shard.ErrNoStore)
 			}
 			seen.Unstored = append(seen.Unstored, node.Hole{Shard: id, First: name.After + 1, Last: name.Last})

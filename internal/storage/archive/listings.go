@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 const (
@@ -49,6 +50,9 @@ func (l *Library) listAfresh(ctx context.Context, s *source, ids []topology.Shar
 	}
 	return func(id topology.ShardID, entry uint64, size int64, own func(uint64) (shard.Place, bool)) (_ uint64, unread error) {
 		all := listed[slices.Index(ids, id)]
+		if len(all) == 0 {
+			return 0, volume.ErrAway // A folder that is away lists nothing.
+		}
 		later := sort.Search(len(all), func(i int) bool { return all[i].prev.index >= entry })
 		for _, f := range slices.Backward(all[:later]) {
 			if entry > f.end.index || !leadsToLog(all, f.end, own) {

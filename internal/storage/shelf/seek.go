@@ -2,6 +2,8 @@ package shelf
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -10,7 +12,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
-// Seek lists the stores afresh, and returns the stubs whose volumes none of them shows. With those it may return why the region's own could not be listed.
+// Seek lists the stores afresh, and returns the stubs whose volumes none of them shows. With those it says why a store may have them all the same.
+// That wraps volume.ErrAway, unless the region's own store has failed to answer.
 func (s *Shelf) Seek() (unseen map[topology.ShardID][]volume.Name, unlisted error) {
 	unseen = map[topology.ShardID][]volume.Name{}
 	for id := range s.Evicted() {
@@ -25,22 +28,28 @@ func (s *Shelf) Seek() (unseen map[topology.ShardID][]volume.Name, unlisted erro
 	}
 	isOwn := true
 	for reach, err := range s.Stores.Listings(slices.Collect(maps.Keys(unseen))) {
+		var away error
 		for id, names := range unseen {
 			shown := func(name volume.Name) bool {
 				found, unread := s.shows(reach, id, name)
-				err = cmp.Or(err, unread)
+				if errors.Is(unread, volume.ErrAway) {
+					away = unread
+				} else {
+					err = cmp.Or(err, unread)
+				}
 				return found
 			}
 			if unseen[id] = slices.DeleteFunc(names, shown); len(unseen[id]) == 0 {
 				delete(unseen, id)
 			}
 		}
-		if isOwn {
-			unlisted, isOwn = err, false
-		}
 		if len(unseen) == 0 {
-			break
+			return nil, nil
 		}
+		if err != nil && !isOwn {
+			err = fmt.Errorf("%w: the other store: %v", volume.ErrAway, err)
+		}
+		unlisted, isOwn = cmp.Or(unlisted, err, away), false
 	}
 	return unseen, unlisted
 }

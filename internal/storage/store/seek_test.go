@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
 
@@ -24,9 +23,6 @@ func (slowOtherStore) Listings([]topology.ShardID) iter.Seq2[shelf.Listing, erro
 }
 
 func TestAVolumeIsNotCalledGoneWhileTheOtherStoreIsUnlisted(t *testing.T) {
-	if knownissue.StillFails(t, "a-slow-other-store-counts-as-empty", "count as gone") {
-		return
-	}
 	sound, names := packedWith(t, nil)
 	p := newPacker(t, func(o *Options) { o.Stores = slowOtherStore{sound.volumes()} })
 	p.grow(storyRounds)

@@ -60,5 +60,12 @@ func TestASalvageTellsOfEvictedEntriesThatNoNodeCanGet(t *testing.T) {
 		return os.Truncate(volumes[1], 0)
 	})
 	planMust(true, false)
+
+	// North's store might have what South's has lost, if it cannot be listed or is not mounted. That holds up no mend.
+	stores = stores[:1]
+	inEach("volumes", swap)
+	planMust(false, true)
+	inEach("volumes", aside)
+	planMust(false, true)
 	harness.Must(t, harness.Mentions(succeeds(t, "mend", backup, "--dir", c.Dir), ": mended"))
 }
