@@ -142,7 +142,7 @@ The bugs that are open are the [known issues](../docs/known-issues.md). These ar
 5. **Markets that stay have passed 250 ms for a second** on separate machines: [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), and on busy machines whose clients do not route
    (293). So they did in the outside check, in a region's loss at the peak on 12 cores (291). One call for each bet needs [two to seven times the CPU](cost-of-a-call.md) of a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
-7. **[The archive](stores.md), [eviction](evicting-volumes.md) and [funds](funds.md) are new.** We have audited 30 million bets of history, and not years of them. No run of 300 million [reached the end of its audit](season.md). A storm of old retries delays new bets by more than its limit. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
+7. **[The archive](stores.md), [eviction](evicting-volumes.md) and [funds](funds.md) are new.** We have audited [300 million bets of history](season.md) once, and not years of them. A storm of old retries delays new bets by more than its limit. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
 8. **A market with `maxLiability`** costs its owner twice the CPU a bet, and beyond 6 million accounts [a read of the disk](tallies.md) for each that returns.
 9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. The one from `2920495c` replays each node's whole log.
 10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours a revoked token of its configuration until it joins. Nothing is limited by address.

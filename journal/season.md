@@ -15,6 +15,7 @@ All were on an idle machine of 32 cores, whose host took up to four of them.
 | 30 million, once a retry read one record, stopped after the retries | The host took 8% of the cores. p50 rose from 43-48 to 51-57 ms, and each second's p99.9 from 54-69 to 71-111 |
 | 20 million, placed directly, with `--nodes 6 --copies 1 --duration 9s` | Passed. It placed 750,000 bets a second, and audited 2.2 million in each region. So 300 million should take 11 minutes |
 | 300 million, likewise, with `--duration 54s`, at `55b93536` | Stopped after 900 s, while the host took 4.3 cores on average. Our script was to print the log once the drill had ended, and left it only 10 s for that. So nothing is known of the run, not even whether it was slow or stuck |
+| The same with `--scale 0.25`, at `05df28fc`, with no limit on its time, on 32 cores that other tests shared | Passed in 767 s, so the earlier runs were slow and not stuck. It placed 623,000 bets a second, and audited the whole history from each region's feed in 137 s |
 
 The machine could be had for only 15 minutes a run. The large run had six nodes a region so that its audit would be quicker, and one copy so that its history would be.
 That guess was wrong: it placed 480,000 bets a second, about as many as three nodes with two copies do. With one copy a wiped node has no neighbour, so it says nothing of the bytes between the regions.
