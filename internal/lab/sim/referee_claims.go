@@ -45,6 +45,13 @@ type flaw struct {
 	grace        time.Duration
 }
 
+// sighting is a flaw as one look finds it.
+type sighting struct {
+	flaw
+	// hindered is set while a fault holds up the node whose scrub, or whose listing of a store, must come upon it.
+	hindered bool
+}
+
 const betsAreSafe = "bets are safe"
 
 func (o *operator) watch() { o.claims.lookAt = o.now + lookEvery }
@@ -61,7 +68,7 @@ func (o *operator) judgeClaims() {
 	if answering := o.where(func(n *machine) bool { return n.up() && !n.process.paused }); len(answering) > 0 {
 		seen = o.survey(answering)
 	}
-	var flaws []flaw
+	var flaws []sighting
 	if seen.Generation.ID() == o.plan.Name().String() {
 		safe = seen.Diagnose(false).Safe == survey.Safe
 		for slot, said := range seen.Shards {
@@ -73,13 +80,12 @@ func (o *operator) judgeClaims() {
 	for _, ref := range o.referees {
 		flaws = append(flaws, ref.losses(safe)...)
 	}
-	hindered := slices.ContainsFunc(o.installed, (*machine).slowToNotice)
 	for _, f := range flaws {
-		since, known := earlier[f]
-		if !known || hindered {
+		since, known := earlier[f.flaw]
+		if !known || f.hindered {
 			since = o.now
 		}
-		o.claims.since[f] = since
+		o.claims.since[f.flaw] = since
 		if claimed := safe || f.claim != betsAreSafe; claimed && o.now-since >= f.grace {
 			o.fail(statusIsTrue, "it says that %s, and for %v %s", f.claim, o.now-since, f.truth)
 		}
@@ -93,24 +99,26 @@ func (n *machine) slowToNotice() bool {
 
 // losses returns a loss whether or not bets are called safe, so that the status gets no new grace if it forgets one.
 // Only rot does get that: a node that restarts must come upon it again.
-func (ref *referee) losses(calledSafe bool) []flaw {
+func (ref *referee) losses(calledSafe bool) []sighting {
 	lost := ref.firstLost()
 	rotten := slices.ContainsFunc(ref.replicas, func(r *replica) bool { return slices.Contains(r.unreadable, lost.Index) })
 	if lost.Index == 0 || rotten && !calledSafe {
 		return nil
 	}
-	f := flaw{betsAreSafe, fmt.Sprintf("entry %v of %v is on no disk and in no store", lost, ref.shard), listingTime}
+	f := flaw{claim: betsAreSafe, truth: fmt.Sprintf("entry %v of %v is on no disk and in no store", lost, ref.shard), grace: listingTime}
 	if rotten {
 		f.grace = scrubTime
 	}
-	return []flaw{f}
+	hindered := slices.ContainsFunc(ref.replicas, func(r *replica) bool { return r.synced.point(lost.Index) == lost && r.slowToNotice() })
+	return []sighting{{f, hindered}}
 }
 
 // missingCopies is for a shard that is said to have every copy.
-func (ref *referee) missingCopies() (found []flaw) {
+func (ref *referee) missingCopies() (found []sighting) {
 	for _, r := range ref.replicas {
 		note := func(truth string, grace time.Duration) {
-			found = append(found, flaw{fmt.Sprintf("%v has every copy", ref.shard), fmt.Sprintf("%v %s", r.id, truth), grace})
+			f := flaw{fmt.Sprintf("%v has every copy", ref.shard), fmt.Sprintf("%v %s", r.id, truth), grace}
+			found = append(found, sighting{f, grace > reportTime && r.slowToNotice()}) // A node needs no disk to report what it knows.
 		}
 		switch {
 		case !ref.members.has(r.id):
