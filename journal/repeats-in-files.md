@@ -29,7 +29,9 @@ Every rule that judged a pair of names alone was broken, since `7.1` beside `7.1
 | The file | Verdict |
 | --- | --- |
 | Counts from one id to the other, with no gap and no repeat | Two payments. A format would have rounded the ids between them too |
-| Has one of them paid | The other is refused, as beside any payment in the ledger, unless they are two numbers or two ISO dates that differ. [A respelt time wrongly counts as differing](bugs/a-joined-copy-keeps-its-iso-date.md) |
+| Numbers them within one period, as `2027-01-09` and `2027-01-09-2` are | Two payments. Neither has a time that a spreadsheet reads |
+| Has all the account's ids of their form [in step](bugs/a-file-of-dates-cannot-be-finished.md) | Two payments. Copies would have broken the step |
+| Has one of them paid | The other is refused, as beside any payment in the ledger, unless they are two numbers that no cell shows as one. [An exemption for ISO dates paid twice](bugs/a-joined-copy-keeps-its-iso-date.md) |
 | Has two ids that show one number or date, at any rounding that a format makes | Refused, unless they are its only such pair, its ids rise from first to last, and neither is paid |
 | Is mostly pairs whose ids cannot be shown to differ, and has several such pairs or a paid one | Refused. This needs no list of spellings |
 
@@ -43,6 +45,7 @@ In each of these cases an ordinary file has the same bytes, and meets the same l
 - A line whose amount was corrected while its day and month changed places. That is also another day's payment.
 - An original that is a value only in another language and begins with its month, such as `okt-1`. That is also text, like `win-1`.
 - One rounded line that stands where a numbered batch would have it, before its original, on a first run. Or, also on a first run, pairs that make up to half of a file, whose copies have dates in a form that we do not know.
+- A copy whose day and month changed places, if it lands on a schedule's next step, and no other copy is in the file.
 - A cut between two lines, or inside an amount that ends the file. The whole file later pays the missing lines, or names the short one.
 - A cut inside the last name, on a first run, if what is left looks like the other lines' names.
 
