@@ -149,7 +149,7 @@ func dayOf(name string) string {
 // daysLike returns the days that a copy of a time on an ISO date may show: it may be rounded, be in another zone, or have its day before its month.
 func daysLike(day string) []string {
 	date, _ := time.Parse(time.DateOnly, day)
-	return []string{day, date.AddDate(0, 0, 1).Format(time.DateOnly), date.AddDate(0, 0, -1).Format(time.DateOnly), date.Format("2006-02-01")}
+	return []string{day, date.AddDate(0, 0, 1).Format(time.DateOnly), date.AddDate(0, 0, -1).Format(time.DateOnly), day[:4] + day[7:] + day[4:7]}
 }
 
 // onOtherDays reports whether two names begin with ISO dates that tell them apart, whatever follows.
