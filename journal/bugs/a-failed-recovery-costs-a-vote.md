@@ -15,7 +15,7 @@ It still starts again, and waits for an owner's word. If no recovery lies betwee
 a replica does that never heard of the failed recovery. [release.pml](../../model/release.pml) has the same rule, and held once with four epochs too.
 
 ## Test
-`TestARecoveryThatCameToNothingLeavesTheVouchingEntry`, and the seed in `TestAFailedRecoveryCostsNoReplicaItsVote`.
+`TestAFailedRecoveryCostsNoReplicaItsVote` plays the seed's story.
 
 ## Cost
 None.

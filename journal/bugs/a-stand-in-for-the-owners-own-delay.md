@@ -12,7 +12,7 @@ The 120 ms ran from when an entry was appended in memory. A starved node may not
 They run from the turn in which the entry goes to the owner's disk (`core/shard/lag.go`). On a node that keeps up, that is the same turn.
 
 ## Test
-`TestARegionIsNotLateWithAnEntryThatItsOwnerHasKept`, and the seed in `TestTheWitnessDoesNotStandInForAnOwnersOwnDelay`.
+`TestARegionIsNotLateWithAnEntryThatItsOwnerHasKept`, and the seed's story in `TestTheWitnessDoesNotStandInForAnOwnersOwnDelay`.
 
 ## Cost
 If the other region is late as well, a starved owner's bets wait for the witness that much longer.

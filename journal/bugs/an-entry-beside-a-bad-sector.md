@@ -13,7 +13,7 @@ The repair read that entry by itself, which worked, and so left it.
 A repair that leaves committed entries to the healer judges the others by the healer's own image of the segment (`cutBackIn`).
 
 ## Test
-`TestARepairLeavesNoUncommittedEntryInABadBlock`, and `TestAnUncommittedEntryBesideABadSectorStopsItsNodeOnlyOnce`, which plays the seed.
+`TestARepairLeavesNoUncommittedEntryInABadBlock`, and `TestAnUncommittedEntryBesideABadSectorStopsItsNodeOnlyOnce`, which plays its story.
 
 ## Cost
 A repair may cut back a replica whose uncommitted entry could still have been read, if that shares a block with a bad sector. The replica then counts as having lost data until it is vouched for.

@@ -5,7 +5,6 @@ import (
 	"io"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"testing"
 )
 
@@ -39,66 +38,6 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("in only %d of %d seeds did it happen that %s", reached, sum.Seeds, state)
 		}
 	}
-}
-
-// mustHold plays a seed with plain accounts only, as it was when it told its story. Any change of timing redraws a seed, and its
-// story may then be gone. So it goes on to the following seeds until one reaches all of the story's events, and each must hold.
-func mustHold(t *testing.T, seed uint64, events ...State) {
-	t.Parallel()
-	const mostSeeds = 1000
-	for next := range uint64(mostSeeds) {
-		r := playSeed(seed+next, false, false, nil)
-		if r.Violation != nil {
-			t.Fatalf("seed %d, with no funds or stores: %v", r.Seed, r.Violation)
-		}
-		if !slices.ContainsFunc(events, func(s State) bool { return r.Reached[s] == 0 }) {
-			return
-		}
-		if testing.Short() {
-			t.Skipf("the seed holds, but it takes a search to reach %q", events)
-		}
-	}
-	t.Errorf("none of %d seeds reached %q", mostSeeds, events)
-}
-
-// In this one an entry that no peer has shares a block with a bad sector.
-func TestAnUncommittedEntryBesideABadSectorStopsItsNodeOnlyOnce(t *testing.T) {
-	mustHold(t, 32001452, DiskRepaired)
-}
-
-// In this one a node fails to heal rot, and then fails to record that. It gives up its log, so an operator is needed.
-func TestTheRefereeCountsRotThatANodeFailedToHeal(t *testing.T) {
-	mustHold(t, 31002494, DiskRepaired, Recovered)
-}
-
-// In this one a voter's disk stalls as it saves its vote, and the vote is then lost.
-func TestACandidateStandsAgainAfterASlowVoteIsLost(t *testing.T) {
-	mustHold(t, 1799236023245, CrashDuringElection)
-}
-
-// In this one the referee first sees an entry in an append, and has yet to see the one before it.
-func TestTheRefereeKnowsTheVotersOfAnEntryThatItSawEarly(t *testing.T) {
-	mustHold(t, 32009980, MembersChanged)
-}
-
-// In this one a starved owner appends its grant, and sends it 80 ms later.
-func TestTheWitnessDoesNotStandInForAnOwnersOwnDelay(t *testing.T) {
-	mustHold(t, 710062, WitnessStoodIn, ChangedRegion)
-}
-
-// In this one a rejoining replica votes in a recovery that fails, and the next owner dies before its grant reaches that replica.
-func TestAFailedRecoveryCostsNoReplicaItsVote(t *testing.T) {
-	mustHold(t, 7106001928, Recovered, CrashDuringVouching)
-}
-
-// In this one all the links of one node flap, and it calls them slow.
-func TestAFlappingNodeDrivesNoShardFromItsNeighbours(t *testing.T) {
-	mustHold(t, 770762, GreyFailure, PassedOn)
-}
-
-// In this one the grant of a recovery reaches only the witness. The nodes that it gave up return and go on, and later all restart.
-func TestAGrantThatOnlyTheWitnessHasIsNoSecondLedger(t *testing.T) {
-	mustHold(t, 41000391, Recovered, PowerCut)
 }
 
 func BenchmarkSeeds(b *testing.B) {
