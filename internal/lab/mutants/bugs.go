@@ -85,7 +85,7 @@ var caughtBy = map[string]tests{
 
 	"Let a wiped voter win a recovery":                      {"core/lease", "TestMandates"},
 	"Vote for a log that is short of the floor":             {"core/lease", "TestAReplicaAcceptsNoLog"},
-	"Count an emptied replica again without a floor":        loss("only an emptied replica's floor"),
+	"Count an emptied replica again without a floor":        {"core/shard", "TestAnEmptiedReplicaTakes"},
 	"Never give an emptied replica a floor":                 {"core/shard", "TestAnEmptiedReplicaTakes"},
 	"Let a stopped node go on replicating":                  {"core/node", "TestAStoppedOwnerTakesNoPart"},
 	"Obey a run after another has stopped the node":         {"core/node", "TestANodeObeysOnlyTheRun"},
@@ -437,7 +437,7 @@ var plainBugs = []bug{
 	{
 		"Never save a newer registry", "core/node/registrar.go",
 		"err = g.disk.SaveRegistry(encode())",
-		"err = nil",
+		"_, err = encode(), nil",
 	},
 	{
 		"Give a horizon without confirming it", "core/node/node.go",

@@ -313,18 +313,23 @@ func TestAStoreThatHasLostAFileIsNotCalledWhole(t *testing.T) {
 }
 
 func TestNoReceiptRestsOnAFileThatDidNotReadBack(t *testing.T) {
-	r := newRegion(t)
-	r.nodes = r.nodes[:1]
-	r.rounds(1)
-	before := r.now
-	r.grow(2)
-	r.store.Spoils = 1
-	if r.rounds(3); !r.nodes[0].Status().Shards[0].Through.Equal(before) {
-		t.Errorf("it says %+v", r.nodes[0].Status())
+	// A receipt that is spoiled too is not counted, whatever it rests on.
+	for name, spared := range map[string]string{"spoiled receipts": "", "sound receipts": ".json"} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t)
+			r.nodes = r.nodes[:1]
+			r.rounds(1)
+			before := r.now
+			r.grow(2)
+			r.store.Spoils, r.store.SparesSuffix = 1, spared
+			if r.rounds(3); !r.nodes[0].Status().Shards[0].Through.Equal(before) {
+				t.Errorf("it says %+v", r.nodes[0].Status())
+			}
+			r.store.Calm()
+			r.rounds(1)
+			r.wantWhole()
+		})
 	}
-	r.store.Calm()
-	r.rounds(1)
-	r.wantWhole()
 }
 
 func TestTimePassesOnlyOnAnOwnersWord(t *testing.T) {

@@ -27,6 +27,8 @@ type Store struct {
 	Lies    float64 // A listing leaves a file out, or a read has two wrong bits. One could undo a spoiled write.
 	// SparesFiles keeps a spoiled write from replacing a file. The store then never loses what it has held.
 	SparesFiles bool
+	// SparesSuffix, unless it is empty, keeps writes of the names that end in it from being spoiled.
+	SparesSuffix string
 
 	// Gone fails every call, as a bucket does that has been deleted.
 	Gone bool
@@ -130,7 +132,7 @@ func (s *Store) Write(_ context.Context, name string, from archive.Content) erro
 	if err != nil {
 		return err
 	}
-	spoiled := s.meets(s.Spoils)
+	spoiled := s.meets(s.Spoils) && (s.SparesSuffix == "" || !strings.HasSuffix(name, s.SparesSuffix))
 	if s.Written[name]++; spoiled {
 		s.flip(content, 1)
 	}
