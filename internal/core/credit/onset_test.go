@@ -21,8 +21,19 @@ func TestNoWriteThatIsTakenAtTheStartOfASurgeIsLate(t *testing.T) {
 }
 
 func TestASurgeByOneTokenLeavesAnothersWritesInTimeOnASmallNode(t *testing.T) {
+	if knownissue.StillFails(t, "a-surge-begins-with-a-long-queue", "were in time") {
+		return
+	}
+	requireAQuarterInTimeBesideASurge(t, 0)
+}
+
+func TestASurgeByOneTokenLeavesAnothersWritesInTimeWhereTokensTakeTurns(t *testing.T) {
+	requireAQuarterInTimeBesideASurge(t, 2)
+}
+
+func requireAQuarterInTimeBesideASurge(t *testing.T, turnsEvery int) {
 	m := newModel(smallNode, 45*ms)
-	m.turnsEvery = 2
+	m.turnsEvery = turnsEvery
 	m.run(2*time.Second, &sender{rate: smallNode / 4})
 	usual := &sender{rate: smallNode / 4, keepsToGrant: true}
 	m.run(6*time.Second, &sender{rate: 3 * smallNode, token: 1}, usual)

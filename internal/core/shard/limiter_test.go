@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // admits offers a call with a new key, and reports whether it now waits.
@@ -78,14 +80,28 @@ func TestCallsAreNotForwardedAgainToAnOwnerThatIsWorkingThroughThem(t *testing.T
 }
 
 func TestAStandingQueueTakesOnlySuspensions(t *testing.T) {
+	if knownissue.StillFails(t, "a-surge-begins-with-a-long-queue", `overloaded overloaded`) {
+		return
+	}
+	requireOnlySuspensionsAfter(t, maxQueueDelay)
+}
+
+func TestAQueueThatHasStoodForLongTakesOnlySuspensions(t *testing.T) {
+	requireOnlySuspensionsAfter(t, maxWriteDelay)
+}
+
+func requireOnlySuspensionsAfter(t *testing.T, stood time.Duration) {
 	r := newCallsRig(t)
 	r.submit(&Call{Request: bet("bet")}, 0)
 	r.submit(&Call{Request: as(ledger.Resolve, "resolve")}, 0)
-	r.now = r.now.Add(maxWriteDelay + 1)
+	r.now = r.now.Add(stood + 1)
 	r.submit(&Call{Request: bet("forwarded")}, south)
 	suspension := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "suspension"}, Status: ledger.Suspended}
 	r.ask(bet("late"), as(ledger.Resolve, "late"), suspension)
 	r.want(r.answers(), "[overloaded overloaded]")
+	if len(r.sent) == 0 {
+		t.Fatal("the forwarded bet was not refused")
+	}
 	r.want(r.sent[0].(*Refusal).Keys[0].RequestID, "forwarded")
 	r.want(r.decided, "[suspension resolve bet]")
 }

@@ -237,8 +237,10 @@ func TestASenderIsNotHeldUpByAFullSocketAndLosesNothingToIt(t *testing.T) {
 	n, s := p.start(north, 1), p.start(south, 2)
 	p.reach(n, s, Live, "")
 	p.toward[south].Shut()
+	// On a busy machine the cut can last until the stream is given up, with its queue. Only that of Control would be logged.
+	redialled := n.peer(south).out[Live].current.Load().replacing.Load
 	var sent []string
-	for {
+	for !redialled() {
 		payload := fmt.Sprintf("%20000d", len(sent))
 		if !n.Send(south, Live, []byte(payload)) {
 			break
@@ -246,8 +248,7 @@ func TestASenderIsNotHeldUpByAFullSocketAndLosesNothingToIt(t *testing.T) {
 		sent = append(sent, payload)
 	}
 	p.toward[south].Open()
-	redialled := n.logged("went silent") // On a busy machine the cut can last that long, and the queue is then dropped.
-	p.eventually("the last frame arrives", func() bool { return s.has(sent[len(sent)-1]) || redialled() })
+	p.eventually("the last frame arrives", func() bool { return redialled() || s.has(sent[len(sent)-1]) })
 	got := slices.DeleteFunc(slices.Clone(s.deliveries()), func(d delivery) bool { return d.payload == "" })
 	for i, d := range got {
 		if d.payload != sent[i] {
