@@ -76,6 +76,52 @@ func TestAFailoverAmongStarvedMachinesKeepsTheLimit(t *testing.T) {
 	}
 }
 
+// electionsOnSharedCores bets on one market through every node of the regions. The nodes share their cores: each runs
+// for 20 ms at a time, and then waits for longer the more bets have come meanwhile, but for no more than a second.
+func electionsOnSharedCores(t *testing.T, seed uint64, betsASecond int) []string {
+	const waitPerBet = ms / 2
+	s := &story{T: t, lease: 200 * ms, seed: seed}
+	s.play("cluster 2+2+1")
+	for _, n := range s.c.installed {
+		paidFor := 0
+		var stop func()
+		stop = func() {
+			pause := s.c.upTo(min(time.Duration(s.serial-paidFor)*waitPerBet, time.Second))
+			paidFor = s.serial
+			n.pause()
+			s.c.after(pause, n.resume)
+			s.c.after(pause+20*ms, stop)
+		}
+		stop()
+	}
+	entrances := s.nodes("north,south")
+	for end := s.c.now + 5*time.Second; s.c.now < end && len(s.elected) == 0; s.play("run 10ms") {
+		for i := range betsASecond / 100 {
+			s.serial++
+			s.play(fmt.Sprintf("bet b%d at %v &", s.serial, entrances[i%len(entrances)].id))
+		}
+	}
+	return s.elected
+}
+
+func TestABurstOnSharedCoresDeposesNoOwner(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays seeds until one misses")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "busy-machines-miss-the-limits", "the burst deposed") {
+		return
+	}
+	for seed := uint64(1); seed <= 64; seed++ {
+		if elected := electionsOnSharedCores(t, seed, 400); len(elected) > 0 {
+			t.Fatalf("seed %d: even with no burst, %v were elected", seed, elected)
+		}
+		if elected := electionsOnSharedCores(t, seed, 20_000); len(elected) > 0 {
+			t.Fatalf("seed %d: the burst deposed a live owner, for %v", seed, elected)
+		}
+	}
+}
+
 // The regions are left 5 Mbit/s, which is less than the bets need. One bettor in seven resolves a key that has been in doubt for 3 s.
 func TestKeysInDoubtGetTheirTurnOnAThinLink(t *testing.T) {
 	if testing.Short() {
