@@ -8,12 +8,13 @@ A record, and no decision. It is for whoever tests next, so that no time goes on
 | --- | --- |
 | Mended | K2 to K10, K14, K16 to K19, K21 to K23, K26, K27, K30, K32 to K34, K36, K42, K43, K46, K49 to K51, K67, K70, K74, K107, K109 to K111, K113, K114 |
 | A likely cause was mended, and the first run was not repeated | K20, K44, K64, K99, K104 |
-| Narrowed, and what is left is a known issue with its test | K1, K13, K29, K39, K41, K47, K48, K54, K56, K58, K61, K65, K78, K97, K102, K112 |
+| Narrowed, and what is left is a known issue with its test | K1, K13, K29, K39, K41, K45, K47, K48, K54, K56, K58, K61, K65, K78, K97, K102, K112 |
 | A known issue with its test, after an attempt or an argument that no fix exists | K11 and K94 (each with a model), K12, K24, K25, K28, K35, K53, K55, K57, K63, K66, K71 to K73, K76, K79 |
 | A known issue with its test, and nothing was built | K52, K59, K60, K62 |
 | A limit on the promises, argued to have no fix | K88, in [the limits of exactly-once](limits-of-exactly-once.md). K37, K38, K95 and K96, in [what a lone node can know](what-a-lone-node-can-know.md). K15, K100 and K101, in [three limits of storage](three-limits-of-storage.md). K89 to K93 and K103, in [limits on the promises](limits-on-the-promises.md). K98, in [reconciling](reconciling.md#why-a-loss-can-leave-a-debt). K31, since rot is known only once it has been read |
-| Narrowed, with no test of what is left | K45 (on a machine with twice as much work as cores, a burst still made 42 new epochs), K108, K115, K116 |
-| Checks that are still owed | K69, K105, K106, K117 to K121 |
+| Narrowed, with no test of what is left | K108, K115, K116 |
+| Checks that are still owed | K69, K105, K106, K118 to K121 |
+| Not seen again in [hundreds of runs](changed-tests.md#tests-that-failed-by-chance), and unexplained | K117 |
 | Speed or features, and left | K40, K68, K75, K77, K80 to K87 |
 
 ## What independent tests have found since
@@ -32,7 +33,6 @@ Three rules have been broken by every test that followed a fix to them, even aft
 None of these has been traced, and most were seen once or only read.
 
 - One run of CI failed among the long tests, and the name of the test was lost. Two races in the test of the upgrade have been mended since, and either could have been it.
-- `TestASenderIsNotHeldUpByAFullSocketAndLosesNothingToIt` failed once under the race detector, on busy cores.
 - On four cores that also ran other tests, an owner changed in 4 of 56 floods.
 - One `found` among many clusters took over 180 s.
 - With a volume lost under `2920495c`, `node restart --all` waits for over 200 s.
@@ -60,8 +60,5 @@ None of these has been traced, and most were seen once or only read.
 | The outside check of a given-up disk | It watches for 3 s, with no restart |
 | `TestAnUntouchedFile…` | `7.1` beside a paid `7.12` is now refused |
 | The referee's `checkDropped` | It excuses dropping any other boot's frames, which is wider than the rule |
-| Its `maySkipBacklog` | It would miss a needless skip, though not a loss |
-| Its `lookAtDisk` | It asks the product which plan a disk has, even if the disk is unharmed |
 | `TestNoFloodOfWritesShutsOutAnotherToken` | One round in five must have no change of owner and no refused bet. The others need only get every stop through |
 | `twins_test.go` | It lets the replacement restart |
-| The referee's judgement of `status` | Any paused node or slow disk starts every allowance of time again |

@@ -19,7 +19,8 @@ The owner could refuse what would be late, but [that overran it](a-burst-overrun
 
 ## Test
 `TestNoWriteThatIsTakenAtTheStartOfASurgeIsLate` is expected to fail. It plays one of those eight nodes in simulated time, and a write waits 525 ms.
-`TestASurgeByOneTokenLeavesAnothersWritesInTimeOnASmallNode` passes, now that its model of the owner takes turns too.
+`TestASurgeByOneTokenLeavesAnothersWritesInTimeOnASmallNode` is expected to fail too. Its queue is in order of arrival, as at a disk. Where tokens take turns, as at an owner, the same load passes.
+So is `TestAStandingQueueTakesOnlySuspensions`, which wants a write refused behind a queue of 300 ms. The owner refuses it only at 1.5 s.
 
 ## Cost
 None.

@@ -20,8 +20,12 @@ That leaves some 70 ms for the four or five turns on its way. If each node waits
 **The 5%.** A stream that loses packets is [spread over more connections](../packet-loss.md), unless its round trip has doubled, which is taken for a full link. A busy machine can double it too.
 In the transport's model 2% of the writes take over 120 ms. After a second of tripled round trips only one connection is left, and one more is allowed every 250 ms. In the next 5 s, 55% do.
 
+**The deposed owner.** On a machine with twice as much work as cores, a burst on one market once made 42 new epochs. A later run, with five nodes on two cores, made none.
+In the simulator, 20,000 bets a second depose nobody by themselves, even if the owner can decide only a tenth of them. Nor did they in two seeds if they also made every node wait for up to 600 ms between turns.
+With waits of up to 1 s, one of those two seeds changed its owner. Its peers cannot tell so long a silence from a death, and to wait longer would delay every failover. We built nothing for this.
+
 ## Fix
-None. We built one attempt for each, and kept none.
+None. We built one attempt for each of the first three, and kept none.
 
 | Attempt | Result | Why not |
 | --- | --- | --- |
@@ -32,7 +36,7 @@ None. We built one attempt for each, and kept none.
 The first two were in one build.
 
 ## Test
-`TestMarketsThatStayKeepTheirLimitOnBusyMachines`, `TestAFailoverAmongStarvedMachinesKeepsTheLimit` and `TestAHotShardKeepsUpThroughLossSoonAfterAQueueHasGone` are expected to fail.
+`TestMarketsThatStayKeepTheirLimitOnBusyMachines`, `TestAFailoverAmongStarvedMachinesKeepsTheLimit`, `TestABurstOnSharedCoresDeposesNoOwner` and `TestAHotShardKeepsUpThroughLossSoonAfterAQueueHasGone` are expected to fail.
 
 ## Cost
 None.
