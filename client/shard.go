@@ -21,6 +21,19 @@ func shardOf(market string, shardsPerHome int) shard {
 	return shard{region, int(xxh3.HashString(name) % uint64(shardsPerHome))}
 }
 
+// shardsOf names the shard of each change, or of none until a node has said how many there are.
+func (c *Client) shardsOf(changes statusChanges) (names []string) {
+	perHome := c.router.table.Load().perHome
+	if perHome == 0 {
+		return nil
+	}
+	for _, change := range changes {
+		s := shardOf(change.Market, perHome)
+		names = append(names, s.home.String()+"/"+strconv.Itoa(s.number))
+	}
+	return names
+}
+
 // parseShard reads a name such as north/7.
 func parseShard(name string) (shard, bool) {
 	home, digits, _ := strings.Cut(name, "/")

@@ -335,6 +335,7 @@ These, and all below, are mended.
 - [A void of a large old market gave up partway](a-void-gives-up-behind-itself.md)
 - [A suspension by prefix sent one call after another](a-prefix-is-suspended-call-by-call.md)
 - [One stopped shard kept a whole match from being suspended](a-stopped-shard-stops-a-prefix.md)
+- [A shard that stopped after its list held up a change by prefix](a-prefix-waits-for-a-shard-that-stops-late.md)
 - [Behind nginx, one unready node stopped stock gRPC clients](a-watch-through-nginx-stops-a-client.md)
 - [Sixteen bets that needed a store stopped all funded bets between two shards](stuck-bets-stop-a-whole-lane.md)
 - [One token's bulk work shared an owner's queues with others' bets and suspensions](bulk-work-needs-no-credit.md)

@@ -1,0 +1,56 @@
+package sdk
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+func TestAChangeByPrefixGivesUpOnAShardThatStopsAfterItsListAndNamesIt(t *testing.T) {
+	const patience = 4 * time.Second
+	stopped := topology.Shard(topology.North, 1)
+	for _, status := range []client.MarketStatus{client.Suspended, client.Closed, client.Open} {
+		withMarkets(t, 20, func(t *testing.T, x *exchange, c *client.Client) {
+			sweep(t, c, "north.", client.Suspended)
+			x.refuse(func(id topology.ShardID, r *ledger.Request) bool { return id == stopped && r.Op == ledger.SetStatus })
+			defer time.AfterFunc(2*patience, func() { x.refuse(nil) }).Stop()
+			_, err := x.connect(client.Options{Patience: patience}).SetStatusByPrefix(t.Context(), "north.", status)
+			if err == nil {
+				t.Fatalf("%v: it waited for twice its patience", status)
+			}
+			if wantDoubt(t, err, context.DeadlineExceeded); !strings.Contains(err.Error(), "["+stopped.String()+"]") {
+				t.Errorf("%v: %v does not name just that shard", status, err)
+			}
+		})
+	}
+}
+
+func TestAShardThatStopsAfterItsListHoldsUpNoneThatHasComeBack(t *testing.T) {
+	early, late := topology.Shard(topology.North, 0), topology.Shard(topology.North, 1)
+	for _, status := range []client.MarketStatus{client.Suspended, client.Closed} {
+		withMarkets(t, 20, func(t *testing.T, x *exchange, c *client.Client) {
+			stopped := early
+			x.refuse(func(id topology.ShardID, r *ledger.Request) bool {
+				if r.Op == ledger.SetStatus {
+					stopped = late
+				}
+				return id == stopped
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			_, err := c.SetStatusByPrefix(ctx, "north.", status)
+			wantDoubt(t, err, context.DeadlineExceeded)
+			x.refuse(nil)
+			for _, market := range listed(t, c, "north.", client.Open) {
+				if id, _ := topology.ShardOf(market, shards); id != late {
+					t.Errorf("%v: %s, in %v, is still open", status, market, id)
+				}
+			}
+		})
+	}
+}
