@@ -35,6 +35,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)
+- [An amendment changes the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
 - [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
@@ -336,6 +337,7 @@ These, and all below, are mended.
 - [A suspension by prefix sent one call after another](a-prefix-is-suspended-call-by-call.md)
 - [One stopped shard kept a whole match from being suspended](a-stopped-shard-stops-a-prefix.md)
 - [A shard that stopped after its list held up a change by prefix](a-prefix-waits-for-a-shard-that-stops-late.md)
+- [HAProxy's last resort and the feed's prefix left accounts out](two-lists-leave-accounts-out.md)
 - [Behind nginx, one unready node stopped stock gRPC clients](a-watch-through-nginx-stops-a-client.md)
 - [Sixteen bets that needed a store stopped all funded bets between two shards](stuck-bets-stop-a-whole-lane.md)
 - [One token's bulk work shared an owner's queues with others' bets and suspensions](bulk-work-needs-no-credit.md)

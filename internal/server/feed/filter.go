@@ -25,10 +25,12 @@ const maxParts = 1024
 
 var marketPrefix = regexp.MustCompile(fmt.Sprintf(`^(north|south)(\.[a-z0-9_.-]{0,%d})?$`, ledger.MaxNameLength))
 
-// NewFilter refuses one that no market could pass, whose reader would wait for ever.
-func NewFilter(prefix string, part, parts uint32) (Filter, error) {
+var accountPrefix = regexp.MustCompile(fmt.Sprintf(`^(north|south)\.[A-Za-z0-9_-]{0,%d}$`, ledger.MaxNameLength))
+
+// NewFilter refuses one that nothing could pass, whose reader would wait for ever. An account can pass only if entries are read.
+func NewFilter(prefix string, part, parts uint32, entries bool) (Filter, error) {
 	switch {
-	case prefix != "" && !marketPrefix.MatchString(prefix):
+	case prefix != "" && !marketPrefix.MatchString(prefix) && (!entries || !accountPrefix.MatchString(prefix)):
 		return Filter{}, fmt.Errorf("prefix %.80q is not how a market's id begins: include its home, as in north.final", prefix)
 	case parts > maxParts:
 		return Filter{}, fmt.Errorf("parts is %d: use at most %d", parts, maxParts)

@@ -60,7 +60,7 @@ func TestAFilterReadsOnlyTheShardsThatItNeeds(t *testing.T) {
 
 func TestAFilterThatNoMarketCouldPassIsInvalid(t *testing.T) {
 	for _, f := range []Filter{{Prefix: "final"}, {Prefix: "north.Final"}, {Prefix: "northern"}, {Part: 1}, {Part: 8, Parts: 8}, {Parts: maxParts + 1}} {
-		if _, err := NewFilter(f.Prefix, f.Part, f.Parts); err == nil {
+		if _, err := NewFilter(f.Prefix, f.Part, f.Parts, false); err == nil {
 			t.Errorf("%#v was taken", f)
 		}
 	}
@@ -75,6 +75,14 @@ func TestACursorIsResumedOnlyUnderItsOwnFilter(t *testing.T) {
 			if _, err := Resume(c.String(), asked, lineage, 1); (err == nil) != (asked == own) || err != nil && !errors.Is(err, ErrOtherFilter) {
 				t.Errorf("a cursor for %v, under %v: %v", own, asked, err)
 			}
+		}
+	}
+}
+
+func TestAPrefixMayHaveCapitalsOnlyWhereAnAccountCouldPass(t *testing.T) {
+	for prefix, valid := range map[string]bool{"north.Ana": true, "south.VIP-": true, "north.cup.": true, "north.Cup.": false, "North.ana": false} {
+		if _, err := NewFilter(prefix, 0, 0, true); (err == nil) != valid {
+			t.Errorf("%q got the error %v", prefix, err)
 		}
 	}
 }

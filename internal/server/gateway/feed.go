@@ -49,7 +49,7 @@ var (
 type feedService struct{ *Server }
 
 func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadFeedRequest], out *connect.ServerStream[pb.ReadFeedResponse]) error {
-	filter, err := feed.NewFilter(req.Msg.Prefix, req.Msg.Part, req.Msg.Parts)
+	filter, err := feed.NewFilter(req.Msg.Prefix, req.Msg.Part, req.Msg.Parts, req.Msg.Entries)
 	if err != nil {
 		return invalid(err)
 	}
