@@ -29,7 +29,7 @@ func (c *Client) ReopenSuspension(ctx context.Context, prefix, id string) (Swept
 	if err != nil {
 		return Swept{}, err
 	}
-	swept, err := c.endSuspensions(ctx, prefix, markets, func(s *Suspension) bool { return s.Blanket && s.RequestId == id })
+	swept, err := c.endSuspensions(ctx, prefix, markets, func(_ *Market, s *Suspension) bool { return s.Blanket && s.RequestId == id })
 	if err != nil {
 		return swept, err
 	}
@@ -59,10 +59,7 @@ func (c *Client) ReopenBlanket(ctx context.Context) (reopened int, err error) {
 const severalSeries = "*:*"
 
 // isMixed reports whether a suspension stands for several that may be of any prefix.
-// If they were not all blanket ones it has no id, and only its time tells it from one of an earlier release.
-func isMixed(s *Suspension) bool {
-	return s.RequestId == severalSeries || s.RequestId == "" && s.Since != nil
-}
+func isMixed(s *Suspension) bool { return s.RequestId == severalSeries }
 
 // reopenEarlier is a reopen that names no suspension. Its list may be held up for any
 // time, and so may show suspensions that its caller cannot have meant. Their times tell those apart.
@@ -77,19 +74,19 @@ func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error
 	}
 	earlier := func(s *Suspension) bool { return s.Blanket && !s.Since.AsTime().After(called) }
 	if prefix == "" {
-		return c.endSuspensions(ctx, prefix, markets, earlier)
+		return c.endSuspensions(ctx, prefix, markets, func(_ *Market, s *Suspension) bool { return earlier(s) })
 	}
+	own := func(s *Suspension) bool { return earlier(s) && isOfPrefix(s, prefix) }
 	switch apart, err := c.keepsStopsApart(ctx, markets); {
 	case err != nil:
 		return Swept{}, err
-	case !apart: // A market has one status, which every suspension of it shares.
-		return c.endSuspensions(ctx, prefix, markets, func(s *Suspension) bool { return s.Blanket && s.RequestId == "" })
+	case !apart:
+		return c.reopenShared(ctx, prefix, markets, earlier, own)
 	}
-	own := func(s *Suspension) bool { return earlier(s) && isOfPrefix(s, prefix) }
 	if err := checkOneMaker(markets, earlier, own); err != nil {
 		return Swept{Left: markets}, err
 	}
-	swept, err := c.endSuspensions(ctx, prefix, markets, own)
+	swept, err := c.endSuspensions(ctx, prefix, markets, func(_ *Market, s *Suspension) bool { return own(s) })
 	if err != nil {
 		return swept, err
 	}
@@ -167,7 +164,7 @@ func (c *Client) listSuspended(ctx context.Context, prefix string) (markets []*M
 
 // endSuspensions ends those that are meant, starting from a list of the suspended markets. If one of them
 // stays suspended, it lists them again: a halt may have changed the version to name.
-func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*Market, meant func(*Suspension) bool) (swept Swept, err error) {
+func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*Market, meant func(*Market, *Suspension) bool) (swept Swept, err error) {
 	for first := true; ; first = false {
 		var reopens statusChanges
 		swept.Left = nil
@@ -178,7 +175,7 @@ func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*M
 			}
 			before := len(reopens)
 			for _, s := range suspensions {
-				if meant(s) && s.Version != 0 { // A merged one gets a version once the others have ended.
+				if meant(m, s) && s.Version != 0 { // A merged one gets a version once the others have ended.
 					reopens = append(reopens, &v1.SetMarketStatusRequest{Market: m.Id, RequestId: NewRequestID(), Status: Open, MarketVersion: s.Version})
 				}
 			}
@@ -199,7 +196,7 @@ func (c *Client) endSuspensions(ctx context.Context, prefix string, markets []*M
 		if err == nil && unopened > 0 {
 			markets, err = c.listSuspended(ctx, prefix)
 		} else if err == nil {
-			return swept, swept.checkNoneIsLeft(func(_ *Market, s *Suspension) bool { return meant(s) })
+			return swept, swept.checkNoneIsLeft(meant)
 		}
 		if err != nil && len(swept.Changed) > 0 {
 			err = inDoubt(Key{}, err)

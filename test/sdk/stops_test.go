@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 const cup, cupGoals, cupWinner = "north.cup.", "north.cup.goals", "north.cup.winner"
@@ -264,9 +263,6 @@ func TestAReopenByPrefixFailsIfItsSuspensionWasMergedOnOneMarket(t *testing.T) {
 }
 
 func TestUnderProtocol12ANarrowerReopenLeavesAWiderSuspension(t *testing.T) {
-	if knownissue.StillFails(t, "protocol-12-keeps-one-suspension", "open while its match is suspended") {
-		return
-	}
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
 		x.oneStatus = true
 		sweep(t, c, cup, client.Suspended)
@@ -275,5 +271,57 @@ func TestUnderProtocol12ANarrowerReopenLeavesAWiderSuspension(t *testing.T) {
 		if len(swept.Changed) > 0 && swept.Changed[0].Status == client.Open {
 			t.Error("a market is open while its match is suspended")
 		}
+	})
+}
+
+func TestUnderProtocol12AReopenGoesByTheRecords(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		x.oneStatus = true
+		sweep(t, c, cup, client.Suspended)
+		if swept := sweep(t, c, cupGoals, client.Open); len(swept.Changed) > 0 {
+			t.Errorf("a prefix that has suspended nothing changed %v", swept.Changed)
+		}
+		for range 1100 { // The wider suspension is then on the third page back.
+			x.change(cupGoals, ledger.Open, 1)
+		}
+		sweep(t, c, cupGoals, client.Suspended)
+		if _, err := c.SetStatusByPrefix(t.Context(), cupGoals, client.Open); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("the narrower reopen got %v", err)
+		}
+		wantReopenRefused(t, c)
+		wantOpen(t, c)
+		_, err := c.ReopenBlanket(t.Context())
+		must(t, err)
+
+		sweep(t, c, cup, client.Suspended)
+		sweep(t, c, cup, client.Suspended)
+		sweep(t, c, cup, client.Open) // Those that have ended count no more.
+		wantOpen(t, c, cupGoals, cupWinner)
+
+		x.suspendAsOneOfMany(cupWinner, "untagged", "")
+		wantReopenRefused(t, c)
+	})
+}
+
+func TestUnderProtocol12AReopenThatCannotReadChangesNothing(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		x.oneStatus = true
+		sweep(t, c, cup, client.Suspended)
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool { return r.Op == ledger.Read && r.Market == cupWinner })
+		if _, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); err == nil {
+			t.Error("it succeeded")
+		}
+		wantOpen(t, c)
+	})
+}
+
+func TestAReopenByPrefixSucceedsBesideTradersSuspensionsThatWereMerged(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		for range ledger.MaxStops + 1 {
+			x.change(cupWinner, ledger.Suspended, 0)
+		}
+		sweep(t, c, cup, client.Suspended)
+		sweep(t, c, cup, client.Open)
+		wantOpen(t, c, cupGoals)
 	})
 }

@@ -170,11 +170,16 @@ func mergeOldest(stops []Stop) []Stop {
 		if older.AskedBy == newer.AskedBy && older.series() == newer.series() {
 			both.RequestID = older.series()
 		}
+	} else if older.hasBlanket() || newer.hasBlanket() {
+		both.RequestID = severalSeries
 	}
 	return slices.Replace(stops, i, i+2, both)
 }
 
-// severalSeries is the request id of a blanket stop that stands for those of more than one series or token.
+// hasBlanket reports whether a stop is a blanket one, or stands for one among others.
+func (s Stop) hasBlanket() bool { return s.Blanket || s.RequestID == severalSeries }
+
+// severalSeries is the request id of a stop that stands for a blanket one, and for one of another series, token or kind.
 const severalSeries = "*:*"
 
 // series returns the request id with a star, which no id has, for what follows its last colon. The suspensions of one prefix share that.

@@ -78,3 +78,16 @@ func TestTheLastReleasesCommandSuspendsAMarketThatHasTwoSuspensions(t *testing.T
 	c.operate("market reopen --prefix north.cup.final.")
 	c.operate("market list --prefix north.cup.", "0 open, 1 suspended")
 }
+
+func TestANarrowerReopenLeavesAWiderSuspensionOnTheLastReleasesNodes(t *testing.T) {
+	newer := harness.Binary(t)
+	c := start(t, buildRelease(t, lastRelease))
+	c.operateWith(newer, "market create north.cup.final.winner north.cup.semi.winner")
+	c.operateWith(newer, "market suspend --prefix north.cup.")
+	c.operateWith(newer, "market reopen --prefix north.cup.", "reopened 2 markets")
+	c.operateWith(newer, "market suspend --prefix north.cup.")
+	c.refuse(newer, "market reopen --prefix north.cup.final.", "no market changed")
+	c.operateWith(newer, "market suspend --prefix north.cup.final.")
+	c.refuse(newer, "market reopen --prefix north.cup.final.", "another prefix")
+	c.operateWith(newer, "market list --prefix north.cup.", "0 open, 2 suspended")
+}

@@ -50,9 +50,12 @@ func (b *stopBook) take(rec ledger.Record, era uint64) {
 			if older.AskedBy != newer.AskedBy || series != endOfID.ReplaceAllString(newer.RequestID, "*") {
 				series = "*:*"
 			}
+			anyBlanket := older.Blanket || newer.Blanket || older.RequestID == "*:*"
 			older.count, older.Blanket, older.RequestID = older.count+newer.count, older.Blanket && newer.Blanket, ""
 			if older.Blanket {
 				older.RequestID, older.Since = series, newer.Since
+			} else if anyBlanket {
+				older.RequestID = "*:*"
 			}
 			if older.AskedBy != newer.AskedBy {
 				older.AskedBy = ""
