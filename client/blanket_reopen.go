@@ -74,7 +74,7 @@ func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error
 	}
 	earlier := func(s *Suspension) bool { return s.Blanket && !s.Since.AsTime().After(called) }
 	if prefix == "" {
-		return c.endSuspensions(ctx, prefix, markets, func(_ *Market, s *Suspension) bool { return earlier(s) })
+		return c.endEvery(ctx, prefix, markets, earlier)
 	}
 	own := func(s *Suspension) bool { return earlier(s) && isOfPrefix(s, prefix) }
 	switch apart, err := c.keepsStopsApart(ctx, markets); {
@@ -86,7 +86,12 @@ func (c *Client) reopenEarlier(ctx context.Context, prefix string) (Swept, error
 	if err := checkOneMaker(markets, earlier, own); err != nil {
 		return Swept{Left: markets}, err
 	}
-	swept, err := c.endSuspensions(ctx, prefix, markets, func(_ *Market, s *Suspension) bool { return own(s) })
+	return c.endEvery(ctx, prefix, markets, own)
+}
+
+// endEvery ends the suspensions of one kind, and fails if a merged one that is left may include another.
+func (c *Client) endEvery(ctx context.Context, prefix string, markets []*Market, meant func(*Suspension) bool) (Swept, error) {
+	swept, err := c.endSuspensions(ctx, prefix, markets, func(_ *Market, s *Suspension) bool { return meant(s) })
 	if err != nil {
 		return swept, err
 	}

@@ -325,3 +325,16 @@ func TestAReopenByPrefixSucceedsBesideTradersSuspensionsThatWereMerged(t *testin
 		wantOpen(t, c, cupGoals)
 	})
 }
+
+func TestABlanketReopenFailsIfOneWasMergedWithATradersOwn(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		x.change(cupWinner, ledger.Suspended, 0)
+		for range ledger.MaxStops {
+			sweep(t, c, cup, client.Suspended)
+		}
+		if _, err := c.ReopenBlanket(t.Context()); !blamesAMerge(err) {
+			t.Errorf("got %v", err)
+		}
+		wantOpen(t, c, cupGoals)
+	})
+}
