@@ -41,12 +41,12 @@ None of these has been traced, and most were seen once or only read.
 - Thin links raise `HomewardClockDisputed` for a moment, with right clocks. An owner that does not answer fails `status`, and may raise no alarm.
 - At 300 ms in 1+1+1, `node restart` leaves shards away from home for over two minutes.
 - With only the first `cluster.json`, a salvage's advice to set `HOMEWARD_TOKEN` fails beside empty nodes.
-- TypeScript's `readFeed` takes misspelt fields.
+- TypeScript's reads, but for `readFeed`, take misspelt fields.
 - By the code, a witness that has skipped a backlog can stall a safe majority, if it has the longest log that is left. With a budget of 1 MiB, one took the backlog instead of skipping it in 6 of 9 runs.
 - A stray machine that its peers can reach supersedes the running one. Three machines of one name cut each other off. A late heartbeat of a dead boot may displace a node that has gone back to `2920495c`.
 - A torn append to `replaced.jsonl` would spoil the next line.
 - One owner's trust in an operator's token outranks another's doubt.
-- After nine traders' suspensions, `reopen --prefix` ended its own and still exited 1. `books resend` took a blanket suspension under a reused key for the listed one.
+- `books resend` took a blanket suspension under a reused key for the listed one.
 - A rejection that a salvage lost is named, but its retry is decided afresh. Reconciling could abort its key.
 - `recover` says that bets are safe just before it refuses old disks.
 

@@ -40,7 +40,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
-- [Until protocol 13 is in force, a narrower reopen ends a wider suspension](protocol-12-keeps-one-suspension.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
 - [A replaced machine of the last release is believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
 - [A short start of a second machine in an outage stops every shard](a-deaf-machine-stops-every-shard.md)
@@ -200,6 +199,7 @@ These, and all below, are mended.
 - [A replaced machine that ran the last release was never refused](a-replaced-machine-of-the-last-release.md)
 - [A spoiled index was kept because the stores were away](an-old-index-is-kept-while-the-stores-are-away.md)
 - [A joined copy that kept its ISO date was paid again](a-joined-copy-keeps-its-iso-date.md)
+- [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
 - [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
@@ -554,6 +554,8 @@ These, and all below, are mended.
 - [An empty file passed for a volume, and a slow store for one that had lost them](a-listing-misjudges-evicted-volumes.md)
 - [A salvage calls entries gone that the other region's store has](a-slow-other-store-counts-as-empty.md)
 - [In an upgrade, a lone new node that was cut off paged for shards that took bets](a-lone-upgraded-node-pages-falsely.md)
+- [A reopen by prefix failed beside traders' merged suspensions](traders-merged-suspensions-fail-a-reopen.md)
+- [TypeScript's `readFeed` dropped a misspelt cursor](typescript-feed-drops-its-cursor.md)
 - [An interrupted file of daily payments was refused](a-file-of-dates-cannot-be-finished.md)
 - [A half-paid file for one account was slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
 

@@ -17,6 +17,8 @@ But let that follower's region die before anybody hears from it, and before the 
 If the first run's owner then freezes for as long, nothing that survives tells the two runs apart, so the late bet is kept as well. This is an argument, and no model has checked it.
 
 Refusal by followers would still narrow the bug to that second fault. It changes which entries a log may hold, and has not been built.
+A check of each entry's time at the follower is not enough. A follower that catches up also gets bets long after their deadlines, and the rest of a majority may have answered them.
+To refuse those would stop its log, and with a region lost, the shard. It would have to hold the entry without counting towards it, and an election would have to drop an entry that a majority holds so.
 
 ## Test
 `TestASenderThatWasFrozenWithItsOwnerGetsNoLateBetIn`, which is expected to fail.

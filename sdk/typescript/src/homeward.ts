@@ -196,6 +196,7 @@ export class Homeward {
     { signal, patienceMs = this.options.patienceMs }: Omit<CallOptions, "hedgeAfterMs"> = {},
   ): AsyncGenerator<ReadFeedResponse> {
     this.requireOpen(signal);
+    requireKnownFields(ReadFeedRequestSchema, request);
     const stop = new AbortController();
     const unlisten = [
       onAbort(signal, () => stop.abort(stopped("canceled"))),

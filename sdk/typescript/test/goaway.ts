@@ -92,6 +92,12 @@ test("every kind of field takes only its own kind of value", async (t) => {
   await assert.rejects(resolve({ ref: "slip-7" }), InDoubtError);
 });
 
+test("a feed whose cursor is misspelt does not start again from its beginning", async (t) => {
+  const { homeward } = await startNode(t, () => {});
+  const request: object = { cursor: "saved" };
+  await assert.rejects(homeward.readFeed(request, { patienceMs: 50 }).next(), { failure: "invalid" });
+});
+
 test("a field that is inherited, as a getter is, is sent, and is checked", async (t) => {
   let sent = "";
   const { homeward } = await startNode(t, (stream) => {
