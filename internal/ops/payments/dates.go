@@ -137,27 +137,6 @@ func hasParts(date, wanted []string) bool {
 	return isMonth(missing[0]) && take(isWord) || isWord(missing[0]) && take(isMonth)
 }
 
-// dayOf returns the ISO date with which a name begins, or "".
-func dayOf(name string) string {
-	day := name[:min(len(name), len(time.DateOnly))]
-	if _, err := time.Parse(time.DateOnly, day); err != nil {
-		return ""
-	}
-	return day
-}
-
-// daysLike returns the days that a copy of a time on an ISO date may show: it may be rounded, be in another zone, or have its day before its month.
-func daysLike(day string) []string {
-	date, _ := time.Parse(time.DateOnly, day)
-	return []string{day, date.AddDate(0, 0, 1).Format(time.DateOnly), date.AddDate(0, 0, -1).Format(time.DateOnly), day[:4] + day[7:] + day[4:7]}
-}
-
-// onOtherDays reports whether two names begin with ISO dates that tell them apart, whatever follows.
-func onOtherDays(was, now string) bool {
-	a, b := dayOf(was), dayOf(now)
-	return a != "" && b != "" && !slices.Contains(daysLike(a), b)
-}
-
 const isoMinute = "2006-01-02T15:04"
 
 // parseMoment reads a date and a time in ISO's form. unit is what its last digit counts.

@@ -14,66 +14,41 @@ import (
 
 // findCopies takes the places of the lines that have a name which a spreadsheet may have written.
 func (s *repeats) findCopies(values []int) {
-	order := numbering{s.series(values), s.schedules(values)}
+	series := s.series(values)
 	isCopy := func(r row, original payment) bool {
 		lostZeros := r.account == original.account && isNumber(r.requestID) && r.requestID == strings.TrimLeft(original.requestID, "0")
-		return lostZeros || r.amount == original.amount && !s.showsTwo(r.key, original.key, order) && r.hasValuesOf(original)
+		return lostZeros || r.amount == original.amount && !s.showsTwo(r.key, original.key, series) && r.hasValuesOf(original)
 	}
 	repeatsPaid := func(r row, p payment) bool {
-		return r.mayRepeat(p) && !s.showsTwo(r.key, p.key, order)
+		return r.mayRepeat(p) && mayBeReformatted(p.requestID, r.requestID) && s.mayBeOne(r.key, p.key, series)
 	}
 	for _, i := range values {
 		p := s.rows[i].payment()
-		s.note(p, s.requestIDs.narrow(s.accounts.like(p.account), p.requestID), isCopy)
+		s.note(p, fewest(s.accounts.like(p.account), s.requestIDs.like(p.requestID)), isCopy)
 		if s.rows[i].paid {
-			s.note(p, s.suspects(p), repeatsPaid)
+			s.note(p, fewest(s.mayPayAlike(p), s.requestIDs.reformatted(p.requestID)), repeatsPaid)
 		}
 	}
 	if s.isCoincidence() {
 		clear(s.found)
 	} else if len(s.found) == 0 {
-		s.noteIfDoubled(values, order)
+		s.noteIfDoubled(values, series)
 	}
 }
 
 func (r row) payment() payment { return payment{r.key, r.amount} }
 
-// numbering is what the whole of a file shows about how its request ids were chosen.
-type numbering struct {
-	series    map[string]int
-	scheduled map[column]bool
-}
-
-// counts reports whether the file counts through both of two request ids.
-func (n numbering) counts(a, b key) bool {
-	if a.requestID == b.requestID {
-		return false
-	} else if run := n.series[a.requestID]; run != 0 && run == n.series[b.requestID] || numberedWithin(a.requestID, b.requestID) || numberedWithin(b.requestID, a.requestID) {
-		return true
-	}
-	c := columnOf(a)
-	return n.scheduled[c] && c == columnOf(b) && !slices.Equal(dateParts(a.requestID), dateParts(b.requestID))
-}
-
-// numberedWithin reports whether an id is a count within a year, a month or a day, as 2027-01-09-2 is, and another id is a count within the same, or is that day.
-// Neither has a time of day that a spreadsheet could have read.
-func numberedWithin(id, other string) bool {
-	c, counts := counterOf(id)
-	d, _ := counterOf(other)
-	return counts && isoDate.MatchString(id) && strings.Trim(id, "0123456789-") == "" && (c.stem == d.stem || c.stem == other+"-" && dayOf(other) == other)
-}
-
 // showsTwo reports whether the market or the file proves that two keys are not one.
-func (s *repeats) showsTwo(a, b key, order numbering) bool {
+func (s *repeats) showsTwo(a, b key, series map[string]int) bool {
 	twoBettors := a.account != b.account && s.bettors[a.account] && s.bettors[b.account]
-	outlined := s.heads(a, b, order) || s.heads(b, a, order)
-	return twoBettors || order.counts(a, b) || outlined || areTwoNumbers(a.account, b.account) || areTwoNumbers(a.requestID, b.requestID)
+	counted := a.requestID != b.requestID && series[a.requestID] != 0 && series[a.requestID] == series[b.requestID]
+	outlined := s.heads(a, b, series) || s.heads(b, a, series)
+	return twoBettors || counted || outlined || areTwoNumbers(a.account, b.account) || areTwoNumbers(a.requestID, b.requestID)
 }
 
 // heads reports whether a line stands once beside a run of its parts, as 1 does beside 1.1 and 1.2. A format would
 // have made a 1 of each. But repeated lines may have been deleted since, so that clears no new line beside a paid part.
-func (s *repeats) heads(whole, part key, order numbering) bool {
-	series := order.series
+func (s *repeats) heads(whole, part key, series map[string]int) bool {
 	run := series[part.requestID]
 	if run == 0 || series[whole.requestID] == 0 {
 		return false
@@ -85,7 +60,7 @@ func (s *repeats) heads(whole, part key, order numbering) bool {
 
 // noteIfDoubled pairs each line with the first unpaired one before it that pays its account the same, if either request id may be the other's copy.
 // One such pair is usual where ids come from two providers. But not if it is most of the file, and there are more, or the ledger has one of its lines.
-func (s *repeats) noteIfDoubled(values []int, order numbering) {
+func (s *repeats) noteIfDoubled(values []int, series map[string]int) {
 	type transfer struct {
 		account string
 		amount  int64
@@ -96,7 +71,7 @@ func (s *repeats) noteIfDoubled(values []int, order numbering) {
 		r := s.rows[i]
 		t := transfer{strings.TrimLeft(r.account, "0"), r.amount}
 		waiting := unpaired[t]
-		if len(waiting) == 0 || !s.mayBeOne(s.rows[waiting[0]].key, r.key, order) {
+		if len(waiting) == 0 || !s.mayBeOne(s.rows[waiting[0]].key, r.key, series) {
 			unpaired[t] = append(waiting, i)
 			continue
 		}
@@ -114,8 +89,11 @@ func (s *repeats) noteIfDoubled(values []int, order numbering) {
 	}
 }
 
-func (s *repeats) mayBeOne(a, b key, order numbering) bool {
-	return (mayBecome(a.requestID, b.requestID) || mayBecome(b.requestID, a.requestID)) && !s.showsTwo(a, b, order)
+func (s *repeats) mayBeOne(a, b key, series map[string]int) bool {
+	if isoDate.MatchString(a.requestID) && isoDate.MatchString(b.requestID) {
+		return false // Their parts are in one order, so their values have told them apart.
+	}
+	return (mayBecome(a.requestID, b.requestID) || mayBecome(b.requestID, a.requestID)) && !s.showsTwo(a, b, series)
 }
 
 // counter is a request id read as a count, such as line 12 of batch 7 for 7.12.

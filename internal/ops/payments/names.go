@@ -21,7 +21,7 @@ func mayBecome(was, now string) bool {
 		return sameNumber(was, now) || grouped(was) == now
 	case isMoment(was) && isMoment(now):
 		return sameMoment(was, now)
-	case inOneSeries(was, now) || onOtherDays(was, now) || !isValue(was):
+	case inOneSeries(was, now) || !isValue(was):
 		return false
 	case isValue(now):
 		return true

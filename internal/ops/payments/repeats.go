@@ -27,7 +27,6 @@ type repeats struct {
 	// These hold the unpaid lines that have a name which a spreadsheet may have written.
 	accounts, requestIDs nameIndex
 	byAmount             map[amountTo][]int
-	forms                map[int64]*formIndex // Their request ids, for each amount.
 
 	found map[int]payment
 	cut   error // Why the last line may be cut off.
@@ -41,7 +40,7 @@ type amountTo struct {
 
 // findRepeats must wait until the lines that are paid have been marked. It compares the file's lines with each other.
 func (f *file) findRepeats(bettors map[string]bool) *repeats {
-	s := &repeats{f, bettors, newNameIndex(), newNameIndex(), map[amountTo][]int{}, map[int64]*formIndex{}, map[int]payment{}, nil}
+	s := &repeats{f, bettors, newNameIndex(), newNameIndex(), map[amountTo][]int{}, map[int]payment{}, nil}
 	if f.AllowLookalikes {
 		return s
 	}
@@ -60,10 +59,6 @@ func (f *file) findRepeats(bettors map[string]bool) *repeats {
 func (s *repeats) add(r row, place int) {
 	s.accounts.add(r.account, place)
 	s.requestIDs.add(r.requestID, place)
-	if s.forms[r.amount] == nil {
-		s.forms[r.amount] = newFormIndex()
-	}
-	s.forms[r.amount].add(r.requestID, place)
 	if mayBeSaved(r.account) {
 		to := amountTo{r.amount, isNumber(r.account)}
 		s.byAmount[to] = append(s.byAmount[to], place)
@@ -73,17 +68,9 @@ func (s *repeats) add(r row, place int) {
 // compare holds one of the ledger's payments against the unpaid lines. findCopies has done so for those that are in the file.
 func (s *repeats) compare(p payment) {
 	if _, inFile := s.byKey[p.key]; !inFile {
-		s.note(p, s.suspects(p), row.mayRepeat)
+		s.note(p, s.mayPayAlike(p), row.mayRepeat)
 		s.cut = cmp.Or(s.cut, s.checkLastAgainst(p))
 	}
-}
-
-// suspects returns at least every unpaid line that may repeat a payment.
-func (s *repeats) suspects(p payment) places {
-	byAccount := s.mayPayAlike(p)
-	return slices.Concat(s.requestIDs.narrow(byAccount, p.requestID),
-		fewest(byAccount, s.requestIDs.roundedTo(p.requestID)),
-		fewest(byAccount, s.forms[p.amount].reformatted(p.requestID)))
 }
 
 // mayPayAlike returns the unpaid lines whose account may be a payment's.
