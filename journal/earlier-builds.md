@@ -49,7 +49,6 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | [A command dropped the first of two prefixes or files, or a refused void closed its market](bugs/commands-leave-part-undone.md) | Search your scripts for a repeated flag. `market read` shows who closed a market |
 | A retry of a key that had been decided twice got [its second record](bugs/a-second-record-from-memory.md), if that was recent, or was a deposit or a withdrawal | `homeward backup --verify` on a new backup |
 | [Under protocol 12, a narrower reopen ended a wider suspension](bugs/protocol-12-keeps-one-suspension.md) | Where suspensions by prefix overlapped, look for bets between their reopens |
-| [A joined copy that kept its ISO date was paid again](bugs/a-joined-copy-keeps-its-iso-date.md) | Compare what each file paid with the total that its maker intended |
 | [A copy of a paid line was paid again in a longer file](bugs/other-lines-hide-a-joined-copy.md) | Compare what each file paid with the total that its maker intended |
 | Without types, the TypeScript SDK [could remove other selections than were meant](bugs/typescript-takes-a-string-for-a-list.md) | If a program gave `removedSelections` as anything but an array, read the records of its amendments |
 | `books resend` [took a reopen or an amendment for a listed suspension](bugs/resend-takes-a-reopen-for-a-suspension.md) | Run it again with the same file, and it names the line |

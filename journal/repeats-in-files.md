@@ -29,9 +29,7 @@ Every rule that judged a pair of names alone was broken, since `7.1` beside `7.1
 | The file | Verdict |
 | --- | --- |
 | Counts from one id to the other, with no gap and no repeat | Two payments. A format would have rounded the ids between them too |
-| Numbers them within one period, as `2027-01-09` and `2027-01-09-2` are | Two payments. Neither has a time that a spreadsheet reads |
-| Has all the account's ids of their form [in step](bugs/a-file-of-dates-cannot-be-finished.md) | Two payments. Copies would have broken the step |
-| Has one of them paid | The other is refused, as beside any payment in the ledger, unless they are two numbers that no cell shows as one. [An exemption for ISO dates paid twice](bugs/a-joined-copy-keeps-its-iso-date.md) |
+| Has one of them paid | The other is refused, as beside any payment in the ledger, unless they are two numbers or two ISO dates that differ. [A respelt time wrongly counts as differing](bugs/a-joined-copy-keeps-its-iso-date.md) |
 | Has two ids that show one number or date, at any rounding that a format makes | Refused, unless they are its only such pair, its ids rise from first to last, and neither is paid |
 | Is mostly pairs whose ids cannot be shown to differ, and has several such pairs or a paid one | Refused. This needs no list of spellings |
 
@@ -45,7 +43,6 @@ In each of these cases an ordinary file has the same bytes, and meets the same l
 - A line whose amount was corrected while its day and month changed places. That is also another day's payment.
 - An original that is a value only in another language and begins with its month, such as `okt-1`. That is also text, like `win-1`.
 - One rounded line that stands where a numbered batch would have it, before its original, on a first run. Or, also on a first run, pairs that make up to half of a file, whose copies have dates in a form that we do not know.
-- A copy whose day and month changed places, if it lands on a schedule's next step, and no other copy is in the file.
 - A cut between two lines, or inside an amount that ends the file. The whole file later pays the missing lines, or names the short one.
 - A cut inside the last name, on a first run, if what is left looks like the other lines' names.
 
@@ -54,3 +51,17 @@ In each of these cases an ordinary file has the same bytes, and meets the same l
 ## When to decide again
 
 If statements grow so long that reading them holds up deposits. The ledger would then need an index of each account's deposits. We have not timed that read.
+
+## Schedules, built and taken out
+`24081a90` mended [the copy that keeps its ISO date](bugs/a-joined-copy-keeps-its-iso-date.md), [the refused file of dates](bugs/a-file-of-dates-cannot-be-finished.md) and [the slow check](bugs/a-half-paid-file-is-checked-pair-by-pair.md).
+It held a file's paid lines and the ledger's payments to one rule, and cleared a column whose ids went through days or batches in even steps. Its three tests passed, and 3,000 paid and 3,000 new lines took 1.7 s.
+
+An independent test then broke it in three ways on real processes, each of which is right without it:
+
+| File | Result | Not yet tried |
+| --- | --- | --- |
+| A paid year of days, joined to its copy with day and month swapped, less the exact duplicates | 132 lines were paid twice, with exit 0. The copies counted as steps | Clear no column whose unpaid lines are all swaps of paid ones |
+| `7.10` beside a paid `7.1` of another amount, in a batch with a gap | Refused | Compare ids of one form by value where their amounts differ |
+| `2027-01-09_2` beside `2027-01-09` | Refused | Take more suffixes for counts within a day |
+
+That is worse than what it mended, so we took it out. Our wrong guess was that copies fall between a schedule's steps. In a whole year, every swapped date is itself a step.

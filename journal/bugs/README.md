@@ -42,8 +42,11 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
 - [A replaced machine of the last release is believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
+- [A joined copy that keeps its ISO date is paid again](a-joined-copy-keeps-its-iso-date.md)
 - [A short start of a second machine in an outage stops every shard](a-deaf-machine-stops-every-shard.md)
 - [A node of the last release stays refused after a spare has run](a-sound-old-node-stays-refused.md)
+- [An interrupted file of daily payments is refused](a-file-of-dates-cannot-be-finished.md)
+- [A half-paid file for one account is slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -198,7 +201,6 @@ These, and all below, are mended.
 - [`recover` compared no store through nodes of `2920495c`](recover-reads-no-store-through-old-nodes.md)
 - [A replaced machine that ran the last release was never refused](a-replaced-machine-of-the-last-release.md)
 - [A spoiled index was kept because the stores were away](an-old-index-is-kept-while-the-stores-are-away.md)
-- [A joined copy that kept its ISO date was paid again](a-joined-copy-keeps-its-iso-date.md)
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
@@ -556,8 +558,6 @@ These, and all below, are mended.
 - [In an upgrade, a lone new node that was cut off paged for shards that took bets](a-lone-upgraded-node-pages-falsely.md)
 - [A reopen by prefix failed beside traders' merged suspensions](traders-merged-suspensions-fail-a-reopen.md)
 - [TypeScript's `readFeed` dropped a misspelt cursor](typescript-feed-drops-its-cursor.md)
-- [An interrupted file of daily payments was refused](a-file-of-dates-cannot-be-finished.md)
-- [A half-paid file for one account was slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

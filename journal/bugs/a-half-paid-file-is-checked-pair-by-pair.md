@@ -1,6 +1,6 @@
-# A half-paid file for one account was slow to check
+# A half-paid file for one account is slow to check
 
-**Mended.** Nothing is paid wrongly.
+**Open.** Nothing is paid wrongly.
 
 ## How it showed
 An independent test of files gave one account 1,000 paid lines with numbers as ids, and 1,000 new ones with ISO times. All amounts differed.
@@ -10,11 +10,10 @@ The command took 18 to 21 s, against 0.5 s before [an earlier fix](other-lines-h
 `findCopies`, in `ops/payments/joined.go`, compares each paid line with every new line of its account whose id has another form.
 
 ## Fix
-Ids of another form are looked up by amount. Dates in two forms had the same fault, since all those of a year share a part: a set of bits now sifts them before any is parsed.
-Payments that are only in the ledger use the same search.
+None yet. To try: compare only those of the same amount, since `isCopy` has already been over the others.
 
 ## Test
-`TestCheckingAHalfPaidFileTakesWorkInProportionToItsLength` and `TestAnyTwoKindsOfIdAreCheckedWithWorkInProportionToTheirNumber`. `TestTheIndexesLeaveOutNoLineThatMayRepeatAPayment` holds the search against a comparison of every pair.
+`TestCheckingAHalfPaidFileTakesWorkInProportionToItsLength`, which is expected to fail.
 
 ## Cost
-The file with 3,000 of each is checked and paid in 1.7 s. The sifting still looks at each pair of one account's dates that share a part and differ in form.
+The time grows with the paid lines times the new ones.

@@ -1,6 +1,6 @@
-# A joined copy that kept its ISO date was paid again
+# A joined copy that keeps its ISO date is paid again
 
-**Mended.** The command exits 0. That of `2920495c` pays such a file too.
+**Open.** The command exits 0. That of `2920495c` pays such a file too.
 
 ## How it showed
 An independent test of files paid 80 deposits under `2027-03-12T22:05:40`. Their copies, under ids such as `2027-03-12T10:05:40PM` and `2027-03-12-2205`, were refused alone.
@@ -10,12 +10,10 @@ Joined to the originals, all 80 were paid again. It takes a custom cell format t
 `mayBeOne`, in `ops/payments/joined.go`, clears any two ids that begin with an ISO date. It assumes that they were compared by value, but these times cannot be.
 
 ## Fix
-A paid line of the file had two exemptions that a payment in the ledger had not. Both are gone, and the two now share one rule and one search.
-Only [what the file itself shows](../repeats-in-files.md#two-lines-of-one-file) clears a pair. For both, two ISO dates differ if they are over a day apart, and not by a swap of day and month.
-The shared search also finds a new line whose rounded copy was paid first.
+None yet. To try: clear the two only if they have one form, or their days differ.
 
 ## Test
-`TestAJoinedCopyOfAPaidTimeIsRefusedAlthoughItKeepsItsDate`, and `TestACopyThatIsRefusedAloneIsRefusedBesideItsOriginal`, which puts formats together from parts.
+`TestAJoinedCopyOfAPaidTimeIsRefusedAlthoughItKeepsItsDate`, which is expected to fail.
 
 ## Cost
-An interrupted file may need `--allow-lookalikes` if it pays one account equal amounts within a day, under ISO times of two forms.
+Unless `--total` is given, each such line is paid twice.

@@ -19,4 +19,4 @@ A time must be the other cut or rounded. An id may stand beside a run of its num
 
 ## Cost
 An interrupted file may need `--allow-lookalikes` to finish, if it pays one account equal amounts under ids of two forms that both read as values.
-Until later fixes so did [a file of dates](a-file-of-dates-cannot-be-finished.md), [a long one was slow to check](a-half-paid-file-is-checked-pair-by-pair.md), and [a copy that kept its ISO date](a-joined-copy-keeps-its-iso-date.md) was paid.
+So may [a file of dates](a-file-of-dates-cannot-be-finished.md), and [a long one is slow to check](a-half-paid-file-is-checked-pair-by-pair.md). [A copy that keeps its ISO date](a-joined-copy-keeps-its-iso-date.md) is still paid.
