@@ -37,6 +37,8 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | A file paid one line [in two spellings, or again under a name that was cut](bugs/resend-sends-changed-names.md) or [rounded](bugs/a-withdrawal-vouches-for-rounded-deposits.md) | Look in an export for equal payments to one account under request ids that are alike |
 | `books resend` [succeeded without a listed suspension](bugs/resend-passes-a-rejected-suspension.md) | Run it again with the same file, and it names the line |
 | [The end of a freeze opened an account that had been excluded before it](bugs/an-old-freeze-hides-an-exclusion.md) | Look in statements for an exclusion, a freeze and then a reopen that left the account open |
+| [During the upgrade, the end of a freeze lifted an exclusion](bugs/a-freezes-end-lifts-an-exclusion-in-an-upgrade.md) | Look in statements for an exclusion, a freeze and then a reopen that left the account open |
+| [During the upgrade, markets took bets after a halt had succeeded](bugs/an-ended-halt-succeeds-in-an-upgrade.md) under a used id | An export's halts show when each was in force |
 | `recover` [went ahead on a copy from a quiet spell, or on disks older than a store](bugs/an-idle-copy-passes-for-the-disk.md) | If you recovered after putting a disk back, compare the ledger with your own records |
 | A list of markets, or a void, [was partly made although its error said otherwise](bugs/more-writes-hide-their-doubt.md). The first fix's check [could pass wrongly](bugs/check-only-passes-an-unread-market.md) | Read the markets of each such call that failed |
 | The TypeScript SDK [dropped the getters of a request with no id](bugs/sdks-drop-fields.md) | Look for accepted bets that lack the `notAfter` or the `marketVersion` that you gave |

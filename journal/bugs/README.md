@@ -34,6 +34,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Fast clocks on most voters make a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
 - [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
+- [Stops that are made before the upgrade ends count as one](old-stops-count-as-one.md)
 - [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)
 - [An amendment changes the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
@@ -119,6 +120,8 @@ These, and all below, are mended.
 - [A repeated settlement succeeded before the money had arrived](a-settlement-succeeds-before-its-credits.md)
 - [A refused file of deposits, or list of markets, was half made](a-refused-list-is-half-made.md)
 - [The answer to a halt could be wrong either way](an-ended-halt-succeeds.md)
+- [During the upgrade, a halt that had been ended succeeded](an-ended-halt-succeeds-in-an-upgrade.md)
+- [During the upgrade, ending a freeze lifted a self-exclusion](a-freezes-end-lifts-an-exclusion-in-an-upgrade.md)
 - [A stock client's retry hid an accepted bet](a-stock-retry-hides-an-accepted-bet.md)
 - [An export's files could differ from what its cursor said](an-export-beside-its-cursor.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)

@@ -27,4 +27,4 @@ We read the other answers that a replica gives without its owner. They rest on r
 
 ## Cost
 
-A halt is sent after a local lookup, and answered an owner's read later. The lookups need protocol 13, so a cluster answers as before until its upgrade has ended.
+A halt is sent after a local lookup, and answered an owner's read later. The lookups need protocol 13, so until then [it asks for a list](an-ended-halt-succeeds-in-an-upgrade.md).

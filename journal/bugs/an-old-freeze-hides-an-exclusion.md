@@ -16,5 +16,5 @@ Only the owner acts on that memory, so replicas that have it from different sour
 `TestAnExclusionOutlastsAFreezeFromBeforeTheUpgrade`, `TestAFreezeInAnOldCheckpointHidesAnExclusionIfItMay`, and `TestStopsFromTheLastReleaseOutlastLaterOnes` with the real release.
 
 ## Cost
-Such an exclusion is not listed, and cannot be ended, until the others have. Until protocol 13 is in force, a reopen still does what `2920495c` did.
+Such an exclusion is not listed, and cannot be ended, until the others have. Until protocol 13 is in force, the reopen [is undecided](a-freezes-end-lifts-an-exclusion-in-an-upgrade.md).
 A node that must keep an old checkpoint cannot tell, and takes any freeze that followed another change to hide one. That costs one more reopen, which the audit does not expect.

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func ofProtocol12(d *ledger.Draft) *ledger.Draft {
@@ -217,5 +218,17 @@ func TestAnExclusionOutlastsAFreezeFromBeforeTheUpgrade(t *testing.T) {
 		"there never was one":      "old freeze; old freeze; reopen 3: open",
 	} {
 		t.Run(name, func(t *testing.T) { newDesk(t, true).play(strings.Split(story, "; ")...) })
+	}
+}
+
+func TestTwoStopsOfProtocol12StayApartAfterTheUpgrade(t *testing.T) {
+	if knownissue.StillFails(t, "old-stops-count-as-one", "ended the first too") {
+		return
+	}
+	for _, verb := range []string{"suspend", "freeze", "exclude"} {
+		d := newDesk(t, verb != "suspend")
+		if d.play("old "+verb, "old "+verb+" by risk", "reopen 3 by risk"); d.view().Status == ledger.Open {
+			t.Errorf("%s twice: the end of the second ended the first too", verb)
+		}
 	}
 }

@@ -129,14 +129,45 @@ func (c *haltCall) knownToHaveEnded(ctx context.Context, shards []topology.Shard
 
 // askOwnersForEnd returns the shards in which the halt has been resumed.
 func (c *haltCall) askOwnersForEnd(ctx context.Context, shards []topology.ShardID) ([]topology.ShardID, error) {
-	if len(shards) == 0 || !c.mayLookUp() {
+	if len(shards) == 0 {
 		return nil, nil
+	} else if !c.mayLookUp() {
+		return c.notInForce(ctx, shards)
 	}
 	answers, err := c.submit(ctx, c.lookups(ledger.Resume, shards, false)...)
 	if err != nil {
 		return nil, err
 	}
 	return c.tally(shards, answers)
+}
+
+// notInForce is askOwnersForEnd under protocol 12. Each of the shards has recorded the halt, so an owner that does not list it has ended it.
+// A lookup is better where there is one, since a list waits behind bets.
+func (c *haltCall) notInForce(ctx context.Context, shards []topology.ShardID) (resumed []topology.ShardID, _ error) {
+	answers, err := c.askForHalts(ctx, shards)
+	if err != nil {
+		return nil, err
+	}
+	for i, id := range shards {
+		if a := &answers[i]; a.Code != shard.OK {
+			c.noteUndecided(id, a)
+		} else if !c.isListed(a) {
+			resumed = append(resumed, id)
+		}
+	}
+	return resumed, nil
+}
+
+func (c *haltCall) isListed(a *shard.Answer) bool {
+	return slices.Contains(each(a.Reading.Halts, haltID), string(c.id))
+}
+
+func (c *haltCall) noteUndecided(id topology.ShardID, a *shard.Answer) {
+	c.undecided = append(c.undecided, id.String())
+	c.why = cmp.Or(c.why, failureOf(a))
+	if a.Code == shard.Overloaded {
+		c.overloaded = append(c.overloaded, id)
+	}
 }
 
 // ask sends a request to each of some shards at once. It returns those whose record is an accepted one.
@@ -155,11 +186,7 @@ func (c *haltCall) tally(shards []topology.ShardID, answers []shard.Answer) (acc
 	for i := range answers {
 		switch a := &answers[i]; {
 		case a.Code.Undecided():
-			c.undecided = append(c.undecided, shards[i].String())
-			c.why = cmp.Or(c.why, failureOf(a))
-			if a.Code == shard.Overloaded {
-				c.overloaded = append(c.overloaded, shards[i])
-			}
+			c.noteUndecided(shards[i], a)
 		case a.Code == shard.Conflict:
 			c.ended = true
 		case a.Code == shard.NotFound:
@@ -182,7 +209,7 @@ func (c *haltCall) fullShards(ctx context.Context) (full []string) {
 		return nil // They stay undecided, and are asked again.
 	}
 	for i, id := range c.overloaded {
-		if a := &answers[i]; a.Code == shard.OK && len(a.Reading.Halts) >= ledger.MaxHalts && !slices.Contains(each(a.Reading.Halts, haltID), string(c.id)) {
+		if a := &answers[i]; a.Code == shard.OK && len(a.Reading.Halts) >= ledger.MaxHalts && !c.isListed(a) {
 			full = append(full, id.String())
 		}
 	}

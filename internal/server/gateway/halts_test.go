@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -39,6 +40,7 @@ func TestAHaltOrAResumeSucceedsOnlyIfEveryShardHasIt(t *testing.T) {
 		}
 		return a
 	})
+	h.Begin(&generation.Plan{Registry: &registry.Registry{Protocol: haltLookupsSince}})
 	for _, method := range []string{"MarketService/Halt", "MarketService/Resume"} {
 		wantError(t, h.post(method, `{"halt": "slow"}`), "unavailable", "south/0")
 		wantError(t, h.post(method, `{}`), "invalid_argument", "id")
@@ -97,4 +99,31 @@ func TestAHaltThatHasBeenEndedNeitherSucceedsNorHaltsAShard(t *testing.T) {
 		wantError(t, h.post("MarketService/Halt", `{"halt": "`+id+`"}`), code, "")
 	}
 	wantJSON(t, h.post("MarketService/Halt", `{"halt": "new"}`), `{}`)
+}
+
+func TestUnderProtocol12AHaltSucceedsOnlyIfEveryOwnerHasItInForce(t *testing.T) {
+	listing := func(id ledger.HaltID) *shard.Answer {
+		a := &shard.Answer{Reading: new(shard.Reading)}
+		a.Reading.Halts = []ledger.HaltInForce{{ID: id}}
+		return a
+	}
+	for detail, ofSouth := range map[string]*shard.Answer{"": listing("h"), "has been ended": listing("other"), "south/0": {Code: shard.Unavailable}} {
+		h := start(t, func(r *ledger.Request) *shard.Answer {
+			switch {
+			case r.Op == ledger.Get:
+				t.Error("a node of protocol 12 cannot read a halt's lookup")
+			case r.Op == ledger.List && strings.HasPrefix(r.Market, "south."):
+				return ofSouth
+			case r.Op == ledger.List:
+				return listing("h")
+			}
+			return accept(r)
+		})
+		h.Begin(&generation.Plan{Registry: &registry.Registry{Protocol: haltLookupsSince - 1}})
+		if got := h.post("MarketService/Halt", `{"halt": "h"}`); detail == "" {
+			wantJSON(t, got, `{}`)
+		} else {
+			wantError(t, got, "unavailable", detail)
+		}
+	}
 }

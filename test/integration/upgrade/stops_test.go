@@ -91,3 +91,22 @@ func TestANarrowerReopenLeavesAWiderSuspensionOnTheLastReleasesNodes(t *testing.
 	c.refuse(newer, "market reopen --prefix north.cup.final.", "another prefix")
 	c.operateWith(newer, "market list --prefix north.cup.", "0 open, 2 suspended")
 }
+
+func TestDuringTheUpgradeTheEndOfAFreezeLiftsNoExclusion(t *testing.T) {
+	older, newer := buildRelease(t, lastRelease), harness.Binary(t)
+	c := start(t, older)
+	c.install(newer)
+	c.operate("node restart north south")
+
+	c.operate("account exclude north.ana")
+	c.operate("account freeze north.ana")
+	c.refuse(newer, "account reopen north.ana --account-version 2", "version changed")
+	c.refuse(newer, "account reopen north.ana --account-version 3 --timeout 5s", "in doubt")
+	c.operate("account exclude north.ana --account-version 3")
+	c.operate("account read north.ana", "excluded")
+
+	t.Log("An exclusion or a freeze that stands alone can be ended.")
+	c.operate("account reopen north.ana --account-version 4")
+	c.operate("account freeze north.ana")
+	c.operate("account reopen north.ana --account-version 6")
+}
