@@ -14,6 +14,8 @@ Every answer about an accepted release or payout waits for its credit, so that "
 
 We tried answering a resolve without waiting for the credit. In the test's own story, the simulator then failed "money can be spent once it is answered". A void also resolves its earlier releases to learn that their money has arrived, so [it could again succeed too soon](a-settlement-succeeds-before-its-credits.md). We took it out again: it trades a wait for a wrong answer.
 
+A second attempt was not kept either. A resolve waited 2 s and then returned its record with `creditPending`, and streams carried it in a new field beside the old error. The script that showed the bug then held on real processes. But `void` never ended while a credit was pending, and a client that does not know the field (any JSON client that follows the last release's pages) would read the answer as paid.
+
 To keep both promises, a resolve would have to ask for an answer that may say that the credit is still to come. A client that did not know of such an answer would take it for paid.
 
 ## Test
