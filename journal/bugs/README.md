@@ -33,6 +33,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A salvage may cut off an answered entry that a remaining disk holds](a-salvage-cannot-tell-two-tails-apart.md)
 - [Fast clocks on most voters make a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
 - [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
+- [A funded bet whose rejection was lost is decided afresh](a-lost-rejection-is-decided-afresh.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [Stops that are made before the upgrade ends count as one](old-stops-count-as-one.md)
 - [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)
