@@ -54,6 +54,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | [A copy of a paid line was paid again in a longer file](bugs/other-lines-hide-a-joined-copy.md) | Compare what each file paid with the total that its maker intended |
 | Without types, the TypeScript SDK [could remove other selections than were meant](bugs/typescript-takes-a-string-for-a-list.md) | If a program gave `removedSelections` as anything but an array, read the records of its amendments |
 | `books resend` [took a reopen or an amendment for a listed suspension](bugs/resend-takes-a-reopen-for-a-suspension.md) | Run it again with the same file, and it names the line |
+| `books resend` [took a blanket suspension for a listed one](bugs/resend-takes-a-blanket-for-a-suspension.md) | Run it again with the same file, and it names the line |
 
 ## Could harm a ledger, up to `ccb1f64`
 

@@ -108,6 +108,7 @@ These, and all below, are mended.
 - [A file that joined an original and its reformatted copy paid twice](a-joined-file-pays-twice.md)
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
+- [`books resend` took a blanket suspension for a listed one](resend-takes-a-blanket-for-a-suspension.md)
 - [`books resend` took a reopen or an amendment for a listed suspension](resend-takes-a-reopen-for-a-suspension.md)
 - [`recover` took a slow link for a dead store, and read a slow store for 43 s](recover-times-a-store-from-afar.md)
 - [`books resend` advised a write-off that returned a stake twice](resend-advises-paying-a-void-twice.md)

@@ -146,7 +146,7 @@ func (s *sender) judgeConflict(ctx context.Context, request client.Request, conf
 		if err != nil {
 			return err
 		}
-		askedForIt := r.Status == change.Status && r.Amendment == nil && !isReopen(r)
+		askedForIt := r.Status == change.Status && r.Amendment == nil && !r.Blanket && !isReopen(r)
 		if r.Outcome == client.Accepted && askedForIt {
 			return nil
 		}

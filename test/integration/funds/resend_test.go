@@ -163,6 +163,16 @@ func TestResendJudgesASuspensionByItsOwnRecord(t *testing.T) {
 	}
 }
 
+// A reopen of many markets would end it, and never the suspension that the line asks for.
+func TestResendTakesNoBlanketSuspensionForAListedOne(t *testing.T) {
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
+	b.create("north.m")
+	swept, err := b.sdk.SetStatusByPrefix(t.Context(), "north.m", client.Suspended)
+	harness.Must(t, err)
+	b.command(fails, b.resend(everyColumn+"suspend,north.m,,"+swept.Suspension+",,,\n"), "line 2")
+	b.command(succeeds, b.resend(everyColumn+"suspend,north.m,,goal,,,\n"))
+}
+
 func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
 	b.create("north.m")
