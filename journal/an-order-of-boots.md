@@ -44,3 +44,17 @@ so `server/host/twins_test.go` plays the two machines, on whole nodes in simulat
 
 It is still assumed that those who vouch for a boot have heard of it, and that a node on an old disk has had its peers' reminders before it votes.
 If a fork is ever seen through either gap, the vouching entry must carry the order.
+
+## Only a boot that hears somebody: built, and not kept
+We let a boot become the newest only once it heard somebody, and gave replicas only the newest boot's messages. Upgraded nodes also told each other which boots of protocol 12 had ended.
+
+| On real processes, one run each | Before | With it |
+| --- | --- | --- |
+| [A deaf spare in an outage](bugs/a-deaf-machine-stops-every-shard.md) | No bet was decided | Bets went on |
+| [A spare beside a witness of the last release](bugs/a-sound-old-node-stays-refused.md) | No bet was decided | Bets went on |
+| [That witness is replaced, and North is erased](bugs/an-unmet-boot-of-the-last-release.md) | One key was accepted twice | It was accepted once |
+
+The model still forked if a peer ran the last release, if the replacement came before the upgrade, or if two disks were lost.
+
+The first form stalled three of the simulator's stories of thin or late links for 6 to 13 s. The second took a peer's first boot at once, and passed those and 300 fresh seeds.
+But three cells of the matrix, each with a thin link, then stalled for 12 to 20 s, and one seed of the test of reconciling failed. We traced none of them, and did not keep the change.

@@ -13,7 +13,8 @@ A record, and no decision. It is for whoever tests next, so that no time goes on
 | A known issue with its test, and nothing was built | K52, K59, K60, K62 |
 | A limit on the promises, argued to have no fix | K88, in [the limits of exactly-once](limits-of-exactly-once.md). K37, K38, K95 and K96, in [what a lone node can know](what-a-lone-node-can-know.md). K15, K100 and K101, in [three limits of storage](three-limits-of-storage.md). K89 to K93 and K103, in [limits on the promises](limits-on-the-promises.md). K98, in [reconciling](reconciling.md#why-a-loss-can-leave-a-debt). K31, since rot is known only once it has been read |
 | Narrowed, with no test of what is left | K108, K115, K116 |
-| Checks that are still owed | K69, K105, K106, K118 to K121 |
+| Checked | K69: [slow, and not stuck](season.md) |
+| Checks that are still owed | K105, K106, K118 to K121 |
 | Not seen again in [hundreds of runs](changed-tests.md#tests-that-failed-by-chance), and unexplained | K117 |
 | Speed or features, and left | K40, K68, K75, K77, K80 to K87 |
 
@@ -34,6 +35,9 @@ None of these has been traced, and most were seen once or only read.
 
 - One run of CI failed among the long tests, and the name of the test was lost. Two races in the test of the upgrade have been mended since, and either could have been it.
 - On four cores that also ran other tests, an owner changed in 4 of 56 floods.
+- Soon after a new generation began, `verify` failed 8 times on sound stores. Twice it named a whole shard as what to give up.
+- Under protocol 13, the model of stops in the load that was recorded at `2920495c` is out of date, and fails every seed.
+- The planted bug that decides a parked request without finding its key again survived 1,500 seeds.
 - One `found` among many clusters took over 180 s.
 - With a volume lost under `2920495c`, `node restart --all` waits for over 200 s.
 - After a wipe beside a hung store, a node said that its store lacked a volume which it had. That passed.

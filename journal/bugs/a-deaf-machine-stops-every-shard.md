@@ -11,7 +11,7 @@ Either its disk was empty, or the sound south-1 was paused for 0.6 s meanwhile.
 One heartbeat then makes the extra boot the newest for good. The sound node starts again, and no majority is left to vouch for it.
 
 ## Fix
-None yet. To try: let no boot become the newest until it hears somebody. That must be checked in [twice.pml](../../model/twice.pml).
+None yet. [Letting no boot become the newest until it hears somebody](../an-order-of-boots.md) cures it, but shards then stalled on thin links, for a reason that we have not traced.
 
 ## Test
 `TestNoDeafMachineStopsAShardInAnOutage`, which is expected to fail.
