@@ -49,6 +49,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A node of the last release stays refused after a spare has run](a-sound-old-node-stays-refused.md)
 - [An interrupted file of daily payments is refused](a-file-of-dates-cannot-be-finished.md)
 - [A half-paid file for one account is slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
+- [A salvage calls entries gone that its backup has](a-salvage-calls-gone-what-its-backup-has.md)
+- [`status` can go on advising a salvage](status-advises-a-salvage-for-ever.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
