@@ -57,4 +57,4 @@ We let a boot become the newest only once it heard somebody, and gave replicas o
 The model still forked if a peer ran the last release, if the replacement came before the upgrade, or if two disks were lost.
 
 The first form stalled three of the simulator's stories of thin or late links for 6 to 13 s. The second took a peer's first boot at once, and passed those and 300 fresh seeds.
-But three cells of the matrix, each with a thin link, then stalled for 12 to 20 s, and one seed of the test of reconciling failed. We traced none of them, and did not keep the change.
+But three cells of the matrix, each with a thin link, then stalled for 12 to 20 s, and one seed of the test of reconciling failed the check that a crash damages nothing. We traced none of them, and did not keep the change.

@@ -51,6 +51,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A half-paid file for one account is slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
 - [A salvage calls entries gone that its backup has](a-salvage-calls-gone-what-its-backup-has.md)
 - [`status` can go on advising a salvage](status-advises-a-salvage-for-ever.md)
+- [A shard has not settled 10 s after the last fault](a-shard-has-not-settled-after-its-faults.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
