@@ -5,6 +5,11 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 "The parted line" is `this node's log has parted from the cluster's`, in a node's log. "Resolve" means the keys that your wallet holds as accepted: one that comes back aborted was lost.
 
+## Could harm a ledger, up to `f1015449`
+
+| What could happen | How to find out whether it did |
+| --- | --- |
+
 ## Could harm a ledger, up to `2920495c`
 
 | What could happen | How to find out whether it did |
