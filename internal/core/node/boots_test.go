@@ -141,9 +141,7 @@ func TestEachBootOfAPeerIsToldOfTheNewestUntilItKnows(t *testing.T) {
 	r.exchange(newMachine, 2)
 	south, newest := Sender{Node: s1, Boot: 2}, newestBoot{node: w1, boot: newMachine.Boot, asks: true}
 	told := func(b newestBoot) bool { r.exchange(south, 2); return r.toldOfBoot(s1, b) }
-	r.want("told, in protocol 12", told(newest), false)
-	r.roster.Protocol = passesOnBoots
-	r.want("told, in protocol 13", told(newest), true)
+	r.want("told", told(newest), true)
 	r.want("told again", told(newest), true)
 	r.receive(&Frame{From: south, Generation: rigPlan.Generation, boots: []newestBoot{newest}})
 	r.run(peers.Beat)

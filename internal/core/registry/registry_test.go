@@ -171,3 +171,15 @@ func TestWhichIntroductionsAreNews(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise an older build would take the disks for ones that it can read.
+func TestAProtocolThatIsInUseCanStillBeRecorded(t *testing.T) {
+	r := &Registry{Cluster: "c", Protocol: protocol.Oldest - 1}
+	raise := Change{Kind: ProtocolRaised, Protocol: protocol.Oldest}
+	if err := r.Check(raise, Shape{}); err != nil {
+		t.Fatal(err)
+	}
+	if r = amend(t, r, r, raise); r.Protocol != protocol.Oldest || r.Check(raise, Shape{}) == nil {
+		t.Errorf("version %d is recorded, or it can be recorded twice", r.Protocol)
+	}
+}

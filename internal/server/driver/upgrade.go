@@ -18,12 +18,12 @@ const (
 	upgradeSettle = 3 * time.Second
 )
 
-// finishUpgrades puts a newer protocol in force once every member speaks it. Any node may: if
+// finishUpgrades records the protocol in the registry, until that is the newest. Any node may: if
 // several try at once, the registry takes the first.
 func (d *Driver) finishUpgrades() {
 	var agreed protocol.Version
 	var since time.Time
-	for d.inForce() < protocol.Newest && d.stopping.Err() == nil {
+	for d.host.Registry().Protocol < protocol.Newest && d.stopping.Err() == nil {
 		pause.For(d.stopping, upgradeCheckEvery)
 		r, current := d.Registry()
 		common := spokenByAll(r, d.speaks)
@@ -31,17 +31,30 @@ func (d *Driver) finishUpgrades() {
 			agreed = common
 			since = time.Now()
 		}
-		if agreed <= r.InForce() || time.Since(since) < upgradeSettle {
+		due, isNew := versionDue(r, agreed, time.Since(since))
+		if !current || !isNew {
 			continue
 		}
-		switch err := d.Amend(d.stopping, registry.Change{Kind: registry.ProtocolRaised, By: d.Self.String(), Protocol: agreed}); {
+		switch err := d.Amend(d.stopping, registry.Change{Kind: registry.ProtocolRaised, By: d.Self.String(), Protocol: due}); {
 		case err == nil:
-			d.Log.Info("every node speaks a newer protocol, so it is now in force", "version", agreed)
+			d.Log.Info("a newer protocol is now in force", "version", due)
 		case !errors.Is(err, registry.ErrRefused) && d.stopping.Err() == nil:
-			d.Log.Warn("cannot yet put a newer protocol in force; still trying", "version", agreed, "error", err)
+			d.Log.Warn("cannot yet put a newer protocol in force; still trying", "version", due, "error", err)
+			pause.For(d.stopping, upgradeSettle)
 		}
-		since = time.Now()
 	}
+}
+
+// versionDue returns the version that the registry should record, and whether it has yet to.
+//
+// After an upgrade with a stop, nodes write this build's oldest version from their first moment. That is recorded
+// at once, without waiting for a member that is down, since the record is what tells an older build to leave a disk alone.
+func versionDue(r *registry.Registry, agreed protocol.Version, agreedFor time.Duration) (due protocol.Version, isNew bool) {
+	due = r.InForce()
+	if agreedFor >= upgradeSettle {
+		due = max(due, agreed)
+	}
+	return due, due > r.Protocol
 }
 
 // spokenByAll returns the newest version that every member speaks. A member that is silent

@@ -86,12 +86,8 @@ var (
 	haltMetItsEnd = failure{code: connect.CodeUnavailable, detail: "the halt with this id has been ended, but perhaps in only some shards: finish that with Resume, and to halt again use a new id"}
 )
 
-const (
-	// haltLookupsSince is the first protocol in which a node may look up a halt's records.
-	haltLookupsSince = 13
-	// haltGlance is the longest that a halt waits to learn whether it has been ended, before it is sent.
-	haltGlance = 100 * time.Millisecond
-)
+// haltGlance is the longest that a halt waits to learn whether it has been ended, before it is sent.
+const haltGlance = 100 * time.Millisecond
 
 func (c *haltCall) validate() error {
 	request := ledger.HaltRequest(ledger.Halt, topology.Shard(topology.North, 0), c.id)
@@ -99,11 +95,6 @@ func (c *haltCall) validate() error {
 		return invalid(err)
 	}
 	return nil
-}
-
-func (c *haltCall) mayLookUp() bool {
-	r, _ := c.backend.Registry()
-	return r.InForce() >= haltLookupsSince
 }
 
 // lookups returns a Get, for each shard, of the record that op makes.
@@ -116,9 +107,6 @@ func (c *haltCall) lookups(op ledger.Op, shards []topology.ShardID, local bool) 
 // knownToHaveEnded reports whether a replica in this region has the halt's end. To send the halt then
 // would stop the shards that neither it nor its end had reached. False proves nothing.
 func (c *haltCall) knownToHaveEnded(ctx context.Context, shards []topology.ShardID) bool {
-	if !c.mayLookUp() {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(ctx, haltGlance)
 	defer cancel()
 	answers, err := c.submit(ctx, slices.Concat(c.lookups(ledger.Halt, shards, true), c.lookups(ledger.Resume, shards, true))...)
@@ -131,31 +119,12 @@ func (c *haltCall) knownToHaveEnded(ctx context.Context, shards []topology.Shard
 func (c *haltCall) askOwnersForEnd(ctx context.Context, shards []topology.ShardID) ([]topology.ShardID, error) {
 	if len(shards) == 0 {
 		return nil, nil
-	} else if !c.mayLookUp() {
-		return c.notInForce(ctx, shards)
 	}
 	answers, err := c.submit(ctx, c.lookups(ledger.Resume, shards, false)...)
 	if err != nil {
 		return nil, err
 	}
 	return c.tally(shards, answers)
-}
-
-// notInForce is askOwnersForEnd under protocol 12. Each of the shards has recorded the halt, so an owner that does not list it has ended it.
-// A lookup is better where there is one, since a list waits behind bets.
-func (c *haltCall) notInForce(ctx context.Context, shards []topology.ShardID) (resumed []topology.ShardID, _ error) {
-	answers, err := c.askForHalts(ctx, shards)
-	if err != nil {
-		return nil, err
-	}
-	for i, id := range shards {
-		if a := &answers[i]; a.Code != shard.OK {
-			c.noteUndecided(id, a)
-		} else if !c.isListed(a) {
-			resumed = append(resumed, id)
-		}
-	}
-	return resumed, nil
 }
 
 func (c *haltCall) isListed(a *shard.Answer) bool {

@@ -2,15 +2,12 @@ package gateway
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -40,7 +37,6 @@ func TestAHaltOrAResumeSucceedsOnlyIfEveryShardHasIt(t *testing.T) {
 		}
 		return a
 	})
-	h.Begin(&generation.Plan{Registry: &registry.Registry{Protocol: haltLookupsSince}})
 	for _, method := range []string{"MarketService/Halt", "MarketService/Resume"} {
 		wantError(t, h.post(method, `{"halt": "slow"}`), "unavailable", "south/0")
 		wantError(t, h.post(method, `{}`), "invalid_argument", "id")
@@ -94,36 +90,8 @@ func TestAHaltThatHasBeenEndedNeitherSucceedsNorHaltsAShard(t *testing.T) {
 		}
 		return accept(r)
 	})
-	h.Begin(&generation.Plan{Registry: &registry.Registry{Protocol: haltLookupsSince}})
 	for id, code := range map[string]string{"known": "already_exists", "lagging": "unavailable", "cut-off": "unavailable", "racing": "unavailable"} {
 		wantError(t, h.post("MarketService/Halt", `{"halt": "`+id+`"}`), code, "")
 	}
 	wantJSON(t, h.post("MarketService/Halt", `{"halt": "new"}`), `{}`)
-}
-
-func TestUnderProtocol12AHaltSucceedsOnlyIfEveryOwnerHasItInForce(t *testing.T) {
-	listing := func(id ledger.HaltID) *shard.Answer {
-		a := &shard.Answer{Reading: new(shard.Reading)}
-		a.Reading.Halts = []ledger.HaltInForce{{ID: id}}
-		return a
-	}
-	for detail, ofSouth := range map[string]*shard.Answer{"": listing("h"), "has been ended": listing("other"), "south/0": {Code: shard.Unavailable}} {
-		h := start(t, func(r *ledger.Request) *shard.Answer {
-			switch {
-			case r.Op == ledger.Get:
-				t.Error("a node of protocol 12 cannot read a halt's lookup")
-			case r.Op == ledger.List && strings.HasPrefix(r.Market, "south."):
-				return ofSouth
-			case r.Op == ledger.List:
-				return listing("h")
-			}
-			return accept(r)
-		})
-		h.Begin(&generation.Plan{Registry: &registry.Registry{Protocol: haltLookupsSince - 1}})
-		if got := h.post("MarketService/Halt", `{"halt": "h"}`); detail == "" {
-			wantJSON(t, got, `{}`)
-		} else {
-			wantError(t, got, "unavailable", detail)
-		}
-	}
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,19 +41,8 @@ func (s accountService) ResumeFunds(ctx context.Context, _ *connect.Request[pb.R
 	return connect.NewResponse(new(pb.ResumeFundsResponse)), nil
 }
 
-// submitDuringHold fails unless every request is decided. A node of the last release could read none of them.
+// submitDuringHold fails unless every request is decided.
 func (s accountService) submitDuringHold(ctx context.Context, requests ...ledger.Request) ([]shard.Answer, error) {
-	upgrading := func() bool {
-		r, _ := s.backend.Registry()
-		return r.InForce() < ledger.HoldProtocol
-	}
-	if upgrading() {
-		if err := s.backend.ConfirmRegistry(ctx); err != nil {
-			return nil, undecided(connect.CodeUnavailable, "cannot tell whether every node has been upgraded: "+err.Error(), 0).err()
-		} else if upgrading() {
-			return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("the cluster's upgrade has yet to finish: see homeward status"))
-		}
-	}
 	answers, err := marketService(s).submitChanges(ctx, requests)
 	if err != nil {
 		return nil, err
