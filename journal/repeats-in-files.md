@@ -1,58 +1,55 @@
 # Telling a repeat in a file of payments
 
-This stands. A new line is refused if the ledger has a payment like it, under names that a spreadsheet could have changed, which no line of the file accounts for.
-The list of spellings that it replaces missed seven that [tests found](bugs/a-respelt-file-pays-again.md). Its price is a read of some statements, and some refusals of new payments.
+This stands. A file needs its maker's total, and is refused if the ledger has payments that it does not explain, until `--others` gives their sum.
+That ended three known issues and two unlisted ways to pay wrongly, with 450 fewer lines. Its price is a figure from each file's maker, and `--others` for a market's second file, or for deposits with dates for ids.
 
 ## The problem
 
-A spreadsheet saves `007` as `7` and `3-12` as `12-Mar`. Each is a new key, so a paid file pays again. The saved file is valid, and says nothing of what it was.
+A spreadsheet saves `007` as `7` and `3-12` as `12-Mar`. Each is a new key, so a paid file pays again. A file may also be cut off, or joined to a saved copy. Each such file is valid, and says nothing of what it was.
 
 ## Options
 
 | Option | Built | Verdict |
 | --- | --- | --- |
-| Look up likely spellings | Yes, until `2920495c` | The forms depend on the program, the language and the cell. A rounded number has too many originals to ask for |
+| Look up likely spellings | Yes, until `2920495c` | The forms depend on the program, the language and the cell. [It missed seven](bugs/a-respelt-file-pays-again.md) |
+| Compare dates and times by value, and judge a file by its shape, with an optional total | Yes, until `f1015449` | [Each](bugs/rounded-ids-are-paid-twice.md) [set](bugs/resend-sends-changed-names.md) of rules was wrong in both directions. The last paid 25 for a cut 2500, and `okt-1` again as `01-okt` |
 | Refuse every id that looks like a value | No | Payment providers' references are often numbers |
 | Refuse any second payment of one amount to one account | No | Customers deposit the same amount again and again, so every run would need the override |
 | Remember each file's runs beside it | No | The saved file has another name, or is on another machine |
-| Compare with the ledger's payments, and trust only proof of a difference | Yes | Chosen |
+| Give each batch an identity | No | A file with a rejected line must be edited, and so needs a new one. That edit is just when a spreadsheet respells it |
+| Require a total, and stop at any payment that the file does not explain | Yes | Chosen |
 
-Text is left alone by a spreadsheet, so two texts differ if their bytes do. Two numbers differ unless one is the other, rounded. Any other two values,
-such as a date and a number, count as the same if the amounts are equal, unless they are laid out alike with different numbers, as two days of a year are.
-If the amounts differ, one name must also show the other's date.
-[The first rules](bugs/rounded-ids-are-paid-twice.md) were wrong in both directions, and so were [the second](bugs/resend-sends-changed-names.md).
+## The rules
 
-## Two lines of one file
+**The total** catches every cut and every join, so no line is compared with another. No error gives the file's own sum, which would only be copied to the flag. A last name with no line end is refused, since no total covers it.
 
-Every rule that judged a pair of names alone was broken, since `7.1` beside `7.12` is a copy in one file and a batch's numbering in another. So the rest of the file decides. For equal amounts to one account:
+**Payouts.** A market is paid from few files, so every accepted payout that the file does not list counts. No spelling matters.
 
-| The file | Verdict |
-| --- | --- |
-| Counts from one id to the other, with no gap and no repeat | Two payments. A format would have rounded the ids between them too |
-| Has one of them paid | The other is refused, as beside any payment in the ledger, unless they are two numbers or two ISO dates that differ. [A respelt time wrongly counts as differing](bugs/a-joined-copy-keeps-its-iso-date.md) |
-| Has two ids that show one number or date, at any rounding that a format makes | Refused, unless they are its only such pair, its ids rise from first to last, and neither is paid |
-| Is mostly pairs whose ids cannot be shown to differ, and has several such pairs or a paid one | Refused. This needs no list of spellings |
+**Deposits and `books resend`.** An account has many payments that no file lists, so only those count that are like one of its lines. The line's id must be a value, and either the amounts are equal or the payment's id is a value too.
+Two numbers that differ beyond rounding are the one exception. An id like `okt-27` is a value only beside a date that has 27 in it, or `win-27` would be one. `books resend` holds plain accounts to the same rule, and counts a request with no amount as 1.
 
-We did not refuse every unpaid pair that cannot be shown to differ, as we do against the ledger: a long file from two providers nearly always has one.
+**On a first run** the ledger has nothing to compare. A line then counts if its account has no bet but is like a bettor's, or if all long ids are rounded. These need an override too, since times in nanoseconds truly end in zeros, and one override is enough.
+
+**The override is a sum,** so a script cannot leave it on. Counting only what is like a new line would change the sum as lines are paid, and an interrupted command could not be run again.
+So the sum is over all lines, and it is demanded only if a new line is in doubt.
 
 ## What it cannot tell
 
-In each of these cases an ordinary file has the same bytes, and meets the same ledger.
+In each of these cases an ordinary file has the same bytes and flags, and meets the same ledger.
 
-- A file that was changed before its first run, unless the account's true name has a bet on the market, or all its long request ids are rounded. A request that a salvage lost is a first run too.
-- A line whose amount was corrected while its day and month changed places. That is also another day's payment.
-- An original that is a value only in another language and begins with its month, such as `okt-1`. That is also text, like `win-1`.
-- One rounded line that stands where a numbered batch would have it, before its original, on a first run. Or, also on a first run, pairs that make up to half of a file, whose copies have dates in a form that we do not know.
-- A cut between two lines, or inside an amount that ends the file. The whole file later pays the missing lines, or names the short one.
-- A cut inside the last name, on a first run, if what is left looks like the other lines' names.
-
-`--total` catches every cut, and every join.
+- A total that was taken from the damaged file. The rules for a file's shape caught some such joins, and refused ordinary files for it.
+- A file that was changed before its first run, except as above. A request that a salvage lost is a first run too.
+- A file and its saved copy that are run at the same moment.
+- For deposits, an original that is a value only in another language, if its amount was corrected too, or if it was saved as `okt-27`. `okt-1` and `okt-27` are just like `win-1` and `win-27`.
 
 ## When to decide again
 
 If statements grow so long that reading them holds up deposits. The ledger would then need an index of each account's deposits. We have not timed that read.
 
-## Schedules, built and taken out
+## Two lines of one file
+
+Until `f1015449`, the rest of a file decided whether `7.1` beside `7.12` was a copy or a batch's numbering: runs of counted ids, the share of lines in pairs, and whether one of the two was paid. Every version was broken by the next test.
+
 `24081a90` mended [the copy that keeps its ISO date](bugs/a-joined-copy-keeps-its-iso-date.md), [the refused file of dates](bugs/a-file-of-dates-cannot-be-finished.md) and [the slow check](bugs/a-half-paid-file-is-checked-pair-by-pair.md).
 It held a file's paid lines and the ledger's payments to one rule, and cleared a column whose ids went through days or batches in even steps. Its three tests passed, and 3,000 paid and 3,000 new lines took 1.7 s.
 

@@ -32,7 +32,7 @@ func newAccount() *cobra.Command {
 
 func newAccountDeposit(f *requestFlags) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "deposit (ACCOUNT AMOUNT | --file FILE)",
+		Use:   "deposit (ACCOUNT AMOUNT | --file FILE --total SUM)",
 		Short: "Add to an account, or to all those in a file",
 		Long: `Add to an account, in minor units, and open it if need be. A funded account is north.NAME or
 south.NAME, after the region that owns it whenever it can. It needs the role funds.
@@ -41,10 +41,11 @@ The same account and request id are paid once, however often you run this, so us
 payment's own reference.
 
 A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
-is sent unless every line is valid. It is safe to stop, and to run again. --timeout then
-applies to each deposit.`,
+is sent unless every line is valid, and the amounts add up to --total. Nor is it if a line
+may be an earlier deposit whose request id a spreadsheet has changed. It is safe to stop, and
+to run again. --timeout then applies to each deposit.`,
 		Example: `  homeward account deposit north.ana 5000 --request-id card-8841
-  homeward account deposit --file balances.csv`,
+  homeward account deposit --file balances.csv --total 1250000`,
 	}
 	requestID := addPaymentIDFlag(cmd, "deposit")
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {

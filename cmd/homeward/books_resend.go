@@ -30,8 +30,7 @@ A release needs the columns bet_request_id and cause, and no amount if it asked 
 	}
 	target := addClusterFlags(cmd)
 	nothing := cmd.Flags().Bool("nothing", false, "say that no such request was lost")
-	// --allow-lookalikes is off because such a line could move its money twice (journal/reconciling.md).
-	lookalikes := cmd.Flags().Bool("allow-lookalikes", false, "send a line although the ledger has a request id like its own, such as 007 for 7")
+	others := addOthersFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *nothing == (len(args) > 0) {
 			return errors.New("give a file of the requests that may have been lost, or --nothing if there are none")
@@ -40,7 +39,7 @@ A release needs the columns bet_request_id and cause, and no amount if it asked 
 		if err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		file.AllowLookalikes = *lookalikes
+		file.Others = others()
 		sdk, err := target.connect("")
 		if err != nil {
 			return err

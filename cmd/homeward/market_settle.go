@@ -15,17 +15,19 @@ import (
 
 func newMarketPayout(f *requestFlags) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "payout MARKET (ACCOUNT AMOUNT | --file FILE)",
+		Use:   "payout MARKET (ACCOUNT AMOUNT | --file FILE --total SUM)",
 		Short: "Pay from a market's escrow to an account, or to all those in a file",
 		Long: `Pay winnings or commission from a market's escrow, in minor units. The same market, account
 and request id are paid once, however often you run this. A payout is never undone, and a
 market that has one cannot be voided. It needs the role funds.
 
 A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
-is sent unless every line is valid, and the escrow covers all that is still to be paid. It is
-safe to stop, and to run again. --timeout then applies to each payout.`,
+is sent unless every line is valid, the amounts add up to --total, the market's payouts that
+the file does not list add up to --others, and the escrow covers all that is still to be paid.
+It is safe to stop, and to run again. --timeout then applies to each payout.`,
 		Example: `  homeward market payout north.final ana 2500 --request-id win-2
-  homeward market payout north.final --file winners.csv`,
+  homeward market payout north.final --file winners.csv --total 2631
+  homeward market payout north.final --file late-winners.csv --total 400 --others 2631`,
 	}
 	requestID := addPaymentIDFlag(cmd, "payout")
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {

@@ -56,28 +56,30 @@ func addPaymentIDFlag(cmd *cobra.Command, noun string) *string {
 
 // addPaymentsFile adds --file to a command that makes one payment, and has its RunE and its --request-id already.
 // The file stands for the account and the amount, which come after so many other arguments.
-func addPaymentsFile(cmd *cobra.Command, plural string, others int, payAll func(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error) {
+func addPaymentsFile(cmd *cobra.Command, plural string, before int, payAll func(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error) {
 	path := cmd.Flags().String("file", "", "a CSV `file` of "+plural+", or - for standard input")
-	var options payments.Options
-	addAmountFlag(cmd, &options.Total, "total", "refuse the file unless its amounts add up to so many minor `units`, as one that is cut off does not")
-	// --allow-lookalikes spares sending many lines singly. It is off because a payment cannot be undone. Give it once you
-	// know that the lines which a refusal names are new (journal/repeats-in-files.md).
-	cmd.Flags().BoolVar(&options.AllowLookalikes, "allow-lookalikes", false, "pay the file's lines even if a spreadsheet may have changed their names")
-	for _, flag := range []string{"file", "total", "allow-lookalikes"} {
+	var total *int64
+	addAmountFlag(cmd, &total, "total", "what the file's maker says its amounts add up to, in minor `units`; --file needs it")
+	others := addOthersFlag(cmd)
+	for _, flag := range []string{"file", "total", "others"} {
 		cmd.MarkFlagsMutuallyExclusive(flag, "request-id")
 	}
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if *path != "" {
-			return wantArgs(others, others)(cmd, args)
+			return wantArgs(before, before)(cmd, args)
 		}
-		return wantArgs(others+2, others+2)(cmd, args)
+		return wantArgs(before+2, before+2)(cmd, args)
 	}
 	payOne := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		switch *path {
-		case "":
+		if *path == "" {
 			return payOne(cmd, args)
-		case "-":
+		} else if total == nil {
+			return errors.New("nothing was sent: give --total, with the sum of the amounts as the file's maker has it. " +
+				"Do not add up the file itself: only that figure can show that it is cut off, or has a line twice")
+		}
+		options := payments.Options{Total: *total, Others: others()}
+		if *path == "-" {
 			return payAll(cmd, args, *path, cmd.InOrStdin(), options)
 		}
 		file, err := os.Open(*path)
@@ -89,7 +91,15 @@ func addPaymentsFile(cmd *cobra.Command, plural string, others int, payAll func(
 	}
 }
 
-// addAmountFlag leaves *amount nil unless the flag is given. The usual flag for a number would read 0100 as 64.
+// addOthersFlag returns a function that gives the flag's value. It is a sum and not a
+// switch, so that it vouches only for what its user has seen (journal/repeats-in-files.md).
+func addOthersFlag(cmd *cobra.Command) func() int64 {
+	others := new(int64)
+	addAmountFlag(cmd, &others, "others", "the sum, in minor `units`, of the payments that the file does not explain, which a refusal lists (default 0)")
+	return func() int64 { return *others }
+}
+
+// addAmountFlag leaves *amount as it is unless the flag is given. The usual flag for a number would read 0100 as 64.
 func addAmountFlag(cmd *cobra.Command, amount **int64, name, help string) {
 	cmd.Flags().Func(name, help, func(text string) error {
 		n, err := strconv.ParseUint(text, 10, 63)

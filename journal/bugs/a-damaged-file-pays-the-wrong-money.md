@@ -1,6 +1,7 @@
 # A damaged file of payments paid the wrong money
 
 **Mended.** A stray comma, a bare quote, a short line or a `market` column changed what was paid, and the command exited 0.
+A required total and `--others` [have since replaced](../repeats-in-files.md) the rules below that compare spellings, with their tests and `--allow-lookalikes`.
 
 ## How it showed
 

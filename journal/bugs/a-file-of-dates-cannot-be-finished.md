@@ -1,6 +1,6 @@
 # An interrupted file of daily payments is refused
 
-**Open.** Nothing is paid wrongly. The command of `2920495c` finishes such a file.
+**Mended.** Nothing was paid wrongly.
 
 ## How it showed
 An independent test of files paid one account 1000 a day, under the ids `01.01.2027` to `28.02.2027`. In one run, the whole file was paid.
@@ -10,10 +10,10 @@ Once January alone was paid, the command exited 1, and said that `01.02.2027` ma
 Since [an earlier fix](other-lines-hide-a-joined-copy.md), a file's paid lines are held against its new ones. `mayBeReformatted` takes two ids with the same parts for a date whose day and month have changed places.
 
 ## Fix
-None yet. To try: let a file that counts through its days with no gap prove them different, as a numbered batch does. A true copy with day and month swapped must still be refused.
+[The total](../repeats-in-files.md) catches a joined copy, so a file's lines are no longer held against each other.
 
 ## Test
-`TestAFileOfDailyPaymentsCanBeFinishedAfterAnInterruption`, which is expected to fail.
+`TestAnUntouchedFileCanBeFinishedAfterAnyInterruption`, which tries every set of paid lines.
 
 ## Cost
-The file needs `--allow-lookalikes`, or those lines must be paid singly.
+February in a file of its own needs `--others`.

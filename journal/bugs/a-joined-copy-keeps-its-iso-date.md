@@ -1,6 +1,6 @@
 # A joined copy that keeps its ISO date is paid again
 
-**Open.** The command exits 0. That of `2920495c` pays such a file too.
+**Mended.** The command exited 0. So did that of `2920495c`.
 
 ## How it showed
 An independent test of files paid 80 deposits under `2027-03-12T22:05:40`. Their copies, under ids such as `2027-03-12T10:05:40PM` and `2027-03-12-2205`, were refused alone.
@@ -10,10 +10,10 @@ Joined to the originals, all 80 were paid again. It takes a custom cell format t
 `mayBeOne`, in `ops/payments/joined.go`, clears any two ids that begin with an ISO date. It assumes that they were compared by value, but these times cannot be.
 
 ## Fix
-None yet. To try: clear the two only if they have one form, or their days differ.
+A file [needs its maker's total](../repeats-in-files.md), which a joined file exceeds. `joined.go` is gone.
 
 ## Test
-`TestAJoinedCopyOfAPaidTimeIsRefusedAlthoughItKeepsItsDate`, which is expected to fail.
+`TestAJoinedCopyOfAPaidTimeIsRefusedAlthoughItKeepsItsDate`, and `TestAPaidLineIsRefusedUnderAnyValue` for the copy alone.
 
 ## Cost
-Unless `--total` is given, each such line is paid twice.
+A total that is taken from the joined file shows nothing.

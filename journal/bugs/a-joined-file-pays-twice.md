@@ -1,6 +1,7 @@
 # A file that joined an original and its reformatted copy paid twice
 
 **Mended.** `7.12` was paid again as `7.1`, and `2027-03-12T10:00:00` as `20270312`.
+A required total and `--others` [have since replaced](../repeats-in-files.md) the rules below that compare spellings, with their tests and `--allow-lookalikes`.
 
 ## How it showed
 It was the known cost of [an earlier fix](untouched-files-are-refused.md). An independent test had also seen a new time refused, because only it had a fraction of a second.

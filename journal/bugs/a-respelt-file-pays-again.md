@@ -1,6 +1,7 @@
 # A file that a spreadsheet had saved paid again
 
 **Mended.** Once `3-12` had become `12-Mar`, or the account `0042` had become `42`, a paid line was paid a second time.
+A required total and `--others` [have since replaced](../repeats-in-files.md) the rules below that compare spellings, with their tests and `--allow-lookalikes`.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A copy of a paid line was paid if the file had enough other lines
 
 **Mended.** The command exited 0.
+A required total and `--others` [have since replaced](../repeats-in-files.md) the rules below that compare spellings, with their tests and `--allow-lookalikes`.
 
 ## How it showed
 An independent test of files paid 100 deposits, and then joined them to their reformatted copies and 200 new lines. All 100 were paid again. It also saw `12001` paid again as `12.001`,
@@ -19,4 +20,4 @@ A time must be the other cut or rounded. An id may stand beside a run of its num
 
 ## Cost
 An interrupted file may need `--allow-lookalikes` to finish, if it pays one account equal amounts under ids of two forms that both read as values.
-So may [a file of dates](a-file-of-dates-cannot-be-finished.md), and [a long one is slow to check](a-half-paid-file-is-checked-pair-by-pair.md). [A copy that keeps its ISO date](a-joined-copy-keeps-its-iso-date.md) is still paid.
+So may [a file of dates](a-file-of-dates-cannot-be-finished.md), and [a long one is slow to check](a-half-paid-file-is-checked-pair-by-pair.md). [A copy that keeps its ISO date](a-joined-copy-keeps-its-iso-date.md) was still paid.

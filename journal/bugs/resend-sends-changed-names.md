@@ -1,6 +1,7 @@
 # Lines were paid under names that a spreadsheet or a cut had changed
 
 **Mended.** Each could move money twice, or to the wrong account, while the command exited 0.
+A required total and `--others` [have since replaced](../repeats-in-files.md) the rules below that compare spellings, with their tests and `--allow-lookalikes`.
 
 ## How it showed
 

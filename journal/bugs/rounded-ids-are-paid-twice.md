@@ -1,6 +1,7 @@
 # A file with rounded ids was paid twice, and ordinary ids were refused
 
 **Mended.** The check of a file of payments had four faults. The first two came with `2c5b8ef9`, and were never released.
+A required total and `--others` [have since replaced](../repeats-in-files.md) the rules below that compare spellings, with their tests and `--allow-lookalikes`.
 
 ## How it showed
 

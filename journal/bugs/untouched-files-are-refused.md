@@ -1,6 +1,7 @@
 # Files that no spreadsheet had touched were refused
 
 **Mended.** Two equal payments to one account, under `202701090010` and `202701090011`, stopped a whole file. No release had this bug.
+A required total and `--others` [have since replaced](../repeats-in-files.md) the rules below that compare spellings, with their tests and `--allow-lookalikes`.
 
 ## How it showed
 

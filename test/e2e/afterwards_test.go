@@ -72,17 +72,17 @@ func TestABetsLaterLifeByCommand(t *testing.T) {
 	c.shows("market read north.cup.win", "is closed", "escrow 0", "release 40 of bet b:1, as void")
 	c.shows("market close --prefix north.cup."+trader, "closed 2 markets")
 
-	payFile := func(rows string) string {
+	payFile := func(total, rows string) string {
 		file := filepath.Join(t.TempDir(), "winners.csv")
 		must(t, os.WriteFile(file, []byte("Account;Request ID;Amount\r\n"+rows), 0o600))
-		return "market payout south.plate --file " + file + cashier
+		return "market payout south.plate --file " + file + " --total " + total + cashier
 	}
 	c.operate("bet place south.plate 007 b1 --stake 100" + odds)
-	c.mustRefuse(payFile("007;w1;60\r\nhouse;w1;41\r\n"), "nothing was sent", "line 3", "only 100")
-	c.mustRefuse(payFile("house;w1;5\r\n7;w1;60\r\n"), "nothing was sent", "line 3", "but 007 has")
-	c.shows(payFile("007;w1;60\r\n"), "paid 60")
-	c.mustRefuse(payFile("house;w1;5\r\n007;w1;6\r\n"), "nothing was sent", "line 3", "has been paid 60")
-	c.shows(payFile("007;w1;60\r\nhouse;w1;35\r\n"), "paid 35", "1 had been made before")
+	c.mustRefuse(payFile("101", "007;w1;60\r\nhouse;w1;41\r\n"), "nothing was sent", "line 3", "only 100")
+	c.mustRefuse(payFile("65", "house;w1;5\r\n7;w1;60\r\n"), "nothing was sent", "line 3", "but 007 has")
+	c.shows(payFile("60", "007;w1;60\r\n"), "paid 60")
+	c.mustRefuse(payFile("11", "house;w1;5\r\n007;w1;6\r\n"), "nothing was sent", "line 3", "has been paid 60")
+	c.shows(payFile("95", "007;w1;60\r\nhouse;w1;35\r\n"), "paid 35", "1 had been made before")
 	c.mustRefuse("market void south.plate", "has been paid out")
 	c.shows("bet resolve south.plate bo w9 --kind payout"+cashier, "aborted")
 	c.mustRefuse("market payout south.plate bo 5 --request-id w9", "aborted")

@@ -47,7 +47,8 @@ func (c *Case) payFromFiles() {
 	c.write("doubtful.csv", strings.Join(append(file, name(0)+",last,12.00"), "\r\n"))
 	c.do("market create north.paying")
 
-	for done, command := range []string{"account deposit --file ", "market payout north.paying --file "} {
+	withTotal := fmt.Sprint("--total ", accounts*linesEach, " --file ")
+	for done, command := range []string{"account deposit " + withTotal, "market payout north.paying " + withTotal} {
 		expectEach := func(rule string, balance int) {
 			for n := range accounts {
 				a := c.account(name(n))

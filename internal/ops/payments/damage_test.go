@@ -25,6 +25,7 @@ var savedAs = map[string][]string{
 	"2027-01-09T10:30:00":         {"46396.4375", "46396", "09.01.2027"},
 	"2027-10-12":                  {"okt-27", "12-Oct", "12-okt"},
 	"9:5":                         {"09:05:00", "0.378472222222222"},
+	"12001":                       {"12.001"},
 	"true":                        {"TRUE", "1"},
 }
 
@@ -74,8 +75,8 @@ func (s *sheet) text() (text string) {
 	return text
 }
 
-// damage makes one mistake. If it cuts the file off, only the total can tell.
-func (s *sheet) damage() (text string, options Options) {
+// damage makes one mistake.
+func (s *sheet) damage() string {
 	at, amount := 1+s.IntN(len(s.rows)-1), slices.Index(s.columns, "amount")
 	row, cell := s.rows[at], s.IntN(len(s.columns))
 	switch s.IntN(7) {
@@ -95,9 +96,9 @@ func (s *sheet) damage() (text string, options Options) {
 	case 5:
 		s.rows[at] = []string{strings.Join(row, oneOf(s.Rand, ",", ";", "\t", " "))}
 	case 6:
-		return s.text()[:s.IntN(len(s.text()))], Options{Total: &s.total}
+		return s.text()[:s.IntN(len(s.text()))]
 	}
-	return s.text(), Options{}
+	return s.text()
 }
 
 func readEither(text string, deposits bool, options Options) (*file, error) {
@@ -117,31 +118,23 @@ func (f *file) amounts() map[key]int64 {
 	return amounts
 }
 
-// against returns why the file is refused by a ledger that has made some payments.
-func (f *file) against(ledger map[key]int64) error {
-	for i, r := range f.rows {
-		_, f.rows[i].paid = ledger[r.key]
-	}
-	search := f.findRepeats(nil)
-	for k, amount := range ledger {
-		search.compare(payment{k, amount})
-	}
-	return search.err()
-}
-
 var namesALine = regexp.MustCompile(`line \d+|below its header`)
 
 func TestADamagedFilePaysWhatTheCleanOneDoesOrNothing(t *testing.T) {
 	for seed := range uint64(6000) {
 		deposits := seed%2 == 0
 		s := newSheet(seed, deposits)
-		if f, err := readEither(s.text(), deposits, Options{Total: &s.total}); err != nil || !maps.Equal(f.amounts(), s.want) {
+		if f, err := readEither(s.text(), deposits, Options{Total: s.total}); err != nil || !maps.Equal(f.amounts(), s.want) {
 			t.Fatalf("seed %d: the clean file %q pays %v, %v", seed, s.text(), f.amounts(), err)
 		}
-		text, options := s.damage()
-		f, err := readEither(text, deposits, options)
+		clean, text := s.text(), s.damage()
+		f, err := readEither(text, deposits, Options{Total: s.total})
 		if err == nil && !maps.Equal(f.amounts(), s.want) || err != nil && !namesALine.MatchString(err.Error()) {
 			t.Fatalf("seed %d: %q pays %v, %v; want %v, or an error that names a line", seed, text, f.amounts(), err, s.want)
+		}
+		// Only a cut may be left for the total to find: the other mistakes must be named even if the total is the damaged file's own.
+		if isCut := strings.HasPrefix(clean, text); !isCut && err != nil && strings.Contains(err.Error(), "--total") {
+			t.Fatalf("seed %d: only the total refuses %q", seed, text)
 		}
 	}
 }
@@ -151,7 +144,7 @@ func TestWithATotalNoCutIsPaid(t *testing.T) {
 		s := newSheet(seed, seed%2 == 0)
 		text := s.text()
 		for end := range len(text) {
-			if f, err := readEither(text[:end], seed%2 == 0, Options{Total: &s.total}); err == nil && !maps.Equal(f.amounts(), s.want) {
+			if f, err := readEither(text[:end], seed%2 == 0, Options{Total: s.total}); err == nil && !maps.Equal(f.amounts(), s.want) {
 				t.Fatalf("seed %d: %q pays %v", seed, text[:end], f.amounts())
 			}
 		}
@@ -164,7 +157,7 @@ func TestARespeltAmountIsNamed(t *testing.T) {
 		cell := &oneOf(s.Rand, s.rows[1:]...)[slices.Index(s.columns, "amount")]
 		first, rest := (*cell)[:1], (*cell)[1:]
 		*cell = oneOf(s.Rand, *cell+".00", `"`+first+","+rest+`"`, first+"."+rest+"E+03", first+"'"+rest, "£"+*cell, "####", "03-Jun-03")
-		if _, err := readEither(s.text(), seed%2 == 0, Options{}); !namesALine.MatchString(fmt.Sprint(err)) {
+		if _, err := readEither(s.text(), seed%2 == 0, Options{Total: s.total}); !namesALine.MatchString(fmt.Sprint(err)) || strings.Contains(err.Error(), "--total") {
 			t.Fatalf("seed %d: %q gets %v", seed, s.text(), err)
 		}
 	}
@@ -178,61 +171,35 @@ func TestEveryRespeltLineOfAPaidFileIsNamed(t *testing.T) {
 			for i, cell := range row {
 				if forms := savedAs[cell]; forms != nil && s.IntN(2) == 0 {
 					row[i] = oneOf(s.Rand, forms...)
-				} else if s.columns[i] == "amount" && cell != "amount" && seed%4 >= 2 {
-					row[i] += "0" // It was opened to correct the amounts.
+				}
+				if s.columns[i] == "amount" && cell != "amount" && seed%4 >= 2 {
+					row[i] = cell + "0" // It was opened to correct the amounts.
 				}
 			}
 		}
-		f, err := readEither(s.text(), deposits, Options{})
-		if err != nil && namesALine.MatchString(err.Error()) {
+		if seed%4 >= 2 {
+			s.total *= 10
+		}
+		f, err := readEither(s.text(), deposits, Options{Total: s.total})
+		if err != nil && namesALine.MatchString(err.Error()) && !strings.Contains(err.Error(), "--total") {
 			continue
 		}
-		err = f.against(s.want)
+		if deposits {
+			err = f.asDeposits(s.want)
+		} else {
+			err = f.asResent(s.want)
+		}
 		for _, r := range f.rows {
-			if named := strings.Contains(fmt.Sprint(err), fmt.Sprintf("line %d:", r.line)); named == r.paid {
+			// A refusal pairs each payment with one line that is like it, and of two date-like accounts that may be either.
+			named := strings.Contains(fmt.Sprint(err), fmt.Sprintf("line %d:", r.line))
+			if deposits && named == r.paid || !r.paid && (err == nil || f.asPayouts(s.want) == nil) {
 				t.Fatalf("seed %d: after %v, line %d of %q gets %v", seed, s.want, r.line, s.text(), err)
 			}
 		}
-	}
-}
-
-func TestAnUntouchedFileMayPayAnAccountTheSameAmountTwice(t *testing.T) {
-	for _, ids := range [][]string{
-		{"202701090010", "202701090011"},
-		{"1799494000100", "1799494000137"},
-		{"1799494000100000000", "1799494000137000001"},
-		{"7.1", "7.12"},
-		{"2027-1", "2027-1901"},
-		{"2027-01-09", "2027-01-09-2"},
-		{"2027-01-09T10:15:20Z", "2027-01-09T10:20:15.345Z"},
-	} {
-		for _, ledger := range []map[key]int64{nil, paid500(ids[0]), paid500(ids[1])} {
-			if mayBeJoined := ids[0] == "7.1" && ledger != nil; mayBeJoined {
-				continue // See TestOneRoundedLineBesideItsOriginalIsRefused.
+		for k, amount := range s.want {
+			if _, listed := f.byKey[k]; listed == strings.Contains(fmt.Sprint(err), fmt.Sprintf("repeat %v,", payment{k, amount})) {
+				t.Fatalf("seed %d: the payment %v and the file %q get %v", seed, k, s.text(), err)
 			}
-			if err := refusal(t, ledger, Options{}, 500, ids...); err != nil {
-				t.Errorf("%v after %v: %v", ids, ledger, err)
-			}
-		}
-	}
-}
-
-func TestASecondPaymentOfTheSameAmountIsMade(t *testing.T) {
-	for _, pair := range [][2]key{
-		{{"ana", "win-11"}, {"ana", "win-12"}},
-		{{"ana", "1001"}, {"ana", "1000"}},
-		{{"ana", "opening"}, {"ana", "1001"}},
-		{{"ana", "2027-03-12"}, {"ana", "2027-03-13"}},
-		{{"ana", "123456789012345678"}, {"ana", "123456789012345679"}},
-		{{"41", "win"}, {"42", "win"}},
-		{{"0042", "fee"}, {"42", "win"}},
-	} {
-		f, err := readEither(fmt.Sprintf("%s\n%s,%s,500", Header, pair[1].account, pair[1].requestID), false, Options{})
-		if err == nil {
-			err = f.against(map[key]int64{pair[0]: 500})
-		}
-		if err != nil {
-			t.Errorf("%v after %v: %v", pair[1], pair[0], err)
 		}
 	}
 }
@@ -242,7 +209,7 @@ func TestALineThatCallsItselfSomethingElseIsNotPaid(t *testing.T) {
 		"north.final,payout,accepted": false, ",commission,won": false,
 		"north.semi,,": true, ",release,": true, ",debit,": true, ",payout,rejected": true,
 	} {
-		if _, err := readEither("Market,Kind,Outcome,"+Header+"\n"+labels+",ana,w,5\n", false, Options{}); (err != nil) != refused {
+		if _, err := readEither("Market,Kind,Outcome,"+Header+"\n"+labels+",ana,w,5\n", false, Options{Total: 5}); (err != nil) != refused {
 			t.Errorf("%s: got %v", labels, err)
 		}
 	}

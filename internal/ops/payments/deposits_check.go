@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -33,7 +34,11 @@ func (f *Deposits) check(ctx context.Context, c *client.Client, report func(Prog
 	if err := f.lookUpKeys(ctx, c, accounts, report); err != nil {
 		return nil, err
 	}
-	return accounts, searchStatements(ctx, c, f.findRepeats(nil), accounts)
+	search := f.newSearch()
+	if err := search.readStatements(ctx, c, accounts); err != nil {
+		return nil, err
+	}
+	return accounts, search.err()
 }
 
 // readAccounts comes first because a read is far quicker than a lookup, and the longest files are those that open accounts.
@@ -82,29 +87,56 @@ func (f *Deposits) lookUpKeys(ctx context.Context, c *client.Client, accounts ma
 	})
 }
 
-// accountsInDoubt returns those with an unpaid line whose request id may have been changed or cut.
-func (f *file) accountsInDoubt() map[string]bool {
-	accounts := map[string]bool{}
-	for _, r := range f.rows {
-		changed, cut := !f.AllowLookalikes && mayBeSaved(r.requestID), f.unended == "request_id" && r == f.last()
-		if !r.paid && (changed || cut) {
-			accounts[r.account] = true
-		}
-	}
-	return accounts
+// search holds a file of deposits against its accounts' statements. An account has many deposits that no file
+// lists, so only those count which are like one of its lines. No spreadsheet changes a funded account's name.
+type search struct {
+	*file
+	doubts  Doubts
+	saved   map[string][]*row     // The lines whose request ids may have been changed, by account. It is empty if all of those are paid.
+	indexes map[string]likenesses // Of the accounts that are being read. Those of all could take several times the file's memory.
 }
 
-// searchStatements compares every deposit of the accounts that have a line in doubt.
-func searchStatements(ctx context.Context, c *client.Client, search *repeats, accounts map[string]standing) error {
+func (f *file) newSearch() *search {
+	s := &search{file: f, saved: map[string][]*row{}, indexes: map[string]likenesses{}}
+	rows := f.savedRows()
+	if !slices.ContainsFunc(rows, func(r *row) bool { return !r.paid }) {
+		return s
+	}
+	for _, r := range rows {
+		s.saved[r.account] = append(s.saved[r.account], r)
+	}
+	s.doubts.noteRounded(rows)
+	return s
+}
+
+// compare takes one of the ledger's deposits.
+func (s *search) compare(p payment) {
+	if _, listed := s.byKey[p.key]; listed {
+		return
+	} else if s.indexes[p.account] == nil {
+		s.indexes[p.account] = newLikenesses(s.saved[p.account])
+	}
+	s.doubts.noteUnlisted(s.indexes[p.account], p)
+}
+
+func (s *search) err() error {
+	if len(s.saved) == 0 {
+		return nil
+	}
+	return s.doubts.Err(s.Others)
+}
+
+// readStatements compares every deposit of the accounts that have a line in doubt.
+func (s *search) readStatements(ctx context.Context, c *client.Client, accounts map[string]standing) error {
 	var pages []client.Request
 	var asked uint64
 	readPages := func() error {
 		defer func() { pages, asked = nil, 0 }()
 		return c.SendAll(ctx, slices.Values(pages), func(request client.Request, result client.Result) error {
-			return comparePage(ctx, c, search, request.(client.AccountRead), result)
+			return s.comparePage(ctx, c, request.(client.AccountRead), result)
 		})
 	}
-	for account := range search.accountsInDoubt() {
+	for account := range s.saved {
 		for after, end := uint64(0), accounts[account].entries; after < end; after += entriesPerPage {
 			limit := min(end-after, entriesPerPage)
 			pages = append(pages, client.AccountRead{Account: account, After: after, Limit: uint32(limit)})
@@ -114,16 +146,14 @@ func searchStatements(ctx context.Context, c *client.Client, search *repeats, ac
 			if err := readPages(); err != nil {
 				return err
 			}
+			maps.DeleteFunc(s.indexes, func(other string, _ likenesses) bool { return other != account })
 		}
 	}
-	if err := readPages(); err != nil {
-		return err
-	}
-	return search.err()
+	return readPages()
 }
 
 // comparePage takes the result of a read, and reads on if the page is short.
-func comparePage(ctx context.Context, c *client.Client, search *repeats, read client.AccountRead, result client.Result) error {
+func (s *search) comparePage(ctx context.Context, c *client.Client, read client.AccountRead, result client.Result) error {
 	for page, err := result.Account, result.Err; ; page, err = c.ReadAccount(ctx, read) {
 		if err != nil {
 			return fmt.Errorf("read the statement of %s: %w", read.Account, err)
@@ -132,7 +162,7 @@ func comparePage(ctx context.Context, c *client.Client, search *repeats, read cl
 		}
 		for _, e := range page.Entries {
 			if e.Kind == pb.EntryKind_ENTRY_KIND_DEPOSIT && e.Outcome == client.Accepted {
-				search.compare(payment{key{read.Account, e.RequestId}, e.Amount})
+				s.compare(payment{key{read.Account, e.RequestId}, e.Amount})
 			}
 			read.After, read.Limit = e.Position, read.Limit-1
 		}

@@ -22,20 +22,18 @@ const Header = "account,request_id,amount"
 
 // Options say what a file cannot.
 type Options struct {
-	// Total, unless it is nil, is what the amounts must add up to. Nothing else shows that a file has lost its last lines or digits.
-	Total *int64
-	// AllowLookalikes pays the lines that may repeat an earlier payment.
-	AllowLookalikes bool
+	// Total is what the file's maker says that the amounts add up to. Nothing else shows that it has lost or gained lines or digits.
+	Total int64
+	// Others is the sum of the payments that the file does not explain, and that the user vouches for: see [Doubts].
+	Others int64
 }
 
 // file is the valid lines of a file, no two of which have the same key.
 type file struct {
 	Options
-	noun    string // What each line is.
-	remedy  string // What to do about a line that may be a repeat.
-	unended string // The column in which the file ends, if it has no last line end.
-	rows    []row
-	byKey   map[key]int // Places in rows.
+	noun  string // What each line is.
+	rows  []row
+	byKey map[key]int // Places in rows.
 }
 
 type key struct{ account, requestID string }
@@ -50,12 +48,12 @@ type row struct {
 // readFile reads a file as a spreadsheet saves it. An error names its line.
 func readFile(from io.Reader, noun string, options Options, validate func(r row, markets []string) error) (file, error) {
 	f, total := file{Options: options, noun: noun, byKey: map[key]int{}}, int64(0)
-	f.remedy = exportAsText + "If a line is a new " + noun + ", send it by itself with --request-id, and then run this again. If all are, give --allow-lookalikes"
+	var unended string // The column in which the file ends, if it has no last line end.
 	table := input.Table{
 		Columns:  strings.Split(Header, ","),
 		Optional: []string{"market", "market_id", "kind", "outcome"}, // These could say that a line must not be paid.
 		Figure:   "amount",
-		Unended:  func(column string) { f.unended = column },
+		Unended:  func(column string) { unended = column },
 	}
 	err := table.EachRow(from, func(line int, fields []string) (err error) {
 		if err := checkLabels(noun, fields[5], fields[6]); err != nil {
@@ -79,18 +77,31 @@ func readFile(from io.Reader, noun string, options Options, validate func(r row,
 		f.byKey[r.key], f.rows = len(f.rows), append(f.rows, r)
 		return nil
 	})
-	switch {
-	case err != nil:
-	case len(f.rows) == 0:
-		err = fmt.Errorf("it has no %s below its header", noun)
-	case f.Total != nil && *f.Total != total:
-		err = fmt.Errorf("line %d: the file ends here with a total of %d, and --total is %d: it may be cut off", f.rows[len(f.rows)-1].line, total, *f.Total)
-	case f.Total != nil && f.unended != "" && f.unended != "amount":
-		err = f.mayBeCut("no total vouches for its last field")
-	default:
-		err = f.checkLastID()
+	if err != nil {
+		return f, err
+	} else if len(f.rows) == 0 {
+		return f, fmt.Errorf("it has no %s below its header", noun)
+	}
+	// No error gives the file's own sum. Copied to --total, it would vouch for the very damage that it shows.
+	switch last := f.rows[len(f.rows)-1].line; {
+	case total < f.Total:
+		err = fmt.Errorf("line %d: the file ends here, and its amounts add up to less than --total %d, so it may be cut off: get it again from its maker", last, f.Total)
+	case total > f.Total:
+		err = fmt.Errorf("line %d: the file ends here, and its amounts add up to more than --total %d, so it may have a line twice: get it again from its maker", last, f.Total)
+	case unended != "" && unended != "amount": // A name that is cut is a new key, and the whole file would pay that line again.
+		err = fmt.Errorf("line %d: it has no line end, and no total vouches for its %s, so it may be cut off: check that, and end the line", last, unended)
 	}
 	return f, err
+}
+
+// savedRows returns the lines that have a name which a spreadsheet may have written.
+func (f *file) savedRows() (rows []*row) {
+	for i, r := range f.rows {
+		if MayBeSaved(r.account) || MayBeSaved(r.requestID) {
+			rows = append(rows, &f.rows[i])
+		}
+	}
+	return rows
 }
 
 // checkLabels refuses a line that calls itself something else in the ledger's own words, as a debit or a

@@ -18,7 +18,7 @@ func TestAFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"account,request_id,amount,note\rana,w1,250,\"two\rlines\"\rbo,w:2,7,\r",
 		unicodeText,
 	} {
-		f, err := ReadPayouts(strings.NewReader(text), "north.final", Options{})
+		f, err := ReadPayouts(strings.NewReader(text), "north.final", Options{Total: 257})
 		if err != nil {
 			t.Errorf("%q: %v", text, err)
 			continue
@@ -29,6 +29,19 @@ func TestAFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		}
 		if got != "{ana w1} 250{bo w:2} 7" {
 			t.Errorf("%q was read as %s", text, got)
+		}
+	}
+}
+
+func TestAFileThatMissesItsTotalIsRefusedWithoutItsOwnSum(t *testing.T) {
+	const whole = Header + "\nana,win-1,2500\n"
+	for text, ownSum := range map[string]string{whole[:len(whole)-2]: "250 ", whole[:len(whole)-3]: "25 ", whole + "ana,01-win,2500\n": "5000"} {
+		_, err := ReadPayouts(strings.NewReader(text), "north.final", Options{Total: 2500})
+		if said := fmt.Sprint(err); !strings.Contains(said, "--total 2500") || strings.Contains(strings.ReplaceAll(said, ",", " "), ownSum) {
+			t.Errorf("%q: got %v", text, err)
+		}
+		if _, err := ReadPayouts(strings.NewReader(text), "north.final", Options{}); err == nil {
+			t.Errorf("%q is read without a total", text)
 		}
 	}
 }
@@ -52,7 +65,7 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		Header + ",amount\nana,w1,2,3":      "line 1: the header has two columns",
 		Header:                              "no payout",
 	} {
-		if _, err := ReadPayouts(strings.NewReader(text), "north.final", Options{}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ReadPayouts(strings.NewReader(text), "north.final", Options{Total: 255}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
 	}

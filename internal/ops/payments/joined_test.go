@@ -1,10 +1,10 @@
 package payments
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 )
@@ -25,57 +25,58 @@ func reformatted(dice *rand.Rand, seed uint64) (was, now string) {
 	}
 }
 
-func judge(t *testing.T, lines []string, ledger map[key]int64, options Options) error {
-	t.Helper()
-	f, err := readEither(Header+"\n"+strings.Join(lines, "\n")+"\n", true, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return f.against(ledger)
+// isPaidUnderTheTotalOf reports whether some lines get past the total that was made for others.
+func isPaidUnderTheTotalOf(original, lines []string) bool {
+	_, err := readEither(textOf(lines), true, Options{Total: totalOf(original)})
+	return !namesALine.MatchString(fmt.Sprint(err))
 }
 
 func TestAFileJoinedToItsReformattedCopyPaysNothing(t *testing.T) {
 	for seed := range uint64(600) {
 		dice := rand.New(rand.NewPCG(seed, 1))
 		var original, copied []string
-		paid := map[key]int64{}
+		ledger := paid{}
 		for n := range 2 + dice.IntN(5) {
 			account, amount := fmt.Sprint("north.c", n), 1+dice.Int64N(3)
 			was, now := reformatted(dice, seed)
-			paid[key{account, was}] = amount
+			ledger[key{account, was}] = amount
 			original, copied = append(original, fmt.Sprint(account, ",", was, ",", amount)), append(copied, fmt.Sprint(account, ",", now, ",", amount))
 		}
-		if err := judge(t, original, nil, Options{}); err != nil {
+		if err := fileOf(t, original...).asDeposits(nil); err != nil {
 			t.Fatalf("seed %d: the original %q gets %v", seed, original, err)
 		}
 		joined := slices.Concat(original, copied)
-		files := [][]string{joined, slices.Concat(copied, original), slices.Sorted(slices.Values(joined))}
-		if isNumber := seed%3 < 2; isNumber {
-			files = append(files, joined[:len(original)+1])
+		for _, lines := range [][]string{joined, slices.Concat(copied, original), slices.Sorted(slices.Values(joined)), joined[:len(original)+1]} {
+			if isPaidUnderTheTotalOf(original, lines) {
+				t.Fatalf("seed %d: %q is paid", seed, lines)
+			}
 		}
-		for _, lines := range files {
-			for _, ledger := range []map[key]int64{nil, paid} {
-				if err := judge(t, lines, ledger, Options{}); !namesALine.MatchString(fmt.Sprint(err)) {
-					t.Fatalf("seed %d: %q after %v gets %v", seed, lines, ledger, err)
-				}
-			}
-			if err := judge(t, lines, paid, Options{AllowLookalikes: true}); err != nil {
-				t.Fatalf("seed %d: %v", seed, err)
-			}
+		// A copy that has taken the place of its original leaves the total as it was.
+		mixed := slices.Concat(copied[:1], original[1:])
+		if f := fileOf(t, mixed...); f.asDeposits(ledger) == nil || f.asPayouts(ledger) == nil {
+			t.Fatalf("seed %d: %q is paid after %v", seed, mixed, ledger)
 		}
 	}
 }
 
-func TestOneRoundedLineBesideItsOriginalIsRefused(t *testing.T) {
-	for why, err := range map[string]error{
-		"it comes second":       refusal(t, nil, Options{}, 500, "7.12", "7.1"),
-		"the original is paid":  refusal(t, paid500("7.12"), Options{}, 500, "7.1", "7.12"),
-		"it is paid":            refusal(t, paid500("7.1"), Options{}, 500, "7.1", "7.12"),
-		"it has the same value": refusal(t, nil, Options{}, 500, "7.1", "7.10"),
-	} {
-		if err == nil {
-			t.Errorf("paid although %s", why)
+func TestAJoinedCopyOfAPaidTimeIsRefusedAlthoughItKeepsItsDate(t *testing.T) {
+	const was = "2027-03-12T22:05:40"
+	for _, now := range []string{"2027-03-12T10:05:40PM", "2027-03-12-2205", "2027-03-12T220540", "2027-03-12-22:06"} {
+		if isPaidUnderTheTotalOf(toAna(500, was), toAna(500, was, now)) {
+			t.Errorf("it is paid again as %s", now)
 		}
+	}
+}
+
+func TestAYearOfDaysIsNotPaidAgainWithDayAndMonthSwapped(t *testing.T) {
+	var days, swapped []string
+	ledger := paid{}
+	for day := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC); day.Year() == 2027; day = day.AddDate(0, 0, 1) {
+		days, swapped = append(days, day.Format("02.01.2006")), append(swapped, day.Format("1.2.06"))
+		ledger[key{"north.ana", days[len(days)-1]}] = 500
+	}
+	if isPaidUnderTheTotalOf(toAna(500, days...), toAna(500, slices.Concat(days, swapped)...)) || refusal(t, ledger, 500, swapped...) == nil {
+		t.Error("it is paid again")
 	}
 }
 
@@ -84,71 +85,40 @@ func TestANumberedBatchIsPaidInAnyOrderAndAfterAnyInterruption(t *testing.T) {
 		dice := rand.New(rand.NewPCG(seed, 2))
 		format := oneOf(dice, "7.%d", "2027.%d", "1000000000%02d", "2027010900%02d", "2027-01-09-%d", "2027-01-09T10:15:20.%03dZ")
 		var ids []string
-		paid := map[key]int64{}
+		ledger := paid{}
 		for _, n := range dice.Perm(2 + dice.IntN(40)) {
 			if ids = append(ids, fmt.Sprintf(format, n+1)); dice.IntN(3) == 0 {
-				paid[key{"north.ana", ids[len(ids)-1]}] = 500
+				ledger[key{"north.ana", ids[len(ids)-1]}] = 500
 			}
 		}
-		if err := refusal(t, paid, Options{}, 500, ids...); err != nil {
+		if err := refusal(t, ledger, 500, ids...); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
 }
 
-func TestTimesAreToldApartWithOrWithoutAFractionOfASecond(t *testing.T) {
-	times := []string{"2027-01-09T10:15:20Z", "2027-01-09T10:20:15.345Z", "2027-01-09T10:20:15.678Z", "2027-01-09T10:20:16.5Z"}
-	for _, was := range times {
-		for _, now := range times {
-			if err := refusal(t, paid500(was), Options{}, 500, now); err != nil {
-				t.Error(err)
-			}
-		}
-	}
-	for _, now := range []string{"2027-01-09T10:20:59", "2027-01-09T10:21:00", "2027-01-09T10:20:59.7", "2027-01-09", "20:59.7"} {
-		const was = "2027-01-09T10:20:59.678"
-		if refusal(t, paid500(was), Options{}, 500, now) == nil || refusal(t, nil, Options{}, 500, was, now) == nil {
-			t.Errorf("it is paid again as %s", now)
-		}
-	}
-}
-
-func TestACopyOfAPaidLineIsRefusedWhateverElseTheFileHas(t *testing.T) {
-	var others []string
-	for n := range 20 {
-		others = append(others, fmt.Sprintf("north.new%d,card-%[1]d,7", n), fmt.Sprintf("north.new%d,%[1]d,8", n))
-	}
-	copies := map[string]string{
-		"2027-03-12": "20270312", "2027-03-12T10:00:00": "46458.42", "12001": "12.001", "2027-03-12T10:20:45": "2027-03-12T10:21", "03-04-27": "04-03-27",
-	}
-	for seed := range uint64(48) {
-		was, now := reformatted(rand.New(rand.NewPCG(seed, 3)), seed)
-		copies[was] = now
-	}
-	for was, now := range copies {
-		lines := append([]string{"north.ana," + was + ",500", "north.ana," + now + ",500"}, others...)
-		if err := judge(t, lines, paid500(was), Options{}); !strings.HasPrefix(fmt.Sprint(err), "line 3:") {
-			t.Errorf("%s beside the paid %s gets %v", now, was, err)
-		}
-	}
-	if judge(t, append(others, "north.ana,2027-03-12,500", "north.ana,20270312,500"), nil, Options{}) == nil {
-		t.Error("a date is paid with its dashes and without")
-	}
-}
-
-func TestIdsThatOnlyStandCloseArePaid(t *testing.T) {
+func TestAnUntouchedFileCanBeFinishedAfterAnyInterruption(t *testing.T) {
 	for _, ids := range [][]string{
-		{"1", "1.1", "1.2"}, {"1", "1.1", "1.2", "2", "2.1", "2.2", "2.3"}, {"2027-01-09T10:20:58.250Z", "2027-01-09T10:20:59Z"},
+		{"01.01.2027", "02.01.2027", "01.02.2027", "02.02.2027"},
+		{"1", "1.1", "1.2", "2", "2.1", "2.2", "2.3"},
+		{"7.1", "7.10", "7.12"},
+		{"202701090010", "202701090011"},
+		{"1799494000100000000", "1799494000137000001"},
+		{"2027-1", "2027-1901"},
+		{"2027-01-09", "2027-01-09-2", "2027-01-09_2"},
+		{"2027-01-09T10:15:20Z", "2027-01-09T10:20:15.345Z", "2027-01-09T10:20:58.250Z", "2027-01-09T10:20:59Z"},
 	} {
-		paid := map[key]int64{}
-		for _, id := range ids {
-			if err := refusal(t, paid, Options{}, 500, ids...); err != nil {
-				t.Errorf("after %v: %v", paid, err)
+		f := fileOf(t, toAna(500, ids...)...)
+		for subset := range 1 << len(ids) {
+			ledger := paid{}
+			for i, id := range ids {
+				if subset>>i&1 == 1 {
+					ledger[key{"north.ana", id}] = 500
+				}
 			}
-			paid[key{"north.ana", id}] = 500
+			if err := cmp.Or(f.asDeposits(ledger), f.asPayouts(ledger), f.asResent(ledger)); err != nil {
+				t.Errorf("%v after %v: %v", ids, ledger, err)
+			}
 		}
-	}
-	if refusal(t, paid500("1.1"), Options{}, 500, "1", "1.1", "1.2") == nil {
-		t.Error("1.1 is paid again as 1")
 	}
 }

@@ -1,11 +1,11 @@
 package payments
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"math"
+	"slices"
 
 	"github.com/kestrel-odds/homeward/client"
 )
@@ -17,23 +17,18 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 		return err
 	}
 	bettors, strangers := map[string]bool{}, f.fundedAccounts()
-	var others []payment // The payouts that are not in the file.
+	var doubts Doubts
 	for r, err := range c.RecordsBackward(ctx, f.market, head.Position) {
 		switch {
 		case err != nil:
 			return err
 		case r.Kind == client.KindPayout:
-			p := payment{key{r.Account, r.RequestId}, r.Amount}
-			if _, inFile := f.byKey[p.key]; inFile {
-				if err := f.notePaid(p, r); err != nil {
-					return err
-				}
-			} else if r.Outcome == client.Accepted && (isValue(p.account) || isValue(p.requestID) || f.checkLastAgainst(p) != nil) {
-				others = append(others, p)
+			if err := f.notePayout(&doubts, payment{key{r.Account, r.RequestId}, r.Amount}, r); err != nil {
+				return err
 			}
 		case r.Outcome != client.Accepted:
 		case r.Kind == client.KindBet:
-			if mayBeSaved(r.Account) || strings.HasPrefix(r.Account, f.last().account) {
+			if MayBeSaved(r.Account) {
 				bettors[r.Account] = true
 			}
 			delete(strangers, r.Account) // It has paid for a bet, so it exists.
@@ -42,17 +37,41 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 		}
 		report(Progress{Checking: true, Done: int(head.Position - r.Position + 1), Total: int(head.Position)})
 	}
-	search := f.findRepeats(bettors)
-	for _, p := range others {
-		search.compare(p)
-	}
-	if err := cmp.Or(search.checkBettors(), f.checkLastAccount(bettors), search.err()); err != nil {
+	if err := f.checkDoubts(&doubts, bettors); err != nil {
 		return err
 	}
 	if err := f.checkEscrow(head); err != nil {
 		return err
 	}
 	return checkAccounts(ctx, c, strangers)
+}
+
+// notePayout takes one of the market's payouts. Any new line could be an unlisted one under other names, so no spelling matters.
+func (f *Payouts) notePayout(doubts *Doubts, p payment, d decision) error {
+	if _, listed := f.byKey[p.key]; listed {
+		return f.notePaid(p, d)
+	} else if d.GetOutcome() == client.Accepted {
+		doubts.add(anyNewLine, p.amount, "%s has paid %v, which the file does not list", f.market, p)
+	}
+	return nil
+}
+
+// anyNewLine is the subject of a doubt that is about no line in particular.
+var anyNewLine = &row{line: math.MaxInt32}
+
+// checkDoubts must wait until every payout has been noted.
+func (f *Payouts) checkDoubts(doubts *Doubts, bettors map[string]bool) error {
+	first := slices.IndexFunc(f.rows, func(r row) bool { return !r.paid })
+	if first < 0 {
+		return nil
+	}
+	saved := f.savedRows()
+	doubts.noteStrangers(saved, bettors)
+	doubts.noteRounded(saved)
+	if err := doubts.Err(f.Others); err != nil {
+		return fmt.Errorf("line %d is the first that has not been paid, but %w", f.rows[first].line, err)
+	}
+	return nil
 }
 
 func (f *Payouts) unpaid(yield func(row) bool) {

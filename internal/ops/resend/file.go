@@ -30,8 +30,8 @@ var table = input.Table{Columns: strings.Split(Header, ","), Optional: []string{
 
 // File is requests that were answered as accepted. The zero value has none.
 type File struct {
-	// AllowLookalikes sends even the lines whose request ids a spreadsheet may have changed.
-	AllowLookalikes bool
+	// Others is the sum of the requests that the file does not explain, and that the operator vouches for: see [payments.Doubts].
+	Others int64
 
 	byKind  map[string][]client.Request
 	lines   map[client.Key]int

@@ -3,7 +3,6 @@ package resend
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -31,12 +30,13 @@ func bookOf(key client.Key) book {
 func (s *sender) findLookalikes(ctx context.Context) error {
 	inDoubt := map[book][]client.Key{}
 	for key := range s.lines {
-		if !s.AllowLookalikes && (payments.MayBeSaved(key.RequestID) || payments.MayBeSaved(key.Account)) {
+		if payments.MayBeSaved(key.RequestID) || payments.MayBeSaved(key.Account) {
 			inDoubt[bookOf(key)] = append(inDoubt[bookOf(key)], key)
 		}
 	}
 	var mu sync.Mutex
-	var refusals []error
+	var doubts payments.Doubts
+	anyNew := false
 	byKind := map[string][]payments.Line{} // Each of the file's kinds may have come from another system.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(booksAtOnce)
@@ -49,22 +49,22 @@ func (s *sender) findLookalikes(ctx context.Context) error {
 			mu.Lock()
 			defer mu.Unlock()
 			for kind, lines := range s.linesOf(keys, held) {
-				refusals = append(refusals, payments.CheckRepeats(lines, held.ofKind(kind), held.bettors))
+				doubts.Compare(lines, s.unlisted(held, kind), held.bettors)
 				for _, l := range lines {
 					byKind[s.kinds[l.Number]] = append(byKind[s.kinds[l.Number]], l)
+					anyNew = anyNew || !l.Made
 				}
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); err != nil || !anyNew {
 		return err
 	}
 	for _, lines := range byKind {
-		slices.SortFunc(lines, func(a, b payments.Line) int { return a.Number - b.Number })
-		refusals = append(refusals, payments.CheckLost(lines))
+		doubts.NoteLost(lines)
 	}
-	return errors.Join(refusals...)
+	return doubts.Err(s.Others)
 }
 
 func (f *File) linesOf(keys []client.Key, held contents) map[pb.RecordKind][]payments.Line {
@@ -82,9 +82,10 @@ type contents struct {
 	bettors map[string]bool
 }
 
-func (c contents) ofKind(kind pb.RecordKind) (lines []payments.Line) {
-	for key, amount := range c.amounts {
-		if key.Kind == kind {
+// unlisted returns a book's requests of one kind that no line accounts for.
+func (f *File) unlisted(held contents, kind pb.RecordKind) (lines []payments.Line) {
+	for key, amount := range held.amounts {
+		if _, listed := f.lines[key]; key.Kind == kind && !listed {
 			lines = append(lines, payments.Line{Account: key.Account, RequestID: key.RequestID, Amount: amount})
 		}
 	}

@@ -2,9 +2,11 @@ package funds
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,10 +15,22 @@ import (
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
-func (b *bank) file(text string) string {
+// bareFile returns the path of a file of payments.
+func (b *bank) bareFile(text string) string {
 	path := filepath.Join(b.t.TempDir(), "payments.csv")
 	harness.Must(b.t, os.WriteFile(path, []byte("\ufeffAccount;Request ID;Amount\r\n"+text), 0o600))
 	return path
+}
+
+// file returns the path of a file of payments, and the --total that an honest maker would give for it.
+func (b *bank) file(text string) string {
+	total := 0
+	for _, line := range strings.Fields(text) {
+		amount, err := strconv.Atoi(line[strings.LastIndex(line, ";")+1:])
+		harness.Must(b.t, err)
+		total += amount
+	}
+	return fmt.Sprint(b.bareFile(text), " --total ", total)
 }
 
 func TestACashiersDay(t *testing.T) {
@@ -52,12 +66,12 @@ func TestACashiersDay(t *testing.T) {
 	b.command(succeeds, "account reopen north.ana --account-version 2")
 	b.command(succeeds, "account withdraw north.ana 600 --request-id bank")
 	b.command(succeeds, "account exclude north.anna", "did not exist until this request")
-	b.command(fails, "market payout north.final --file "+b.file("north.anna;win;100\r\n"), "nothing was sent", "no account north.anna")
+	b.command(fails, "market payout north.final --file "+b.file("north.anna;win;100\r\n")+" --others 900", "nothing was sent", "no account north.anna")
 	for _, used := range []string{"south.bo;late;5", "north.ana;bank;600"} {
 		b.command(fails, "account deposit --file "+b.file("north.anna;card;5\r\n"+used), "nothing was sent", "line 3")
 	}
-	b.command(fails, "account deposit --total 50 --file "+b.file("north.anna;card;5"), "nothing was sent", "cut off")
-	b.command(succeeds, "account deposit --total 50 --file "+b.file("north.anna;card;50"), "opened 1 account")
+	b.command(fails, "account deposit --total 50 --file "+b.bareFile("north.anna;card;5"), "nothing was sent", "cut off")
+	b.command(succeeds, "account deposit --total 50 --file "+b.bareFile("north.anna;card;50"), "opened 1 account")
 }
 
 func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
@@ -71,16 +85,36 @@ func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
 		}
 		original := file("007", "8", "1.10", "123456789012345678")
 		b.command(succeeds, original)
-		for _, changed := range []string{"7", "0008", "8.0", "1.1", "123456789012345000", "01-Oct"} {
-			b.command(fails, file("new", changed), "nothing was sent", "line 3", changed, "spreadsheet")
+		b.command(succeeds, pay+" north.ana 10 --request-id okt-1")
+		for _, changed := range []string{"7", "0008", "8.0", "1.1", "123456789012345000", "01-Oct", "01-okt"} {
+			b.command(fails, file(changed, "new"), "nothing was sent", "line 2", "under okt-1", "spreadsheet")
 		}
-		b.command(fails, file("007", "07", "9"), "nothing was sent", "line 3", "under 007")
-		b.command(succeeds, file("007", "07", "9")+" --allow-lookalikes")
-		b.command(succeeds, pay+" north.ana 10 --request-id 7")
-		b.command(succeeds, file("7", "70"))
-		b.command(succeeds, file("070")+" --allow-lookalikes")
+		b.command(succeeds, original)
+		b.command(fails, file("007", "8", "1.1", "123456789012345678")+" --others 10", "nothing was sent", "line 4", "under 1.10", "give --others 20")
+		longer := file("007", "8", "1.10", "123456789012345678", "9")
+		b.command(fails, longer, "nothing was sent", "line 6", "under okt-1", "give --others 10")
+		b.command(fails, longer+" --others 20", "nothing was sent")
+		for range 2 {
+			b.command(succeeds, longer+" --others 10")
+		}
 	}
-	b.command(succeeds, "account read north.ana", "balance 180")
+	b.command(succeeds, "account read north.ana", "balance 120")
+}
+
+func TestAFileIsPaidOnlyUnderItsMakersTotal(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.create("north.final")
+	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 9000})
+	b.accept(bet("north.final", "north.ana", "b", 9000))
+	const whole = "north.ana;win-1;2500\r\n"
+	for _, pay := range []string{"account deposit --file ", "market payout north.final --file "} {
+		for _, damaged := range []string{strings.TrimSuffix(whole, "00\r\n"), whole + "north.ana;01-win;2500\r\n"} {
+			b.command(fails, pay+b.bareFile(damaged), "nothing was sent", "give --total")
+			b.command(fails, pay+b.bareFile(damaged)+" --total 2500", "nothing was sent", "its maker")
+		}
+		b.command(succeeds, pay+b.bareFile(whole)+" --total 2500")
+	}
+	b.awaitBalance("north.ana", 5000)
 }
 
 func TestMoneyComesBackOnlyOnceAndOnlyToItsOwner(t *testing.T) {

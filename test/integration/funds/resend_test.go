@@ -181,17 +181,17 @@ func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 	b.accept(client.AccountChange{Account: "north.bo", RequestID: "007", Status: client.AccountExcluded})
 	b.accept(client.AccountChange{Account: "north.cy", RequestID: "007", Status: client.AccountFrozen})
 	b.accept(client.StatusChange{Market: "north.m", RequestID: "007", Status: client.Suspended})
-	const sound = everyColumn + "deposit,,north.ana,3-10,100,,\nclose,north.m,,end,,,\n"
+	const sound = everyColumn + "deposit,,north.ana,3-9,100,,\nclose,north.m,,end,,,\n"
 	for lines, want := range map[string]string{
-		"deposit,,north.ana,1234567890123450000,5,,":           "only zeros after 15 digits",
-		"deposit,,north.ana,12-Jun,5,,":                        "how a spreadsheet writes",
-		"deposit,,north.ana,8,5,,\ndeposit,,north.ana,008,5,,": "under 008",
-		"payout,north.m,123,win,5,,":                           "but 00123 has",
-		"payout,north.m,2027-03-12,win,5,,":                    "but 3-12 has",
-		"release,north.m,123,r,5,b,lapsed":                     "but 00123 has",
-		"exclude,,north.bo,7,,,":                               "under 007",
-		"freeze,,north.cy,7,,,":                                "under 007",
-		"suspend,north.m,,7,,,":                                "under 007",
+		"deposit,,north.ana,1234567890123450000,5,,": "only zeros after 15 digits",
+		"deposit,,north.ana,12-Jun,5,,":              "how a spreadsheet writes",
+		"deposit,,north.bo,7,5,,":                    "under 007",
+		"payout,north.m,123,win,5,,":                 "but 00123 has",
+		"payout,north.m,2027-03-12,win,5,,":          "but 3-12 has",
+		"release,north.m,123,r,5,b,lapsed":           "but 00123 has",
+		"exclude,,north.bo,7,,,":                     "under 007",
+		"freeze,,north.cy,7,,,":                      "under 007",
+		"suspend,north.m,,7,,,":                      "under 007",
 	} {
 		b.command(fails, b.resend(sound+lines+"\n"), "line 4", want)
 	}
@@ -203,6 +203,12 @@ func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 		t.Errorf("the refusals left %v", a)
 	}
 	b.command(succeeds, b.resend(sound+"payout,north.m,00123,win,5,,\nexclude,,north.bo,007,,,\nsuspend,north.m,,007,,,\ndeposit,,north.ana,1234567890123456789,5,,\n"))
+	b.awaitBalance("north.ana", 105)
+
+	const nextDay = everyColumn + "deposit,,north.ana,3-10,100,,\n"
+	b.command(fails, b.resend(nextDay), "line 2", "under 3-9", "give --others 105")
+	b.command(fails, b.resend(nextDay)+" --others 100")
+	b.command(succeeds, b.resend(nextDay)+" --others 105")
 	b.awaitBalance("north.ana", 205)
 }
 
