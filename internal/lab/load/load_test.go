@@ -228,13 +228,17 @@ func TestAnInterruptedLoadKeepsWhatItSent(t *testing.T) {
 	if _, err := prepare(t, interrupt, Options{Source: Peak(time.Hour).Scaled(0.01)}).Run(ctx, h); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
+	unanswered := map[history.Key]bool{}
 	for e := range h.All() {
 		if e.Result == history.Unanswered {
-			arrived.Delete(e.Key)
+			unanswered[e.Key] = true
 		}
 	}
+	// The gateways may still be reading what was sent, so arrived can grow while we look.
 	for key := range arrived.Range {
-		t.Errorf("%v was sent, and is not in the history as unanswered", key)
+		if !unanswered[key.(history.Key)] {
+			t.Errorf("%v was sent, and is not in the history as unanswered", key)
+		}
 	}
 }
 
