@@ -58,7 +58,7 @@ Added 2027-01-09. Five manual steps guarded the money of a lost withdrawal, and 
 
 At first the hold left funded bets undecided. Their retries could then have been accepted an hour later, at old odds, so it rejects them as a halt does.
 
-`books resend` refuses a request id that a spreadsheet may have made of one in the ledger, unless it is given `--allow-lookalikes`. `books check` names single requests only during the hold or with `--keys`, because that reads history, and the check is run every few minutes.
+`books resend` refuses a request id that a spreadsheet may have made of one in the ledger, unless [`--others`](repeats-in-files.md) vouches for it. `books check` names single requests only during the hold or with `--keys`, because that reads history, and the check is run every few minutes.
 
 ## Why a loss can leave a debt
 An account's shard loses a deposit of 100 and the debit that spent it, while the market's shard keeps the accepted bet. Either the account is 100 short, or a bet whose record survived, and which may have been matched, gets another answer.

@@ -44,11 +44,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
 - [A replaced machine of the last release is believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
-- [A joined copy that keeps its ISO date is paid again](a-joined-copy-keeps-its-iso-date.md)
 - [A short start of a second machine in an outage stops every shard](a-deaf-machine-stops-every-shard.md)
 - [A node of the last release stays refused after a spare has run](a-sound-old-node-stays-refused.md)
-- [An interrupted file of daily payments is refused](a-file-of-dates-cannot-be-finished.md)
-- [A half-paid file for one account is slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
 - [A salvage calls entries gone that its backup has](a-salvage-calls-gone-what-its-backup-has.md)
 - [`status` can go on advising a salvage](status-advises-a-salvage-for-ever.md)
 - [A shard has not settled 10 s after the last fault](a-shard-has-not-settled-after-its-faults.md)
@@ -108,7 +105,9 @@ These, and all below, are mended.
 - [A reopen of one prefix ended an older command's suspension of another](a-reopen-guesses-a-prefix.md)
 - [A list with an amended market was half made, and an old node took a check for a creation](lists-of-markets.md)
 - [A refused halt gave the wrong reason, or said that it had recorded nothing](a-halt-misreports-its-refusal.md)
+- [A cut file paid 25 for 2500, and `okt-1` was paid again as `01-okt`](a-cut-amount-is-paid.md)
 - [A file that joined an original and its reformatted copy paid twice](a-joined-file-pays-twice.md)
+- [A joined copy that keeps its ISO date is paid again](a-joined-copy-keeps-its-iso-date.md)
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
 - [`books resend` took a blanket suspension for a listed one](resend-takes-a-blanket-for-a-suspension.md)
@@ -548,6 +547,8 @@ These, and all below, are mended.
 - [During a halt, the console shows the sign that bets go on](a-halt-is-only-a-warning.md)
 - [`/readyz` says 200 at a node that can get no bet answered](ready-while-no-bet-is-taken.md)
 - [Files that no spreadsheet had touched were refused](untouched-files-are-refused.md)
+- [An interrupted file of daily payments is refused](a-file-of-dates-cannot-be-finished.md)
+- [A half-paid file for one account is slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
 - [`books check` named no rebuilt record](books-check-names-no-rebuilt-record.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 - [`status` said "safe" and "every copy" for want of bad news](safe-for-want-of-bad-news.md)
