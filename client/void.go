@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
@@ -13,7 +15,7 @@ import (
 // ErrPaidOut means that a market cannot be voided, because it has an accepted payout.
 var ErrPaidOut = errors.New("the market has been paid out")
 
-// Voided counts what one call of [Client.VoidMarket] has given back.
+// Voided counts what one call of [Client.VoidMarket] has given back. Calls that run at the same time may count the same bets.
 type Voided struct {
 	Bets   int
 	Amount int64
@@ -23,7 +25,8 @@ type Voided struct {
 // VoidMarket closes a market, and releases all that is left of every bet. If it returns nil, the
 // escrow is zero, and every funded account has its money.
 // An error after it has begun is an [*InDoubtError]. After that or a crash it is safe to call again, and even at the same time:
-// the ledger gives no bet back more than its liability.
+// the ledger gives no bet back more than its liability. Each release's request id follows from its bet's,
+// so a void that is made again after a salvage or a restore repeats the keys that a wallet has already credited.
 //
 // A market is either voided or paid out. If a payout was accepted first, the error is [ErrPaidOut],
 // and no bet has been released. If that payout raced this call, which may so have closed the market,
@@ -42,31 +45,49 @@ func (c *Client) VoidMarket(ctx context.Context, market string, progress func(Vo
 
 // voidMarket also reports whether it has closed the market, or sent any release.
 func (c *Client) voidMarket(ctx context.Context, market string, voided *Voided, progress func(Voided)) (begun bool, err error) {
-	for {
+	for ids := (voidIDs{}); ; {
 		head, closed, err := c.closeUnlessPaidOut(ctx, market)
 		if begun = begun || closed; err != nil {
 			return begun, err
 		}
 		voided.Escrow, begun = max(voided.Escrow, head.Escrow), true
-		if overtaken, err := c.releaseAll(ctx, market, head.Position, voided, progress); err != nil || !overtaken {
+		if again, err := c.releaseAll(ctx, market, head.Position, ids, voided, progress); err != nil || !again {
 			return begun, err
 		}
 	}
 }
 
-// releaseAll makes one pass over a closed market, after which no bet has anything left. It was overtaken if
-// somebody else released one meanwhile. That money may still be on its way, so it takes one more pass to wait for it.
-func (c *Client) releaseAll(ctx context.Context, market string, position uint64, voided *Voided, progress func(Voided)) (overtaken bool, err error) {
+// betKey names a bet within its market.
+type betKey struct{ account, requestID string }
+
+// voidIDs makes the request ids of a void's releases. It counts, for each bet, those that something else has
+// used up. Otherwise anybody who had resolved one would have blocked the void for ever.
+type voidIDs map[betKey]int
+
+// of uses a hash, since the bet's own request id may be as long as any can be. It must never change.
+func (usedUp voidIDs) of(bet betKey) string {
+	hash := sha256.Sum256([]byte(bet.requestID))
+	return fmt.Sprintf("void:%x:%d", hash[:12], usedUp[bet])
+}
+
+// releaseAll makes one pass over a market that was closed by a position. It takes another if a request id was used up, or
+// if somebody else released a funded bet meanwhile. That money may still be on its way, and the next pass waits for it.
+func (c *Client) releaseAll(ctx context.Context, market string, position uint64, ids voidIDs, voided *Voided, progress func(Voided)) (again bool, err error) {
 	var readErr error
-	err = c.SendAll(ctx, c.releasesToVoid(ctx, market, position, &readErr), func(request Request, r Result) error {
-		_, madeBefore := request.(Resolve)
+	err = c.SendAll(ctx, c.releasesToVoid(ctx, market, position, maps.Clone(ids), &readErr), func(request Request, r Result) error {
+		release, isNew := request.(Release)
+		refusedEarlier := r.Err == nil && r.Receipt.Outcome != Accepted && (r.Receipt.Outcome == Aborted || r.Receipt.Position <= position)
 		switch {
-		case r.Err != nil || madeBefore:
+		case isNew && (refusedEarlier || errors.Is(r.Err, ErrConflict)):
+			ids[betKey{release.Account, release.BetRequestID}]++
+			again = true
+			return nil
+		case r.Err != nil || !isNew:
 			return r.Err
 		case r.Receipt.Reason == v1.Reason_REASON_MARKET_PAID_OUT:
 			return ErrPaidOut
 		case r.Receipt.Reason == v1.Reason_REASON_OVER_RELEASE:
-			overtaken = overtaken || Funded(request.key().Account)
+			again = again || Funded(request.key().Account)
 			return nil
 		case r.Receipt.Outcome != Accepted:
 			return fmt.Errorf("the release at position %d was not accepted: %v", r.Receipt.Position, r.Receipt.Reason)
@@ -78,7 +99,7 @@ func (c *Client) releaseAll(ctx context.Context, market string, position uint64,
 		}
 		return nil
 	})
-	return overtaken, cmp.Or(err, readErr)
+	return again, cmp.Or(err, readErr)
 }
 
 // releasesToVoid yields a release for each bet that has any liability left. Meanwhile it holds
@@ -86,13 +107,9 @@ func (c *Client) releaseAll(ctx context.Context, market string, position uint64,
 //
 // It also yields a resolve of each earlier release to a funded account. The record shows only that the money
 // has left the market, and the resolve is answered once the account has it.
-//
-// Each call has new request ids. That is safe, since a second release of all that is left finds nothing.
-// With fixed ids, anybody who had resolved one of them would have blocked the void for ever.
-func (c *Client) releasesToVoid(ctx context.Context, market string, position uint64, readErr *error) iter.Seq[Request] {
+func (c *Client) releasesToVoid(ctx context.Context, market string, position uint64, ids voidIDs, readErr *error) iter.Seq[Request] {
 	return func(yield func(Request) bool) {
-		type betKey struct{ account, requestID string }
-		run, spent := NewRequestID(), map[betKey]bool{}
+		spent := map[betKey]bool{}
 		for r, err := range c.RecordsBackward(ctx, market, position) {
 			switch {
 			case err != nil:
@@ -109,7 +126,7 @@ func (c *Client) releasesToVoid(ctx context.Context, market string, position uin
 			case spent[betKey{r.Account, r.RequestId}]:
 				delete(spent, betKey{r.Account, r.RequestId})
 			default:
-				id := fmt.Sprintf("void:%s:%d", run, r.Position)
+				id := ids.of(betKey{r.Account, r.RequestId})
 				if !yield(Release{Market: market, Account: r.Account, RequestID: id, BetRequestID: r.RequestId, Cause: Void, All: true, WholeMarket: true}) {
 					return
 				}
