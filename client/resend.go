@@ -18,5 +18,6 @@ func (c *Client) ResendWithdrawal(ctx context.Context, withdrawal Withdrawal) (E
 }
 
 // ResumeFunds ends the hold that follows a salvage or a restore, so that money can be staked and withdrawn again. Call it
-// only once all that was lost has been sent again: homeward books resend does both. It is safe to repeat, and needs the role admin.
+// only once all that was lost has been sent again, and the accounts which that stopped have nothing held: homeward books resend
+// does all of this. It is safe to repeat, and needs the role admin.
 func (c *Client) ResumeFunds(ctx context.Context) error { return c.await(ctx, resumeFunds{}).Err }

@@ -59,7 +59,7 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 		return Result{Receipt: Receipt{Record: m.GetRecord()}, Err: err}
 	case StatusChange:
 		m, err := unary(ctx, s.markets.SetMarketStatus, &v1.SetMarketStatusRequest{
-			Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion,
+			Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion, Blanket: r.Blanket,
 		})
 		return Result{Receipt: Receipt{m.GetRecord(), m.GetDurableIn()}, Err: err}
 	case amendment:

@@ -17,6 +17,7 @@ type Table struct {
 	Columns  []string // The header must have these,
 	Optional []string // and may have these.
 	Figure   string   // The one of Columns that holds a number, which tells a row from a title or a note.
+	Kinds    []string // If some rows have no number, each row has one of these words as a field, in any case.
 	// Unended, unless it is nil, is told if the file ends in one of Columns, with no line end to show that the field is whole.
 	Unended func(column string)
 }
@@ -69,10 +70,12 @@ type header struct {
 	places    []int // Of the table's columns,
 	optional  []int // of its optional ones, or -1,
 	figure    int   // and of its figure.
+	kinds     []string
 }
 
 func (t Table) findHeader(text []byte) (h header, err error) {
 	var above []string
+	h.kinds = t.Kinds
 	for line := range bytes.Lines(text) {
 		if h.line, h.end = h.line+1, h.end+len(line); h.line > maxTitleLines {
 			break
@@ -120,7 +123,7 @@ func (h header) joinsRows(field string, place int) bool {
 	if strings.Count(field, separator) < h.named-1 { // Too few for a whole row, so look only for a short one between the ends.
 		lines, fewest = lines[1:len(lines)-1], len(h.places)
 	}
-	return slices.ContainsFunc(lines, func(line string) bool { return h.hasFigure(line, fewest) })
+	return slices.ContainsFunc(lines, func(line string) bool { return h.hasFigure(line, fewest) || h.hasKind(line) })
 }
 
 // checkTitle refuses a row above the header, where sorting a sheet may have put it. Skipping it would lose it.
@@ -132,7 +135,7 @@ func (h header) checkTitle(lines []string) error {
 		if fields == nil { // It may be part of a row whose note has a line break.
 			fewest = 1
 		}
-		if !lacksField || h.hasFigure(line, fewest) {
+		if !lacksField || h.hasFigure(line, fewest) || h.hasKind(line) {
 			return fmt.Errorf("line %d: it looks like a row, but the header is on line %d: put the header first", i+1, h.line)
 		}
 	}
@@ -149,6 +152,18 @@ func (h header) hasFigure(line string, fewest int) bool {
 		}
 		return strings.ContainsAny(fields[place], digits) && strings.Trim(fields[place], digits+".,\" \t\n") == ""
 	})
+}
+
+// hasKind reports whether a line, whose quotes cannot be trusted, has a kind of row as one field, and anything in another.
+func (h header) hasKind(line string) bool {
+	filled, found := 0, false
+	for field := range strings.SplitSeq(line, string(h.separator)) {
+		if field = strings.Trim(field, "\" \t\n"); field != "" {
+			filled++
+			found = found || slices.Contains(h.kinds, strings.ToLower(field))
+		}
+	}
+	return found && filled > 1
 }
 
 const digits = "0123456789"

@@ -14,7 +14,7 @@ import (
 
 func newBooksResend() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "resend (FILE | --nothing)",
+		Use:   "resend (FILE --lines N | --nothing)",
 		Short: "After a salvage or a restore, send again what was lost, and let money move",
 		Long: `After a salvage or a restore, nothing is staked or withdrawn until this has succeeded. It
 sends the file's requests in a safe order, and ends the halt and then the hold on funds.
@@ -23,19 +23,26 @@ None that survived is made twice, and it is safe to run again. It needs the role
 List all that your own records have as accepted, from a little before the loss, under its
 first request ids. The file is CSV, with the columns ` + resend.Header + `.
 A kind is ` + resend.Kinds + `.
-A release needs the columns bet_request_id and cause, and no amount if it asked for all.`,
-		Example: `  homeward books resend since-noon.csv
+A release needs the columns bet_request_id and cause, and no amount if it asked for all.
+Take --lines from whatever made the file. A count of the file itself proves nothing.`,
+		Example: `  homeward books resend since-noon.csv --lines 6
   homeward books resend --nothing`,
 		Args: wantArgs(0, 1),
 	}
 	target := addClusterFlags(cmd)
 	nothing := cmd.Flags().Bool("nothing", false, "say that no such request was lost")
 	others := addOthersFlag(cmd)
+	lines := cmd.Flags().Int("lines", 0, "how many requests the file's maker put in it, without the header (required with a file)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *nothing == (len(args) > 0) {
 			return errors.New("give a file of the requests that may have been lost, or --nothing if there are none")
 		}
-		file, err := readResent(args)
+		if *nothing && *lines != 0 {
+			return errors.New("--lines counts the requests in a file: give the file, in place of --nothing")
+		} else if !*nothing && *lines <= 0 {
+			return errors.New("nothing was sent: give --lines, with the number of requests that the file's maker put in it, since nothing else can show that it has lost some")
+		}
+		file, err := readResent(args, *lines)
 		if err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
@@ -63,7 +70,7 @@ A release needs the columns bet_request_id and cause, and no amount if it asked 
 	return cmd
 }
 
-func readResent(args []string) (*resend.File, error) {
+func readResent(args []string, lines int) (*resend.File, error) {
 	if len(args) == 0 {
 		return new(resend.File), nil
 	}
@@ -72,7 +79,7 @@ func readResent(args []string) (*resend.File, error) {
 		return nil, err
 	}
 	defer source.Close()
-	file, err := resend.Read(source)
+	file, err := resend.Read(source, lines)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", args[0], err)
 	}

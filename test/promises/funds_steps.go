@@ -134,7 +134,7 @@ func (s *fundsStory) confirmReceipts(c *customer, sent Tick) {
 	}
 }
 
-// writeReceipts lists them all in no order, whether they were lost or not, and returns the file's path.
+// writeReceipts lists them all in no order, whether they were lost or not, and returns the command's arguments.
 func (s *fundsStory) writeReceipts() string {
 	var lines []string
 	for _, c := range s.customers {
@@ -162,7 +162,7 @@ func (s *fundsStory) writeReceipts() string {
 	rand.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
 	path := filepath.Join(s.work, "receipts.csv")
 	must(os.WriteFile(path, []byte("kind,market,account,request_id,amount,bet_request_id,cause\n"+strings.Join(lines, "")), 0o644))
-	return path
+	return fmt.Sprintf("%s --lines %d", path, len(lines))
 }
 
 func (s *fundsStory) standingOf(c *customer) *pb.ReadAccountResponse {

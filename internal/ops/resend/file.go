@@ -26,7 +26,13 @@ const (
 	Kinds = "close, void, suspend, exclude, freeze, deposit, release, payout or withdrawal"
 )
 
-var table = input.Table{Columns: strings.Split(Header, ","), Optional: []string{"bet_request_id", "cause", "outcome"}, Figure: "amount"}
+var table = input.Table{
+	Columns: strings.Split(Header, ","), Optional: []string{"bet_request_id", "cause", "outcome"}, Figure: "amount",
+	Kinds: strings.Split(strings.Replace(Kinds, " or ", ", ", 1), ", "),
+}
+
+// prefixSuspension begins the request id of each suspension that homeward market suspend --prefix makes.
+const prefixSuspension = "prefix:"
 
 // File is requests that were answered as accepted. The zero value has none.
 type File struct {
@@ -43,7 +49,10 @@ type File struct {
 type row struct{ kind, market, account, requestID, amount, bet, cause, outcome string }
 
 // Read reads a file as a spreadsheet saves it, and holds it in memory. An error names its line.
-func Read(from io.Reader) (*File, error) {
+//
+// listed is how many requests the file's maker put in it. Nothing in a file shows that it has lost whole lines, and each may have
+// been an exclusion or a withdrawal. The error does not give the number that was found, which would only be copied.
+func Read(from io.Reader, listed int) (*File, error) {
 	text, err := io.ReadAll(input.NewReader(from))
 	if err != nil {
 		return nil, err
@@ -69,8 +78,12 @@ func Read(from io.Reader) (*File, error) {
 	case err != nil:
 	case len(f.lines) == 0:
 		err = errors.New("it has no request below its header: if nothing was lost, give --nothing")
-	case !bytes.ContainsAny(text[len(text)-1:], "\r\n"): // No total catches a cut here.
+	case !bytes.ContainsAny(text[len(text)-1:], "\r\n"): // No count catches a cut here.
 		err = fmt.Errorf("line %d: the file has no last line end, so it may be cut off: check that, and end the line", last)
+	case len(f.lines) < listed:
+		err = fmt.Errorf("it has fewer requests than the %d of --lines, which does not count the header: it may be cut off or filtered, so get it again from its maker", listed)
+	case len(f.lines) > listed:
+		err = fmt.Errorf("it has more requests than the %d of --lines: count those that you have added, or get it again from its maker", listed)
 	}
 	return f, err
 }
@@ -96,7 +109,8 @@ func (r row) parse() (request client.Request, err error) {
 		request = client.StatusChange{Market: r.market, RequestID: r.requestID, Status: client.Closed}
 	case "suspend":
 		check.Op, check.Status = ledger.SetStatus, ledger.Suspended
-		request = client.StatusChange{Market: r.market, RequestID: r.requestID, Status: client.Suspended}
+		// Without its blanket mark, the reopen of its prefix would leave the market suspended.
+		request = client.StatusChange{Market: r.market, RequestID: r.requestID, Status: client.Suspended, Blanket: strings.HasPrefix(r.requestID, prefixSuspension)}
 	case "exclude":
 		check.Op, check.Status = ledger.SetAccountStatus, ledger.Excluded
 		request = client.AccountChange{Account: r.account, RequestID: r.requestID, Status: client.AccountExcluded}

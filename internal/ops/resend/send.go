@@ -13,6 +13,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/ops/books"
 )
 
 // withdrawalsAtOnce is low because each is a call of its own.
@@ -42,6 +43,7 @@ func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool
 		send("payout"),
 		s.withdraw,     // It may need all the money above.
 		send("freeze"), // It would have had a withdrawal rejected for good.
+		s.awaitDebits,
 		c.ResumeFunds,
 	} {
 		if err := errors.Join(step(ctx), s.err()); err != nil {
@@ -91,6 +93,19 @@ func (s *sender) checkHold(ctx context.Context) error {
 	return err
 }
 
+// awaitDebits waits until every bet that has been paid for has its record, which during the hold is a refusal.
+//
+// Only a bet's debit looks at its account's status, and only its market looks at the hold. So a bet that was debited before
+// an exclusion or a freeze came back would get past both, if it reached its market after the hold. No such debit is made from now
+// on, and the books balance only once each that was open has been refunded.
+func (s *sender) awaitDebits(ctx context.Context) error {
+	report, err := books.Check(ctx, s.client, nil)
+	if err == nil && len(report.Gaps) > 0 {
+		err = errors.New("a transfer is in doubt, and may be the stake of an account that has been stopped since: see homeward books check")
+	}
+	return err
+}
+
 func isFrozen(account string) error {
 	return fmt.Errorf("%s is frozen: end that with homeward account reopen, and add a freeze with a new request id if it should stay so", account)
 }
@@ -134,19 +149,29 @@ func (s *sender) send(ctx context.Context, requests []client.Request) error {
 	})
 }
 
-// judgeConflict excuses a change of status that survived, and differs only in having named a version.
+// judgeConflict excuses a request that survived, and differs from its line only in what no line can say: the version that
+// it named, a suspension's blanket mark, or that a release asked for all that was left, or was part of a void.
 func (s *sender) judgeConflict(ctx context.Context, request client.Request, conflict error) error {
 	switch change := request.(type) {
 	case client.AccountChange:
 		if e, err := s.client.GetEntry(ctx, change.Key()); err != nil || e.Outcome == client.Accepted && e.Status == change.Status && !isReopen(e) {
 			return err
 		}
+	case client.Release:
+		r, err := s.client.GetBet(ctx, change.Key())
+		if err != nil {
+			return err
+		}
+		sameMoney := r.Amount == change.Amount || change.All && r.Remaining == 0
+		if r.Outcome == client.Accepted && sameMoney && r.BetRequestId == change.BetRequestID && r.Cause == change.Cause {
+			return nil
+		}
 	case client.StatusChange:
 		r, err := s.client.ResolveBet(ctx, keyOf(change)) // The key has a record, so this aborts nothing.
 		if err != nil {
 			return err
 		}
-		askedForIt := r.Status == change.Status && r.Amendment == nil && !r.Blanket && !isReopen(r)
+		askedForIt := r.Status == change.Status && r.Amendment == nil && !isReopen(r)
 		if r.Outcome == client.Accepted && askedForIt {
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -30,6 +31,7 @@ type bank struct {
 	t      *testing.T
 	sdk    *client.Client
 	shards int
+	rtt    time.Duration
 }
 
 // oneOfEach has one node and one shard in each region.
@@ -38,7 +40,8 @@ var oneOfEach = rig.Options{Nodes: 1, Copies: 1, Shards: 1}
 func open(t *testing.T, o rig.Options) *bank {
 	t.Parallel()
 	c := harness.Start(t, o)
-	return &bank{Cluster: c, t: t, sdk: c.Client(), shards: harness.Small(t, o).Shards}
+	o = harness.Small(t, o)
+	return &bank{Cluster: c, t: t, sdk: c.Client(), shards: o.Shards, rtt: o.RTT}
 }
 
 // nameIn returns a name for a market or an account in a shard, such as north/1.

@@ -1,8 +1,10 @@
 package funds
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -12,11 +14,11 @@ import (
 
 const everyColumn = "kind,market,account,request_id,amount,bet_request_id,cause\n"
 
-// resend returns the command that sends a file of this text.
+// resend returns the command that sends a file of this text, whose first line is its header.
 func (b *bank) resend(text string) string {
 	path := filepath.Join(b.t.TempDir(), "lost.csv")
 	harness.Must(b.t, os.WriteFile(path, []byte(text), 0o600))
-	return "books resend " + path
+	return fmt.Sprintf("books resend %s --lines %d", path, strings.Count(text, "\n")-1)
 }
 
 // salvageWithoutNorth loses all that was answered since south-1 was killed, and waits for the shards to reconcile.
@@ -163,14 +165,47 @@ func TestResendJudgesASuspensionByItsOwnRecord(t *testing.T) {
 	}
 }
 
-// A reopen of many markets would end it, and never the suspension that the line asks for.
-func TestResendTakesNoBlanketSuspensionForAListedOne(t *testing.T) {
-	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 1})
-	b.create("north.m")
-	swept, err := b.sdk.SetStatusByPrefix(t.Context(), "north.m", client.Suspended)
+// The suspension of north.m.kept survived, and north.m.lost stands for a market that lost it.
+func TestResendTakesAPrefixsSuspensionAsTheBlanketOneThatItWas(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.create("north.m.kept")
+	swept, err := b.sdk.SetStatusByPrefix(t.Context(), "north.m.", client.Suspended)
 	harness.Must(t, err)
-	b.command(fails, b.resend(everyColumn+"suspend,north.m,,"+swept.Suspension+",,,\n"), "line 2")
-	b.command(succeeds, b.resend(everyColumn+"suspend,north.m,,goal,,,\n"))
+	b.create("north.m.lost", "north.m.own")
+	lines := everyColumn + "suspend,north.m.kept,," + swept.Suspension + ",,,\nsuspend,north.m.lost,," + swept.Suspension + ",,,\nsuspend,north.m.own,,goal,,,\n"
+	for range 2 {
+		b.command(succeeds, b.resend(lines))
+	}
+	b.want("MARKET_SUSPENDED", bet("north.m.kept", "plain", "b1", 1), bet("north.m.lost", "plain", "b1", 1), bet("north.m.own", "plain", "b1", 1))
+
+	_, err = b.sdk.ReopenSuspension(t.Context(), "north.m.", swept.Suspension)
+	harness.Must(t, err)
+	b.accept(bet("north.m.kept", "plain", "b2", 1), bet("north.m.lost", "plain", "b2", 1))
+	b.want("MARKET_SUSPENDED", bet("north.m.own", "plain", "b2", 1))
+}
+
+// Another client's blanket suspension has any request id, and an earlier release sent a prefix's again as an ordinary one.
+func TestResendKnowsASuspensionThatSurvivedWhateverItsBlanketMark(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.create("north.m")
+	b.accept(client.StatusChange{Market: "north.m", RequestID: "goal", Status: client.Suspended, Blanket: true})
+	b.accept(client.StatusChange{Market: "north.m", RequestID: "prefix:7:rain", Status: client.Suspended})
+	b.command(succeeds, b.resend(everyColumn+"suspend,north.m,,goal,,,\nsuspend,north.m,,prefix:7:rain,,,\n"))
+}
+
+// A wallet's records have the amount of each release, and not whether it asked for all or was part of a void.
+func TestResendKnowsAReleaseThatSurvivedByWhatItGaveBack(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.create("north.m")
+	b.accept(bet("north.m", "ana", "b", 100), bet("north.m", "ana", "other", 100))
+	b.accept(client.Release{Market: "north.m", Account: "ana", RequestID: "part", BetRequestID: "other", Cause: client.Void, Amount: 1})
+	b.accept(client.Release{Market: "north.m", Account: "ana", RequestID: "r", BetRequestID: "b", Cause: client.Void, All: true, WholeMarket: true})
+	for _, other := range []string{"r,99,b,void", "r,100,other,void", "r,100,b,lapsed", "part,,other,void"} {
+		b.command(fails, b.resend(everyColumn+"release,north.m,ana,"+other+"\n"), "line 2")
+	}
+	for _, same := range []string{"r,100,b,void", "r,,b,void"} {
+		b.command(succeeds, b.resend(everyColumn+"release,north.m,ana,"+same+"\n"))
+	}
 }
 
 func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
@@ -252,4 +287,17 @@ func TestResendMakesALostVoidBeforeTheWithdrawalThatItPaidFor(t *testing.T) {
 		t.Errorf("the account ends as %v", a)
 	}
 	b.command(succeeds, "books check")
+}
+
+func TestResendSendsNothingWithoutTheRightCount(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 100})
+	send, _, _ := strings.Cut(b.resend(everyColumn+"deposit,,north.ana,cash,5,,\nexclude,,north.ana,self,,,\n"), " --lines")
+	b.command(fails, send, "nothing was sent", "give --lines")
+	b.command(fails, send+" --lines 3", "nothing was sent", "fewer requests")
+	b.command(fails, send+" --lines 1", "nothing was sent", "more requests")
+	b.command(fails, "books resend --nothing --lines 2", "give the file")
+	b.awaitBalance("north.ana", 100)
+	b.command(succeeds, send+" --lines 2")
+	b.awaitBalance("north.ana", 105)
 }
