@@ -9,6 +9,10 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| `books resend` [put a prefix's lost suspension back as an ordinary one](bugs/resend-takes-a-blanket-for-a-suspension.md) | The market is still suspended after the reopen of its prefix |
+| `books resend` [ended the hold without some of a file's lines](bugs/resend-ends-the-hold-without-some-lines.md) | Compare the count that it printed with your own records |
+| [A bet from the hold got past a freeze or an exclusion that was resent](bugs/a-bet-from-the-hold-gets-past-a-resent-stop.md) | The statement has a debit just before the stop, with no refund |
+| A void that was made again after a loss [paid a plain account's wallet twice](bugs/a-repeated-void-pays-a-wallet-twice.md) | The wallet has two credits for one bet, whose request ids begin with `void:` |
 
 ## Could harm a ledger, up to `2920495c`
 
@@ -60,7 +64,6 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | [A copy of a paid line was paid again in a longer file](bugs/other-lines-hide-a-joined-copy.md) | Compare what each file paid with the total that its maker intended |
 | Without types, the TypeScript SDK [could remove other selections than were meant](bugs/typescript-takes-a-string-for-a-list.md) | If a program gave `removedSelections` as anything but an array, read the records of its amendments |
 | `books resend` [took a reopen or an amendment for a listed suspension](bugs/resend-takes-a-reopen-for-a-suspension.md) | Run it again with the same file, and it names the line |
-| `books resend` [took a blanket suspension for a listed one](bugs/resend-takes-a-blanket-for-a-suspension.md) | Run it again with the same file, and it names the line |
 
 ## Could harm a ledger, up to `ccb1f64`
 

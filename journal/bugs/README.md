@@ -110,7 +110,10 @@ These, and all below, are mended.
 - [A joined copy that keeps its ISO date is paid again](a-joined-copy-keeps-its-iso-date.md)
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
-- [`books resend` took a blanket suspension for a listed one](resend-takes-a-blanket-for-a-suspension.md)
+- [`books resend` ended the hold without some of a file's lines](resend-ends-the-hold-without-some-lines.md)
+- [A bet from the hold got past a freeze or an exclusion that was resent](a-bet-from-the-hold-gets-past-a-resent-stop.md)
+- [A void that was made again after a loss paid a plain wallet twice](a-repeated-void-pays-a-wallet-twice.md)
+- [`books resend` refused suspensions and releases that had survived](resend-takes-a-blanket-for-a-suspension.md)
 - [`books resend` took a reopen or an amendment for a listed suspension](resend-takes-a-reopen-for-a-suspension.md)
 - [`recover` took a slow link for a dead store, and read a slow store for 43 s](recover-times-a-store-from-afar.md)
 - [`books resend` advised a write-off that returned a stake twice](resend-advises-paying-a-void-twice.md)

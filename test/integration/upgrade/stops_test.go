@@ -34,7 +34,7 @@ func TestStopsFromTheLastReleaseOutlastLaterOnes(t *testing.T) {
 
 	lost := filepath.Join(t.TempDir(), "lost.csv")
 	harness.Must(t, os.WriteFile(lost, []byte("kind,market,account,request_id,amount\nexclude,,north.bo,self,\n"), 0o600))
-	c.refuse(newer, "books resend "+lost, "north.bo is frozen")
+	c.refuse(newer, "books resend --lines 1 "+lost, "north.bo is frozen")
 
 	c.operate("account freeze north.ana")
 	c.operate("account reopen north.ana --account-version 3", "the account stays excluded")
