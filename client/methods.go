@@ -41,7 +41,6 @@ const maxMarketsPerCall = 10_000
 
 // CreateMarkets creates any number of markets, 10,000 at a time, and is safe to repeat. It creates none if any is malformed, or exists
 // with other rules. If it fails after some may have been created, the error is an [*InDoubtError].
-// That is so too if a node of an earlier release, which cannot check a batch beforehand, refuses any but the first.
 func (c *Client) CreateMarkets(ctx context.Context, markets ...*Market) error {
 	markets = cloneMarkets(markets) // An attempt may outlive this call, and with it the caller's markets.
 	checkOnly := []bool{false}

@@ -70,7 +70,8 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 		return Result{Receipt: Receipt{m.GetRecord(), m.GetDurableIn()}, Err: err}
 	case creation:
 		if r.checkOnly {
-			return Result{Err: s.checkMarkets(ctx, r.markets)}
+			_, err := unary(ctx, s.markets.CheckMarkets, &v1.CheckMarketsRequest{Markets: r.markets})
+			return Result{Err: err}
 		}
 		m, err := unary(ctx, s.markets.CreateMarkets, &v1.CreateMarketsRequest{Markets: r.markets})
 		return Result{created: len(m.GetMarkets()) > 0, Err: err}
@@ -115,20 +116,6 @@ func consistency(local bool) v1.Consistency {
 
 func (s *session) routes(ctx context.Context) (*Status, error) {
 	return unary(ctx, s.cluster.GetStatus, &v1.GetStatusRequest{RoutesOnly: true})
-}
-
-// checkMarkets passes any batch at a node of an earlier release, which judges it, and the token, only as it creates it.
-// Such a node lacks the method, and denies it to all but an admin. It says so only to a small message, so one market goes first.
-func (s *session) checkMarkets(ctx context.Context, markets []*Market) error {
-	_, err := unary(ctx, s.markets.CheckMarkets, &v1.CheckMarketsRequest{Markets: markets[:1]})
-	switch code := connect.CodeOf(err); {
-	case code == connect.CodeUnimplemented, code == connect.CodePermissionDenied:
-		return nil
-	case err != nil:
-		return err
-	}
-	_, err = unary(ctx, s.markets.CheckMarkets, &v1.CheckMarketsRequest{Markets: markets})
-	return err
 }
 
 func unary[Req, Res any](

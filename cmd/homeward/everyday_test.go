@@ -138,10 +138,13 @@ func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 		return &shard.Answer{Code: shard.NotFound}
 	}
 	c.draft.Decide(r, 1_800_000_000_000_000)
-	c.log = append(c.log, c.draft.Seal(nil))
-	epoch, batch, _ := c.log.Read(uint64(len(c.log)))
-	c.check(c.ledger.Apply(uint64(len(c.log)), epoch, batch, nil))
+	c.apply(c.draft.Seal(nil))
 	return c.answer(r)
+}
+
+func (c *tabletop) apply(batch []byte) {
+	c.log = append(c.log, batch)
+	c.check(c.ledger.Apply(uint64(len(c.log)), ledgertest.Epoch, batch, nil))
 }
 
 func (n tabletopNode) Status() node.Status {
@@ -292,21 +295,6 @@ func TestReopenAllEndsJustTheHaltThatItNames(t *testing.T) {
 	c.expect("market list", "", "0 open, 4 suspended")
 	c.expect("market reopen --all --halt "+second[len(second)-1], "", "ended halt")
 	c.expect("market list --status suspended", "", "north.before", "south.since", "0 open, 2 suspended")
-}
-
-// A cluster may have been upgraded between a suspend --all and its reopen --all.
-func TestOneCommandEndsTheBlanketSuspensionsOfAnEarlierRelease(t *testing.T) {
-	c := newTabletop(t)
-	c.expect("market create north.swept north.traders", "")
-	c.expect("market suspend north.traders", "")
-	c.mu.Lock()
-	c.draft.KeepOneStatus(true)
-	c.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.swept", RequestID: "all"}, Status: ledger.Suspended, Cause: ledger.Cause{Blanket: true}})
-	c.mu.Unlock()
-	c.expect("market list", "", "north.swept suspended (blanket) 2", "would reopen 1")
-	c.expect("market reopen --all", "", "error: no halt is in force", "market reopen --blanket")
-	c.expect("market reopen --blanket", "", "reopened 1 market")
-	c.expect("market list --status suspended", "", "north.traders", "0 open, 1 suspended")
 }
 
 func TestStatusAndGrantsCommands(t *testing.T) {

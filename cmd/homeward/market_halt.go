@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,7 @@ func addSuspendAll(cmd *cobra.Command, f *requestFlags) {
 	needsAll(cmd)
 }
 
-// addReopenAll gives market reopen the flags --all and --blanket.
+// addReopenAll gives market reopen the flag --all.
 func addReopenAll(cmd *cobra.Command, f *requestFlags) {
 	halt := cmd.Flags().String("halt", "", "with --all, the `id` of the halt to end")
 	cmd.Example += "\n  homeward market reopen --all\n  " + reopenCommand("ID")
@@ -51,18 +52,6 @@ func addReopenAll(cmd *cobra.Command, f *requestFlags) {
 		}
 		return endHalt(ctx, c, w, cmd.ErrOrStderr(), *halt, f.json)
 	})
-	insteadOfOneMarket(cmd, f, "blanket", "reopen every market whose suspension market list shows as blanket", func(ctx context.Context, c *client.Client, w io.Writer) error {
-		n, err := c.ReopenBlanket(ctx)
-		switch {
-		case err != nil:
-			return fmt.Errorf("reopened %s, but did not finish (%w): it is safe to run again", words.Count(n, "market"), err)
-		case f.json:
-			return printAsJSON(w, map[string]int{"reopened": n})
-		}
-		_, err = fmt.Fprintf(w, "reopened %s\n", words.Count(n, "market"))
-		return err
-	})
-	cmd.MarkFlagsMutuallyExclusive("all", "blanket")
 	needsAll(cmd)
 }
 
@@ -114,7 +103,8 @@ func offerHalts(ctx context.Context, c *client.Client, w io.Writer, asJSON bool)
 		if err != nil {
 			return err
 		} else if hasBlanket(m) {
-			return errors.New("no halt is in force, but some markets have blanket suspensions: to end those, run homeward market reopen --blanket")
+			home, _, _ := strings.Cut(m.Id, ".")
+			return fmt.Errorf("no halt is in force, but some markets have blanket suspensions: %s. lists those of that home", reopenPrefixCommand(home))
 		}
 	}
 	if !asJSON {

@@ -64,7 +64,7 @@ made market by market. It keeps trying for two minutes, unless --timeout says ot
 }
 
 func printMarkets(w io.Writer, markets []*client.Market) error {
-	var open, halted, blanket int
+	var open, halted int
 	buffered := bufio.NewWriter(w) // The columns are written a cell at a time.
 	t := newColumns(buffered)
 	fmt.Fprintln(t, "MARKET\tSTATUS\tVERSION\tRULES")
@@ -78,7 +78,6 @@ func printMarkets(w io.Writer, markets []*client.Market) error {
 			status += " (halt)"
 		}
 		if hasBlanket(m) && !slices.ContainsFunc(m.Suspensions, func(s *client.Suspension) bool { return !s.Blanket }) {
-			blanket++
 			status += " (blanket)"
 		}
 		if n := len(m.Suspensions); n > 1 {
@@ -90,9 +89,6 @@ func printMarkets(w io.Writer, markets []*client.Market) error {
 	fmt.Fprintf(t, "\n%d open, %d suspended", open, len(markets)-open)
 	if halted > 0 {
 		fmt.Fprintf(t, "; %d only by a halt: see homeward market reopen --all", halted)
-	}
-	if blanket > 0 {
-		fmt.Fprintf(t, "; homeward market reopen --blanket would reopen %d", blanket)
 	}
 	fmt.Fprintln(t)
 	return errors.Join(t.Flush(), buffered.Flush())

@@ -21,24 +21,27 @@ func addPrefix(cmd *cobra.Command, f *requestFlags, status client.MarketStatus) 
 	help := statusVerbs[status] + " every market whose id starts with this `text`, such as those of one match"
 	var suspension string
 	if status == client.Open {
-		help = "end the suspensions that suspend --prefix has so far made with this `text`"
-		cmd.Flags().StringVar(&suspension, "suspension", "", "with --prefix, end only the suspension with this `id`")
+		help = "end the suspension that --suspension names on the markets whose ids start with this `text`, or without that list theirs"
+		cmd.Flags().StringVar(&suspension, "suspension", "", "with --prefix, the `id` of the suspension to end")
 	}
 	prefix := cmd.Flags().String("prefix", "", help+triesForAll)
 	cmd.Example += "\n  homeward market " + statusVerbs[status] + " --prefix north.cup-final."
-	for _, other := range []string{"all", "blanket"} {
-		if cmd.Flags().Lookup(other) != nil {
-			cmd.MarkFlagsMutuallyExclusive("prefix", other)
-		}
+	if status == client.Open {
+		cmd.Example += " --suspension ID"
+	}
+	if cmd.Flags().Lookup("all") != nil {
+		cmd.MarkFlagsMutuallyExclusive("prefix", "all")
 	}
 	given := func() bool { return cmd.Flags().Changed("prefix") || cmd.Flags().Changed("suspension") }
 	runInstead(cmd, f, "prefix", given, func(ctx context.Context, c *client.Client, w io.Writer) (err error) {
 		var swept client.Swept
 		switch {
-		case !cmd.Flags().Changed("suspension"):
+		case status != client.Open:
 			swept, err = c.SetStatusByPrefix(ctx, *prefix, status)
 		case *prefix == "":
-			return errors.New("--suspension needs --prefix, as suspend --prefix printed it")
+			return errors.New("give the --prefix that suspend --prefix printed")
+		case !cmd.Flags().Changed("suspension"):
+			return offerSuspensions(ctx, c, w, *prefix, f.json)
 		default:
 			swept, err = c.ReopenSuspension(ctx, *prefix, suspension)
 		}
@@ -53,7 +56,7 @@ func addPrefix(cmd *cobra.Command, f *requestFlags, status client.MarketStatus) 
 		if inDoubt {
 			next := "it is safe to run again"
 			if status == client.Suspended {
-				next = fmt.Sprintf("run it again, which adds a second suspension beside %s\nto end both: homeward market reopen --prefix %s", swept.Suspension, *prefix)
+				next = fmt.Sprintf("run it again, which adds a second suspension beside %s\nto list how to end each: %s", swept.Suspension, reopenPrefixCommand(*prefix))
 			}
 			return fmt.Errorf("%s %s, but did not finish, and others may yet change (%v): %s",
 				statusParticiples[status], words.Count(len(changedTo(swept, status)), "market"), doubt.Cause, next)
@@ -61,9 +64,6 @@ func addPrefix(cmd *cobra.Command, f *requestFlags, status client.MarketStatus) 
 		if err != nil {
 			if !f.json {
 				printLeft(w, swept.Left)
-			}
-			if errors.Is(err, client.ErrConflict) && status == client.Open {
-				return fmt.Errorf("no market changed: %w\nname the suspension to end with --suspension, or reopen each market by its version: homeward market reopen --blanket ends them all, on every market", err)
 			}
 			return fmt.Errorf("no market changed: %w", err)
 		}
@@ -105,7 +105,7 @@ func (f *requestFlags) printSwept(w io.Writer, swept client.Swept, prefix string
 		fmt.Fprintf(w, "%s %s, at version %d\n", statusParticiples[status], r.Market, r.Version)
 	}
 	printLeft(w, swept.Left)
-	if status == client.Suspended && len(records) > 0 && records[0].BeginsStop {
+	if status == client.Suspended && len(records) > 0 {
 		printHowToReopen(w, swept, prefix)
 	}
 	_, err := fmt.Fprintf(w, "%s %s\n", statusParticiples[status], words.Count(len(records), "market"))
@@ -113,14 +113,13 @@ func (f *requestFlags) printSwept(w io.Writer, swept client.Swept, prefix string
 }
 
 func printHowToReopen(w io.Writer, swept client.Swept, prefix string) {
-	reopen := "homeward market reopen --prefix " + prefix
+	fmt.Fprintf(w, "to end this suspension alone: %s --suspension %s\n", reopenPrefixCommand(prefix), swept.Suspension)
 	if swept.Again {
-		fmt.Fprintf(w, "this prefix had been suspended already\nto end all its suspensions: %s\n", reopen)
-		fmt.Fprintf(w, "to end this one, and leave the markets suspended: %s --suspension %s\n", reopen, swept.Suspension)
-	} else {
-		fmt.Fprintf(w, "to end this suspension alone: %s --suspension %s\n", reopen, swept.Suspension)
+		fmt.Fprintf(w, "this prefix had been suspended already, and each suspension must be ended: %s lists them\n", reopenPrefixCommand(prefix))
 	}
 }
+
+func reopenPrefixCommand(prefix string) string { return "homeward market reopen --prefix " + prefix }
 
 func printLeft(w io.Writer, left []*client.Market) {
 	for _, m := range left {

@@ -62,7 +62,7 @@ func (k keeper) mayHave(entry uint64) bool {
 
 // hasSeen reports whether an entry is on the replica's disk, or was in its store within some time.
 func (k keeper) hasSeen(entry uint64, within time.Duration) bool {
-	onItsDisk := entry > k.Evicted && (k.Evicted > 0 || k.held.GetEvictedBytes() == 0) // A node of protocol 12 gives only the size.
+	onItsDisk := entry > k.Evicted
 	inItsStore := k.held.GetListedAgo() != nil && k.held.ListedAgo.AsDuration() < within
 	return k.mayHave(entry) && (onItsDisk || inItsStore)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -60,9 +61,11 @@ func TestABetsLaterLifeByCommand(t *testing.T) {
 	c.shows("market list --prefix north.cup.", "stakes up to 50", "without selection 3")
 
 	c.operate("market create north.cup.corners --suspended")
-	c.shows("market suspend --prefix north.cup."+trader, "suspended 3 markets")
+	suspended := c.operate("market suspend --prefix north.cup." + trader)
+	must(t, harness.Mentions(suspended, "suspended 3 markets"))
 	c.operate("market suspend north.cup.goals")
-	c.shows("market reopen --prefix north.cup."+trader, "reopened north.cup.win", "left north.cup.goals", "left north.cup.corners")
+	c.mustRefuse("market reopen --prefix north.cup."+trader, "nothing was reopened")
+	c.shows(regexp.MustCompile(`market reopen --prefix \S+ --suspension \S+`).FindString(suspended)+trader, "reopened north.cup.win", "left north.cup.goals", "left north.cup.corners")
 	c.mustRefuse("market close --prefix=", "prefix is empty")
 	c.mustRefuse("market suspend --prefix north.cap.", "no market changed")
 

@@ -79,9 +79,11 @@ func (c *Case) payFromFiles() {
 func (c *Case) reopenByPrefix() {
 	c.do("market create north.cup.free north.cup.before north.cup.since north.cupboard")
 	c.do("market create north.cup.born --suspended")
-	for _, command := range []string{"suspend north.cup.before", "suspend --prefix north.cup.", "suspend north.cup.since", "suspend --prefix north.cupb", "reopen --prefix north.cup."} {
-		c.do("market " + command)
-	}
+	c.do("market suspend north.cup.before")
+	reopen := regexp.MustCompile(`market reopen --prefix \S+ --suspension \S+`).FindString(c.do("market suspend --prefix north.cup."))
+	c.do("market suspend north.cup.since")
+	c.do("market suspend --prefix north.cupb")
+	c.do(reopen)
 	opened := regexp.MustCompile(`north\.cup\S+`).FindAllString(c.do("market list --status open --prefix north.cup"), -1)
 	c.expect("prefix-spares-traders", fmt.Sprint(opened) == "[north.cup.free]", "%v are open", opened)
 }

@@ -209,8 +209,7 @@ func TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave(t *testing.T) {
 	}
 }
 
-// A program from before there were halts reopens whatever it lists as a blanket suspension.
-func TestEndingBlanketSuspensionsEndsNoOther(t *testing.T) {
+func TestEndingABlanketSuspensionEndsNoOther(t *testing.T) {
 	withMarkets(t, 600, func(t *testing.T, x *exchange, c *client.Client) {
 		for _, market := range x.ids {
 			x.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: "all"}, Status: ledger.Suspended, Cause: ledger.Cause{Blanket: true}})
@@ -227,8 +226,8 @@ func TestEndingBlanketSuspensionsEndsNoOther(t *testing.T) {
 			}
 			return false
 		})
-		if n, err := c.ReopenBlanket(t.Context()); n != len(x.ids)-2 || err != nil {
-			t.Errorf("it reopened %d of %d, with the error %v", n, len(x.ids), err)
+		if swept, err := c.ReopenSuspension(t.Context(), "", "all"); len(swept.Changed) != len(x.ids) || len(swept.Left) != 2 || err != nil {
+			t.Errorf("it changed %d of %d and left %d, with the error %v", len(swept.Changed), len(x.ids), len(swept.Left), err)
 		}
 		wantOpen(t, c)
 		reopenAll(t, c, halt)

@@ -16,10 +16,15 @@ func TestAChangeByPrefixGivesUpOnAShardThatStopsAfterItsListAndNamesIt(t *testin
 	stopped := topology.Shard(topology.North, 1)
 	for _, status := range []client.MarketStatus{client.Suspended, client.Closed, client.Open} {
 		withMarkets(t, 20, func(t *testing.T, x *exchange, c *client.Client) {
-			sweep(t, c, "north.", client.Suspended)
+			made := sweep(t, c, "north.", client.Suspended)
 			x.refuse(func(id topology.ShardID, r *ledger.Request) bool { return id == stopped && r.Op == ledger.SetStatus })
 			defer time.AfterFunc(2*patience, func() { x.refuse(nil) }).Stop()
-			_, err := x.connect(client.Options{Patience: patience}).SetStatusByPrefix(t.Context(), "north.", status)
+			var err error
+			if c = x.connect(client.Options{Patience: patience}); status == client.Open {
+				_, err = c.ReopenSuspension(t.Context(), "north.", made.Suspension)
+			} else {
+				_, err = c.SetStatusByPrefix(t.Context(), "north.", status)
+			}
 			if err == nil {
 				t.Fatalf("%v: it waited for twice its patience", status)
 			}

@@ -22,8 +22,7 @@ type exchange struct {
 	ids     []string // In order.
 	ledgers map[topology.ShardID]*shardLedger
 	// refuses, if set, says which requests are undecided.
-	refuses   func(topology.ShardID, *ledger.Request) bool
-	oneStatus bool // See ledger.Draft.KeepOneStatus.
+	refuses func(topology.ShardID, *ledger.Request) bool
 }
 
 type shardLedger struct {
@@ -89,7 +88,6 @@ func (x *exchange) answer(r *ledger.Request) *shard.Answer {
 	if r.Op == ledger.Halt && !l.draft.MayHalt() {
 		return &shard.Answer{Code: shard.Overloaded}
 	}
-	l.draft.KeepOneStatus(x.oneStatus)
 	l.draft.Decide(r, ledger.Micros(time.Now().UnixMicro()))
 	l.log = append(l.log, l.draft.Seal(nil))
 	must(x.t, l.Apply(uint64(len(l.log)), ledgertest.Epoch, l.log[len(l.log)-1], nil))

@@ -10,9 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 const cup, cupGoals, cupWinner = "north.cup.", "north.cup.goals", "north.cup.winner"
@@ -35,105 +33,84 @@ func (x *exchange) suspendAsOneOfMany(market, id, token string) {
 	x.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: id}, Status: ledger.Suspended, Cause: ledger.Cause{Blanket: true, AskedBy: token}})
 }
 
+func reopen(t *testing.T, c *client.Client, prefix string, made client.Swept) client.Swept {
+	t.Helper()
+	swept, err := c.ReopenSuspension(t.Context(), prefix, made.Suspension)
+	must(t, err)
+	return swept
+}
+
 func TestALateReopenDoesNotGetPastASuspensionByPrefix(t *testing.T) {
-	for _, oneStatus := range []bool{false, true} {
-		withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-			x.oneStatus = oneStatus
-			x.change(cupWinner, ledger.Suspended, 0)
-			x.suspendAsOneOfMany(cupGoals, "first", "")
-			sweep(t, c, cup, client.Suspended)
-			x.reopenLate(cupWinner, 2)
-			x.reopenLate(cupGoals, 2)
-			wantOpen(t, c)
-			if swept := sweep(t, c, cup, client.Open); oneStatus != (len(swept.Left) == 1) {
-				t.Errorf("with one status %t, the reopen left %v", oneStatus, swept.Left)
-			}
-		})
-	}
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		x.change(cupWinner, ledger.Suspended, 0)
+		x.suspendAsOneOfMany(cupGoals, "first", "")
+		made := sweep(t, c, cup, client.Suspended)
+		x.reopenLate(cupWinner, 2)
+		x.reopenLate(cupGoals, 2)
+		wantOpen(t, c)
+		reopen(t, c, cup, made)
+		wantOpen(t, c, cupGoals, cupWinner)
+	})
+}
+
+func TestAReopenByPrefixMustNameItsSuspension(t *testing.T) {
+	withAMatch(t, func(t *testing.T, _ *exchange, c *client.Client) {
+		sweep(t, c, cup, client.Suspended)
+		if _, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("got %v", err)
+		}
+		wantOpen(t, c)
+	})
+}
+
+func TestARepeatedReopenByPrefixEndsNoLaterSuspension(t *testing.T) {
+	withAMatch(t, func(t *testing.T, _ *exchange, c *client.Client) {
+		firstGoal := sweep(t, c, cup, client.Suspended)
+		reopen(t, c, cup, firstGoal)
+		wantOpen(t, c, cupGoals, cupWinner)
+		sweep(t, c, cup, client.Suspended)
+		reopen(t, c, cup, firstGoal)
+		wantOpen(t, c)
+	})
 }
 
 func TestAReopenByPrefixThatIsHeldUpEndsNoNewerSuspension(t *testing.T) {
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		sweep(t, c, cup, client.Suspended)
-		sweep(t, c, cup, client.Suspended) // It is safe to run again.
-		began := time.Now()
+		made, began := sweep(t, c, cup, client.Suspended), time.Now()
 		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
 			held := time.Since(began) < time.Second
 			if !held && r.Op == ledger.List {
-				x.suspendAsOneOfMany(cupWinner, "second-goal", "")
+				x.suspendAsOneOfMany(cupWinner, made.Suspension+"-second-goal", "")
 			}
 			return held
 		})
-		if swept := sweep(t, c, cup, client.Open); len(swept.Left) != 1 || len(swept.Left[0].Suspensions) != 1 {
+		if swept := reopen(t, c, cup, made); len(swept.Left) != 1 || len(swept.Left[0].Suspensions) != 1 {
 			t.Errorf("it left %v", swept.Left)
 		}
 		wantOpen(t, c, cupGoals)
 	})
 }
 
-func TestAReopenByPrefixEndsOnlyItsOwnSuspensions(t *testing.T) {
+func TestAReopenByPrefixEndsOnlyItsOwnSuspension(t *testing.T) {
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
 		first, second := sweep(t, c, cup, client.Suspended), sweep(t, c, cup, client.Suspended)
-		for range 2 {
-			_, err := c.ReopenSuspension(t.Context(), cup, second.Suspension)
-			must(t, err)
+		if first.Again || !second.Again {
+			t.Errorf("Again is %t, and then %t", first.Again, second.Again)
 		}
+		reopen(t, c, cup, second)
+		reopen(t, c, cup, second)
 		wantOpen(t, c)
 
-		theirs := first.Suspension + "-too" // It has the same prefix.
-		x.suspendAsOneOfMany(cupWinner, theirs, "risk")
-		if swept, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !errors.Is(err, client.ErrConflict) || len(swept.Changed) > 0 {
-			t.Errorf("with two tokens' suspensions it changed %v, with the error %v", swept.Changed, err)
-		}
-		_, err := c.ReopenSuspension(t.Context(), cup, theirs)
-		must(t, err)
-
-		sweep(t, c, "north.", client.Suspended)
-		if swept := sweep(t, c, cup, client.Open); len(swept.Changed) != 2 || swept.Changed[0].EndsStop != first.Changed[0].Version {
+		x.suspendAsOneOfMany(cupWinner, "another-clients", "risk")
+		wider := sweep(t, c, "north.", client.Suspended)
+		if swept := reopen(t, c, cup, first); len(swept.Changed) != 2 || swept.Changed[0].EndsStop != first.Changed[0].Version {
 			t.Errorf("under a wider suspension it changed %v", swept.Changed)
 		}
 		wantOpen(t, c)
-		sweep(t, c, "north.", client.Suspended)
 		reopenAll(t, c, suspendAll(t, c))
-		sweep(t, c, "north.", client.Open)
-		wantOpen(t, c, cupGoals, cupWinner)
-	})
-}
-
-func TestAReopenByPrefixDoesNotGuessThePrefixOfAnotherClientsSuspension(t *testing.T) {
-	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		own := sweep(t, c, cup, client.Suspended)
-		x.suspendAsOneOfMany(cupWinner, "untagged", own.Changed[0].AskedBy)
-		wantReopenRefused(t, c)
-		_, err := c.ReopenSuspension(t.Context(), cup, own.Suspension)
-		must(t, err)
+		reopen(t, c, "north.", wider)
 		wantOpen(t, c, cupGoals)
-		wantReopenRefused(t, c) // Now it has none of its own.
-	})
-}
-
-func wantReopenRefused(t *testing.T, c *client.Client) {
-	t.Helper()
-	if swept, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !errors.Is(err, client.ErrConflict) || len(swept.Changed) > 0 {
-		t.Errorf("it changed %v, with the error %v", swept.Changed, err)
-	}
-}
-
-func TestAReopenByPrefixDoesNotGuessThePrefixOfASuspensionFromBeforeTheUpgrade(t *testing.T) {
-	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		x.oneStatus = true
-		sweep(t, c, "north.", client.Suspended)
-		x.mu.Lock()
-		x.oneStatus = false
-		x.mu.Unlock()
-		for _, n := range x.nodes {
-			n.Begin(&generation.Plan{Registry: &registry.Registry{Protocol: ledger.StopsProtocol}})
-		}
-		wantReopenRefused(t, c)
-		sweep(t, c, cup, client.Suspended)
-		wantReopenRefused(t, c)
-		_, err := c.ReopenBlanket(t.Context())
-		must(t, err)
+		reopen(t, c, cup, client.Swept{Suspension: "another-clients"})
 		wantOpen(t, c, cupGoals, cupWinner)
 	})
 }
@@ -173,16 +150,25 @@ func TestAChangeByPrefixThatIsHalfMadeIsInDoubt(t *testing.T) {
 	})
 }
 
-func TestAReopenByPrefixEndsItsSuspensionsThatWereMerged(t *testing.T) {
-	withAMatch(t, func(t *testing.T, _ *exchange, c *client.Client) {
-		first := sweep(t, c, cup, client.Suspended)
+func TestAMergedSuspensionIsEndedOnlyByItsVersion(t *testing.T) {
+	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
+		var made []client.Swept
 		for range ledger.MaxStops + 1 {
-			sweep(t, c, cup, client.Suspended)
+			made = append(made, sweep(t, c, cupGoals, client.Suspended))
 		}
-		if swept, err := c.ReopenSuspension(t.Context(), cup, first.Suspension); !blamesAMerge(err) || len(swept.Changed) > 0 {
+		if swept, err := c.ReopenSuspension(t.Context(), cupGoals, made[0].Suspension); !blamesAMerge(err) || len(swept.Changed) > 0 {
 			t.Errorf("the reopen of one that was merged changed %v, with the error %v", swept.Changed, err)
 		}
-		sweep(t, c, cup, client.Open)
+		var left client.Swept
+		for _, m := range made[2:] {
+			left = reopen(t, c, cupGoals, m)
+		}
+		merged := left.Left[0].Suspensions[0]
+		if _, err := c.ReopenSuspension(t.Context(), cupGoals, merged.RequestId); client.HasID(merged) || !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("the reopen of %s, which later ones may be merged under too, got %v", merged.RequestId, err)
+		}
+		wantOpen(t, c, cupWinner)
+		x.reopenLate(cupGoals, merged.Version)
 		wantOpen(t, c, cupGoals, cupWinner)
 	})
 }
@@ -194,47 +180,21 @@ func blamesAMerge(err error) bool {
 	return errors.Is(err, client.ErrMerged)
 }
 
-// mergeTwoPrefixes leaves a match with suspensions of which the oldest stands for a wider one too.
-func mergeTwoPrefixes(t *testing.T, c *client.Client) {
-	sweep(t, c, "north.", client.Suspended)
-	for range ledger.MaxStops {
-		sweep(t, c, cup, client.Suspended)
-	}
-}
-
 func TestAReopenByPrefixEndsNoWiderSuspensionThatWasMergedWithItsOwn(t *testing.T) {
 	withAMatch(t, func(t *testing.T, _ *exchange, c *client.Client) {
-		mergeTwoPrefixes(t, c)
-		if _, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !blamesAMerge(err) {
+		sweep(t, c, "north.", client.Suspended)
+		first := sweep(t, c, cup, client.Suspended)
+		var later []client.Swept
+		for range ledger.MaxStops - 1 {
+			later = append(later, sweep(t, c, cup, client.Suspended))
+		}
+		for _, made := range later {
+			reopen(t, c, cup, made)
+		}
+		if _, err := c.ReopenSuspension(t.Context(), cup, first.Suspension); !blamesAMerge(err) {
 			t.Errorf("got %v", err)
 		}
 		wantOpen(t, c)
-	})
-}
-
-func TestEveryBlanketSuspensionIsEndedAfterTwoPrefixesWereMerged(t *testing.T) {
-	withAMatch(t, func(t *testing.T, _ *exchange, c *client.Client) {
-		mergeTwoPrefixes(t, c)
-		_, err := c.ReopenBlanket(t.Context())
-		must(t, err)
-		wantOpen(t, c, cupGoals, cupWinner)
-	})
-}
-
-func TestAReopenThatMustLeaveAMergedSuspensionFails(t *testing.T) {
-	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		for n := range ledger.MaxStops {
-			if swept := sweep(t, c, cup, client.Suspended); swept.Again != (n > 0) {
-				t.Errorf("after %d suspensions, Again is %t", n, swept.Again)
-			}
-		}
-		x.change(cupWinner, ledger.Suspended, 0)
-		for range 2 {
-			if _, err := c.ReopenBlanket(t.Context()); err == nil || !strings.Contains(err.Error(), cupWinner) {
-				t.Errorf("got %v", err)
-			}
-		}
-		wantOpen(t, c, cupGoals)
 	})
 }
 
@@ -252,67 +212,11 @@ func TestAReopenByPrefixFailsIfItsSuspensionWasMergedOnOneMarket(t *testing.T) {
 			_, err := c.ReopenSuspension(t.Context(), cupGoals, last.Suspension)
 			must(t, err)
 			if _, err := c.ReopenSuspension(t.Context(), cup, wide.Suspension); !blamesAMerge(err) {
-				t.Errorf("by its id, beside blanket ones only (%t): got %v", blanket, err)
-			}
-			if _, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); !blamesAMerge(err) {
-				t.Errorf("by its prefix, beside blanket ones only (%t): got %v", blanket, err)
+				t.Errorf("beside blanket ones only (%t): got %v", blanket, err)
 			}
 			wantOpen(t, c, cupWinner)
 		})
 	}
-}
-
-func TestUnderProtocol12ANarrowerReopenLeavesAWiderSuspension(t *testing.T) {
-	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		x.oneStatus = true
-		sweep(t, c, cup, client.Suspended)
-		sweep(t, c, cupGoals, client.Suspended)
-		swept, _ := c.SetStatusByPrefix(t.Context(), cupGoals, client.Open) // It may refuse.
-		if len(swept.Changed) > 0 && swept.Changed[0].Status == client.Open {
-			t.Error("a market is open while its match is suspended")
-		}
-	})
-}
-
-func TestUnderProtocol12AReopenGoesByTheRecords(t *testing.T) {
-	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		x.oneStatus = true
-		sweep(t, c, cup, client.Suspended)
-		if swept := sweep(t, c, cupGoals, client.Open); len(swept.Changed) > 0 {
-			t.Errorf("a prefix that has suspended nothing changed %v", swept.Changed)
-		}
-		for range 1100 { // The wider suspension is then on the third page back.
-			x.change(cupGoals, ledger.Open, 1)
-		}
-		sweep(t, c, cupGoals, client.Suspended)
-		if _, err := c.SetStatusByPrefix(t.Context(), cupGoals, client.Open); !errors.Is(err, client.ErrConflict) {
-			t.Errorf("the narrower reopen got %v", err)
-		}
-		wantReopenRefused(t, c)
-		wantOpen(t, c)
-		_, err := c.ReopenBlanket(t.Context())
-		must(t, err)
-
-		sweep(t, c, cup, client.Suspended)
-		sweep(t, c, cup, client.Suspended)
-		sweep(t, c, cup, client.Open) // Those that have ended count no more.
-		wantOpen(t, c, cupGoals, cupWinner)
-
-		x.suspendAsOneOfMany(cupWinner, "untagged", "")
-		wantReopenRefused(t, c)
-	})
-}
-
-func TestUnderProtocol12AReopenThatCannotReadChangesNothing(t *testing.T) {
-	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		x.oneStatus = true
-		sweep(t, c, cup, client.Suspended)
-		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool { return r.Op == ledger.Read && r.Market == cupWinner })
-		if _, err := c.SetStatusByPrefix(t.Context(), cup, client.Open); err == nil {
-			t.Error("it succeeded")
-		}
-		wantOpen(t, c)
-	})
 }
 
 func TestAReopenByPrefixSucceedsBesideTradersSuspensionsThatWereMerged(t *testing.T) {
@@ -320,21 +224,7 @@ func TestAReopenByPrefixSucceedsBesideTradersSuspensionsThatWereMerged(t *testin
 		for range ledger.MaxStops + 1 {
 			x.change(cupWinner, ledger.Suspended, 0)
 		}
-		sweep(t, c, cup, client.Suspended)
-		sweep(t, c, cup, client.Open)
-		wantOpen(t, c, cupGoals)
-	})
-}
-
-func TestABlanketReopenFailsIfOneWasMergedWithATradersOwn(t *testing.T) {
-	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		x.change(cupWinner, ledger.Suspended, 0)
-		for range ledger.MaxStops {
-			sweep(t, c, cup, client.Suspended)
-		}
-		if _, err := c.ReopenBlanket(t.Context()); !blamesAMerge(err) {
-			t.Errorf("got %v", err)
-		}
+		reopen(t, c, cup, sweep(t, c, cup, client.Suspended))
 		wantOpen(t, c, cupGoals)
 	})
 }

@@ -27,9 +27,6 @@ const (
 	Extend  Step = "extend"
 	Save    Step = "save"
 	Apply   Step = "apply"
-
-	// Inspect is taken only by nodes of protocol 12, which lack List and Fetch. It says where a generation's logs end in a store.
-	Inspect Step = "inspect"
 )
 
 const (
@@ -53,7 +50,7 @@ type Request struct {
 	End         shard.Place      `json:",omitzero"` // For Fill, with Entries: where their chain leads, at the hole's end.
 
 	Plan       *Plan               `json:",omitempty"` // For Save.
-	Generation topology.Generation `json:",omitzero"`  // For Apply and Inspect.
+	Generation topology.Generation `json:",omitzero"`  // For Apply.
 
 	Path         string `json:",omitzero"` // For List and Fetch. In a store, it is within the cluster's folder.
 	After        string `json:",omitzero"` // For List: the last name of the reply before.
@@ -124,6 +121,4 @@ type Reply struct {
 	Flanks  Flanks        `json:",omitzero"`  // After Flank.
 
 	Sighting Sighting `json:",omitzero"` // After Seek.
-
-	Stored []shard.Place `json:",omitempty"` // After Inspect, in the order of topology.Shards. Empty if the region has no store.
 }

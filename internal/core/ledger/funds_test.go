@@ -40,7 +40,6 @@ func northAt(serial uint64) ledger.Stamp { return ledger.Stamp{Shard: north, Epo
 // everyTransfer has two shards write each shape of money record.
 func everyTransfer(t testing.TB) *ledgertest.Shards {
 	s := ledgertest.NewShards(t, 1)
-	s.OneStatus = true
 	s.Decide(ledger.Request{Op: ledger.Create, Key: create.Key, Rules: ledger.Rules{Selections: 2, FundedOnly: true}})
 	s.Bet(anas("early"), 1, 10).Take(3)
 	s.Cash(ledger.Deposit, ana, "d", 100)
@@ -53,7 +52,7 @@ func everyTransfer(t testing.TB) *ledgertest.Shards {
 	s.Decide(release)
 	s.Close(release.Key, s.Decide(s.Ledger(north).Funds.Transfers()[0].CreditRequest(north)))
 	s.Payout(anas("a"), 20).Take(3)
-	s.Decide(setAccount("s", ledger.Excluded, 1))
+	s.Replay(south, "06011809736f7574682e616e61480001730109007c030003020100") // An exclusion, as protocol 12 wrote it.
 	return s
 }
 

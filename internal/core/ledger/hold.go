@@ -3,7 +3,6 @@ package ledger
 import (
 	"strings"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
@@ -14,10 +13,7 @@ import (
 // The settlement that ends reconciling begins the hold, so there is no moment between the two. The record of a
 // ResumeFunds ends it. That has the form of an aborted halt, under an id that no halt can have.
 
-// HoldProtocol added the hold, and escrows in debt.
-const HoldProtocol protocol.Version = 13
-
-// settlesAndHolds is the serial in the settlement that ends reconciling, from HoldProtocol on.
+// settlesAndHolds is the serial in the settlement that ends reconciling, from protocol 13 on.
 const settlesAndHolds = settlesAll - 1
 
 const resumesFundsPrefix = "funds."

@@ -40,7 +40,7 @@ func (f *Funds) beginGeneration(entry uint64) {
 	f.transfers.forgetClosed()
 }
 
-// settlesAll is the serial in the settlement that ended a shard's reconciling, before HoldProtocol.
+// settlesAll is the serial in the settlement that ended a shard's reconciling, before protocol 13.
 const settlesAll = math.MaxUint64
 
 // EndReconciling is for an owner that has seen its flows agree with every shard's. It begins the hold, and is safe to repeat.
@@ -173,7 +173,7 @@ func (d *Draft) NeedsAnotherRepair(req *Request) bool {
 	return lacksBet || !covers(*m.escrowFor(req.Account), req.Amount, req)
 }
 
-// readEscrow reads one that may be in debt. A decoder from before HoldProtocol refuses those.
+// readEscrow reads one that may be in debt. A decoder from before protocol 13 refuses those.
 func readEscrow(r *wire.Reader) int64 { return int64(r.Uint()) }
 
 func appendStanding(b []byte, s *Standing) []byte {

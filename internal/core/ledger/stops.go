@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 )
 
@@ -14,9 +13,6 @@ import (
 // Before protocol 13 a market or an account had only a status, which each change overwrote. A record without an Effect
 // still does that, and leaves no list of stops. The status then stands for one stop, which joins the list when a second
 // one begins. So a replay and a checkpoint of an earlier release give the same state.
-
-// StopsProtocol is the first version whose nodes can read an Effect.
-const StopsProtocol protocol.Version = 13
 
 // MaxStops is how many stops a market or an account keeps apart. One more is not refused: see mergeOldest.
 const MaxStops = 8
@@ -248,7 +244,3 @@ func readStops(r *wire.Reader) Stops {
 	}
 	return Stops(b)
 }
-
-// KeepOneStatus says whether some node may still be of protocol 12, and so unable to read an Effect. A market or an account
-// that has a list of stops is decided by it regardless: an earlier owner knew better.
-func (d *Draft) KeepOneStatus(keep bool) { d.oneStatus = keep }

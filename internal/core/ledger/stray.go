@@ -1,7 +1,5 @@
 package ledger
 
-import "github.com/kestrel-odds/homeward/internal/base/protocol"
-
 // The index of build 2920495c could hide a closed market. Its owner then took the market for one that had no
 // records, and began again at position 1. Those strays were acknowledged, and stay in the log for ever.
 //
@@ -14,9 +12,6 @@ import "github.com/kestrel-odds/homeward/internal/base/protocol"
 //
 // market.over gives the same result from rows. A replica that has no book for a market cannot tell a stray from a true first
 // record. So unless the index's filters rule out an earlier row, the new book is doubtful, and answers nothing until a job has looked.
-
-// OnceProtocol is the first version whose owners never decide a key twice.
-const OnceProtocol protocol.Version = 13
 
 // DoubtThrough says that build 2920495c may have decided the entries up to one. A record that memory has of those may be
 // its key's second, so it is an answer only if memory also shows that there is no earlier one. Later records need no such search.

@@ -1,15 +1,12 @@
 package node
 
 import (
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // This file carries the entries that an owner borrows from a witness. shard/loan.go says why. Neither node keeps any state about it.
-
-const loansSince protocol.Version = 13
 
 type loan struct {
 	copies
@@ -18,9 +15,6 @@ type loan struct {
 
 func (rb *rebuilder) askForLoans(r *replica) {
 	n := rb.node
-	if n.registrar.newest.InForce() < loansSince {
-		return
-	}
 	r.Upkeep().AskForLoans(func(witness topology.NodeID, first, last uint64) {
 		appendHole(n.out.Outbox.frames.begin(witness, Bulk, itemLoanWanted), Hole{Shard: r.ID(), First: first, Last: last})
 	})

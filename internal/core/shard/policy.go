@@ -64,7 +64,7 @@ var policies = [ledger.Ops]policy{
 
 	ledger.Deposit:          {yields: true, allowed: hasRoomForAccount, whileOpen: paceOpening, whileClosed: refuseBet},
 	ledger.Withdraw:         {yields: true, allowed: both(notOnHold, both(mayWithdraw, hasRoomForAccount)), whileClosed: refuseBet},
-	ledger.SetAccountStatus: {urgent: true, flow: vital, allowed: both(keepsExclusion, hasRoomForAccount), whileClosed: rationAccountChange},
+	ledger.SetAccountStatus: {urgent: true, flow: vital, allowed: hasRoomForAccount, whileClosed: rationAccountChange},
 	// There is one for each generation, so it needs no ration.
 	ledger.ResumeFunds: {urgent: true, flow: vital},
 	// A debit has its bet's credit.

@@ -34,16 +34,6 @@ func hasRoomForAccount(sv *service, req *ledger.Request) *Refusal {
 	return unless(most <= 0 || sv.draft.Accounts() < most || !sv.draft.AddsAccount(req), tooManyAccounts)
 }
 
-var hiddenExclusion = &Refusal{
-	Code: Unavailable,
-	Detail: "this account was excluded before it was frozen, and until every node is upgraded a reopen would end both: " +
-		"send it again after that, or end only the freeze now with an exclusion that names the same version",
-}
-
-func keepsExclusion(sv *service, req *ledger.Request) *Refusal {
-	return unless(!sv.draft.LiftsHiddenExclusion(req), hiddenExclusion)
-}
-
 // paceOpening counts a new account as a market, since the reserve must have room to freeze it.
 func paceOpening(sv *service, req *ledger.Request) *Refusal {
 	return unless(!sv.draft.AddsAccount(req) || sv.creations.take(sv.now.Awake), tooManyCreations)

@@ -159,7 +159,7 @@ func (r *reconciler) step() {
 		owesAny = owesAny || slices.ContainsFunc(halves, func(kind ledger.Kind) bool { return r.owes(p, kind) })
 	}
 	switch {
-	case r.done() && sv.mayHold():
+	case r.done():
 		r.ended = true
 		sv.draft.EndReconciling(sv.intakeNow().now)
 		sv.seal()
@@ -171,12 +171,6 @@ func (r *reconciler) step() {
 		r.depth, r.nextAt = min(2*r.depth, top), sv.now.Mono.Add(compareEvery)
 	}
 	r.readOn()
-}
-
-// mayHold reports whether every node knows of the hold, and of escrows in debt. Reconciling waits for
-// that, or its outcome would depend on when this node heard that an upgrade had finished.
-func (sv *service) mayHold() bool {
-	return sv.cfg.Protocol == nil || sv.cfg.Protocol() >= ledger.HoldProtocol
 }
 
 // inVain reports whether every shard answers, all that can be read has been offered, and the books still differ. The passes go on.
@@ -349,7 +343,7 @@ func mayRepair(sv *service, req *ledger.Request) *Refusal {
 	if r == nil {
 		return noRepair
 	}
-	moreMayCome := sv.now.Mono.Since(r.movedAt) < awaitsOthersFor || !sv.mayHold()
+	moreMayCome := sv.now.Mono.Since(r.movedAt) < awaitsOthersFor
 	switch req.Op {
 	case ledger.Place:
 		if moreMayCome && sv.draft.NeedsAnotherRepair(req) {
@@ -358,7 +352,7 @@ func mayRepair(sv *service, req *ledger.Request) *Refusal {
 		}
 	case ledger.Release, ledger.PayOut:
 		tooEarly := moreMayCome && !r.hasStakes() && sv.draft.NeedsAnotherRepair(req)
-		return unless(sv.mayHold() && !tooEarly, noRepair)
+		return unless(!tooEarly, noRepair)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
@@ -30,21 +29,6 @@ func TestAfterALossOnlyAResentWithdrawalTakesMoneyUntilFundsAreResumed(t *testin
 	r.reopen()
 	r.settle(fresh, onSouth(fundedBet("new", 7)))
 	r.wantBalance(1000 - 50 - 900 - 20 - 7)
-}
-
-func TestReconcilingWritesNothingNewUntilEveryNodeCanReadIt(t *testing.T) {
-	r, _ := newLosingRig(t)
-	r.lose([2]int{})
-	version := ledger.HoldProtocol - 1
-	r.owners[0].cfg.Protocol = func() protocol.Version { return version }
-	for range 200 {
-		r.step()
-	}
-	funds := &r.owners[0].service.ledger.Funds
-	r.owners[0].want("reconciling, and on hold", []bool{funds.Reconciling(), funds.OnHold()}, []bool{true, false})
-	version++
-	r.comeToRest()
-	r.owners[0].want("on hold, after the upgrade", funds.OnHold(), true)
 }
 
 func TestALostPennyReversesNoPayout(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -60,11 +59,7 @@ func (r *run) seek(makeHoles bool) ([]generation.Sighting, error) {
 	var asking errgroup.Group
 	for i, id := range r.Nodes {
 		n := r.nodes[id]
-		switch {
-		case !id.Site().IsRegion() || n.Generation == "" || slices.Contains(r.Without, id):
-		case n.Speaks < uint32(protocol.Newest): // An upgrade may need a mend to get further.
-			r.o.Report(fmt.Sprintf("%v runs an earlier release, so it tells only of the volumes that it has already missed.", id))
-		default:
+		if id.Site().IsRegion() && n.Generation != "" && !slices.Contains(r.Without, id) {
 			asking.Go(func() error {
 				reply, err := r.call(id, generation.Request{Step: generation.Seek, MakeHoles: makeHoles})
 				if sightings[i] = reply.Sighting; err != nil {

@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,17 +46,9 @@ func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unre
 		return reply, withoutCode(err)
 	}
 	stores, troubles := make([][]*copies.Source, len(regions)), make([]error, len(regions))
-	older := slices.DeleteFunc(slices.Clone(r.Nodes), func(id topology.NodeID) bool { return !r.onlyInspects(id) })
-	r.Nodes = slices.DeleteFunc(r.Nodes, r.onlyInspects)
 	var reading sync.WaitGroup
 	for i, region := range regions {
-		reading.Go(func() {
-			stores[i], troubles[i] = r.openStore(region)
-			if len(stores[i]) == 0 {
-				inspected, trouble := r.inspectStore(region, older, topology.Shards(len(s.Shards)/len(regions)))
-				stores[i], troubles[i] = inspected, cmp.Or(troubles[i], trouble)
-			}
-		})
+		reading.Go(func() { stores[i], troubles[i] = r.openStore(region) })
 	}
 	reading.Wait()
 	for _, store := range slices.Concat(stores...) {

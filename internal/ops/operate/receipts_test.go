@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
@@ -155,33 +154,6 @@ func TestOnlyASalvageGoesOnPastALaterGeneration(t *testing.T) {
 	s.Shards = []survey.Shard{{Name: id.String(), Waiting: "waiting for an owner"}}
 	if err := requireHeld(s, claim); !errors.Is(err, ErrBehindStores) || !strings.Contains(err.Error(), "salvage with --give-up 000000000000005a") {
 		t.Errorf("a recovery gives %v", err)
-	}
-}
-
-func TestARecoveryComparesTheStoresThroughNodesOfTheLastRelease(t *testing.T) {
-	for name, c := range map[string]struct {
-		stored  []shard.Place
-		refusal string
-		want    error
-		unread  int
-	}{
-		"no store":           {},
-		"nothing more":       {stored: make([]shard.Place, 2)},
-		"a later receipt":    {stored: []shard.Place{{Point: shard.Point{Index: 9}}, {}}, want: ErrBehindStores},
-		"a later generation": {refusal: "it holds generation 000000000000005a, which came after that of these disks", want: ErrBehindStores},
-		"out of reach":       {refusal: "it is empty, or out of this node's reach", unread: 2},
-	} {
-		o, s := operatorOf(t, scriptedNode{loneNode(&pb.Generation{Id: "00000000000000f0"}), func(step generation.Request) (generation.Reply, error) {
-			if step.Step != generation.Inspect || step.Generation != 0xf0 || c.refusal != "" {
-				return generation.Reply{}, connect.NewError(connect.CodeFailedPrecondition, errors.New(c.refusal))
-			}
-			return generation.Reply{Stored: c.stored}, nil
-		}})
-		s.Nodes[0].Speaks = inspectingProtocol
-		s.Shards = []survey.Shard{{Name: "north/0", Waiting: "waiting for an owner"}, {Name: "south/0"}}
-		if unread, err := o.CompareWithStores(t.Context(), s); !errors.Is(err, c.want) || len(unread) != c.unread {
-			t.Errorf("%s: it did not read %v, and has error %v", name, unread, err)
-		}
 	}
 }
 

@@ -38,7 +38,7 @@ type note struct {
 	Forked bool `json:",omitempty"` // See forks.go.
 
 	Status []byte // In a reply: a GetStatusResponse.
-	Packed bool   `json:",omitempty"` // With DEFLATE. A node of protocol 12 never does that.
+	Packed bool   `json:",omitempty"` // With DEFLATE.
 	Diary  diary
 }
 

@@ -23,9 +23,10 @@ func TestEveryCommandIsTruthfulAboutWhatItRecorded(t *testing.T) {
 		b.accept(client.Deposit{Account: account, RequestID: "card", Amount: 100})
 	}
 	b.accept(bet("north.m", "ana", "b", 100), bet("north.void", "ana", "b", 100), bet("north.pay", "ana", "b", 100))
-	for _, line := range []string{"market suspend north.r", "market suspend --prefix north.cup.r", "account freeze north.re"} {
+	for _, line := range []string{"market suspend north.r", "account freeze north.re"} {
 		b.command(succeeds, line)
 	}
+	reopenCup := regexp.MustCompile(`market reopen --prefix \S+ --suspension \S+`).FindString(b.command(succeeds, "market suspend --prefix north.cup.r"))
 	// For each command, a read, and what that shows only once all of the command is done.
 	effects := map[string][2]string{
 		"market create north.new south.new":                                           {"market read south.new", "open"},
@@ -34,7 +35,7 @@ func TestEveryCommandIsTruthfulAboutWhatItRecorded(t *testing.T) {
 		"market close north.c --request-id k":                                         {"market read north.c", "closed"},
 		"market amend north.a --max-stake 9 --market-version 1 --request-id k":        {"market read north.a", "version 2"},
 		"market suspend --prefix north.cup.s":                                         {"market read north.cup.s", "suspended"},
-		"market reopen --prefix north.cup.r":                                          {"market read north.cup.r", "version 3"},
+		reopenCup:                                                                     {"market read north.cup.r", "version 3"},
 		"market close --prefix north.cup.c":                                           {"market read north.cup.c", "closed"},
 		"market void north.void":                                                      {"market read north.void", "void:"},
 		"market payout north.m ana 5 --request-id single":                             {"market read north.m", "single"},

@@ -16,8 +16,12 @@ import (
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
-// beforeTheChain speaks protocols 6 to 11, and has no hash chain.
-const beforeTheChain = "ccb1f64acc672b9343e9802b07176bf7496e5016"
+const (
+	// beforeTheChain speaks protocols 6 to 11, and has no hash chain.
+	beforeTheChain = "ccb1f64acc672b9343e9802b07176bf7496e5016"
+	// beforeStops speaks protocol 12, in which a market or an account has only one stop.
+	beforeStops = "2920495c4a467c72c0f6312f5f1a94796f341586"
+)
 
 // buildRelease builds the real program, which takes the repository's history.
 func buildRelease(t *testing.T, commit string) string {
@@ -31,7 +35,12 @@ func buildRelease(t *testing.T, commit string) string {
 }
 
 func TestAnOlderReleaseIsUpgradedUnderLoadWithOneStop(t *testing.T) {
-	older, newer := buildRelease(t, beforeTheChain), harness.Binary(t)
+	for _, commit := range []string{beforeTheChain, beforeStops} {
+		t.Run(commit[:8], func(t *testing.T) { upgradeWithOneStop(t, buildRelease(t, commit), harness.Binary(t)) })
+	}
+}
+
+func upgradeWithOneStop(t *testing.T, older, newer string) {
 	for name, stop := range map[string]func(*cluster){
 		"after a clean stop": func(*cluster) {},
 		"after a power cut": func(c *cluster) { // It leaves tails that the new program must settle.
@@ -170,6 +179,12 @@ func recordsIn(text string) []string {
 
 // mustKeepOut requires that the way back is closed: to a restart, to a start, and to an empty disk.
 func (c *cluster) mustKeepOut(older, newer string) {
+	for _, n := range c.Nodes {
+		harness.Await(c.t, "the old program's check to refuse the disk of "+n.Name, func() error {
+			said, err := c.run(older, fmt.Sprintf("serve --check --node %s --config %s", n.Name, c.configFile()))
+			return harness.Expect(err != nil, "it said: %s", said)
+		})
+	}
 	c.install(older)
 	c.refuse(newer, "node restart --all", "no node was touched", "north-1", "witness-1")
 	c.Fault("kill", "north-2")

@@ -9,12 +9,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
-// lastRelease speaks protocol 12.
-const lastRelease = "2920495c4a467c72c0f6312f5f1a94796f341586"
+// lastRelease speaks protocols 12 and 13.
+const lastRelease = "f10154495ab500665c9f3dbc07053897f789958b"
 
 func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	older, newer := buildRelease(t, lastRelease), harness.Binary(t)
@@ -35,7 +36,7 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	c.rebuild("north")
 	c.install(older)
 	c.rebuild("south")
-	c.operate("status", "Protocol version 12 is in force")
+	c.operate("status --json", `"protocol": 13`)
 
 	t.Log("Until the last node is upgraded, the way back is open.")
 	c.operate("node restart north-1")
@@ -43,7 +44,7 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	c.operate("node restart north-1 south witness")
 	harness.Await(t, "the new protocol", func() error {
 		said, _ := c.run(newer, "status --json")
-		return harness.Mentions(said, `"protocol": 13`)
+		return harness.Mentions(said, fmt.Sprint(`"protocol": `, protocol.Newest))
 	})
 
 	if again := c.place(wallet, "before"); !proto.Equal(again, before) {
@@ -56,8 +57,10 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	readers.mustCarryOn(c, newer)
 	c.mustHoldTheLedger(c.saveHeads(), north, south)
 
-	c.install(older)
-	c.refuse(newer, "node restart --all", "no node was touched")
+	if protocol.Newest > 13 { // Within a protocol, the way back stays open.
+		c.install(older)
+		c.refuse(newer, "node restart --all", "no node was touched")
+	}
 }
 
 func (c *cluster) rebuild(nodes string) {
