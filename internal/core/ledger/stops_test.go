@@ -146,6 +146,9 @@ func TestAnExclusionOrAFreezeStaysUntilThatVeryOneIsEnded(t *testing.T) {
 	for name, story := range map[string]string{
 		"an inquiry":                  "exclude; freeze: frozen; reopen 3: excluded; reopen 3: rejected; reopen 2: open",
 		"the exclusion ends first":    "exclude; freeze; reopen 2: frozen; reopen 3: open",
+		"a repeated reopen":           "exclude; reopen 2: open; exclude; reopen 2: rejected; freeze; reopen 2: rejected",
+		"a repeated end of a freeze":  "freeze; reopen 2: open; freeze; reopen 2: rejected",
+		"a repeated easing":           "freeze; exclude 2: excluded; freeze; exclude 2: rejected",
 		"two exclusions":              "exclude; exclude; reopen 3: excluded; reopen 2: open",
 		"two freezes":                 "freeze; freeze by risk; exclude 3: rejected; reopen 3: frozen; reopen 2: open",
 		"excluded again":              "exclude; freeze; exclude: rejected; exclude 3: excluded; reopen 4: excluded; reopen 2: open",

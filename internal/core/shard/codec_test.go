@@ -29,7 +29,8 @@ var (
 		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},
 		&Ack{2, Point{1, 1}, true, Point{2, 3}},
 		&Forward{[]ledger.Request{{Op: ledger.Resolve, Key: someKey}}, 5},
-		&Refusal{Overloaded, []ledger.Key{someKey}, "full"},
+		&Refusal{Code: Overloaded, Keys: []ledger.Key{someKey}, Detail: "full"},
+		&Refusal{Code: Overloaded, Subcode: RetriesFirst, Keys: []ledger.Key{someKey}, Detail: "later"},
 	}
 )
 

@@ -156,9 +156,10 @@ type Forward struct {
 
 // Refusal says that the owner has left some forwarded requests undecided.
 type Refusal struct {
-	Code   Code
-	Keys   []ledger.Key
-	Detail string
+	Code    Code
+	Subcode Subcode
+	Keys    []ledger.Key
+	Detail  string
 }
 
 // Supersedes reports whether m acknowledges all that an earlier message of the same frame does, which can then be

@@ -13,7 +13,7 @@ var (
 	accountBehind   = &Refusal{Code: Unavailable, Detail: "the account's shard has yet to credit earlier releases and payouts: see `homeward status`, and send this again"}
 	haltedAccount   = &Refusal{Code: Unavailable, Detail: "this account's shard is halted, so nothing is withdrawn: end the halt (see `homeward market reopen --all`), and send this again"}
 	fundsOnHold     = &Refusal{Code: Unavailable, Detail: "since a salvage or a restore, nothing is withdrawn until the operator has run `homeward books resend`: send this again"}
-	retriesFirst    = &Refusal{Code: Overloaded, Detail: "bets that were kept waiting may be sent again before they are aborted"}
+	retriesFirst    = &Refusal{Code: Overloaded, Subcode: RetriesFirst, Detail: retriesFirstWords}
 	ownerIsFull     = &Refusal{Code: Overloaded, Detail: "the market's owner takes no bets, because a disk is full or a witness has spent its budget: see `homeward status`"}
 )
 

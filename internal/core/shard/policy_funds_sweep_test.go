@@ -42,6 +42,6 @@ func TestSweepsThatGiveWayHoldUpNoNewBets(t *testing.T) {
 	r.wait(resolveAfter)
 	r.southSays(Answer{Code: Unavailable})
 	r.wait(sweepEvery)
-	r.southSays(Answer{Code: retriesFirst.Code, Detail: retriesFirst.Detail})
+	r.southSays(Answer{Code: retriesFirst.Code, Subcode: retriesFirst.Subcode})
 	r.want("a debit", r.call(southDebit("more", 1)), "accepted")
 }

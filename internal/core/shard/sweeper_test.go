@@ -21,7 +21,7 @@ func TestAMarketThatNeedsAStoreHoldsUpNoOtherMarketsFundedBets(t *testing.T) {
 	r.southSays(Answer{Code: Unavailable})
 	r.want("while the shard is silent, a debit for another market", r.call(onAnother("early")), "undecided")
 	r.wait(sweepEvery)
-	r.southSays(Answer{Code: Unavailable, Detail: "south-1" + needsAStore})
+	r.southSays(Answer{Code: Unavailable, Subcode: LacksStore})
 	r.want("overdue", r.Status().OverdueTransfers, maxOverdue)
 	r.want("a debit for that market", r.call(southDebit("more", 1)), "undecided")
 	r.want("one for another", r.call(onAnother("later")), "accepted")
