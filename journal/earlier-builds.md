@@ -9,6 +9,9 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| [A repeated `reopen --prefix` or `reopen --blanket` ended a later suspension](bugs/a-repeated-reopen-ends-a-later-suspension.md) | `market read` shows a reopen after a blanket suspension, sooner than its trader meant |
+| Under protocol 12, [overlapping stops counted as one](bugs/old-stops-count-as-one.md), and one reopen ends them all | A market's or an account's records show two stops without `beginsStop`, and then one reopen |
+| [The command of `2920495c` skipped a market that had several suspensions](bugs/an-older-command-skips-a-market.md) | Its `suspend --prefix` printed "left" for that market |
 | `books resend` [put a prefix's lost suspension back as an ordinary one](bugs/resend-takes-a-blanket-for-a-suspension.md) | The market is still suspended after the reopen of its prefix |
 | `books resend` [ended the hold without some of a file's lines](bugs/resend-ends-the-hold-without-some-lines.md) | Compare the count that it printed with your own records |
 | [A bet from the hold got past a freeze or an exclusion that was resent](bugs/a-bet-from-the-hold-gets-past-a-resent-stop.md) | The statement has a debit just before the stop, with no refund |

@@ -35,8 +35,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
 - [A funded bet whose rejection was lost is decided afresh](a-lost-rejection-is-decided-afresh.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
-- [Stops that are made before the upgrade ends count as one](old-stops-count-as-one.md)
-- [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)
 - [An amendment changes the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
 - [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
@@ -60,6 +58,9 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 ## Lost data and wrong answers
 These, and all below, are mended.
 
+- [A repeated `reopen --prefix` ended a later suspension](a-repeated-reopen-ends-a-later-suspension.md)
+- [Stops that are made before the upgrade ends count as one](old-stops-count-as-one.md)
+- [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)
 - [A machine that was replaced from a copy of its own disk is forgotten](a-cloned-machine-is-forgotten.md)
 - [`recover` lost bets that the remaining nodes had known of](evidence-of-a-commit-is-forgotten.md)
 - [A replaced machine that came back let both regions accept one key](a-replaced-machine-comes-back.md)

@@ -1,6 +1,6 @@
 # During the upgrade, ending a freeze lifted a self-exclusion
 
-**Mended.** An excluded customer could bet, even once the upgrade had ended. An owner that runs `2920495c` [still does this](old-stops-count-as-one.md).
+**Mended.** An excluded customer could bet, even once the upgrade had ended. The fix and its test have since gone, [with protocol 12](../protocol-12-leaves.md).
 
 ## How it showed
 An independent test of stops upgraded all but the witness, excluded and froze an account, and ended the freeze. The next bet was accepted.

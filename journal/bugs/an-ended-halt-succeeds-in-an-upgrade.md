@@ -1,6 +1,6 @@
 # During the upgrade, a halt that had been ended succeeded
 
-**Mended.** `suspend --all --halt ID` exited 0 while bets were accepted. A node that runs `2920495c` [still answers so](old-stops-count-as-one.md).
+**Mended.** `suspend --all --halt ID` exited 0 while bets were accepted. The fix and its test have since gone, [with protocol 12](../protocol-12-leaves.md).
 
 ## How it showed
 An independent test of stops upgraded all but the witness, cut North off, ended a halt, and used its id again.

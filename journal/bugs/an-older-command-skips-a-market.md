@@ -1,6 +1,6 @@
 # The command of `2920495c` skips a market that has several suspensions
 
-**Open.** It is in that release's command and Go SDK alone. No node can mend it. Bets get in once the other suspensions have ended.
+**Mended.** That release's command and Go SDK are [no longer supported](../protocol-12-leaves.md): the upgrade replaces them during its stop. Bets got in once the other suspensions had ended.
 
 ## How it showed
 An independent test of upgrades suspended a match twice with the new command, and its competition with the old one, which said "left" and exited 0. The match was reopened, and a bet was accepted.
@@ -20,7 +20,7 @@ The new command has neither fault. These fell on paper.
 | Refuse the old command's list or its reopen | Any client that follows the manual sends the same requests. And without its list, the command suspends nothing at all |
 
 ## Test
-`TestTheLastReleasesCommandSuspendsAMarketThatHasTwoSuspensions`, which is expected to fail.
+`TestAReopenByPrefixEndsOnlyItsOwnSuspension`, for the present command.
 
 ## Cost
-Upgrade the command and the Go SDK wherever markets are suspended.
+Nothing keeps the old command from calling a node, and it still does this if it is run.
