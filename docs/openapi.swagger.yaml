@@ -117,7 +117,8 @@ paths:
         RevokeToken refuses a token from now on, and ends its open streams. Once it has
         succeeded, no node answers the token. While any node has not confirmed it, it is
         unavailable, and names them. The revocation stands: call it again until it succeeds.
-        The last admin token cannot be revoked.
+        The last admin token cannot be revoked. One from the configuration is gone for good
+        only once no node's ListTokens has it under configured.
       operationId: AccessService_RevokeToken
       responses:
         "200":
@@ -2481,6 +2482,13 @@ definitions:
           $ref: '#/definitions/Token'
         description: Those of the configuration, and then the others in the order
           of their making.
+      configured:
+        type: array
+        items:
+          type: string
+        description: |-
+          The names of all the tokens in this node's configuration, even those that are revoked.
+          It would accept them again if its disk were emptied.
   LogEnd:
     type: object
     properties:

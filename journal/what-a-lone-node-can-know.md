@@ -9,7 +9,7 @@ To refuse the token in one is to refuse a good token in the other. So each case 
 
 | A revoked token can | Because a good one must be able to | What bounds it |
 | --- | --- | --- |
-| Stop an empty node, and read the stores through it, if it is in that node's `token_hashes` | Found a cluster, or salvage one whose other disks are gone | The node's joining. Taking the hash out ends it, as `token revoke` says |
+| Stop an empty node, and read the stores through it, if it is in that node's `token_hashes` | Found a cluster, or salvage one whose other disks are gone | The node's joining. `token revoke` fails until no node has the hash |
 | Salvage nodes that missed the revocation, beside a second token from their `token_hashes` | Salvage when no majority is left | [It takes two](bugs/one-token-stops-a-lone-node.md). `token revoke` has failed, and named those nodes |
 | Read, retry and follow the feed at a node that is cut off | Resolve its bets just after a failure | [A minute](bugs/a-revoked-token-still-reads.md), unless the node is frozen with its clocks. The command has failed |
 | Bet through missing nodes that can run a shard by themselves | Bet on a shard that has a majority, while the registry's shard has none | The command has failed, and said `may take bets` |
@@ -20,7 +20,7 @@ The minute in the third row is also the exception to "a resolve that finds a rec
 ## The tests that hold each bound
 | Bound | Test |
 | --- | --- |
-| An empty node, which is a known issue | `TestAnEmptyNodeObeysNoRevokedOperator` |
+| Once the command has succeeded, an empty node refuses | `TestAnEmptyNodeObeysNoRevokedOperator` |
 | It takes two tokens | `TestANodeThatMissedARevocationObeysNoRevokedOperator` |
 | Tokens are used 55 s into a cut, and not 61 s into it | `TestANodeThatStaysCutOffStopsUsingItsTokensAfterAMinute`, `TestAStreamEndsOnceItsNodeCannotVouchForAnyToken` |
 | The command fails while a node is cut off or frozen | `TestARevokedTokenChangesNothingThroughANodeThatMissedIt`, `TestAFrozenNodeAnswersNoLocalReadForARevokedToken` |

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
@@ -112,7 +111,10 @@ func newTokenRevoke() *cobra.Command {
 		Short: "Refuse a token from now on, and end its streams",
 		Long: `Refuse a token from now on, and end its streams. It exits 0 only once every node
 refuses the token. Until then it names the nodes that have not confirmed, and says
-what they may still do for it. The revocation stands: run it again once they are back.`,
+what they may still do for it. The revocation stands: run it again once they are back.
+
+An operator's token is also in the nodes' token_hashes, which is all that a node with an
+empty disk knows. So the command exits 1 until every node has restarted without that hash.`,
 		Example: "  homeward token revoke wallet",
 		Args:    wantArgs(1, 1),
 	}
@@ -121,9 +123,6 @@ what they may still do for it. The revocation stands: run it again once they are
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Every node refuses it.\n", args[0])
-		if (registry.Token{Name: args[0]}).Configured() {
-			fmt.Fprintln(cmd.OutOrStdout(), "Now replace its hash in every node's token_hashes. A node whose disk is emptied knows nothing else, until it has joined again.")
-		}
 		return nil
 	})
 	return cmd

@@ -13,9 +13,15 @@ import (
 type Access struct {
 	homewardv1connect.AccessServiceClient
 	// Answering has a client for every node that answered.
-	Answering []homewardv1connect.AccessServiceClient
+	Answering []NodeAccess
 	// Silent names the others.
 	Silent []string
+}
+
+// NodeAccess calls one node, and names it.
+type NodeAccess struct {
+	homewardv1connect.AccessServiceClient
+	Name string
 }
 
 // Access chooses the node that hears the most owners. If that is not enough, the node will say what it lacks.
@@ -27,7 +33,7 @@ func (s Surveyor) Access(ctx context.Context) (*Access, error) {
 	access := &Access{AccessServiceClient: s.accessAt(bestForAccess(found.Nodes))}
 	for _, n := range found.Nodes {
 		if n.Answered() {
-			access.Answering = append(access.Answering, s.accessAt(n))
+			access.Answering = append(access.Answering, NodeAccess{s.accessAt(n), n.Name})
 		} else {
 			access.Silent = append(access.Silent, n.Name)
 		}

@@ -170,7 +170,8 @@ func TestEveryCallByEveryHolderAtANodeInEveryState(t *testing.T) {
 	r.tokens = map[string]string{"nobody": "", "admin": r.Token, "both": r.Token, "operator": r.OperatorToken, "revoked-operator": strings.Repeat("R", 26)}
 	revokedHash := config.HashToken(r.tokens["revoked-operator"])
 	r.Reconfigure(func(c *config.Config) { c.TokenHashes = append(c.TokenHashes, revokedHash) })
-	r.must("token", "revoke", "init-"+revokedHash[:8])
+	said, _ := harness.Homeward(t, "token", "revoke", "init-"+revokedHash[:8], "--dir", r.Dir)
+	harness.Must(t, harness.Mentions(said, "every node refuses init-"))
 	for name, role := range map[string]string{"bets": "bets", "trading": "trading", "funds": "funds", "read": "read", "revoked": "admin", "missed": "admin"} {
 		words := strings.Fields(r.must("token", "create", name, "--role", role))
 		r.tokens[name] = words[len(words)-1]

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -132,8 +131,30 @@ func TestAnOperatorsTokenIsRevokedWhileOnlySomeNodesListIt(t *testing.T) {
 	r.awaitAdmitted("north-1", "second", "ListTokens")
 	r.AwaitEveryCopy()
 
-	r.revokeOperator("Every node refuses it")
+	r.revokeOperator("every node refuses init-")
 	r.mustRefuseOperator("south-1", "CreateToken")
+}
+
+// South's old disk is all that is left, and every configuration still has the hash.
+func TestASalvageFromAnOldDiskBringsBackNoOperator(t *testing.T) {
+	slow(t)
+	r := operatorsRig(t)
+	r.Fault("kill", "south")
+	r.Fault("snapshot", "south")
+	r.Fault("start", "south")
+	r.AwaitEveryCopy()
+	r.revokeOperator("every node refuses init-")
+	r.mustRefuseOperator("south-1", "ListTokens")
+	r.Fault("wipe", "north")
+	r.Fault("wipe", "witness")
+	r.Fault("rollback", "south")
+	r.Fault("start", "south")
+	r.Fault("start", "witness")
+	r.awaitAdmitted("south-1", "operator", "GetStatus")
+	r.awaitAdmitted("witness-1", "operator", "GetStatus")
+	r.must("salvage", "--without", "north,witness", "--yes")
+	r.mustRefuseOperator("south-1", "CreateToken")
+	r.mustRefuseOperator("witness-1", "CreateToken")
 }
 
 func TestARevocationNamesTheSilentNodeThatMayListTheToken(t *testing.T) {
@@ -153,11 +174,27 @@ func TestARevocationNamesTheSilentNodeThatMayListTheToken(t *testing.T) {
 
 func TestAnEmptyNodeObeysNoRevokedOperator(t *testing.T) {
 	slow(t)
-	if knownissue.StillFails(t, "a-lone-node-obeys-a-revoked-operator", "takes stop from the revoked token") {
-		return
-	}
 	r := operatorsRig(t)
-	r.revokeOperator("Every node refuses it")
+	r.tokens["second"] = strings.Repeat("S", 26)
+	r.configurer()(r.tokens["second"])
+	revoke := []string{"token", "revoke", "init-" + config.HashToken(r.tokens["operator"])[:8], "--dir", r.Dir}
+	for _, next := range []struct{ site, listing string }{
+		{"north", "north-1, south-1 and witness-1"}, {"south", "south-1 and witness-1"}, {"witness", "witness-1"},
+	} {
+		r.revokeOperator("it is in token_hashes on " + next.listing + "\n")
+		if out, err := harness.Homeward(t, revoke...); err == nil {
+			t.Fatalf("it succeeded while %s had the hash: %s", next.listing, out)
+		}
+		r.mustRefuseOperator(next.site+"-1", "CreateToken")
+		r.Fault("kill", next.site)
+		r.Fault("start", next.site)
+		r.awaitAdmitted(next.site+"-1", "second", "ListTokens")
+		r.AwaitEveryCopy()
+	}
+	harness.Await(t, "the revocation to succeed", func() error {
+		_, err := harness.Homeward(t, revoke...)
+		return err
+	})
 	r.Fault("kill", "north")
 	r.Fault("kill", "south")
 	r.Fault("wipe", "witness")

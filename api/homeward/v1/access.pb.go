@@ -216,7 +216,10 @@ func (*ListTokensRequest) Descriptor() ([]byte, []int) {
 type ListTokensResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the configuration, and then the others in the order of their making.
-	Tokens        []*Token `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []*Token `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The names of all the tokens in this node's configuration, even those that are revoked.
+	// It would accept them again if its disk were emptied.
+	Configured    []string `protobuf:"bytes,2,rep,name=configured,proto3" json:"configured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +257,13 @@ func (*ListTokensResponse) Descriptor() ([]byte, []int) {
 func (x *ListTokensResponse) GetTokens() []*Token {
 	if x != nil {
 		return x.Tokens
+	}
+	return nil
+}
+
+func (x *ListTokensResponse) GetConfigured() []string {
+	if x != nil {
+		return x.Configured
 	}
 	return nil
 }
@@ -534,9 +544,12 @@ const file_homeward_v1_access_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x12.homeward.v1.TokenR\x05token\"-\n" +
 	"\x13CreateTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\"\x13\n" +
-	"\x11ListTokensRequest\"@\n" +
+	"\x11ListTokensRequest\"`\n" +
 	"\x12ListTokensResponse\x12*\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x12.homeward.v1.TokenR\x06tokens\"8\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x12.homeward.v1.TokenR\x06tokens\x12\x1e\n" +
+	"\n" +
+	"configured\x18\x02 \x03(\tR\n" +
+	"configured\"8\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"\x15\n" +

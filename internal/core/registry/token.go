@@ -110,6 +110,9 @@ func configuredToken(hash string) Token {
 	return Token{Name: fmt.Sprintf("%s%.8s", configuredPrefix, hash), Role: Admin, Hash: hash}
 }
 
+// NameOfConfigured returns the name of the token that has a hash in the configuration.
+func NameOfConfigured(hash string) string { return configuredToken(hash).Name }
+
 func (t Token) administers() bool         { return t.Role == Admin || t.Role == Steward }
 func (t Token) sameName(other Token) bool { return t.Name == other.Name }
 

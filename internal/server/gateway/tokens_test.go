@@ -85,7 +85,7 @@ func TestTokensThatMayNotBeMadeOrRevoked(t *testing.T) {
 	}
 	now, _ := h.Registry()
 	left := now.Accepted(h.Shape.TokenHashes)
-	wantJSON(t, h.manage("ListTokens", `{}`), fmt.Sprintf(`{"tokens":[{"name":%q,"role":"admin","id":"%d"},{"name":"wallet","role":"bets","id":"%d"}]}`,
+	wantJSON(t, h.manage("ListTokens", `{}`), fmt.Sprintf(`{"tokens":[{"name":%q,"role":"admin","id":"%d"},{"name":"wallet","role":"bets","id":"%d"}],"configured":["init-00000000",%[1]q]}`,
 		initName, left[0].ID(), left[1].ID()))
 
 	heir := h.createToken("heir", roleAdmin)

@@ -57,7 +57,8 @@ type AccessServiceClient interface {
 	// RevokeToken refuses a token from now on, and ends its open streams. Once it has
 	// succeeded, no node answers the token. While any node has not confirmed it, it is
 	// unavailable, and names them. The revocation stands: call it again until it succeeds.
-	// The last admin token cannot be revoked.
+	// The last admin token cannot be revoked. One from the configuration is gone for good
+	// only once no node's ListTokens has it under configured.
 	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
 	// ListActions returns a page of the record of admin actions, oldest first.
 	ListActions(context.Context, *connect.Request[v1.ListActionsRequest]) (*connect.Response[v1.ListActionsResponse], error)
@@ -141,7 +142,8 @@ type AccessServiceHandler interface {
 	// RevokeToken refuses a token from now on, and ends its open streams. Once it has
 	// succeeded, no node answers the token. While any node has not confirmed it, it is
 	// unavailable, and names them. The revocation stands: call it again until it succeeds.
-	// The last admin token cannot be revoked.
+	// The last admin token cannot be revoked. One from the configuration is gone for good
+	// only once no node's ListTokens has it under configured.
 	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
 	// ListActions returns a page of the record of admin actions, oldest first.
 	ListActions(context.Context, *connect.Request[v1.ListActionsRequest]) (*connect.Response[v1.ListActionsResponse], error)
