@@ -50,13 +50,12 @@ whichever backup or store has it, and exits 1 if any is left.`,
 			fmt.Fprintln(w, "No node that answers has found a damaged entry. Nothing was changed.")
 		}
 		for _, p := range patches {
-			outcome := "mended"
 			if errors.Is(p.Err, operate.ErrUnlisted) {
-				outcome, err = "not checked", cmp.Or(err, p.Err)
+				err = cmp.Or(err, p.Err)
 			} else if p.Err != nil {
-				outcome, err = "not mended: "+p.Err.Error(), errors.New("some entries are still damaged: try another backup")
+				err = errors.New("some entries are still damaged: try another backup")
 			}
-			fmt.Fprintf(w, "%v, entries %d to %d of %v: %s\n", p.Node, p.First, p.Last, p.Shard, outcome)
+			fmt.Fprintln(w, operate.DescribePatch(p))
 		}
 		if err != nil {
 			return err

@@ -24,9 +24,10 @@ func newSalvage() *cobra.Command {
 		Long: `Start a new generation from the disks that remain, although bets may be lost.
 It is for when homeward recover refuses, and the lost disks will not come back.
 
-It stops every shard, and adds to each log what only the regions' stores, the backups
-named with --from, or a rebuilding node still hold. If a store cannot be read, or has entries
-that cannot be kept, it refuses until --give-up names them.
+It first mends damaged entries from the regions' stores and the backups named with --from.
+It then stops every shard, and adds to each log what only those, or a rebuilding node,
+still hold. If a store cannot be read, a copy has entries that cannot be kept, or a log has
+entries that nothing can supply, it refuses until --give-up names them.
 
 It shows where each log will end, and asks. The new generation
 starts halted, and with a new token, which goes in cluster.json. Every other token is

@@ -24,7 +24,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -112,62 +111,6 @@ func (o Operator) awaitFounders(ctx context.Context, patience time.Duration) (*s
 			return nil, err
 		}
 	}
-}
-
-// Salvage is what only the operator can give a salvage.
-type Salvage struct {
-	Without []string         // Sites and nodes.
-	From    []*copies.Source // Backups, and stores that this machine reads itself.
-	GiveUp  []string         // Names of copies.Doubt.
-	// Agree is shown a new plan, and the survey from before the nodes were stopped. An error refuses it.
-	Agree func(*generation.Plan, generation.Survey, *survey.Survey) error
-	// Keep saves entries that the plan cuts off.
-	Keep func(*generation.Plan, generation.CutOff, []shard.Entry) error
-}
-
-// Salvage starts a generation from what the remaining nodes hold, or finishes doing so, and returns it. Its shards may yet need a recovery.
-func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (string, error) {
-	o.Held = keys.Held()
-	s, err := o.Await(ctx, lostSettle, func(s *survey.Survey) bool {
-		_, _, err := s.PlanSalvage(salvage.Without)
-		return err == nil
-	})
-	if err != nil {
-		return "", err
-	}
-	without, taking, err := s.PlanSalvage(salvage.Without)
-	if err = errors.Join(err, s.RequireRoom(), requireOwnRelease(taking, without)); err != nil && o.Held[s.Generation.ID()] == "" {
-		return "", fmt.Errorf("refusing to salvage, and nothing was changed:\n%w", err)
-	}
-	run := newRun(ctx, o, keys, taking)
-	recovery, _ := s.PlanRecovery(salvage.Without)
-	run.beyondRecovery = len(recovery.Risks) > 0
-	for _, name := range without {
-		run.Without = append(run.Without, idOf(name))
-	}
-	hold, planned := run.Agree, false
-	run.Agree = func(plan *generation.Plan, found generation.Survey) error {
-		planned = true
-		sightings, err := run.seek(false)
-		if err != nil {
-			return err
-		}
-		gone, unchecked := generation.Unstored(sightings)
-		found.Unreadable = generation.Subtract(found.Unreadable, unchecked) // A node makes a hole of a volume that it misses, whoever else may have it.
-		found.Unstored, found.Unchecked = generation.Subtract(gone, found.Unreadable), unchecked
-		found.Behind = isBehind(s, run.sources)
-		if err := salvage.Agree(plan, found, s); err != nil {
-			return err
-		}
-		run.Keep = func(cut generation.CutOff, entries []shard.Entry) error { return salvage.Keep(plan, cut, entries) }
-		return hold(plan, found)
-	}
-	run.OpenCopies = func(found generation.Remains) (generation.Copies, error) { return run.openCopies(found, salvage) }
-	id, err := run.finish(run.Salvage)
-	if err == nil && !planned && len(salvage.From) > 0 {
-		o.Report("An earlier run had already begun this generation, so nothing was taken from --from. If that run was not given the same copies, keep them: they may hold bets that it gave up.")
-	}
-	return id, err
 }
 
 // requireOwnRelease refuses nodes that would sign a plan and speak another protocol than this program. A generation begins with its command's.

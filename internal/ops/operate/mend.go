@@ -23,17 +23,20 @@ const roundOfArchive = archive.Interval + 5*time.Second
 var ErrUnlisted = errors.New("a store cannot be listed, so nobody can tell whether it has lost volumes: see homeward status")
 
 // Mend offers a backup's or a store's entries to every node that answers, and returns what became of each hole.
-func (o Operator) Mend(ctx context.Context, from *generation.Lender) (patches []generation.Patch, _ error) {
+func (o Operator) Mend(ctx context.Context, from *generation.Lender) ([]generation.Patch, error) {
 	s, err := o.Take(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r := newRun(ctx, o, nil, s.Answering())
-	patches, err = holesOf(r, from)
+	return newRun(ctx, o, nil, s.Answering()).mend(from, s.MissesVolumes())
+}
+
+func (r *run) mend(from *generation.Lender, missesVolumes bool) ([]generation.Patch, error) {
+	patches, err := holesOf(r, from)
 	// Volumes that have rotted in a store are still listed. A node makes holes of only a few in each round, and can check no copy of one whose neighbour is lost too.
-	for lost := s.MissesVolumes(); lost && err == nil; {
+	for lost := missesVolumes; lost && err == nil; {
 		before := patches
-		if err = pause.For(ctx, roundOfArchive); err == nil {
+		if err = pause.For(r.ctx, roundOfArchive); err == nil {
 			patches, err = holesOf(r, from)
 		}
 		lost = !reflect.DeepEqual(patches, before)
@@ -51,6 +54,17 @@ func (o Operator) Mend(ctx context.Context, from *generation.Lender) (patches []
 	}
 	generation.Mend(patches, from.Read, r.call)
 	return patches, nil
+}
+
+// DescribePatch says what became of a hole.
+func DescribePatch(p generation.Patch) string {
+	outcome := "mended"
+	if errors.Is(p.Err, ErrUnlisted) {
+		outcome = "not checked"
+	} else if p.Err != nil {
+		outcome = "not mended: " + p.Err.Error()
+	}
+	return fmt.Sprintf("%v, entries %d to %d of %v: %s", p.Node, p.First, p.Last, p.Shard, outcome)
 }
 
 // seek has every node of the regions look for its evicted volumes now. By itself a node may not miss one for minutes.

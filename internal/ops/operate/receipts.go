@@ -25,9 +25,10 @@ const storePatience = 2 * time.Second
 
 // CompareWithStores holds the stopped shards against the receipts in both stores, which are the only evidence left if every disk in reach is old.
 //
-// It also returns why any store was not compared. That stops no recovery, which is safe unless disks in two sites are bad.
-// But a node that refuses to look, or whose answer does not come, does stop it: the store may well be in reach.
-func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unread []error, _ error) {
+// It also returns why any store was not compared. One such stops no recovery, since a lost region's store is often lost too.
+// If none was compared, nothing has checked the disks, so it returns a copies.Refusal until givenUp names each.
+// A node that refuses to look, or whose answer does not come, always stops it: the store may well be in reach.
+func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey, givenUp ...string) (unread []error, _ error) {
 	// An empty node reads no store, whatever the token.
 	r := newRun(ctx, o, nil, slices.DeleteFunc(s.Answering(), func(n survey.Node) bool { return n.Generation == "" }))
 	r.o.Report = func(string) {}
@@ -51,6 +52,8 @@ func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unre
 		reading.Go(func() { stores[i], troubles[i] = r.openStore(region) })
 	}
 	reading.Wait()
+	var doubts []copies.Doubt
+	compared := false
 	for _, store := range slices.Concat(stores...) {
 		for _, c := range store.Claims {
 			if err := requireHeld(s, c); err != nil {
@@ -58,15 +61,22 @@ func (o Operator) CompareWithStores(ctx context.Context, s *survey.Survey) (unre
 			}
 		}
 		if err := store.Unread[s.Generation.ID()]; err != nil {
-			troubles = append(troubles, fmt.Errorf("in %s: %w", store.Name, err))
+			doubts = append(doubts, copies.Doubt{Name: store.Name, Why: fmt.Errorf("in %s: %w", store.Name, err)})
+		} else {
+			compared = true
 		}
 	}
 	for i, region := range regions {
 		if refusal, refused := refusals.Load(region); refused && troubles[i] != nil {
 			return nil, refusal.(error)
+		} else if troubles[i] != nil {
+			doubts = append(doubts, copies.Doubt{Name: storeName(region), Why: troubles[i]})
 		}
 	}
-	return slices.DeleteFunc(troubles, func(err error) bool { return err == nil }), ctx.Err()
+	if ctx.Err() != nil || compared {
+		return copies.Refusal(doubts).Unwrap(), ctx.Err()
+	}
+	return copies.Refusal(doubts).Unwrap(), copies.Refuse(doubts, givenUp)
 }
 
 func describeReceipt(c copies.Claim) string {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 )
 
 // Doubt is something that may hold bets which cannot be kept.
@@ -13,6 +15,33 @@ type Doubt struct {
 	Why  error
 	// Rival means that it is one of several, of which any one can be kept.
 	Rival bool
+
+	hole generation.Hole // Zero, unless it is from DoubtOfHole.
+}
+
+const holeName = "%s:%d-%d"
+
+// DoubtOfHole is for some entries inside a log that is kept. Its name is like north/0:41-57.
+func DoubtOfHole(h generation.Hole, why error) Doubt {
+	return Doubt{Name: fmt.Sprintf(holeName, h.Shard, h.First, h.Last), Why: why, hole: h}
+}
+
+// isGivenUp reports whether the names cover all of it. What is left of a hole that has been partly mended needs no new name,
+// but one that has grown does. Nor does a name for a log's tail give up a hole: the operator was told of other entries.
+func (d Doubt) isGivenUp(names []string) bool {
+	if d.hole == (generation.Hole{}) {
+		return slices.ContainsFunc(names, d.goesWith)
+	}
+	var named []generation.Hole
+	for _, name := range names {
+		shard, entries, _ := strings.Cut(name, ":")
+		h := generation.Hole{Shard: d.hole.Shard}
+		_, err := fmt.Sscanf(entries, "%d-%d", &h.First, &h.Last)
+		if isExact := err == nil && name == fmt.Sprintf(holeName, shard, h.First, h.Last); isExact && shard == h.Shard.String() && h.First <= h.Last {
+			named = append(named, h)
+		}
+	}
+	return len(generation.Subtract([]generation.Hole{d.hole}, named)) == 0
 }
 
 // goesWith reports whether a name gives it up. A shard from one entry on includes that shard from any later one.
@@ -55,7 +84,7 @@ func Refuse(doubts []Doubt, givenUp []string) error {
 	var r Refusal
 	for _, d := range doubts {
 		repeated := slices.ContainsFunc(r, func(other Doubt) bool { return other.Name == d.Name })
-		if !repeated && !slices.ContainsFunc(givenUp, d.goesWith) {
+		if !repeated && !d.isGivenUp(givenUp) {
 			r = append(r, d)
 		}
 	}
@@ -66,22 +95,30 @@ func Refuse(doubts []Doubt, givenUp []string) error {
 }
 
 func (r Refusal) Error() string {
-	var text, flags strings.Builder
+	var text strings.Builder
 	text.WriteString("nothing was changed, since there may be bets that cannot be kept:\n")
 	for _, d := range r {
 		fmt.Fprintf(&text, "  %s: %s\n", d.Name, strings.ReplaceAll(d.Why.Error(), "\n", "\n    "))
-		if !d.Rival {
-			fmt.Fprintf(&flags, " --give-up '%s'", d.Name)
-		}
 	}
 	text.WriteString("Delete none of those files. Mend what is named, or add a store or a backup that has it, and run the command again.")
 	if slices.ContainsFunc(r, func(d Doubt) bool { return d.Rival }) {
 		text.WriteString("\nOf histories that differ, only one can be kept: name each of the others with --give-up.")
 	}
-	if flags.Len() > 0 {
-		text.WriteString("\nTo go on without those bets, add" + flags.String())
+	if flags := r.Flags(); flags != "" {
+		text.WriteString("\nTo go on without those bets, add" + flags)
 	}
 	return text.String()
+}
+
+// Flags returns what gives up all the doubts but the rivals, with a space before each flag.
+func (r Refusal) Flags() string {
+	var flags strings.Builder
+	for _, d := range r {
+		if !d.Rival {
+			fmt.Fprintf(&flags, " --give-up '%s'", d.Name)
+		}
+	}
+	return flags.String()
 }
 
 // Unwrap returns the doubts' causes.

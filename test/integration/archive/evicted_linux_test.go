@@ -3,7 +3,6 @@ package archive
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -23,15 +22,7 @@ func TestASalvageTellsOfEvictedEntriesThatNoNodeCanGet(t *testing.T) {
 	c.Fault("start", "witness")
 	planMust := func(callGone, callUnchecked bool) {
 		t.Helper()
-		var plan string
-		args := []string{"salvage", "--without", "north,witness", "--dir", c.Dir}
-		harness.Await(t, "a plan", func() error {
-			plan, _ = harness.Homeward(t, args...)
-			for _, name := range regexp.MustCompile(`--give-up '(.*?)'`).FindAllStringSubmatch(plan, -1) {
-				args = append(args, "--give-up", name[1])
-			}
-			return harness.Mentions(plan, "Type yes")
-		})
+		plan := planOfSalvage(t, c)
 		gone := strings.Contains(plan, "(evicted)") || strings.Contains(plan, "(rotted)")
 		harness.Must(t, harness.Expect(gone == callGone && strings.Contains(plan, "were not checked") == callUnchecked, "the plan is:\n%s", plan))
 	}

@@ -91,12 +91,7 @@ func (l lossOfVolumes) mend(t *testing.T) {
 	}
 	if l.spared > 0 {
 		c.Fault("start", "witness")
-		var plan string
-		harness.Await(t, "a plan", func() error {
-			plan, _ = harness.Homeward(t, "salvage", "--without", "north,witness", "--dir", c.Dir)
-			return harness.Mentions(plan, "Type yes")
-		})
-		harness.Must(t, harness.Mentions(plan, " to "+lastLost+" ("))
+		harness.Must(t, harness.Mentions(planOfSalvage(t, c), " to "+lastLost+" ("))
 		c.Fault("kill", "south")
 		c.Fault("start", "south")
 		harness.Await(t, "South to answer", func() error {

@@ -104,7 +104,10 @@ func (m *Memory) History(_ context.Context, after uint64, limit int) ([]registry
 	return slices.Clone(rest[:min(limit, len(rest))]), nil
 }
 
-// Obey refuses every step, so that a backend which embeds Memory need not.
-func (m *Memory) Obey(context.Context, generation.Request) (generation.Reply, error) {
+// Obey has no store, and refuses every other step, so that a backend which embeds Memory need not.
+func (m *Memory) Obey(_ context.Context, step generation.Request) (generation.Reply, error) {
+	if step.Store != 0 {
+		return generation.Reply{Store: generation.StoreNotConfigured}, nil
+	}
 	return generation.Reply{}, errors.New("this node is only a registry")
 }
