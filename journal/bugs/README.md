@@ -27,7 +27,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
-- [A node that cannot know of a revocation obeys the revoked operator's token](a-lone-node-obeys-a-revoked-operator.md)
 - [A sender that was frozen with its owner gets a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 - [Nodes that a salvage gave up go on if they never hear of it](given-up-nodes-never-hear.md)
 - [A salvage may cut off an answered entry that a remaining disk holds](a-salvage-cannot-tell-two-tails-apart.md)
@@ -44,7 +43,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A replaced machine of the last release is believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
 - [A short start of a second machine in an outage stops every shard](a-deaf-machine-stops-every-shard.md)
 - [A node of the last release stays refused after a spare has run](a-sound-old-node-stays-refused.md)
-- [A salvage calls entries gone that its backup has](a-salvage-calls-gone-what-its-backup-has.md)
 - [`status` can go on advising a salvage](status-advises-a-salvage-for-ever.md)
 - [A shard has not settled 10 s after the last fault](a-shard-has-not-settled-after-its-faults.md)
 
@@ -370,6 +368,7 @@ These, and all below, are mended.
 - [After a stall, sweeps overtook the bettors' retries and aborted their bets](sweeps-overtake-retries.md)
 
 ## Security
+- [`token revoke` succeeded although an empty node would obey the operator's token](a-lone-node-obeys-a-revoked-operator.md)
 - [The steps of a salvage showed every bet to a revoked token, and to the operator's](obey-shows-bets.md)
 - [One bad bit in homeward.registry brought back a revoked first-admin](a-bad-registry-revives-a-token.md)
 - [A salvage brought back a revoked operator's token](a-salvage-revives-the-operators-token.md)
@@ -438,6 +437,7 @@ These, and all below, are mended.
 - [`token revoke` denied a token that only a silent node listed](a-revocation-overlooks-a-silent-node.md)
 
 ## Commands and repairs
+- [A salvage called entries gone that its backup had](a-salvage-calls-gone-what-its-backup-has.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [`status` advises a salvage for a moment, while only the witnesses know of a swap](only-the-witnesses-know-of-a-swap.md)
