@@ -3,7 +3,7 @@
  * internal/core/generation/command.go and internal/core/node/obey.go.
  *
  * RUNS commands overlap in any way, and each may die after any step. Nodes restart and are emptied at
- * any time. A run's number stands for its plan, and for the generation that the plan makes.
+ * any time. A repair that empties a log leaves the copy of the parent's plan beside it: see node.RecallPlan. A run's number stands for its plan, and for the generation that the plan makes.
  *
  * Node 0 is a full replica, and the last is the witness. Each may take one more entry of the parent's
  * whenever it is free to, so the log ends at 0 or 1.
@@ -24,6 +24,7 @@ typedef Node {
 	unsigned generation : 2; /* On disk, with saved and length. */
 	unsigned saved : 2;
 	unsigned length : 1;
+	unsigned staleCopy : 1;
 	unsigned stoppedBy : 2   /* In memory. */
 };
 Node node[VOTERS];
@@ -31,9 +32,10 @@ byte ending[RUNS + 1]; /* Where each plan ends the log. */
 
 /* Known to the checker alone. */
 byte entered[RUNS + 1]; /* The nodes that have entered each generation, on any disk. */
+byte saving[RUNS + 1];  /* Those that saved each plan last, and have not been emptied since. */
 bit emptied;            /* Node 0 has been. */
 
-hidden byte one_generation, nothing_is_cut_unseen, no_signer_has_forgotten, a_full_replica_has_the_end;
+hidden byte one_generation, a_saved_plan_is_kept, nothing_is_cut_unseen, no_signer_has_forgotten, a_full_replica_has_the_end;
 
 #define IN_FORCE (node[0].generation | node[1].generation | node[2].generation)
 
@@ -55,13 +57,24 @@ inline takeEntry(n) {
 inline restart(n) {
 	node[n].stoppedBy != 0 ->
 	printf("node %d restarts\n", n);
+#ifdef NO_PASSING_OVER /* It takes its state for one from before the copy, and goes back to that. */
+	node[n].saved = (node[n].staleCopy -> 0 : node[n].saved);
+#endif
 	node[n].stoppedBy = 0
+}
+
+inline forgetPlans(n) {
+	saving[1] = saving[1] & ~ONE(n); saving[2] = saving[2] & ~ONE(n); saving[RUNS] = saving[RUNS] & ~ONE(n)
 }
 
 inline wipe(n) {
 	HAS(EMPTYING, n) ->
 	printf("node %d is emptied\n", n);
 	node[n].generation = PARENT; node[n].saved = 0; node[n].length = 0; node[n].stoppedBy = 0;
+#ifdef REPAIRS
+	node[n].staleCopy = 1;
+	forgetPlans(n);
+#endif
 	emptied = emptied || n == 0
 }
 
@@ -95,6 +108,10 @@ inline stop(n) {
 inline save(n) {
 	OBEYS(n) ->
 	printf("run %d saves plan %d on node %d\n", thisRun, plan, n);
+#ifdef REPAIRS
+	forgetPlans(n);
+	saving[plan] = saving[plan] | (node[n].generation == PARENT -> ONE(n) : 0);
+#endif
 	node[n].saved = (node[n].generation == PARENT -> plan : 0)
 }
 
@@ -116,7 +133,8 @@ inline apply(n) {
 		check(a_full_replica_has_the_end, emptied || node[0].length >= ending[plan]);
 		node[n].generation = plan; node[n].saved = 0; node[n].stoppedBy = 0;
 		entered[plan] = entered[plan] | ONE(n)
-	:: else
+	:: else ->
+		check(a_saved_plan_is_kept, node[n].generation == plan || !HAS(saving[plan], n))
 	fi
 }
 

@@ -249,6 +249,9 @@ type Saved struct {
 	// Brought has the hashes of the configured tokens with which it joined, and of which the salvage that began Current
 	// knew nothing. Any may have been revoked in an earlier generation, so this node doubts them too.
 	Brought []string `json:",omitempty"`
+	// PassedOver names a plan that the disk once applied, and of which it may still have a copy outside the log. A repair took
+	// the log back too far to apply that again, and this state is from after the repair. See node.RecallPlan.
+	PassedOver topology.Generation `json:",omitzero"`
 	// Trusted is only in an owner's offer, and never on a disk. It has the hashes of the configured tokens that
 	// the owner does not doubt. Those can administer the cluster already, so to doubt them elsewhere protects nothing.
 	Trusted []string `json:",omitempty"`

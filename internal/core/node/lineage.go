@@ -27,6 +27,8 @@ type lineage struct {
 	out *Effects
 
 	generation.Saved // As last written, which may not yet be synced.
+	// passedOver names the plan whose copy this boot found and could not use, if any. See RecallPlan.
+	passedOver topology.Generation
 
 	foreign map[topology.NodeID]heardGeneration
 	offers  map[topology.Generation]offer
@@ -74,6 +76,9 @@ func loadLineage(cfg *Config, disk Disk, out *Effects) (l lineage, err error) {
 	} else if slices.ContainsFunc(topology.Shards(cfg.ShardsPerRegion), used) {
 		l.Current = generation.Upgraded(cfg.cluster(), cfg.FirstProtocol)
 	}
+	if _, copied := copiedPlan(disk.PeerMarks()); copied.Name() != l.Current.Name() {
+		l.passedOver = copied.Name()
+	}
 	out.Outbox.generation = l.Current.Name()
 	return l, err
 }
@@ -91,22 +96,36 @@ func (l *lineage) applied() []byte {
 //
 // The replicas then enter the generation once more. Their logs are prefixes of those that the plan checked,
 // and count as having lost data, since a repair changes the incarnation. The plan says nothing of a still earlier generation's logs.
+//
+// A node whose log went back further runs on beside the copy, which is replaced only some time after it has a generation.
+// What it saves meanwhile can look just like a state from before the plan: it is empty and saves a salvage's plan, or it joins
+// the parent generation. To recall the copy then would undo that step, so each such state names the copy that it has passed over.
 func RecallPlan(logged, marks []byte, cluster string) []byte {
+	state, plan := copiedPlan(marks)
+	if plan == nil {
+		return logged
+	}
+	isJustBefore := plan.Parent == generation.OfUpgraded(cluster) // That generation has no plan in its log.
+	if logged != nil {
+		found, err := generation.DecodeSaved(logged)
+		leadsToIt := found.Current.Name() == plan.Parent || found.Next.Name() == plan.Generation
+		isJustBefore = err == nil && leadsToIt && found.PassedOver != plan.Generation
+	}
+	if isJustBefore {
+		return state
+	}
+	return logged
+}
+
+// copiedPlan returns the state that is kept with the marks, and its plan. That is nil if there is none.
+func copiedPlan(marks []byte) ([]byte, *generation.Plan) {
 	var saved neighbors
 	saved.recallMarks(marks)
 	kept, err := generation.DecodeSaved(saved.plan)
 	if err != nil {
-		return logged
+		return nil, nil
 	}
-	isOfParent := kept.Current.Parent == generation.OfUpgraded(cluster) // That generation has no plan in its log.
-	if logged != nil {
-		found, err := generation.DecodeSaved(logged)
-		isOfParent = err == nil && (found.Current.Name() == kept.Current.Parent || found.Next.Name() == kept.Current.Generation)
-	}
-	if isOfParent {
-		return saved.plan
-	}
-	return logged
+	return saved.plan, kept.Current
 }
 
 func (l *lineage) empty() bool { return l.Current == nil }
@@ -204,6 +223,7 @@ func (l *lineage) soleOffer(now lease.Instant) *generation.Saved {
 }
 
 func (l *lineage) save(s generation.Saved) {
+	s.PassedOver = l.passedOver
 	l.Saved = s
 	l.out.Writes = append(l.out.Writes, s.Write())
 	l.out.Outbox.generation = s.Current.Name()

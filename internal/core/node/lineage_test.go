@@ -213,3 +213,47 @@ func TestOnlyALogFromJustBeforeAPlanTakesItAgain(t *testing.T) {
 		}
 	}
 }
+
+// repairedDisk has no log but for generation.Slot, and has a copy of a plan among its marks.
+type repairedDisk struct {
+	Disk
+	logged, marks []byte
+}
+
+func (d *repairedDisk) PeerMarks() []byte { return d.marks }
+
+func (d *repairedDisk) Stored(id topology.ShardID) (stored shard.Stored) {
+	if id == generation.Slot {
+		stored.State = d.logged
+	}
+	return stored
+}
+
+func TestACopyThatABootPassedOverUndoesNoLaterStep(t *testing.T) {
+	plan := func(name, parent topology.Generation) *generation.Plan {
+		return &generation.Plan{Summary: generation.Summary{Generation: name, Parent: parent}}
+	}
+	founded, salvaged := plan(1, 0), plan(2, 1)
+	for name, c := range map[string]struct {
+		copied *generation.Plan
+		step   generation.Saved
+	}{
+		"saves a salvage's plan":  {founded, generation.Saved{Next: salvaged}},
+		"saves another founding":  {founded, generation.Saved{Next: plan(3, 0)}},
+		"joins the copy's parent": {salvaged, generation.Saved{Current: founded, Joined: true}},
+	} {
+		disk := &repairedDisk{marks: (&neighbors{plan: generation.Saved{Current: c.copied}.Write().State}).encodeMarks()}
+		for boot := range 3 {
+			out := new(Effects)
+			l, err := loadLineage(&Config{Cluster: "c", ShardsPerRegion: 1}, disk, out)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if undone := l.Current.Name() != c.step.Current.Name() || l.Next.Name() != c.step.Next.Name(); boot > 0 && undone {
+				t.Errorf("an emptied node %s, and boots in %v with %v saved", name, l.Current.Name(), l.Next.Name())
+			}
+			l.save(c.step)
+			disk.logged = out.Writes[len(out.Writes)-1].State
+		}
+	}
+}
