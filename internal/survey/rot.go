@@ -21,7 +21,8 @@ func (s *Survey) beyondSalvage(waiting []Shard) bool {
 		// its floor because the salvage has yet to permit the first elections, but then no shard runs.
 		risk, _ := s.risk(shard.Name)
 		stuck := func(r replica) bool {
-			cannotReplay := slices.Contains(risk.Damaged, r.node.Name) && r.Applied < r.Committed
+			// Without an owner, even a sound replica applies only what it knows to be released.
+			cannotReplay := slices.Contains(risk.Damaged, r.node.Name) && r.Applied < min(r.Committed, r.Released)
 			cannotCatchUp := othersRun && r.Last < r.Floor.GetLast()
 			return inRegion(r.node) && (cannotReplay || cannotCatchUp)
 		}

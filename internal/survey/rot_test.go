@@ -29,7 +29,7 @@ func TestRotInTheLastLogNeedsARestoreOnceASalvageHasFailed(t *testing.T) {
 				s.Generation = c.generation
 			}
 			r := s.Replicas[0]
-			r.Last, r.Committed, r.Applied, r.Cure = 9, 9, c.applied, pb.Cure_CURE_RECOVER
+			r.Last, r.Committed, r.Released, r.Applied, r.Cure = 9, 9, 9, c.applied, pb.Cure_CURE_RECOVER
 			switch s.Node {
 			case "south-1":
 				s.Disk.DamagedEntries = 1
