@@ -72,6 +72,20 @@ func (w widths) neededOnlyAsRelay(p *progress) bool {
 	if !w.narrow(p) || p.match+lagEntries >= w.followers.log.last {
 		return false
 	}
+	if !w.releasesWith(current) {
+		return false
+	}
 	direct := func(n topology.NodeID) bool { return current(n) && !relayed(n) }
 	return w.group.members.Majority(current) && !w.group.members.Majority(direct)
+}
+
+// releasesWith reports whether a majority of such voters could release what it commits. If the witness never
+// stands in, that takes a copy in the other region, so a laggard there may be needed although it is in no majority.
+func (w widths) releasesWith(takesPart func(topology.NodeID) bool) bool {
+	cfg := w.followers.cfg
+	if cfg.StandInAfter != 0 || !cfg.Self.Site().IsRegion() {
+		return true
+	}
+	isSecondCopy := func(n topology.NodeID) bool { return n.Site() == cfg.Self.Site().Other() && takesPart(n) }
+	return slices.ContainsFunc(w.group.members.Voters, isSecondCopy)
 }
