@@ -8,6 +8,7 @@ import (
 	"io"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,7 +70,7 @@ func simOne(out io.Writer, seed uint64, verbose bool) error {
 	r := sim.Run(seed, trace)
 	fmt.Fprintf(out, "seed %d: %s\n", seed, r.Shape)
 	fmt.Fprintf(out, "%v simulated, %d calls, %d elections\n", r.Simulated.Round(time.Millisecond), r.Calls, r.Elections)
-	for _, state := range sim.States {
+	for _, state := range slices.Concat(sim.States, sim.Limits) {
 		if r.Reached[state] > 0 {
 			fmt.Fprintf(out, "  %s\n", state)
 		}
@@ -89,7 +90,7 @@ func simMany(ctx context.Context, out io.Writer, search sim.Search) error {
 	began := time.Now()
 	sum := search.Run(ctx)
 	fmt.Fprintln(out, "Seeds in which")
-	for _, state := range sim.States {
+	for _, state := range slices.Concat(sim.States, sim.Limits) {
 		fmt.Fprintf(out, "  %-42s %7d\n", state, sum.Reached[state])
 	}
 	fmt.Fprintf(out, "%d seeds from %d in %v: %v simulated, %d calls, %d elections, %d violations\n",

@@ -7,6 +7,9 @@
 Two independent tests of `recover`. In one, South's disk is put back to a copy that was made while North was down, and the witness is wiped. The bets since the copy are lost.
 In the other, [nodes that were replaced long ago](an-old-file-recovers-former-voters.md) are started from old copies, with an old `cluster.json`. They begin a second ledger.
 
+The simulator's salvages in mid-storm can meet it too, in about one seed of 13,000. In seed 91000001079 at `f1015449`, South won an epoch with the witness while North was paused. South's disk went back, the witness lost its own, and the recovery led that epoch again.
+A leap in the recovery's epoch would hide that symptom, and still lose any bet of the forgotten epoch. So the referee ends such a run and counts it, if it can prove that nothing in reach had a sign: see `referee_limits.go`.
+
 ## Cause
 
 Every trace of the later bets is on a disk that is out of reach, erased or put back.
@@ -19,7 +22,7 @@ An idle disk's mark now moves, and [`recover` reads the stores' receipts](an-idl
 
 ## Test
 
-`TestARecoveryKeepsABetOfWhichNoRemainingDiskHasASign`, which is expected to fail.
+`TestARecoveryKeepsABetOfWhichNoRemainingDiskHasASign`, which is expected to fail. `TestTheRefereeKnowsARecoveryThatNothingCouldHaveStopped`, and the two tests beside it of what the referee does not excuse.
 
 ## Cost
 

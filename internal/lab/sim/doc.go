@@ -36,15 +36,16 @@
 // Funded money is judged as each entry is written. The referee adds every statement up by rules of its own, and holds
 // each half of a transfer against the other shard's disks. It borrows the ledger's decoder and its names for keys.
 //
-// Each generation has its own referees, and no promise is ever waived. A salvage's plan is
+// Each generation has its own referees. A salvage's plan is
 // held against the disks of its signers, and its generation then starts from what that keeps.
 //
 // # The fault model
 //
 // Anything may happen to processes, links and clocks. Any disk may be slow, full or failing,
 // and any index may rot. But logs come back old, empty or damaged in only one site at a time.
-// The plots that go beyond that leave some node to notice: old disks in every site lose bets in silence.
-// A shard may stay stopped only after a salvage that has named an entry as rotten on every remaining disk.
+// The plots that go beyond that can meet two limits of the promises, and such a run ends there. A recovery may count an old disk
+// of which nothing in reach has a sign. And a shard may stay stopped after a salvage that has named an entry
+// as rotten on every remaining disk. The referee must prove either: see referee_limits.go.
 //
 // # Time
 //

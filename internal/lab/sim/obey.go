@@ -64,11 +64,14 @@ func (o *operator) takeStep(seen *survey.Survey, remedy survey.Remedy) bool {
 		without, answering, err := seen.PlanSalvage(remedy.Nodes)
 		if err != nil {
 			o.logf("homeward salvage refuses: %v", err)
-		} else {
-			_ = o.salvage(o.where(func(n *machine) bool { return isAmong(answering, n) }), parseNodes(without)) // The next look shows what is left to do.
-		}
+		} else if taking := o.where(func(n *machine) bool { return isAmong(answering, n) }); o.salvage(taking, parseNodes(without)) == nil {
+			o.permitFirstElections(taking)
+		} // Either way, the next look shows what is left to do.
 	case survey.Restore: // There is no backup, and a salvage is all that is left.
-		o.requireNoLedgerInARegion()
+		heldSoFar := o.violation == nil
+		if o.requireNoLedgerInARegion(); heldSoFar && o.violation != nil && o.onlyLostEntriesStopShards(seen) {
+			o.excuse(StoppedByANamedHole)
+		}
 		for _, n := range o.members() {
 			n.start()
 		}
@@ -104,6 +107,20 @@ func (o *operator) takeStep(seen *survey.Survey, remedy survey.Remedy) bool {
 		return false
 	}
 	return true
+}
+
+// permitFirstElections is the last step of homeward salvage. Once its nodes have restarted, it lets them do without those that it gave up.
+func (o *operator) permitFirstElections(taking []*machine) {
+	yetToRestart := func(n *machine) bool { return !n.up() || n.process.generation != o.plan.Name() }
+	for end := o.now + obeyEvery; slices.ContainsFunc(taking, yetToRestart); o.runFor(10 * ms) {
+		if o.now > end || o.violation != nil {
+			return
+		}
+	}
+	seen := o.survey(o.where((*machine).up))
+	if lost := seen.GivenUp(); len(lost) > 0 {
+		o.permit(parseNodes(lost), o.where(func(n *machine) bool { return isAmong(seen.Answering(), n) }))
+	}
 }
 
 // recoverAsAdvised is homeward recover, which goes ahead only if it finds no risk.

@@ -88,8 +88,14 @@ const (
 // StoppedByANamedHole is the known issue rotted-in-every-copy. It is too rare to be among the States.
 const StoppedByANamedHole State = "a salvage kept a hole that it had named"
 
+// RecoveredBlindly is the known issue no-remaining-disk-has-a-sign. It is rarer still.
+const RecoveredBlindly State = "a recovery met an old disk with no sign"
+
 // FoundRunAgain is counted because that second run could hide a command that leaves its work undone.
 const FoundRunAgain State = "an operator ran found again after the faults"
+
+// Limits lists the cases that the promises leave out. A run that meets one ends there, and counts as no failure.
+var Limits = []State{StoppedByANamedHole, RecoveredBlindly}
 
 // States lists those that a search must reach.
 var States = []State{

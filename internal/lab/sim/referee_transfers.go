@@ -243,7 +243,7 @@ func (c *cluster) checkConservation() {
 	var paidIn, shown, held int64
 	for _, ref := range c.referees {
 		if owner := c.node(ref.rank[0]).replica(ref.shard); !owner.synced.holds(ref.money.tip) {
-			c.fail("nothing acknowledged is lost", "%v is at rest without entry %v", owner, ref.money.tip)
+			c.fail(nothingLost, "%v is at rest without entry %v", owner, ref.money.tip)
 		}
 		for _, s := range ref.money.statements {
 			paidIn += s.deposited

@@ -42,6 +42,8 @@ type Violation struct {
 	Check  string // The promise.
 	At     time.Duration
 	Detail string
+
+	limit State // Unless it is empty, the run has met a case that the promises leave out. See referee_limits.go.
 }
 
 func (v *Violation) Error() string {
@@ -80,8 +82,12 @@ func (c *cluster) onlyNamedHolesStopShards() (some bool) {
 func play(seed uint64, c *cluster) Result {
 	c.play()
 	if v := c.violation; v != nil && (v.Check == statusCures || v.Check == progressAtRest) && c.onlyNamedHolesStopShards() {
+		c.excuse(StoppedByANamedHole)
+	}
+	if v := c.violation; v != nil && v.limit != "" {
+		c.logf("no promise covers this, since %s: %v", v.limit, v)
 		c.violation = nil
-		c.reach(StoppedByANamedHole)
+		c.reach(v.limit)
 	}
 	for _, n := range c.installed {
 		c.hash ^= bits.RotateLeft64(n.disk.fs.Digest(), n.number)
@@ -327,7 +333,7 @@ func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request
 				c.readWhole(r, epoch, req)
 			})
 		case a.Code != shard.OK || a.Reading.Position < newest:
-			c.fail("nothing acknowledged is lost", "%v shows %s as %s, and a client saw position %d", r.id, req.Book(), outcome(a), newest)
+			c.fail(nothingLost, "%v shows %s as %s, and a client saw position %d", r.id, req.Book(), outcome(a), newest)
 		case a.Reading.Position > req.After+ledger.MaxPage:
 			req.After += ledger.MaxPage
 			c.readWhole(r, epoch, req)

@@ -32,6 +32,9 @@ func TestSeeds(t *testing.T) {
 	if reruns*50 > sum.Seeds && !t.Failed() {
 		t.Error("that should be rare")
 	}
+	if blind := sum.Reached[RecoveredBlindly]; blind*500 > sum.Seeds {
+		t.Errorf("in %d of %d seeds, %s", blind, sum.Seeds, RecoveredBlindly)
+	}
 	for _, state := range States {
 		// Each state must come up once in 400 seeds. A single 400 would miss the rarest by chance.
 		if reached := sum.Reached[state]; reached*400 < sum.Seeds && !t.Failed() {
