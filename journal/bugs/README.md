@@ -43,8 +43,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A replaced machine of the last release is believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
 - [A short start of a second machine in an outage stops every shard](a-deaf-machine-stops-every-shard.md)
 - [A node of the last release stays refused after a spare has run](a-sound-old-node-stays-refused.md)
-- [`status` can go on advising a salvage](status-advises-a-salvage-for-ever.md)
-- [A shard has not settled 10 s after the last fault](a-shard-has-not-settled-after-its-faults.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.
@@ -213,6 +211,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [An owner withholds entries from the region that it waits for](a-shard-has-not-settled-after-its-faults.md)
 - [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
 - [Two added nodes that never ran stopped shards after a power cut](adds-that-never-ran-block-a-start.md)
 - [Each refusal of a salvage changed the name that it asked for](a-salvages-names-keep-moving.md)
@@ -437,6 +436,7 @@ These, and all below, are mended.
 - [`token revoke` denied a token that only a silent node listed](a-revocation-overlooks-a-silent-node.md)
 
 ## Commands and repairs
+- [A node that a repair emptied forgets the plan that it has saved since](a-stale-copy-undoes-a-saved-plan.md)
 - [A salvage called entries gone that its backup had](a-salvage-calls-gone-what-its-backup-has.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
@@ -573,6 +573,7 @@ These, and all below, are mended.
 - [TypeScript's `readFeed` dropped a misspelt cursor](typescript-feed-drops-its-cursor.md)
 
 ## Checks
+- [`status` goes on advising a salvage, to the simulator's operator](status-advises-a-salvage-for-ever.md)
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
 - [The audit ignored a suspension's mark](audit-ignores-blanket.md)
 - [Checks that failed by chance, or could not fail](checks-that-failed-by-chance.md)
