@@ -3,11 +3,13 @@
 package input
 
 import (
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -46,6 +48,8 @@ func Trim(value string) string {
 // Word is [Trim] for a value whose case means nothing, such as a site or a host.
 func Word(value string) string { return strings.ToLower(Trim(value)) }
 
+var comment = regexp.MustCompile(`^(#|//)\s|\s(#|//|;)`)
+
 // Token returns a bearer token that can go in a header. Its errors never quote it.
 func Token(value string) (string, error) {
 	token := strings.TrimPrefix(Trim(value), "Bearer ")
@@ -54,8 +58,32 @@ func Token(value string) (string, error) {
 		return "", errors.New("the token begins with the byte-order mark of UTF-16: save its file as UTF-8")
 	case !utf8.ValidString(token) || strings.ContainsFunc(token, unicode.IsControl):
 		return "", errors.New("the token has a line break or another control character in it: give the token alone")
+	case comment.MatchString(token):
+		return "", errors.New("the token has a comment, which would be sent as part of it: give the token alone")
 	}
 	return token, nil
+}
+
+// marksPEM finds a line that begins or ends a block, or that is what a cut has left of one.
+var marksPEM = regexp.MustCompile(`(?m)^[ \t]*-----(BEGIN|END) |^-[-A-Z]*\z`)
+
+// PEM returns the blocks of a text, and passes over the comments between them. The standard decoder also passes over
+// a block that is damaged, as by a comment on one of its lines, and so would drop a certificate without a word.
+func PEM(text string) (blocks []*pem.Block, err error) {
+	marks := marksPEM.FindAllStringIndex(text, -1)
+	for i := 0; i < len(marks); i += 2 { // Each block has two.
+		start, end := marks[i][0], len(text)
+		if i+1 < len(marks) { // Stop after the line that should end the block, or the decoder would go on to the next.
+			lastLine, _, _ := strings.Cut(text[marks[i+1][0]:], "\n")
+			end = marks[i+1][0] + len(lastLine)
+		}
+		block, _ := pem.Decode([]byte(text[start:end] + "\n"))
+		if block == nil {
+			return nil, fmt.Errorf("the block on line %d is not valid PEM: look for a cut, an indent, or a comment on one of its lines", 1+strings.Count(text[:start], "\n"))
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks, nil
 }
 
 // URL returns the one spelling of a node's URL, so that two can be compared: its scheme and host are in lower

@@ -20,9 +20,28 @@ func TestTokens(t *testing.T) {
 			t.Errorf("%q is read as %q, %v", typed, token, err)
 		}
 	}
-	for typed, cause := range map[string]string{"\xff\xfeSe7\r": "UTF-16", "Created.\nSe7": "line break"} {
+	for typed, cause := range map[string]string{
+		"\xff\xfeSe7\r": "UTF-16", "Created.\nSe7": "line break", "Se7  # rotated in May\n": "comment", `"Se7" // Ana's`: "comment", "# Se7": "comment",
+	} {
 		if _, err := Token(typed); err == nil || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), "Se7") {
 			t.Errorf("%q: got %v, want an error that names %s and not the token", typed, err, cause)
+		}
+	}
+}
+
+func TestNoBlockOfPEMIsDroppedSilently(t *testing.T) {
+	const block = "-----BEGIN CERTIFICATE-----\r\nQUJD\r\n-----END CERTIFICATE-----"
+	if blocks, err := PEM("# Old.\n" + block + "\n\n# New.\n" + block + "\n# -----BEGIN CERTIFICATE-----\n"); len(blocks) != 2 || err != nil {
+		t.Errorf("got %v, %v", blocks, err)
+	}
+	for _, damaged := range []string{block + " # Old.", strings.Replace(block, "\r", " # Old.", 1), block[:31], "  " + block, block + block, block[35:]} {
+		if _, err := PEM("\n" + damaged + "\n" + block); err == nil || !strings.Contains(err.Error(), "line 2") {
+			t.Errorf("%q: got %v", damaged, err)
+		}
+	}
+	for end := 1; end < len(block); end++ {
+		if _, err := PEM(block + "\n" + block[:end]); err == nil {
+			t.Errorf("a second block that is cut to %q is dropped", block[:end])
 		}
 	}
 }

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -10,15 +9,12 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
-	"os"
 	"path"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-
-	"github.com/kestrel-odds/homeward/api/input"
 )
 
 // bucket is a store in S3, or in a server that speaks its protocol.
@@ -116,51 +112,4 @@ func (b *bucket) Write(ctx context.Context, name string, content Content) error 
 	sum := base64.StdEncoding.EncodeToString(content.MD5[:])
 	_, err := minio.Core{Client: b.client}.PutObject(ctx, b.name, b.key(name), content.Reader, content.Size, sum, "", minio.PutObjectOptions{})
 	return err
-}
-
-const whereKeysGo = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment, or in a file that the URL names with credentials=/PATH"
-
-// keys come from a file, or from the environment if none is named, and from nowhere else. The library's
-// usual chain would go on to ask a cloud's metadata address. The file is read for each request, so keys can be rotated.
-type keys struct{ file string }
-
-func (k keys) IsExpired() bool { return true }
-
-func (k keys) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
-	return k.Retrieve()
-}
-
-func (k keys) Retrieve() (credentials.Value, error) {
-	get := os.Getenv
-	if k.file != "" {
-		settings, err := readSettings(k.file)
-		if err != nil {
-			return credentials.Value{}, fmt.Errorf("cannot read the store's keys: %v", err) // A missing file of keys must not pass for a missing object.
-		}
-		get = func(name string) string { return settings[name] }
-	}
-	v := credentials.Value{
-		AccessKeyID: get("AWS_ACCESS_KEY_ID"), SecretAccessKey: get("AWS_SECRET_ACCESS_KEY"), SessionToken: get("AWS_SESSION_TOKEN"),
-		SignerType: credentials.SignatureV4,
-	}
-	if v.AccessKeyID == "" || v.SecretAccessKey == "" {
-		return v, fmt.Errorf("%s has no keys for the store: %s", cmp.Or(k.file, "the environment"), whereKeysGo)
-	}
-	return v, nil
-}
-
-// readSettings takes lines of NAME=VALUE, as a shell, systemd or Amazon's tools would have them.
-func readSettings(file string) (map[string]string, error) {
-	text, err := input.ReadFile(file)
-	settings := map[string]string{}
-	for line := range strings.Lines(string(text)) {
-		name, value, _ := strings.Cut(strings.TrimPrefix(input.Trim(line), "export "), "=")
-		if name = strings.ToUpper(input.Trim(name)); !strings.HasPrefix(name, "AWS_") {
-			continue
-		} else if settings[name] != "" {
-			return nil, fmt.Errorf("%s sets %s twice: keep one profile in it", file, name)
-		}
-		settings[name] = strings.Trim(input.Trim(value), `"'`)
-	}
-	return settings, err
 }

@@ -149,6 +149,7 @@ func TestBadFilesChangeNothing(t *testing.T) {
 		"not north-1.":                  func(c *cluster) { c.write(key, c.read(1, key)); c.write(crt, c.read(1, crt)) },
 		"unknown authority":             func(c *cluster) { c.write(ca, other.read(0, ca)) },
 		"other than whole certificates": func(c *cluster) { c.write(ca, c.read(0, ca)+other.read(0, ca)[:300]) },
+		"the block on line 1":           func(c *cluster) { c.write(ca, strings.TrimSpace(other.read(0, ca))+" # Old.\n"+c.read(0, ca)) },
 		"holds no certificate":          func(c *cluster) { c.write(ca, "") },
 		"has expired":                   func(c *cluster) { must(t, bootstrap.Issue(c.dir, c.config, c.config.Nodes[0], -time.Hour)) },
 		"no such file":                  func(c *cluster) { must(t, os.RemoveAll(c.config.Nodes[0].Credentials)) },

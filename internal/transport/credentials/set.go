@@ -1,11 +1,9 @@
 package credentials
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -97,6 +95,9 @@ func (s *set) chooseForClients(host string, timeFor func(*x509.Certificate) time
 
 // parsePair words its own error, since the library's may quote a key's file.
 func parsePair(certificate, key string) (tls.Certificate, error) {
+	if _, err := input.PEM(certificate); err != nil {
+		return tls.Certificate{}, fmt.Errorf("in the certificate, %w", err)
+	}
 	pair, err := tls.X509KeyPair([]byte(certificate), []byte(key))
 	if err != nil {
 		return pair, errors.New("they are not a certificate and its key, in PEM")
@@ -107,11 +108,11 @@ func parsePair(certificate, key string) (tls.Certificate, error) {
 // ParseAuthorities reads a bundle of certificates. It refuses one that was cut
 // short, which would drop an authority that is still in use.
 func ParseAuthorities(bundle []byte) (authorities []*x509.Certificate, err error) {
-	for len(bytes.TrimSpace(bundle)) > 0 {
-		var block *pem.Block
-		if block, bundle = pem.Decode(bundle); block == nil {
-			return nil, errors.New("it holds something other than whole certificates, in PEM")
-		}
+	blocks, err := input.PEM(string(bundle))
+	if err != nil {
+		return nil, fmt.Errorf("it holds something other than whole certificates: %w", err)
+	}
+	for _, block := range blocks {
 		authority, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return nil, err
