@@ -83,6 +83,9 @@ func (c Cluster) Checked() (_ Cluster, err error) {
 		}
 	}
 	c.CA = strings.TrimPrefix(c.CA, "\ufeff")
+	if _, err := input.PEM(c.CA); err != nil {
+		return Cluster{}, fmt.Errorf("the CA holds no certificate, or a damaged one: %w", err)
+	}
 	if c.CA != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(c.CA)) {
 		return Cluster{}, errors.New("the CA holds no certificate: give the text of the cluster's ca.crt")
 	}

@@ -553,6 +553,7 @@ These, and all below, are mended.
 - [Files that no spreadsheet had touched were refused](untouched-files-are-refused.md)
 - [An interrupted file of daily payments is refused](a-file-of-dates-cannot-be-finished.md)
 - [A half-paid file for one account is slow to check](a-half-paid-file-is-checked-pair-by-pair.md)
+- [A comment became part of a store's key](a-comment-becomes-part-of-a-key.md)
 - [`books check` named no rebuilt record](books-check-names-no-rebuilt-record.md)
 - [A witness keeps the last entries of a shard that has left it](a-former-seat-keeps-its-tail.md)
 - [`status` said "safe" and "every copy" for want of bad news](safe-for-want-of-bad-news.md)
