@@ -146,7 +146,7 @@ The bugs that are open are the [known issues](../docs/known-issues.md). These ar
 7. **[The archive](stores.md), [eviction](evicting-volumes.md) and [funds](funds.md) are new.** We have audited [300 million bets of history](season.md) once, and not years of them. A storm of old retries delays new bets by more than its limit. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
 8. **A market with `maxLiability`** costs its owner twice the CPU a bet, and beyond 6 million accounts [a read of the disk](tallies.md) for each that returns.
 9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. The one from `2920495c` replays each node's whole log.
-10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours a revoked token of its configuration until it joins. Nothing is limited by address.
+10. **A node that is cut off honours a revoked token** for local reads, for a minute. An empty one honours any token of its configuration until it joins, so `token revoke` fails while a node has the hash. Nothing is limited by address.
 11. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.
 12. **Seen by [the outside check](../test/promises), and traced only in the simulator.** [Busy machines miss the limits on time](bugs/busy-machines-miss-the-limits.md), and the witness stands in too often when 1% of packets are lost.
     The fixes for sites that are 600 ms apart were not tried on that check's seeds 3901072639 and 3938847871.

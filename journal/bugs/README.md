@@ -4,7 +4,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
-- [In two cases, a node cannot tell a second ledger from its own](a-second-ledger-can-pass-for-the-first.md)
+- [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [An index that is kept for a lost entry may lack that entry's keys](a-kept-index-may-lack-a-lost-key.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
@@ -18,31 +18,36 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [On busy machines, the limits on time are missed](busy-machines-miss-the-limits.md)
 - [Detours by way of a thin witness crowd out its own copy](detours-crowd-a-thin-witness.md)
 - [A bet from long before its market makes that market need a store](an-early-bet-ties-its-market-to-a-store.md)
-- [An entry that has rotted in every copy can stop its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A clock that is fast past the end of a certificate refuses it](a-fast-clock-refuses-certificates.md)
-- [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
 - [With a region dead, a shard that needs a full witness again takes no suspension](a-full-witness-is-needed-in-an-outage.md)
 - [An overload costs capacity](an-overload-costs-capacity.md)
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
 - [A sender that was frozen with its owner gets a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
-- [Nodes that a salvage gave up go on if they never hear of it](given-up-nodes-never-hear.md)
-- [A salvage may cut off an answered entry that a remaining disk holds](a-salvage-cannot-tell-two-tails-apart.md)
-- [Fast clocks on most voters make a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
-- [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
 - [A funded bet whose rejection was lost is decided afresh](a-lost-rejection-is-decided-afresh.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [An amendment changes the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
-- [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
 - [A replaced machine of the last release is believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
 - [A short start of a second machine in an outage stops every shard](a-deaf-machine-stops-every-shard.md)
 - [A node of the last release stays refused after a spare has run](a-sound-old-node-stays-refused.md)
+
+## Limits
+These lie [beyond the fault model](../../docs/promises.md#the-limits-of-the-fault-model), and each page argues why.
+
+- [An entry that has rotted in every copy can stop its shard](rotted-in-every-copy.md)
+- [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
+- [Nodes that a salvage gave up go on if they never hear of it](given-up-nodes-never-hear.md)
+- [A salvage may cut off an answered entry that a remaining disk holds](a-salvage-cannot-tell-two-tails-apart.md)
+- [In two cases, a node cannot tell a second ledger from its own](a-second-ledger-can-pass-for-the-first.md)
+- [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
+- [Fast clocks on most voters make a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
+- [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
 
 ## Requirements
 These are only arithmetic, so each is [a requirement on hardware](../../docs/operating.md#what-the-hardware-must-do). Their tests still run, and are expected to fail.

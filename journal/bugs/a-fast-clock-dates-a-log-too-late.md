@@ -1,6 +1,6 @@
 # Fast clocks on most voters make a shard's verified time too late
 
-**Open.** It is narrowed, and the rest has no fix. `recover` and `salvage` give a check that needs no clock.
+**A limit.** It is narrowed, and the rest has no fix. `recover` and `salvage` give a check that needs no clock.
 
 ## How it showed
 It was left when times that a market only repeats were no longer counted.

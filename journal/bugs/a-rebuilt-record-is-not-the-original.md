@@ -1,6 +1,6 @@
 # A rebuilt record has another position and time than the one that was answered
 
-**Open.** No fix can exist. The outcome, the terms and the money are the same.
+**A limit.** No fix can exist. The outcome, the terms and the money are the same.
 
 ## How it showed
 An independent check of the promises compared each retry after a salvage with its first answer.

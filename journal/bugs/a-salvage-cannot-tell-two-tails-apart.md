@@ -1,6 +1,6 @@
 # A salvage may cut off an answered entry that a remaining disk holds
 
-**Open.** No rule can always choose rightly. The plan names the entries, and saves them in `cut-off/`.
+**A limit.** No rule can always choose rightly. The plan names the entries, and saves them in `cut-off/`.
 
 ## How it showed
 By reading the rule of what a salvage keeps.

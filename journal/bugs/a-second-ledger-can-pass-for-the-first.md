@@ -1,6 +1,6 @@
 # In two cases, a node cannot tell a second ledger from its own
 
-**Open.** It follows that ledger, where it should stop. No covered fault is known to start one.
+**A limit.** It follows that ledger, where it should stop. No covered fault is known to start one.
 
 ## How it showed
 By reading. These are what is left of [the guard's blind spots](the-guard-has-blind-spots.md).
@@ -13,7 +13,8 @@ By reading. These are what is left of [the guard's blind spots](the-guard-has-bl
 For the first there can be none: the disk is the same as if the node had met nothing. But its records now always outlast that. A node that cannot copy them to
 `set-aside/replaced.jsonl` stops, where it used to go on, and the copy is no longer cut short at 32 MiB.
 
-For the second, [an attempt failed](../limits-of-exactly-once.md#what-was-narrowed).
+For the second, the hashes cannot change: a saved state, a trimmed witness and a cursor have only the index and the epoch, and [an attempt stopped sound nodes](../limits-of-exactly-once.md#what-was-narrowed).
+Two full replicas could compare the old entries themselves. That is not built: it would read every old log, to find only a fork that is older than protocol 12.
 
 ## Test
 `TestASecondLedgerHoldsADiskThatTookNoChangeAtAll` and `TestLedgersThatPartedBeforeTheChainDiffer` are expected to fail. `TestATailThatCannotBeCopiedOutIsNotReplaced` passes.

@@ -1,6 +1,6 @@
 # Nodes that a salvage gave up go on if they never hear of it
 
-**Open.** No rule of the nodes can mend it. The operator must stop them, as the salvage says before it asks.
+**A limit.** No rule of the nodes can mend it. The operator must stop them, as the salvage says before it asks.
 
 ## How it showed
 It was left when [nodes that do hear](given-up-nodes-go-on.md) were made to stop.

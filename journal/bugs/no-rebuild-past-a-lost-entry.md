@@ -1,6 +1,6 @@
 # No node could be rebuilt past an entry that had rotted everywhere
 
-**Mended.** Each disk that was lost afterwards cost the shard's whole history a copy, and the last one cost the history itself. [Some cases](rotted-in-every-copy.md) remain.
+**Mended.** Each disk that was lost afterwards cost the shard's whole history a copy, and the last one cost the history itself. [Some cases](some-rebuilds-stop-at-a-lost-entry.md) remain.
 
 ## How it showed
 A test rotted one old bet in both regions, and then replaced South's disk. South voted again, and never got its ledger.

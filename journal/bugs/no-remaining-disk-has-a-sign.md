@@ -1,6 +1,6 @@
 # `recover` goes ahead on old disks that no remaining node can tell from sound ones
 
-**Open.** It takes bad disks in two sites, which no promise covers. No fix from the disks alone exists.
+**A limit.** It takes bad disks in two sites, which no promise covers. No fix from the disks alone exists.
 
 ## How it showed
 
@@ -19,6 +19,7 @@ Every trace of the later bets is on a disk that is out of reach, erased or put b
 Nodes now [save all that they hear](evidence-of-a-commit-is-forgotten.md), which mends every case in which a remaining one had been told. For the rest, `model/check.sh blind NO_GOOD_DISKS` gives two runs with the same disks, of which only one has lost a bet.
 
 An idle disk's mark now moves, and [`recover` reads the stores' receipts](an-idle-copy-passes-for-the-disk.md). What is left has no evidence anywhere in reach: the twin's operator has the same file, and no store answers in either run.
+If the cluster has stores and none answers, `recover` [refuses until they are given up by name](a-salvage-calls-gone-what-its-backup-has.md).
 
 ## Test
 

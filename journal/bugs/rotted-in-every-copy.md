@@ -1,10 +1,10 @@
 # An entry that has rotted in every copy can stop its shard
 
-**Open.** If every copy of one old entry rots, and no store or backup has it, its records are gone, and no replica can replay past it.
+**A limit.** If every copy of one old entry rots, and no store or backup has it, its records are gone, and no replica can replay past it.
 
 ## How it showed
 
-It takes bad disks in both regions at once, at the same entry. Bets go on at first. A node that then loses its disk [copies the history with its hole](no-rebuild-past-a-lost-entry.md), except in the cases below.
+It takes bad disks in both regions at once, at the same entry. Bets go on at first. A node that then loses its disk [copies the history with its hole](no-rebuild-past-a-lost-entry.md), if some index covers the entry. [Some such rebuilds still fail](some-rebuilds-stop-at-a-lost-entry.md), which is a bug.
 Before the floor, each restart of another node could stop the shard until an operator ran `recover`.
 
 A salvage meets it with one bad disk, if that has the only log that is left. It names the entries that the nodes have found before it asks.
@@ -15,14 +15,6 @@ If the rotten entry is the last of that log, the node gives it up as it restarts
 
 A replica also waits at the entry if it must replay it: because it lost that part of its index,
 or because the entry was after its last checkpoint and it stopped before it had found the rot. So does one that lags from before the entry. If a peer serves, erase such a node.
-
-| A rebuild still fails if | Since |
-| --- | --- |
-| No donor's index covers the entry | Nothing else knows what the entry did |
-| An epoch begins in the hole, or just after it | A file does not say the epoch of an entry that it lacks |
-| The whole file is lost, or both its footers | Nothing shows where it lay on the hash chain |
-| The hole has the entry to which the replica skipped | Likewise |
-| The log has under 1,024 entries | The replica replays it, and copies no file |
 
 ## Cause
 
@@ -37,8 +29,8 @@ The first reading follows its chain through the hole, and the node takes entries
 `Entry.Follows` alone was not enough either: an entry from before the chain follows anything, and a backup of those releases is chained afresh, under new indexes, when it is read.
 Entries from before the chain are told from another cluster's only by the backup's lineage.
 
-For an entry that nothing has and no index covers, no fix is safe. To skip the entry would forget its keys, so that their retries were charged again, and would leave gaps in its markets' positions. Only an operator can accept that, so it needs a command, and a kind of entry that says what was given up.
-Today the cure is to [restore a backup](../../docs/backup.md).
+For an entry that nothing has and no index covers, no rule is safe. It may have closed any market of its shard, or held any key, so no later bet can be judged. To skip the entry would forget its keys, so that their retries were charged again, and would leave gaps in its markets' positions. Only an operator can accept that, so it needs a command, and a kind of entry that says what was given up.
+That is not built. It would keep the bets since the entry, which today's cure, [restoring a backup](../../docs/backup.md), gives up.
 
 Before the floor, we weighed two other ways to spare the operator that `recover`:
 

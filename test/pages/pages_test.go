@@ -19,58 +19,70 @@ const (
 	// earlierBuilds is where the changelog sends an operator who wants to check a ledger.
 	earlierBuilds = "journal/earlier-builds.md"
 
+	promises     = "docs/promises.md"
 	knownIssues  = "docs/known-issues.md"
+	bugLink      = bugs + `/([^)]+)\.md\)`
+	testName     = "`(Test\\w+)`"
 	issueHeading = `(?m)^### \[.+\]\(\.\./` + bugs + `/(.+)\.md\)$`
 )
 
 var project = os.DirFS("../..")
 
 func TestTheIndexListsEveryBug(t *testing.T) {
-	open, mended := bugPages(t)
-	openPart, _ := section(t, index, "Open")
-	requiredPart, mendedPart := section(t, index, "Requirements")
+	pages := bugPages(t)
 	const entry = `(?m)^- \[.*\]\((.+)\.md\)$`
-	wantSame(t, "the Open pages", open, "the open bugs in "+index, findAll(entry, openPart))
-	wantSame(t, "the pages of requirements", requirementPages(t), "the requirements in "+index, findAll(entry, requiredPart))
-	wantSame(t, "the Mended pages", mended, "the mended bugs in "+index, findAll(entry, mendedPart))
+	for heading, state := range map[string]string{"Open": open, "Limits": limit, "Requirements": requirement} {
+		part, _ := section(t, index, heading)
+		wantSame(t, "the pages that say "+state, pages[state], heading+" in "+index, findAll(entry, part))
+	}
+	_, mendedPart := section(t, index, "Requirements")
+	wantSame(t, "the Mended pages", pages[mended], "the mended bugs in "+index, findAll(entry, mendedPart))
 }
 
 func TestEveryOpenBugIsAKnownIssueAndHasATestThatFails(t *testing.T) {
-	open, _ := bugPages(t)
-	page := read(t, knownIssues)
-	wantSame(t, "the Open pages", open, "those in "+knownIssues, findAll(issueHeading, page))
+	pages, page := bugPages(t)[open], read(t, knownIssues)
+	wantSame(t, "the Open pages", pages, "those in "+knownIssues, findAll(issueHeading, page))
 
-	var tests, marked []string
+	var tests []string
 	for _, source := range files(t, "_test.go") {
 		tests = append(tests, findAll(`(?m)^func (Test\w+)`, source)...)
-		marked = append(marked, findAll(`knownissue\.StillFails\(t, "([^"]+)"`, source)...)
 	}
-	for _, test := range findAll("`(Test\\w+)`", page) {
+	for _, test := range findAll(testName, page) {
 		if !slices.Contains(tests, test) {
 			t.Errorf("%s names %s, which does not exist", knownIssues, test)
 		}
 	}
 	// A failure that only the matrix can show needs no mark, if its section says so.
-	marked = append(marked, findAll(issueHeading+`[^#]*\.ci/known-misses`, page)...)
+	marked := slices.AppendSeq(findAll(issueHeading+`[^#]*\.ci/known-misses`, page), maps.Keys(marks(t, "StillFails")))
 	slices.Sort(marked)
-	wantSame(t, "the Open pages", open, "the names given to knownissue.StillFails", slices.Compact(marked))
+	wantSame(t, "the Open pages", pages, "the names given to knownissue.StillFails", slices.Compact(marked))
 }
 
 func TestTheREADMETellsOfEveryKnownIssue(t *testing.T) {
-	linked := findAll(bugs+`/([^)]+)\.md\)`, read(t, "README.md"))
+	linked := findAll(bugLink, read(t, "README.md"))
 	wantSame(t, "the known issues", findAll(issueHeading, read(t, knownIssues)), "the bugs in the README", linked)
 }
 
 func TestEveryRequirementIsStatedAndHasATestThatFails(t *testing.T) {
+	pages := bugPages(t)[requirement]
 	table, _ := section(t, "docs/operating.md", "What the hardware must do")
-	wantSame(t, "the pages of requirements", requirementPages(t), "those that docs/operating.md states", findAll(bugs+`/([^)]+)\.md\)`, table))
+	wantSame(t, "the pages of requirements", pages, "those that docs/operating.md states", findAll(bugLink, table))
+	wantSame(t, "the pages of requirements", pages, "the names given to knownissue.BelowRequirement", slices.Collect(maps.Keys(marks(t, "BelowRequirement"))))
+}
 
-	var marked []string
-	for _, source := range files(t, "_test.go") {
-		marked = append(marked, findAll(`knownissue\.BelowRequirement\(t, "([^"]+)"`, source)...)
+func TestEveryLimitIsStatedAndHasATestThatFails(t *testing.T) {
+	pages, marked := bugPages(t)[limit], marks(t, "BeyondFaultModel")
+	table, _ := section(t, promises, "The limits of the fault model")
+	wantSame(t, "the pages of limits", pages, "those that "+promises+" states", findAll(bugLink, table))
+	wantSame(t, "the pages of limits", pages, "the names given to knownissue.BeyondFaultModel", slices.Collect(maps.Keys(marked)))
+	for row := range strings.Lines(table) {
+		for _, page := range findAll(bugLink, row) {
+			wantSame(t, "the tests that are marked "+page, marked[page], "those in its row", findAll(testName, row))
+		}
 	}
-	slices.Sort(marked)
-	wantSame(t, "the pages of requirements", requirementPages(t), "the names given to knownissue.BelowRequirement", slices.Compact(marked))
+	if limits, _ := section(t, "README.md", "Limits"); !strings.Contains(limits, "("+promises+"#the-limits-of-the-fault-model)") {
+		t.Errorf("the README's Limits have no link to those in %s", promises)
+	}
 }
 
 func TestOperatorsAreToldOfEachBugThatCouldHaveHarmedALedger(t *testing.T) {
@@ -101,33 +113,42 @@ func TestNoLinkIsBroken(t *testing.T) {
 	}
 }
 
-// bugPages returns the names of the pages in the journal of bugs.
-func bugPages(t *testing.T) (open, mended []string) {
+// What a page in the journal of bugs may open with.
+const (
+	open        = "**Open.**"
+	mended      = "**Mended.**"
+	requirement = "**A requirement.**" // Only enough hardware can prevent it.
+	limit       = "**A limit.**"       // No rule of the nodes can.
+)
+
+// bugPages returns the names of the pages in the journal of bugs, by what they open with.
+func bugPages(t *testing.T) map[string][]string {
+	states, pages := []string{requirement, limit, open, mended}, map[string][]string{}
 	for file, text := range files(t, ".md") {
-		name := strings.TrimSuffix(path.Base(file), ".md")
-		switch {
-		case path.Dir(file) != bugs || file == index || strings.Contains(text, requirement):
-		case strings.Contains(text, "\n\n**Open.** "):
-			open = append(open, name)
-		case strings.Contains(text, "\n\n**Mended.** "):
-			mended = append(mended, name)
-		default:
-			t.Errorf("%s says neither **Open.**, **Mended.** nor **A requirement.**", file)
+		if path.Dir(file) != bugs || file == index {
+			continue
+		}
+		if i := slices.IndexFunc(states, func(state string) bool { return strings.Contains(text, "\n\n"+state+" ") }); i >= 0 {
+			pages[states[i]] = append(pages[states[i]], strings.TrimSuffix(path.Base(file), ".md"))
+		} else {
+			t.Errorf("%s says none of %v", file, states)
 		}
 	}
-	return open, mended
+	return pages
 }
 
-// requirement opens the page of a failure that only enough hardware can prevent.
-const requirement = "\n\n**A requirement.** "
-
-func requirementPages(t *testing.T) (names []string) {
-	for file, text := range files(t, ".md") {
-		if path.Dir(file) == bugs && strings.Contains(text, requirement) {
-			names = append(names, strings.TrimSuffix(path.Base(file), ".md"))
+// marks returns each name that is given to a function of knownissue, with the functions that give it.
+func marks(t *testing.T, function string) map[string][]string {
+	marked := map[string][]string{}
+	for _, source := range files(t, "_test.go") {
+		for declaration := range strings.SplitSeq(source, "\nfunc ") {
+			caller, _, _ := strings.Cut(declaration, "(")
+			for _, page := range findAll(`knownissue\.`+function+`\(t, "([^"]+)"`, declaration) {
+				marked[page] = append(marked[page], caller)
+			}
 		}
 	}
-	return names
+	return marked
 }
 
 // wantSame takes a name that is in the second list twice for a mistake too.

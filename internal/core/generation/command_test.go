@@ -415,7 +415,7 @@ func TestTheHaltOfAnEarlierSalvageVerifiesNothing(t *testing.T) {
 
 // An owner of epoch 2 wrote one entry. One of epoch 3 then committed south-1's tail and answered it, and every disk that knew so is lost.
 func TestASalvageKeepsAnAnsweredEntryThatNoDiskKnowsToBeCommitted(t *testing.T) {
-	if knownissue.StillFails(t, "a-salvage-cannot-tell-two-tails-apart", "the answered entry is cut off") {
+	if knownissue.BeyondFaultModel(t, "a-salvage-cannot-tell-two-tails-apart", "the answered entry is cut off") {
 		return
 	}
 	fs := fakes{s1: holding("1 | 1"), s2: holding("1 | 2"), w1: holding("-")}

@@ -86,7 +86,7 @@ func TestAClockThatTheLogShowsToBeFastDatesNothing(t *testing.T) {
 
 // Most voters' clocks say 50 at the true time 1. They are set right, and a bet is taken at time 2, and lost.
 func TestAFastClockDatesNoShardAfterABetThatItLacks(t *testing.T) {
-	if knownissue.StillFails(t, "a-fast-clock-dates-a-log-too-late", "verified through 50") {
+	if knownissue.BeyondFaultModel(t, "a-fast-clock-dates-a-log-too-late", "verified through 50") {
 		return
 	}
 	kept := shard.Link(shard.Root, 1, batchOf(ledger.Record{Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: ledger.Aborted, DecidedAt: 50}))

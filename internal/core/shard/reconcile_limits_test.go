@@ -18,7 +18,7 @@ func (r *lossesRig) recordOf(key ledger.Key) (found ledger.Record) {
 
 // Only the market's log had the plain bet that came first.
 func TestARebuiltBetHasThePositionThatItWasAnsweredWith(t *testing.T) {
-	if knownissue.StillFails(t, "a-rebuilt-record-is-not-the-original", `its position: got 3, want 4`) {
+	if knownissue.BeyondFaultModel(t, "a-rebuilt-record-is-not-the-original", `its position: got 3, want 4`) {
 		return
 	}
 	r, sound := newLosingRig(t)

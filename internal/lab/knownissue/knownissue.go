@@ -1,4 +1,4 @@
-// Package knownissue marks a test as expected to fail, because it shows a bug that is still open.
+// Package knownissue marks a test as expected to fail, because it shows a bug that is still open, or what Homeward does not promise.
 //
 // The test really runs, in a process of its own, since it may end in a panic. If it passes, skips itself
 // or fails in another way, that is a failure: so a mended bug cannot stay on the list, nor a new one hide behind it.
@@ -39,6 +39,13 @@ func BelowRequirement(t *testing.T, page, symptom string) bool {
 	return expectFailure(t, "requirement "+page, symptom)
 }
 
+// BeyondFaultModel is StillFails for a test that plays a fault which docs/promises.md lists among its limits. No rule of
+// the nodes can pass it, and the page in journal/bugs argues why. If it starts to pass, that argument or some other promise is broken.
+func BeyondFaultModel(t *testing.T, page, symptom string) bool {
+	t.Helper()
+	return expectFailure(t, "limit "+page, symptom)
+}
+
 func expectFailure(t *testing.T, name, symptom string) bool {
 	t.Helper()
 	if os.Getenv(Variable) != "" {
@@ -71,7 +78,7 @@ func judge(output []byte, ended error, symptom *regexp.Regexp) error {
 	var failed *exec.ExitError
 	switch {
 	case ended == nil:
-		return errors.New("the test no longer fails; if the bug is mended, take away this mark and its section of docs/known-issues.md")
+		return errors.New("the test no longer fails; if the bug is mended, take away this mark and what the pages say of it")
 	case !errors.As(ended, &failed):
 		return fmt.Errorf("the test could not run: %w", ended)
 	case !symptom.Match(output):

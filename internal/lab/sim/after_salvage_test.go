@@ -125,7 +125,7 @@ func TestStatusAdvisesNoSalvageWhileOnlyTheWitnessesKnowOfASwap(t *testing.T) {
 }
 
 func TestNodesThatNeverHearOfASalvageTakeNoMoreBets(t *testing.T) {
-	if knownissue.StillFails(t, "given-up-nodes-never-hear", "bet late: accepted") {
+	if knownissue.BeyondFaultModel(t, "given-up-nodes-never-hear", "bet late: accepted") {
 		return
 	}
 	s := &story{T: t}

@@ -134,7 +134,7 @@ func TestStatusSaysToRestoreABackupWhenNoLogIsLeft(t *testing.T) {
 
 // As the script marks-outlast-a-power-cut, but the copy is made after North has died. No remaining disk has any sign of the bet.
 func TestARecoveryKeepsABetOfWhichNoRemainingDiskHasASign(t *testing.T) {
-	if knownissue.StillFails(t, "no-remaining-disk-has-a-sign", `run 3s: "(one owner per epoch|nothing acknowledged is lost)"`) {
+	if knownissue.BeyondFaultModel(t, "no-remaining-disk-has-a-sign", `run 3s: "(one owner per epoch|nothing acknowledged is lost)"`) {
 		return
 	}
 	s := &story{T: t}

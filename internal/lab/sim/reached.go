@@ -85,7 +85,7 @@ const (
 	EntryRebuilt           State = "a statement got back an entry that a salvage had lost"
 )
 
-// StoppedByANamedHole is the known issue rotted-in-every-copy. It is too rare to be among the States.
+// StoppedByANamedHole is the limit rotted-in-every-copy. It is too rare to be among the States.
 const StoppedByANamedHole State = "a salvage kept a hole that it had named"
 
 // RecoveredBlindly is the known issue no-remaining-disk-has-a-sign. It is rarer still.

@@ -86,7 +86,7 @@ func TestAShardOutlivesALostEntryThatNoIndexCovers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	if knownissue.StillFails(t, "rotted-in-every-copy", "a bet on another market gets") {
+	if knownissue.BeyondFaultModel(t, "rotted-in-every-copy", "a bet on another market gets") {
 		return
 	}
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})

@@ -323,7 +323,7 @@ func meetSecondLedgerReadOnly(t *testing.T, h *Host, fs *memfs.FS) {
 }
 
 func TestASecondLedgerHoldsADiskThatTookNoChangeAtAll(t *testing.T) {
-	if knownissue.StillFails(t, "a-second-ledger-can-pass-for-the-first", "it starts again") {
+	if knownissue.BeyondFaultModel(t, "a-second-ledger-can-pass-for-the-first", "it starts again") {
 		return
 	}
 	w := newWorld(t, north)
