@@ -1,4 +1,4 @@
--- What follows a bet's acceptance, and the views. homeward export adds these to a new schema and to an old one alike.
+-- What follows a bet's acceptance, and the trial balance. homeward export adds these to a new schema and to an old one alike.
 
 ALTER TABLE records
     ADD COLUMN kind text NOT NULL DEFAULT 'bet', -- bet, change, cancel, release or payout.
@@ -15,17 +15,6 @@ ALTER TABLE records
     ADD COLUMN amendment text;
 ALTER TABLE records ALTER kind DROP DEFAULT;
 UPDATE records SET kind = 'change' WHERE account IS NULL;
-
--- What each account has put into escrow, and got back. Ask for one account at a time.
--- An index makes that quick, but halves the speed of the export, so it is left to you:
---   CREATE INDEX CONCURRENTLY ON records (account) WHERE liability > 0 OR amount > 0;
-CREATE OR REPLACE VIEW statement AS
-SELECT account, decided_at, market, position, request_id, selection, side, price, stake,
-       coalesce(amount, 0) - liability AS amount,
-       sum(coalesce(amount, 0) - liability) OVER (PARTITION BY account ORDER BY decided_at, market, position) AS balance,
-       kind, bet_request_id, cause, ref
-FROM records
-WHERE (liability > 0 OR amount > 0) AND outcome = 'accepted';
 
 -- One row for each market. The two sides come from different tables, so the last three
 -- columns are zero only if no row has been lost or added, and no amount changed.

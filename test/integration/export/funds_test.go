@@ -44,11 +44,13 @@ func TestAnExportFromBeforeFundsGainsTheirStatementsAndBalances(t *testing.T) {
 	db.mustEqual(ledger)
 	for query, want := range map[string]int64{
 		unbalanced: 0,
-		"SELECT deposited FROM homeward.funds_balance":                                          int64(truth.Deposited),
-		"SELECT withdrawn FROM homeward.funds_balance":                                          int64(truth.Withdrawn),
-		"SELECT balances FROM homeward.funds_balance":                                           truth.Balances,
-		"SELECT escrow FROM homeward.funds_balance":                                             truth.Escrow,
-		"SELECT unexplained FROM homeward.funds_balance":                                        0,
+		"SELECT deposited FROM homeward.funds_balance":                        int64(truth.Deposited),
+		"SELECT withdrawn FROM homeward.funds_balance":                        int64(truth.Withdrawn),
+		"SELECT balances FROM homeward.funds_balance":                         truth.Balances,
+		"SELECT escrow FROM homeward.funds_balance":                           truth.Escrow,
+		"SELECT unexplained FROM homeward.funds_balance":                      0,
+		"SELECT sum(amount) FROM homeward.statement WHERE account LIKE '%.%'": truth.Balances,
+		misstated: 0,
 		"SELECT count(*) FROM homeward.in_transit":                                              0,
 		"SELECT count(*) FROM homeward.balances WHERE unexplained <> 0 OR missing_entries <> 0": 0,
 	} {
