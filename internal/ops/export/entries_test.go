@@ -47,7 +47,8 @@ func TestEntriesHaveAFileOfTheirOwnThatOutlivesACrash(t *testing.T) {
 
 func TestAPipeHasEitherEntriesOrRecords(t *testing.T) {
 	var ofRecords, ofEntries strings.Builder
-	for _, sink := range []Sink{ToPipe(t.Context(), &ofRecords, CSV, "", func(string) {}), EntriesToPipe(t.Context(), &ofEntries, CSV, "", func(string) {})} {
+	for _, out := range []*strings.Builder{&ofRecords, &ofEntries} {
+		sink := toPipe(t, t.Context(), out, PipeOptions{Format: CSV, Entries: out == &ofEntries})
 		must(t, errors.Join(sink.Write(t.Context(), &client.FeedPage{Records: records, Entries: entries, Cursor: "1"}), sink.Close()))
 	}
 	if ofRecords.String() != asCSV || ofEntries.String() != entriesAsCSV {

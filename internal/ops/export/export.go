@@ -1,8 +1,8 @@
 // Package export copies the feed into a file, a pipe or PostgreSQL.
 //
 // A sink saves each cursor atomically with the records before it. So an export that is
-// killed at any moment, and run again, ends with every record exactly once. A pipe cannot
-// undo a write, so it promises that only after a clean stop.
+// killed at any moment, and run again, ends with every record exactly once. A pipe's writer cannot
+// know what its reader has finished with, so there the cursor travels on each line, and the reader keeps it.
 package export
 
 import (
@@ -25,10 +25,10 @@ type Sink interface {
 	Close() error
 }
 
-// MaxWrite returns the number of records and entries at which no more pages are joined, while a sink is busy. A sync
+// maxWrite returns the number of records and entries at which no more pages are joined, while a sink is busy. A sync
 // pays for a large write. A pipe gains nothing by one, and a slow reader would hold its cursor back meanwhile.
-func MaxWrite(sink Sink) int {
-	if _, isPipe := sink.(*pipe); isPipe {
+func maxWrite(sink Sink) int {
+	if _, isPipe := sink.(*Pipe); isPipe {
 		return 500
 	}
 	return 100_000
@@ -37,26 +37,55 @@ func MaxWrite(sink Sink) int {
 // Written counts what an export was given.
 type Written struct{ Records, Entries int }
 
-// Run copies pages, which must start at the sink's cursor, until they or ctx end.
-func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.FeedPage, error], sink Sink) (written Written, err error) {
+// ReadFeed is [client.Client.ReadFeed].
+type ReadFeed func(context.Context, client.Feed) iter.Seq2[*client.FeedPage, error]
+
+// Run copies the wanted part of the feed, from the sink's cursor, until that or ctx ends.
+func Run(ctx context.Context, readFeed ReadFeed, wanted client.Feed, sink Sink) (written Written, err error) {
+	if p, isPipe := sink.(*Pipe); isPipe {
+		wanted.MaxJoined = maxWrite(sink)
+		if p.at.isInsidePage() {
+			rest, err := p.at.restOfPage(ctx, readFeed, wanted)
+			if err == nil {
+				err = written.add(ctx, sink, rest)
+			}
+			if err != nil {
+				return written, err
+			}
+		}
+	}
+	// The present gets a cursor before any record follows it. Otherwise an export that died with
+	// its first records would begin again at a later present, and skip them.
+	if wanted.FromNow && wanted.Follow && sink.Cursor() == "" {
+		present := wanted
+		present.Follow = false
+		if err := written.copy(ctx, readFeed, present, sink); err != nil {
+			return written, err
+		}
+	}
+	err = written.copy(ctx, readFeed, wanted, sink)
+	return written, err
+}
+
+// copy makes one pass over the feed.
+func (w *Written) copy(ctx context.Context, readFeed ReadFeed, wanted client.Feed, sink Sink) error {
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
+	wanted.After = sink.Cursor()
 	queue, ended := make(chan *client.FeedPage, 1), make(chan error, 1)
 	go func() {
 		defer close(queue)
-		ended <- read(reading, pages(reading), queue, MaxWrite(sink))
+		ended <- read(reading, readFeed(reading, wanted), queue, maxWrite(sink))
 	}()
 	for page := range queue {
 		if page.Cursor == sink.Cursor() {
 			continue
 		}
-		if err := write(ctx, sink, page); err != nil {
-			return written, err
+		if err := w.add(ctx, sink, page); err != nil {
+			return err
 		}
-		written.Records += len(page.Records)
-		written.Entries += len(page.Entries)
 	}
-	return written, <-ended
+	return <-ended
 }
 
 // read joins the pages that wait, so that a sink which falls behind makes fewer, larger writes.
@@ -86,9 +115,14 @@ func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue c
 	return nil
 }
 
-// write ignores the end of ctx, so that an export which is asked to stop finishes its last write.
-func write(ctx context.Context, sink Sink, page *client.FeedPage) error {
+// add ignores the end of ctx, so that an export which is asked to stop finishes its last write.
+func (w *Written) add(ctx context.Context, sink Sink, page *client.FeedPage) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sinkTimeout)
 	defer cancel()
-	return sink.Write(ctx, page)
+	if err := sink.Write(ctx, page); err != nil {
+		return err
+	}
+	w.Records += len(page.Records)
+	w.Entries += len(page.Entries)
+	return nil
 }

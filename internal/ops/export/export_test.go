@@ -2,14 +2,10 @@ package export
 
 import (
 	"context"
-	"errors"
-	"io"
 	"iter"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -51,19 +47,19 @@ north.a,9,2,bo,p,rejected,insufficient_escrow,0,2030-06-01T12:00:00.000250Z,,,,,
 func exportUpTo(t *testing.T, n int, sink Sink) {
 	t.Helper()
 	from, _ := strconv.Atoi(sink.Cursor())
-	_, err := Run(t.Context(), func(context.Context) iter.Seq2[*client.FeedPage, error] {
+	_, err := Run(t.Context(), func(context.Context, client.Feed) iter.Seq2[*client.FeedPage, error] {
 		return func(yield func(*client.FeedPage, error) bool) {
 			for i := from; i < n && yield(&client.FeedPage{Records: records[i : i+1 : i+1], Cursor: strconv.Itoa(i + 1)}, nil); i++ {
 			}
 		}
-	}, sink)
+	}, client.Feed{}, sink)
 	must(t, err)
 	must(t, sink.Close())
 }
 
 func TestEachJSONLineIsTheAPIsRecord(t *testing.T) {
 	var out strings.Builder
-	exportUpTo(t, len(records), ToPipe(t.Context(), &out, JSON, "", func(string) {}))
+	exportUpTo(t, len(records), toPipe(t, t.Context(), &out, PipeOptions{Format: JSON, Tell: func(string) {}}))
 	lines := strings.Split(out.String(), "\n")
 	for i, want := range records {
 		got := new(client.Record)
@@ -78,61 +74,4 @@ func must(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-func TestAPipeWaitsForItsReaderUntilItIsAskedToStop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, w := io.Pipe()
-		defer r.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		sink := ToPipe(ctx, w, JSON, "before", func(told string) { t.Errorf("it told the cursor %q", told) })
-		defer sink.Close()
-		if err := write(ctx, sink, &client.FeedPage{Records: records, Cursor: "after"}); err != errPipeBlocked || ctx.Err() == nil || sink.Cursor() != "before" {
-			t.Errorf("it ended with %v, at the cursor %q", err, sink.Cursor())
-		}
-	})
-}
-
-func TestAPipeTellsItsCursorWithinASecondThoughNothingFollows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		told := make(chan string, 10)
-		sink := ToPipe(t.Context(), io.Discard, JSON, "", func(cursor string) { told <- cursor })
-		defer sink.Close()
-		for i := range 5 {
-			must(t, sink.Write(t.Context(), &client.FeedPage{Records: records[i : i+1], Cursor: strconv.Itoa(i + 1)}))
-		}
-		if time.Sleep(time.Second - 1); len(told) != 1 || <-told != "5" {
-			t.Error("it did not tell just its last cursor")
-		}
-		if time.Sleep(time.Minute); len(told) > 0 {
-			t.Error("it told the same cursor again")
-		}
-	})
-}
-
-// slowReader takes a thousand lines a second.
-type slowReader struct{}
-
-func (slowReader) Write(text []byte) (int, error) {
-	time.Sleep(time.Duration(strings.Count(string(text), "\n")) * time.Millisecond)
-	return len(text), nil
-}
-
-func TestAPipeTellsItsCursorEverySecondThoughItsReaderIsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		toldAt, longest := time.Now(), time.Duration(0)
-		note := func(string) { toldAt, longest = time.Now(), max(longest, time.Since(toldAt)) }
-		sink := ToPipe(t.Context(), slowReader{}, CSV, "", note)
-		_, err := Run(t.Context(), func(context.Context) iter.Seq2[*client.FeedPage, error] {
-			return func(yield func(*client.FeedPage, error) bool) {
-				for i := 0; i < 50 && yield(&client.FeedPage{Records: slices.Repeat(records, 10), Cursor: strconv.Itoa(i)}, nil); i++ {
-				}
-			}
-		}, sink)
-		must(t, errors.Join(err, sink.Close()))
-		if note(""); longest > time.Second {
-			t.Errorf("it told no cursor for %v", longest)
-		}
-	})
 }
