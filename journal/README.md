@@ -54,6 +54,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [A pushed feed](a-pushed-feed.md): a cache of each shard's newest entries, parts that follow shards, and a hedged stream.
 - [Checking the books](checking-the-books.md): sums at a cursor, the lone halves that follow them, and a backup's closed cut.
 - [Cursors on the chain](cursors-on-the-chain.md): an index and a hash, moved only by what a reader is shown, and backups that keep every entry.
+- [Cursors in a pipe](cursors-in-a-pipe.md): each line of an export carries its own.
 - [Switches that are off](switches.md): what each gains, and why it is not the default.
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
 - [Three SDKs](three-sdks.md), one set of scenarios, and installs that need no tag.

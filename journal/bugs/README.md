@@ -59,6 +59,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 ## Lost data and wrong answers
 These, and all below, are mended.
 
+- [A piped export skipped records when its reader died](a-piped-export-skips-records.md)
+- [The export's `statement` view gave a funded account a wrong balance](the-exported-statement-ignores-funds.md)
 - [A repeated `reopen --prefix` ended a later suspension](a-repeated-reopen-ends-a-later-suspension.md)
 - [Stops that are made before the upgrade ends count as one](old-stops-count-as-one.md)
 - [The command of `2920495c` skips a market that has several suspensions](an-older-command-skips-a-market.md)
