@@ -164,7 +164,7 @@ func (s feedService) run(ctx context.Context, t turns, plan *generation.Plan, re
 	if !x.take(feedCost, forRequests) {
 		return memoryFull.err()
 	}
-	x.sendTimeout = s.limits.pageTimeout
+	x.allowPauses(s.limits.pageTimeout)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()

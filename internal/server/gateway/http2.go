@@ -31,6 +31,21 @@ func (c *conn) serveHTTP2(plaintext net.Conn) {
 	c.server.http2.ServeConn(context.WithValue(context.Background(), connKey{}, c), plaintext, session{c})
 }
 
+// bodyPayer charges a token for what its stream has been sent and has not read. That is refused
+// last of all, since the bytes then take the connection's window, and may keep a suspension from arriving.
+type bodyPayer struct{ memory *share }
+
+func (p bodyPayer) Take(bytes int) bool { return p.memory.take(int64(bytes), forAnswers) }
+func (p bodyPayer) Release(bytes int)   { p.memory.release(int64(bytes)) }
+
+// allowPauses gives the client so long to make room for each message, whether it holds the node back by HTTP/2 or by TCP.
+func (x *exchange) allowPauses(longest time.Duration) {
+	x.sendTimeout = longest
+	if stream, isHTTP2 := x.ResponseWriter.(h2.Stream); isHTTP2 {
+		stream.AllowPauses(longest)
+	}
+}
+
 // session implements h2.Session. Offer is in direct.go.
 type session struct{ *conn }
 

@@ -35,8 +35,8 @@ const (
 	directCost     = 4 << 10  // In place of both for a direct call, with its body.
 	headerCost     = 128      // A header field's entry in the map, on top of its text.
 	streamCost     = 48 << 10 // More for a stream: its receiver, and the watch on its token.
-	// A paused stream holds a decoded batch, and lets its connection's receive window fill.
-	pausedCost = receiveWindowBytes + 2<<20
+	// A paused stream holds a decoded batch. What arrives meanwhile is charged as it comes: see bodyPayer.
+	pausedCost = 2 << 20
 	// A feed holds what one round fetched from each node, and a page.
 	feedCost    = 8 << 20
 	itemCost    = 256     // One decoded item of a batch, on top of its text.

@@ -11,7 +11,7 @@
 //
 // No client can make it hold more than this, apart from the requests that its user has accepted:
 //
-//	bodies not yet read     Limits.Window; then the client must wait
+//	bodies not yet read     Limits.Window, and as much for each stream that has a Payer; then the client must wait
 //	a block of headers      Limits.HeaderBytes; then a 431. At twice that, the connection may end
 //	frames not yet written  twice maxBacklog, and the last headers of open streams; then nothing more is read
 //

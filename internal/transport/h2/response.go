@@ -130,6 +130,25 @@ func (w *responseWriter) SetWriteDeadline(at time.Time) error {
 	return nil
 }
 
+// ChargeBodyTo has the payer hold whatever of the request's body is unread, now and from now on. Call it at most once.
+func (w *responseWriter) ChargeBodyTo(payer Payer) {
+	st := w.stream
+	st.conn.mu.Lock()
+	defer st.conn.mu.Unlock()
+	st.payer = payer
+	st.charge(st.unreadBytes())
+}
+
+// AllowPauses lets the client stop reading its socket for so long. A proxy holds a stream back in that way, and not by
+// HTTP/2's windows, so it then takes no write and answers no ping. That lasts for the connection's
+// life, since the end of the stream may wait in the kernel's buffers long after it has closed here.
+func (w *responseWriter) AllowPauses(longest time.Duration) {
+	c := w.stream.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.longestPause.Store(max(c.longestPause.Load(), int64(longest)))
+}
+
 // Ping shows the client that this server lives, unless the stream has ended or other frames wait to leave. Any goroutine may call it.
 func (w *responseWriter) Ping() {
 	c := w.stream.conn

@@ -2,6 +2,7 @@ package h2
 
 import (
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -17,6 +18,13 @@ type timers struct {
 	pingedAt   time.Time // When we last pinged the client,
 	pingedUsAt time.Time // and it us.
 	doneAt     time.Time // When lingering began.
+
+	longestPause atomic.Int64 // A time.Duration, from AllowPauses. The writer reads it without mu.
+}
+
+// orPause returns a time limit, or the pause that the client is allowed if that is longer.
+func (t *timers) orPause(limit time.Duration) time.Duration {
+	return max(limit, time.Duration(t.longestPause.Load()))
 }
 
 // settingsWithin is how long after its preface a client must send its settings. It has nothing to wait for.
@@ -85,7 +93,7 @@ func (c *conn) reviewSilence(now time.Time) (until time.Time) {
 		c.pingedAt = now
 		c.sent(c.framer.WritePing(false, [8]byte{}))
 	}
-	return c.pingedAt.Add(c.limits.PingAfter / 2)
+	return c.pingedAt.Add(c.orPause(c.limits.PingAfter / 2))
 }
 
 // hasLingered gives the last frames as long to leave as any others have.

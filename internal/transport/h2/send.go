@@ -99,7 +99,7 @@ func (c *conn) write() {
 		if frames == nil {
 			continue
 		}
-		_ = c.socket.SetWriteDeadline(time.Now().Add(c.limits.SendTimeout)) // If this fails, so does the write.
+		_ = c.socket.SetWriteDeadline(time.Now().Add(c.orPause(c.limits.SendTimeout))) // If this fails, so does the write.
 		if _, err := frames.WriteTo(c.socket); err != nil {
 			return
 		}

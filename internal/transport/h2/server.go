@@ -25,14 +25,14 @@ type Server struct {
 // Limits apply to each connection.
 type Limits struct {
 	Streams     int // Open at once.
-	Window      int // Bytes of bodies that nobody has read, in one stream and in all together.
+	Window      int // Bytes of bodies that nobody has read, in one stream, and in all together but for those that a Payer holds.
 	FrameBytes  int
 	HeaderBytes int
 
 	HeaderTimeout time.Duration // For a block of headers, once it has begun.
 	ReadTimeout   time.Duration // For a request's body. A handler may change its own, with an http.ResponseController.
 	WriteTimeout  time.Duration // For all of a handler's answer. It may change this too.
-	SendTimeout   time.Duration // For one write to the socket, and for the answer to a Call.
+	SendTimeout   time.Duration // For the answer to a Call, and for one write to the socket. But see AllowPauses, as for PingAfter.
 	IdleTimeout   time.Duration // With no stream open.
 	EarlyEndWait  time.Duration // From a request's start, for the rest of it before its answer ends. See awaitRequest.
 	PingAfter     time.Duration // Of silence. After half as much again, the client is taken for dead.
@@ -50,6 +50,20 @@ type Session interface {
 	// AwaitHandler is called once for each request that has gone to the Handler, before the next is taken. By
 	// blocking until the Handler has counted the request, it keeps uncounted ones from piling up.
 	AwaitHandler()
+}
+
+// Stream is what a handler's http.ResponseWriter can do beyond those of net/http.
+type Stream interface {
+	ChargeBodyTo(Payer)
+	AllowPauses(longest time.Duration)
+	Ping()
+}
+
+// Payer is charged for the unread part of a request's body. It must not block, or use the connection.
+type Payer interface {
+	// Take reports whether it has room. If not, the bytes stay in the connection's window.
+	Take(bytes int) bool
+	Release(bytes int)
 }
 
 // ServeConn serves a connection whose preface has been read, until it ends. Requests' contexts derive from ctx.

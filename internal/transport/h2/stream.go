@@ -36,6 +36,8 @@ type stream struct {
 	received  int64
 	unread    net.Buffers
 	bodyEnded bool
+	payer     Payer // Nil unless its handler has named one.
+	paid      int   // How much of unread the payer holds, in place of the connection's window.
 	bodyErr   error // What a reader gets after unread. Once it is set, whatever else arrives is dropped.
 
 	headersSent bool  // Some have, if only a 100 Continue.
@@ -66,6 +68,7 @@ func (st *stream) deliver(data []byte, end bool) {
 		return
 	}
 	st.buffer(data)
+	st.charge(len(data))
 	if end {
 		st.bodyErr = io.EOF
 	}
@@ -84,11 +87,35 @@ func (st *stream) buffer(data []byte) {
 	}
 }
 
-// dropBody gives the connection back the room that the body took.
-func (st *stream) dropBody(why error) {
+func (st *stream) unreadBytes() (n int) {
 	for _, piece := range st.unread {
-		st.conn.consumed(len(piece))
+		n += len(piece)
 	}
+	return n
+}
+
+// charge moves n unread bytes from the connection's window to the stream's payer, if that has room. The stream's own
+// window still bounds them. So a handler may stop reading, and the connection's other requests can still arrive.
+func (st *stream) charge(n int) {
+	if st.payer != nil && st.payer.Take(n) {
+		st.paid += n
+		st.conn.consumed(n)
+	}
+}
+
+// release gives back the room that n bytes of the body took.
+func (st *stream) release(n int) {
+	repaid := min(n, st.paid)
+	if repaid > 0 {
+		st.paid -= repaid
+		st.payer.Release(repaid)
+	}
+	st.conn.consumed(n - repaid)
+}
+
+// dropBody gives back the room that the body took.
+func (st *stream) dropBody(why error) {
+	st.release(st.unreadBytes())
 	if len(st.unread) > 0 || st.bodyErr == nil {
 		st.unread, st.bodyErr = nil, why
 	}
@@ -131,7 +158,7 @@ func (f *inflow) consume(n int) (grant int) {
 func (c *conn) consumed(n int) { c.grant(0, c.inflow.consume(n)) }
 
 func (st *stream) consumed(n int) {
-	st.conn.consumed(n)
+	st.release(n)
 	if !st.bodyEnded && st.closed == nil {
 		st.conn.grant(st.id, st.inflow.consume(n))
 	}
