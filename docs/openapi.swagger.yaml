@@ -2757,9 +2757,8 @@ definitions:
       sentAt:
         type: string
         format: date-time
-        description: |-
-          With not_after: when this attempt was sent, by the clock that gave not_after.
-          It is no term: set it afresh in each attempt. The SDKs do.
+        description: Accepted, and ignored. A sender's clock proves nothing of the
+          owner's.
   PlaceBetResponse:
     type: object
     properties:

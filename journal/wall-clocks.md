@@ -1,6 +1,6 @@
 # Wall clocks: who may judge a deadline
 
-2027-01-04. **Stands, with one correction:** readings could look new on a machine that had been [frozen](bugs/frozen-owner-judges-deadlines.md). A bet now waits for new ones, [unless its sender's clock agrees](deadlines-at-one-trip.md).
+2027-01-04. **Stands, with one correction:** readings could look new on a machine that had been [frozen](bugs/frozen-owner-judges-deadlines.md). A bet now waits for new ones, and [a waiver by the sender's clock](deadlines-at-one-trip.md) was taken back.
 
 - **Decision.** An owner judges `notAfter` only while a majority of its voters agrees with its wall clock. Otherwise it leaves those bets
   undecided, takes the others, and hands over.

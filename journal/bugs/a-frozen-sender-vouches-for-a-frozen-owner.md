@@ -1,6 +1,6 @@
 # A sender that was frozen with its owner gets a late bet in
 
-**Open.** A bet that is first sent after its `notAfter` can be accepted. No fix exists that answers in one round trip.
+A bet that was first sent after its `notAfter` could be accepted.
 
 ## How it showed
 It follows from [the rule for `sentAt`](../deadlines-at-one-trip.md). The simulator shows it: an owner is frozen for 20 s, and on waking takes a bet whose sender's clock is as slow.
@@ -9,7 +9,7 @@ It follows from [the rule for `sentAt`](../deadlines-at-one-trip.md). The simula
 Both clocks that the owner can read at once are wrong by the same amount.
 
 ## Fix
-We tried having every such bet wait for new readings of the peers' clocks. The test then passes, and a bet with a deadline waits 80 ms, where a plain one waits 37. That breaks the promise that a deadline adds no wait.
+Every bet that looks timely waits for new readings of the peers' clocks. `sentAt` no longer reaches the core, and the promise that a deadline adds no wait is gone.
 
 No rule keeps both promises. Take two runs: in one the bet is timely, and in the other its owner and its sender have just woken together. Until a peer's reply arrives, a round trip later, the owner has seen the same in both.
 To answer the first run then, it must already have logged the acceptance and sent it. So it has done that in the second too. A follower there knows the time, and could refuse the entry.
@@ -21,7 +21,7 @@ A check of each entry's time at the follower is not enough. A follower that catc
 To refuse those would stop its log, and with a region lost, the shard. It would have to hold the entry without counting towards it, and an election would have to drop an entry that a majority holds so.
 
 ## Test
-`TestASenderThatWasFrozenWithItsOwnerGetsNoLateBetIn`, which is expected to fail.
+`TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline`. With the sender's clock set to the frozen owner's, it failed until the waiver was deleted. The gateway's tests show that `sentAt` changes no request.
 
 ## Cost
-A client that may be frozen together with a node must leave out `sentAt`, and wait the second round trip. The SDKs always send it, so run them on other hosts than the nodes.
+In the simulator, at an idle owner, a bet with a deadline waits 80 ms, where a plain one waits 37.

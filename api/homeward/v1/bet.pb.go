@@ -108,8 +108,7 @@ type PlaceBetRequest struct {
 	// Optional, and [A-Za-z0-9_.:-]{1,64}: for the operator's own use, such as the
 	// accumulator that the bet is a leg of. It is a term, so a retry repeats it.
 	Ref string `protobuf:"bytes,9,opt,name=ref,proto3" json:"ref,omitempty"`
-	// With not_after: when this attempt was sent, by the clock that gave not_after.
-	// It is no term: set it afresh in each attempt. The SDKs do.
+	// Accepted, and ignored. A sender's clock proves nothing of the owner's.
 	SentAt        *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

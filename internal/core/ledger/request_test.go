@@ -100,7 +100,7 @@ func TestTheTermsOfTheLaterKinds(t *testing.T) {
 		t.Fatal(err)
 	}
 	bet, lapsed := place("a", 60), release("a", "a", 10)
-	bet.Ref, bet.SentAt, lapsed.ReleaseCause = "slip:7", 9, ledger.Lapsed
+	bet.Ref, lapsed.ReleaseCause = "slip:7", ledger.Lapsed
 	for want, requests := range map[bool][]ledger.Request{
 		false: {bet, cancel("a", "a"), release("a", "a", 10), release("r", "a", 51), void("v", "a"), payout("a", 5), remove("x", 2, 2, 3), remove("y", 1, 1)},
 		true: {

@@ -12,9 +12,8 @@ import (
 // Nothing on the machine can tell. So, like an owner read, a bet that looks timely waits for a round trip: a
 // majority must agree with the owner's clock by readings that were taken after the bet arrived.
 //
-// A bet that looks late does not wait, since a freeze cannot have made the clock fast. Nor does one whose sentAt agrees
-// with the owner's clock. That is a reading too, and shows that any freeze began after the bet was sent. Nobody could
-// tell such an owner from one that froze just after deciding. The sender's clock never judges: if it is wrong, the bet waits.
+// A bet that looks late does not wait, since a freeze cannot have made the clock fast. The sender's clock is no
+// substitute for the readings: the sender may have been frozen on the same host.
 //
 // A debit only keeps its bet's notAfter. It is judged once, where the bet is placed.
 
@@ -22,17 +21,9 @@ func (sv *service) needsClockCheck(req *ledger.Request) bool {
 	if req.NotAfter == 0 || req.Op != ledger.Place || sv.now.Wall > req.NotAfter {
 		return false
 	}
-	if sv.intakeNow().agreed {
-		return !senderAgrees(req, sv.now.Wall)
-	}
-	return sv.group.clockAgreedLately()
+	return sv.intakeNow().agreed || sv.group.clockAgreedLately()
 }
 
-// senderAgrees reports whether an attempt was timely as it was sent, by a clock that may be the same as this one. It can have waited for MaxWait.
-func senderAgrees(req *ledger.Request, now ledger.Micros) bool {
-	sender := lease.WallClock{Offset: req.SentAt.SinceUnixEpoch(), Delay: MaxWait}
-	return req.SentAt != 0 && req.SentAt <= req.NotAfter && sender.Agrees(lease.WallClock{Offset: now.SinceUnixEpoch()})
-}
 
 // timedBet is a bet with a notAfter that waits at the owner for such readings.
 type timedBet struct {

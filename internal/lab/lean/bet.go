@@ -39,7 +39,6 @@ func appendBet(b []byte, m *v1.PlaceBetRequest) (_ []byte, ok bool) {
 		text(`,"ref":"`, m.Ref)
 	}
 	moment(`,"notAfter":"`, m.NotAfter)
-	moment(`,"sentAt":"`, m.SentAt)
 	return append(b, '}'), ok
 }
 

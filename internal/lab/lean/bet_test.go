@@ -19,7 +19,7 @@ func FuzzTheShortCutsAgreeWithProtojson(f *testing.F) {
 	f.Fuzz(func(t *testing.T, name string, price uint32, stake int64, version uint64, nanos int64) {
 		at, bet := timestamppb.New(time.Unix(0, nanos)), &v1.Bet{Selection: 3, Side: v1.Side_SIDE_LAY, Price: price, Stake: stake}
 		earlier := timestamppb.New(at.AsTime().Add(-time.Second))
-		request := &v1.PlaceBetRequest{Market: "north.final", Account: name, RequestId: "r1", Ref: name, Bet: bet, MarketVersion: version, NotAfter: at, SentAt: earlier}
+		request := &v1.PlaceBetRequest{Market: "north.final", Account: name, RequestId: "r1", Ref: name, Bet: bet, MarketVersion: version, NotAfter: at}
 		text, ok := appendBet(nil, request)
 		if got := new(v1.PlaceBetRequest); ok != isPlain(name) || ok && (protojson.Unmarshal(text, got) != nil || !proto.Equal(got, request)) {
 			t.Errorf("%v was written as %s (%t)", request, text, ok)

@@ -6,56 +6,16 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // A machine that is frozen, as a paused virtual one is, stops both its clocks. It wakes with a wall clock that is
 // slow by the length of the freeze, and with readings of its peers' clocks that still look new and still agree.
 // South is dead, so nobody has taken the shard over. Every other voter knows the time throughout.
+//
+// The owner learns nothing of the sender's clock, so this is also the story of a sender that was frozen with it, and of a bet
+// that was sent in time and lay in the socket.
 func TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline(t *testing.T) {
-	t.Run("with no sentAt", func(t *testing.T) { betAtAFrozenOwner(t, 0) })
-	t.Run("with a true one", func(t *testing.T) { betAtAFrozenOwner(t, eachAttempt) })
-	t.Run("with a slow one", func(t *testing.T) { betAtAFrozenOwner(t, wallAtStart-ledger.Micros(time.Minute.Microseconds())) })
-}
-
-// It was sent in time, during the freeze, and lay in the socket until long after its deadline.
-func TestAnOwnerThatWasFrozenAcceptsNoBetThatWaitedOutItsDeadline(t *testing.T) {
-	betAtAFrozenOwner(t, wallAtStart+ledger.Micros((6*time.Second).Microseconds()))
-}
-
-// The sender was frozen too, so its clock agrees with the owner's.
-func TestASenderThatWasFrozenWithItsOwnerGetsNoLateBetIn(t *testing.T) {
-	if knownissue.StillFails(t, "a-frozen-sender-vouches-for-a-frozen-owner", `after its notAfter is|judged by an agreed clock`) {
-		return
-	}
-	betAtAFrozenOwner(t, frozenToo)
-}
-
-// frozenToo, as betAtAFrozenOwner's sentAt, is the time by the owner's clock.
-const frozenToo ledger.Micros = 2
-
-func TestADeadlineCostsNoRoundTripIfItsSenderAgrees(t *testing.T) {
-	s := &story{T: t, lease: config.DefaultLease}
-	s.play("cluster 2+2+1\nrun 2s")
-	wait := func(id string, notAfter, sentAt ledger.Micros) time.Duration {
-		bet, start := storyRequest("bet", id), s.c.now
-		bet.NotAfter, bet.SentAt = notAfter, sentAt
-		var final *shard.Answer
-		s.c.client.call(s.nodes("north-1")[0], bet, func(a *shard.Answer) { final = a })
-		if s.wait(func() bool { return final != nil }); final.Record.Outcome != ledger.Accepted {
-			t.Errorf("the bet %s is %s", id, outcome(final))
-		}
-		return s.c.now - start
-	}
-	hour := ledger.Micros(time.Hour.Microseconds())
-	plain, stamped, fast := wait("plain", 0, 0), wait("stamped", wallAtStart+hour, eachAttempt), wait("fast", wallAtStart+hour, wallAtStart+2*hour)
-	if stamped > plain*3/2 || fast < plain*3/2 {
-		t.Errorf("a plain bet waits %v, one with a deadline %v, and one whose sender's clock is fast %v", plain, stamped, fast)
-	}
-}
-
-func betAtAFrozenOwner(t *testing.T, sentAt ledger.Micros) {
 	const frozenFor, lateBy = 20 * time.Second, 15 * time.Second
 	s := &story{T: t, lease: config.DefaultLease}
 	s.play("cluster 2+2+1\ncrash south\nrun 2s")
@@ -70,9 +30,6 @@ func betAtAFrozenOwner(t *testing.T, sentAt ledger.Micros) {
 	// The bet is sent well after its deadline. It arrives before the peers' connections have recovered.
 	bet := storyRequest("bet", "late")
 	bet.NotAfter = wallAtStart + ledger.Micros((s.c.now - lateBy).Microseconds())
-	if bet.SentAt = sentAt; sentAt == frozenToo {
-		bet.SentAt = wallAtStart + ledger.Micros((s.c.now - frozenFor).Microseconds())
-	}
 	s.c.client.call(owner, bet, nil)
 	s.play("run 20ms\nmend north-1\nrun 3s")
 	owner.skewClock(0)
@@ -125,5 +82,25 @@ func TestAnswersFromBeforeAFreezeVouchForNoLaterBet(t *testing.T) {
 		if final.Record.Outcome == ledger.Accepted {
 			t.Errorf("phase %d: a bet that was first sent %v after its notAfter is %s", phase, lateBy, outcome(final))
 		}
+	}
+}
+
+func TestADeadlineCostsOneRoundTrip(t *testing.T) {
+	const roundTrip = 50 * ms // To the witness, which is the farthest voter.
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play("cluster 2+2+1\nrun 2s")
+	wait := func(id string, notAfter ledger.Micros) time.Duration {
+		bet, start := storyRequest("bet", id), s.c.now
+		bet.NotAfter = notAfter
+		var final *shard.Answer
+		s.c.client.call(s.nodes("north-1")[0], bet, func(a *shard.Answer) { final = a })
+		if s.wait(func() bool { return final != nil }); final.Record.Outcome != ledger.Accepted {
+			t.Errorf("the bet %s is %s", id, outcome(final))
+		}
+		return s.c.now - start
+	}
+	plain, timed := wait("plain", 0), wait("timed", wallAtStart+ledger.Micros(time.Hour.Microseconds()))
+	if timed > plain+roundTrip {
+		t.Errorf("a plain bet waits %v, and one with a deadline %v", plain, timed)
 	}
 }

@@ -230,7 +230,7 @@ func (cs *customers) otherTerms(req ledger.Request) ledger.Request {
 		req.Ref += "x"
 	case req.Op == ledger.Place:
 		req.Bet.Stake += 50
-		req.NotAfter, req.SentAt, req.MarketVersion = 0, 0, 0
+		req.NotAfter, req.MarketVersion = 0, 0
 	case req.Op == ledger.Withdraw:
 		req.Op = ledger.Deposit
 	case req.Op == ledger.SetAccountStatus:

@@ -28,7 +28,6 @@ type jsonRequest struct {
 	Bet           jsonBet   `json:"bet"`
 	MarketVersion uint64    `json:"marketVersion,omitzero"`
 	NotAfter      time.Time `json:"notAfter,omitzero"`
-	SentAt        time.Time `json:"sentAt,omitzero"`
 }
 
 type jsonAnswer struct {
@@ -62,7 +61,7 @@ func EncodeJSON(request proto.Message) ([]byte, error) {
 		Bet: jsonBet{Selection: m.Bet.Selection, Side: v1.Side_name[int32(m.Bet.Side)], Price: m.Bet.Price, Stake: m.Bet.Stake},
 	}
 	if m.NotAfter != nil {
-		r.NotAfter, r.SentAt = m.NotAfter.AsTime(), m.SentAt.AsTime()
+		r.NotAfter = m.NotAfter.AsTime()
 	}
 	return json.Marshal(&r)
 }

@@ -26,7 +26,7 @@ func exchangeOf(request client.Request) exchange {
 			Bet: &v1.Bet{Selection: r.Selection, Side: r.Side, Price: r.Price, Stake: r.Stake},
 		}
 		if !r.NotAfter.IsZero() {
-			bet.NotAfter, bet.SentAt = timestamppb.New(r.NotAfter), timestamppb.Now()
+			bet.NotAfter = timestamppb.New(r.NotAfter)
 		}
 		return exchange{homewardv1connect.BetServicePlaceBetProcedure, bet, new(v1.PlaceBetResponse)}
 	case client.Cancel:

@@ -100,7 +100,7 @@ func TestRequestsReachTheBackendWhole(t *testing.T) {
 		{"MarketService/ReadMarket", `"market":"north.final","after":5,"limit":9`,
 			ledger.Request{Op: ledger.Read, Key: market, After: 5, Limit: 9, BetsOnly: true}},
 		{"BetService/PlaceBet", keyJSON + `,` + betJSON + `,"ref":"acca:7.1","sentAt":"1970-01-01T00:00:02Z"`,
-			ledger.Request{Op: ledger.Place, Key: key, Bet: bet, Ref: "acca:7.1", SentAt: 2_000_000}},
+			ledger.Request{Op: ledger.Place, Key: key, Bet: bet, Ref: "acca:7.1"}},
 		{"BetService/CancelBet", keyJSON + `,"betRequestId":"b6"`,
 			ledger.Request{Op: ledger.Cancel, Key: tagged(ledger.KindCancel), BetRequestID: "b6"}},
 		{"BetService/ReleaseBet", keyJSON + `,"betRequestId":"b6","cause":"RELEASE_CAUSE_LAPSED","amount":5`,

@@ -119,7 +119,7 @@ func (b *bank) escrow(market string) int64 {
 	return r.FundedEscrow
 }
 
-// attempt sends a bet once, to one node, as a stock client does: with no sentAt.
+// attempt sends a bet once, to one node, as a stock client does.
 func (b *bank) attempt(ctx context.Context, node string, bet client.Bet) error {
 	request := connect.NewRequest(&pb.PlaceBetRequest{
 		Market: bet.Market, Account: bet.Account, RequestId: cmp.Or(bet.RequestID, client.NewRequestID()),

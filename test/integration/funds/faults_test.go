@@ -46,7 +46,7 @@ func TestARegionThatIsCutOffRefusesAFundedBetAtOnce(t *testing.T) {
 	})
 }
 
-// With no sentAt, a deadline costs a round trip to check the owner's clock. The debit must not add another.
+// A deadline costs a round trip to check the owner's clock. The debit must not add another.
 func TestTheClockIsCheckedOnceForAFundedBet(t *testing.T) {
 	const rtt = 100 * time.Millisecond
 	far := oneOfEach
