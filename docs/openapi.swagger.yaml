@@ -3255,7 +3255,7 @@ definitions:
        - REASON_INSUFFICIENT_FUNDS: The account could not pay for the bet or the withdrawal, even if every undecided bet
       of its own were refunded. An account that was never opened has nothing.
        - REASON_ACCOUNT_FROZEN: The account is frozen or has a debt, or the request is a bet and the account is excluded.
-       - REASON_FUNDED_ONLY: The account is plain, and the market was created with funded_only.
+       - REASON_FUNDED_ONLY: The account is plain, and the market was created with funded_only, or the cluster has had a deposit.
        - REASON_TOO_MUCH_MONEY: A deposit would pass the bound on all the money in the cluster, which keeps
       every balance and escrow within 64 bits.
        - REASON_UNKNOWN_ACCOUNT: The funded account was never opened.

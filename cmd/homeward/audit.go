@@ -18,7 +18,7 @@ const (
 )
 
 func newAudit() *cobra.Command {
-	var o audit.Options
+	o := audit.Options{MayRefusePlain: true}
 	var reportFile string
 	cmd := &cobra.Command{
 		Use:   "audit HISTORY...",

@@ -35,6 +35,9 @@ type Cluster struct {
 // There are two nodes in a region, so each has a replica of all four shards.
 func Small(t *testing.T, o rig.Options) rig.Options {
 	t.Helper()
+	if o.Binary == "" { // Most tests use both kinds of account. An older program lacks the setting.
+		o.PlainAccounts = cmp.Or(o.PlainAccounts, config.PlainAlways)
+	}
 	o.Dir, o.Binary = cmp.Or(o.Dir, t.TempDir()), cmp.Or(o.Binary, Binary(t))
 	o.Nodes, o.Shards, o.Lease = cmp.Or(o.Nodes, 2), cmp.Or(o.Shards, 2), cmp.Or(o.Lease, time.Second)
 	o.RTT, o.WitnessRTT = cmp.Or(o.RTT, 4*time.Millisecond), cmp.Or(o.WitnessRTT, 6*time.Millisecond)

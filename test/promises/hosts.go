@@ -39,7 +39,7 @@ type process struct {
 func newHosts(r *Rig, s Setup) (*Hosts, error) {
 	h := &Hosts{rig: r, realDisks: s.RealDisks, port: freePort(), peerPort: freePort(), addresses: map[string]string{}, running: map[string]*process{}}
 	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(200), rand.IntN(250))
-	args := strings.Fields(fmt.Sprintf("init --dir %s --copies %d --seats %d --shards %d --port %d --peer-port %d",
+	args := strings.Fields(fmt.Sprintf("init --plain-accounts always --dir %s --copies %d --seats %d --shards %d --port %d --peer-port %d",
 		r.dir, s.copies(), s.witnesses(), s.PerHome, h.port, h.peerPort))
 	if s.Never {
 		args = append(args, "--stand-in-after", "never")

@@ -98,7 +98,7 @@ func startRig(program, work string, s Setup) (*Rig, error) {
 		}
 		return r, r.gauge()
 	}
-	args := strings.Fields(fmt.Sprintf("dev --port 0 --nodes %d --copies %d --witnesses %d --spares %d --shards %d", s.Nodes, s.copies(), s.witnesses()+count(s.SecondWitness), s.Spares, s.PerHome))
+	args := strings.Fields(fmt.Sprintf("dev --plain-accounts always --port 0 --nodes %d --copies %d --witnesses %d --spares %d --shards %d", s.Nodes, s.copies(), s.witnesses()+count(s.SecondWitness), s.Spares, s.PerHome))
 	if s.Never {
 		args = append(args, "--stand-in-after", "never")
 	}

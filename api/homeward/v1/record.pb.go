@@ -292,7 +292,7 @@ const (
 	Reason_REASON_INSUFFICIENT_FUNDS Reason = 18
 	// The account is frozen or has a debt, or the request is a bet and the account is excluded.
 	Reason_REASON_ACCOUNT_FROZEN Reason = 19
-	// The account is plain, and the market was created with funded_only.
+	// The account is plain, and the market was created with funded_only, or the cluster has had a deposit.
 	Reason_REASON_FUNDED_ONLY Reason = 20
 	// A deposit would pass the bound on all the money in the cluster, which keeps
 	// every balance and escrow within 64 bits.

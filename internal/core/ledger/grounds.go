@@ -13,7 +13,8 @@ type grounds struct {
 	total int64    // Its account's, if market.needsTotal.
 	bet   standing // Of the bet that a cancel or a release names.
 
-	onHold bool // The shard's funds are. See hold.go.
+	onHold     bool // The shard's funds are. See hold.go.
+	fundedOnly bool // See Draft.SetFundedOnly.
 }
 
 // standing is what has become of a bet.

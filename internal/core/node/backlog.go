@@ -15,6 +15,7 @@ func (n *Node) Backlog(count func(what string, n int)) {
 	count("copy jobs", n.disk.copyJobs)
 	count("lost neighbors", len(n.neighbors.lost))
 	count("callers that wait for the registry", len(n.registrar.doubters))
+	count("deposits that wait for the registry", len(n.deposits.waiting))
 	count("changes to the registry", len(n.amender.queue))
 	for what, busy := range map[string]bool{
 		"inspections of the disk": n.disk.inspecting, "reclaims": n.disk.reclaiming, "saves of the registry": n.registrar.saving,

@@ -26,6 +26,9 @@ func (b Books) Stoppable() int {
 	return b.ledger.LiveMarkets() + (funds.CountAccounts()+funds.CountTransfers())/accountsPerMarket
 }
 
+// HadDeposit is false at a replica with no ledger, which cannot tell.
+func (b Books) HadDeposit() bool { return b.ledger != nil && b.ledger.Funds.HadDeposit() }
+
 // CheckpointPast is for an entry that has rotted, and may have no copy anywhere. A restart must not have to replay it.
 func (b Books) CheckpointPast(entry uint64) {
 	if b.ledger != nil && !b.saver.exhausted {

@@ -39,6 +39,8 @@ type Config struct {
 	TokensLapsed func() bool
 	// Protocol returns the version that the node knows to be in force. Nil means the newest.
 	Protocol func() protocol.Version
+	// FundedOnly reports whether the cluster takes no bet from a plain account. Nil means that it takes them.
+	FundedOnly func() bool
 	// Gathering, if set, reports whether new requests should wait to be forwarded with others in a later turn.
 	Gathering func() bool
 }

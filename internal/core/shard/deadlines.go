@@ -24,7 +24,6 @@ func (sv *service) needsClockCheck(req *ledger.Request) bool {
 	return sv.intakeNow().agreed || sv.group.clockAgreedLately()
 }
 
-
 // timedBet is a bet with a notAfter that waits at the owner for such readings.
 type timedBet struct {
 	queued

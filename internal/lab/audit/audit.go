@@ -55,6 +55,8 @@ type Options struct {
 	// Partial says that other clients wrote to these markets or accounts too. That rules
 	// out the checks that need to know every request for a key.
 	Partial bool
+	// MayRefusePlain says that the cluster may have had a deposit, and so reject plain accounts' bets on any market.
+	MayRefusePlain bool
 	// Resolve settles the key of every write for an account that got no answer, before the audit.
 	Resolve bool
 	// Without names a region that is known to be down. It is left out.
@@ -195,7 +197,7 @@ func (a *auditor) count(b *book) {
 }
 
 func (a *auditor) newBook(id history.Book, requests []ref) *book {
-	return &book{Book: id, sent: a.sent, requests: requests, skew: a.Skew, complete: !a.Partial}
+	return &book{Book: id, sent: a.sent, requests: requests, skew: a.Skew, complete: !a.Partial, mayRefusePlain: a.MayRefusePlain}
 }
 
 // book is the audit of one market's ledger, or of one account's statement.
@@ -222,4 +224,6 @@ type book struct {
 	line                 timeline
 	bets                 int64
 	deposited, withdrawn int64
+
+	mayRefusePlain bool // As in Options.
 }

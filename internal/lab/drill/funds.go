@@ -84,3 +84,10 @@ func (m *payoutMeter) report() *PayoutReport {
 	seconds := (m.last - m.first).Seconds()
 	return &PayoutReport{Latency: *m.took.summary(), Took: hundredths(seconds), PerS: math.Round(float64(m.answered) / seconds)}
 }
+
+// mayMixAccounts reports whether the scenario may have plain accounts bet beside funded ones. A trace can do anything.
+func (s *Scenario) mayMixAccounts() bool {
+	w, generated := s.Source.(load.Workload)
+	_, sprees := s.Beside.(load.Sprees)
+	return !generated || sprees || w.Poor > 0
+}

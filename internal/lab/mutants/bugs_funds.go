@@ -252,7 +252,7 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: take a plain bet on a funded-only market", "core/ledger/market.go",
-		"case m.rules.FundedOnly &&",
+		"case (m.rules.FundedOnly || g.fundedOnly) &&",
 		"case false &&",
 	},
 

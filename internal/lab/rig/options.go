@@ -31,6 +31,7 @@ type Options struct {
 	VolumeBytes                      string // A size.
 	Archive                          string // As in north=URL,south=URL. A folder that is missing is made.
 	KeepLocal                        string // Such as 30d.
+	PlainAccounts                    string // As in the configuration.
 
 	// Port is the first client port. Zero means the ports of the cluster in
 	// Dir, or else free ones.
@@ -102,6 +103,7 @@ func (o Options) devArgs() []string {
 	args = appendFlag(args, "--lease", o.Lease)
 	args = appendFlag(args, "--volume-bytes", o.VolumeBytes)
 	args = appendFlag(args, "--keep-local", o.KeepLocal)
+	args = appendFlag(args, "--plain-accounts", o.PlainAccounts)
 	args = appendFlag(args, "--archive", o.Archive)
 	return appendFlag(args, "--stand-in-after", o.StandInAfter)
 }

@@ -35,10 +35,11 @@ func (s *supervisor) create() (*config.Config, error) {
 		Shards:  o.Shards,
 		Copies:  o.Copies,
 		// The reports that prepare an election take two round trips, in the second half of a lease.
-		Lease:        cmp.Or(o.Lease, max(defaults.Lease, 4*max(o.RTT, o.WitnessRTT))),
-		StandInAfter: o.StandInAfter,
-		VolumeBytes:  o.VolumeBytes,
-		KeepLocal:    o.KeepLocal,
+		Lease:         cmp.Or(o.Lease, max(defaults.Lease, 4*max(o.RTT, o.WitnessRTT))),
+		StandInAfter:  o.StandInAfter,
+		VolumeBytes:   o.VolumeBytes,
+		KeepLocal:     o.KeepLocal,
+		PlainAccounts: o.PlainAccounts,
 	}
 	c, err := plan.Config()
 	if err == nil {
@@ -108,7 +109,7 @@ func (s *supervisor) reuse() (*config.Config, error) {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(c.SetKeepLocal(o.KeepLocal), o.addArchive(c)); err != nil {
+	if err := cmp.Or(c.SetKeepLocal(o.KeepLocal), c.SetPlainAccounts(o.PlainAccounts), o.addArchive(c)); err != nil {
 		return nil, err
 	}
 	if o.StandInAfter != "" {

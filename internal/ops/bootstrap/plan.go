@@ -30,6 +30,7 @@ type Plan struct {
 	VolumeBytes           string // A size.
 	Archive               string // As in north=URL,south=URL.
 	KeepLocal             string // Such as 30d.
+	PlainAccounts         string // As in the configuration.
 }
 
 // The ports of a host's first node.
@@ -56,7 +57,7 @@ func (p Plan) Config() (*config.Config, error) {
 	if c.VolumeBytes, err = config.ParseVolumeBytes(p.VolumeBytes); err != nil {
 		return nil, err
 	}
-	if err = c.SetKeepLocal(p.KeepLocal); err != nil {
+	if err = cmp.Or(c.SetKeepLocal(p.KeepLocal), c.SetPlainAccounts(p.PlainAccounts)); err != nil {
 		return nil, err
 	}
 	if c.Archive, err = config.ParseArchive(p.Archive); err != nil {

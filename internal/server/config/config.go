@@ -49,6 +49,10 @@ type Config struct {
 	Archive   Archive
 	KeepLocal string // As the operator wrote it. See Keeps.
 
+	// KeepsPlain gains that plain accounts can bet beside funded ones. It is off because a client that forgets a funded account's
+	// prefix would then bet with no money. Turn it on while customers move from a wallet of your own (journal/a-forgotten-prefix.md).
+	KeepsPlain bool
+
 	TokenHashes []string // SHA-256, in hex, of the admin tokens that are not in the registry.
 	// Nodes says where the nodes are. Which of them are members is up to the registry.
 	Nodes []Node

@@ -58,6 +58,11 @@ volume_bytes = {{value (size .VolumeBytes)}}
 # How long a volume stays on the nodes' disks, once both regions have a store.
 keep_local = {{value .KeepLocal}}
 {{- end}}
+{{- if .KeepsPlain}}
+
+# Plain accounts bet on trust even after the first deposit into a funded one.
+plain_accounts = "always"
+{{- end}}
 {{- if .Archive}}
 
 # The store to which each region's nodes copy the ledger.

@@ -34,6 +34,7 @@ type file struct {
 	VolumeBytes   string            `toml:"volume_bytes"`
 	Archive       map[string]string `toml:"archive"`
 	KeepLocal     string            `toml:"keep_local"`
+	PlainAccounts string            `toml:"plain_accounts"`
 	TokenHashes   []string          `toml:"token_hashes"`
 	Nodes         []fileNode        `toml:"node"`
 }
@@ -129,6 +130,9 @@ func (f *file) config(dir string) (c *Config, err error) {
 		return nil, err
 	}
 	if err = c.SetKeepLocal(f.KeepLocal); err != nil {
+		return nil, err
+	}
+	if err = c.SetPlainAccounts(input.Word(f.PlainAccounts)); err != nil {
 		return nil, err
 	}
 	if c.Archive, err = parseStores(f.Archive); err != nil {

@@ -87,3 +87,21 @@ func formatSize(n int64) string {
 	}
 	return strconv.FormatInt(n/sizeUnits[i].bytes, 10) + sizeUnits[i].name
 }
+
+// The values of plain_accounts.
+const (
+	PlainUntilFirstDeposit = "until-first-deposit"
+	PlainAlways            = "always"
+)
+
+// SetPlainAccounts takes a value of plain_accounts. An empty one changes nothing.
+func (c *Config) SetPlainAccounts(text string) error {
+	switch text {
+	case "":
+	case PlainUntilFirstDeposit, PlainAlways:
+		c.KeepsPlain = text == PlainAlways
+	default:
+		return fmt.Errorf("plain_accounts is %q: use %q or %q", text, PlainUntilFirstDeposit, PlainAlways)
+	}
+	return nil
+}
