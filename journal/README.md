@@ -21,6 +21,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [A path that cannot carry the load](congestion.md) is left to the log, one append at a time.
 - [When a shard goes home](going-home.md): only a return that fails doubles the wait. [What the matrix still missed](what-the-matrix-missed.md), and twelve rules that were tried for it.
 - [Funds](funds.md): a bet is debited first, and stamps let an account know that a key is new.
+- [A forgotten prefix](a-forgotten-prefix.md): the first deposit ends plain bets.
 - [The speed of funds](the-speed-of-funds.md): which bets take one round trip, and what else was tried.
 - [Reconciling](reconciling.md): after a loss, shards compare sums of their transfers, and rebuild the missing halves by themselves.
 - [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured.
@@ -28,7 +29,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [Two broken promises](two-broken-promises.md): a lease across a swap, and a witness that was given up.
 - [Wall clocks](wall-clocks.md): a deadline is judged only by a clock that a majority agrees with.
 - [Rebuilds](rebuilds.md): an empty replica votes as a witness would, while it copies its history as files.
-- [Deadlines at one round trip](deadlines-at-one-trip.md): the sender's clock can waive the check of the owner's, and never judges.
+- [Deadlines at one round trip](deadlines-at-one-trip.md): replaced. The sender's clock waived the check of the owner's.
 - [A market's time](decided-at.md) never runs backwards, and one wild clock harms little.
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.
 - [A halt](a-halt.md): one record in each shard's log stops every market. It replaced [a list and ordinary suspensions](suspending-everything.md).

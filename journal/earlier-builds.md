@@ -9,6 +9,8 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 
 | What could happen | How to find out whether it did |
 | --- | --- |
+| A client that was frozen with a node [got a bet in after its deadline](bugs/a-frozen-sender-vouches-for-a-frozen-owner.md) | Only if clients share a host with a node. Its `decidedAt` lies at the start of a freeze |
+| A client that left out a funded account's prefix [bet with no money](a-forgotten-prefix.md) | A market's `escrow` is more than its `fundedEscrow` |
 | [A piped export skipped records](bugs/a-piped-export-skips-records.md) when its reader died | Look for gaps in each market's positions, and at their ends, against a new export |
 | The export's `statement` view [gave a funded account a wrong balance](bugs/the-exported-statement-ignores-funds.md) | Export again into the same schema, and repeat whatever was drawn from that view |
 | [A repeated `reopen --prefix` or `reopen --blanket` ended a later suspension](bugs/a-repeated-reopen-ends-a-later-suspension.md) | `market read` shows a reopen after a blanket suspension, sooner than its trader meant |

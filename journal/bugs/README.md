@@ -25,7 +25,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
-- [A sender that was frozen with its owner gets a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 - [A funded bet whose rejection was lost is decided afresh](a-lost-rejection-is-decided-afresh.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [An amendment changes the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
@@ -57,6 +56,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 
 ## Lost data and wrong answers
+- [A sender that was frozen with its owner got a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 These, and all below, are mended.
 
 - [A piped export skipped records when its reader died](a-piped-export-skips-records.md)

@@ -1,6 +1,6 @@
-# A sender that was frozen with its owner gets a late bet in
+# A sender that was frozen with its owner got a late bet in
 
-A bet that was first sent after its `notAfter` could be accepted.
+**Mended.** A bet that was first sent after its `notAfter` could be accepted.
 
 ## How it showed
 It follows from [the rule for `sentAt`](../deadlines-at-one-trip.md). The simulator shows it: an owner is frozen for 20 s, and on waking takes a bet whose sender's clock is as slow.
