@@ -144,6 +144,11 @@ func TestAMarketsUnlistedPayoutsMustBeVouchedForWhateverTheirNames(t *testing.T)
 			t.Errorf("--others %d gets %v", others, err)
 		}
 	}
+	for saved, first := range map[string]paid{"42,fee,131": {{"0042", "fee"}: 131}, "7,win,2500": {{"007", "win"}: 2500}} {
+		if fileOf(t, saved).asPayouts(first) == nil {
+			t.Errorf("%s is paid again", saved)
+		}
+	}
 	if err := fileOf(t, "bo,win-1,70").asPayouts(ledger); err != nil {
 		t.Errorf("a file with nothing left to pay gets %v", err)
 	}

@@ -80,7 +80,6 @@ type idClue struct {
 
 const anyAmount = 0
 
-// newLikenesses keeps one line for each pair of clues, and a new one if there is any.
 func newLikenesses(rows []*row) likenesses {
 	x := likenesses{}
 	for _, r := range rows {
@@ -93,15 +92,21 @@ func newLikenesses(rows []*row) likenesses {
 				x[account] = map[idClue]*row{}
 			}
 			for _, id := range ids {
-				for _, k := range []idClue{{id, anyAmount}, {id, r.amount}} {
-					if held := x[account][k]; held == nil || held.paid {
-						x[account][k] = r
-					}
+				keep(x[account], idClue{id, anyAmount}, r)
+				if account.kind == anyValue || id.kind == anyValue { // Only those are ever sought by amount.
+					keep(x[account], idClue{id, r.amount}, r)
 				}
 			}
 		}
 	}
 	return x
+}
+
+// keep holds one line for each clue, and a new one if there is any.
+func keep(lines map[idClue]*row, c idClue, r *row) {
+	if held := lines[c]; held == nil || held.paid {
+		lines[c] = r
+	}
 }
 
 // find takes a payment that the file does not list. It returns a new line if one is like it, or else a paid one, or nil.

@@ -230,6 +230,8 @@ func TestResendRefusesNamesThatASpreadsheetHasChanged(t *testing.T) {
 	} {
 		b.command(fails, b.resend(sound+lines+"\n"), "line 4", want)
 	}
+	joined, _, _ := strings.Cut(b.resend(sound+"deposit,,north.ana,8,5,,\ndeposit,,north.ana,008,5,,\n"), " --lines")
+	b.command(fails, joined+" --lines 3", "nothing was sent", "more requests")
 	const rounded = sound + "deposit,,north.ana,123456789012345000,5,,\n"
 	for _, whole := range []string{"withdrawal,,north.ana,987654321098765432,1,,\n", "freeze,,north.cy,987654321098765432,,,\n"} {
 		b.command(fails, b.resend(rounded+whole), "line 4", "only zeros after 15 digits")
