@@ -41,7 +41,8 @@ type Reader struct {
 // return parts of it, not copies.
 func NewReader(b []byte) Reader { return Reader{rest: b} }
 
-// Uint reads a varint.
+// Uint reads a varint. It refuses one that is longer than it need be, which nothing writes. Keys are hashed
+// and compared as they are encoded, so a key with a second encoding could be stored and then never be found.
 func (r *Reader) Uint() uint64 {
 	if len(r.rest) > 0 && r.rest[0] < 0x80 { // Most are lengths and small numbers.
 		v := r.rest[0]
@@ -49,7 +50,7 @@ func (r *Reader) Uint() uint64 {
 		return uint64(v)
 	}
 	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
+	if n <= 0 || r.rest[n-1] == 0 { // A zero of one byte has been returned above.
 		r.Fail()
 		return 0
 	}
