@@ -21,7 +21,7 @@ import (
 )
 
 // oldVersions names the archives in testdata, which record-cluster.sh made.
-var oldVersions = []string{"0ee9350", "26e6541", "73b537c", "ccb1f64"}
+var oldVersions = []string{"0ee9350", "26e6541", "73b537c", "ccb1f64", "f1015449"}
 
 func TestTheDisksOfAnOldVersionOpenWithEveryRecord(t *testing.T) {
 	slow(t)
@@ -102,12 +102,18 @@ func forEachOldVersion(t *testing.T, test func(*testing.T, recording)) {
 	}
 }
 
-func unpack(t *testing.T, version string) recording {
-	archive, err := zip.OpenReader(filepath.Join("testdata", version+".zip"))
+// unzip returns a new folder with the contents of an archive in testdata.
+func unzip(t *testing.T, name string) string {
+	archive, err := zip.OpenReader(filepath.Join("testdata", name+".zip"))
 	must(t, err)
 	defer archive.Close()
-	old := recording{dir: t.TempDir(), ledgers: make(map[string][]*pb.Record)}
-	must(t, os.CopyFS(old.dir, archive))
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, archive))
+	return dir
+}
+
+func unpack(t *testing.T, version string) recording {
+	old := recording{dir: unzip(t, version), ledgers: make(map[string][]*pb.Record)}
 	text, err := os.ReadFile(filepath.Join(old.dir, "records.jsonl"))
 	must(t, err)
 	for line := range strings.Lines(string(text)) {
@@ -123,10 +129,13 @@ func unpack(t *testing.T, version string) recording {
 }
 
 // cluster gives the old configuration and disks new ports, certificates and an admin token.
-func (old recording) cluster(t *testing.T) *cluster {
+func (old recording) cluster(t *testing.T, edits ...func(*config.Config)) *cluster {
 	c := newCluster(t, rig.Options{})
 	cfg, err := config.Load(filepath.Join(old.dir, bootstrap.ConfigFile))
 	must(t, err)
+	for _, edit := range edits {
+		edit(cfg)
+	}
 	for i := range cfg.Nodes {
 		cfg.Nodes[i].URL = "http://" + harness.FreeAddress(t)
 	}
