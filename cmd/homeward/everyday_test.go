@@ -137,7 +137,7 @@ func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 	case r.Op == ledger.Get:
 		return &shard.Answer{Code: shard.NotFound}
 	}
-	c.draft.Decide(r, 1_800_000_000_000_000)
+	c.draft.Decide(r, 1_700_000_000_000_000)
 	c.apply(c.draft.Seal(nil))
 	return c.answer(r)
 }

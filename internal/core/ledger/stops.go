@@ -149,7 +149,7 @@ func (s stopping) after(rec *Record) Stops {
 
 // mergeOldest makes one stop of the oldest two with the same status. So the bound never keeps
 // a new stop out, and never lifts an old one. The price is that somebody must look, and end the merged one by the current version.
-// Two blanket ones stay a blanket one, since whoever ends every blanket one means both. So does whoever ends their series, if they share one and a token.
+// Two blanket ones stay a blanket one. If they share a series and a token it keeps that series, so a client can tell whether its own may be among them.
 func mergeOldest(stops []Stop) []Stop {
 	i := 0
 	for stops[i].Status != stops[i+1].Status {
@@ -161,7 +161,6 @@ func mergeOldest(stops []Stop) []Stop {
 		both.AskedBy = older.AskedBy
 	}
 	if older.Blanket && newer.Blanket {
-		// It has the later time, so that a reopen which began between the two leaves it alone.
 		both.Blanket, both.RequestID, both.Since = true, severalSeries, newer.Since
 		if older.AskedBy == newer.AskedBy && older.series() == newer.series() {
 			both.RequestID = older.series()
