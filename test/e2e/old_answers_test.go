@@ -28,17 +28,17 @@ func TestTheDisksOfTheLastReleaseGiveEveryAnswerAgain(t *testing.T) {
 			c.launch()
 			t.Cleanup(c.finish)
 			c.awaitReady("north", "south", "witness")
-			tokenFlag := c.tokenFlag("admin")
+			c.useNewAdminToken()
 
 			var answered []oldAnswer
 			must(t, json.Unmarshal([]byte(old.read(t, "requests.json")), &answered))
 			must(t, expect(len(answered) > 300, "the archive has only %d requests", len(answered)))
 			nodes := c.nodes("north", "south")
 			for i, x := range answered {
-				x.repeat(c, nodes[i%len(nodes)], strings.TrimPrefix(tokenFlag, " --token "))
+				x.repeat(c, nodes[i%len(nodes)])
 			}
 			for file, command := range map[string]string{"records.jsonl": "export", "records.jsonl.entries": "export --entries"} {
-				got, want := objectsIn(t, c.operate(command+tokenFlag)), objectsIn(t, old.read(t, file))
+				got, want := objectsIn(t, c.operate(command)), objectsIn(t, old.read(t, file))
 				must(t, expect(slices.Equal(got, want), "%s gives %d lines, which are not the %d of %s", command, len(got), len(want), file))
 			}
 			succeeds(t, []string{"verify", filepath.Join(old.dir, "backup"), "--heads", filepath.Join(old.dir, "heads.txt")}, "is good")
@@ -75,14 +75,14 @@ func (x oldAnswer) wanted(t *testing.T) map[string]any {
 	return want
 }
 
-func (x oldAnswer) repeat(c *cluster, node, token string) {
+func (x oldAnswer) repeat(c *cluster, node string) {
 	want := x.wanted(c.t)
 	if len(want) == 0 {
 		return
 	}
 	var body []byte
 	await(c.t, fmt.Sprintf("an answer to %s %s", x.Method, x.Request), func() (err error) {
-		body, err = c.post(c.t.Context(), node, x.Method, token, x.Request)
+		body, err = c.post(c.t.Context(), node, x.Method, c.rig.Cluster().Token, x.Request)
 		return err
 	})
 	var got map[string]any

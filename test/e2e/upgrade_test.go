@@ -16,6 +16,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -30,6 +31,7 @@ func TestTheDisksOfAnOldVersionOpenWithEveryRecord(t *testing.T) {
 		c.launch()
 		t.Cleanup(c.finish)
 		c.awaitReady("north", "south", "witness")
+		c.useNewAdminToken()
 		for _, node := range c.nodes("north", "south") {
 			old.expectEveryRecordAt(c, node)
 		}
@@ -128,7 +130,7 @@ func unpack(t *testing.T, version string) recording {
 	return old
 }
 
-// cluster gives the old configuration and disks new ports, certificates and an admin token.
+// cluster gives the old configuration and disks new ports, certificates and an operator's token.
 func (old recording) cluster(t *testing.T, edits ...func(*config.Config)) *cluster {
 	c := newCluster(t, rig.Options{})
 	cfg, err := config.Load(filepath.Join(old.dir, bootstrap.ConfigFile))
@@ -149,6 +151,14 @@ func (old recording) cluster(t *testing.T, edits ...func(*config.Config)) *clust
 	}
 	must(t, bootstrap.SaveConfig(c.options.Dir, cfg))
 	return c
+}
+
+// useNewAdminToken is for recorded disks, whose tokens were not kept. In a cluster that was founded, the configuration's token reads no record.
+func (c *cluster) useNewAdminToken() {
+	cluster := c.rig.Cluster()
+	cluster.OperatorToken, cluster.Token = cluster.Token, strings.TrimPrefix(c.tokenFlag("admin"), " --token ")
+	must(c.t, devdir.KeyringOf(c.options.Dir).Save(cluster))
+	must(c.t, c.rig.Reload())
 }
 
 func (old recording) marketsThatAre(want pb.MarketStatus) (markets []string) {
