@@ -2,7 +2,7 @@
 
 This stands.
 
-- **Decision:** a node that finds a run of format 6 drops it, with all that follow, and replays its log. It keeps only those that cover an entry which cannot be read.
+- **Decision:** a node that finds a run of format 6 drops it, with all that follow, and replays its log. If an entry cannot be read, the runs lie unused, and the replica waits for it.
 - **What settled it:** the old build merged a joined run without complaint. The result was well formed, and lacked accepted bets. `record-spoiled-cluster.py` does it again.
 - **Price:** each node's first start after the upgrade replays its history, and needs a store for what it has evicted.
 
@@ -27,6 +27,8 @@ The first guess was that a replay would just work. It did not: where the old bui
 The second was that every log can be replayed. An independent test of upgrades had both stores lose a volume first. The runs were all that covered it, and the shard never served again.
 So a node now opens each evicted volume before it drops anything. It keeps the runs up to the last that is lost, and if it cannot tell, [that replica waits as a replay would](bugs/an-upgrade-waits-on-a-store-with-no-volume.md).
 That look missed rot, and was made again at each start. So a node now [reads every entry, and notes what it found](bugs/an-upgrade-meets-an-unreadable-entry.md).
+
+The third was that an audit against the entries that are left could make a kept index safe. [It cannot](bugs/a-kept-index-may-lack-a-lost-key.md), so none is kept any more, unless `f1015449` has already noted it.
 
 ## What should make us decide again
 

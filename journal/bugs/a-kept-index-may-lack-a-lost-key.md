@@ -1,25 +1,21 @@
-# An index that is kept for a lost entry may lack that entry's keys
+# An index that was kept for a lost entry could lack that entry's keys
 
-**Open.** A retry of such a key is decided again. It takes two faults at one entry: `2920495c` [spoiled the index](a-rebuild-joins-two-runs.md) there and nowhere that can be checked, and every copy of the entry was lost before the upgrade.
+**Mended,** for every upgrade that this build makes. A retry of such a key was decided again. It took two faults at one entry: `2920495c` [spoiled the index](a-rebuild-joins-two-runs.md) there and nowhere that could be checked, and every copy of the entry was lost before the upgrade.
 
 ## How it showed
-By reading. [The upgrade](../runs-of-format-6.md) keeps an old index only where no replay could replace it.
+By reading. `f1015449` kept an old index where no replay could replace it, if the index agreed with every entry that could still be read.
 
 ## Cause
-The index is all that is left of the entry, so nothing can say what it should hold.
+The index is all that is left of the entry, so nothing can say what it should hold. A sound index beside a lost entry of nine bets is the same on disk as a spoiled one beside an entry of ten.
 
 ## Fix
-In part. The check used to cover only the links of keys, in runs that were not thin, against entries on the disk. `ledger.Audit` now takes every record that the disk or a store gives,
-and requires its link or its pointer, its market's row, and the links of a live market's total and of a release's remainder. An index that fails is dropped, and its replica waits for the entry.
+[No run of format 6 is taken into use](../runs-of-format-6.md). The runs lie unused, and the replica waits for the entry, as any replay would. The audit of old runs is gone, and so are the restart that took them into use and the guess at whether a store had lost a volume or was away.
 
-A seam loses a range of hashes, whose keys lie all over the run's span. So the more of that can be read, the surer the check is. It passes over what the stores lack while it runs, so a store that is only partly filled weakens it. [It waits if they are away](an-old-index-is-kept-while-the-stores-are-away.md).
-
-For the rest we see no fix. A sound index beside a lost entry of nine bets is the same on disk as a spoiled one beside an entry of ten, if the tenth was its market's only record and its row went too.
-To be safe in the second case, a replica would have to leave every new key undecided in the first, which stops the shard for good.
-Counting a market's links against its positions would catch some of the other cases. That is not built, since totals and remainders add links that no count predicts.
+An index that `f1015449` has already kept stays in use, by the folder `kept-for-entry-N` beside it, and each start logs a warning. Its replica has been serving, and would otherwise stop for good.
+That index may still lack a key of entry N. [Mend](../../docs/recovery.md#damaged-disks) the entry, and the next start replaces it.
 
 ## Test
-`TestAKeptIndexThatLacksAKeyOfTheLostEntryIsNotUsed`, which is expected to fail. `TestAnAuditFindsALostLinkRowOrPointer` and `TestASoundIndexPassesItsAudit` pass.
+`TestAnOldIndexThatLacksAKeyOfTheLostEntryIsNotUsed`, `TestAnUpgradeGetsPastARottenEntry` and `TestRunsThatWereNotedStayUntilTheyCanBeMadeAgain`.
 
 ## Cost
-A node that keeps an old index reads the history which that covers once more, and searches the index for each record.
+An upgrade from `2920495c` stops a shard that has lost every copy of an entry, although its index may be sound. The files are left as they were. So an operator who prefers the risk can run `f1015449` on those disks, until protocol 14 is in force.

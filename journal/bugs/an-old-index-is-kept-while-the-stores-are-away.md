@@ -15,7 +15,7 @@ The audit then has no result, and the replica goes on waiting. That holds too wh
 One store's word is enough, since a region may mount only its own. The other's has then been asked through the peers for 30 s.
 
 ## Test
-`TestNoOldRunIsKeptWhileTheStoresAreAway` and `TestAnEmptyListingIsNoSignOfALoss`.
+`TestAnUpgradeThatCannotTellStartsWithNoLedgerAndChangesNothing`. The fix above went [once no old index was kept at all](a-kept-index-may-lack-a-lost-key.md).
 
 ## Cost
 A replica that has evicted volumes serves nothing after the upgrade until a store lists a volume of its shard. That includes the case in which both stores have really lost them all.

@@ -25,7 +25,7 @@ A store that lists nothing may be empty or away. An earlier try guessed which fr
 The runs are also judged only once their chain is known. Before, a log that was cut below the noted entry lost all of its old runs, even those that covered an earlier lost entry.
 
 ## Test
-`TestAnUpgradedNodeThatWaitsLeavesItsShardToASoundPeer`, `TestAnUpgradeThatCannotTellStartsWithNoLedgerAndChangesNothing`, `TestAnUpgradeKeepsItsRunsForAnEntryThatNoPeerHas` and `TestAKeptIndexOutlastsACutBelowItsEntry`.
+`TestAnUpgradedNodeThatWaitsLeavesItsShardToASoundPeer`, `TestAnUpgradeThatCannotTellStartsWithNoLedgerAndChangesNothing` and `TestAKeptIndexOutlastsACutBelowItsEntry`. The table's second row [has since gone](a-kept-index-may-lack-a-lost-key.md).
 
 ## Cost
 A node with a replica that waits counts as slow, so it leaves its other shards to its peers too. If all of a shard's replicas wait, the shard takes no bets. If a node is down as well, that lasts until it is back, or [the entry is mended](an-upgraded-replica-ignores-a-mend.md).

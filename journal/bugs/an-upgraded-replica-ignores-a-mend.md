@@ -12,7 +12,7 @@ The replica [stopped trying the entry](an-upgrade-waits-on-a-store-with-no-volum
 It tries the entry for as long as the runs lie unused. Once every entry reads, it drops them, calls the restart off, and replays.
 
 ## Test
-`TestAnUpgradeReplaysOnceRotIsMended`.
+`TestAnOldIndexThatLacksAKeyOfTheLostEntryIsNotUsed`. The restart [has since gone](a-kept-index-may-lack-a-lost-key.md).
 
 ## Cost
 One failed read a second while the restart is due.

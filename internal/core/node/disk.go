@@ -65,8 +65,6 @@ type DiskState struct {
 	Holes     []Hole
 	Failure   error // The node must stop now.
 	Postponed error // Only a restart can mend this, but it can wait for a good moment.
-	// Urgent means that a replica serves nothing until that restart. Its peers may be behind for the same reason, so it is enough to hear them.
-	Urgent bool
 	// SlowToMend means that the calls which need a damaged part of the index may fail for hours, so others should own its shards.
 	SlowToMend bool
 	// RoomForResolves means that it may take the records of resolves, even if it is Full.
@@ -196,9 +194,6 @@ func (n *Node) saveStaleCommits() {
 func (n *Node) everyNodeIsSound() bool {
 	return !slices.ContainsFunc(n.roster.members, func(m Member) bool {
 		h := n.neighbors.last(m.ID)
-		if h != nil && n.disk.state.Urgent {
-			return false
-		}
 		return h == nil || !h.verified && !h.lastingHoles || h.vitals.CatchingUp
 	})
 }

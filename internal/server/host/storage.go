@@ -202,9 +202,6 @@ func (s *Storage) Inspect() node.DiskState {
 	for _, h := range s.disk.Holes() {
 		state.Holes = append(state.Holes, node.Hole(h))
 		state.DamagedEntries += int(h.Last - h.First + 1)
-		if v.LastingHoles && s.indexes != nil {
-			s.indexes.DoWithout(h.Shard, ledger.Span{First: h.First, Last: h.Last})
-		}
 	}
 	for _, h := range s.disk.StaleCommits() {
 		state.StaleCommits = append(state.StaleCommits, node.Hole(h))
@@ -216,16 +213,11 @@ func (s *Storage) Inspect() node.DiskState {
 		if state.DamagedRuns = s.indexes.DamagedRuns(); s.indexes.NeedsRoom() && !slices.ContainsFunc(state.Holes, s.wouldReplay) {
 			state.Postponed = fmt.Errorf("the disk has no room to mend it while the node runs: %w", index.ErrDamaged)
 		}
-		if state.Urgent = s.indexes.NeedsRestart(); state.Urgent {
-			state.Postponed = errKeptIndex
-		}
 		state.SlowToMend = state.Postponed != nil || s.indexes.ThinRunIsDamaged()
 	}
 	s.describeSpace(s.disk.Space(), &state)
 	return state
 }
-
-var errKeptIndex = errors.New("no peer has an entry that a replay needs, so a replica goes back to its index of build 2920495c")
 
 // wouldReplay reports whether a restart would leave a replica waiting at a hole, which is worse than a bad page in its index.
 func (s *Storage) wouldReplay(h node.Hole) bool { return h.Last > s.indexes.SoundUpTo(h.Shard) }
@@ -269,7 +261,7 @@ func Repairable(err error) bool {
 	if errors.Is(err, shard.ErrTwoLedgers) {
 		return false
 	}
-	return errors.Is(err, index.ErrDamaged) || condemnsIndex(err) || errors.Is(err, errKeptIndex) || errors.As(err, new(node.Superseded)) ||
+	return errors.Is(err, index.ErrDamaged) || condemnsIndex(err) || errors.As(err, new(node.Superseded)) ||
 		errors.Is(err, store.ErrDamaged) || errors.Is(err, node.ErrNewGeneration) || OutOfSpace(err) || files.OutOfDescriptors(err)
 }
 
@@ -280,8 +272,7 @@ func (s *Storage) canReplay(id topology.ShardID) bool {
 			return false
 		}
 	}
-	unreadable, _ := s.disk.Shelf().LastUnreadable(id, math.MaxUint64)
-	return unreadable == 0
+	return s.disk.Shelf().LastUnreadable(id, math.MaxUint64) == 0
 }
 
 func condemnsIndex(err error) bool {

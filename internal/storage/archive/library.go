@@ -85,7 +85,6 @@ func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shard
 		}
 	}
 	failures := make([]string, len(l.sources))
-	oneLacksIt, allAnswer := false, true // A folder that is away lists nothing.
 	for _, some := range [][]int{well, failed} {
 		for _, afresh := range []bool{false, true} { // A listing may be long, so none is made while an old one leads to the entry.
 			for _, i := range some {
@@ -97,16 +96,9 @@ func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shard
 					}
 					l.doubt(s, id, f)
 				}
-				answers := err == nil || isOfFile(err)
-				oneLacksIt, allAnswer = oneLacksIt || answers && afresh && len(all) > 0, allAnswer && answers
 				failures[i] = fmt.Sprintf("%s store: %v", [...]string{"this region's", "the other"}[i], cmp.Or(err, errNoVolume))
 			}
 		}
-	}
-	if !oneLacksIt {
-		return fmt.Errorf("%w: %s", volume.ErrAway, strings.Join(failures, "; "))
-	} else if allAnswer {
-		return fmt.Errorf("%w: %s", volume.ErrLost, strings.Join(failures, "; "))
 	}
 	return errors.New(strings.Join(failures, "; "))
 }

@@ -2,7 +2,6 @@ package archive_test
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"runtime"
 	"strings"
@@ -53,16 +52,6 @@ func TestAVolumeOfAHistoryThatWasGivenUpIsNeverRead(t *testing.T) {
 	mustSay(t, read(givenUp.store), "other entries than its name says")
 	maps.Copy(givenUp.store.Files, kept.store.Files)
 	must(t, read(givenUp.store))
-}
-
-func TestAnEmptyListingIsNoSignOfALoss(t *testing.T) {
-	r := newRegion(t)
-	r.rounds(1)
-	clear(r.store.Files)
-	err := readEvicted(t, archive.NewLibrary(t.Context(), "c", r.store), r.logs[firstShard], 5)
-	if !errors.Is(err, volume.ErrAway) || errors.Is(err, volume.ErrLost) {
-		t.Errorf("a store that lists nothing gives %v", err)
-	}
 }
 
 func TestVolumesThatWereCutElsewhereAreRead(t *testing.T) {

@@ -47,7 +47,7 @@ const (
 	shardBits = 16
 	// Format 6 has dense leaves. A run that was merged from those of format 4 still has no epoch.
 	// Its build let the size of a long row overflow, and could copy half each of two runs. Once such a run has been
-	// merged, only the log shows what it lacks. So the log is replayed in its place, wherever it can be: see untrusted.go.
+	// merged, only the log shows what it lacks. So the log is replayed in its place: see untrusted.go.
 	untrustedFormat = 6
 	// Format 7 cuts long rows into pieces, and keeps a nonce above the versionBits of the version's word.
 	formatVersion = 7

@@ -20,7 +20,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	if err == nil {
 		err = f.judge()
 	}
-	waits := f.awaited.Load() != 0
+	waits := f.awaited != 0
 	if err == nil && !waits {
 		err = f.dropUnproved(f.noted)
 	}

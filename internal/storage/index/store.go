@@ -38,8 +38,6 @@ type Store struct {
 	scrubMu  sync.Mutex                  // Held through each step of the scrubber.
 	scrubber scrubber
 
-	keptUnused atomic.Int32 // Counts the replicas of which NeedsRestart speaks.
-
 	filterRoom atomic.Int64 // What the ledgers have left of Tuning.FilterBytes,
 	totalsRoom atomic.Int64 // and of Tuning.TotalsBytes.
 

@@ -167,7 +167,7 @@ func TestASecondRecordInMemoryIsNoAnswer(t *testing.T) {
 				o.retry(betOn("m", 0), first)
 			}
 			o.forget()
-			must(t, o.auditThrough(o.store.shards[0]))
+			o.retry(betOn("m", 0), first)
 		})
 	}
 }

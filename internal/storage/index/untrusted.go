@@ -5,24 +5,21 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
-	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
-// A run of format 6 may lack keys, so the log is replayed in its place. But no replay gets past an entry that nothing has.
-// The old runs are then all that is left of that entry, and without them the replica would serve nothing for ever.
-// So the log is read before any run is dropped, and there are three answers:
+// A run of format 6 may lack keys, so it is never taken into use: the log is replayed in its place. But no replay gets past an entry
+// that cannot be read, and the old runs may be all that is left of that. So the log is read before any run is dropped:
 //
-//   - Every entry can be read. The runs go.
-//   - One is lost. The runs up to it stay, unless they are shown to lack something. A note beside them names
-//     that entry. It outlasts merges, so the first start that can read the entry drops them after all.
-//   - One cannot be read yet, and a store or a peer may have it. The runs lie unused, and the ledger gets an empty
-//     index that takes no entry. That is a replay which waits at its start: the replica votes, is known to be behind, and serves nothing.
+//   - If every entry can be read, the runs go.
+//   - Otherwise they lie unused, and the ledger gets an empty index that takes no entry. That is a replay which waits at its
+//     start: the replica votes, is known to be behind, and serves nothing. Nothing could show that the runs have a lost entry's keys.
+//
+// Build f1015449 did use the runs up to a lost entry, and left a note beside them that names it. Such a replica has been serving, and
+// would stop for good without them, so they stay. The note outlasts merges, and the first start that can read the entry drops them.
 
 // noteName is that of an empty folder, which needs no room and cannot be torn.
 const noteName = "kept-for-entry-%d"
@@ -36,11 +33,8 @@ func notedEntry(name string) (entry uint64) {
 // foundIndex is the chain of runs that a start has found, until it is known how much of that may be used.
 type foundIndex struct {
 	*shardIndex
-	noted   uint64        // The entry in its note, or zero.
-	awaited atomic.Uint64 // The last entry that cannot be read yet. It is zero once the runs have been judged.
-	inVain  atomic.Uint64 // An awaited entry for which the peers have long been asked.
-	lacking uint64        // The last entry that could not be read when the log was last gone through.
-	kept    bool          // It counts in Store.keptUnused.
+	noted   uint64 // The entry in its note, or zero.
+	awaited uint64 // The last entry that cannot be read. It is zero unless the runs wait for that.
 }
 
 func isUntrusted(r *run) bool { return r.version == untrustedFormat }
@@ -52,59 +46,43 @@ func (f *foundIndex) judge() error {
 	}
 	// A salvage or a repair may have cut the log below the noted entry, and an earlier one may be lost too.
 	if covered := 0 < f.noted && f.noted <= f.saved; covered && !f.source.canRead(f.noted) {
-		f.lacking = f.noted
 		return f.keepFor(f.noted)
 	}
-	entry, lost, err := f.lastUnreadable()
-	f.lacking = entry
-	switch {
-	case err != nil:
+	entry, err := f.lastUnreadable()
+	if err != nil {
 		return err
-	case entry == 0 || f.noted != 0: // Runs that have been in use stay so for as long as no replay could replace them.
-		return f.keepFor(min(entry, f.noted))
-	case lost:
-		return f.keepIfSound(entry)
 	}
-	f.await(entry)
+	if entry == 0 || f.noted != 0 { // Runs that have been in use stay so for as long as no replay could replace them.
+		return f.keepFor(min(entry, f.noted))
+	}
+	f.store.Log.Warn("a replica must replace its index of build 2920495c, and serves nothing until a store, a peer or homeward mend gives an entry", "shard", f.id, "entry", entry)
+	f.awaited = entry
 	return nil
 }
 
-func (f *foundIndex) await(entry uint64) {
-	if f.awaited.Swap(entry) != entry {
-		f.store.Log.Warn("a replica must replace its index of build 2920495c, and waits for a store or a peer to give an entry", "shard", f.id, "entry", entry)
+// lastUnreadable returns zero if a replay would find every entry that the runs cover.
+func (f *foundIndex) lastUnreadable() (rotted uint64, _ error) {
+	for next := f.store.ThinThrough(f.id) + 1; next <= f.saved; {
+		switch entries, err := f.source.log.Entries(next, f.saved+1, replayStepBytes); {
+		case err == nil:
+			next += uint64(len(entries))
+		case errors.Is(err, shard.ErrArchived): // It was evicted a moment ago, so the stores are asked for it below.
+			next++
+		case shard.Rotted(err):
+			rotted, next = next, next+1
+		default:
+			return 0, err
+		}
 	}
+	if rotted != 0 {
+		return rotted, nil
+	}
+	return f.store.LastUnreadable(f.id, f.saved), nil
 }
 
-// lastUnreadable returns zero if a replay would find every entry that the runs cover. lost means that both stores say so.
-func (f *foundIndex) lastUnreadable() (entry uint64, lost bool, _ error) {
-	rotted, err := eachReadable(f.source.log, f.store.ThinThrough(f.id), f.saved, func(shard.Entry) error { return nil })
-	if err != nil || rotted != 0 {
-		return rotted, false, err
-	}
-	entry, lost = f.store.LastUnreadable(f.id, f.saved)
-	return entry, lost, nil
-}
-
-// keepIfSound goes on waiting while the stores are away, since they may have the entry, or records that the runs lack.
-func (f *foundIndex) keepIfSound(entry uint64) error {
-	// The audit would find this too, but only after reading every run. The first entry is the first to be evicted.
-	if errors.Is(errors.Join(f.source.try(1), f.source.try(entry)), volume.ErrAway) {
-		f.await(entry)
-		return nil
-	}
-	if err := f.dropBeyond(entry); err != nil {
-		return err
-	}
-	if err := f.audit(); errors.Is(err, ledger.ErrBadIndex) {
-		f.store.Log.Error("an index of build 2920495c is spoiled, so its replica must wait for a lost entry", "shard", f.id, "entry", entry, "reason", err)
-		return f.keepFor(0)
-	} else if errors.Is(err, volume.ErrAway) {
-		f.await(entry)
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return f.keepFor(entry)
+func (s source) canRead(entry uint64) bool {
+	_, err := shard.WithStores(s.log).Entries(entry, entry+1, 0)
+	return err == nil
 }
 
 // dropBeyond drops the old runs that begin after an entry, and all that rest on those.
@@ -139,53 +117,27 @@ func (f *foundIndex) keepFor(entry uint64) error {
 	}
 	if err == nil {
 		f.noted = entry
-		f.awaited.Store(0)
 	}
 	return err
 }
 
-// judgeAgain is a step of Scrub. If the unused runs go, the replay begins. If they stay, only a restart can give them to a ledger.
-// That may be long in coming, so they still go if the entry comes first.
+// judgeAgain is a step of Scrub. Once every entry can be read, the unused runs go, and the replay begins.
 func (x *shardIndex) judgeAgain() {
 	f := x.unused.Load()
-	if f == nil || f.lacking == 0 { // With none lacking, the index has failed.
+	if f == nil || f.awaited == 0 || !f.source.canRead(f.awaited) { // With none awaited, the index has failed.
 		return
 	}
-	var err error
-	if f.source.canRead(f.lacking) {
-		err = f.judge()
-	} else if !f.kept && f.inVain.Load() == f.lacking {
-		err = f.keepIfSound(f.lacking)
-	}
-	for err == nil && f.awaited.Load() == 0 && f.noted == 0 && len(f.runs) > 0 {
+	f.awaited = 0
+	err := f.judge()
+	for err == nil && f.awaited == 0 && len(f.runs) > 0 {
 		err = f.dropLast() // It is of an earlier format, and sound. But the ledger has begun without it.
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		x.fail(err)
-	case f.awaited.Load() != 0:
-	case f.noted == 0:
-		if x.unused.Store(nil); f.kept {
-			x.store.keptUnused.Add(-1)
-		}
-	case !f.kept:
-		x.store.Log.Warn("the node will restart to use that index, once it hears every other node", "shard", x.id)
-		f.kept = true
-		x.store.keptUnused.Add(1)
+	} else if f.awaited == 0 {
+		x.unused.Store(nil)
 	}
 }
-
-// DoWithout says that peers have long been asked in vain for some entries. Old runs that wait for one of those may then be kept.
-func (s *Store) DoWithout(id topology.ShardID, entries ledger.Span) {
-	if f := s.unused(id); f != nil {
-		if entry := f.awaited.Load(); entries.Contains(entry) {
-			f.inVain.Store(entry)
-		}
-	}
-}
-
-// NeedsRestart reports whether some replica serves nothing until a new Store has restored the runs that were kept for it.
-func (s *Store) NeedsRestart() bool { return s.keptUnused.Load() > 0 }
 
 // unused returns nil unless a shard's replica waits, beside runs that it does not use.
 func (s *Store) unused(id topology.ShardID) *foundIndex {

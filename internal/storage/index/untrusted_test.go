@@ -2,6 +2,8 @@ package index
 
 import (
 	"errors"
+	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -9,7 +11,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 // newOldOwner has three runs of format 6, of ten entries each.
@@ -31,8 +32,6 @@ func newOldOwner(t *testing.T) *thinOwner {
 type oldStores struct {
 	*thinOwner
 	lacking []uint64
-	answer  bool // Both say that they have lost those.
-	away    bool // Neither lists any volume.
 }
 
 func (s *oldStores) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
@@ -49,9 +48,7 @@ type storedLog struct{ stores *oldStores }
 func (l storedLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
 	entries, err := l.stores.Entries(lo, hi, maxBytes)
 	if err == shard.ErrArchived {
-		if err = shard.ErrNoStore; l.stores.away {
-			err = errors.Join(err, volume.ErrAway)
-		}
+		err = shard.ErrNoStore
 	}
 	return entries, err
 }
@@ -62,13 +59,13 @@ func (s *oldStores) upgrade(saved uint64) *shardIndex {
 	x := s.open()
 	x.source.log, x.source.atBoot.Last = s, uint64(len(s.Log))
 	x.source.atBoot.Epochs = []shard.Point{{Index: 1, Epoch: ledgertest.Epoch}}
-	s.store.LastUnreadable = func(_ topology.ShardID, through uint64) (last uint64, _ bool) {
+	s.store.LastUnreadable = func(_ topology.ShardID, through uint64) (last uint64) {
 		for _, entry := range s.lacking {
 			if entry <= through {
 				last = max(last, entry)
 			}
 		}
-		return last, s.answer
+		return last
 	}
 	if restored, err := x.Restore(); err != nil || restored.Applied != saved {
 		s.t.Fatalf("it restored entry %d and not %d, and says %v", restored.Applied, saved, err)
@@ -84,10 +81,16 @@ func (s *oldStores) waits() bool {
 	return s.store.shards[0].Full(0)
 }
 
-func TestARunOfFormat6StaysUnlessItCanBeMadeAgain(t *testing.T) {
-	s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{15}, answer: true}
+// note leaves what f1015449 did when it took the old runs into use.
+func (s *oldStores) note(entry uint64) {
+	must(s.t, s.fs.MkdirAll(filepath.Join(s.store.shards[0].dir, fmt.Sprintf(noteName, entry))))
+}
+
+func TestRunsThatWereNotedStayUntilTheyCanBeMadeAgain(t *testing.T) {
+	s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{15}}
+	s.note(15)
 	s.upgrade(20)
-	s.tuning.MergeWidth, s.answer = 2, false
+	s.tuning.MergeWidth = 2
 	s.upgrade(20)
 	if s.rest(); s.store.shards[0].runs[0].version != formatVersion || s.waits() {
 		t.Fatal("the runs were not merged, or are not in use")
@@ -111,85 +114,38 @@ func TestAnUpgradeThatCannotTellStartsWithNoLedgerAndChangesNothing(t *testing.T
 	if s.lacking = []uint64{5}; !s.waits() {
 		t.Fatal("it replays while an earlier entry is lacking")
 	}
-	if s.lacking = nil; s.waits() || len(s.files()) > 0 || s.store.NeedsRestart() {
+	if s.lacking = nil; s.waits() || len(s.files()) > 0 {
 		t.Fatalf("once every entry has come, it does not simply replay, and has the files %v", s.files())
 	}
 }
 
-func TestAnUpgradeKeepsItsRunsForAnEntryThatNoPeerHas(t *testing.T) {
-	for _, rotted := range []uint64{0, 15} {
-		s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{15 - rotted, 25}}
-		s.rotted = rotted
-		x := s.upgrade(0)
-		s.lacking = s.lacking[:1] // A peer has sent entry 25.
-		for _, asked := range []uint64{25, 15} {
-			s.store.DoWithout(x.id, ledger.Span{First: asked, Last: asked})
-			if !s.waits() || s.store.NeedsRestart() != (asked == 15) {
-				t.Fatalf("after entry %d was asked for in vain, it needs a restart: %v", asked, s.store.NeedsRestart())
-			}
-		}
-		if s.upgrade(20); s.waits() {
-			t.Fatal("it waits again")
-		}
-	}
-}
-
-func TestAnUpgradeReplaysOnceRotIsMended(t *testing.T) {
-	for name, decided := range map[string]bool{"while it waits": false, "after it has kept its runs": true} {
+// The runs agree with every entry that can be read, and lack the key of the one that cannot.
+func TestAnOldIndexThatLacksAKeyOfTheLostEntryIsNotUsed(t *testing.T) {
+	for name, c := range map[string]struct{ evicted, rotted uint64 }{"lost by the stores": {15, 0}, "rotted": {0, 15}} {
 		t.Run(name, func(t *testing.T) {
-			s := &oldStores{thinOwner: newOldOwner(t)}
-			s.rotted = 15
-			if x := s.upgrade(0); decided {
-				s.store.DoWithout(x.id, allEntries)
-			}
+			s, other := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{c.evicted}}, newThinOwner(t, nil)
+			other.send(betOn("m", 99))
+			s.Log[14], s.rotted = other.Log[0], c.rotted
 			for range 2 {
-				if !s.waits() || s.store.NeedsRestart() != decided {
-					t.Fatalf("it does not wait, or it needs a restart: %v", s.store.NeedsRestart())
+				if s.upgrade(0); !s.waits() || len(s.files()) != 3 {
+					t.Fatalf("it does not wait, or has changed its files to %v", s.files())
 				}
 			}
-			if s.rotted = 0; s.waits() || len(s.files()) > 0 || s.store.NeedsRestart() {
+			if s.lacking, s.rotted = nil, 0; s.waits() || len(s.files()) > 0 {
 				t.Fatalf("once the entry is mended, it does not simply replay, and has the files %v", s.files())
 			}
 		})
 	}
 }
 
-func TestNoOldRunIsKeptWhileTheStoresAreAway(t *testing.T) {
-	for name, c := range map[string]struct{ evicted, rotted uint64 }{
-		"with the entry": {25, 0}, "beside rot": {1, 25}, "in the middle of the audit": {12, 25},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{c.evicted}, away: true}
-			s.rotted = c.rotted
-			s.store.DoWithout(s.upgrade(0).id, allEntries)
-			if !s.waits() || s.store.NeedsRestart() || len(s.files()) != 3 {
-				t.Fatalf("it has judged runs that it cannot check, and has the files %v", s.files())
-			}
-			s.lacking = nil
-			if keeps := c.rotted != 0; s.waits() != keeps || s.store.NeedsRestart() != keeps {
-				t.Fatalf("with the stores back, it needs a restart: %v", s.store.NeedsRestart())
-			}
-		})
-	}
-}
-
 func TestAKeptIndexOutlastsACutBelowItsEntry(t *testing.T) {
-	s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{5, 25}, answer: true}
+	s := &oldStores{thinOwner: newOldOwner(t), lacking: []uint64{5, 25}}
+	s.note(25)
 	s.upgrade(30)
 	s.Log = s.Log[:22]
 	s.upgrade(10)
 	s.lacking = nil
 	s.upgrade(0)
-}
-
-func TestNoOldRunIsKeptThatLacksAKey(t *testing.T) {
-	o, other := newOldOwner(t), newThinOwner(t, nil)
-	other.send(betOn("m", 99))
-	o.Log[11] = other.Log[0]
-	s := &oldStores{thinOwner: o, lacking: []uint64{3, 4, 5, 6, 7, 8, 9, 11, 15}, answer: true}
-	if s.upgrade(0); s.waits() || len(s.files()) > 0 {
-		t.Fatalf("it has kept %v", s.files())
-	}
 }
 
 // Build 2920495c could decide a key twice, and the first record is the answer.

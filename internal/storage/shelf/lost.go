@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -10,18 +9,18 @@ import (
 )
 
 // LastUnreadable returns the last evicted entry up to a given one that no store gives, or zero if a replay would find them all.
-// It reads each volume, since one may have rotted in both stores. lost means that both have answered.
-func (s *Shelf) LastUnreadable(id topology.ShardID, through uint64) (entry uint64, lost bool) {
+// It reads each volume, since one may have rotted in both stores.
+func (s *Shelf) LastUnreadable(id topology.ShardID, through uint64) uint64 {
 	for _, f := range slices.Backward(s.chain(id)) {
 		last := min(f.Last, through, s.log.Packed(id))
 		if !f.Stub || last <= f.After {
 			continue
 		}
 		if entry, err := s.lastUnreadable(id, f.After+1, last); err != nil {
-			return entry, errors.Is(err, volume.ErrLost)
+			return entry
 		}
 	}
-	return 0, false
+	return 0
 }
 
 // lastUnreadable halves a range until it has found the entry, since a read says only where damage begins.

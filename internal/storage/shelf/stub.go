@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -43,16 +42,14 @@ func (v View) readEvicted(f *file, lo, hi uint64, maxBytes int) (entries []shard
 	return entries, err
 }
 
-// useStored hides the cause of a failure from errors.Is, unless it is volume.ErrAway. A store's fault must never pass for this disk's.
+// useStored hides the cause of a failure from errors.Is. A store's fault must never pass for this disk's.
 func (v View) useStored(entry uint64, read func(*volume.Reader) error) error {
 	if !v.waits {
 		return shard.ErrArchived
 	} else if v.Stores == nil {
 		return shard.ErrNoStore
 	}
-	if err := v.Stores.Use(v.id, entry, v.ownPlace, read); errors.Is(err, volume.ErrAway) {
-		return fmt.Errorf("%w: entry %d of shard %v: %w", shard.ErrNoStore, entry, v.id, err)
-	} else if err != nil {
+	if err := v.Stores.Use(v.id, entry, v.ownPlace, read); err != nil {
 		return fmt.Errorf("%w: entry %d of shard %v: %v", shard.ErrNoStore, entry, v.id, err)
 	}
 	return nil

@@ -48,9 +48,6 @@ const (
 // ErrCorrupt is wrapped by the error for bytes that are not what was written.
 var ErrCorrupt = errors.New("the volume is corrupt")
 
-// ErrLost is wrapped by the error of stores that all answer, and have other volumes of a shard, but not the one that is wanted.
-var ErrLost = errors.New("the volume is lost")
-
 // ErrAway is wrapped by the error of stores none of which shows that it lacks a volume: each fails, or lists no volume of the shard.
 var ErrAway = errors.New("the stores may be away")
 
