@@ -6,7 +6,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
-- [An index that is kept for a lost entry may lack that entry's keys](a-kept-index-may-lack-a-lost-key.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
 - [A new key on an old market needs a store](new-keys-on-old-markets-need-a-store.md)
 - [A rebuild crawls beside a starved node](a-rebuild-crawls-beside-a-starved-node.md)
@@ -59,6 +58,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A sender that was frozen with its owner got a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 These, and all below, are mended.
 
+- [An index that was kept for a lost entry could lack that entry's keys](a-kept-index-may-lack-a-lost-key.md)
 - [A piped export skipped records when its reader died](a-piped-export-skips-records.md)
 - [The export's `statement` view gave a funded account a wrong balance](the-exported-statement-ignores-funds.md)
 - [A repeated `reopen --prefix` ended a later suspension](a-repeated-reopen-ends-a-later-suspension.md)

@@ -1,6 +1,6 @@
 # An index that was kept for a lost entry could lack that entry's keys
 
-**Mended,** for every upgrade that this build makes. A retry of such a key was decided again. It took two faults at one entry: `2920495c` [spoiled the index](a-rebuild-joins-two-runs.md) there and nowhere that could be checked, and every copy of the entry was lost before the upgrade.
+**Mended.** A retry of such a key was decided again. It took two faults at one entry: `2920495c` [spoiled the index](a-rebuild-joins-two-runs.md) there and nowhere that could be checked, and every copy of the entry was lost before the upgrade.
 
 ## How it showed
 By reading. `f1015449` kept an old index where no replay could replace it, if the index agreed with every entry that could still be read.
