@@ -83,7 +83,7 @@ func (c *Command) judgeWithCopies(id topology.ShardID, rank []topology.NodeID, l
 	for {
 		base := v.End
 		h := held{node: outside, Holding: shard.Holding{Base: base, Committed: base, End: base, Epochs: []shard.Point{base.Point}}}
-		tail, err := c.copies.Follow(id, c.baseOf(v), h.extend)
+		tail, err := c.follow(v, h.extend)
 		if err != nil {
 			return v, err
 		}
@@ -116,13 +116,22 @@ func (c *Command) judgeChecked(id topology.ShardID, rank []topology.NodeID, logs
 	return v, err
 }
 
-// baseOf takes an entry that has rotted to agree, as checkClaims does.
-func (c *Command) baseOf(v verdict) Base {
-	return Base{v.End, func(index uint64, hash []byte) bool {
+// follow visits what the copies add to a verdict's log. It takes an entry that has rotted to agree with them, as checkClaims does.
+//
+// Any other failure to read that log ends the run. The copies would otherwise seem to be of another
+// history, and the operator would be told to give up bets that only a slow or restarted node had hidden.
+func (c *Command) follow(v verdict, visit func(shard.Entry) error) (Tail, error) {
+	var unread error
+	has := func(index uint64, hash []byte) bool {
 		place, err := c.placeAt(v, index)
-		_, rotted := errors.AsType[*rotError](err)
-		return rotted || err == nil && bytes.HasPrefix(place.Hash[:], hash)
-	}}
+		if _, rotted := errors.AsType[*rotError](err); rotted {
+			return true
+		}
+		unread = cmp.Or(unread, err)
+		return err == nil && bytes.HasPrefix(place.Hash[:], hash)
+	}
+	tail, err := c.copies.Follow(v.Shard, Base{v.End, has}, visit)
+	return tail, cmp.Or(unread, err)
 }
 
 // extend takes a committed entry, if it continues the log's chain.
