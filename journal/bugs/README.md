@@ -443,6 +443,7 @@ These, and all below, are mended.
 - [`token revoke` denied a token that only a silent node listed](a-revocation-overlooks-a-silent-node.md)
 
 ## Commands and repairs
+- [A salvage takes a read that failed for a sign of another history](a-failed-read-passes-for-another-history.md)
 - [A node that a repair emptied forgets the plan that it has saved since](a-stale-copy-undoes-a-saved-plan.md)
 - [A salvage called entries gone that its backup had](a-salvage-calls-gone-what-its-backup-has.md)
 - [A repair that goes back to before a salvage leaves its node in the old generation](a-repair-forgets-a-salvage.md)
