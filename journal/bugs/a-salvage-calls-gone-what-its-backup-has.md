@@ -14,6 +14,7 @@ A salvage first mends the remaining nodes, from `--from` and the stores, and wai
 What is left is a doubt like any other, with a name such as `north/0:41-57`. A name covers any part of its range, since a later run may mend some. A hole that has grown needs a new name.
 
 Evicted entries that no node could check need a name too. Our first rule had no exception, and refused an operator who had just given up both stores, which says the same. To give up one store does not.
+Nor does it with `--from`. A node that cannot list its own store makes no holes, so it takes nothing from a backup, and the refusal asks for an empty store. With both stores emptied, every bet was exported after the salvage.
 We did not count such entries as safe for being in the command's own listing of a store: a volume that is cut short is listed too.
 
 `recover` refuses if the cluster has stores and it could compare none, until `--give-up` names them. One store is enough, since the lost region's is often lost with it.

@@ -64,7 +64,7 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 		found.Unstored, found.Unchecked = generation.Unstored(sightings)
 		// A node makes a hole of a volume that it misses, whoever else may have it.
 		found.Unreadable = generation.Subtract(found.Unreadable, slices.Concat(found.Unstored, found.Unchecked))
-		if err := copies.Refuse(doubtsOf(found, salvage.GiveUp), salvage.GiveUp); err != nil {
+		if err := copies.Refuse(salvage.doubtsOf(found), salvage.GiveUp); err != nil {
 			return err
 		}
 		found.Behind = isBehind(s, run.sources)
@@ -84,7 +84,7 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 
 // doubtsOf returns the entries inside the kept logs that no remaining node can read. The nodes that a salvage gives up
 // may have their last copies, and can never lend them afterwards. So the operator must name each, whatever --yes says.
-func doubtsOf(found generation.Survey, givenUp []string) (doubts []copies.Doubt) {
+func (s Salvage) doubtsOf(found generation.Survey) (doubts []copies.Doubt) {
 	add := func(holes []generation.Hole, why string) {
 		for _, h := range holes {
 			doubts = append(doubts, copies.DoubtOfHole(h, errors.New(why)))
@@ -92,10 +92,11 @@ func doubtsOf(found generation.Survey, givenUp []string) (doubts []copies.Doubt)
 	}
 	add(found.Unreadable, "these entries have rotted on every remaining disk, and no store or backup has mended them")
 	add(found.Unstored, "these entries are evicted, no store lists them, and no backup has mended them")
-	// To give up both stores is to give up all that is evicted. To give up one is not: the operator counts on the other.
-	countsOnAStore := slices.ContainsFunc(regions, func(region topology.Site) bool { return !slices.Contains(givenUp, storeName(region)) })
-	if countsOnAStore {
-		add(found.Unchecked, "these entries are evicted, and no node found them. A store that could not be listed in time, or that showed no volume of the shard, may have them")
+	// To give up both stores is to give up all that is evicted, unless the operator counts on a backup. To give up one is to count on the other.
+	countsOnAStore := slices.ContainsFunc(regions, func(region topology.Site) bool { return !slices.Contains(s.GiveUp, storeName(region)) })
+	if countsOnAStore || len(s.From) > 0 {
+		add(found.Unchecked, "these entries are evicted, and no node found them. A store that could not be listed in time, or that showed no volume of the shard, may have them.\n"+
+			"A node takes them from a backup only while it can list its own store: if that is lost for good, put an empty one in its place")
 	}
 	return doubts
 }

@@ -23,9 +23,13 @@ func TestEntriesThatNoNodeCanReadNeedAName(t *testing.T) {
 		{generation.Survey{Unchecked: holes}, "north-store south-store", false},
 		{generation.Survey{Unchecked: holes}, "north/0:1-40", false},
 	} {
-		givenUp := strings.Fields(c.names)
-		if err := copies.Refuse(doubtsOf(c.found, givenUp), givenUp); (err != nil) != c.refused {
+		salvage := Salvage{GiveUp: strings.Fields(c.names)}
+		if err := copies.Refuse(salvage.doubtsOf(c.found), salvage.GiveUp); (err != nil) != c.refused {
 			t.Errorf("%+v with the names %q gives %v", c.found, c.names, err)
 		}
+	}
+	withBackup := Salvage{From: []*copies.Source{{Name: "backup"}}, GiveUp: []string{"north-store", "south-store"}}
+	if copies.Refuse(withBackup.doubtsOf(generation.Survey{Unchecked: holes}), withBackup.GiveUp) == nil {
+		t.Error("the stores' names give up evicted entries that the backup was never asked for")
 	}
 }

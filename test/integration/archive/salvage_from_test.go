@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -36,7 +38,7 @@ func TestASalvageMendsRotFromItsBackupOrGivesItUpByName(t *testing.T) {
 	c := startRotting(t, "", func(c *rotting) { succeeds(t, "backup", early, "--dir", c.Dir) })
 	succeeds(t, "backup", late, "--dir", c.Dir)
 	c.rot()
-	loseTwoSites(c.Cluster)
+	loseTwoSites(t, c.Cluster)
 	mustBeNamed(t, c.Cluster, "(rotted)", "--from", early)
 
 	said := succeeds(t, "salvage", "--without", "north,witness", "--from", late, "--yes", "--dir", c.Dir)
@@ -77,7 +79,7 @@ func loseAVolumeAndTwoSites(t *testing.T) (_ *harness.Cluster, backup string, be
 	stores, backup := []string{t.TempDir(), t.TempDir()}, t.TempDir()
 	c, bets := evicting(t, stores[0], stores[1])
 	succeeds(t, "backup", backup, "--dir", c.Dir)
-	loseTwoSites(c)
+	loseTwoSites(t, c)
 	for _, store := range stores {
 		pieces, _ := filepath.Glob(filepath.Join(store, "*", "pieces", "north-0"))
 		for _, folder := range pieces {
@@ -89,8 +91,13 @@ func loseAVolumeAndTwoSites(t *testing.T) (_ *harness.Cluster, backup string, be
 	return c, backup, bets
 }
 
-func loseTwoSites(c *harness.Cluster) {
+// loseTwoSites waits for the empty witness, since a salvage does not wait for a node that it gives up.
+func loseTwoSites(t *testing.T, c *harness.Cluster) {
 	c.Fault("wipe", "north")
 	c.Fault("wipe", "witness")
 	c.Fault("start", "witness")
+	harness.Await(t, "the witness to answer", func() error {
+		s, err := survey.Surveyor{Cluster: c.Cluster, Timeout: time.Second}.Take(t.Context())
+		return harness.Expect(err == nil && s.Node("witness-1").Answered(), "it is silent: %v", err)
+	})
 }
