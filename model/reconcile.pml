@@ -21,7 +21,7 @@ bool reconciling[2];
 hidden byte  newest, closed, stakesAgree, payoutsAgree, unrepaired, owes;
 hidden short taken, staked, credited, paidOut;
 hidden byte  no_retry_moves_money_twice, only_rebuilt_payouts_overdraw, the_books_balance_at_rest, reconciling_ends,
-             nothing_owed_is_withdrawn, halves_match_once_reconciled;
+             nothing_owed_is_withdrawn, halves_match_once_reconciled, a_refusal_stands;
 
 /* While the audit is trying a step, that only notes that it had something to write. */
 hidden byte trying, atRest;
@@ -138,6 +138,9 @@ inline takeDebit(id, stake) {
 	if
 	:: TAKES_BETS && !found && (!newest || closed) ->
 		check(no_retry_moves_money_twice, taken == 0);
+#ifdef REFUSALS
+		check(a_refusal_stands, !closed);
+#endif
 		need = (stake <= balance -> accepted : rejected);
 		write(ACCOUNT, debit, id, stake, need, 0)
 	:: else
@@ -316,10 +319,34 @@ inline lose(ofStatement, ofMarket) {
 	epoch++
 }
 
+/*
+ * Once the flows agree, the account resolves the keys of its closed debits. It gives that up if it cannot read
+ * its log, so the searches without REFUSALS show that no money depends on it. Where the walk may stop is not modelled.
+ */
+inline abortRefused(id, n) {
+	compareFlows(statement.length, n);
+	readBet(id, market.length);
+	readDebits(id, statement.length);
+	if
+	:: reconciling[ACCOUNT] && stakesAgree && payoutsAgree && !found && closed -> write(MARKET, bet, id, 0, aborted, 0)
+	:: else
+	fi
+}
+
+hidden byte walked, walking;
+
 inline resume(side, ofStatement, ofMarket) {
+	walked = true;
+#if defined(REFUSALS) && !defined(NO_ABORTING_REFUSED)
+	for (walking : 1 .. BETS) {
+		readBet(walking, ofMarket);
+		readDebits(walking, ofStatement);
+		walked = walked && (side == MARKET || found || !closed)
+	}
+#endif
 	compareFlows(ofStatement, ofMarket);
 	if
-	:: reconciling[side] && stakesAgree && payoutsAgree ->
+	:: reconciling[side] && stakesAgree && payoutsAgree && walked ->
 		printf("shard %d has reconciled\n", side);
 		reconciling[side] = false
 	:: else
@@ -403,6 +430,9 @@ end:
 	choosing(A_BET; OF_MARKET, close(key, seen))
 	choosing(A_BET; OF_ACCOUNT; select(also : 0 .. 1), rebuildBet(key, seen, also))
 	choosing(A_BET; OF_MARKET, agreeWithBet(key, seen))
+#ifdef REFUSALS
+	choosing(A_BET; OF_MARKET, abortRefused(key, seen))
+#endif
 	choosing(A_PAYOUT, payOut(key))
 	choosing(A_PAYOUT; OF_MARKET, takeCredit(key, seen))
 	choosing(A_PAYOUT; OF_ACCOUNT, notePaid(key, seen))

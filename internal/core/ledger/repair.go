@@ -29,6 +29,11 @@ func (f *Funds) OpenedAt() uint64 { return f.openedAt }
 // OpenedSerial returns how many money records come before that entry.
 func (f *Funds) OpenedSerial() uint64 { return f.openedSerial }
 
+// HasClosedDebitsFor reports whether any debit has ever been closed by a record of a shard's.
+func (f *Funds) HasClosedDebitsFor(shard topology.ShardID) bool {
+	return f.transfers.closedUpTo[shard] != Stamp{}
+}
+
 // BeganSinceOpening reports whether a market is known to have no record from before that entry.
 func (l *Ledger) BeganSinceOpening(market string) bool {
 	b := l.bookOf(market)

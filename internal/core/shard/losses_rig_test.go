@@ -89,8 +89,10 @@ func (r *lossesRig) send(req ledger.Request) {
 	o.Submit(o.now, &Call{Request: req, Ticket: Ticket{Caller: caller("")}})
 }
 
-func (r *lossesRig) turn(o *keptOwner) {
-	o.run(RenewEvery)
+func (r *lossesRig) turn(o *keptOwner) { r.turnAfter(o, RenewEvery) }
+
+func (r *lossesRig) turnAfter(o *keptOwner, wait time.Duration) {
+	o.run(wait)
 	for o.TakeCalls(o.now); o.HasCalls(); {
 		o.TakeCalls(o.now)
 	}

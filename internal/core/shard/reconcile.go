@@ -50,7 +50,8 @@ type reconciler struct {
 
 	movedAt   lease.Instant // When a flow last changed, or a shard was found to be stopped.
 	exhausted bool          // Since then, a pass has reached the first entry, or one that cannot be read.
-	ended     bool          // It has written so.
+	refused   *refusedWalk  // Nil until the flows agree.
+	ended     bool          // It has written that all is done.
 }
 
 // pair is what the owner knows of its books with one shard.
@@ -160,9 +161,7 @@ func (r *reconciler) step() {
 	}
 	switch {
 	case r.done():
-		r.ended = true
-		sv.draft.EndReconciling(sv.intakeNow().now)
-		sv.seal()
+		r.finish()
 	case !owesAny:
 		r.pass = nil
 	case r.pass == nil && sv.now.Mono >= r.nextAt:
@@ -171,6 +170,18 @@ func (r *reconciler) step() {
 		r.depth, r.nextAt = min(2*r.depth, top), sv.now.Mono.Add(compareEvery)
 	}
 	r.readOn()
+}
+
+// finish does what is left once the flows agree.
+func (r *reconciler) finish() {
+	sv := r.owner
+	if r.refused == nil {
+		r.refused, r.pass, r.exhausted = newRefusedWalk(sv, r.pairs), nil, false
+	}
+	if r.ended = r.refused.step(); r.ended {
+		sv.draft.EndReconciling(sv.intakeNow().now)
+		sv.seal()
+	}
 }
 
 // inVain reports whether every shard answers, all that can be read has been offered, and the books still differ. The passes go on.
@@ -225,10 +236,8 @@ func (r *reconciler) readOn() {
 	r.reading = true
 	var found []foundHalf
 	var unread error
-	next, serial, kind, log := p.next, p.serial, ReadReplay, ledger.Batches(sv.log)
-	if p.inArchive {
-		kind, log = ReadStoredLog, sv.calls.stored
-	}
+	next, serial := p.next, p.serial
+	kind, log := p.source(sv)
 	sv.out.Reads = append(sv.out.Reads, &Read{
 		Kind: kind,
 		Run:  func() { found, next, unread = readHalves(log, next, p.last, &serial) },
@@ -236,16 +245,8 @@ func (r *reconciler) readOn() {
 			if r.reading = false; sv.reconciler != r || r.pass != p {
 				return
 			}
-			if next < p.next {
-				p.readAt = sv.now.Mono
-			}
-			stuck := false
-			if errors.Is(unread, ErrArchived) {
-				p.inArchive = true
-			} else if unread != nil {
-				p.restsUntil, stuck = sv.now.Mono.Add(compareEvery), sv.now.Mono >= p.readAt.Add(unreadFor)
-			}
-			if p.next, p.serial = next, serial; next < p.last || stuck {
+			stuck := p.advance(next, unread, sv.now.Mono, unreadFor)
+			if p.serial = serial; next < p.last || stuck {
 				r.pass, r.exhausted = nil, r.exhausted || stuck || next == 0
 			}
 			for i := range found {
@@ -253,6 +254,40 @@ func (r *reconciler) readOn() {
 			}
 		},
 	})
+}
+
+// source returns where the next entries are.
+func (p *pass) source(sv *service) (ReadKind, ledger.Batches) {
+	if p.inArchive {
+		return ReadStoredLog, sv.calls.stored
+	}
+	return ReadReplay, sv.log
+}
+
+// advance takes what readBack returned, and reports whether the next entry has been unreadable for too long.
+func (p *pass) advance(next uint64, unread error, now lease.Instant, patience time.Duration) (stuck bool) {
+	if next < p.next {
+		p.next, p.readAt = next, now
+	}
+	if errors.Is(unread, ErrArchived) {
+		p.inArchive = true
+	} else if unread != nil {
+		p.restsUntil, stuck = now.Add(compareEvery), now >= p.readAt.Add(patience)
+	}
+	return stuck
+}
+
+// readBack visits some entries from next back to last, up to one that cannot be read, and returns where to go on from.
+func readBack(log ledger.Batches, next, last uint64, visit func(topology.Epoch, []byte)) (_ uint64, unread error) {
+	for size, stop := 0, max(last, next-min(next, passEntries)); next >= stop && size < replayBytes; next-- {
+		epoch, batch, err := log.Read(next)
+		if err != nil {
+			return next, err
+		}
+		visit(epoch, batch)
+		size += len(batch)
+	}
+	return next, nil
 }
 
 type foundHalf struct {
@@ -265,11 +300,7 @@ type foundHalf struct {
 // It takes their money records off serial. It stops at an entry that cannot be read: that may hold the refund of an older
 // debit, which would then pass for the stake of an accepted bet.
 func readHalves(log ledger.Batches, next, last uint64, serial *uint64) (found []foundHalf, _ uint64, unread error) {
-	for size, stop := 0, max(last, next-min(next, passEntries)); next >= stop && size < replayBytes; next-- {
-		epoch, batch, err := log.Read(next)
-		if err != nil {
-			return found, next, err
-		}
+	next, unread = readBack(log, next, last, func(epoch topology.Epoch, batch []byte) {
 		from := len(found)
 		_ = ledger.Scan(epoch, batch, func(rec *ledger.Record) { // It has been applied, so it decodes.
 			if rec.MovesFunds() && *serial > 0 {
@@ -285,9 +316,8 @@ func readHalves(log ledger.Batches, next, last uint64, serial *uint64) (found []
 			}
 		}
 		slices.Reverse(found[from:])
-		size += len(batch)
-	}
-	return found, next, nil
+	})
+	return found, next, unread
 }
 
 // consider offers a half, if it stands and may be wanted. One that is open is the sweep's: its bet may never have been accepted.

@@ -32,28 +32,6 @@ func TestARebuiltBetHasThePositionThatItWasAnsweredWith(t *testing.T) {
 	r.owners[1].want("its position", r.recordOf(bet.Key).Position, answered.Position)
 }
 
-// The account keeps the debit and its refund, so the rejection has left a trace.
-func TestARefundedBetStaysRejectedAfterALoss(t *testing.T) {
-	if knownissue.StillFails(t, "a-lost-rejection-is-decided-afresh", `its retry is accepted: got true, want false`) {
-		return
-	}
-	r, sound := newLosingRig(t)
-	bet := onSouth(fundedBet("refunded", 7))
-	r.settle(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "south.m", RequestID: "goal"}, Status: ledger.Suspended})
-	r.send(bet.DebitRequest(r.owners[1].service.stamp()))
-	r.turn(r.owners[0])
-	r.turn(r.owners[0])
-	r.owners[0].want("the debited balance", r.owners[0].service.ledger.Funds.Account(ana).Balance, int64(1000-50-7))
-	r.settle(bet)
-	r.owners[1].want("its first outcome", r.recordOf(bet.Key).Outcome, ledger.Rejected)
-	r.wantBalance(1000 - 50)
-	r.cutSouthTo(sound)
-	r.comeToRest()
-	r.reopen()
-	r.settle(bet)
-	r.owners[1].want("its retry is accepted", r.recordOf(bet.Key).Outcome == ledger.Accepted, false)
-}
-
 // withdrawBesideAStoppedShard asks for the whole balance that North's log shows, while South answers nothing.
 func withdrawBesideAStoppedShard(r *lossesRig) ledger.Outcome {
 	withdrawal := cashier(ledger.Withdraw, ana, "all", 950)

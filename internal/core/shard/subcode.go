@@ -7,15 +7,16 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 )
 
-// Subcode singles out an undecided answer that a sweeper treats differently from the rest. Most have none.
+// Subcode singles out an undecided answer that another shard's owner treats differently from the rest. Most have none.
 type Subcode uint8
 
 // The subcodes.
 const (
 	LacksStore   Subcode = iota + 1 // Only this market or account is stuck, because no store gives its old entries.
 	RetriesFirst                    // The shard is deciding again, and lets bets be sent again before it aborts them.
+	Mending                         // What the request needs is damaged, and has yet to be repaired.
 
-	lastSubcode = RetriesFirst
+	lastSubcode = Mending
 )
 
 // subcodesSince is the first protocol whose nodes can read a Subcode.
@@ -24,6 +25,7 @@ const subcodesSince protocol.Version = 14
 // Nodes of protocol 13 send no subcode, and go by these words instead. So the words are fixed for as long as that is spoken.
 const (
 	lacksStoreWords   = " cannot read the part of the archive that this request needs"
+	mendingWords      = " is mending the part of its disk that this request needs"
 	retriesFirstWords = "bets that were kept waiting may be sent again before they are aborted"
 )
 
@@ -34,6 +36,8 @@ func (a *Answer) subcode() Subcode {
 		return a.Subcode
 	case strings.HasSuffix(a.Detail, lacksStoreWords):
 		return LacksStore
+	case strings.HasSuffix(a.Detail, mendingWords):
+		return Mending
 	case a.Detail == retriesFirstWords:
 		return RetriesFirst
 	}

@@ -11,7 +11,8 @@ func TestTheWordsOfProtocol13StandForSubcodes(t *testing.T) {
 	for words, want := range map[string]Subcode{
 		"south-1 cannot read the part of the archive that this request needs":   LacksStore,
 		"bets that were kept waiting may be sent again before they are aborted": RetriesFirst,
-		"south-1 is mending the part of its disk that this request needs":       0,
+		"south-1 is mending the part of its disk that this request needs":       Mending,
+		"the account's shard has not answered in time":                          0,
 	} {
 		if got := (&Answer{Code: Unavailable, Detail: words}).subcode(); got != want {
 			t.Errorf("%q stands for %d, want %d", words, got, want)

@@ -62,6 +62,21 @@ var repairBugs = []bug{
 		"p == Present && entry < l.Funds.openedAt",
 		"false",
 	},
+	{
+		"Repair: leave the keys of refused bets free", "core/shard/refused.go",
+		"case isRefusal(rec):",
+		"case isRefusal(rec):\n\t\t\tcontinue",
+	},
+	{
+		"Repair: take a rebuilt bet for a survivor", "core/shard/refused.go",
+		" && !a.Record.Rebuilt",
+		"",
+	},
+	{
+		"Repair: stop short of the debits that were open beside a survivor", "core/shard/refused.go",
+		"w.backTo[with] = w.oldestSettled",
+		"w.backTo[with] = math.MaxUint64",
+	},
 }
 
 func init() {

@@ -1,7 +1,7 @@
 package funds
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -28,8 +28,8 @@ func (b *bank) salvageLosingNothing() {
 	})
 }
 
-// strandDebit leaves a bet paid for and not placed, by pausing a node while the debit's answer is on its way to it.
-func (b *bank) strandDebit(node, market, account string) (stranded client.Bet) {
+// strandDebit leaves a bet paid for and not placed, by pausing a southern follower while the debit's answer is on its way to it.
+func (b *bank) strandDebit(market, account string) (stranded client.Bet) {
 	north, err := client.New(b.Cluster.Cluster, client.Options{Region: "north"})
 	harness.Must(b.t, err)
 	defer north.Close()
@@ -38,19 +38,21 @@ func (b *bank) strandDebit(node, market, account string) (stranded client.Bet) {
 		return err == nil && a.Held > 0
 	}
 	harness.Await(b.t, "a debit to be stranded", func() error {
-		b.Fault("resume", node)
-		stranded = bet(market, account, client.NewRequestID(), 100)
-		ctx, answered := context.WithCancel(b.t.Context())
-		go func(bet client.Bet) {
-			defer answered()
-			_ = b.attempt(ctx, node, bet) // Its fate is asked for afterwards.
-		}(stranded)
-		for ctx.Err() == nil && !held() {
+		b.Fault("resume", "south")
+		b.AwaitEveryCopy()
+		b.awaitBalance(account, 100)
+		m, err := b.sdk.ReadMarket(b.t.Context(), client.Read{Market: market})
+		node := map[string]string{"south-1": "south-2", "south-2": "south-1"}[m.GetServedBy()]
+		if node == "" {
+			return fmt.Errorf("the market is at %q, with the error %v", m.GetServedBy(), err)
 		}
+		stranded = bet(market, account, client.NewRequestID(), 100)
+		go func(bet client.Bet) { _ = b.attempt(b.t.Context(), node, bet) }(stranded) // Its fate is asked for below.
+		time.Sleep(b.rtt / 2)
 		b.Fault("pause", node)
-		time.Sleep(2 * b.rtt) // By then, a bet that the node had sent on has been placed.
-		_, err := north.GetBet(b.t.Context(), client.Key{Market: market, Account: account, RequestID: stranded.RequestID})
-		return harness.Expect(err != nil && held(), "the bet was placed before its node paused")
+		time.Sleep(2 * b.rtt) // By then the debit is made, and a bet that the node had sent on has been placed.
+		record, err := north.GetBet(b.t.Context(), client.Key{Market: market, Account: account, RequestID: stranded.RequestID})
+		return harness.Expect(errors.Is(err, client.ErrNotFound) && held(), "the bet has the record %v, with the error %v", record, err)
 	})
 	return stranded
 }
@@ -72,16 +74,10 @@ func TestABetFromTheHoldGetsPastNoStopThatIsResent(t *testing.T) {
 			b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 100})
 			b.AwaitEveryCopy()
 			b.salvageLosingNothing()
-			var follower string
-			harness.Await(t, "the market to be at home", func() error {
-				m, err := b.sdk.ReadMarket(t.Context(), client.Read{Market: "south.m"})
-				follower = map[string]string{"south-1": "south-2", "south-2": "south-1"}[m.GetServedBy()]
-				return harness.Expect(follower != "", "it is at %s, with the error %v", m.GetServedBy(), err)
-			})
 			file, err := resend.Read(strings.NewReader(everyColumn+line+"\n"), 1)
 			harness.Must(t, err)
 
-			stranded := b.strandDebit(follower, "south.m", "north.ana")
+			stranded := b.strandDebit("south.m", "north.ana")
 			harness.Must(t, file.Send(t.Context(), b.sdk, true))
 			receipt, err := b.sdk.PlaceBet(t.Context(), stranded)
 			harness.Must(t, err)
@@ -91,6 +87,40 @@ func TestABetFromTheHoldGetsPastNoStopThatIsResent(t *testing.T) {
 			b.awaitBalance("north.ana", 100)
 		})
 	}
+}
+
+// The market's shard loses the records, and the accounts' shard keeps the debits.
+func TestABetWhoseRejectionASalvageLostIsNeverAccepted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a salvage")
+	}
+	b := open(t, rig.Options{Nodes: 2, Copies: 1, Shards: 2})
+	market, account := b.nameIn("north/0"), b.nameIn("north/1")
+	b.create(market)
+	b.accept(client.Deposit{Account: account, RequestID: "card", Amount: 100})
+	b.accept(bet(market, account, "kept", 10))
+	b.AwaitEveryCopy()
+
+	b.Fault("kill", "south-1")
+	refunded, short := bet(market, account, "refunded", 10), bet(market, account, "short", 500)
+	b.accept(client.StatusChange{Market: market, RequestID: "goal", Status: client.Suspended})
+	b.want("MARKET_SUSPENDED", refunded)
+	b.want("INSUFFICIENT_FUNDS", short)
+	b.awaitBalance(account, 90)
+	b.accept(client.Deposit{Account: account, RequestID: "more", Amount: 1000})
+	south, err := client.New(b.Cluster.Cluster, client.Options{Region: "south"})
+	harness.Must(t, err)
+	defer south.Close()
+	harness.Await(t, "South to have the whole statement", func() error {
+		seen, err := south.ReadAccount(t.Context(), client.AccountRead{Account: account, Local: true})
+		return harness.Expect(seen.GetServedBy() == "south-2" && seen.GetBalance() == 1090, "it has %v, with the error %v", seen, err)
+	})
+	b.salvageWithoutNorth()
+
+	b.command(succeeds, "books resend --nothing")
+	b.want("ABORTED", refunded, short)
+	b.accept(bet(market, account, "new", 10))
+	b.awaitBalance(account, 1080)
 }
 
 // The wallet of a plain account has read the lost void's releases. It reads the new ledger from its beginning, and knows a repeat by its key.
