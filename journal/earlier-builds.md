@@ -19,6 +19,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | [The command of `2920495c` skipped a market that had several suspensions](bugs/an-older-command-skips-a-market.md) | Its `suspend --prefix` printed "left" for that market |
 | `books resend` [put a prefix's lost suspension back as an ordinary one](bugs/resend-takes-a-blanket-for-a-suspension.md) | The market is still suspended after the reopen of its prefix |
 | `books resend` [ended the hold without some of a file's lines](bugs/resend-ends-the-hold-without-some-lines.md) | Compare the count that it printed with your own records |
+| After a loss, [the retry of a funded bet that had been rejected was accepted](bugs/a-lost-rejection-is-decided-afresh.md) | `books check --keys` names those that were refunded. The statement has a second debit if one was retried |
 | [A bet from the hold got past a freeze or an exclusion that was resent](bugs/a-bet-from-the-hold-gets-past-a-resent-stop.md) | The statement has a debit just before the stop, with no refund |
 | A void that was made again after a loss [paid a plain account's wallet twice](bugs/a-repeated-void-pays-a-wallet-twice.md) | The wallet has two credits for one bet, whose request ids begin with `void:` |
 

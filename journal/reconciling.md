@@ -60,6 +60,18 @@ At first the hold left funded bets undecided. Their retries could then have been
 
 `books resend` refuses a request id that a spreadsheet may have made of one in the ledger, unless [`--others`](repeats-in-files.md) vouches for it. `books check` names single requests only during the hold or with `--keys`, because that reads history, and the check is run every few minutes.
 
+## Bets that were refused
+A refund cancels its debit, so no flow shows that [the market lost its rejection](bugs/a-lost-rejection-is-decided-afresh.md). Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| `books resend` reads the feed, and resolves what `books check --keys` names | The hold would last for a reading of all history, and for ever without a store, which `TestShardsReconcileWithoutAStoreThatTheyDoNotNeed` forbids. It misses the rejected debits of names with no statement |
+| Count refusals in the flows | It changes checkpoints, and old ones have no such sums |
+| Stop at the first refund whose record survived | Debits close in another order than their records have, so an older one may still be lost |
+| **Once the flows agree, walk back to an accepted bet that survived, and on to the debits that were open beside it** | Built. It sends only the sweep's resolve, so it needs no new protocol |
+
+The model checks the resolves with `REFUSALS`, and not where the walk stops. Three planted bugs cover that.
+
 ## Why a loss can leave a debt
 An account's shard loses a deposit of 100 and the debit that spent it, while the market's shard keeps the accepted bet. Either the account is 100 short, or a bet whose record survived, and which may have been matched, gets another answer.
 The disks cannot show the deposit, so no rule avoids both. We keep the answer. The hold stops the account from spending, and the deposit pays the debt when it is sent again.

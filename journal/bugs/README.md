@@ -24,7 +24,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
-- [A funded bet whose rejection was lost is decided afresh](a-lost-rejection-is-decided-afresh.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
 - [An amendment changes the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
@@ -115,6 +114,7 @@ These, and all below, are mended.
 - [Some commands hid what they had done, or had left undone](commands-leave-part-undone.md)
 - [`books resend` succeeded without a listed suspension](resend-passes-a-rejected-suspension.md)
 - [`books resend` ended the hold without some of a file's lines](resend-ends-the-hold-without-some-lines.md)
+- [A funded bet whose rejection was lost was decided afresh](a-lost-rejection-is-decided-afresh.md)
 - [A bet from the hold got past a freeze or an exclusion that was resent](a-bet-from-the-hold-gets-past-a-resent-stop.md)
 - [A void that was made again after a loss paid a plain wallet twice](a-repeated-void-pays-a-wallet-twice.md)
 - [`books resend` refused suspensions and releases that had survived](resend-takes-a-blanket-for-a-suspension.md)

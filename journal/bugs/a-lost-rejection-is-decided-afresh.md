@@ -1,17 +1,21 @@
-# A funded bet whose rejection was lost is decided afresh
+# A funded bet whose rejection was lost was decided afresh
 
-**Open.** A bet that was answered as rejected can be accepted on a retry. It pays anew, so the books balance.
+**Mended.** A bet that was answered as rejected could be accepted on a retry. It paid anew, so the books balanced.
 
 ## How it showed
 An independent test of salvages lost a market's rejections, and kept their debits and refunds. Their retries were accepted.
-The second story in `funds-a-salvage-cuts-the-market.txt` shows the same. `books check --keys` [names such bets](a-lost-rejection-is-not-named.md).
+So was that of a bet which its account had rejected, once the account had the money. `books check --keys` [named the first kind](a-lost-rejection-is-not-named.md).
 
 ## Cause
-After a loss, shards reconcile until their flows of money agree. A debit and its refund cancel out, so nothing gives the market that key back.
+After a loss, shards reconcile until their flows of money agree. A debit and its refund cancel out, so nothing gave the market that key back.
 
 ## Fix
-None yet. This design was not built: once the flows agree, the account's owner walks back through its log, and resolves closed debits
-until each market shard shows an original bet that survived. A pair of shards that was idle may have no such bet, so the walk needs a bound.
+Once the flows agree, the account's owner [walks back through its log](../reconciling.md#bets-that-were-refused), and resolves the key of each refund and each rejected debit. The retry is then answered as aborted.
 
 ## Test
-`TestARefundedBetStaysRejectedAfterALoss`, which is expected to fail.
+`TestARefundedBetStaysRejectedAfterALoss` and the tests beside it, the second story in `funds-a-salvage-cuts-the-market.txt`, and `TestABetWhoseRejectionASalvageLostIsNeverAccepted`.
+While the first was expected to fail, it also failed in its set-up: a lost errand let the sweep abort its bet before the market had rejected it.
+
+## Cost
+Reconciling takes a round trip more for each 256 entries that were lost. The walk gives up at an entry that cannot be read for 5 s, and after 1,048,576 entries with nothing to ask about, since it holds up all funded money.
+A refusal beyond that is still decided afresh, as is one that both logs lost.

@@ -1,6 +1,6 @@
 # `books check --keys` did not name a bet whose rejection was lost
 
-**Mended.** A retry of such a bet is decided afresh, and nothing told the operator which they were.
+**Mended.** A retry of such a bet [was decided afresh](a-lost-rejection-is-decided-afresh.md), and nothing told the operator which they were.
 
 ## How it showed
 An independent test of salvages lost the records of funded bets that a suspended market had rejected, and kept their debits and refunds. Their retries were accepted.
