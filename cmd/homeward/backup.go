@@ -12,7 +12,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/ops/backup"
 )
 
@@ -103,7 +103,7 @@ func describeOrigin(o *pb.Origin) string {
 		records += s.Records
 	}
 	return fmt.Sprintf("%s of cluster %s, verified through %s",
-		words.Count(int(records), "record"), o.Cluster, describeThrough(ledger.Micros(o.CompleteBefore.AsTime().UnixMicro())))
+		words.Count(int(records), "record"), o.Cluster, describeThrough(schema.Micros(o.CompleteBefore.AsTime().UnixMicro())))
 }
 
 func printRestoredShards(w io.Writer, o *pb.Origin) {

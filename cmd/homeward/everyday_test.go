@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -26,7 +27,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
@@ -109,33 +112,33 @@ func (c *tabletop) Submit(calls []shard.Call) {
 	}
 }
 
-func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
-	if r.Op == ledger.List {
+func (c *tabletop) answer(r *schema.Request) *call.Answer {
+	if r.Op == schema.List {
 		// The one ledger holds both homes' markets.
 		home, _, _ := strings.Cut(r.Market, ".")
-		markets := slices.DeleteFunc(c.ledger.List(r.From, int(r.Limit)), func(m ledger.Listed) bool { return !strings.HasPrefix(m.ID, home) })
-		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Markets: markets, Halts: c.ledger.Halts()}}}
+		markets := slices.DeleteFunc(c.ledger.List(r.From, int(r.Limit)), func(m schema.Listed) bool { return !strings.HasPrefix(m.ID, home) })
+		return &call.Answer{Reading: &call.Reading{View: schema.View{Markets: markets, Halts: c.ledger.Halts()}}}
 	}
-	if r.Op == ledger.Read {
+	if r.Op == schema.Read {
 		view, err := ledgertest.Read(c.ledger, r.Market, r.After, int(r.Limit))
 		c.check(err)
 		if view.Position == 0 {
-			return &shard.Answer{Code: shard.NotFound}
+			return &call.Answer{Code: call.NotFound}
 		}
-		return &shard.Answer{Reading: &shard.Reading{View: view, Epoch: 2, ServedBy: tabletopOwner, Authoritative: !r.Local}}
+		return &call.Answer{Reading: &call.Reading{View: view, Epoch: 2, ServedBy: tabletopOwner, Authoritative: !r.Local}}
 	}
 	if r.IsOfHalt() {
-		r.Market = ledger.HaltsMarket(topology.Shard(topology.North, 0)) // The one ledger has one set of halts.
+		r.Market = schema.HaltsMarket(topology.Shard(topology.North, 0)) // The one ledger has one set of halts.
 	}
 	record, _, found, err := ledgertest.Find(c.ledger, r.Key)
 	c.check(err)
 	switch {
 	case found && r.Conflicts(&record):
-		return &shard.Answer{Code: shard.Conflict}
+		return &call.Answer{Code: call.Conflict}
 	case found:
-		return &shard.Answer{Record: record, DurableIn: topology.BothRegions}
-	case r.Op == ledger.Get:
-		return &shard.Answer{Code: shard.NotFound}
+		return &call.Answer{Record: record, DurableIn: topology.BothRegions}
+	case r.Op == schema.Get:
+		return &call.Answer{Code: call.NotFound}
 	}
 	c.draft.Decide(r, 1_700_000_000_000_000)
 	c.apply(c.draft.Seal(nil))
@@ -163,7 +166,7 @@ func (n tabletopNode) Status() node.Status {
 	for _, id := range topology.Shards(1) {
 		r := shard.Status{Shard: id, Role: shard.Following, Epoch: 2, Owner: tabletopOwner, Redundant: true,
 			Members: quorum.Members{Voters: []topology.NodeID{topology.Node(topology.North, 1), tabletopOwner, topology.Node(topology.Witness, 1)}},
-			Grant:   shard.Grant{Epoch: 2, Owner: tabletopOwner, Voters: []topology.NodeID{tabletopOwner, topology.Node(topology.Witness, 1)}}}
+			Grant:   shardlog.Grant{Epoch: 2, Owner: tabletopOwner, Voters: []topology.NodeID{tabletopOwner, topology.Node(topology.Witness, 1)}}}
 		r.Lease = n.lease
 		if n.ownerless && !time.Now().Before(n.leaseEnds) {
 			r.Role, r.Owner, r.Waiting = shard.Ownerless, 0, "waiting for north-1"

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/internal/base/words"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -101,7 +101,7 @@ func describeEarlierLosses(s *survey.Survey) string {
 	return b.String()
 }
 
-func describeThrough(newest ledger.Micros) string {
+func describeThrough(newest schema.Micros) string {
 	if newest == 0 {
 		return "no record"
 	}

@@ -11,7 +11,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func newMarket() *cobra.Command {
@@ -52,7 +52,7 @@ was created, and neither reopens it nor undoes an amendment.`,
 			}
 			for i, id := range ids {
 				// A node checks only its own batch, by when those before it have been created.
-				if err := (&ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: id}}).Validate(); err != nil {
+				if err := (&schema.Request{Op: schema.Read, Key: schema.Key{Market: id}}).Validate(); err != nil {
 					return fmt.Errorf("nothing was sent: %w: id %d of %d: %w", client.ErrInvalid, i+1, len(ids), err)
 				}
 				markets = append(markets, &client.Market{

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
@@ -38,7 +38,7 @@ func checkUpgrade(cfg *config.Config, me config.Node) error {
 }
 
 // endsInRecovery goes by how earlier releases numbered epochs: in blocks of a million, of which each recovery drew a new one.
-func endsInRecovery(log shard.Stored) bool {
+func endsInRecovery(log shardlog.Stored) bool {
 	const block topology.Epoch = 1_000_000
 	committed := min(max(log.Committed(), log.Base.Index), log.Last)
 	return committed < log.Last && log.Point(committed).Epoch/block != log.Point(log.Last).Epoch/block

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
@@ -36,7 +36,7 @@ func TestOnlyAnUncommittedLeapOfEpochsIsAnUnfinishedRecovery(t *testing.T) {
 		"a recovery":                   {3, recovered, true},
 		"an election after a recovery": {recovered, recovered + 1, false},
 	} {
-		log := shard.Stored{Base: shard.Point{Index: 5, Epoch: c.committed}, Last: 6, Epochs: []shard.Point{{Index: 6, Epoch: c.last}}}
+		log := shardlog.Stored{Base: shardlog.Point{Index: 5, Epoch: c.committed}, Last: 6, Epochs: []shardlog.Point{{Index: 6, Epoch: c.last}}}
 		if got := endsInRecovery(log); got != c.want {
 			t.Errorf("a log that ends in %s: got %t", name, got)
 		}

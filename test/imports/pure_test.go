@@ -9,6 +9,7 @@ import (
 
 // pure lists the core, and the packages that it is built on.
 var pure = []string{
+	"internal/core/schema", "internal/core/shardlog", "internal/core/call",
 	"internal/core/ledger", "internal/core/lease", "internal/core/quorum", "internal/core/shard", "internal/core/peers", "internal/core/placement",
 	"internal/base/protocol", "internal/base/topology", "internal/base/wire", "internal/core/keyed", "internal/base/invariant", "internal/base/fifo",
 	"internal/core/node", "internal/core/registry", "internal/core/generation", "internal/core/credit", "api/admission",

@@ -13,7 +13,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -35,7 +36,7 @@ func TestASeedReplaysToTheSameBytesAndLosesNoRecord(t *testing.T) {
 
 // run returns the disk's digest after each of many crashes.
 func run(t *testing.T, seed uint64) (digests []uint64) {
-	n := &node{rng: rand.New(rand.NewPCG(seed, 0)), answered: make(map[ledger.Key]ledger.Record)}
+	n := &node{rng: rand.New(rand.NewPCG(seed, 0)), answered: make(map[schema.Key]schema.Record)}
 	n.disk = memfs.New(n.rng)
 	runs := 0
 	for life := range 20 {
@@ -65,7 +66,7 @@ type node struct {
 	disk     *memfs.FS
 	tasks    *background.Manual
 	store    *store.Disk
-	answered map[ledger.Key]ledger.Record
+	answered map[schema.Key]schema.Record
 	retries  int
 }
 
@@ -103,7 +104,7 @@ func (n *node) live() (err error) {
 
 type replica struct {
 	id     topology.ShardID
-	log    shard.Log
+	log    shardlog.Log
 	ledger *ledger.Ledger
 	draft  *ledger.Draft
 }
@@ -147,15 +148,15 @@ func (n *node) applyNext(r *replica) error {
 	return r.ledger.Apply(r.ledger.Applied()+1, epoch, batch, nil)
 }
 
-func (n *node) draw(r *replica) *ledger.Request {
+func (n *node) draw(r *replica) *schema.Request {
 	market := fmt.Sprintf("north.%d-%d", r.id.Number(), n.rng.IntN(8))
 	switch id := fmt.Sprint(n.rng.IntN(100)); n.rng.IntN(100) {
 	case 0:
-		return &ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: id}, Status: ledger.Closed}
+		return &schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: id}, Status: schema.Closed}
 	case 1, 2, 3, 4, 5:
-		return &ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}
+		return &schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 2}}
 	default:
-		return &ledger.Request{Op: ledger.Place, Key: ledger.Key{Market: market, Account: "ana", RequestID: id}, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 10}}
+		return &schema.Request{Op: schema.Place, Key: schema.Key{Market: market, Account: "ana", RequestID: id}, Bet: schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 10}}
 	}
 }
 
@@ -185,10 +186,10 @@ func (n *node) serve(r *replica) error {
 	return nil
 }
 
-func (r *replica) find(key ledger.Key) (ledger.Record, bool, error) {
+func (r *replica) find(key schema.Key) (schema.Record, bool, error) {
 	record, _, presence, err := r.ledger.Find(key)
 	for err == nil && presence == ledger.Unknown {
-		search := r.ledger.Search(&ledger.Request{Op: ledger.Get, Key: key})
+		search := r.ledger.Search(&schema.Request{Op: schema.Get, Key: key})
 		search.Run()
 		record, _, presence, err = r.ledger.Conclude(search)
 	}
@@ -196,8 +197,8 @@ func (r *replica) find(key ledger.Key) (ledger.Record, bool, error) {
 }
 
 func (n *node) commit(r *replica) (err error) {
-	entry, done := shard.Entry{Point: shard.Point{Index: r.ledger.Applied() + 1, Epoch: 1}, Data: r.draft.Seal(nil)}, false
-	n.store.Write([]shard.Write{{Shard: r.id, Entries: []shard.Entry{entry}}}, func(result error) { err, done = result, true })
+	entry, done := shardlog.Entry{Point: shardlog.Point{Index: r.ledger.Applied() + 1, Epoch: 1}, Data: r.draft.Seal(nil)}, false
+	n.store.Write([]shardlog.Write{{Shard: r.id, Entries: []shardlog.Entry{entry}}}, func(result error) { err, done = result, true })
 	for !done {
 		n.tasks.Step()
 	}

@@ -11,8 +11,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestABetEntersAtItsEntranceAndOnlyThere(t *testing.T) {
@@ -74,8 +74,8 @@ func TestANodeThatJoinsIsUsedAndOneThatWasLeftOutIsNot(t *testing.T) {
 
 func TestACreationThatGetsNoAnswerIsInDoubt(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) {
-			return &shard.Answer{Code: shard.Unavailable}, commit
+		f.meddle("", func(*schema.Request) (*call.Answer, time.Duration) {
+			return &call.Answer{Code: call.Unavailable}, commit
 		})
 		soon, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
@@ -95,15 +95,15 @@ func TestAReopenKeepsTheVersionOfItsFirstAttempt(t *testing.T) {
 		must(t, err)
 
 		attempts := 0
-		f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
-			if r.Status != ledger.Open {
+		f.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
+			if r.Status != schema.Open {
 				return nil, commit
 			}
 			if attempts++; r.MarketVersion != 1 {
 				t.Errorf("attempt %d names version %d, want 1", attempts, r.MarketVersion)
 			}
-			f.records[ledger.Key{Market: r.Market, RequestID: fmt.Sprint("suspension-", attempts)}] = ledger.Record{}
-			return &shard.Answer{Code: shard.Unavailable}, commit
+			f.records[schema.Key{Market: r.Market, RequestID: fmt.Sprint("suspension-", attempts)}] = schema.Record{}
+			return &call.Answer{Code: call.Unavailable}, commit
 		})
 		soon, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
@@ -277,7 +277,7 @@ func TestNoResendStillTakesTheAnswerOfARegionThatLetTheBetIn(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		o.NoResend = true
 		c := f.connect(o)
-		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, time.Second })
+		f.meddle("north", func(*schema.Request) (*call.Answer, time.Duration) { return nil, time.Second })
 		f.meddle("south", refuse(time.Millisecond))
 		if _, err := c.PlaceBet(t.Context(), bet("north.m")); err != nil {
 			t.Fatal(err)
@@ -286,9 +286,9 @@ func TestNoResendStillTakesTheAnswerOfARegionThatLetTheBetIn(t *testing.T) {
 	})
 }
 
-func refuse(hint time.Duration) func(*ledger.Request) (*shard.Answer, time.Duration) {
-	return func(*ledger.Request) (*shard.Answer, time.Duration) {
-		return &shard.Answer{Code: shard.Overloaded, RetryAfter: hint}, 0
+func refuse(hint time.Duration) func(*schema.Request) (*call.Answer, time.Duration) {
+	return func(*schema.Request) (*call.Answer, time.Duration) {
+		return &call.Answer{Code: call.Overloaded, RetryAfter: hint}, 0
 	}
 }
 

@@ -9,8 +9,9 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -33,8 +34,8 @@ func (f *fakeCluster) connectWithFewCredits(o client.Options, hotTakes time.Dura
 	for _, via := range []string{"north", "south"} {
 		must(f.t, (<-send(f.t, c, client.Call{Request: bet("north.hot"), Via: via})).Err)
 	}
-	f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
-		if r.Market == "north.hot" && r.Op == ledger.Place {
+	f.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
+		if r.Market == "north.hot" && r.Op == schema.Place {
 			return nil, hotTakes
 		}
 		return nil, commit
@@ -130,7 +131,7 @@ func TestABacklogOfReadsIsNotSentToTheOtherRegionAsWell(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		const reads = 10_000
 		c := f.connect(o)
-		f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, shard.MaxWait })
+		f.meddle("", func(*schema.Request) (*call.Answer, time.Duration) { return nil, shard.MaxWait })
 		for after := range uint64(reads) {
 			send(t, c, client.Call{Request: client.Read{Market: "north.hot", After: after}})
 		}
@@ -161,8 +162,8 @@ func TestALongOutageNeitherRaisesAGrantNorLeavesItShut(t *testing.T) {
 		simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 			o.Patience = 2 * time.Minute
 			c := f.connectWithFewCredits(o, commit)
-			f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) {
-				return &shard.Answer{Code: shard.Unavailable, Detail: "its owner has not answered in time"}, shard.MaxWait
+			f.meddle("", func(*schema.Request) (*call.Answer, time.Duration) {
+				return &call.Answer{Code: call.Unavailable, Detail: "its owner has not answered in time"}, shard.MaxWait
 			})
 			backlog := surge(t, c, 10*grant)
 			for range outage / shard.MaxWait {
@@ -171,7 +172,7 @@ func TestALongOutageNeitherRaisesAGrantNorLeavesItShut(t *testing.T) {
 					t.Fatalf("the two regions hold %d bets, and have each granted %d", sent, grant)
 				}
 			}
-			f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, commit })
+			f.meddle("", func(*schema.Request) (*call.Answer, time.Duration) { return nil, commit })
 			ended := time.Now()
 			for _, result := range backlog {
 				must(t, (<-result).Err)

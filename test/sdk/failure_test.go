@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // backSoon is how soon a node must be used again once it has returned.
@@ -90,9 +90,9 @@ func TestAResetIsNotWaitedOut(t *testing.T) {
 func TestASlowShardIsHedgedOnceAndCondemnsNoNode(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		c := f.connect(o)
-		f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+		f.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
 			if r.Market == "north.moving" {
-				return &shard.Answer{Code: shard.Unavailable}, 2 * time.Second
+				return &call.Answer{Code: call.Unavailable}, 2 * time.Second
 			}
 			return nil, commit
 		})
@@ -124,7 +124,7 @@ func TestABetIsHedgedInTimeUnlessBothRegionsAreLate(t *testing.T) {
 			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 				sdk := f.connect(o)
 				unluckyAt := time.Now().Add(time.Second)
-				f.meddle("south", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+				f.meddle("south", func(r *schema.Request) (*call.Answer, time.Duration) {
 					switch left := time.Until(unluckyAt); {
 					case r.Account == "retrying":
 						return nil, 0
@@ -133,9 +133,9 @@ func TestABetIsHedgedInTimeUnlessBothRegionsAreLate(t *testing.T) {
 					}
 					return nil, commit
 				})
-				f.meddle("north", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+				f.meddle("north", func(r *schema.Request) (*call.Answer, time.Duration) {
 					if r.Account == "unlucky" {
-						return &shard.Answer{Code: shard.Unavailable}, lost
+						return &call.Answer{Code: call.Unavailable}, lost
 					}
 					return nil, late
 				})
@@ -170,15 +170,15 @@ func TestAFewSlowBetsInTheOtherRegionPutOffNoHedge(t *testing.T) {
 	const late, lost = 2*hedge/3 + 20*time.Millisecond, 10 * hedge
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		sdk := f.connect(o)
-		f.meddle("south", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+		f.meddle("south", func(r *schema.Request) (*call.Answer, time.Duration) {
 			if r.Account == "straggler" {
 				return nil, hedge + 10*time.Millisecond
 			}
 			return nil, commit
 		})
-		f.meddle("north", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+		f.meddle("north", func(r *schema.Request) (*call.Answer, time.Duration) {
 			if r.Account == "unlucky" {
-				return &shard.Answer{Code: shard.Unavailable}, lost
+				return &call.Answer{Code: call.Unavailable}, lost
 			}
 			return nil, late
 		})
@@ -242,7 +242,7 @@ func TestBetsWaitOutATotalOutage(t *testing.T) {
 func TestAnAttemptThatIsNeverAnsweredIsRepeated(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		c := f.connect(o)
-		f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, 50 * time.Second })
+		f.meddle("", func(*schema.Request) (*call.Answer, time.Duration) { return nil, 50 * time.Second })
 		time.AfterFunc(time.Second, func() { f.meddle("", nil) })
 		_, err := c.PlaceBet(t.Context(), bet("north.m"))
 		must(t, err)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
@@ -20,14 +20,14 @@ type oneShardStopped struct{}
 
 func (oneShardStopped) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
 	for _, w := range wants {
-		next := shard.Point{Index: w.After.Index + 1, Epoch: 1}
+		next := shardlog.Point{Index: w.After.Index + 1, Epoch: 1}
 		switch {
 		case w.Shard == topology.Shard(topology.North, 0):
 			excerpts = append(excerpts, feed.Excerpt{Problem: "waiting for an owner"})
 		case w.End:
 			excerpts = append(excerpts, feed.Excerpt{Horizon: next})
 		default:
-			excerpts = append(excerpts, feed.Excerpt{Horizon: next, Entries: []shard.Entry{shard.Unchained(next, []byte("some records"))}})
+			excerpts = append(excerpts, feed.Excerpt{Horizon: next, Entries: []shardlog.Entry{shardlog.Unchained(next, []byte("some records"))}})
 		}
 	}
 	return excerpts
@@ -69,11 +69,11 @@ func (l racingLogs) end() uint64 { return 200 + uint64(time.Since(l.began)/(50*t
 func (l racingLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
 	time.Sleep(100 * time.Millisecond)
 	for _, w := range wants {
-		x := feed.Excerpt{Horizon: shard.Point{Index: l.end(), Epoch: 1}}
+		x := feed.Excerpt{Horizon: shardlog.Point{Index: l.end(), Epoch: 1}}
 		if time.Since(l.began)%(10*time.Second) > 6*time.Second {
 			x = feed.Excerpt{Problem: "waiting for an owner"}
 		} else if !w.End {
-			x.Entries = []shard.Entry{shard.Unchained(shard.Point{Index: w.After.Index + 1, Epoch: 1}, l.batch)}
+			x.Entries = []shardlog.Entry{shardlog.Unchained(shardlog.Point{Index: w.After.Index + 1, Epoch: 1}, l.batch)}
 		}
 		excerpts = append(excerpts, x)
 	}

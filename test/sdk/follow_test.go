@@ -11,7 +11,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/node"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
@@ -35,7 +36,7 @@ func oneRecord(t *testing.T) (batch []byte) {
 	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
-	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
+	draft.Decide(&schema.Request{Op: schema.Resolve, Key: schema.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
 	return draft.Seal(nil)
 }
 
@@ -45,10 +46,10 @@ func (l tickingLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []fee
 		time.Sleep(300 * time.Millisecond) // As when several readers begin at once.
 	}
 	for _, w := range wants {
-		x := feed.Excerpt{Horizon: shard.Point{Index: uint64(time.Since(l.began) / logTick)}}
-		for next := (shard.Point{Index: w.After.Index, Epoch: w.After.Epoch}); next.Index < x.Horizon.Index; {
+		x := feed.Excerpt{Horizon: shardlog.Point{Index: uint64(time.Since(l.began) / logTick)}}
+		for next := (shardlog.Point{Index: w.After.Index, Epoch: w.After.Epoch}); next.Index < x.Horizon.Index; {
 			next.Index, next.Epoch = next.Index+1, next.Epoch+1
-			x.Entries = append(x.Entries, shard.Unchained(next, l.batch))
+			x.Entries = append(x.Entries, shardlog.Unchained(next, l.batch))
 		}
 		excerpts = append(excerpts, x)
 	}

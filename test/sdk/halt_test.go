@@ -12,7 +12,9 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -41,18 +43,18 @@ func TestAHaltRejectsBetsOnOldAndNewMarketsForGood(t *testing.T) {
 		halt := suspendAll(t, c)
 		must(t, c.CreateMarkets(t.Context(), &client.Market{Id: "south.new", Selections: 2}))
 		markets := append(x.ids, "south.new")
-		place := func(id string, want ledger.Reason) {
+		place := func(id string, want schema.Reason) {
 			t.Helper()
 			for _, market := range markets {
 				r, err := c.PlaceBet(t.Context(), client.Bet{Market: market, Account: "ana", RequestID: id, Selection: 1, Side: client.Back, Price: 200, Stake: 1})
-				if must(t, err); ledger.Reason(r.Reason) != want {
+				if must(t, err); schema.Reason(r.Reason) != want {
 					t.Errorf("the bet %q got %v", id, r)
 				}
 			}
 		}
-		place("during", ledger.MarketSuspended)
+		place("during", schema.MarketSuspended)
 		reopenAll(t, c, halt)
-		place("during", ledger.MarketSuspended)
+		place("during", schema.MarketSuspended)
 		place("after", 0)
 	})
 }
@@ -60,7 +62,7 @@ func TestAHaltRejectsBetsOnOldAndNewMarketsForGood(t *testing.T) {
 func TestAStoppedShardHoldsUpNoOtherShardsHalt(t *testing.T) {
 	withMarkets(t, 100, func(t *testing.T, x *exchange, c *client.Client) {
 		stopped := topology.Shard(topology.North, 1)
-		stop := func() { x.refuse(func(id topology.ShardID, _ *ledger.Request) bool { return id == stopped }) }
+		stop := func() { x.refuse(func(id topology.ShardID, _ *schema.Request) bool { return id == stopped }) }
 		stop()
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
@@ -105,9 +107,9 @@ func TestAHaltAndItsEndGoRoundWhateverARegionCannotReach(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withMarkets(t, 100, func(t *testing.T, x *exchange, c *client.Client) {
 				for _, region := range []string{"north", "south"} {
-					x.meddle(region, func(r *ledger.Request) (*shard.Answer, time.Duration) {
+					x.meddle(region, func(r *schema.Request) (*call.Answer, time.Duration) {
 						if r.IsOfHalt() && !reaches(region, r.Market) {
-							return &shard.Answer{Code: shard.Unavailable}, 0
+							return &call.Answer{Code: call.Unavailable}, 0
 						}
 						return x.answer(r), commit
 					})
@@ -144,7 +146,7 @@ func TestReopenAllEndsOnlyItsOwnHalt(t *testing.T) {
 
 func TestAHaltThatArrivesAfterItsOwnEndDoesNothing(t *testing.T) {
 	withMarkets(t, 20, func(t *testing.T, x *exchange, c *client.Client) {
-		x.refuse(func(id topology.ShardID, _ *ledger.Request) bool { return id.Home() == topology.South })
+		x.refuse(func(id topology.ShardID, _ *schema.Request) bool { return id.Home() == topology.South })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		p, _ := c.SuspendAll(ctx, nil)
@@ -163,11 +165,11 @@ func TestNoReopenThatWasOnItsWayUndoesAHalt(t *testing.T) {
 		suspension, err := c.SetMarketStatus(t.Context(), client.StatusChange{Market: traders, Status: client.Suspended})
 		must(t, err)
 		halt := suspendAll(t, c)
-		if got := x.reopenLate(traders, suspension.Version); got.Reason != ledger.VersionChanged {
+		if got := x.reopenLate(traders, suspension.Version); got.Reason != schema.VersionChanged {
 			t.Fatalf("the trader's reopen got %+v", got)
 		}
 		// One that names the new version is accepted, and the halt still covers its market.
-		if got := x.reopenLate(other, 2); got.Outcome != ledger.Accepted {
+		if got := x.reopenLate(other, 2); got.Outcome != schema.Accepted {
 			t.Fatalf("a reopen during the halt got %+v", got)
 		}
 		wantOpen(t, c)
@@ -185,9 +187,9 @@ func TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave(t *testing.T) {
 		withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
 			older, luck := suspendAll(t, c), rand.New(rand.NewPCG(seed, 0))
 			starts := []time.Duration{time.Duration(luck.Int64N(5e9)), time.Duration(luck.Int64N(5e9))}
-			x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			x.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
 				if r.IsOfHalt() && luck.IntN(3) == 0 {
-					return &shard.Answer{Code: shard.Unavailable}, time.Duration(luck.Int64N(int64(shard.MaxWait)))
+					return &call.Answer{Code: call.Unavailable}, time.Duration(luck.Int64N(int64(shard.MaxWait)))
 				}
 				return x.answer(r), time.Duration(luck.Int64N(5e8))
 			})
@@ -212,13 +214,13 @@ func TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave(t *testing.T) {
 func TestEndingABlanketSuspensionEndsNoOther(t *testing.T) {
 	withMarkets(t, 600, func(t *testing.T, x *exchange, c *client.Client) {
 		for _, market := range x.ids {
-			x.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: "all"}, Status: ledger.Suspended, Cause: ledger.Cause{Blanket: true}})
+			x.answer(&schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: "all"}, Status: schema.Suspended, Cause: schema.Cause{Blanket: true}})
 		}
-		x.change(x.ids[0], ledger.Suspended, 0)
+		x.change(x.ids[0], schema.Suspended, 0)
 		halt, tries := suspendAll(t, c), 0
-		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
-			if r.Status == ledger.Open && r.Market == x.ids[1] { // A trader suspends it after it was listed.
-				x.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: r.Market, RequestID: "goal"}, Status: ledger.Suspended})
+		x.refuse(func(_ topology.ShardID, r *schema.Request) bool {
+			if r.Status == schema.Open && r.Market == x.ids[1] { // A trader suspends it after it was listed.
+				x.answer(&schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: r.Market, RequestID: "goal"}, Status: schema.Suspended})
 			}
 			if r.Market == x.ids[2] {
 				tries++
@@ -260,7 +262,7 @@ func TestAHaltBeyondTheBoundIsToldWhy(t *testing.T) {
 
 func TestAHaltThatMeetsItsEndAfterHaltingAShardIsInDoubt(t *testing.T) {
 	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
-		x.answer(new(ledger.HaltRequest(ledger.AbortHalt, topology.Shard(topology.North, 0), "h")))
+		x.answer(new(schema.HaltRequest(schema.AbortHalt, topology.Shard(topology.North, 0), "h")))
 		time.AfterFunc(time.Second, func() { c.ReopenAll(t.Context(), "h", nil) })
 		_, err := c.Halt(t.Context(), "h", nil)
 		wantDoubt(t, err, client.ErrConflict)

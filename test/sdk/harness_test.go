@@ -19,12 +19,13 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
@@ -57,7 +58,7 @@ type fakeCluster struct {
 	logs atomic.Pointer[feed.Source] // It takes the place of oneShardStopped.
 
 	mu      sync.Mutex
-	records map[ledger.Key]ledger.Record
+	records map[schema.Key]schema.Record
 }
 
 // fakeNode is a gateway's backend. Every shard's entrance is its region's node 2.
@@ -71,7 +72,7 @@ type fakeNode struct {
 	arrivals []time.Time
 	credits  credit.Statement // With no allowance, it has plenty.
 	// meddle, if set, may replace the answer to a request, and its delay.
-	meddle func(*ledger.Request) (*shard.Answer, time.Duration)
+	meddle func(*schema.Request) (*call.Answer, time.Duration)
 }
 
 // simulate runs a test against a new cluster.
@@ -105,7 +106,7 @@ func serve(tb testing.TB, c *config.Config, id topology.NodeID, backend gateway.
 
 func newFakeCluster(t *testing.T) *fakeCluster {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Let every held request end.
-	f := &fakeCluster{t: t, nodes: map[string]*fakeNode{}, records: map[ledger.Key]ledger.Record{}}
+	f := &fakeCluster{t: t, nodes: map[string]*fakeNode{}, records: map[schema.Key]schema.Record{}}
 	f.Token = token
 	c := newConfig("north-1", "north-2", "south-1", "south-2", "witness-1")
 	for _, n := range c.Nodes {
@@ -141,7 +142,7 @@ func (f *fakeCluster) each(prefix string, action func(*fakeNode)) {
 	}
 }
 
-func (f *fakeCluster) meddle(prefix string, meddle func(*ledger.Request) (*shard.Answer, time.Duration)) {
+func (f *fakeCluster) meddle(prefix string, meddle func(*schema.Request) (*call.Answer, time.Duration)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.each(prefix, func(n *fakeNode) { n.meddle = meddle })
@@ -158,41 +159,41 @@ func (f *fakeCluster) arrivals(prefix string) (times []time.Time) {
 func (n *fakeNode) Submit(calls []shard.Call) {
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
-	for _, call := range calls {
+	for _, sent := range calls {
 		n.arrivals = append(n.arrivals, time.Now())
-		var answer *shard.Answer
+		var answer *call.Answer
 		delay := commit
 		if n.meddle != nil {
-			answer, delay = n.meddle(&call.Request)
+			answer, delay = n.meddle(&sent.Request)
 		}
 		if answer == nil {
-			answer = n.decide(&call.Request)
+			answer = n.decide(&sent.Request)
 		}
-		time.AfterFunc(delay, func() { call.Caller.Answer(call.Tag, answer) })
+		time.AfterFunc(delay, func() { sent.Caller.Answer(sent.Tag, answer) })
 	}
 }
 
-func (n *fakeNode) decide(r *ledger.Request) *shard.Answer {
+func (n *fakeNode) decide(r *schema.Request) *call.Answer {
 	records := n.cluster.records
 	record, found := records[r.Key]
 	switch {
-	case r.Op == ledger.Read:
-		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: uint64(len(records)), Version: uint64(len(records))}, ServedBy: n.id, Authoritative: !r.Local}}
+	case r.Op == schema.Read:
+		return &call.Answer{Reading: &call.Reading{View: schema.View{Position: uint64(len(records)), Version: uint64(len(records))}, ServedBy: n.id, Authoritative: !r.Local}}
 	case found && r.Op.Writes() && r.Conflicts(&record):
-		return &shard.Answer{Code: shard.Conflict}
-	case !found && r.Op == ledger.Get:
-		return &shard.Answer{Code: shard.NotFound}
+		return &call.Answer{Code: call.Conflict}
+	case !found && r.Op == schema.Get:
+		return &call.Answer{Code: call.NotFound}
 	case !found:
-		record = ledger.Record{Key: r.Key, Position: uint64(len(records) + 1), Outcome: ledger.Accepted, Bet: r.Bet, Status: r.Status, Rules: r.Rules}
-		if r.Op == ledger.SetStatus {
+		record = schema.Record{Key: r.Key, Position: uint64(len(records) + 1), Outcome: schema.Accepted, Bet: r.Bet, Status: r.Status, Rules: r.Rules}
+		if r.Op == schema.SetStatus {
 			record.MarketVersion = r.MarketVersion
 		}
-		if r.Op == ledger.Resolve {
-			record.Outcome = ledger.Aborted
+		if r.Op == schema.Resolve {
+			record.Outcome = schema.Aborted
 		}
 		records[r.Key] = record
 	}
-	return &shard.Answer{Record: record, DurableIn: topology.BothRegions}
+	return &call.Answer{Record: record, DurableIn: topology.BothRegions}
 }
 
 func (n *fakeNode) Status() node.Status {

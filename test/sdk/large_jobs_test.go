@@ -8,7 +8,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -16,8 +17,8 @@ func TestASuspensionByPrefixSendsItsCallsSideBySide(t *testing.T) {
 	const calls = 10
 	withMarkets(t, calls*1000, func(t *testing.T, x *exchange, c *client.Client) {
 		var arrivals []time.Time
-		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
-			if r.Op == ledger.SetStatus {
+		x.refuse(func(_ topology.ShardID, r *schema.Request) bool {
+			if r.Op == schema.SetStatus {
 				arrivals = append(arrivals, time.Now())
 			}
 			return false
@@ -34,18 +35,18 @@ func TestASuspensionByPrefixSendsItsCallsSideBySide(t *testing.T) {
 // serveHistory gives every market and account a history in which each record up to stored costs a request to a store.
 func serveHistory(f *fakeCluster, records, stored uint64) {
 	const perRequest = 20 * time.Millisecond
-	f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
-		page, takes := &shard.Reading{View: ledger.View{Position: records}}, time.Millisecond
+	f.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
+		page, takes := &call.Reading{View: schema.View{Position: records}}, time.Millisecond
 		for position := r.After + 1; position <= min(r.After+uint64(r.Limit), records); position++ {
-			page.Records = append(page.Records, ledger.Record{Key: r.Key, Position: position, Outcome: ledger.Accepted})
+			page.Records = append(page.Records, schema.Record{Key: r.Key, Position: position, Outcome: schema.Accepted})
 			if position <= stored {
 				takes += perRequest
 			}
 		}
 		if takes > shard.MaxWait {
-			return &shard.Answer{Code: shard.Unavailable}, shard.MaxWait
+			return &call.Answer{Code: call.Unavailable}, shard.MaxWait
 		}
-		return &shard.Answer{Reading: page}, takes
+		return &call.Answer{Reading: page}, takes
 	})
 }
 
@@ -90,10 +91,10 @@ func TestSendAllOutlastsASlowShardButNotASilentOne(t *testing.T) {
 	for _, answers := range []int{releases, releases / 2} {
 		simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 			var tookAt time.Time
-			taken := map[ledger.Key]bool{}
-			f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			taken := map[schema.Key]bool{}
+			f.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
 				if !taken[r.Key] && (len(taken) == answers || time.Since(tookAt) < 100*time.Millisecond) {
-					return &shard.Answer{Code: shard.Unavailable}, time.Second
+					return &call.Answer{Code: call.Unavailable}, time.Second
 				}
 				taken[r.Key], tookAt = true, time.Now()
 				return nil, commit

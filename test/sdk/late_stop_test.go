@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestAChangeByPrefixGivesUpOnAShardThatStopsAfterItsListAndNamesIt(t *testing.T) {
@@ -17,7 +17,7 @@ func TestAChangeByPrefixGivesUpOnAShardThatStopsAfterItsListAndNamesIt(t *testin
 	for _, status := range []client.MarketStatus{client.Suspended, client.Closed, client.Open} {
 		withMarkets(t, 20, func(t *testing.T, x *exchange, c *client.Client) {
 			made := sweep(t, c, "north.", client.Suspended)
-			x.refuse(func(id topology.ShardID, r *ledger.Request) bool { return id == stopped && r.Op == ledger.SetStatus })
+			x.refuse(func(id topology.ShardID, r *schema.Request) bool { return id == stopped && r.Op == schema.SetStatus })
 			defer time.AfterFunc(2*patience, func() { x.refuse(nil) }).Stop()
 			var err error
 			if c = x.connect(client.Options{Patience: patience}); status == client.Open {
@@ -40,8 +40,8 @@ func TestAShardThatStopsAfterItsListHoldsUpNoneThatHasComeBack(t *testing.T) {
 	for _, status := range []client.MarketStatus{client.Suspended, client.Closed} {
 		withMarkets(t, 20, func(t *testing.T, x *exchange, c *client.Client) {
 			stopped := early
-			x.refuse(func(id topology.ShardID, r *ledger.Request) bool {
-				if r.Op == ledger.SetStatus {
+			x.refuse(func(id topology.ShardID, r *schema.Request) bool {
+				if r.Op == schema.SetStatus {
 					stopped = late
 				}
 				return id == stopped

@@ -11,9 +11,10 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // exchange puts a real ledger for each shard behind a fake cluster, whose mutex guards it.
@@ -22,7 +23,7 @@ type exchange struct {
 	ids     []string // In order.
 	ledgers map[topology.ShardID]*shardLedger
 	// refuses, if set, says which requests are undecided.
-	refuses func(topology.ShardID, *ledger.Request) bool
+	refuses func(topology.ShardID, *schema.Request) bool
 }
 
 type shardLedger struct {
@@ -44,57 +45,57 @@ func withMarkets(t *testing.T, perHome int, test func(*testing.T, *exchange, *cl
 		for _, home := range []string{"north", "south"} {
 			for n := range perHome {
 				x.ids = append(x.ids, fmt.Sprintf("%s.m%05d", home, n))
-				x.answer(&ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: x.ids[len(x.ids)-1]}, Rules: ledger.Rules{Selections: 2}})
+				x.answer(&schema.Request{Op: schema.Create, Key: schema.Key{Market: x.ids[len(x.ids)-1]}, Rules: schema.Rules{Selections: 2}})
 			}
 		}
-		x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) { return x.answer(r), commit })
+		x.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) { return x.answer(r), commit })
 		test(t, x, x.connect(client.Options{}))
 	})
 }
 
-func (x *exchange) answer(r *ledger.Request) *shard.Answer {
+func (x *exchange) answer(r *schema.Request) *call.Answer {
 	id, _ := topology.ShardOf(r.Market, shards)
 	l := x.ledgers[id]
 	if x.refuses != nil && x.refuses(id, r) {
-		return &shard.Answer{Code: shard.Unavailable}
+		return &call.Answer{Code: call.Unavailable}
 	}
-	if r.Op == ledger.List {
-		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Markets: l.List(r.From, int(r.Limit)), Halts: l.Halts()}}}
+	if r.Op == schema.List {
+		return &call.Answer{Reading: &call.Reading{View: schema.View{Markets: l.List(r.From, int(r.Limit)), Halts: l.Halts()}}}
 	}
-	if r.Op == ledger.Read {
+	if r.Op == schema.Read {
 		query := l.Query(r.Market, r.After, int(r.Limit))
 		query.Run()
 		view, err := l.ConcludeQuery(query)
 		must(x.t, err)
 		if view.Position == 0 {
-			return &shard.Answer{Code: shard.NotFound}
+			return &call.Answer{Code: call.NotFound}
 		}
-		return &shard.Answer{Reading: &shard.Reading{View: view}}
+		return &call.Answer{Reading: &call.Reading{View: view}}
 	}
 	record, _, found, err := ledgertest.Find(l.Ledger, r.Key)
 	must(x.t, err)
-	if found && r.Op == ledger.Create && r.Conflicts(&record) {
-		return &shard.Answer{Code: shard.Conflict}
+	if found && r.Op == schema.Create && r.Conflicts(&record) {
+		return &call.Answer{Code: call.Conflict}
 	}
-	if found && r.Op == ledger.Halt && !l.InForce(ledger.HaltID(r.RequestID)) {
-		return &shard.Answer{Code: shard.Conflict}
+	if found && r.Op == schema.Halt && !l.InForce(schema.HaltID(r.RequestID)) {
+		return &call.Answer{Code: call.Conflict}
 	}
 	if found {
-		return &shard.Answer{Record: record, DurableIn: topology.BothRegions}
+		return &call.Answer{Record: record, DurableIn: topology.BothRegions}
 	}
-	if r.Op == ledger.Get {
-		return &shard.Answer{Code: shard.NotFound}
+	if r.Op == schema.Get {
+		return &call.Answer{Code: call.NotFound}
 	}
-	if r.Op == ledger.Halt && !l.draft.MayHalt() {
-		return &shard.Answer{Code: shard.Overloaded}
+	if r.Op == schema.Halt && !l.draft.MayHalt() {
+		return &call.Answer{Code: call.Overloaded}
 	}
-	l.draft.Decide(r, ledger.Micros(time.Now().UnixMicro()))
+	l.draft.Decide(r, schema.Micros(time.Now().UnixMicro()))
 	l.log = append(l.log, l.draft.Seal(nil))
 	must(x.t, l.Apply(uint64(len(l.log)), ledgertest.Epoch, l.log[len(l.log)-1], nil))
 	return x.answer(r)
 }
 
-func (x *exchange) refuse(refuses func(topology.ShardID, *ledger.Request) bool) {
+func (x *exchange) refuse(refuses func(topology.ShardID, *schema.Request) bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.refuses = refuses
@@ -123,16 +124,16 @@ func TestAListHasEachMarketOnceAndInOrder(t *testing.T) {
 }
 
 // change has a market's owner decide a change of status, as if another client had sent it.
-func (x *exchange) change(market string, status ledger.Status, version uint64) ledger.Record {
-	key := ledger.Key{Market: market, RequestID: client.NewRequestID()}
-	return x.answer(&ledger.Request{Op: ledger.SetStatus, Key: key, Status: status, MarketVersion: version}).Record
+func (x *exchange) change(market string, status schema.Status, version uint64) schema.Record {
+	key := schema.Key{Market: market, RequestID: client.NewRequestID()}
+	return x.answer(&schema.Request{Op: schema.SetStatus, Key: key, Status: status, MarketVersion: version}).Record
 }
 
 // reopenLate delivers a reopen that has been held up on its way.
-func (x *exchange) reopenLate(market string, version uint64) ledger.Record {
+func (x *exchange) reopenLate(market string, version uint64) schema.Record {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.change(market, ledger.Open, version)
+	return x.change(market, schema.Open, version)
 }
 
 // To read the version for the caller would be to end whatever suspension was made while that read was held up.
@@ -141,12 +142,12 @@ func TestAReopenWithNoVersionEndsNoSuspension(t *testing.T) {
 		market := x.ids[0]
 		_, err := c.SetMarketStatus(t.Context(), client.StatusChange{Market: market, Status: client.Suspended})
 		must(t, err)
-		x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
-			if r.Op != ledger.Read {
+		x.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
+			if r.Op != schema.Read {
 				return x.answer(r), commit
 			}
-			goal := x.change(market, ledger.Suspended, 0)
-			return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Status: goal.Status, Version: goal.Version, Position: goal.Position}}}, commit
+			goal := x.change(market, schema.Suspended, 0)
+			return &call.Answer{Reading: &call.Reading{View: schema.View{Status: goal.Status, Version: goal.Version, Position: goal.Position}}}, commit
 		})
 		receipt, err := c.SetMarketStatus(t.Context(), client.StatusChange{Market: market, Status: client.Open})
 		if !errors.Is(err, client.ErrInvalid) || slices.Contains(listed(t, c, "", client.Open), market) {

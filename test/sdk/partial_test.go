@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestACallThatDidPartOfItsWorkIsInDoubt(t *testing.T) {
@@ -21,13 +21,13 @@ func TestACallThatDidPartOfItsWorkIsInDoubt(t *testing.T) {
 		}
 		// The conflict shows only once the other market has been created.
 		reads := 0
-		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+		x.refuse(func(_ topology.ShardID, r *schema.Request) bool {
 			reads++
-			return r.Op == ledger.Read && reads <= 2
+			return r.Op == schema.Read && reads <= 2
 		})
 		mustBeInDoubt("a list with a late conflict", c.CreateMarkets(t.Context(), &client.Market{Id: "north.new", Selections: 2}, &client.Market{Id: x.ids[0], Selections: 9}))
 
-		x.refuse(func(id topology.ShardID, _ *ledger.Request) bool { return id.Home() == topology.South })
+		x.refuse(func(id topology.ShardID, _ *schema.Request) bool { return id.Home() == topology.South })
 		for name, call := range map[string]func(context.Context, string, func(client.Progress)) (client.Progress, error){"Halt": c.Halt, "ReopenAll": c.ReopenAll} {
 			for limit := commit / 2; limit < 8*commit; limit += commit / 2 { // It ends during a pass, or between two.
 				ctx, cancel := context.WithTimeout(t.Context(), limit)
@@ -65,9 +65,9 @@ func TestALongListWithAMistakeCreatesNoMarket(t *testing.T) {
 func TestAVoidThatStopsAfterItsCloseIsInDoubt(t *testing.T) {
 	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
 		closed := false
-		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
-			closed = closed || r.Op == ledger.SetStatus
-			return closed && r.Op == ledger.Read
+		x.refuse(func(_ topology.ShardID, r *schema.Request) bool {
+			closed = closed || r.Op == schema.SetStatus
+			return closed && r.Op == schema.Read
 		})
 		_, err := c.VoidMarket(t.Context(), x.ids[0], nil)
 		if _, ok := errors.AsType[*client.InDoubtError](err); !ok {
@@ -78,7 +78,7 @@ func TestAVoidThatStopsAfterItsCloseIsInDoubt(t *testing.T) {
 
 func TestAnEndOfTheHoldThatGetsNoAnswerIsInDoubt(t *testing.T) {
 	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
-		x.refuse(func(topology.ShardID, *ledger.Request) bool { return true })
+		x.refuse(func(topology.ShardID, *schema.Request) bool { return true })
 		err := c.ResumeFunds(t.Context())
 		if _, ok := errors.AsType[*client.InDoubtError](err); !ok {
 			t.Errorf("got %v, which means that it recorded nothing", err)
@@ -117,7 +117,7 @@ func TestAVoidThatClosesAMarketAndThenMeetsAPayoutIsInDoubt(t *testing.T) {
 		market := x.ids[0]
 		_, err := c.PlaceBet(t.Context(), bet(market))
 		must(t, err)
-		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool { return r.Op == ledger.SetStatus })
+		x.refuse(func(_ topology.ShardID, r *schema.Request) bool { return r.Op == schema.SetStatus })
 		time.AfterFunc(time.Second, func() {
 			if _, err := c.PayOut(t.Context(), client.Payout{Market: market, Account: "ana", RequestID: "early", Amount: 1}); err != nil {
 				t.Error(err)

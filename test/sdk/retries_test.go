@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // One market's shard refuses every bet, as for a full disk, and the client goes on sending it 1,000 a
@@ -19,12 +19,12 @@ func TestAStoppedShardsRetriesHoldUpNoOtherCall(t *testing.T) {
 	}
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		c := f.connect(o)
-		refusedOnce := map[ledger.Key]bool{}
-		f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+		refusedOnce := map[schema.Key]bool{}
+		f.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
 			unlucky := r.Market == "south.unlucky"
 			if r.Market == "north.stopped" || unlucky && !refusedOnce[r.Key] {
 				refusedOnce[r.Key] = unlucky
-				return &shard.Answer{Code: shard.Unavailable, RetryAfter: 50 * time.Millisecond}, time.Millisecond
+				return &call.Answer{Code: call.Unavailable, RetryAfter: 50 * time.Millisecond}, time.Millisecond
 			}
 			return nil, commit
 		})
@@ -66,10 +66,10 @@ func TestAStoppedShardsRetriesHoldUpNoOtherCall(t *testing.T) {
 func TestALostAttemptIsRepeatedWhileTheOtherRegionRefuses(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		c := f.connect(o)
-		f.meddle("south", func(*ledger.Request) (*shard.Answer, time.Duration) {
-			return &shard.Answer{Code: shard.Unavailable}, 2 * time.Second
+		f.meddle("south", func(*schema.Request) (*call.Answer, time.Duration) {
+			return &call.Answer{Code: call.Unavailable}, 2 * time.Second
 		})
-		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, 50 * time.Second })
+		f.meddle("north", func(*schema.Request) (*call.Answer, time.Duration) { return nil, 50 * time.Second })
 		time.AfterFunc(time.Second, func() { f.meddle("north", nil) })
 		if _, err := c.PlaceBet(t.Context(), bet("north.m")); err != nil {
 			t.Errorf("North would have answered from the first second on, but got %d attempt in 30 s: %v", len(f.arrivals("north")), err)
@@ -83,7 +83,7 @@ func TestBetsThatAreRefusedAgainAndAgainHoldNoOthersBack(t *testing.T) {
 		c := f.connect(o)
 		undecidable := bet("north.m")
 		undecidable.Stake++
-		f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+		f.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
 			if int64(r.Bet.Stake) == int64(undecidable.Stake) {
 				return refuse(time.Second)(r)
 			}

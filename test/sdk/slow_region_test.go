@@ -7,8 +7,9 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -28,7 +29,7 @@ func TestASlowRegionCostsABetOneHedge(t *testing.T) {
 					setOwners(status, topology.Node(topology.South, 2))
 					status.Ready = status.Node.Site() != topology.North || time.Since(slowAt) < time.Second
 				}))
-				f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) {
+				f.meddle("north", func(*schema.Request) (*call.Answer, time.Duration) {
 					if slowFor := time.Since(slowAt); slowFor > 0 {
 						return nil, lateBy(slowFor)
 					}
@@ -58,14 +59,14 @@ func TestABetThatWasSentOnToARegionThatIsCutOffIsHedgedInTime(t *testing.T) {
 			setOwners(status, topology.Node(topology.South, 2))
 			status.Ready = status.Node.Site() != topology.North
 		}))
-		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) {
-			return &shard.Answer{Code: shard.Unavailable}, shard.MaxWait
+		f.meddle("north", func(*schema.Request) (*call.Answer, time.Duration) {
+			return &call.Answer{Code: call.Unavailable}, shard.MaxWait
 		})
 		refused := false
-		f.meddle("south", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+		f.meddle("south", func(r *schema.Request) (*call.Answer, time.Duration) {
 			if r.Account == "unlucky" && !refused {
 				refused = true
-				return &shard.Answer{Code: shard.Overloaded, RetryAfter: time.Millisecond}, 0
+				return &call.Answer{Code: call.Overloaded, RetryAfter: time.Millisecond}, 0
 			}
 			return nil, late
 		})

@@ -18,7 +18,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -26,10 +27,10 @@ import (
 type eagerNode struct{ fakeNode }
 
 func (*eagerNode) Submit(calls []shard.Call) {
-	answer := &shard.Answer{DurableIn: topology.BothRegions}
+	answer := &call.Answer{DurableIn: topology.BothRegions}
 	for i := range calls {
 		r := &calls[i].Request
-		answer.Record = ledger.Record{Key: r.Key, Position: 1e6, Epoch: 1, Outcome: ledger.Accepted, Bet: r.Bet, Liability: r.Bet.Stake, DecidedAt: 1.8e15}
+		answer.Record = schema.Record{Key: r.Key, Position: 1e6, Epoch: 1, Outcome: schema.Accepted, Bet: r.Bet, Liability: r.Bet.Stake, DecidedAt: 1.8e15}
 		calls[i].Caller.Answer(calls[i].Tag, answer)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 const cup, cupGoals, cupWinner = "north.cup.", "north.cup.goals", "north.cup.winner"
@@ -30,7 +30,7 @@ func sweep(t *testing.T, c *client.Client, prefix string, status client.MarketSt
 }
 
 func (x *exchange) suspendAsOneOfMany(market, id, token string) {
-	x.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: id}, Status: ledger.Suspended, Cause: ledger.Cause{Blanket: true, AskedBy: token}})
+	x.answer(&schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: id}, Status: schema.Suspended, Cause: schema.Cause{Blanket: true, AskedBy: token}})
 }
 
 func reopen(t *testing.T, c *client.Client, prefix string, made client.Swept) client.Swept {
@@ -42,7 +42,7 @@ func reopen(t *testing.T, c *client.Client, prefix string, made client.Swept) cl
 
 func TestALateReopenDoesNotGetPastASuspensionByPrefix(t *testing.T) {
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		x.change(cupWinner, ledger.Suspended, 0)
+		x.change(cupWinner, schema.Suspended, 0)
 		x.suspendAsOneOfMany(cupGoals, "first", "")
 		made := sweep(t, c, cup, client.Suspended)
 		x.reopenLate(cupWinner, 2)
@@ -77,9 +77,9 @@ func TestARepeatedReopenByPrefixEndsNoLaterSuspension(t *testing.T) {
 func TestAReopenByPrefixThatIsHeldUpEndsNoNewerSuspension(t *testing.T) {
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
 		made, began := sweep(t, c, cup, client.Suspended), time.Now()
-		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+		x.refuse(func(_ topology.ShardID, r *schema.Request) bool {
 			held := time.Since(began) < time.Second
-			if !held && r.Op == ledger.List {
+			if !held && r.Op == schema.List {
 				x.suspendAsOneOfMany(cupWinner, made.Suspension+"-second-goal", "")
 			}
 			return held
@@ -118,7 +118,7 @@ func TestAReopenByPrefixEndsOnlyItsOwnSuspension(t *testing.T) {
 func TestAStoppedShardHoldsUpNoOtherShardsSuspensionByPrefix(t *testing.T) {
 	withMarkets(t, 20, func(t *testing.T, x *exchange, c *client.Client) {
 		stopped := topology.Shard(topology.North, 1)
-		stop := func() { x.refuse(func(id topology.ShardID, _ *ledger.Request) bool { return id == stopped }) }
+		stop := func() { x.refuse(func(id topology.ShardID, _ *schema.Request) bool { return id == stopped }) }
 		stop()
 		_, err := c.SetStatusByPrefix(t.Context(), "north.", client.Suspended)
 		if wantDoubt(t, err, context.DeadlineExceeded); !strings.Contains(err.Error(), stopped.String()) {
@@ -140,7 +140,7 @@ func TestAStoppedShardHoldsUpNoOtherShardsSuspensionByPrefix(t *testing.T) {
 
 func TestAChangeByPrefixThatIsHalfMadeIsInDoubt(t *testing.T) {
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool { return r.Market == cupWinner })
+		x.refuse(func(_ topology.ShardID, r *schema.Request) bool { return r.Market == cupWinner })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		swept, err := c.SetStatusByPrefix(ctx, cup, client.Closed)
@@ -153,7 +153,7 @@ func TestAChangeByPrefixThatIsHalfMadeIsInDoubt(t *testing.T) {
 func TestAMergedSuspensionIsEndedOnlyByItsVersion(t *testing.T) {
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
 		var made []client.Swept
-		for range ledger.MaxStops + 1 {
+		for range schema.MaxStops + 1 {
 			made = append(made, sweep(t, c, cupGoals, client.Suspended))
 		}
 		if swept, err := c.ReopenSuspension(t.Context(), cupGoals, made[0].Suspension); !blamesAMerge(err) || len(swept.Changed) > 0 {
@@ -185,7 +185,7 @@ func TestAReopenByPrefixEndsNoWiderSuspensionThatWasMergedWithItsOwn(t *testing.
 		sweep(t, c, "north.", client.Suspended)
 		first := sweep(t, c, cup, client.Suspended)
 		var later []client.Swept
-		for range ledger.MaxStops - 1 {
+		for range schema.MaxStops - 1 {
 			later = append(later, sweep(t, c, cup, client.Suspended))
 		}
 		for _, made := range later {
@@ -203,10 +203,10 @@ func TestAReopenByPrefixFailsIfItsSuspensionWasMergedOnOneMarket(t *testing.T) {
 		withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
 			wide := sweep(t, c, cup, client.Suspended)
 			if !blanket {
-				x.change(cupGoals, ledger.Suspended, 0)
+				x.change(cupGoals, schema.Suspended, 0)
 			}
 			var last client.Swept
-			for range ledger.MaxStops {
+			for range schema.MaxStops {
 				last = sweep(t, c, cupGoals, client.Suspended)
 			}
 			_, err := c.ReopenSuspension(t.Context(), cupGoals, last.Suspension)
@@ -221,8 +221,8 @@ func TestAReopenByPrefixFailsIfItsSuspensionWasMergedOnOneMarket(t *testing.T) {
 
 func TestAReopenByPrefixSucceedsBesideTradersSuspensionsThatWereMerged(t *testing.T) {
 	withAMatch(t, func(t *testing.T, x *exchange, c *client.Client) {
-		for range ledger.MaxStops + 1 {
-			x.change(cupWinner, ledger.Suspended, 0)
+		for range schema.MaxStops + 1 {
+			x.change(cupWinner, schema.Suspended, 0)
 		}
 		reopen(t, c, cup, sweep(t, c, cup, client.Suspended))
 		wantOpen(t, c, cupGoals)

@@ -143,3 +143,11 @@ func (r *Reader) Close() error {
 	}
 	return r.Err()
 }
+
+// Flag returns bit if set is true, and otherwise zero.
+func Flag(set bool, bit uint8) uint8 {
+	if set {
+		return bit
+	}
+	return 0
+}

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Command is one run of homeward found or homeward salvage. It makes one call at a time.
@@ -23,7 +23,7 @@ type Command struct {
 	// Agree is shown a new plan before any node saves it. An error refuses the plan, and frees the nodes.
 	Agree func(*Plan, Survey) error
 	// Keep is given, in order, all the entries that the plan cuts off, before any node saves it.
-	Keep func(CutOff, []shard.Entry) error
+	Keep func(CutOff, []shardlog.Entry) error
 	// OpenCopies gives a salvage what lies outside the logs. Without it, the salvage has only those.
 	OpenCopies func(Remains) (Copies, error)
 
@@ -237,7 +237,7 @@ func (c *Command) judgeReadable(id topology.ShardID, rank []topology.NodeID, log
 		if err != nil {
 			return v, err
 		}
-		err = c.readTails(v, func(entries []shard.Entry) error {
+		err = c.readTails(v, func(entries []shardlog.Entry) error {
 			v.End = entries[len(entries)-1].Place()
 			return nil
 		})
@@ -290,22 +290,22 @@ func (c *Command) checkClaims(v verdict) error {
 }
 
 // placeUpTo is placeAt, or if that entry has rotted, the last before it that has not.
-func (c *Command) placeUpTo(v verdict, index uint64) (shard.Place, error) {
+func (c *Command) placeUpTo(v verdict, index uint64) (shardlog.Place, error) {
 	for ; ; index-- {
 		place, err := c.placeAt(v, index)
 		if rot, rotted := errors.AsType[*rotError](err); !rotted {
 			return place, err
 		} else if rot.evicted { // So are all before it.
-			return shard.Root, nil
+			return shardlog.Root, nil
 		}
 	}
 }
 
 // placeAt returns the place at an index of the kept log.
-func (c *Command) placeAt(v verdict, index uint64) (shard.Place, error) {
+func (c *Command) placeAt(v verdict, index uint64) (shardlog.Place, error) {
 	switch index {
 	case 0:
-		return shard.Root, nil
+		return shardlog.Root, nil
 	case v.End.Index:
 		return v.End, nil
 	}
@@ -315,7 +315,7 @@ func (c *Command) placeAt(v verdict, index uint64) (shard.Place, error) {
 }
 
 // newestRecord asks the parts of the kept log, from the last, until one has a record. The log is verified only up to its first hole.
-func (c *Command) newestRecord(parent *Plan, v verdict) (ledger.Micros, error) {
+func (c *Command) newestRecord(parent *Plan, v verdict) (schema.Micros, error) {
 	last := v.End.Index
 	if len(v.unreadable) > 0 {
 		last = v.unreadable[0].First - 1
@@ -332,16 +332,16 @@ func (c *Command) newestRecord(parent *Plan, v verdict) (ledger.Micros, error) {
 }
 
 // date has a node take that step, or takes it for the copies.
-func (c *Command) date(n topology.NodeID, parent *Plan, req Request) (ledger.Micros, error) {
+func (c *Command) date(n topology.NodeID, parent *Plan, req Request) (schema.Micros, error) {
 	if !n.IsStore() {
 		reply, err := c.call(n, req)
 		return reply.Newest, err
 	}
-	return NewestRecord(parent, req, func(index uint64) (shard.Entry, error) { return c.entryAt(n, req.Shard, index) })
+	return NewestRecord(parent, req, func(index uint64) (shardlog.Entry, error) { return c.entryAt(n, req.Shard, index) })
 }
 
-func (c *Command) entryAt(n topology.NodeID, id topology.ShardID, index uint64) (e shard.Entry, err error) {
-	err = c.read(n, id, index, index, func(entries []shard.Entry) error {
+func (c *Command) entryAt(n topology.NodeID, id topology.ShardID, index uint64) (e shardlog.Entry, err error) {
+	err = c.read(n, id, index, index, func(entries []shardlog.Entry) error {
 		e = entries[0]
 		return nil
 	})
@@ -349,7 +349,7 @@ func (c *Command) entryAt(n topology.NodeID, id topology.ShardID, index uint64) 
 }
 
 // readTails visits, in order, the entries of the kept log that its holder lacks.
-func (c *Command) readTails(v verdict, visit func([]shard.Entry) error) error {
+func (c *Command) readTails(v verdict, visit func([]shardlog.Entry) error) error {
 	for next := v.log.inPlace() + 1; next <= v.End.Index; {
 		source, last := v.log.partAt(next)
 		if err := c.read(source.node, v.Shard, next, last, visit); err != nil {
@@ -361,7 +361,7 @@ func (c *Command) readTails(v verdict, visit func([]shard.Entry) error) error {
 }
 
 func (c *Command) copyTails(v verdict) error {
-	return c.readTails(v, func(entries []shard.Entry) error {
+	return c.readTails(v, func(entries []shardlog.Entry) error {
 		_, err := c.call(v.log.holder(), Request{Step: Extend, Shard: v.Shard, Prev: v.log.point(entries[0].Index - 1), Entries: entries})
 		return err
 	})
@@ -370,7 +370,7 @@ func (c *Command) copyTails(v verdict) error {
 // export gives Keep all that can be read of some entries.
 func (c *Command) export(cut CutOff) error {
 	for first := cut.First; ; {
-		err := c.read(cut.Node, cut.Shard, first, cut.Last, func(entries []shard.Entry) error { return c.Keep(cut, entries) })
+		err := c.read(cut.Node, cut.Shard, first, cut.Last, func(entries []shardlog.Entry) error { return c.Keep(cut, entries) })
 		rot, rotted := errors.AsType[*rotError](err)
 		if !rotted {
 			return err
@@ -380,7 +380,7 @@ func (c *Command) export(cut CutOff) error {
 }
 
 // read visits a range of one node's entries, some at a time.
-func (c *Command) read(n topology.NodeID, id topology.ShardID, first, last uint64, visit func([]shard.Entry) error) error {
+func (c *Command) read(n topology.NodeID, id topology.ShardID, first, last uint64, visit func([]shardlog.Entry) error) error {
 	for first <= last {
 		reply, err := c.call(n, Request{Step: Read, Shard: id, First: first, Last: last})
 		if reply.Damaged {

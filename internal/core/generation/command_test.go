@@ -15,7 +15,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -36,10 +38,10 @@ func node(name string) topology.NodeID {
 type fake struct {
 	Saved
 	run             uint64
-	log             []shard.Entry // From entry 1, even at a witness.
+	log             []shardlog.Entry // From entry 1, even at a witness.
 	base, committed uint64
 	rotted          []uint64
-	dropped         shard.Point
+	dropped         shardlog.Point
 }
 
 // holding makes a node from a picture of its log. A digit is an entry of that epoch, and a letter after it
@@ -58,16 +60,16 @@ func holding(picture string) *fake {
 		case "|":
 			f.committed = last
 		default:
-			batch := batchOf(ledger.Record{Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: word}, Position: 1, Outcome: ledger.Aborted, DecidedAt: ledger.Micros(last + 1)})
-			f.log = append(f.log, shard.Link(f.place(last), topology.Epoch(word[0]-'0'), batch))
+			batch := batchOf(schema.Record{Key: schema.Key{Market: "north.m", Account: "ana", RequestID: word}, Position: 1, Outcome: schema.Aborted, DecidedAt: schema.Micros(last + 1)})
+			f.log = append(f.log, shardlog.Link(f.place(last), topology.Epoch(word[0]-'0'), batch))
 		}
 	}
 	return f
 }
 
-func (f *fake) place(index uint64) shard.Place {
+func (f *fake) place(index uint64) shardlog.Place {
 	if index == 0 {
-		return shard.Root
+		return shardlog.Root
 	}
 	return f.log[index-1].Place()
 }
@@ -77,7 +79,7 @@ func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
 	case req.Step == Peek:
 		return Reply{Saved: f.Saved}, nil
 	case req.Step == Date && req.First > f.base:
-		return Reply{Newest: ledger.Micros(req.Last)}, nil // Entry N was decided at time N.
+		return Reply{Newest: schema.Micros(req.Last)}, nil // Entry N was decided at time N.
 	case req.Step == Stop:
 		f.run = req.Run
 		h := shard.Holding{Base: f.place(f.base), Committed: f.place(f.committed), End: f.place(uint64(len(f.log))), Dropped: f.dropped}
@@ -86,7 +88,7 @@ func (f *fake) obey(id topology.NodeID, req Request) (Reply, error) {
 				h.Epoch, h.Epochs = e.Epoch, append(h.Epochs, e.Point)
 			}
 		}
-		empty := shard.Holding{Base: shard.Root, Committed: shard.Root, End: shard.Root}
+		empty := shard.Holding{Base: shardlog.Root, Committed: shardlog.Root, End: shardlog.Root}
 		reply := Reply{Saved: f.Saved, Cluster: cluster, Self: registry.Node{ID: id}, Registry: parent.Registry, Holdings: []shard.Holding{h, empty}}
 		for _, index := range f.rotted {
 			if id.Site().IsRegion() { // A witness's is found only by reading.
@@ -124,7 +126,7 @@ var OpenStores func(found Remains, stores []TestStore, givenUp []string) (Copies
 // TestStore has each entry in a file of its own.
 type TestStore struct {
 	Name   string
-	Log    []shard.Entry // Nil if it is down.
+	Log    []shardlog.Entry // Nil if it is down.
 	Rotted []uint64
 }
 
@@ -136,7 +138,7 @@ func (fs fakes) command(seed uint64) *Command {
 		Without:  slices.DeleteFunc(slices.Clone(cluster.Founding.Nodes), func(n topology.NodeID) bool { return fs[n] != nil }),
 		Call:     func(n topology.NodeID, req Request) (Reply, error) { return fs[n].obey(n, req) },
 		Agree:    func(*Plan, Survey) error { return nil },
-		Keep:     func(CutOff, []shard.Entry) error { return nil },
+		Keep:     func(CutOff, []shardlog.Entry) error { return nil },
 	}
 }
 
@@ -220,7 +222,7 @@ func TestWhatASalvageKeeps(t *testing.T) {
 			}
 		}
 		cmd, kept, cuts := fs.command(1), 0, ""
-		cmd.Keep = func(_ CutOff, entries []shard.Entry) error { kept += len(entries); return nil }
+		cmd.Keep = func(_ CutOff, entries []shardlog.Entry) error { kept += len(entries); return nil }
 		var givenUp []string
 		cmd.OpenCopies = func(found Remains) (Copies, error) { return OpenStores(found, stores, givenUp) }
 		var readable uint64
@@ -265,7 +267,7 @@ func TestWhatASalvageKeeps(t *testing.T) {
 		if slices.Contains(own.Voters, s3) {
 			got += ", seats south-3"
 		}
-		if got += cuts; got != c.want || kept != 0 || own.Through != ledger.Micros(readable) {
+		if got += cuts; got != c.want || kept != 0 || own.Through != schema.Micros(readable) {
 			t.Errorf("%s: got %q through %d, and %d entries too many were exported", name, got, own.Through, kept)
 		}
 		canWin := func(n topology.NodeID) bool {
@@ -279,12 +281,12 @@ func TestWhatASalvageKeeps(t *testing.T) {
 
 func TestAPlanNamesEveryTailThatIsOrWasCutOff(t *testing.T) {
 	fs := fakes{s1: holding("1 | 1 1"), s2: holding("1 | 3"), w1: holding("1 [")}
-	fs[w1].dropped = shard.Point{Index: 2, Epoch: 2}
+	fs[w1].dropped = shardlog.Point{Index: 2, Epoch: 2}
 	plan, err := fs.command(1).Salvage()
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, want := plan.Shards[0].Dropped, []shard.Point{{Index: 2, Epoch: 1}, {Index: 2, Epoch: 2}}; !slices.Equal(got, want) {
+	if got, want := plan.Shards[0].Dropped, []shardlog.Point{{Index: 2, Epoch: 1}, {Index: 2, Epoch: 2}}; !slices.Equal(got, want) {
 		t.Errorf("it drops %v, and not %v", got, want)
 	}
 }
@@ -405,8 +407,8 @@ func TestASavedPlanIsReadBackWhole(t *testing.T) {
 }
 
 func TestTheHaltOfAnEarlierSalvageVerifiesNothing(t *testing.T) {
-	opening := func(index uint64) (shard.Entry, error) {
-		return shard.Link(shard.Root, 1, ledger.Opening(first, "halt", 0, ledger.Micros(index))), nil
+	opening := func(index uint64) (shardlog.Entry, error) {
+		return shardlog.Link(shardlog.Root, 1, ledger.Opening(first, "halt", 0, schema.Micros(index))), nil
 	}
 	if newest, err := NewestRecord(parent, Request{First: 1, Last: 2, Now: 9}, opening); newest != 0 || err != nil {
 		t.Errorf("a log of two openings is verified through %d, with error %v", newest, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Stores, backups and the volumes that a rebuilding replica has copied may hold entries that no remaining log does.
@@ -17,7 +18,7 @@ import (
 // Copies is all of those.
 type Copies interface {
 	// Follow visits the entries that they can add to a log. visit must keep none of their memory.
-	Follow(id topology.ShardID, base Base, visit func(shard.Entry) error) (Tail, error)
+	Follow(id topology.ShardID, base Base, visit func(shardlog.Entry) error) (Tail, error)
 	// Check refuses a plan if they may hold bets that it lacks, and that the operator has not given up.
 	Check(*Plan) error
 }
@@ -32,7 +33,7 @@ type Remains struct {
 
 // Base is a log from which to go on.
 type Base struct {
-	End shard.Place
+	End shardlog.Place
 	// Has reports whether the hash of an earlier entry begins with some bytes. It is nil if there are no disks.
 	Has func(index uint64, hash []byte) bool
 }
@@ -42,7 +43,7 @@ type Tail struct {
 	Furthest uint64         // The last entry that is known to have been committed, even if it cannot be had.
 	Epoch    topology.Epoch // The highest of any history that the copies have.
 	// Entries reads again at least the first of a range that was visited.
-	Entries func(first, last uint64) ([]shard.Entry, error)
+	Entries func(first, last uint64) ([]shardlog.Entry, error)
 }
 
 // outside stands for the copies, among the nodes that hold a log.
@@ -82,7 +83,7 @@ func (c *Command) judgeWithCopies(id topology.ShardID, rank []topology.NodeID, l
 	v = verdict{ShardPlan: ShardPlan{Shard: id, End: best.Committed}, log: keptLog{{best, 1, best.Committed}}}
 	for {
 		base := v.End
-		h := held{node: outside, Holding: shard.Holding{Base: base, Committed: base, End: base, Epochs: []shard.Point{base.Point}}}
+		h := held{node: outside, Holding: shard.Holding{Base: base, Committed: base, End: base, Epochs: []shardlog.Point{base.Point}}}
 		tail, err := c.follow(v, h.extend)
 		if err != nil {
 			return v, err
@@ -120,7 +121,7 @@ func (c *Command) judgeChecked(id topology.ShardID, rank []topology.NodeID, logs
 //
 // Any other failure to read that log ends the run. The copies would otherwise seem to be of another
 // history, and the operator would be told to give up bets that only a slow or restarted node had hidden.
-func (c *Command) follow(v verdict, visit func(shard.Entry) error) (Tail, error) {
+func (c *Command) follow(v verdict, visit func(shardlog.Entry) error) (Tail, error) {
 	var unread error
 	has := func(index uint64, hash []byte) bool {
 		place, err := c.placeAt(v, index)
@@ -135,7 +136,7 @@ func (c *Command) follow(v verdict, visit func(shard.Entry) error) (Tail, error)
 }
 
 // extend takes a committed entry, if it continues the log's chain.
-func (h *held) extend(e shard.Entry) error {
+func (h *held) extend(e shardlog.Entry) error {
 	if e.Index != h.End.Index+1 || !e.Follows(h.End.Hash) {
 		return fmt.Errorf("a copy's entry %d does not follow the one before it", e.Index)
 	}

@@ -5,14 +5,15 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
-func batchOf(rec ledger.Record) []byte { return batchAt(rec.DecidedAt, rec) }
+func batchOf(rec schema.Record) []byte { return batchAt(rec.DecidedAt, rec) }
 
 // batchAt returns a batch of one record. That is a header of the first format, and the record without its epoch.
-func batchAt(clock ledger.Micros, rec ledger.Record) []byte {
+func batchAt(clock schema.Micros, rec schema.Record) []byte {
 	rec.DecidedAt -= clock
 	return append(wire.Uint([]byte{1}, clock), ledger.AppendRecord(nil, &rec)[len(wire.Uint(nil, rec.Epoch)):]...)
 }
@@ -24,7 +25,7 @@ func TestWhatDatesAShard(t *testing.T) {
 	for name, c := range map[string]struct {
 		log   string
 		first uint64
-		want  ledger.Micros
+		want  schema.Micros
 	}{
 		"any record, in a ledger that has lost nothing": {"arn", 1, 3},
 		"no note after a salvage":                       {"ar|n", 1, 2},
@@ -35,30 +36,30 @@ func TestWhatDatesAShard(t *testing.T) {
 		"no time that has yet to come":                  {"aff", 1, 1},
 		"no time that a market only repeats":            {"acc", 1, 3},
 	} {
-		plan, log := new(Plan), []shard.Entry(nil)
+		plan, log := new(Plan), []shardlog.Entry(nil)
 		for i, letter := range c.log {
-			rec := ledger.Record{Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: ledger.Accepted, DecidedAt: ledger.Micros(i + 1)}
-			rec.Bet = ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 10}
+			rec := schema.Record{Key: schema.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: schema.Accepted, DecidedAt: schema.Micros(i + 1)}
+			rec.Bet = schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 10}
 			switch letter {
 			case 'r':
-				rec.Outcome, rec.Reason = ledger.Rejected, ledger.MarketSuspended
+				rec.Outcome, rec.Reason = schema.Rejected, schema.MarketSuspended
 			case 'n':
-				rec.Market, rec.Account, rec.Note, rec.Status = ledger.NotesMarket, "", "a token was made", ledger.Open
+				rec.Market, rec.Account, rec.Note, rec.Status = schema.NotesMarket, "", "a token was made", schema.Open
 			case 'f':
 				rec.DecidedAt += 3600
 			}
 			batch := batchOf(rec)
 			if letter == 'c' {
 				rec.DecidedAt = 50
-				batch = batchAt(ledger.Micros(i+1), rec)
+				batch = batchAt(schema.Micros(i+1), rec)
 			} else if letter == '|' {
 				batch = ledger.Opening(first, "salvaged", 0, rec.DecidedAt)
-				plan.Shards = []ShardPlan{{Shard: first, End: shard.Place{Point: shard.Point{Index: uint64(i)}}, Through: ledger.Micros(i)}}
+				plan.Shards = []ShardPlan{{Shard: first, End: shardlog.Place{Point: shardlog.Point{Index: uint64(i)}}, Through: schema.Micros(i)}}
 			}
-			log = append(log, shard.Link(shard.Root, 1, batch))
+			log = append(log, shardlog.Link(shardlog.Root, 1, batch))
 		}
 		req := Request{Shard: first, First: c.first, Last: uint64(len(log)), Now: 100}
-		if got, err := NewestRecord(plan, req, func(index uint64) (shard.Entry, error) { return log[index-1], nil }); got != c.want || err != nil {
+		if got, err := NewestRecord(plan, req, func(index uint64) (shardlog.Entry, error) { return log[index-1], nil }); got != c.want || err != nil {
 			t.Errorf("%s: it is verified through %d, with error %v", name, got, err)
 		}
 	}
@@ -67,16 +68,16 @@ func TestWhatDatesAShard(t *testing.T) {
 func TestAClockThatTheLogShowsToBeFastDatesNothing(t *testing.T) {
 	const minute = 60e6
 	for name, c := range map[string]struct {
-		clocks []ledger.Micros // In minutes. The command runs at 100.
-		want   ledger.Micros
+		clocks []schema.Micros // In minutes. The command runs at 100.
+		want   schema.Micros
 	}{
-		"it leapt by an hour":            {[]ledger.Micros{29, 30, 91, 99, 105, 120}, 30},
-		"it always was":                  {[]ledger.Micros{91, 99, 105, 120}, 0},
-		"bets came as the command began": {[]ledger.Micros{99, 100, 101}, 100},
+		"it leapt by an hour":            {[]schema.Micros{29, 30, 91, 99, 105, 120}, 30},
+		"it always was":                  {[]schema.Micros{91, 99, 105, 120}, 0},
+		"bets came as the command began": {[]schema.Micros{99, 100, 101}, 100},
 	} {
-		read := func(index uint64) (shard.Entry, error) {
-			rec := ledger.Record{Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: ledger.Aborted, DecidedAt: c.clocks[index-1] * minute}
-			return shard.Link(shard.Root, 1, batchOf(rec)), nil
+		read := func(index uint64) (shardlog.Entry, error) {
+			rec := schema.Record{Key: schema.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: schema.Aborted, DecidedAt: c.clocks[index-1] * minute}
+			return shardlog.Link(shardlog.Root, 1, batchOf(rec)), nil
 		}
 		if got, err := NewestRecord(nil, Request{First: 1, Last: uint64(len(c.clocks)), Now: 100 * minute}, read); got != c.want*minute || err != nil {
 			t.Errorf("%s: it is verified through minute %d, with error %v", name, got/minute, err)
@@ -89,8 +90,8 @@ func TestAFastClockDatesNoShardAfterABetThatItLacks(t *testing.T) {
 	if knownissue.BeyondFaultModel(t, "a-fast-clock-dates-a-log-too-late", "verified through 50") {
 		return
 	}
-	kept := shard.Link(shard.Root, 1, batchOf(ledger.Record{Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: ledger.Aborted, DecidedAt: 50}))
-	if got, err := NewestRecord(nil, Request{First: 1, Last: 1, Now: 100}, func(uint64) (shard.Entry, error) { return kept, nil }); got >= 2 || err != nil {
+	kept := shardlog.Link(shardlog.Root, 1, batchOf(schema.Record{Key: schema.Key{Market: "north.m", Account: "ana", RequestID: "k"}, Position: 1, Outcome: schema.Aborted, DecidedAt: 50}))
+	if got, err := NewestRecord(nil, Request{First: 1, Last: 1, Now: 100}, func(uint64) (shardlog.Entry, error) { return kept, nil }); got >= 2 || err != nil {
 		t.Errorf("it is verified through %d, with error %v", got, err)
 	}
 }

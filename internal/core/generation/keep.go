@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // This file decides what a salvage keeps of one shard. Of the logs that the disks can supply without a gap, it is the
@@ -48,20 +49,20 @@ type keptLog []part
 type part struct {
 	held
 	first uint64
-	last  shard.Place // It has no hash if the part stops short of a rotten entry.
+	last  shardlog.Place // It has no hash if the part stops short of a rotten entry.
 }
 
 // tailAfter returns what a witness can supply after an index, which is up to the first entry that it cannot read.
 func (h held) tailAfter(shared uint64) part {
 	p := part{h, shared + 1, h.End}
 	if i := slices.IndexFunc(h.rotted, func(index uint64) bool { return index > shared && index <= h.End.Index }); i >= 0 {
-		p.last = shard.Place{Point: h.Point(h.rotted[i] - 1)}
+		p.last = shardlog.Place{Point: h.Point(h.rotted[i] - 1)}
 	}
 	return p
 }
 
 func (l keptLog) holder() topology.NodeID { return l[0].node }
-func (l keptLog) end() shard.Place        { return l[len(l)-1].last }
+func (l keptLog) end() shardlog.Place     { return l[len(l)-1].last }
 
 // partAt returns the part that has an index, which must not be beyond the end, and the last index that it supplies.
 func (l keptLog) partAt(index uint64) (p part, last uint64) {
@@ -72,12 +73,14 @@ func (l keptLog) partAt(index uint64) (p part, last uint64) {
 	return l[i], last
 }
 
-func (l keptLog) point(index uint64) shard.Point {
+func (l keptLog) point(index uint64) shardlog.Point {
 	p, _ := l.partAt(index)
 	return p.Point(index)
 }
 
-func (l keptLog) holds(p shard.Point) bool { return p.Index <= l.end().Index && l.point(p.Index) == p }
+func (l keptLog) holds(p shardlog.Point) bool {
+	return p.Index <= l.end().Index && l.point(p.Index) == p
+}
 
 // sharedWith returns the last index up to which h is the same log. The two must share h's base.
 func (l keptLog) sharedWith(h held) uint64 {
@@ -85,7 +88,7 @@ func (l keptLog) sharedWith(h held) uint64 {
 	return h.Base.Index + uint64(after)
 }
 
-func inRaftOrder(a, b shard.Point) int {
+func inRaftOrder(a, b shardlog.Point) int {
 	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Index, b.Index))
 }
 
@@ -113,7 +116,7 @@ func suppliable(logs []held) (all []keptLog) {
 	return all
 }
 
-func anyHolds(logs []keptLog, p shard.Point) bool {
+func anyHolds(logs []keptLog, p shardlog.Point) bool {
 	return slices.ContainsFunc(logs, func(l keptLog) bool { return l.holds(p) })
 }
 
@@ -121,7 +124,7 @@ func anyHolds(logs []keptLog, p shard.Point) bool {
 // known to be committed, there are two ledgers. It then returns the highest, and account finds the conflict.
 func chooseLog(candidates []keptLog, logs []held) keptLog {
 	sound := slices.DeleteFunc(slices.Clone(candidates), func(l keptLog) bool {
-		dropped := func(committed shard.Point) bool { return !l.holds(committed) && anyHolds(candidates, committed) }
+		dropped := func(committed shardlog.Point) bool { return !l.holds(committed) && anyHolds(candidates, committed) }
 		return slices.ContainsFunc(logs, func(h held) bool { return dropped(h.Committed.Point) || dropped(h.Floor) })
 	})
 	if len(sound) == 0 {
@@ -158,7 +161,7 @@ type verdict struct {
 
 type claim struct {
 	node topology.NodeID
-	shard.Place
+	shardlog.Place
 }
 
 // judge plans one shard. rank is where placement wants it.
@@ -212,7 +215,7 @@ func (v *verdict) findUnreadable(logs []held) {
 
 // account notes what the kept log leaves of another.
 func (v *verdict) account(h held, beyondGap bool) error {
-	for _, committed := range []shard.Point{h.Committed.Point, h.Floor} {
+	for _, committed := range []shardlog.Point{h.Committed.Point, h.Floor} {
 		if !v.log.holds(committed) {
 			v.Missing = max(v.Missing, 1, committed.Index-min(committed.Index, v.End.Index))
 		}

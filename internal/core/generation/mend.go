@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // An entry that has rotted on every disk may still be in a store or a backup. Either could be of a history
@@ -20,7 +20,7 @@ import (
 
 // Copy reads a store or a backup. It visits each shard's entries in order, and may leave out any that are in no hole.
 // If it fails, any entry that it has visited may be damaged.
-type Copy func(holes []Hole, visit func(topology.ShardID, shard.Entry)) error
+type Copy func(holes []Hole, visit func(topology.ShardID, shardlog.Entry)) error
 
 // Lender is a Copy, and what it says that it is of.
 type Lender struct {
@@ -38,10 +38,10 @@ type Patch struct {
 	Err error // Why Mend has not filled it.
 
 	next      uint64              // The entry that the present reading must give it next.
-	end       shard.Place         // Of the last entry that the first reading found for it.
+	end       shardlog.Place      // Of the last entry that the first reading found for it.
 	unchained bool                // One of those is from before the chain.
 	sums      [][sha256.Size]byte // Of each lot that the first reading found, and the second has yet to send.
-	lot       []shard.Entry       // What one request is to carry.
+	lot       []shardlog.Entry    // What one request is to carry.
 	bytes     int                 // Of lot.
 }
 
@@ -76,11 +76,11 @@ func Mend(patches []Patch, from Copy, call func(topology.NodeID, Request) (Reply
 			p.Err = cmp.Or(p.Err, err)
 		}
 	}
-	_ = offer(patches, from, func(p *Patch, e shard.Entry) error { return p.send(e, call) }) // Each patch that it cost has the error.
+	_ = offer(patches, from, func(p *Patch, e shardlog.Entry) error { return p.send(e, call) }) // Each patch that it cost has the error.
 }
 
 // offer reads the copy once, and gives each entry to the patches that want it. It returns the reading's error.
-func offer(patches []Patch, from Copy, take func(*Patch, shard.Entry) error) error {
+func offer(patches []Patch, from Copy, take func(*Patch, shardlog.Entry) error) error {
 	var holes []Hole
 	open := map[topology.ShardID][]*Patch{}
 	for i := range patches {
@@ -92,7 +92,7 @@ func offer(patches []Patch, from Copy, take func(*Patch, shard.Entry) error) err
 	if len(holes) == 0 {
 		return nil
 	}
-	err := from(joined(holes), func(id topology.ShardID, e shard.Entry) {
+	err := from(joined(holes), func(id topology.ShardID, e shardlog.Entry) {
 		for _, p := range open[id] {
 			if p.Err == nil && e.Index == p.next && e.Index <= p.Last {
 				p.Err, p.next = take(p, e), p.next+1
@@ -107,7 +107,7 @@ func offer(patches []Patch, from Copy, take func(*Patch, shard.Entry) error) err
 	return err
 }
 
-func (p *Patch) trace(e shard.Entry) error {
+func (p *Patch) trace(e shardlog.Entry) error {
 	if e.Index > p.First && !e.Follows(p.end.Hash) {
 		return fmt.Errorf("the copy's chain is broken at entry %d", e.Index)
 	}
@@ -119,17 +119,17 @@ func (p *Patch) trace(e shard.Entry) error {
 }
 
 // gather adds an entry to the lot, and returns that once it is full or the hole ends.
-func (p *Patch) gather(e shard.Entry) (full []shard.Entry) {
-	p.lot, p.bytes = append(p.lot, shard.Entry{Point: e.Point, Data: slices.Clone(e.Data)}), p.bytes+len(e.Data)
+func (p *Patch) gather(e shardlog.Entry) (full []shardlog.Entry) {
+	p.lot, p.bytes = append(p.lot, shardlog.Entry{Point: e.Point, Data: slices.Clone(e.Data)}), p.bytes+len(e.Data)
 	if p.bytes >= MaxReadBytes/2 || e.Index == p.Last {
 		full, p.lot, p.bytes = p.lot, nil, 0
 	}
 	return full
 }
 
-func sumOf(lot []shard.Entry) [sha256.Size]byte { return sha256.Sum256(mustMarshal(lot)) }
+func sumOf(lot []shardlog.Entry) [sha256.Size]byte { return sha256.Sum256(mustMarshal(lot)) }
 
-func (p *Patch) send(e shard.Entry, call func(topology.NodeID, Request) (Reply, error)) error {
+func (p *Patch) send(e shardlog.Entry, call func(topology.NodeID, Request) (Reply, error)) error {
 	lot := p.gather(e)
 	if lot == nil {
 		return nil
@@ -143,7 +143,7 @@ func (p *Patch) send(e shard.Entry, call func(topology.NodeID, Request) (Reply, 
 }
 
 // CheckFill is a node's check of the step Fill. before is its place before the entries, and after its entry after the hole.
-func CheckFill(req Request, before shard.Place, after shard.Entry) error {
+func CheckFill(req Request, before shardlog.Place, after shardlog.Entry) error {
 	for _, e := range req.Entries {
 		if e.Index != before.Index+1 || !continues(e, before) {
 			return ErrOtherHistory
@@ -157,6 +157,6 @@ func CheckFill(req Request, before shard.Place, after shard.Entry) error {
 }
 
 // continues is stricter than Follows, for an entry from before the chain: that comes only after another such.
-func continues(e shard.Entry, parent shard.Place) bool {
-	return e.Follows(parent.Hash) && (e.Chained() || parent.Hash == shard.UnchainedHash(parent.Point))
+func continues(e shardlog.Entry, parent shardlog.Place) bool {
+	return e.Follows(parent.Hash) && (e.Chained() || parent.Hash == shardlog.UnchainedHash(parent.Point))
 }

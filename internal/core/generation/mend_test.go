@@ -7,17 +7,17 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // logOf has an entry for each letter. A capital is one from before the hash chain.
-func logOf(letters string) (log []shard.Entry) {
-	end := shard.Root
+func logOf(letters string) (log []shardlog.Entry) {
+	end := shardlog.Root
 	for _, letter := range []byte(letters) {
 		batch := bytes.Repeat([]byte{letter}, MaxReadBytes/3)
-		e := shard.Link(end, 1, batch)
+		e := shardlog.Link(end, 1, batch)
 		if letter < 'a' {
-			e = shard.Unchained(e.Point, batch)
+			e = shardlog.Unchained(e.Point, batch)
 		}
 		log, end = append(log, e), e.Place()
 	}
@@ -25,14 +25,14 @@ func logOf(letters string) (log []shard.Entry) {
 }
 
 func TestANodeTakesOnlyCopiesThatItsChainProves(t *testing.T) {
-	forged := func(index int) []shard.Entry {
+	forged := func(index int) []shardlog.Entry {
 		log := logOf("abcdefg")
 		log[index-1].Data[100]++
 		return log
 	}
 	for name, c := range map[string]struct {
 		own  string
-		copy []shard.Entry
+		copy []shardlog.Entry
 		want string
 	}{
 		"the same history":               {"abcdefg", logOf("abcdef"), "5 taken, <nil>"},
@@ -47,7 +47,7 @@ func TestANodeTakesOnlyCopiesThatItsChainProves(t *testing.T) {
 	} {
 		id, own, taken := topology.Shard(topology.North, 0), logOf(c.own), 0
 		patches := PatchesFor(0, []Hole{{id, 5, 6}, {id, 2, 4}})
-		Mend(patches, func(_ []Hole, visit func(topology.ShardID, shard.Entry)) error {
+		Mend(patches, func(_ []Hole, visit func(topology.ShardID, shardlog.Entry)) error {
 			for _, e := range c.copy {
 				visit(id, e)
 			}
@@ -73,7 +73,7 @@ func TestANodeTakesOnlyCopiesThatItsChainProves(t *testing.T) {
 func TestNothingIsSentThatTheFirstReadingDidNotFind(t *testing.T) {
 	id, readings := topology.Shard(topology.North, 0), []string{"ABCDEFG", "AZCDEFG"}
 	patches := PatchesFor(0, []Hole{{id, 2, 6}})
-	Mend(patches, func(_ []Hole, visit func(topology.ShardID, shard.Entry)) error {
+	Mend(patches, func(_ []Hole, visit func(topology.ShardID, shardlog.Entry)) error {
 		for _, e := range logOf(readings[0]) {
 			visit(id, e)
 		}

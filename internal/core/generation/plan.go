@@ -14,7 +14,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Plan says how a generation begins. Every disk of the generation keeps it for good, and it never changes.
@@ -29,7 +31,7 @@ type Plan struct {
 	// The rest is for a generation that inherits a ledger. Each shard's opening entry is in Epoch. It halts
 	// the shard under the id Halt, and raises every market's version by Leap. See ledger.Opening.
 	Epoch  topology.Epoch `json:",omitzero"`
-	Halt   ledger.HaltID  `json:",omitzero"`
+	Halt   schema.HaltID  `json:",omitzero"`
 	Leap   uint64         `json:",omitzero"`
 	Shards []ShardPlan    `json:",omitempty"` // In the order of topology.Shards.
 }
@@ -39,13 +41,13 @@ type Summary struct {
 	Generation topology.Generation
 	Kind       Kind
 	Parent     topology.Generation `json:",omitzero"`
-	At         ledger.Micros       `json:",omitzero"`
+	At         schema.Micros       `json:",omitzero"`
 	By         string              `json:",omitzero"`
 	Without    []topology.NodeID   `json:",omitempty"` // The nodes that a salvage gave up.
 	Note       string              `json:",omitzero"`  // What a restore says of its backup.
 	Seed       uint64              `json:",omitzero"`  // Random, so that no two plans are the same.
 	// Through and Newest are the earliest and the latest ShardPlan.Through that is not zero.
-	Through, Newest ledger.Micros `json:",omitzero"`
+	Through, Newest schema.Micros `json:",omitzero"`
 	// Bare counts the shards for which it is zero. Nothing is known of what those held, so Through does not speak for them.
 	Bare int `json:",omitzero"`
 }
@@ -70,16 +72,16 @@ type Signer struct {
 // ShardPlan says where one shard's inherited log ends, and who goes on with it.
 type ShardPlan struct {
 	Shard topology.ShardID
-	End   shard.Place
+	End   shardlog.Place
 	// Through is the time of the newest record up to End that dates the log, or zero if none was found. Any later record may be lost. See NewestRecord.
-	Through ledger.Micros `json:",omitzero"`
+	Through schema.Micros `json:",omitzero"`
 	// Missing is the least number of entries that some disk knows to have been committed, and that the log lacks.
 	Missing uint64 `json:",omitzero"`
 
 	Voters   []topology.NodeID
 	Restarts []topology.NodeID `json:",omitempty"` // See shard.Start.Restart.
-	InBoth   shard.Place
-	Dropped  []shard.Point `json:",omitempty"` // See shard.Start.Dropped.
+	InBoth   shardlog.Place
+	Dropped  []shardlog.Point `json:",omitempty"` // See shard.Start.Dropped.
 }
 
 // Cluster is what a plan needs to know of the configuration.
@@ -91,7 +93,7 @@ type Cluster struct {
 
 // Occasion says when a generation is begun, by whom, and with what first token.
 type Occasion struct {
-	At    ledger.Micros
+	At    schema.Micros
 	By    string
 	Seed  uint64 // Random.
 	Token registry.Token
@@ -180,8 +182,8 @@ func (p *Plan) seal() *Plan {
 }
 
 // HaltOf returns the halt that a generation which inherits a ledger begins with.
-func HaltOf(kind Kind, generation string) ledger.HaltID {
-	return ledger.HaltID(string(kind) + "-" + generation)
+func HaltOf(kind Kind, generation string) schema.HaltID {
+	return schema.HaltID(string(kind) + "-" + generation)
 }
 
 func hashOf(b []byte) topology.Generation {
@@ -277,7 +279,7 @@ func Joining(offer Saved, configured []string) Saved {
 const Slot topology.ShardID = 0
 
 // Write returns the write that saves s.
-func (s Saved) Write() shard.Write { return shard.Write{Shard: Slot, State: mustMarshal(s)} }
+func (s Saved) Write() shardlog.Write { return shardlog.Write{Shard: Slot, State: mustMarshal(s)} }
 
 // DecodeSaved is the inverse of Write, for its State.
 func DecodeSaved(state []byte) (s Saved, err error) {

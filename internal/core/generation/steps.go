@@ -4,9 +4,10 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Step is one thing that a run asks of a node. The package's comment gives their order.
@@ -44,10 +45,10 @@ type Request struct {
 	Store       topology.Site    `json:",omitzero"` // For a List or a Fetch of that region's store in place of the node's disk.
 	Shard       topology.ShardID `json:",omitzero"` // For Date, Read, Extend and Fill.
 	First, Last uint64           `json:",omitzero"` // For Date, Flank and Read.
-	Now         ledger.Micros    `json:",omitzero"` // For Date, by the operator's clock.
-	Prev        shard.Point      `json:",omitzero"` // For Extend, with Entries.
-	Entries     []shard.Entry    `json:",omitempty"`
-	End         shard.Place      `json:",omitzero"` // For Fill, with Entries: where their chain leads, at the hole's end.
+	Now         schema.Micros    `json:",omitzero"` // For Date, by the operator's clock.
+	Prev        shardlog.Point   `json:",omitzero"` // For Extend, with Entries.
+	Entries     []shardlog.Entry `json:",omitempty"`
+	End         shardlog.Place   `json:",omitzero"` // For Fill, with Entries: where their chain leads, at the hole's end.
 
 	Plan       *Plan               `json:",omitempty"` // For Save.
 	Generation topology.Generation `json:",omitzero"`  // For Apply.
@@ -114,11 +115,11 @@ type Reply struct {
 	Bytes []byte     `json:",omitempty"` // After Fetch.
 	Store StoreState `json:",omitzero"`  // In place of those.
 
-	Entries []shard.Entry `json:",omitempty"` // After Read.
-	Damaged bool          `json:",omitzero"`  // In place of Entries, if the first has rotted.
-	Evicted bool          `json:",omitzero"`  // With Damaged: it has left the disk instead, and no store gives it.
-	Newest  ledger.Micros `json:",omitzero"`  // After Date. Zero if there is no record.
-	Flanks  Flanks        `json:",omitzero"`  // After Flank.
+	Entries []shardlog.Entry `json:",omitempty"` // After Read.
+	Damaged bool             `json:",omitzero"`  // In place of Entries, if the first has rotted.
+	Evicted bool             `json:",omitzero"`  // With Damaged: it has left the disk instead, and no store gives it.
+	Newest  schema.Micros    `json:",omitzero"`  // After Date. Zero if there is no record.
+	Flanks  Flanks           `json:",omitzero"`  // After Flank.
 
 	Sighting Sighting `json:",omitzero"` // After Seek.
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 )
 
@@ -30,7 +30,7 @@ func (s store) list(_ context.Context, id topology.ShardID, _ uint64) (files []c
 	} else if id != topology.Shards(1)[0] {
 		return nil, nil
 	}
-	prev := copies.HeadOf(shard.Root)
+	prev := copies.HeadOf(shardlog.Root)
 	for _, e := range s.Log {
 		end := copies.HeadOf(e.Place())
 		files, prev = append(files, copies.File{Name: fmt.Sprint(e.Index), Prev: prev, End: end, Content: piece{e, slices.Contains(s.Rotted, e.Index)}}), end
@@ -39,22 +39,22 @@ func (s store) list(_ context.Context, id topology.ShardID, _ uint64) (files []c
 }
 
 type piece struct {
-	entry  shard.Entry
+	entry  shardlog.Entry
 	rotted bool
 }
 
 var errRotted = errors.New("it is damaged")
 
-func (p piece) Each(_ context.Context, visit func(shard.Entry) error) error {
+func (p piece) Each(_ context.Context, visit func(shardlog.Entry) error) error {
 	if p.rotted {
 		return errRotted
 	}
 	return visit(p.entry)
 }
 
-func (p piece) Entries(context.Context, uint64, uint64) ([]shard.Entry, error) {
+func (p piece) Entries(context.Context, uint64, uint64) ([]shardlog.Entry, error) {
 	if p.rotted {
 		return nil, errRotted
 	}
-	return []shard.Entry{p.entry}, nil
+	return []shardlog.Entry{p.entry}, nil
 }

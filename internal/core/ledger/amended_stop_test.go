@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -15,7 +16,7 @@ func TestTheSuspensionOfACreationKeepsItsVersionThroughAnAmendment(t *testing.T)
 	d := &desk{replica: &replica{}, t: t, index: ledgertest.NewMemIndex()}
 	d.Ledger, _ = ledger.Load(d.index, &d.log)
 	suspended := create
-	suspended.Status = ledger.Suspended
+	suspended.Status = schema.Suspended
 	d.commit(seal(d.BeginDraft(2), suspended))
 	d.play("amend 1: suspended", "reopen 1: open")
 }

@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/kestrel-odds/homeward/internal/base/wire"
+import (
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
 
 // The body of a record is the part of the permanent format that depends on its kind: see batch.go. What
 // stands in [brackets] is there only if the record was accepted. An aborted key has no body.
@@ -34,48 +37,48 @@ const amendmentBit = 4
 
 func (s *stored) appendBody(b []byte) []byte {
 	switch s.Kind() {
-	case KindChange:
+	case schema.KindChange:
 		return s.appendChange(b)
-	case KindHalt, KindResume:
-		return appendCause(wire.Uint(b, s.Leap), &s.Cause)
-	case KindBet:
+	case schema.KindHalt, schema.KindResume:
+		return schema.AppendCause(wire.Uint(b, s.Leap), &s.Cause)
+	case schema.KindBet:
 		b = s.appendBet(b)
-	case KindCancel:
+	case schema.KindCancel:
 		b = wire.Bytes(b, s.BetRequestID)
-	case KindRelease:
+	case schema.KindRelease:
 		b = s.appendRelease(b)
-	case KindPayout:
-		if b = wire.Uint(b, s.Amount); s.Outcome == Accepted {
+	case schema.KindPayout:
+		if b = wire.Uint(b, s.Amount); s.Outcome == schema.Accepted {
 			b = wire.Uint(wire.Uint(b, s.escrow), s.paidOut)
 		}
 	}
 	if s.MovesFunds() {
-		b = AppendStamp(b, s.Needs)
+		b = schema.AppendStamp(b, s.Needs)
 	}
 	return s.appendExtras(b)
 }
 
 func (s *stored) readBody(r *wire.Reader) {
 	switch s.Kind() {
-	case KindChange:
+	case schema.KindChange:
 		s.readChange(r)
 		return
-	case KindHalt, KindResume:
-		s.Leap, s.Cause = r.Uint(), readCause(r)
+	case schema.KindHalt, schema.KindResume:
+		s.Leap, s.Cause = r.Uint(), schema.ReadCause(r)
 		return
-	case KindBet:
+	case schema.KindBet:
 		s.readBet(r)
-	case KindCancel:
-		s.BetRequestID = readID(r)
-	case KindRelease:
+	case schema.KindCancel:
+		s.BetRequestID = schema.ReadID(r)
+	case schema.KindRelease:
 		s.readRelease(r)
-	case KindPayout:
-		if s.Amount = readAmount(r); s.Outcome == Accepted {
-			s.escrow, s.paidOut = readEscrow(r), readAmount(r)
+	case schema.KindPayout:
+		if s.Amount = schema.ReadAmount(r); s.Outcome == schema.Accepted {
+			s.escrow, s.paidOut = readEscrow(r), schema.ReadAmount(r)
 		}
 	}
 	if s.MovesFunds() {
-		s.Needs = ReadStamp(r)
+		s.Needs = schema.ReadStamp(r)
 	}
 	if r.Len() > 0 {
 		s.readExtras(r)
@@ -84,55 +87,55 @@ func (s *stored) readBody(r *wire.Reader) {
 
 func (s *stored) appendBet(b []byte) []byte {
 	b = wire.Uint(b, s.Bet.Selection)
-	b = wire.Uint(b, s.Bet.Price<<1|uint32(s.Bet.Side-Back))
+	b = wire.Uint(b, s.Bet.Price<<1|uint32(s.Bet.Side-schema.Back))
 	b = wire.Uint(b, s.Bet.Stake)
-	if s.Outcome == Accepted {
+	if s.Outcome == schema.Accepted {
 		b = wire.Uint(b, s.balance)
 	}
 	return b
 }
 
 func (s *stored) readBet(r *wire.Reader) {
-	s.Bet.Selection = readUint32(r)
-	odds := readUint32(r)
-	s.Bet.Price, s.Bet.Side = odds>>1, Back+Side(odds&1)
-	s.Bet.Stake = readAmount(r)
-	if liability, err := s.Bet.checkedLiability(); err != nil {
+	s.Bet.Selection = schema.ReadUint32(r)
+	odds := schema.ReadUint32(r)
+	s.Bet.Price, s.Bet.Side = odds>>1, schema.Back+schema.Side(odds&1)
+	s.Bet.Stake = schema.ReadAmount(r)
+	if liability, err := s.Bet.CheckedLiability(); err != nil {
 		r.Fail()
-	} else if s.Outcome == Accepted {
-		s.Liability, s.balance = liability, readUint8(r)
+	} else if s.Outcome == schema.Accepted {
+		s.Liability, s.balance = liability, schema.ReadUint8(r)
 	}
 }
 
 func (s *stored) appendReleaseTerms(b []byte) []byte {
-	return wire.Uint(wire.Bytes(b, s.BetRequestID), uint8(s.ReleaseCause)<<2|flag(s.WholeMarket, 2)|flag(s.AllLeft, 1))
+	return wire.Uint(wire.Bytes(b, s.BetRequestID), uint8(s.ReleaseCause)<<2|wire.Flag(s.WholeMarket, 2)|wire.Flag(s.AllLeft, 1))
 }
 
 func (s *stored) appendRelease(b []byte) []byte {
 	b = wire.Uint(wire.Uint(s.appendReleaseTerms(b), s.Amount), s.Remaining)
-	if s.Outcome == Accepted {
+	if s.Outcome == schema.Accepted {
 		b = wire.Uint(b, s.escrow)
 	}
 	return b
 }
 
 func (s *stored) readReleaseTerms(r *wire.Reader) {
-	s.BetRequestID = readID(r)
-	terms := r.UintUpTo(uint64(Void)<<2 | 3)
-	s.ReleaseCause, s.WholeMarket, s.AllLeft = ReleaseCause(terms>>2), terms&2 != 0, terms&1 != 0
+	s.BetRequestID = schema.ReadID(r)
+	terms := r.UintUpTo(uint64(schema.Void)<<2 | 3)
+	s.ReleaseCause, s.WholeMarket, s.AllLeft = schema.ReleaseCause(terms>>2), terms&2 != 0, terms&1 != 0
 }
 
 func (s *stored) readRelease(r *wire.Reader) {
 	s.readReleaseTerms(r)
-	s.Amount, s.Remaining = readAmount(r), readAmount(r)
-	if s.Outcome == Accepted {
+	s.Amount, s.Remaining = schema.ReadAmount(r), schema.ReadAmount(r)
+	if s.Outcome == schema.Accepted {
 		s.escrow = readEscrow(r)
 	}
 }
 
 func (s *stored) extras() uint8 {
-	return flag(s.Ref != "", hasRef) | flag(s.MarketVersion != 0, hasMarketVersion) |
-		flag(s.NotAfter != 0, hasNotAfter) | flag(s.statesTotal, hasTotal) | flag(s.Rebuilt, isRebuilt)
+	return wire.Flag(s.Ref != "", hasRef) | wire.Flag(s.MarketVersion != 0, hasMarketVersion) |
+		wire.Flag(s.NotAfter != 0, hasNotAfter) | wire.Flag(s.statesTotal, hasTotal) | wire.Flag(s.Rebuilt, isRebuilt)
 }
 
 func (s *stored) appendExtras(b []byte) []byte {
@@ -160,7 +163,7 @@ func (s *stored) readExtras(r *wire.Reader) {
 	flags := r.UintUpTo(knownExtras)
 	s.Rebuilt = flags&isRebuilt != 0
 	if flags&hasRef != 0 {
-		s.Ref = readID(r)
+		s.Ref = schema.ReadID(r)
 	}
 	if flags&hasMarketVersion != 0 {
 		s.MarketVersion = r.Uint()
@@ -169,57 +172,57 @@ func (s *stored) readExtras(r *wire.Reader) {
 		s.NotAfter = s.DecidedAt + unzigzag(r.Uint())
 	}
 	if s.statesTotal = flags&hasTotal != 0; s.statesTotal {
-		s.total = readAmount(r)
+		s.total = schema.ReadAmount(r)
 	}
 }
 
 func (s *stored) appendChange(b []byte) []byte {
 	if s.Amends != 0 {
 		b = wire.Uint(wire.Uint(wire.Uint(b, s.Status|amendmentBit), s.Version), s.MarketVersion)
-		return appendCause(appendAllRules(wire.Uint(b, s.Amends), s.Rules), &s.Cause)
+		return schema.AppendCause(schema.AppendAllRules(wire.Uint(b, s.Amends), s.Rules), &s.Cause)
 	}
 	b = wire.Uint(wire.Uint(b, s.Status), s.Version)
 	if s.IsCreation() {
-		b = appendRules(b, s.Rules)
-	} else if s.Market == NotesMarket {
+		b = schema.AppendRules(b, s.Rules)
+	} else if s.Market == schema.NotesMarket {
 		b = wire.Bytes(b, s.Note)
 	}
-	withCause := s.hasCause() || s.hasEffect()
+	withCause := s.HasCause() || s.HasEffect()
 	if s.MarketVersion != 0 || withCause && !s.IsCreation() {
 		b = wire.Uint(b, s.MarketVersion)
 	}
 	if withCause {
-		b = appendCause(b, &s.Cause)
+		b = schema.AppendCause(b, &s.Cause)
 	}
 	return s.appendEffect(b)
 }
 
 func (s *stored) readChange(r *wire.Reader) {
-	status := Status(r.UintUpTo(uint64(amendmentBit | Closed)))
+	status := schema.Status(r.UintUpTo(uint64(amendmentBit | schema.Closed)))
 	s.Status, s.Version = status&^amendmentBit, r.Uint()
 	if status&amendmentBit != 0 {
 		s.readAmendment(r)
 		return
 	}
 	if s.IsCreation() {
-		s.Rules = readRules(r)
-	} else if s.Market == NotesMarket {
+		s.Rules = schema.ReadRules(r)
+	} else if s.Market == schema.NotesMarket {
 		s.Note = r.String()
 	}
 	if !s.IsCreation() && r.Len() > 0 {
 		s.MarketVersion = r.Uint()
 	}
 	if r.Len() > 0 {
-		s.Cause = readCause(r)
+		s.Cause = schema.ReadCause(r)
 	}
 	s.readEffect(r)
-	if s.Status == 0 || s.Blanket && s.Status != Suspended {
+	if s.Status == 0 || s.Blanket && s.Status != schema.Suspended {
 		r.Fail()
 	}
 }
 
 func (s *stored) appendEffect(b []byte) []byte {
-	if !s.hasEffect() {
+	if !s.HasEffect() {
 		return b
 	}
 	return wire.Uint(wire.Bool(b, s.Begins), s.Ends)
@@ -230,31 +233,16 @@ func (s *stored) readEffect(r *wire.Reader) {
 		return
 	}
 	s.Begins, s.Ends = r.Bool(), r.Uint()
-	leavesAStop := s.Status == Suspended || s.OnStatement() && s.Status > Open
-	if !s.hasEffect() || !leavesAStop {
+	leavesAStop := s.Status == schema.Suspended || s.OnStatement() && s.Status > schema.Open
+	if !s.HasEffect() || !leavesAStop {
 		r.Fail()
 	}
 }
 
 func (s *stored) readAmendment(r *wire.Reader) {
-	s.MarketVersion, s.Amends = r.Uint(), RuleSet(r.UintUpTo(uint64(everyRule)))
-	s.Rules, s.Cause = readAllRules(r), readCause(r)
+	s.MarketVersion, s.Amends = r.Uint(), schema.RuleSet(r.UintUpTo(uint64(schema.EveryRule)))
+	s.Rules, s.Cause = schema.ReadAllRules(r), schema.ReadCause(r)
 	if s.Amends == 0 || s.IsCreation() {
 		r.Fail()
 	}
-}
-
-func readID(r *wire.Reader) string {
-	id := r.String()
-	if id == "" || len(id) > MaxIDLength {
-		r.Fail()
-	}
-	return id
-}
-
-func flag(set bool, bit uint8) uint8 {
-	if set {
-		return bit
-	}
-	return 0
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // The bodies of a statement's entries, which are part of the permanent format as those in body.go are.
@@ -17,22 +18,22 @@ import (
 //	settlement     = length 0 serial stamp
 
 // cashierOps lists the operations in the order of their stored numbers.
-var cashierOps = [...]Op{Resolve, Deposit, Withdraw, SetAccountStatus}
+var cashierOps = [...]schema.Op{schema.Resolve, schema.Deposit, schema.Withdraw, schema.SetAccountStatus}
 
 func (s *stored) appendEntry(b []byte) []byte {
 	b = wire.Uint(b, zigzag(s.Balance))
-	if s.Tagged == KindCashier {
+	if s.Tagged == schema.KindCashier {
 		b = wire.Uint(wire.Uint(b, slices.Index(cashierOps[:], s.Op)), s.Amount)
-		if s.Op == SetAccountStatus {
+		if s.Op == schema.SetAccountStatus {
 			b = wire.Uint(wire.Uint(wire.Uint(b, s.Status), s.Version), s.MarketVersion)
 		}
-		return s.appendEffect(appendCause(b, &s.Cause))
+		return s.appendEffect(schema.AppendCause(b, &s.Cause))
 	}
-	b = AppendStamp(b, s.Needs)
+	b = schema.AppendStamp(b, s.Needs)
 	switch s.Tagged {
-	case KindDebit:
-		b = appendBet(b, s.Bet)
-	case KindReleaseCredit:
+	case schema.KindDebit:
+		b = schema.AppendBet(b, s.Bet)
+	case schema.KindReleaseCredit:
 		b = wire.Uint(s.appendReleaseTerms(b), s.Amount)
 	default:
 		b = wire.Uint(b, s.Amount)
@@ -42,28 +43,28 @@ func (s *stored) appendEntry(b []byte) []byte {
 
 func (s *stored) readEntry(r *wire.Reader) {
 	s.Balance = int64(unzigzag(r.Uint()))
-	if s.Tagged == KindCashier {
-		s.Op, s.Amount = cashierOps[r.UintUpTo(uint64(len(cashierOps)-1))], readAmount(r)
-		if s.Op == SetAccountStatus {
-			s.Status, s.Version, s.MarketVersion = Status(r.UintUpTo(uint64(Excluded))), r.Uint(), r.Uint()
+	if s.Tagged == schema.KindCashier {
+		s.Op, s.Amount = cashierOps[r.UintUpTo(uint64(len(cashierOps)-1))], schema.ReadAmount(r)
+		if s.Op == schema.SetAccountStatus {
+			s.Status, s.Version, s.MarketVersion = schema.Status(r.UintUpTo(uint64(schema.Excluded))), r.Uint(), r.Uint()
 		}
-		s.Cause = readCause(r)
+		s.Cause = schema.ReadCause(r)
 		s.readEffect(r)
 		return
 	}
-	s.Needs = ReadStamp(r)
+	s.Needs = schema.ReadStamp(r)
 	switch s.Tagged {
-	case KindDebit:
+	case schema.KindDebit:
 		var err error
-		s.Bet = readBet(r)
-		if s.Amount, err = s.Bet.checkedLiability(); err != nil {
+		s.Bet = schema.ReadBet(r)
+		if s.Amount, err = s.Bet.CheckedLiability(); err != nil {
 			r.Fail()
 		}
-	case KindReleaseCredit:
+	case schema.KindReleaseCredit:
 		s.readReleaseTerms(r)
-		s.Amount = readAmount(r)
+		s.Amount = schema.ReadAmount(r)
 	default:
-		s.Amount = readAmount(r)
+		s.Amount = schema.ReadAmount(r)
 	}
 	if r.Len() > 0 {
 		s.readExtras(r)
@@ -72,13 +73,13 @@ func (s *stored) readEntry(r *wire.Reader) {
 
 const settlementPrefix = 0
 
-func appendSettlement(b []byte, serial uint64, by Stamp) []byte {
-	return AppendStamp(wire.Uint(append(b, settlementPrefix), serial), by)
+func appendSettlement(b []byte, serial uint64, by schema.Stamp) []byte {
+	return schema.AppendStamp(wire.Uint(append(b, settlementPrefix), serial), by)
 }
 
 func (s *stored) readSettlement(r *wire.Reader) {
 	r.UintUpTo(settlementPrefix)
-	s.settles, s.Needs = r.Uint(), ReadStamp(r)
+	s.settles, s.Needs = r.Uint(), schema.ReadStamp(r)
 	if s.settles == 0 {
 		r.Fail()
 	}

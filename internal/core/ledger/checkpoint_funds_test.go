@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // BenchmarkFoldFunds folds states of a shard's share of 3 million accounts, in each of which a third have changed.
@@ -29,7 +30,7 @@ func BenchmarkFoldFunds(b *testing.B) {
 
 func TestAFreezeInAnOldCheckpointHidesAnExclusionIfItMay(t *testing.T) {
 	for changes, want := range map[byte]bool{1: false, 2: true} {
-		r := wire.NewReader([]byte{0, 0, changes, 3, 3, 1, byte(Frozen), 1})
+		r := wire.NewReader([]byte{0, 0, changes, 3, 3, 1, byte(schema.Frozen), 1})
 		if a := readAccount(&r); r.Close() != nil || !a.opened || a.hidesExclusion != want {
 			t.Errorf("got %+v and %v", a, r.Err())
 		}

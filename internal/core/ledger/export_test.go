@@ -1,10 +1,12 @@
 package ledger
 
+import "github.com/kestrel-odds/homeward/internal/core/schema"
+
 // MarketsInMemory returns the number of books.
 func (l *Ledger) MarketsInMemory() int { return l.books.table.Len() }
 
 // LastReason lets a test go through every reason, including any that is added later.
-const LastReason = lastReason
+const LastReason = schema.LastReason
 
 // NewRoom returns a Room of so many bytes.
 func NewRoom(bytes int64) Room { return new(ownRoom(bytes)) }

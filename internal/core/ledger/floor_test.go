@@ -3,7 +3,7 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestAReopenThatAnEarlierReleaseLostEndsNoNewSuspension(t *testing.T) {
@@ -14,12 +14,12 @@ func TestAReopenThatAnEarlierReleaseLostEndsNoNewSuspension(t *testing.T) {
 	}
 	d := r.BeginDraft(2)
 	d.SetEpoch(afterTheLoss + 7)
-	if err := r.apply(seal(d, setStatus("penalty", ledger.Suspended), reopen("of-a-lost-goal", 2))); err != nil {
+	if err := r.apply(seal(d, setStatus("penalty", schema.Suspended), reopen("of-a-lost-goal", 2))); err != nil {
 		t.Fatal(err)
 	}
-	wantHead(t, r, final, ledger.Suspended, afterTheLoss+1)
+	wantHead(t, r, final, schema.Suspended, afterTheLoss+1)
 	if err := r.apply(seal(d, reopen("saved", afterTheLoss+1))); err != nil {
 		t.Fatal(err)
 	}
-	wantHead(t, r, final, ledger.Open, afterTheLoss+2)
+	wantHead(t, r, final, schema.Open, afterTheLoss+2)
 }

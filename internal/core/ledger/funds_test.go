@@ -10,45 +10,46 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 const ana = "south.ana"
 
 var north, south = topology.Shard(topology.North, 0), topology.Shard(topology.South, 0)
 
-func anas(id string) ledger.Key { return ledger.Key{Market: final, Account: ana, RequestID: id} }
+func anas(id string) schema.Key { return schema.Key{Market: final, Account: ana, RequestID: id} }
 
-func cashier(op ledger.Op, id string, amount int64) ledger.Request {
-	return ledger.Request{Op: op, Key: ledger.Key{Tagged: ledger.KindCashier, Account: ana, RequestID: id}, Amount: amount}
+func cashier(op schema.Op, id string, amount int64) schema.Request {
+	return schema.Request{Op: op, Key: schema.Key{Tagged: schema.KindCashier, Account: ana, RequestID: id}, Amount: amount}
 }
 
-func setAccount(id string, status ledger.Status, version uint64) ledger.Request {
-	req := cashier(ledger.SetAccountStatus, id, 0)
+func setAccount(id string, status schema.Status, version uint64) schema.Request {
+	req := cashier(schema.SetAccountStatus, id, 0)
 	req.Status, req.MarketVersion = status, version
 	return req
 }
 
 // debit asks for a bet that North lacked up to a serial.
-func debit(id string, stake int64, serial uint64) ledger.Request {
+func debit(id string, stake int64, serial uint64) schema.Request {
 	bet := place(id, stake)
 	bet.Account, bet.Ref, bet.NotAfter, bet.MarketVersion = ana, "slip", 9, 1
 	return bet.DebitRequest(northAt(serial))
 }
 
-func northAt(serial uint64) ledger.Stamp { return ledger.Stamp{Shard: north, Epoch: 1, Serial: serial} }
+func northAt(serial uint64) schema.Stamp { return schema.Stamp{Shard: north, Epoch: 1, Serial: serial} }
 
 // everyTransfer has two shards write each shape of money record.
 func everyTransfer(t testing.TB) *ledgertest.Shards {
 	s := ledgertest.NewShards(t, 1)
-	s.Decide(ledger.Request{Op: ledger.Create, Key: create.Key, Rules: ledger.Rules{Selections: 2, FundedOnly: true}})
+	s.Decide(schema.Request{Op: schema.Create, Key: create.Key, Rules: schema.Rules{Selections: 2, FundedOnly: true}})
 	s.Bet(anas("early"), 1, 10).Take(3)
-	s.Cash(ledger.Deposit, ana, "d", 100)
-	s.Cash(ledger.Withdraw, ana, "w", 5)
-	s.Decide(cashier(ledger.Resolve, "x", 0))
+	s.Cash(schema.Deposit, ana, "d", 100)
+	s.Cash(schema.Withdraw, ana, "w", 5)
+	s.Decide(cashier(schema.Resolve, "x", 0))
 	s.Bet(anas("a"), 1, 60).Take(3)
 	s.Bet(anas("refunded"), 3, 10).Take(3)
-	release := ledger.Request{Op: ledger.Release, Key: anas("a").As(ledger.KindRelease), BetRequestID: "a", Amount: 7}
-	release.ReleaseCause = ledger.Lapsed
+	release := schema.Request{Op: schema.Release, Key: anas("a").As(schema.KindRelease), BetRequestID: "a", Amount: 7}
+	release.ReleaseCause = schema.Lapsed
 	s.Decide(release)
 	s.Close(release.Key, s.Decide(s.Ledger(north).Funds.Transfers()[0].CreditRequest(north)))
 	s.Payout(anas("a"), 20).Take(3)
@@ -67,7 +68,7 @@ func TestBatchFormat6IsFixed(t *testing.T) {
 			sum.Write(batch.Records)
 		}
 	}
-	if got := fmt.Sprintf("%x %x", sum.Sum(nil), ledger.FlowOf(&ledger.Record{Key: anas("a"), Liability: 1}).Hash); got != want {
+	if got := fmt.Sprintf("%x %x", sum.Sum(nil), schema.FlowOf(&schema.Record{Key: anas("a"), Liability: 1}).Hash); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -79,7 +80,7 @@ func TestFlowsAgreeOnlyWhenNoHalfIsMissing(t *testing.T) {
 	if !agree() || markets.Escrow != 33 || accounts.Balances != 62 || accounts.Deposited != 100 || accounts.Withdrawn != 5 {
 		t.Fatalf("at rest, North has %+v, and South %+v", markets, accounts)
 	}
-	s.Decide(setAccount("reopen", ledger.Open, 2))
+	s.Decide(setAccount("reopen", schema.Open, 2))
 	for i, steps := range []*ledgertest.Steps{s.Bet(anas("b"), 1, 1), s.Payout(anas("b"), 1)} {
 		if steps.Take(1); agree() {
 			t.Errorf("the flows agree with half of transfer %d", i)
@@ -92,30 +93,30 @@ func TestFlowsAgreeOnlyWhenNoHalfIsMissing(t *testing.T) {
 
 func TestOnlyMoneyOpensAnAccount(t *testing.T) {
 	r := newReplica()
-	for _, req := range []ledger.Request{
-		debit("a", 1, 0), cashier(ledger.Withdraw, "w", 1), cashier(ledger.Resolve, "x", 0), setAccount("s", ledger.Excluded, 0),
+	for _, req := range []schema.Request{
+		debit("a", 1, 0), cashier(schema.Withdraw, "w", 1), cashier(schema.Resolve, "x", 0), setAccount("s", schema.Excluded, 0),
 	} {
 		r.decide(t, req, 1)
-		if view := r.Funds.Account(ana); view.Verdict(ledger.Stamp{}).Reason != ledger.UnknownAccount {
+		if view := r.Funds.Account(ana); view.Verdict(schema.Stamp{}).Reason != schema.UnknownAccount {
 			t.Fatalf("a payout could go to an account that has had only %+v", req)
 		}
 	}
-	r.decide(t, cashier(ledger.Deposit, "d", 10), 1)
-	if got := r.decide(t, debit("b", 1, 0), 1); got.Reason != ledger.AccountFrozen {
+	r.decide(t, cashier(schema.Deposit, "d", 10), 1)
+	if got := r.decide(t, debit("b", 1, 0), 1); got.Reason != schema.AccountFrozen {
 		t.Errorf("a deposit ended an exclusion: %+v", got)
 	}
-	if got := r.decide(t, cashier(ledger.Withdraw, "all", 10), 1); got.Outcome != ledger.Accepted {
+	if got := r.decide(t, cashier(schema.Withdraw, "all", 10), 1); got.Outcome != schema.Accepted {
 		t.Errorf("an excluded customer cannot have their money: %+v", got)
 	}
 }
 
 func TestAnExclusionEndsAFreezeOnlyIfItNamesIt(t *testing.T) {
 	r := newReplica()
-	freeze := r.decide(t, setAccount("fraud", ledger.Frozen, 0), 1)
-	if got := r.decide(t, setAccount("blind", ledger.Excluded, 0), 1); got.Reason != ledger.AccountFrozen {
+	freeze := r.decide(t, setAccount("fraud", schema.Frozen, 0), 1)
+	if got := r.decide(t, setAccount("blind", schema.Excluded, 0), 1); got.Reason != schema.AccountFrozen {
 		t.Errorf("got %+v", got)
 	}
-	if got := r.decide(t, setAccount("named", ledger.Excluded, freeze.Version), 1); got.Outcome != ledger.Accepted {
+	if got := r.decide(t, setAccount("named", schema.Excluded, freeze.Version), 1); got.Outcome != schema.Accepted {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -123,9 +124,9 @@ func TestAnExclusionEndsAFreezeOnlyIfItNamesIt(t *testing.T) {
 func TestOnlyStricterStatusesRestrict(t *testing.T) {
 	d := newReplica().BeginDraft(2)
 	for i, step := range []struct {
-		status    ledger.Status
+		status    schema.Status
 		restricts bool
-	}{{ledger.Excluded, true}, {ledger.Excluded, false}, {ledger.Frozen, true}, {ledger.Frozen, false}, {ledger.Excluded, false}, {ledger.Open, false}} {
+	}{{schema.Excluded, true}, {schema.Excluded, false}, {schema.Frozen, true}, {schema.Frozen, false}, {schema.Excluded, false}, {schema.Open, false}} {
 		req := setAccount(fmt.Sprint(i), step.status, uint64(i+1))
 		if d.Restricts(&req) != step.restricts || d.AddsAccount(&req) != (i == 0) || d.Accounts() != min(i, 1) {
 			t.Errorf("step %d restricts: %t, and adds to %d accounts: %t", i, d.Restricts(&req), d.Accounts(), d.AddsAccount(&req))
@@ -137,10 +138,10 @@ func TestOnlyStricterStatusesRestrict(t *testing.T) {
 // refunded returns a replica whose debit "a" was refunded at time 1, after North's fifth money record.
 func refunded(t *testing.T) *replica {
 	r, req := newReplica(), debit("a", 10, 0)
-	r.decide(t, cashier(ledger.Deposit, "d", 10), 1)
+	r.decide(t, cashier(schema.Deposit, "d", 10), 1)
 	r.decide(t, req, 1)
 	d := r.BeginDraft(2)
-	d.Close(&req.Key, ledger.Verdict{Outcome: ledger.Aborted, Stamp: northAt(5)}, 1)
+	d.Close(&req.Key, schema.Verdict{Outcome: schema.Aborted, Stamp: northAt(5)}, 1)
 	if err := r.apply(d.Seal(nil)); err != nil {
 		t.Fatal(err)
 	}
@@ -148,9 +149,9 @@ func refunded(t *testing.T) *replica {
 	return r
 }
 
-func (r *replica) expectPosting(t *testing.T, req ledger.Request, want ledger.Presence) {
+func (r *replica) expectPosting(t *testing.T, req schema.Request, want ledger.Presence) {
 	t.Helper()
-	if _, got, err := r.FindPosting(&req, new(ledger.Record)); got != want || err != nil {
+	if _, got, err := r.FindPosting(&req, new(schema.Record)); got != want || err != nil {
 		t.Errorf("%+v has presence %d and error %v, want %d", req.Key, got, err, want)
 	}
 }
@@ -158,7 +159,7 @@ func (r *replica) expectPosting(t *testing.T, req ledger.Request, want ledger.Pr
 func TestAStaleRequestCannotRepeatAForgottenDebit(t *testing.T) {
 	r := refunded(t)
 	r.expectPosting(t, debit("a", 10, 4), ledger.Present)
-	r.decide(t, cashier(ledger.Deposit, "later", 1), 2_000_000)
+	r.decide(t, cashier(schema.Deposit, "later", 1), 2_000_000)
 	r.expectPosting(t, debit("a", 10, 4), ledger.Forgotten)
 	r.expectPosting(t, debit("b", 10, 5), ledger.Absent)
 }
@@ -175,21 +176,21 @@ func TestANewGenerationTrustsNoOldDebitOrVersion(t *testing.T) {
 	if newest, _, _, err := r.Find(retry.Key); err != nil || newest.Position != second.Position {
 		t.Errorf("the transfer's newest entry is %+v, with error %v", newest, err)
 	}
-	r.decide(t, setAccount("exclusion", ledger.Excluded, 0), 1)
-	if got := r.decide(t, setAccount("delayed", ledger.Open, 2), 1); got.Reason != ledger.VersionChanged {
+	r.decide(t, setAccount("exclusion", schema.Excluded, 0), 1)
+	if got := r.decide(t, setAccount("delayed", schema.Open, 2), 1); got.Reason != schema.VersionChanged {
 		t.Errorf("a reopen from the lost history got %+v", got)
 	}
 }
 
 func TestAHugeDepositLeavesRoomForOrdinaryOnes(t *testing.T) {
 	r := newReplica()
-	for i, amount := 0, int64(ledger.MaxDeposit); amount > 1e12; i++ {
-		if r.decide(t, cashier(ledger.Deposit, fmt.Sprint(i), amount), 1).Reason == ledger.TooMuchMoney {
+	for i, amount := 0, int64(schema.MaxDeposit); amount > 1e12; i++ {
+		if r.decide(t, cashier(schema.Deposit, fmt.Sprint(i), amount), 1).Reason == schema.TooMuchMoney {
 			amount /= 2
 		}
 	}
 	for i := range 10 {
-		if got := r.decide(t, cashier(ledger.Deposit, fmt.Sprint("ordinary", i), 1e12), 1); got.Outcome != ledger.Accepted {
+		if got := r.decide(t, cashier(schema.Deposit, fmt.Sprint("ordinary", i), 1e12), 1); got.Outcome != schema.Accepted {
 			t.Fatalf("got %+v", got)
 		}
 	}
@@ -197,15 +198,15 @@ func TestAHugeDepositLeavesRoomForOrdinaryOnes(t *testing.T) {
 
 func TestAClientCannotSpeakForAShard(t *testing.T) {
 	paid := place("a", 1)
-	paid.Account, paid.Heard.Outcome = ana, ledger.Accepted
-	credit := ledger.Request{Op: ledger.Credit, Key: anas("a").As(ledger.KindPayoutCredit), Amount: 1}
-	settle := ledger.Request{Op: ledger.Settle, Key: anas("a").As(ledger.KindDebit), Heard: ledger.Verdict{Outcome: ledger.Aborted}}
-	for _, req := range []ledger.Request{paid, debit("a", 1, 0), credit, settle} {
+	paid.Account, paid.Heard.Outcome = ana, schema.Accepted
+	credit := schema.Request{Op: schema.Credit, Key: anas("a").As(schema.KindPayoutCredit), Amount: 1}
+	settle := schema.Request{Op: schema.Settle, Key: anas("a").As(schema.KindDebit), Heard: schema.Verdict{Outcome: schema.Aborted}}
+	for _, req := range []schema.Request{paid, debit("a", 1, 0), credit, settle} {
 		if req.Validate() == nil || req.ValidateFromNode() != nil {
 			t.Errorf("%+v: a client gets %v, and a node %v", req, req.Validate(), req.ValidateFromNode())
 		}
 	}
-	if abort := (ledger.Request{Op: ledger.Resolve, Key: credit.Key}); abort.ValidateFromNode() == nil {
+	if abort := (schema.Request{Op: schema.Resolve, Key: credit.Key}); abort.ValidateFromNode() == nil {
 		t.Error("a credit can be aborted, and its money would then never arrive")
 	}
 }
@@ -213,7 +214,7 @@ func TestAClientCannotSpeakForAShard(t *testing.T) {
 func TestApplyRefusesAStatementWithAPieceMissing(t *testing.T) {
 	log, _ := everyTransfer(t).Log(south)
 	for gap := range len(log) - 1 {
-		if records, _ := ledger.ScanNeeds(1, log[gap].Records, func(ledger.Stamp) {}); records == 0 {
+		if records, _ := ledger.ScanNeeds(1, log[gap].Records, func(schema.Stamp) {}); records == 0 {
 			continue // A lost settlement only leaves its transfer open.
 		}
 		var batches [][]byte
@@ -228,9 +229,9 @@ func TestApplyRefusesAStatementWithAPieceMissing(t *testing.T) {
 
 // onStatement returns a batch with most kinds of entry.
 func onStatement() []byte {
-	credit := ledger.Request{Op: ledger.Credit, Key: anas("p").As(ledger.KindPayoutCredit), Amount: 3}
-	return seal(newReplica().BeginDraft(2), debit("early", 1, 0), cashier(ledger.Deposit, "d", 9), debit("a", 1, 0), credit,
-		cashier(ledger.Withdraw, "w", 99), cashier(ledger.Resolve, "x", 0), setAccount("s", ledger.Frozen, 0))
+	credit := schema.Request{Op: schema.Credit, Key: anas("p").As(schema.KindPayoutCredit), Amount: 3}
+	return seal(newReplica().BeginDraft(2), debit("early", 1, 0), cashier(schema.Deposit, "d", 9), debit("a", 1, 0), credit,
+		cashier(schema.Withdraw, "w", 99), cashier(schema.Resolve, "x", 0), setAccount("s", schema.Frozen, 0))
 }
 
 func FuzzFunds(f *testing.F) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/core/keyed"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // grounds is what an owner must know to decide a request, besides its market. It comes from the
@@ -19,14 +20,14 @@ type grounds struct {
 
 // standing is what has become of a bet.
 type standing struct {
-	outcome   Outcome // Zero if its key has no record.
-	remaining int64   // Of its liability.
+	outcome   schema.Outcome // Zero if its key has no record.
+	remaining int64          // Of its liability.
 }
 
 // standingOf combines a bet's record, or a zero one, with what its releases say.
-func standingOf(bet *Record, released reading) standing {
+func standingOf(bet *schema.Record, released reading) standing {
 	if released.stated {
-		return standing{Accepted, released.value}
+		return standing{schema.Accepted, released.value}
 	}
 	return standing{bet.Outcome, bet.Liability}
 }
@@ -34,7 +35,7 @@ func standingOf(bet *Record, released reading) standing {
 // CanDecide reports whether memory has all that [Draft.Decide] needs for a request: its market, its account's
 // total on a capped market, and the bet that it names. If not, use a [Search]. A true answer holds until the
 // ledger next applies an entry, or is asked about another request.
-func (l *Ledger) CanDecide(req *Request) bool {
+func (l *Ledger) CanDecide(req *schema.Request) bool {
 	if req.OnStatement() {
 		return l.draft != nil
 	}
@@ -46,9 +47,9 @@ func (l *Ledger) CanDecide(req *Request) bool {
 	return ok
 }
 
-func (d *Draft) grounds(b *book, req *Request) (g grounds, ok bool) {
+func (d *Draft) grounds(b *book, req *schema.Request) (g grounds, ok bool) {
 	ok = true
-	if ops[req.Op].namesBet {
+	if schema.OpTable[req.Op].NamesBet {
 		g.bet, ok = d.standing(b, remainderOf(&req.Key, req.BetRequestID))
 	}
 	if ok && d.market(b).needsTotal(req.Op) {
@@ -84,7 +85,7 @@ func (l *Ledger) learnTotal(b *book, t *tally, total int64) {
 }
 
 func (d *Draft) standing(b *book, t tally) (standing, bool) {
-	l, key := d.ledger, Key(t)
+	l, key := d.ledger, schema.Key(t)
 	if r := d.newest(&t, l.hasher.hashTally(&t)); r.stated {
 		return standingOf(nil, r), true
 	}
@@ -106,8 +107,8 @@ func (l *Ledger) recallBet(after uint64, b *book, t *tally, s standing) (standin
 	}
 	if released.stated {
 		s = standingOf(nil, released)
-	} else if key := Key(*t); s.outcome == 0 {
-		var bet Record
+	} else if key := schema.Key(*t); s.outcome == 0 {
+		var bet schema.Record
 		if _, p, _ := l.findAfter(after, b, &key, l.hasher.tag(b.hash, l.Hash(&key)), &bet); p == Unknown {
 			return s, false
 		}
@@ -148,6 +149,6 @@ func (m *memo[T]) set(t *tally, value T) { m.id, m.value = t.appendID(m.id[:0]),
 func (m *memo[T]) clear()                { m.id = m.id[:0] }
 
 func (m *memo[T]) of(t *tally) (T, bool) {
-	var scratch [maxKeySize]byte
+	var scratch [schema.MaxKeySize]byte
 	return m.value, bytes.Equal(m.id, t.appendID(scratch[:0]))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // A halt suspends every market of a shard with one record, and a resume ends one halt. Both
@@ -17,22 +18,12 @@ import (
 //
 // Neither record has a position. A salvage must be able to write one without reading the ledger.
 
-// HaltID names a halt, in every shard. It has the form of a request id.
-type HaltID string
-
 // MaxHalts is how many halts may be in force before an owner refuses another. Only an Opening passes it.
 const MaxHalts = 64
 
-// HaltInForce is a halt that has not been resumed.
-type HaltInForce struct {
-	ID      HaltID
-	AskedBy string
-	Since   Micros
-}
-
 // halts is the sum of a shard's halts and resumes. A copy is a snapshot, since inForce is never written to.
 type halts struct {
-	inForce []HaltInForce // Oldest first.
+	inForce []schema.HaltInForce // Oldest first.
 	// raised is what they have added to the version of a market that was live all along: one
 	// for each, and the leaps. A market keeps the value at its last change, so a halt touches no market.
 	raised uint64
@@ -41,27 +32,27 @@ type halts struct {
 
 func (h *halts) halted() bool { return len(h.inForce) > 0 }
 
-func (h *halts) has(id HaltID) bool {
-	return slices.ContainsFunc(h.inForce, func(halt HaltInForce) bool { return halt.ID == id })
+func (h *halts) has(id schema.HaltID) bool {
+	return slices.ContainsFunc(h.inForce, func(halt schema.HaltInForce) bool { return halt.ID == id })
 }
 
 // add takes in a record, of any kind.
-func (h *halts) add(rec *Record) {
-	if !rec.IsOfHalt() || rec.Outcome != Accepted {
+func (h *halts) add(rec *schema.Record) {
+	if !rec.IsOfHalt() || rec.Outcome != schema.Accepted {
 		return
 	}
 	h.raised += 1 + rec.Leap
 	h.leaps += rec.Leap
-	id := HaltID(strings.Clone(rec.RequestID))
-	h.inForce = slices.DeleteFunc(slices.Clone(h.inForce), func(halt HaltInForce) bool { return halt.ID == id })
-	if rec.Kind() == KindHalt {
-		h.inForce = append(h.inForce, HaltInForce{ID: id, AskedBy: strings.Clone(rec.AskedBy), Since: rec.DecidedAt})
+	id := schema.HaltID(strings.Clone(rec.RequestID))
+	h.inForce = slices.DeleteFunc(slices.Clone(h.inForce), func(halt schema.HaltInForce) bool { return halt.ID == id })
+	if rec.Kind() == schema.KindHalt {
+		h.inForce = append(h.inForce, schema.HaltInForce{ID: id, AskedBy: strings.Clone(rec.AskedBy), Since: rec.DecidedAt})
 	}
 }
 
 // over returns the halts that cover a market. None covers the registry, through which the operator ends an emergency.
 func (h *halts) over(market string) *halts {
-	if h.raised == 0 || IsInternal(market) {
+	if h.raised == 0 || schema.IsInternal(market) {
 		return &noHalts
 	}
 	return h
@@ -70,22 +61,17 @@ func (h *halts) over(market string) *halts {
 var noHalts halts
 
 // Halts returns the halts in force, oldest first, as applied. The caller must not change the slice. A Visitor may call it.
-func (l *Ledger) Halts() []HaltInForce { return l.halts.inForce }
+func (l *Ledger) Halts() []schema.HaltInForce { return l.halts.inForce }
 
 // InForce is Halts for one halt.
-func (l *Ledger) InForce(id HaltID) bool { return l.halts.has(id) }
+func (l *Ledger) InForce(id schema.HaltID) bool { return l.halts.has(id) }
 
 // MayHalt reports whether there is room for another halt. Decide takes none otherwise.
 func (d *Draft) MayHalt() bool { return len(d.halts.inForce) < MaxHalts }
 
 // MayResume reports whether a halt is in force. Decide takes no resume otherwise: its record
 // would use up the key, and the halt could then arrive and never be ended.
-func (d *Draft) MayResume(id HaltID) bool { return d.halts.has(id) }
-
-// HaltRequest returns a Halt, an AbortHalt or a Resume for one shard.
-func HaltRequest(op Op, shard topology.ShardID, id HaltID) Request {
-	return Request{Op: op, Key: Key{Market: HaltsMarket(shard), RequestID: string(id), Tagged: ops[op].tagged}}
-}
+func (d *Draft) MayResume(id schema.HaltID) bool { return d.halts.has(id) }
 
 // OpenedBy stands for the token's name in an Opening. No token can have it.
 const OpenedBy = "(generation)"
@@ -96,11 +82,11 @@ const OpenedBy = "(generation)"
 //
 // It depends only on its arguments. The shard must have had no halt with this id. No draft makes it, so a
 // draft must inherit it, or begin after it is applied.
-func Opening(shard topology.ShardID, halt HaltID, leap uint64, at Micros) []byte {
-	rec := stored{Record: Record{
-		Key: HaltRequest(Halt, shard, halt).Key, Outcome: Accepted, DecidedAt: at, Leap: leap, Cause: Cause{AskedBy: OpenedBy},
+func Opening(shard topology.ShardID, halt schema.HaltID, leap uint64, at schema.Micros) []byte {
+	rec := stored{Record: schema.Record{
+		Key: schema.HaltRequest(schema.Halt, shard, halt).Key, Outcome: schema.Accepted, DecidedAt: at, Leap: leap, Cause: schema.Cause{AskedBy: OpenedBy},
 	}}
-	batch := wire.Bytes(appendBatchHeader(nil, at), appendStored(AppendKey(nil, &rec.Key), &rec, at))
+	batch := wire.Bytes(appendBatchHeader(nil, at), appendStored(schema.AppendKey(nil, &rec.Key), &rec, at))
 	raiseBatchVersion(batch, &rec)
 	return batch
 }
@@ -118,7 +104,7 @@ func LeapFrom(random uint64) uint64 { return minLeap + random%(maxLeap-minLeap) 
 //
 //	in-force = count (id asked-by since)*
 
-func appendInForce(b []byte, inForce []HaltInForce) []byte {
+func appendInForce(b []byte, inForce []schema.HaltInForce) []byte {
 	b = wire.Uint(b, len(inForce))
 	for _, halt := range inForce {
 		b = wire.Uint(wire.Bytes(wire.Bytes(b, halt.ID), halt.AskedBy), halt.Since)
@@ -126,9 +112,9 @@ func appendInForce(b []byte, inForce []HaltInForce) []byte {
 	return b
 }
 
-func readInForce(r *wire.Reader) (inForce []HaltInForce) {
+func readInForce(r *wire.Reader) (inForce []schema.HaltInForce) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		inForce = append(inForce, HaltInForce{ID: HaltID(strings.Clone(r.String())), AskedBy: strings.Clone(r.String()), Since: Micros(r.Uint())})
+		inForce = append(inForce, schema.HaltInForce{ID: schema.HaltID(strings.Clone(r.String())), AskedBy: strings.Clone(r.String()), Since: schema.Micros(r.Uint())})
 	}
 	return inForce
 }

@@ -9,13 +9,14 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-func halting(op ledger.Op, id ledger.HaltID) ledger.Request {
-	return ledger.HaltRequest(op, ledgertest.Shard, id)
+func halting(op schema.Op, id schema.HaltID) schema.Request {
+	return schema.HaltRequest(op, ledgertest.Shard, id)
 }
 
-func wantHead(t *testing.T, r *replica, market string, status ledger.Status, version uint64) {
+func wantHead(t *testing.T, r *replica, market string, status schema.Status, version uint64) {
 	t.Helper()
 	if got, _ := r.Head(market); got.Status != status || got.Version != version {
 		t.Errorf("%s is %+v, want status %d and version %d", market, got, status, version)
@@ -24,7 +25,7 @@ func wantHead(t *testing.T, r *replica, market string, status ledger.Status, ver
 
 func TestEachShardKeepsItsOwnHalts(t *testing.T) {
 	for _, shard := range topology.Shards(24) {
-		req := ledger.HaltRequest(ledger.Halt, shard, "h")
+		req := schema.HaltRequest(schema.Halt, shard, "h")
 		if got, _ := topology.ShardOf(req.Market, 24); got != shard || req.ValidateFromNode() != nil || req.Validate() == nil {
 			t.Errorf("the halt of %v goes to %v, or is not for nodes alone", shard, got)
 		}
@@ -32,13 +33,13 @@ func TestEachShardKeepsItsOwnHalts(t *testing.T) {
 }
 
 func TestAHaltSparesTheRegistry(t *testing.T) {
-	notes := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}}
+	notes := schema.Request{Op: schema.Create, Key: schema.Key{Market: schema.NotesMarket}, Rules: schema.Rules{Selections: 1}}
 	r := newReplica()
 	if err := r.apply(seal(newReplica().BeginDraft(2), create, notes), ledger.Opening(ledgertest.Shard, "new", 1000, 1)); err != nil {
 		t.Fatal(err)
 	}
-	wantHead(t, r, final, ledger.Suspended, 1002)
-	wantHead(t, r, ledger.NotesMarket, ledger.Open, 1)
+	wantHead(t, r, final, schema.Suspended, 1002)
+	wantHead(t, r, schema.NotesMarket, schema.Open, 1)
 }
 
 // Every replica makes an Opening for itself, whatever its release.
@@ -62,12 +63,12 @@ func TestHaltsInForceAreBounded(t *testing.T) {
 		if !d.MayHalt() {
 			t.Fatalf("there is no room after %d", n)
 		}
-		seal(d, halting(ledger.Halt, ledger.HaltID(fmt.Sprint(n))))
+		seal(d, halting(schema.Halt, schema.HaltID(fmt.Sprint(n))))
 	}
 	if d.MayHalt() {
 		t.Error("there is room for one too many")
 	}
-	if seal(d, halting(ledger.Resume, "3")); !d.MayHalt() || d.MayResume("3") {
+	if seal(d, halting(schema.Resume, "3")); !d.MayHalt() || d.MayResume("3") {
 		t.Error("a resume made no room")
 	}
 }
@@ -76,7 +77,7 @@ func TestHaltsInForceAreBounded(t *testing.T) {
 func TestAQueryThatAHaltOvertakesIsMadeAgain(t *testing.T) {
 	r, d := newReplica(), newReplica().BeginDraft(2)
 	query := r.Query(final, 0, 0)
-	err := r.apply(seal(d, resolve("early"), halting(ledger.Halt, "h"), create))
+	err := r.apply(seal(d, resolve("early"), halting(schema.Halt, "h"), create))
 	for i := range 100 { // Enough for a checkpoint.
 		err = errors.Join(err, r.apply(seal(d, resolve(fmt.Sprint(i)))))
 	}
@@ -96,10 +97,10 @@ func TestALogFromBeforeHaltsKeepsItsVersionsAndItsBlanketSuspension(t *testing.T
 		}
 	}
 	d := r.BeginDraft(2)
-	if err := r.apply(seal(d, halting(ledger.Halt, "h"), halting(ledger.Resume, "h"))); err != nil {
+	if err := r.apply(seal(d, halting(schema.Halt, "h"), halting(schema.Resume, "h"))); err != nil {
 		t.Fatal(err)
 	}
-	if list := r.List("", 9); len(list) != 1 || !list[0].Blanket || list[0].Status != ledger.Suspended || list[0].Version != 1003 {
+	if list := r.List("", 9); len(list) != 1 || !list[0].Blanket || list[0].Status != schema.Suspended || list[0].Version != 1003 {
 		t.Errorf("got %+v", list)
 	}
 }

@@ -1,11 +1,5 @@
 package ledger
 
-import (
-	"strings"
-
-	"github.com/kestrel-odds/homeward/internal/base/topology"
-)
-
 // Reconciling can rebuild only what has a second half in some log. A lost withdrawal or self-exclusion has none, and
 // nothing that is left shows whether there was one. So a shard that has reconciled puts its funds on hold: it rejects funded
 // bets as a halt does, and decides no withdrawal but a Resent one, until the operator says that all which was lost has been sent again.
@@ -16,16 +10,5 @@ import (
 // settlesAndHolds is the serial in the settlement that ends reconciling, from protocol 13 on.
 const settlesAndHolds = settlesAll - 1
 
-const resumesFundsPrefix = "funds."
-
 // OnHold reports whether the shard waits for a ResumeFunds, as applied.
 func (f *Funds) OnHold() bool { return f.onHold }
-
-// ResumeFundsRequest ends one shard's hold. Each generation has its own key, so an owner must not decide it before the hold has begun.
-func ResumeFundsRequest(shard topology.ShardID, generation topology.Generation) Request {
-	return HaltRequest(ResumeFunds, shard, HaltID(resumesFundsPrefix+generation.String()))
-}
-
-func (k *Key) resumesFunds() bool {
-	return k.Tagged == KindHalt && strings.HasPrefix(k.RequestID, resumesFundsPrefix)
-}

@@ -1,6 +1,10 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
 
 func TestACheckpointKeepsTheHoldAndAnEscrowsDebt(t *testing.T) {
 	for _, onHold := range []bool{false, true} {
@@ -10,7 +14,7 @@ func TestACheckpointKeepsTheHoldAndAnEscrowsDebt(t *testing.T) {
 			t.Errorf("a hold of %v came back as %v, with %v", onHold, loaded.OnHold(), err)
 		}
 	}
-	inDebt := market{status: Closed, drawn: true, funded: -1, position: 3, first: 1}
+	inDebt := market{status: schema.Closed, drawn: true, funded: -1, position: 3, first: 1}
 	if got, err := decodeRow(encodeRow(&inDebt)); err != nil || got != inDebt || !got.resident() {
 		t.Errorf("got %+v and %v", got, err)
 	}

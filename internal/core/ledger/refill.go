@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"errors"
+
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // A refill is the part of a search that completes its market's filter, so that the next new keys need no search.
@@ -18,10 +20,10 @@ const (
 
 // dueRefill counts a search, and reports whether it should complete the market's filter. A live market's is
 // completed at once. A closed one may get a single payout or a million, so its searches must first have cost as much.
-func (b *book) dueRefill(req *Request) bool {
+func (b *book) dueRefill(req *schema.Request) bool {
 	var first uint64
 	if !b.applied.resident() {
-		if req.Op != Release && req.Op != PayOut {
+		if req.Op != schema.Release && req.Op != schema.PayOut {
 			return false
 		}
 		first = b.keys.missingKeys / keysWorthASearch
@@ -43,7 +45,7 @@ func (s *Search) loadFilter(within Span) error {
 	h := s.ledger.hasher
 	err = s.scanUnlinked(within, maxRefillBlocks, func(_ uint64, rec *stored) {
 		f.add(h.tagOf(&rec.Key), within, &s.budget)
-		if remainder := remainderOf(&rec.Key, rec.BetRequestID); rec.statesRemainder() {
+		if remainder := remainderOf(&rec.Key, rec.BetRequestID); rec.StatesRemainder() {
 			f.add(h.tag(s.hash, h.hashTally(&remainder)), within, &s.budget)
 		}
 	})

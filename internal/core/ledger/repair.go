@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // A salvage, or a restore from a store, cuts each shard's log at a place of its own. So some transfers are left with
@@ -31,7 +32,7 @@ func (f *Funds) OpenedSerial() uint64 { return f.openedSerial }
 
 // HasClosedDebitsFor reports whether any debit has ever been closed by a record of a shard's.
 func (f *Funds) HasClosedDebitsFor(shard topology.ShardID) bool {
-	return f.transfers.closedUpTo[shard] != Stamp{}
+	return f.transfers.closedUpTo[shard] != schema.Stamp{}
 }
 
 // BeganSinceOpening reports whether a market is known to have no record from before that entry.
@@ -49,25 +50,9 @@ func (f *Funds) beginGeneration(entry uint64) {
 const settlesAll = math.MaxUint64
 
 // EndReconciling is for an owner that has seen its flows agree with every shard's. It begins the hold, and is safe to repeat.
-func (d *Draft) EndReconciling(now Micros) { d.writeSettlement(settlesAndHolds, Stamp{}, now) }
-
-// CompareRequest asks a shard's owner for its Standing with another.
-func CompareRequest(from, to topology.ShardID) Request {
-	return Request{Op: Compare, Key: Key{Market: HaltsMarket(to)}, Heard: Verdict{Stamp: Stamp{Shard: from}}}
+func (d *Draft) EndReconciling(now schema.Micros) {
+	d.writeSettlement(settlesAndHolds, schema.Stamp{}, now)
 }
-
-// Standing is a shard's answer to another's Compare.
-type Standing struct {
-	Flows Flows // With the shard that asked.
-	// HasStakes means that its markets have all the bets that they will ever get back, and so can judge a release or a payout.
-	// It is also set if they need those first, to have room for more stakes.
-	HasStakes bool
-	// Reconciled means that it has seen every pair of flows agree. They may differ again, by new transfers.
-	Reconciled bool
-}
-
-// Undoes reports whether an entry takes back a debit or a credit.
-func (k *Key) Undoes() bool { return k.Tagged == KindRefund || k.IsReversal() }
 
 // Undone sums up the halves of one account's that reconciling has ever taken back, because their markets could not rebuild them.
 // Each sum stops at the largest int64.
@@ -77,7 +62,7 @@ type Undone struct{ Refunded, Reversed int64 }
 type Undoings map[string]Undone
 
 // Add takes in any record.
-func (us *Undoings) Add(rec *Record) {
+func (us *Undoings) Add(rec *schema.Record) {
 	if !rec.Rebuilt || !rec.Undoes() {
 		return
 	}
@@ -98,39 +83,17 @@ func (us *Undoings) Set(account string, u Undone) {
 	(*us)[strings.Clone(account)] = u
 }
 
-var undoneBy = [lastKind + 1]Kind{KindDebit: KindRefund, KindReleaseCredit: KindReleaseReversal, KindPayoutCredit: KindPayoutReversal}
-
-// Offer returns the request that gives a transfer its other half, from a half that stands or from any record of its market.
-func (r *Record) Offer(at Stamp) Request {
-	req := Request{
-		Key: r.Mirror(), Rebuilt: true, Heard: r.Verdict(at),
-		Bet: r.Bet, Ref: r.Ref, MarketVersion: r.MarketVersion, NotAfter: r.NotAfter,
-		Amount: r.Amount + r.Liability, BetRequestID: r.BetRequestID, ReleaseTerms: r.ReleaseTerms, AllLeft: r.AllLeft,
-	}
-	switch req.Kind() {
-	case KindBet:
-		req.Op = Place
-	case KindRelease:
-		req.Op = Release
-	case KindPayout:
-		req.Op = PayOut
-	default:
-		req.Op = Agree
-	}
-	return req
-}
-
 // Agree takes a statement one entry towards its market's record. newest is what a Search has just concluded, or a zero
 // record. An entry for another amount is only undone, and the next offer does the rest. It asks allowed only if it would write.
 //
 // Halves come back in any order, so a balance can stray far beyond all the money there is. Agree leaves
 // an entry that would overflow it to a later offer, and then reports that the account is full.
-func (d *Draft) Agree(req *Request, newest *Record, now Micros, allowed func() bool) (full bool) {
-	undoing := req.As(undoneBy[req.Tagged])
+func (d *Draft) Agree(req *schema.Request, newest *schema.Record, now schema.Micros, allowed func() bool) (full bool) {
+	undoing := req.As(schema.UndoneBy[req.Tagged])
 	if d.Has(&req.Key) || d.Has(&undoing) || d.ledger.Funds.IsOpen(&req.Key) { // An open debit is the sweep's to close.
 		return false
 	}
-	stands, wanted := newest.Tagged == req.Tagged && newest.Outcome == Accepted, req.Heard.Outcome == Accepted
+	stands, wanted := newest.Tagged == req.Tagged && newest.Outcome == schema.Accepted, req.Heard.Outcome == schema.Accepted
 	if stands == wanted && (!stands || newest.Amount == req.Amount) || !allowed() {
 		return false
 	}
@@ -138,11 +101,11 @@ func (d *Draft) Agree(req *Request, newest *Record, now Micros, allowed func() b
 	rec := stored{Record: a.next(undoing, newest.Amount, now)}
 	if !stands {
 		rec.Record = a.next(req.Key, req.Amount, now)
-		rec.takeTerms(req)
+		rec.TakeTerms(req)
 	}
 	rec.Rebuilt = true
 	toward := -a.balance
-	if rec.Tagged == KindRefund || rec.IsCredit() {
+	if rec.Tagged == schema.KindRefund || rec.IsCredit() {
 		toward = a.balance
 	}
 	if !fits(max(toward, 0), rec.Amount, math.MaxInt64) {
@@ -154,40 +117,40 @@ func (d *Draft) Agree(req *Request, newest *Record, now Micros, allowed func() b
 
 // mayHaveBeenAccepted reports whether a loss may have taken the acceptance of an open debit's bet, which is now aborted.
 // Its refund is then Rebuilt, so that the books name it.
-func (f *Funds) mayHaveBeenAccepted(debit *Transfer, heard Verdict) bool {
-	return f.reconciling && debit.Serial <= f.openedSerial && heard.Outcome == Aborted
+func (f *Funds) mayHaveBeenAccepted(debit *Transfer, heard schema.Verdict) bool {
+	return f.reconciling && debit.Serial <= f.openedSerial && heard.Outcome == schema.Aborted
 }
 
 // covers reports whether an escrow can pay for a release or a payout. A Rebuilt one has been credited
 // already, so it stands even if the stakes that paid for it were lost from both logs.
-func covers(escrow, amount int64, req *Request) bool {
+func covers(escrow, amount int64, req *schema.Request) bool {
 	return amount <= escrow || req.Rebuilt && fits(max(-escrow, 0), amount, math.MaxInt64)
 }
 
 // NeedsAnotherRepair reports whether a Rebuilt request would now be rejected for want of its bet, or of room in its market's escrow.
 // The caller has just seen that its key is Absent.
-func (d *Draft) NeedsAnotherRepair(req *Request) bool {
+func (d *Draft) NeedsAnotherRepair(req *schema.Request) bool {
 	b := d.book(req.Market)
 	m := d.market(b)
-	if req.Op == Place {
+	if req.Op == schema.Place {
 		liability, _ := req.Bet.Liability()
 		return m.live() && !fits(m.staked(), liability, escrowCeiling(liability))
 	}
 	g, _ := d.grounds(b, req)
-	lacksBet := req.Op == Release && g.bet.outcome == 0
+	lacksBet := req.Op == schema.Release && g.bet.outcome == 0
 	return lacksBet || !covers(*m.escrowFor(req.Account), req.Amount, req)
 }
 
 // readEscrow reads one that may be in debt. A decoder from before protocol 13 refuses those.
 func readEscrow(r *wire.Reader) int64 { return int64(r.Uint()) }
 
-func appendStanding(b []byte, s *Standing) []byte {
-	return wire.Bool(wire.Bool(s.Flows.append(b), s.HasStakes), s.Reconciled)
+func appendStanding(b []byte, s *schema.Standing) []byte {
+	return wire.Bool(wire.Bool(s.Flows.Append(b), s.HasStakes), s.Reconciled)
 }
 
-func readStanding(r *wire.Reader) *Standing {
-	s := new(Standing)
-	s.Flows.read(r)
+func readStanding(r *wire.Reader) *schema.Standing {
+	s := new(schema.Standing)
+	s.Flows.Read(r)
 	s.HasStakes, s.Reconciled = r.Bool(), r.Bool()
 	return s
 }

@@ -1,73 +1,15 @@
 package ledger
 
-import "github.com/kestrel-odds/homeward/internal/base/topology"
-
-// Verdict is what one shard tells another of a key: its released record's outcome, if it
-// has one, and a stamp up to which that is so.
-type Verdict struct {
-	Outcome Outcome
-	Reason  Reason
-	Stamp   Stamp
-}
-
-// Verdict returns what to tell another shard of a record that is applied up to a stamp.
-func (r *Record) Verdict(at Stamp) Verdict { return Verdict{r.Outcome, r.Reason, at} }
-
-// Verdict returns what a payout must hear of its account. Accounts never close, so any
-// replica may say that one is opened. Only the owner knows that one is not.
-func (v *View) Verdict(at Stamp) Verdict {
-	if v.Opened {
-		return Verdict{Outcome: Accepted, Stamp: at}
-	}
-	return Verdict{Rejected, UnknownAccount, at}
-}
-
-// NeedsDebit reports whether this is a funded bet whose account has yet to be asked for the money.
-func (r *Request) NeedsDebit() bool {
-	return r.Op == Place && r.Heard.Outcome == 0 && Funded(r.Account)
-}
-
-// NeedsAccount reports whether this is a payout that has yet to hear whether its funded account exists.
-func (r *Request) NeedsAccount() bool {
-	return r.Op == PayOut && r.Heard.Outcome == 0 && Funded(r.Account)
-}
-
-// Debited reports whether this is a funded bet whose account has answered, whether or not it could pay.
-func (r *Request) Debited() bool { return r.Op == Place && r.Heard.Outcome != 0 }
-
-// Spends reports whether the request takes money from a funded account's balance.
-func (r *Request) Spends() bool { return r.Op == Withdraw || r.Op == Debit }
-
-// Sum returns the money that an entry on a statement asks to move.
-func (r *Request) Sum() int64 {
-	if r.Op == Debit {
-		liability, _ := r.Bet.Liability()
-		return liability
-	}
-	return r.Amount
-}
-
-// DebitRequest returns the Debit for a bet of which its market has no record up to a stamp.
-func (r *Request) DebitRequest(absentUpTo Stamp) Request {
-	debit := *r
-	debit.Op, debit.Tagged, debit.Heard = Debit, KindDebit, Verdict{Stamp: absentUpTo}
-	return debit
-}
-
-// PaidBy gives a bet its debit's verdict, and its debit's terms too. Otherwise a retry with a larger stake, or a
-// later deadline, could ride on the first debit. It reports whether the terms that it replaced were in conflict.
-func (r *Request) PaidBy(debit *Record, at Stamp) (otherTerms bool) {
-	otherTerms = r.Bet != debit.Bet || r.Ref != debit.Ref
-	r.Bet, r.Ref, r.MarketVersion, r.NotAfter = debit.Bet, debit.Ref, debit.MarketVersion, debit.NotAfter
-	r.Heard = debit.Verdict(at)
-	return otherTerms
-}
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
 
 // CreditRequest returns the Credit for a release or a payout in a shard's log.
-func (t *Transfer) CreditRequest(from topology.ShardID) Request {
-	return Request{
-		Op: Credit, Key: t.Mirror(), Amount: t.Amount,
+func (t *Transfer) CreditRequest(from topology.ShardID) schema.Request {
+	return schema.Request{
+		Op: schema.Credit, Key: t.Mirror(), Amount: t.Amount,
 		BetRequestID: t.BetRequestID, ReleaseTerms: t.ReleaseTerms, AllLeft: t.AllLeft,
-		Heard: t.Verdict(Stamp{Shard: from, Epoch: t.Epoch, Serial: t.Serial}),
+		Heard: t.Verdict(schema.Stamp{Shard: from, Epoch: t.Epoch, Serial: t.Serial}),
 	}
 }

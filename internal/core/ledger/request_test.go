@@ -10,10 +10,11 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestValidateNamesTheProblem(t *testing.T) {
-	type request = ledger.Request
+	type request = schema.Request
 	for _, c := range []struct {
 		want  string // Empty if the request is valid.
 		req   request
@@ -27,40 +28,40 @@ func TestValidateNamesTheProblem(t *testing.T) {
 		{"account", place("a", 1), func(r *request) { r.Account = "" }},
 		{"account", resolve("a"), func(r *request) { r.Account = "" }},
 		{"marketVersion", reopen("a", 1), func(r *request) { r.MarketVersion = 0 }},
-		{"", setStatus("a", ledger.Suspended), func(r *request) { r.MarketVersion = 0 }},
-		{"account", setStatus("a", ledger.Open), func(r *request) { r.Account = "ana" }},
+		{"", setStatus("a", schema.Suspended), func(r *request) { r.MarketVersion = 0 }},
+		{"account", setStatus("a", schema.Open), func(r *request) { r.Account = "ana" }},
 		{"requestId", place("a", 1), func(r *request) { r.RequestID = strings.Repeat("z", 65) }},
 		{"requestId", place("a", 1), func(r *request) { r.RequestID = "a\x00" }},
-		{"requestId", setStatus("a", ledger.Open), func(r *request) { r.RequestID = "" }},
+		{"requestId", setStatus("a", schema.Open), func(r *request) { r.RequestID = "" }},
 		{"requestId", create, func(r *request) { r.RequestID = "a" }},
 		{"selection", place("a", 1), func(r *request) { r.Bet.Selection = 0 }},
 		{"side", place("a", 1), func(r *request) { r.Bet.Side = 3 }},
 		{"price", place("a", 1), func(r *request) { r.Bet.Price = 100 }},
 		{"price", place("a", 1), func(r *request) { r.Bet.Price = 100_001 }},
 		{"stake", place("a", 1), func(r *request) { r.Bet.Stake = 0 }},
-		{"liability", place("a", math.MaxInt64), func(r *request) { r.Bet.Side = ledger.Lay }},
-		{"status", setStatus("a", ledger.Open), func(r *request) { r.Status = 0 }},
+		{"liability", place("a", math.MaxInt64), func(r *request) { r.Bet.Side = schema.Lay }},
+		{"status", setStatus("a", schema.Open), func(r *request) { r.Status = 0 }},
 		{"selections", create, func(r *request) { r.Rules.Selections = 0 }},
 		{"negative", create, func(r *request) { r.Rules.MaxLiability = -1 }},
 		{"minimum", create, func(r *request) { r.Rules.MinStake, r.Rules.MaxStake = 2, 1 }},
-		{"limit", create, func(r *request) { r.Op, r.Limit = ledger.Read, 1001 }},
+		{"limit", create, func(r *request) { r.Op, r.Limit = schema.Read, 1001 }},
 		{"", place("order:7.1", 1), func(r *request) { r.Market, r.Ref = "north.cup.final", "slip:1.a" }},
 		{"account", place("a", 1), func(r *request) { r.Account = "west.ana" }},
 		{"ref", place("a", 1), func(r *request) { r.Ref = "a/b" }},
-		{"status", create, func(r *request) { r.Status = ledger.Closed }},
+		{"status", create, func(r *request) { r.Status = schema.Closed }},
 		{"betRequestId", cancel("c", ""), func(*request) {}},
 		{"kind", cancel("c", "a"), func(r *request) { r.Tagged = 0 }},
-		{"kind", resolve("a"), func(r *request) { r.Tagged = ledger.KindBet }},
-		{"", resolve("a"), func(r *request) { r.Tagged = ledger.KindPayout }},
+		{"kind", resolve("a"), func(r *request) { r.Tagged = schema.KindBet }},
+		{"", resolve("a"), func(r *request) { r.Tagged = schema.KindPayout }},
 		{"requestId", resolve(""), func(r *request) { r.Account, r.OfChange = "", true }},
 		{"cause", release("r", "a", 1), func(r *request) { r.ReleaseCause = 0 }},
-		{"void", void("r", "a"), func(r *request) { r.ReleaseCause = ledger.Lapsed }},
+		{"void", void("r", "a"), func(r *request) { r.ReleaseCause = schema.Lapsed }},
 		{"negative", release("r", "a", -1), func(*request) {}},
 		{"amount", payout("p", 0), func(*request) {}},
 		{"marketVersion", remove("x", 0, 1), func(*request) {}},
 		{"removedSelections", remove("x", 1, 0), func(*request) {}},
-		{"nothing", amend("x", 1, 0, ledger.Rules{}), func(*request) {}},
-		{"taken away", amend("x", 1, ledger.RuleMaxLiability, ledger.Rules{}), func(*request) {}},
+		{"nothing", amend("x", 1, 0, schema.Rules{}), func(*request) {}},
+		{"taken away", amend("x", 1, schema.RuleMaxLiability, schema.Rules{}), func(*request) {}},
 		{"kind", create, func(r *request) { r.Op = 0 }},
 	} {
 		c.spoil(&c.req)
@@ -78,12 +79,12 @@ func TestConflicts(t *testing.T) {
 	otherRules, otherConditions := create, place("a", 60)
 	otherRules.Rules.MinStake = 1
 	otherConditions.MarketVersion, otherConditions.NotAfter = 9, 9
-	otherVersion := setStatus("d", ledger.Closed)
+	otherVersion := setStatus("d", schema.Closed)
 	otherVersion.MarketVersion = 1
 	otherToken := create
 	otherToken.AskedBy = "desk"
-	for want, requests := range map[bool][]ledger.Request{
-		false: {create, otherToken, place("a", 60), otherConditions, resolve("a"), place("c", 5), setStatus("d", ledger.Closed), reopen("e", 7)},
+	for want, requests := range map[bool][]schema.Request{
+		false: {create, otherToken, place("a", 60), otherConditions, resolve("a"), place("c", 5), setStatus("d", schema.Closed), reopen("e", 7)},
 		true:  {otherRules, place("a", 61), place("b", 1), reopen("d", 1), reopen("e", 2), otherVersion},
 	} {
 		for _, req := range requests {
@@ -100,8 +101,8 @@ func TestTheTermsOfTheLaterKinds(t *testing.T) {
 		t.Fatal(err)
 	}
 	bet, lapsed := place("a", 60), release("a", "a", 10)
-	bet.Ref, lapsed.ReleaseCause = "slip:7", ledger.Lapsed
-	for want, requests := range map[bool][]ledger.Request{
+	bet.Ref, lapsed.ReleaseCause = "slip:7", schema.Lapsed
+	for want, requests := range map[bool][]schema.Request{
 		false: {bet, cancel("a", "a"), release("a", "a", 10), release("r", "a", 51), void("v", "a"), payout("a", 5), remove("x", 2, 2, 3), remove("y", 1, 1)},
 		true: {
 			create, place("a", 60), cancel("a", "b"), lapsed, release("a", "a", 0), release("v", "a", 0), payout("a", 6),
@@ -123,10 +124,10 @@ func FuzzLiability(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, stake int64, price uint32) {
-		if stake <= 0 || price < ledger.MinPrice || price > ledger.MaxPrice {
+		if stake <= 0 || price < schema.MinPrice || price > schema.MaxPrice {
 			return
 		}
-		bet := ledger.Bet{Side: ledger.Lay, Price: price, Stake: stake}
+		bet := schema.Bet{Side: schema.Lay, Price: price, Stake: stake}
 		want := ledgertest.Liability(bet)
 		if got, ok := bet.Liability(); ok != want.IsInt64() || (ok && got != want.Int64()) {
 			t.Fatalf("%+v: got %d, %t; want %v", bet, got, ok, want)
@@ -158,16 +159,16 @@ func fuzzMessage[T any](f *testing.F, write func([]byte, *T) []byte, read func(*
 }
 
 func FuzzRequest(f *testing.F) {
-	seeds := []ledger.Request{
-		{Op: ledger.Get, Key: place("a", 1).Key, Local: true},
-		{Op: ledger.Read, Key: create.Key, After: 5, Limit: 1000, Local: true},
-		{Op: ledger.List, Key: create.Key, From: "north.a", Limit: ledger.MaxList},
-		blanket("s"), debit("a", 1, 2), cashier(ledger.Deposit, "d", 1), setAccount("s", ledger.Excluded, 2),
+	seeds := []schema.Request{
+		{Op: schema.Get, Key: place("a", 1).Key, Local: true},
+		{Op: schema.Read, Key: create.Key, After: 5, Limit: 1000, Local: true},
+		{Op: schema.List, Key: create.Key, From: "north.a", Limit: schema.MaxList},
+		blanket("s"), debit("a", 1, 2), cashier(schema.Deposit, "d", 1), setAccount("s", schema.Excluded, 2),
 	}
 	for r := rand.New(rand.NewPCG(1, 1)); len(seeds) < 100; {
-		seeds = append(seeds, ledgertest.RandomRequest(r, 1000), ledgertest.Sequel(r, []ledger.Key{place("a", 1).Key}))
+		seeds = append(seeds, ledgertest.RandomRequest(r, 1000), ledgertest.Sequel(r, []schema.Key{place("a", 1).Key}))
 	}
-	fuzzMessage(f, ledger.AppendRequest, ledger.ReadRequest, seeds)
+	fuzzMessage(f, schema.AppendRequest, schema.ReadRequest, seeds)
 }
 
 func FuzzView(f *testing.F) {
@@ -177,6 +178,6 @@ func FuzzView(f *testing.F) {
 	}
 	view, _ := r.Read(final, 0, 20)
 	view.Records[0].AskedBy = "desk"
-	list := ledger.View{Markets: []ledger.Listed{{ID: final, Status: ledger.Suspended, Blanket: true, Version: 2, Rules: create.Rules}}}
-	fuzzMessage(f, ledger.AppendView, ledger.ReadView, []ledger.View{{}, view, list, {Status: ledger.Excluded, Balance: 1, Held: 2, Debt: 3, Opened: true}})
+	list := schema.View{Markets: []schema.Listed{{ID: final, Status: schema.Suspended, Blanket: true, Version: 2, Rules: create.Rules}}}
+	fuzzMessage(f, ledger.AppendView, ledger.ReadView, []schema.View{{}, view, list, {Status: schema.Excluded, Balance: 1, Held: 2, Debt: 3, Opened: true}})
 }

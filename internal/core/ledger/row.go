@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // This file encodes a market, for rows and for states. checkpoint.go has the format.
@@ -26,21 +27,21 @@ const (
 )
 
 func appendMarket(b []byte, m *market) []byte {
-	status := uint64(uint8(m.status) | flag(m.blanket, blanketBit) | flag(m.raised != 0, raisedBit) |
-		flag(m.rules.Removed != "", removedBit) | flag(m.drawn, drawnBit) | flag(m.voided, voidedBit) | flag(m.funded != 0, fundedBit))
+	status := uint64(uint8(m.status) | wire.Flag(m.blanket, blanketBit) | wire.Flag(m.raised != 0, raisedBit) |
+		wire.Flag(m.rules.Removed != "", removedBit) | wire.Flag(m.drawn, drawnBit) | wire.Flag(m.voided, voidedBit) | wire.Flag(m.funded != 0, fundedBit))
 	if m.stops != "" {
 		status |= stopsBit
 	}
 	if m.doubtful {
 		status |= doubtfulBit
 	}
-	b = wire.Uint(wire.Uint(wire.Uint(appendRules(b, m.rules), status), m.version), m.escrow)
+	b = wire.Uint(wire.Uint(wire.Uint(schema.AppendRules(b, m.rules), status), m.version), m.escrow)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.position), m.entry), m.time), m.first)
 	if m.raised != 0 {
 		b = wire.Uint(b, m.raised)
 	}
 	if m.rules.Removed != "" {
-		b = appendSelections(b, m.rules.Removed)
+		b = schema.AppendSelections(b, m.rules.Removed)
 	}
 	if m.drawn {
 		b = wire.Uint(b, m.paidOut)
@@ -55,20 +56,20 @@ func appendMarket(b []byte, m *market) []byte {
 }
 
 func readMarket(r *wire.Reader) (m market) {
-	m.rules = readRules(r)
+	m.rules = schema.ReadRules(r)
 	status := r.UintUpTo(knownBits)
-	m.status = Status(status & statusMask)
+	m.status = schema.Status(status & statusMask)
 	m.blanket, m.voided, m.doubtful = status&blanketBit != 0, status&voidedBit != 0, status&doubtfulBit != 0
-	m.version, m.escrow = r.Uint(), readAmount(r)
-	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), Micros(r.Uint()), r.Uint()
+	m.version, m.escrow = r.Uint(), schema.ReadAmount(r)
+	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), schema.Micros(r.Uint()), r.Uint()
 	if status&raisedBit != 0 {
 		m.raised = r.Uint()
 	}
 	if status&removedBit != 0 {
-		m.rules.Removed = readSelections(r)
+		m.rules.Removed = schema.ReadSelections(r)
 	}
 	if m.drawn = status&drawnBit != 0; m.drawn {
-		m.paidOut = readAmount(r)
+		m.paidOut = schema.ReadAmount(r)
 	}
 	if status&fundedBit != 0 {
 		m.funded = readEscrow(r)

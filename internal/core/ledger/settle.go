@@ -1,6 +1,10 @@
 package ledger
 
-import "math"
+import (
+	"math"
+
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
 
 // This file has the rules for what follows a bet: cancels, releases and payouts.
 //
@@ -8,24 +12,17 @@ import "math"
 // states what it leaves there, and a replica applies it without reading the market back. They are never
 // decided during a halt: after a salvage, the history that was lost may have paid the same money already.
 
-// draws reports whether the record takes money from the escrow.
-func (r *Record) draws() bool {
-	return (r.Tagged == KindRelease || r.Tagged == KindPayout) && r.Outcome == Accepted
-}
-
-func (r *Record) statesRemainder() bool { return r.Tagged == KindRelease && r.Outcome == Accepted }
-
-func (m *market) rejectCancel(bet standing) Reason {
+func (m *market) rejectCancel(bet standing) schema.Reason {
 	switch {
-	case bet.outcome != Accepted:
-		return UnknownBet
-	case m.status == Closed:
-		return MarketClosed
+	case bet.outcome != schema.Accepted:
+		return schema.UnknownBet
+	case m.status == schema.Closed:
+		return schema.MarketClosed
 	}
 	return 0
 }
 
-func (m *market) decideRelease(req *Request, g grounds, rec *stored) {
+func (m *market) decideRelease(req *schema.Request, g grounds, rec *stored) {
 	rec.BetRequestID, rec.ReleaseTerms = req.BetRequestID, req.ReleaseTerms
 	rec.Amount, rec.AllLeft, rec.Remaining = req.Amount, req.Amount == 0 || req.AllLeft, g.bet.remaining
 	amount, escrow := req.Amount, *m.escrowFor(req.Account)
@@ -33,34 +30,34 @@ func (m *market) decideRelease(req *Request, g grounds, rec *stored) {
 		amount = g.bet.remaining
 	}
 	switch {
-	case g.bet.outcome != Accepted:
-		rec.Reason = UnknownBet
+	case g.bet.outcome != schema.Accepted:
+		rec.Reason = schema.UnknownBet
 	case req.WholeMarket && m.paidOut > 0:
-		rec.Reason = MarketPaidOut
+		rec.Reason = schema.MarketPaidOut
 	case amount == 0 || amount > g.bet.remaining:
-		rec.Reason = OverRelease
+		rec.Reason = schema.OverRelease
 	case !covers(escrow, amount, req):
-		rec.Reason = InsufficientEscrow
+		rec.Reason = schema.InsufficientEscrow
 	default:
 		rec.Amount, rec.Remaining, rec.escrow = amount, g.bet.remaining-amount, escrow-amount
-		if m.needsTotal(Release) {
+		if m.needsTotal(schema.Release) {
 			rec.total, rec.statesTotal = g.total-amount, true
 		}
 	}
 }
 
-func (m *market) decidePayout(req *Request, rec *stored) {
+func (m *market) decidePayout(req *schema.Request, rec *stored) {
 	escrow := *m.escrowFor(req.Account)
 	switch rec.Amount, rec.Needs = req.Amount, req.Heard.Stamp; {
 	case m.status == 0:
-		rec.Reason = UnknownMarket
-	case req.Heard.Outcome == Rejected:
+		rec.Reason = schema.UnknownMarket
+	case req.Heard.Outcome == schema.Rejected:
 		rec.Reason = req.Heard.Reason
 	case !covers(escrow, req.Amount, req):
-		rec.Reason = InsufficientEscrow
+		rec.Reason = schema.InsufficientEscrow
 	case m.voided:
 		// The bets that are still to be released would find their money gone.
-		rec.Reason = MarketVoided
+		rec.Reason = schema.MarketVoided
 	default:
 		rec.escrow = escrow - req.Amount
 		rec.paidOut = m.paidOut + min(req.Amount, math.MaxInt64-m.paidOut)

@@ -9,52 +9,53 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-func later(op ledger.Op, id string) ledger.Request {
-	return ledger.Request{Op: op, Key: ledger.Key{Market: final, Account: "ana", RequestID: id, Tagged: op.Tag()}}
+func later(op schema.Op, id string) schema.Request {
+	return schema.Request{Op: op, Key: schema.Key{Market: final, Account: "ana", RequestID: id, Tagged: op.Tag()}}
 }
 
-func cancel(id, bet string) ledger.Request {
-	req := later(ledger.Cancel, id)
+func cancel(id, bet string) schema.Request {
+	req := later(schema.Cancel, id)
 	req.BetRequestID = bet
 	return req
 }
 
-func release(id, bet string, amount int64) ledger.Request {
-	req := later(ledger.Release, id)
-	req.BetRequestID, req.Amount, req.ReleaseCause = bet, amount, ledger.Void
+func release(id, bet string, amount int64) schema.Request {
+	req := later(schema.Release, id)
+	req.BetRequestID, req.Amount, req.ReleaseCause = bet, amount, schema.Void
 	return req
 }
 
-func void(id, bet string) ledger.Request {
+func void(id, bet string) schema.Request {
 	req := release(id, bet, 0)
 	req.WholeMarket = true
 	return req
 }
 
-func payout(id string, amount int64) ledger.Request {
-	req := later(ledger.PayOut, id)
+func payout(id string, amount int64) schema.Request {
+	req := later(schema.PayOut, id)
 	req.Amount = amount
 	return req
 }
 
-func amend(id string, version uint64, set ledger.RuleSet, to ledger.Rules) ledger.Request {
-	return ledger.Request{Op: ledger.Amend, Key: ledger.Key{Market: final, RequestID: id}, MarketVersion: version, Amends: set, Rules: to}
+func amend(id string, version uint64, set schema.RuleSet, to schema.Rules) schema.Request {
+	return schema.Request{Op: schema.Amend, Key: schema.Key{Market: final, RequestID: id}, MarketVersion: version, Amends: set, Rules: to}
 }
 
-func remove(id string, version uint64, selections ...uint32) ledger.Request {
-	return amend(id, version, ledger.RuleRemoved, ledger.Rules{Removed: ledger.SelectionsOf(selections...)})
+func remove(id string, version uint64, selections ...uint32) schema.Request {
+	return amend(id, version, schema.RuleRemoved, schema.Rules{Removed: schema.SelectionsOf(selections...)})
 }
 
 // laterKinds returns a batch with each shape of record that format 5 added.
 func laterKinds() []byte {
 	bet, suspended := place("a", 60), create
 	bet.Ref, bet.MarketVersion, bet.NotAfter = "slip:7", 2, 1_800_000_000_500_000
-	suspended.Status = ledger.Suspended
+	suspended.Status = schema.Suspended
 	return seal(newReplica().BeginDraft(2), suspended, reopen("o", 1), bet, cancel("a", "a"), cancel("c", "none"), release("a", "a", 10),
 		release("r", "a", 51), payout("a", 5), payout("p", 99), void("v", "a"), remove("x", 2, 3, 2),
-		ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: final, RequestID: "y"}, OfChange: true})
+		schema.Request{Op: schema.Resolve, Key: schema.Key{Market: final, RequestID: "y"}, OfChange: true})
 }
 
 func TestBatchFormat5IsFixed(t *testing.T) {
@@ -65,42 +66,42 @@ func TestBatchFormat5IsFixed(t *testing.T) {
 }
 
 func TestTheRulesOfABetsLaterLife(t *testing.T) {
-	bet, closing := place("a", 60), setStatus("end", ledger.Closed)
+	bet, closing := place("a", 60), setStatus("end", schema.Closed)
 	var tooMany []uint32
-	for n := range uint32(ledger.MaxRemoved) {
+	for n := range uint32(schema.MaxRemoved) {
 		tooMany = append(tooMany, 2+n)
 	}
 	for name, c := range map[string]struct {
-		requests []ledger.Request
-		want     ledger.Reason // Of the last. The others are accepted.
+		requests []schema.Request
+		want     schema.Reason // Of the last. The others are accepted.
 	}{
-		"a release makes room under the cap":  {[]ledger.Request{bet, release("r", "a", 20), place("b", 60)}, 0},
-		"but only so much":                    {[]ledger.Request{bet, release("r", "a", 19), place("b", 60)}, ledger.OverLiabilityCap},
-		"a cancel makes none":                 {[]ledger.Request{bet, cancel("c", "a"), place("b", 60)}, ledger.OverLiabilityCap},
-		"nor does a payout":                   {[]ledger.Request{bet, payout("p", 60), place("b", 60)}, ledger.OverLiabilityCap},
-		"a release of more than is left":      {[]ledger.Request{bet, place("b", 40), release("r", "a", 20), release("s", "a", 41)}, ledger.OverRelease},
-		"a release of all when none is left":  {[]ledger.Request{bet, release("r", "a", 0), release("s", "a", 0)}, ledger.OverRelease},
-		"a release after the close":           {[]ledger.Request{bet, closing, release("r", "a", 0)}, 0},
-		"a cancel after the close":            {[]ledger.Request{bet, closing, cancel("c", "a")}, ledger.MarketClosed},
-		"a release of what has been paid out": {[]ledger.Request{bet, payout("p", 1), release("r", "a", 0)}, ledger.InsufficientEscrow},
-		"one bet is voided after a payout":    {[]ledger.Request{bet, place("b", 9), payout("p", 1), release("r", "a", 0)}, 0},
-		"the market is not":                   {[]ledger.Request{bet, place("b", 9), payout("p", 1), void("r", "a")}, ledger.MarketPaidOut},
-		"a payout in the middle of a voiding": {[]ledger.Request{bet, place("b", 9), void("r", "a"), payout("p", 1)}, ledger.MarketVoided},
-		"removals add up":                     {[]ledger.Request{remove("x", 1, 1), remove("y", 2, 2), bet}, ledger.SelectionRemoved},
-		"an amendment that was overtaken":     {[]ledger.Request{remove("x", 1, 1), remove("y", 1, 2)}, ledger.VersionChanged},
-		"a removal of no selection":           {[]ledger.Request{remove("x", 1, 4)}, ledger.UnknownSelection},
+		"a release makes room under the cap":  {[]schema.Request{bet, release("r", "a", 20), place("b", 60)}, 0},
+		"but only so much":                    {[]schema.Request{bet, release("r", "a", 19), place("b", 60)}, schema.OverLiabilityCap},
+		"a cancel makes none":                 {[]schema.Request{bet, cancel("c", "a"), place("b", 60)}, schema.OverLiabilityCap},
+		"nor does a payout":                   {[]schema.Request{bet, payout("p", 60), place("b", 60)}, schema.OverLiabilityCap},
+		"a release of more than is left":      {[]schema.Request{bet, place("b", 40), release("r", "a", 20), release("s", "a", 41)}, schema.OverRelease},
+		"a release of all when none is left":  {[]schema.Request{bet, release("r", "a", 0), release("s", "a", 0)}, schema.OverRelease},
+		"a release after the close":           {[]schema.Request{bet, closing, release("r", "a", 0)}, 0},
+		"a cancel after the close":            {[]schema.Request{bet, closing, cancel("c", "a")}, schema.MarketClosed},
+		"a release of what has been paid out": {[]schema.Request{bet, payout("p", 1), release("r", "a", 0)}, schema.InsufficientEscrow},
+		"one bet is voided after a payout":    {[]schema.Request{bet, place("b", 9), payout("p", 1), release("r", "a", 0)}, 0},
+		"the market is not":                   {[]schema.Request{bet, place("b", 9), payout("p", 1), void("r", "a")}, schema.MarketPaidOut},
+		"a payout in the middle of a voiding": {[]schema.Request{bet, place("b", 9), void("r", "a"), payout("p", 1)}, schema.MarketVoided},
+		"removals add up":                     {[]schema.Request{remove("x", 1, 1), remove("y", 2, 2), bet}, schema.SelectionRemoved},
+		"an amendment that was overtaken":     {[]schema.Request{remove("x", 1, 1), remove("y", 1, 2)}, schema.VersionChanged},
+		"a removal of no selection":           {[]schema.Request{remove("x", 1, 4)}, schema.UnknownSelection},
 		"a cap that is lowered below a total": {
-			[]ledger.Request{bet, amend("x", 1, ledger.RuleMaxLiability, ledger.Rules{MaxLiability: 5}), place("b", 1)}, ledger.OverLiabilityCap,
+			[]schema.Request{bet, amend("x", 1, schema.RuleMaxLiability, schema.Rules{MaxLiability: 5}), place("b", 1)}, schema.OverLiabilityCap,
 		},
 		"limits that would cross": {
-			[]ledger.Request{amend("x", 1, ledger.RuleMaxStake, ledger.Rules{MaxStake: 5}), amend("y", 2, ledger.RuleMinStake, ledger.Rules{MinStake: 6})}, ledger.InvalidAmendment,
+			[]schema.Request{amend("x", 1, schema.RuleMaxStake, schema.Rules{MaxStake: 5}), amend("y", 2, schema.RuleMinStake, schema.Rules{MinStake: 6})}, schema.InvalidAmendment,
 		},
 		"one removal too many": {
-			[]ledger.Request{amend("x", 1, ledger.RuleSelections, ledger.Rules{Selections: 999}), remove("y", 2, tooMany...), remove("z", 3, 1)}, ledger.InvalidAmendment,
+			[]schema.Request{amend("x", 1, schema.RuleSelections, schema.Rules{Selections: 999}), remove("y", 2, tooMany...), remove("z", 3, 1)}, schema.InvalidAmendment,
 		},
 	} {
-		got := outcomes(t, append([]ledger.Request{create}, c.requests...)...)
-		if want := append(make([]ledger.Reason, len(c.requests)), c.want); !slices.Equal(got, want) {
+		got := outcomes(t, append([]schema.Request{create}, c.requests...)...)
+		if want := append(make([]schema.Reason, len(c.requests)), c.want); !slices.Equal(got, want) {
 			t.Errorf("%s: the reasons are %v, want %v", name, got, want)
 		}
 	}
@@ -109,7 +110,7 @@ func TestTheRulesOfABetsLaterLife(t *testing.T) {
 func TestABetCannotLandAfterItsCancel(t *testing.T) {
 	o := newOwner(t, 0)
 	rejection, _ := o.ask(cancel("c", "a"))
-	if bet, _ := o.ask(place("a", 1)); rejection.Reason != ledger.UnknownBet || bet.Outcome != ledger.Aborted || bet.Position+1 != rejection.Position {
+	if bet, _ := o.ask(place("a", 1)); rejection.Reason != schema.UnknownBet || bet.Outcome != schema.Aborted || bet.Position+1 != rejection.Position {
 		t.Errorf("the cancel is %+v, and the bet %+v", rejection, bet)
 	}
 }
@@ -117,8 +118,8 @@ func TestABetCannotLandAfterItsCancel(t *testing.T) {
 func TestARecentBetIsReleasedWithoutARead(t *testing.T) {
 	o := newOwner(t, ampleRoom)
 	o.ask(place("a", 60))
-	for i, req := range []ledger.Request{cancel("c", "a"), release("r", "a", 1), release("s", "a", 0)} {
-		if rec, read := o.ask(req); read || rec.Outcome != ledger.Accepted {
+	for i, req := range []schema.Request{cancel("c", "a"), release("r", "a", 1), release("s", "a", 0)} {
+		if rec, read := o.ask(req); read || rec.Outcome != schema.Accepted {
 			t.Errorf("request %d got %+v, after a read: %v", i, rec, read)
 		}
 	}
@@ -152,7 +153,7 @@ func TestAnUnreadableReleaseIsNotTakenForNone(t *testing.T) {
 	o.ask(release("second", "a", 50))
 	o.age()
 	o.boot(damagedLinks{o.index.Crash(), sound})
-	for _, req := range []ledger.Request{release("third", "a", 30), cancel("c", "a")} {
+	for _, req := range []schema.Request{release("third", "a", 30), cancel("c", "a")} {
 		if _, err := ledgertest.Prepare(o.Ledger, &req); !errors.Is(err, ledger.ErrMending) || o.CanDecide(&req) {
 			t.Errorf("the search ends with the error %v", err)
 		}
@@ -160,12 +161,12 @@ func TestAnUnreadableReleaseIsNotTakenForNone(t *testing.T) {
 }
 
 func TestASearchDoesNotMissWhatCameAndLeftMemoryMeanwhile(t *testing.T) {
-	for want, racers := range map[ledger.Reason][2]ledger.Request{
-		ledger.OverLiabilityCap: {place("slow", 30), place("quick", 30)},
-		ledger.OverRelease:      {release("slow", "old", 40), release("quick", "old", 40)},
+	for want, racers := range map[schema.Reason][2]schema.Request{
+		schema.OverLiabilityCap: {place("slow", 30), place("quick", 30)},
+		schema.OverRelease:      {release("slow", "old", 40), release("quick", "old", 40)},
 	} {
 		o := newOwner(t, 0)
-		if want == ledger.OverRelease {
+		if want == schema.OverRelease {
 			o = newOwner(t, ampleRoom) // Otherwise its total would be missing too, and hide the fault.
 		}
 		o.ask(place("old", 60))
@@ -187,7 +188,7 @@ func TestASearchDoesNotMissWhatCameAndLeftMemoryMeanwhile(t *testing.T) {
 func TestAClosedMarketThatIsPaidOutGetsItsFilterBack(t *testing.T) {
 	o := newOwner(t, 0)
 	o.ask(place("a", 60))
-	o.ask(setStatus("end", ledger.Closed))
+	o.ask(setStatus("end", schema.Closed))
 	o.age()
 	o.restart()
 	searched := 0

@@ -2,50 +2,26 @@ package ledger
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-// Stamp is a place in a shard's log, by which records in other shards refer to it. It counts money records, so
-// each has its own. It has the epoch too, because a salvage or a restore may give up the end of a log, and the
-// same counts are then used again. So a later stamp does not prove that the record at an earlier one survived.
-type Stamp struct {
-	Shard  topology.ShardID
-	Epoch  topology.Epoch
-	Serial uint64 // How many money records the log has up to here.
-}
-
-// Before reports whether s is earlier than a stamp of the same shard.
-func (s Stamp) Before(other Stamp) bool {
-	return s.Epoch < other.Epoch || s.Epoch == other.Epoch && s.Serial < other.Serial
-}
-
 // stamps holds the newest stamp that has been seen of each shard.
-type stamps map[topology.ShardID]Stamp
+type stamps map[topology.ShardID]schema.Stamp
 
-func (ss stamps) raise(s Stamp) {
+func (ss stamps) raise(s schema.Stamp) {
 	if ss[s.Shard].Before(s) {
 		ss[s.Shard] = s
 	}
 }
 
-// AppendStamp appends s.
-func AppendStamp(b []byte, s Stamp) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(b, s.Shard), s.Epoch), s.Serial)
-}
-
-// ReadStamp reads what AppendStamp wrote.
-func ReadStamp(r *wire.Reader) Stamp {
-	return Stamp{Shard: readShard(r), Epoch: topology.Epoch(r.Uint()), Serial: r.Uint()}
-}
-
 func appendStamps(b []byte, ss stamps) []byte {
 	b = wire.Uint(b, len(ss))
 	for _, shard := range slices.Sorted(maps.Keys(ss)) {
-		b = AppendStamp(b, ss[shard])
+		b = schema.AppendStamp(b, ss[shard])
 	}
 	return b
 }
@@ -53,9 +29,7 @@ func appendStamps(b []byte, ss stamps) []byte {
 func readStamps(r *wire.Reader) stamps {
 	ss := stamps{}
 	for range r.Count() {
-		ss.raise(ReadStamp(r))
+		ss.raise(schema.ReadStamp(r))
 	}
 	return ss
 }
-
-func readShard(r *wire.Reader) topology.ShardID { return topology.ShardID(r.UintUpTo(math.MaxUint16)) }

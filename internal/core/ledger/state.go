@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // savedMarket is a market of some states. Its id points into them.
@@ -16,7 +17,7 @@ type savedMarket struct {
 
 func appendSaved(b []byte, id string, m *market, h *halts) []byte {
 	b = appendMarket(wire.Bytes(b, id), m)
-	if isHaltsMarket(id) {
+	if schema.IsHaltsMarket(id) {
 		b = appendInForce(wire.Uint(wire.Uint(b, h.raised), h.leaps), h.inForce)
 	}
 	return b
@@ -24,10 +25,10 @@ func appendSaved(b []byte, id string, m *market, h *halts) []byte {
 
 func readSaved(id string, r *wire.Reader) savedMarket {
 	s := savedMarket{id: id, market: readMarket(r)}
-	if len(s.id) > maxMarketLength {
+	if len(s.id) > schema.MaxMarketLength {
 		r.Fail()
 	}
-	if isHaltsMarket(s.id) {
+	if schema.IsHaltsMarket(s.id) {
 		s.halts = halts{raised: r.Uint(), leaps: r.Uint(), inForce: readInForce(r)}
 	}
 	return s

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // desk plays steps such as "reopen 2 by risk: suspended" on one market or one account. What follows the
@@ -45,7 +46,7 @@ func (d *desk) commit(batch []byte) {
 }
 
 // view returns the book as another node would be sent it.
-func (d *desk) view() (got ledger.View) {
+func (d *desk) view() (got schema.View) {
 	v, _ := d.Head(final)
 	if d.account {
 		v = d.Funds.Account(ana)
@@ -57,9 +58,9 @@ func (d *desk) view() (got ledger.View) {
 	return got
 }
 
-var statusWords = map[string]ledger.Status{
-	"reopen": ledger.Open, "open": ledger.Open, "suspend": ledger.Suspended, "blanket": ledger.Suspended, "suspended": ledger.Suspended,
-	"freeze": ledger.Frozen, "frozen": ledger.Frozen, "exclude": ledger.Excluded, "excluded": ledger.Excluded,
+var statusWords = map[string]schema.Status{
+	"reopen": schema.Open, "open": schema.Open, "suspend": schema.Suspended, "blanket": schema.Suspended, "suspended": schema.Suspended,
+	"freeze": schema.Frozen, "frozen": schema.Frozen, "exclude": schema.Excluded, "excluded": schema.Excluded,
 }
 
 func (d *desk) play(steps ...string) {
@@ -74,11 +75,11 @@ func (d *desk) play(steps ...string) {
 		req := setStatus(id, statusWords[verb])
 		switch {
 		case verb == "halt":
-			d.commit(seal(d.BeginDraft(2), halting(ledger.Halt, ledger.HaltID(id))))
-			req = halting(ledger.Resume, ledger.HaltID(id))
+			d.commit(seal(d.BeginDraft(2), halting(schema.Halt, schema.HaltID(id))))
+			req = halting(schema.Resume, schema.HaltID(id))
 		case verb == "loss":
-			d.commit(ledger.Opening(ledgertest.Shard, ledger.HaltID(id), ledger.LeapFrom(77), 1))
-			req = halting(ledger.Resume, ledger.HaltID(id))
+			d.commit(ledger.Opening(ledgertest.Shard, schema.HaltID(id), ledger.LeapFrom(77), 1))
+			req = halting(schema.Resume, schema.HaltID(id))
 		case verb == "amend":
 			req = remove(id, 0, 1)
 		case d.account:
@@ -92,7 +93,7 @@ func (d *desk) play(steps ...string) {
 			d.commit(seal(d.BeginDraft(2), req))
 		}
 		rec, _, _, _ := d.Find(req.Key)
-		if rejected := rec.Outcome == ledger.Rejected; rejected != (want == "rejected") {
+		if rejected := rec.Outcome == schema.Rejected; rejected != (want == "rejected") {
 			d.t.Fatalf("%q got %+v", step, rec)
 		} else if v := d.view(); !rejected && want != "" && (v.Status != statusWords[want] || rec.Status != v.Status) {
 			d.t.Fatalf("%q got %+v, and left status %d with %+v", step, rec, v.Status, v.Stops.List())
@@ -112,7 +113,7 @@ func (d *desk) replay() (id string) {
 	line, _, _ := strings.Cut(rest, "\n")
 	batch, err := hex.DecodeString(line)
 	if err == nil {
-		err = ledger.Scan(ledgertest.Epoch, batch, func(r *ledger.Record) { id = r.RequestID })
+		err = ledger.Scan(ledgertest.Epoch, batch, func(r *schema.Record) { id = r.RequestID })
 	}
 	if !found || err != nil {
 		d.t.Fatalf("no batch is recorded for %q: %v", d.played, err)
@@ -162,7 +163,7 @@ func TestAnExclusionOrAFreezeStaysUntilThatVeryOneIsEnded(t *testing.T) {
 
 // endAll ends the stops by the versions that a reader is shown, and returns how many reopens that took.
 func (d *desk) endAll() (reopens int) {
-	for ; d.view().Status != ledger.Open; reopens++ {
+	for ; d.view().Status != schema.Open; reopens++ {
 		stops := d.view().Stops.List()
 		d.play(fmt.Sprint("reopen ", stops[len(stops)-1].Version))
 	}
@@ -172,11 +173,11 @@ func (d *desk) endAll() (reopens int) {
 func TestBeyondTheirBoundStopsAreMergedAndNoneIsLifted(t *testing.T) {
 	for account, verb := range map[bool]string{false: "suspend", true: "freeze"} {
 		d := newDesk(t, account)
-		for i := range ledger.MaxStops + 2 {
+		for i := range schema.MaxStops + 2 {
 			d.play(fmt.Sprint(verb, " by ", i))
 		}
 		d.play("reopen 2: rejected", "reopen 3: rejected", "reopen 4: rejected")
-		if n := d.endAll(); n != ledger.MaxStops {
+		if n := d.endAll(); n != schema.MaxStops {
 			t.Errorf("it took %d reopens", n)
 		}
 	}
@@ -193,7 +194,7 @@ func TestAfterALossEachStopHasANewVersion(t *testing.T) {
 }
 
 func TestARenewalEndsNoSuspensionOfAnotherSeries(t *testing.T) {
-	for id, want := range map[string]ledger.Status{"goal": ledger.Suspended, "prefix:12:b": ledger.Suspended, "prefix:6:b": ledger.Open} {
+	for id, want := range map[string]schema.Status{"goal": schema.Suspended, "prefix:12:b": schema.Suspended, "prefix:6:b": schema.Open} {
 		d, again := newDesk(t, false), blanket(id)
 		again.MarketVersion = 2
 		d.commit(seal(d.BeginDraft(2), blanket("prefix:6:a"), again, reopen("r", 3)))
@@ -204,13 +205,13 @@ func TestARenewalEndsNoSuspensionOfAnotherSeries(t *testing.T) {
 }
 
 func TestANewOwnerInheritsTheStopsInFlight(t *testing.T) {
-	batch := seal(newReplica().BeginDraft(2), setAccount("e", ledger.Excluded, 0), setAccount("f", ledger.Frozen, 0))
+	batch := seal(newReplica().BeginDraft(2), setAccount("e", schema.Excluded, 0), setAccount("f", schema.Frozen, 0))
 	r := newReplica()
 	d := r.BeginDraft(2)
 	if ok, err := d.Inherit(3, batch); !ok || err != nil {
 		t.Fatal(ok, err)
 	}
-	if err := r.apply(batch, seal(d, setAccount("r", ledger.Open, 3))); err != nil || r.Funds.Account(ana).Status != ledger.Excluded {
+	if err := r.apply(batch, seal(d, setAccount("r", schema.Open, 3))); err != nil || r.Funds.Account(ana).Status != schema.Excluded {
 		t.Errorf("the account is %+v, with error %v", r.Funds.Account(ana), err)
 	}
 }
@@ -218,8 +219,8 @@ func TestANewOwnerInheritsTheStopsInFlight(t *testing.T) {
 // Logs are kept for ever. If this test fails, add a format instead of changing it.
 func TestBatchFormat7IsFixed(t *testing.T) {
 	const want = "078080e2c4f2a29903170b6e6f7274682e66696e616c0000010100010103000064180b6e6f7274682e66696e616c000173010202020200010100180b6e6f7274682e66696e616c000174010304020300000100180b6e6f7274682e66696e616c0001720104060204020000021a09736f7574682e616e61480001660101080003000202000001001a09736f7574682e616e614800016501020a000300030302000102"
-	batch := seal(newReplica().BeginDraft(2), create, blanket("s"), setStatus("t", ledger.Suspended), reopen("r", 2),
-		setAccount("f", ledger.Frozen, 0), setAccount("e", ledger.Excluded, 2))
+	batch := seal(newReplica().BeginDraft(2), create, blanket("s"), setStatus("t", schema.Suspended), reopen("r", 2),
+		setAccount("f", schema.Frozen, 0), setAccount("e", schema.Excluded, 2))
 	if got := hex.EncodeToString(batch); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}

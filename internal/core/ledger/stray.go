@@ -1,5 +1,7 @@
 package ledger
 
+import "github.com/kestrel-odds/homeward/internal/core/schema"
+
 // The index of build 2920495c could hide a closed market. Its owner then took the market for one that had no
 // records, and began again at position 1. Those strays were acknowledged, and stay in the log for ever.
 //
@@ -23,7 +25,7 @@ func (m *market) admit(rec *stored) bool {
 		return true
 	}
 	stray := rec.Position <= m.position
-	if rec.IsCreation() && rec.Outcome == Accepted && (stray || m.status == Closed) {
+	if rec.IsCreation() && rec.Outcome == schema.Accepted && (stray || m.status == schema.Closed) {
 		*m = market{position: rec.Position - 1, first: m.first, entry: m.entry}
 		return true
 	}
@@ -37,7 +39,7 @@ func (b *book) allowForStrays(rec *stored) {
 	if b.complete() || m.status != 0 || rec.Position <= m.position {
 		return
 	}
-	if rec.Position > m.position+1 || rec.draws() {
+	if rec.Position > m.position+1 || rec.Draws() {
 		m.position, m.first = rec.Position-1, 0
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // A tally is a sum of money of which there are too many to keep in memory. There are two sorts:
@@ -21,11 +22,11 @@ import (
 // a damaged part of the index, an older record would speak for a newer, and a bet could give back its liability twice.
 //
 // Its RequestID is the bet's, or is empty for an account's total.
-type tally Key
+type tally schema.Key
 
-func totalOf(k *Key) tally { return tally{Market: k.Market, Account: k.Account} }
+func totalOf(k *schema.Key) tally { return tally{Market: k.Market, Account: k.Account} }
 
-func remainderOf(k *Key, betRequestID string) tally {
+func remainderOf(k *schema.Key, betRequestID string) tally {
 	return tally{Market: k.Market, Account: k.Account, RequestID: betRequestID}
 }
 
@@ -44,7 +45,7 @@ func (t *tally) appendID(b []byte) []byte {
 }
 
 func (h hasher) hashTally(t *tally) uint64 {
-	var scratch [maxKeySize]byte
+	var scratch [schema.MaxKeySize]byte
 	return h.hashKey(t.appendID(scratch[:0])) &^ h.ignored
 }
 
@@ -67,12 +68,12 @@ func (r reading) then(newer reading) reading {
 // in returns what one record says of the tally.
 func (t *tally) in(rec *stored) reading {
 	switch {
-	case rec.Outcome != Accepted || rec.Market != t.Market || rec.Account != t.Account:
+	case rec.Outcome != schema.Accepted || rec.Market != t.Market || rec.Account != t.Account:
 	case t.isTotal() && rec.statesTotal:
 		return reading{rec.total, true}
 	case t.isTotal():
 		return reading{value: rec.Liability}
-	case rec.Kind() == KindRelease && rec.BetRequestID == t.RequestID:
+	case rec.Kind() == schema.KindRelease && rec.BetRequestID == t.RequestID:
 		return reading{rec.Remaining, true}
 	}
 	return reading{}
@@ -80,9 +81,9 @@ func (t *tally) in(rec *stored) reading {
 
 // inBatch returns what an entry says of the tally. It decodes only records that are the account's.
 func (t *tally) inBatch(epoch topology.Epoch, batch []byte, rec *stored) (r reading, err error) {
-	var scratch [2][maxKeySize]byte
-	releases := appendKeyPrefix(scratch[0][:0], &Key{Market: t.Market, Account: t.Account, Tagged: KindRelease})
-	bets := appendKeyPrefix(scratch[1][:0], &Key{Market: t.Market, Account: t.Account})
+	var scratch [2][schema.MaxKeySize]byte
+	releases := appendKeyPrefix(scratch[0][:0], &schema.Key{Market: t.Market, Account: t.Account, Tagged: schema.KindRelease})
+	bets := appendKeyPrefix(scratch[1][:0], &schema.Key{Market: t.Market, Account: t.Account})
 	br, err := readBatch(epoch, batch)
 	for err == nil && br.next(nil) {
 		if bytes.HasPrefix(br.raw, releases) || t.isTotal() && bytes.HasPrefix(br.raw, bets) {
@@ -153,7 +154,7 @@ func (l *Ledger) link(b *book, hash, entry uint64) {
 
 // applyTallies takes in what an accepted bet or release says of its tallies.
 func (l *Ledger) applyTallies(b *book, rec *stored, entry uint64) {
-	if rec.statesRemainder() {
+	if rec.StatesRemainder() {
 		remainder := remainderOf(&rec.Key, rec.BetRequestID)
 		l.link(b, l.hasher.hashTally(&remainder), entry)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // An index may thin its oldest part, since volumes have tables of their own keys. It then keeps only:
@@ -88,7 +89,7 @@ type pointer struct {
 }
 
 func (p pointer) encode() []byte {
-	return wire.Uint(wire.Uint(nil, p.First), (p.Last-p.First)<<1|uint64(flag(p.isRow, 1)))
+	return wire.Uint(wire.Uint(nil, p.First), (p.Last-p.First)<<1|uint64(wire.Flag(p.isRow, 1)))
 }
 
 func decodePointer(value []byte) (pointer, error) {
@@ -105,7 +106,7 @@ type Horizon struct {
 	last uint64
 	// The rest is as in transfers.
 	closedUpTo, creditedUpTo stamps
-	open                     map[Key]bool
+	open                     map[schema.Key]bool
 }
 
 // NewHorizon takes the last entry that is thinned, and the state of a checkpoint there.
@@ -116,7 +117,7 @@ func NewHorizon(last uint64, state []byte) (Horizon, error) {
 	}
 	f, r := newFunds(0, nil), wire.NewReader(funds[0])
 	err = f.loadSummary(r.Bytes())
-	h := Horizon{last, f.transfers.closedUpTo, f.transfers.creditedUpTo, map[Key]bool{}}
+	h := Horizon{last, f.transfers.closedUpTo, f.transfers.creditedUpTo, map[schema.Key]bool{}}
 	for _, t := range f.Transfers() {
 		h.open[t.Key] = true
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // This file is how a job finds what a thin index has no link to: see thin.go. Any failure
@@ -27,7 +28,7 @@ type Volumes interface {
 // have a key's three names, and the releases of the bet that has them.
 type Sought struct {
 	Book string
-	Key  *Key
+	Key  *schema.Key
 }
 
 var errNoVolumes = errors.New("the index is thin, and this log cannot be searched without it")
@@ -139,7 +140,7 @@ func inOrder[T any](list []T, o order) iter.Seq2[int, T] {
 }
 
 // droppedLinks visits the entries of a span that a key or its bet's releases may once have been linked to.
-func (j *job) droppedLinks(key *Key, within Span, o order, visit func(Link) bool) error {
+func (j *job) droppedLinks(key *schema.Key, within Span, o order, visit func(Link) bool) error {
 	blocks, err := j.locate(Sought{Key: key}, within)
 	for _, block := range inOrder(blocks, o) {
 		if j.held == nil {
@@ -196,7 +197,9 @@ func (j *job) scanBlock(block Span, visit func(entry uint64, rec *stored)) error
 }
 
 // isOfBook takes a record that starts with the book's id. A market and an account may have the same.
-func (j *job) isOfBook(rec *Record) bool { return rec.OnStatement() == j.account && rec.Position != 0 }
+func (j *job) isOfBook(rec *schema.Record) bool {
+	return rec.OnStatement() == j.account && rec.Position != 0
+}
 
 var errTooManyBlocks = errors.New("the market has too many records in volumes")
 

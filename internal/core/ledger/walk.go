@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // walk goes back through one market's records, an entry at a time.
@@ -13,9 +15,9 @@ type walk struct {
 	prefix []byte // What the market's stored records start with.
 	record stored // Scratch space.
 
-	position uint64 // The newest position still to be read.
-	entry    uint64 // The entry read last,
-	oldest   Key    // and the key of the market's oldest record in it.
+	position uint64     // The newest position still to be read.
+	entry    uint64     // The entry read last,
+	oldest   schema.Key // and the key of the market's oldest record in it.
 
 	blocks []Span // Those of volumes that may hold the rest, once a link has been missed.
 }
@@ -32,8 +34,8 @@ const anchorEvery = 16
 // A statement's anchors last, so it has fewer. But its first entry of each day has one, whose link leads to the entry
 // before. So where other links have gone, the way back to the next entry is through no more than a day's volumes.
 const (
-	statementAnchorEvery        = 32
-	day                  Micros = 86_400e6
+	statementAnchorEvery               = 32
+	day                  schema.Micros = 86_400e6
 )
 
 func (m *market) needsAnchor() bool { return m.position%anchorEvery == 0 || !m.resident() }
@@ -127,7 +129,7 @@ func (w *walk) read(entry uint64) (found bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	var oldest Record
+	var oldest schema.Record
 	err = scanBatch(entry, epoch, batch, w.prefix, &w.record, func() bool {
 		rec := &w.record.Record
 		if rec.OnStatement() != w.account || rec.Position == 0 {
@@ -147,7 +149,7 @@ func (w *walk) read(entry uint64) (found bool, err error) {
 }
 
 // keep copies rec to its place in the page, if it has one.
-func (w *walk) keep(rec *Record) {
+func (w *walk) keep(rec *schema.Record) {
 	if rec.Position > w.after && rec.Position-w.after <= uint64(len(w.page)) {
 		kept := &w.page[rec.Position-w.after-1]
 		*kept = *rec
@@ -186,7 +188,7 @@ func (w *walk) searchVolumes(last uint64) (found bool, err error) {
 // searchBlocks bisects w.blocks. It tries the last first, where all but a page's first step end.
 func (w *walk) searchBlocks() (found bool, _ error) {
 	for from, i := 0, len(w.blocks)-1; from < len(w.blocks); i = (from + len(w.blocks)) / 2 {
-		var oldest Record
+		var oldest schema.Record
 		var entry, newest uint64
 		err := w.scanBlock(w.blocks[i], func(in uint64, rec *stored) {
 			follows := newest != 0 && rec.Position == newest+1 // Only a stray does not.

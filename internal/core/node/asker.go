@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -17,7 +18,7 @@ type asker struct {
 	now     lease.Instant
 	timers  []timer
 	calls   []shard.Call // Yet to be routed.
-	open    map[uint64]func(*shard.Answer)
+	open    map[uint64]func(*call.Answer)
 	lastTag uint64
 }
 
@@ -42,13 +43,13 @@ func (a *asker) await(limit time.Duration, holds func() bool, then func(ok bool)
 }
 
 // ask sends a request, and sends it again while it is undecided, until the deadline.
-func (a *asker) ask(req ledger.Request, deadline lease.Instant, then func(*shard.Answer, error)) {
+func (a *asker) ask(req schema.Request, deadline lease.Instant, then func(*call.Answer, error)) {
 	if a.open == nil {
-		a.open = map[uint64]func(*shard.Answer){}
+		a.open = map[uint64]func(*call.Answer){}
 	}
 	a.lastTag++
-	a.calls = append(a.calls, shard.Call{Request: req, Ticket: shard.Ticket{Caller: a, Tag: a.lastTag}})
-	a.open[a.lastTag] = func(answer *shard.Answer) {
+	a.calls = append(a.calls, shard.Call{Request: req, Ticket: call.Ticket{Caller: a, Tag: a.lastTag}})
+	a.open[a.lastTag] = func(answer *call.Answer) {
 		switch {
 		case !answer.Code.Undecided():
 			then(answer, nil)
@@ -61,7 +62,7 @@ func (a *asker) ask(req ledger.Request, deadline lease.Instant, then func(*shard
 }
 
 // Answer implements shard.Caller.
-func (a *asker) Answer(tag uint64, answer *shard.Answer) {
+func (a *asker) Answer(tag uint64, answer *call.Answer) {
 	then, kept := a.open[tag], *answer
 	delete(a.open, tag)
 	a.after(0, func() { then(&kept) })

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // A bet with a notAfter waits for readings of the peers' clocks that were taken after it arrived. Heartbeats bring
@@ -15,7 +15,7 @@ import (
 // clockReading is the answer to such a question.
 type clockReading struct {
 	askedAt lease.Instant // By the asker's Time.Awake.
-	wall    ledger.Micros
+	wall    schema.Micros
 }
 
 // askClocks asks the peers for the time, if a bet has begun to wait since it last did. It adds nothing to a late path.

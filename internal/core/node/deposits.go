@@ -4,9 +4,10 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -42,7 +43,7 @@ func (d *earlyDeposits) unrecorded() bool {
 
 // mustDelay lets a doubted deposit pass, since it can only find a record that exists.
 func (d *earlyDeposits) mustDelay(c *shard.Call) bool {
-	if c.Request.Op != ledger.Deposit || c.Doubted {
+	if c.Request.Op != schema.Deposit || c.Doubted {
 		return false
 	}
 	return d.recording || d.unrecorded()
@@ -82,7 +83,7 @@ func (d *earlyDeposits) tick() {
 		expired := n.now.Mono.Since(c.arrivedAt) > shard.MaxWait
 		if expired {
 			why := "the cluster's first deposit waits for the registry's shard, which has not answered: send it again"
-			n.reply(&shard.Reply{Ticket: c.Ticket, Answer: unavailable(why)})
+			n.reply(&call.Reply{Ticket: c.Ticket, Answer: unavailable(why)})
 		}
 		return expired
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Disk is the node's storage, apart from the writing of its log. Its methods may wait, so
@@ -19,13 +20,13 @@ type Disk interface {
 	History
 
 	// Replica opens one shard's storage, once. At the witness the index is nil.
-	Replica(topology.ShardID) (shard.Stored, shard.Log, ledger.Index, error)
+	Replica(topology.ShardID) (shardlog.Stored, shardlog.Log, ledger.Index, error)
 	// Stored describes what has been written under an id, and opens nothing. Only New calls it.
-	Stored(topology.ShardID) shard.Stored
+	Stored(topology.ShardID) shardlog.Stored
 	// Entries reads whatever the log has of a range, with shard.Log's limit on bytes.
-	Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error)
+	Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shardlog.Entry, error)
 	// Fetch is Entries, and may wait for a store. Only jobs of storeLane call it.
-	Fetch(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error)
+	Fetch(id topology.ShardID, first, last uint64, maxBytes int) ([]shardlog.Entry, error)
 	// Registry returns what SaveRegistry had last saved when the node started, or nil.
 	Registry() []byte
 	RegistryLost() bool // One had been saved, and is gone or could not be read.
@@ -47,7 +48,7 @@ type Disk interface {
 	// Renew durably takes a new incarnation.
 	Renew() (topology.Incarnation, error)
 	// Fill offers copies of damaged entries.
-	Fill(topology.ShardID, []shard.Entry)
+	Fill(topology.ShardID, []shardlog.Entry)
 	// Preserve says whether to leave the log and the volumes as they are. It never waits either.
 	Preserve(asItIs bool)
 	// Reclaim deletes some of what earlier repairs set aside, if the disk needs the room.
@@ -85,7 +86,7 @@ type Hole = generation.Hole
 
 type copies struct {
 	shard   topology.ShardID
-	entries []shard.Entry
+	entries []shardlog.Entry
 }
 
 const (
@@ -313,12 +314,12 @@ func (d *diskWatch) receive(f *Frame) {
 	}
 }
 
-func (d *diskWatch) sendCopies(to topology.NodeID, h Hole, lane Lane, read func(topology.ShardID, uint64, uint64, int) ([]shard.Entry, error)) {
+func (d *diskWatch) sendCopies(to topology.NodeID, h Hole, lane Lane, read func(topology.ShardID, uint64, uint64, int) ([]shardlog.Entry, error)) {
 	c := copies{shard: h.Shard}
 	var err error
 	// The entry after the hole lets the asker compare the two logs.
 	d.copyJob(lane, func() { c.entries, err = read(h.Shard, h.First, h.Last+1, maxCopyBytes) }, func() {
-		if errors.Is(err, shard.ErrArchived) {
+		if errors.Is(err, shardlog.ErrArchived) {
 			d.sendCopies(to, h, storeLane, d.disk.Fetch)
 		} else if len(c.entries) > 0 {
 			d.out.Outbox.addCopies(to, c)
@@ -336,13 +337,13 @@ func (d *diskWatch) fill(c copies) {
 
 // fitsChain reads the entries beside a hole, and reports whether they leave no doubt that some copies are of this ledger.
 func fitsChain(disk Disk, c copies) bool {
-	own := func(index uint64) (shard.Place, bool) {
+	own := func(index uint64) (shardlog.Place, bool) {
 		if index == 0 {
-			return shard.Root, true
+			return shardlog.Root, true
 		}
 		entries, err := disk.Entries(c.shard, index, index, 0)
 		if err != nil {
-			return shard.Place{}, false
+			return shardlog.Place{}, false
 		}
 		return entries[0].Place(), true
 	}

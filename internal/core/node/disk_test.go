@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // copyingDisk has a copy of any entry, and counts the copies that it is offered.
@@ -19,18 +19,18 @@ type copyingDisk struct {
 	filled int
 }
 
-func (d *copyingDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]shard.Entry, error) {
-	return []shard.Entry{{Point: shard.Point{Index: first, Epoch: 1}}}, nil
+func (d *copyingDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]shardlog.Entry, error) {
+	return []shardlog.Entry{{Point: shardlog.Point{Index: first, Epoch: 1}}}, nil
 }
 
-func (d *copyingDisk) Fill(topology.ShardID, []shard.Entry) { d.filled++ }
+func (d *copyingDisk) Fill(topology.ShardID, []shardlog.Entry) { d.filled++ }
 
 func TestCopyJobsAreBoundedAndGiveTheirPlacesBack(t *testing.T) {
 	out := Effects{Outbox: *newOutbox()}
 	disk := new(copyingDisk)
 	d := newDiskWatch(disk, new(newJobs(&out, 0)), &out)
 	for round := range 3 {
-		d.receive(&Frame{From: Sender{Node: s1}, holes: make([]Hole, maxCopyJobs/2), copies: slices.Repeat([]copies{{entries: []shard.Entry{{Point: shard.Point{Index: 1, Epoch: 1}}}}}, maxCopyJobs)})
+		d.receive(&Frame{From: Sender{Node: s1}, holes: make([]Hole, maxCopyJobs/2), copies: slices.Repeat([]copies{{entries: []shardlog.Entry{{Point: shardlog.Point{Index: 1, Epoch: 1}}}}}, maxCopyJobs)})
 		disk.filled = 0
 		finishJobs(&out)
 		sent := 0
@@ -116,13 +116,13 @@ func TestOnlyASmallDiskSaysWhatItCanSpare(t *testing.T) {
 // logDisk has one shard's log, in which an entry with no data has rotted.
 type logDisk struct {
 	Disk
-	log    []shard.Entry
+	log    []shardlog.Entry
 	filled bool
 }
 
-func (d *logDisk) Fill(topology.ShardID, []shard.Entry) { d.filled = true }
+func (d *logDisk) Fill(topology.ShardID, []shardlog.Entry) { d.filled = true }
 
-func (d *logDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]shard.Entry, error) {
+func (d *logDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]shardlog.Entry, error) {
 	if first > uint64(len(d.log)) || d.log[first-1].Data == nil {
 		return nil, ledger.ErrMending
 	}
@@ -131,10 +131,10 @@ func (d *logDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]shard.E
 
 // Both ledgers have only epoch 1, so an entry of one has the index and epoch of the other's.
 func TestAHoleIsNotFilledFromAnotherLedger(t *testing.T) {
-	logOf := func(batches string) (log []shard.Entry) {
-		end := shard.Root
+	logOf := func(batches string) (log []shardlog.Entry) {
+		end := shardlog.Root
 		for _, batch := range strings.Fields(batches) {
-			log = append(log, shard.Link(end, 1, []byte(batch)))
+			log = append(log, shardlog.Link(end, 1, []byte(batch)))
 			end = log[len(log)-1].Place()
 		}
 		return log

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
@@ -23,7 +24,7 @@ func TestNodesThatHearOfALaterGenerationTakeNoMoreBets(t *testing.T) {
 	north.events.Calls = append(north.events.Calls, shard.Call{Request: someBet})
 	mixed.run(2 * time.Second)
 	north.want("the shards that North owns", north.owned()+old[1].owned(), 0)
-	north.want("its answer", north.replies[0].Answer.Code, shard.Unavailable)
+	north.want("its answer", north.replies[0].Answer.Code, call.Unavailable)
 	north.want("the later generation is stopped", south.fence.stopped(), false)
 	north.want("its disk is left as it is", north.store.preserved, true)
 

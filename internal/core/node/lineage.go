@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Every packet names its sender's generation, and a node drops those of another. To the rest of the node such
@@ -69,7 +69,7 @@ func loadLineage(cfg *Config, disk Disk, out *Effects) (l lineage, err error) {
 	state := RecallPlan(logged, disk.PeerMarks(), cfg.Cluster)
 	if !bytes.Equal(state, logged) {
 		out.log(Warn, "a repair has taken this node's log back to before its generation, so it enters that again")
-		out.Writes = append(out.Writes, shard.Write{Shard: generation.Slot, State: state})
+		out.Writes = append(out.Writes, shardlog.Write{Shard: generation.Slot, State: state})
 	}
 	if state != nil {
 		l.Saved, err = generation.DecodeSaved(state)

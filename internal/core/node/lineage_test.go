@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // foundedRigs returns a cluster at rest, of a generation that differs with the seed.
@@ -93,7 +95,7 @@ func TestAStoppedOwnerTakesNoPartUntilItIsFreed(t *testing.T) {
 	r.want("stopping", err, nil)
 	r.events.Calls = append(r.events.Calls, shard.Call{Request: someBet})
 	c.run(2 * time.Second)
-	r.want("its answer", r.replies[0].Answer.Code, shard.Unavailable)
+	r.want("its answer", r.replies[0].Answer.Code, call.Unavailable)
 	r.want("its log", r.replicas[0].Upkeep().Holding().End, reply.Holdings[0].End)
 	r.want("its neighbour owns", c[1].owned(), 1)
 
@@ -156,12 +158,12 @@ func TestANodeSavesNoPlanThatIsNotForItsDisk(t *testing.T) {
 // usedDisk has something in one shard, and no plan.
 type usedDisk struct {
 	Disk
-	stored shard.Stored
+	stored shardlog.Stored
 }
 
 func (usedDisk) PeerMarks() []byte { return nil }
 
-func (d usedDisk) Stored(id topology.ShardID) (stored shard.Stored) {
+func (d usedDisk) Stored(id topology.ShardID) (stored shardlog.Stored) {
 	if id == topology.Shard(topology.South, 0) {
 		return d.stored
 	}
@@ -170,7 +172,7 @@ func (d usedDisk) Stored(id topology.ShardID) (stored shard.Stored) {
 
 // An earlier release's restore wrote entries before any state, and a repair may have kept only those.
 func TestADiskWithAnyLogAndNoPlanIsFromBeforeThereWereGenerations(t *testing.T) {
-	for name, stored := range map[string]shard.Stored{"nothing": {}, "a state": {State: []byte{1}}, "entries": {Last: 1}} {
+	for name, stored := range map[string]shardlog.Stored{"nothing": {}, "a state": {State: []byte{1}}, "entries": {Last: 1}} {
 		l, err := loadLineage(&Config{Cluster: "c", ShardsPerRegion: 1}, usedDisk{stored: stored}, new(Effects))
 		if upgraded := l.Current.Name() == generation.OfUpgraded("c"); err != nil || upgraded != (name != "nothing") {
 			t.Errorf("with %s, it has the plan %+v, %v", name, l.Current, err)
@@ -180,7 +182,7 @@ func TestADiskWithAnyLogAndNoPlanIsFromBeforeThereWereGenerations(t *testing.T) 
 
 // An empty node saves its replicas' states if a peer says that its disk is old, and may crash before it has a plan.
 func TestStatesOfThisReleaseMakeNoDiskAnUpgradedOne(t *testing.T) {
-	stored := shard.Stored{State: shard.Restored(0, shard.Root).State}
+	stored := shardlog.Stored{State: shard.Restored(0, shardlog.Root).State}
 	if l, err := loadLineage(&Config{Cluster: "c", ShardsPerRegion: 1}, usedDisk{stored: stored}, new(Effects)); err != nil || !l.empty() {
 		t.Errorf("it has the plan %+v, %v", l.Current, err)
 	}
@@ -222,7 +224,7 @@ type repairedDisk struct {
 
 func (d *repairedDisk) PeerMarks() []byte { return d.marks }
 
-func (d *repairedDisk) Stored(id topology.ShardID) (stored shard.Stored) {
+func (d *repairedDisk) Stored(id topology.ShardID) (stored shardlog.Stored) {
 	if id == generation.Slot {
 		stored.State = d.logged
 	}

@@ -4,13 +4,14 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // This file carries the entries that an owner borrows from a witness. shard/loan.go says why. Neither node keeps any state about it.
 
 type loan struct {
 	copies
-	base shard.Place
+	base shardlog.Place
 }
 
 func (rb *rebuilder) askForLoans(r *replica) {
@@ -35,7 +36,7 @@ func (rb *rebuilder) receiveLoans(f *Frame) {
 	}
 }
 
-func (rb *rebuilder) lend(to topology.NodeID, wanted Hole, base shard.Place) {
+func (rb *rebuilder) lend(to topology.NodeID, wanted Hole, base shardlog.Place) {
 	n := rb.node
 	l := loan{copies{shard: wanted.Shard}, base}
 	n.disk.copyJob(copyLane, func() {
@@ -51,7 +52,7 @@ func (rb *rebuilder) lend(to topology.NodeID, wanted Hole, base shard.Place) {
 
 func readLoan(r *wire.Reader) loan {
 	l := loan{copies: readCopies(r)}
-	l.base.Point = shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
+	l.base.Point = shardlog.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
 	copy(l.base.Hash[:], r.Take(uint64(len(l.base.Hash))))
 	return l
 }

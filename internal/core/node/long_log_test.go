@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // The registry's owner needs a second for each page, so to read its whole market would take twice amendTimeout.
@@ -17,10 +17,10 @@ func TestAChangeIsMadeHoweverLongTheLogIs(t *testing.T) {
 	n.cfg.ShardsPerRegion = 1
 	n.amender = amender{registrar: g, router: &router{routes: make([]route, n.cfg.slotOfMarket(registry.Market)+1)}}
 
-	var records []ledger.Record
-	add := func(note string) *ledger.Record {
+	var records []schema.Record
+	add := func(note string) *schema.Record {
 		position := uint64(len(records) + 1)
-		records = append(records, ledger.Record{Position: position, Version: position, Epoch: 1, Outcome: ledger.Accepted, Note: note})
+		records = append(records, schema.Record{Position: position, Version: position, Epoch: 1, Outcome: schema.Accepted, Note: note})
 		return &records[position-1]
 	}
 	lengthen := func() { // Other nodes make these changes, and pass their copy on.
@@ -33,11 +33,11 @@ func TestAChangeIsMadeHoweverLongTheLogIs(t *testing.T) {
 		finishJobs(g.out)
 	}
 
-	answer := func(req ledger.Request) (a shard.Answer, took time.Duration) {
+	answer := func(req schema.Request) (a call.Answer, took time.Duration) {
 		length := uint64(len(records))
-		if req.Op == ledger.Read {
+		if req.Op == schema.Read {
 			page := records[min(req.After, length):min(req.After+uint64(req.Limit), length)]
-			return shard.Answer{Reading: &shard.Reading{Epoch: 1, View: ledger.View{Position: length, Version: length, Records: page}}}, time.Second
+			return call.Answer{Reading: &call.Reading{Epoch: 1, View: schema.View{Position: length, Version: length, Records: page}}}, time.Second
 		}
 		if req.MarketVersion == length {
 			a.Record = *add(req.Note)

@@ -10,9 +10,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // This file is a node's side of founding and salvage. Package generation has the steps, and why they are safe.
@@ -106,7 +107,7 @@ func (n *Node) Obey(req generation.Request, done func(generation.Reply, error)) 
 	case req.Step == generation.Read:
 		n.jobs.start(storeLane, func() {
 			reply.Entries, err = n.disk.disk.Fetch(req.Shard, req.First, req.Last, generation.MaxReadBytes)
-			if reply.Evicted = errors.Is(err, shard.ErrNoStore); reply.Evicted || shard.Rotted(err) {
+			if reply.Evicted = errors.Is(err, shardlog.ErrNoStore); reply.Evicted || shardlog.Rotted(err) {
 				reply.Damaged, err = true, nil
 			}
 		}, func() { done(reply, err) })
@@ -230,8 +231,8 @@ func (f *fence) applyPlan(req generation.Request) error {
 
 // fillHole takes copies from outside the cluster, if the entries on both sides prove them.
 func fillHole(disk Disk, req generation.Request) error {
-	own := func(index uint64) (shard.Entry, error) { return neighbourEntry(disk, req, index) }
-	before := shard.Root
+	own := func(index uint64) (shardlog.Entry, error) { return neighbourEntry(disk, req, index) }
+	before := shardlog.Root
 	if first := req.Entries[0].Index; first > 1 {
 		e, err := own(first - 1)
 		if err != nil {
@@ -255,7 +256,7 @@ func fillHole(disk Disk, req generation.Request) error {
 func lookAtDisk(disk Disk, req generation.Request) (reply generation.Reply, err error) {
 	switch {
 	case req.Step == generation.Flank:
-		read := func(index uint64) (shard.Entry, error) { return neighbourEntry(disk, req, index) }
+		read := func(index uint64) (shardlog.Entry, error) { return neighbourEntry(disk, req, index) }
 		reply.Flanks, err = generation.FindFlanks(req, disk.Stored(req.Shard).Last, read)
 	case req.Step == generation.List:
 		for _, f := range disk.Unjoined(req.Shard, max(req.First, 1)-1) {
@@ -270,27 +271,27 @@ func lookAtDisk(disk Disk, req generation.Request) (reply generation.Reply, err 
 	return reply, err
 }
 
-func neighbourEntry(disk Disk, req generation.Request, index uint64) (shard.Entry, error) {
+func neighbourEntry(disk Disk, req generation.Request, index uint64) (shardlog.Entry, error) {
 	entries, err := disk.Fetch(req.Shard, index, index, 0)
 	if len(entries) == 0 {
-		return shard.Entry{}, fmt.Errorf("entry %d is needed to check the copies: %w", index, cmp.Or(err, errors.New("this node has none")))
+		return shardlog.Entry{}, fmt.Errorf("entry %d is needed to check the copies: %w", index, cmp.Or(err, errors.New("this node has none")))
 	}
 	return entries[0], nil
 }
 
 // newestRecord goes by the disk. After a restart, the ledger has yet to apply the end of the log.
-func newestRecord(disk Disk, plan *generation.Plan, req generation.Request) (ledger.Micros, error) {
+func newestRecord(disk Disk, plan *generation.Plan, req generation.Request) (schema.Micros, error) {
 	var noStore bool // Each earlier entry would wait for one too.
-	return generation.NewestRecord(plan, req, func(index uint64) (shard.Entry, error) {
+	return generation.NewestRecord(plan, req, func(index uint64) (shardlog.Entry, error) {
 		if noStore {
-			return shard.Entry{}, nil
+			return shardlog.Entry{}, nil
 		}
 		entries, err := disk.Fetch(req.Shard, index, index, generation.MaxReadBytes)
-		if noStore = errors.Is(err, shard.ErrNoStore); noStore || shard.Rotted(err) {
-			return shard.Entry{}, nil // It dates nothing.
+		if noStore = errors.Is(err, shardlog.ErrNoStore); noStore || shardlog.Rotted(err) {
+			return shardlog.Entry{}, nil // It dates nothing.
 		}
 		if len(entries) == 0 {
-			return shard.Entry{}, cmp.Or(err, fmt.Errorf("this node has no entry %d of shard %v", index, req.Shard))
+			return shardlog.Entry{}, cmp.Or(err, fmt.Errorf("this node has no entry %d of shard %v", index, req.Shard))
 		}
 		return entries[0], nil
 	})

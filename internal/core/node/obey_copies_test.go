@@ -5,7 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestANodeSavesNoPlanOfAnotherProtocol(t *testing.T) {
@@ -23,9 +23,9 @@ type storeless struct {
 	fetches *int
 }
 
-func (d storeless) Fetch(topology.ShardID, uint64, uint64, int) ([]shard.Entry, error) {
+func (d storeless) Fetch(topology.ShardID, uint64, uint64, int) ([]shardlog.Entry, error) {
 	*d.fetches++
-	return nil, shard.ErrNoStore
+	return nil, shardlog.ErrNoStore
 }
 
 func TestASalvageNeedsNoEntryThatHasBeenEvicted(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -37,7 +37,7 @@ func (s pacing) play() (turns int, seals []time.Duration) {
 				seals = append(seals, wall%shortBeat)
 			}
 		}
-		at := shard.Time{Mono: now, Wall: ledger.Micros(wall.Microseconds())}
+		at := shard.Time{Mono: now, Wall: schema.Micros(wall.Microseconds())}
 		next := p.plan(at, served{sealed: sealed, unsealed: true}, now.Add(tickEvery)).Due
 		if s.promptEvery > 0 {
 			next = min(next, promptAt)

@@ -8,9 +8,10 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -65,8 +66,8 @@ func TestANodeDoesNotCountTheTimeInWhichItWasNotRunning(t *testing.T) {
 }
 
 func TestACongestedPathIsLeftToTheLogAndToOperators(t *testing.T) {
-	bet := ledger.Request{Op: ledger.Place, Key: ledger.Key{Market: "north.final", Account: "ana", RequestID: "r1"}}
-	suspension := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.final", RequestID: "s1"}, Status: ledger.Suspended}
+	bet := schema.Request{Op: schema.Place, Key: schema.Key{Market: "north.final", Account: "ana", RequestID: "r1"}}
+	suspension := schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north.final", RequestID: "s1"}, Status: schema.Suspended}
 	message := func(body shard.Body) func(*Outbox) {
 		return func(o *Outbox) { o.addMessage(&shard.Message{To: s1, Body: body}, false) }
 	}
@@ -74,10 +75,10 @@ func TestACongestedPathIsLeftToTheLogAndToOperators(t *testing.T) {
 		add  func(*Outbox)
 		want []Channel
 	}{
-		"a forwarded bet":        {message(&shard.Forward{Requests: []ledger.Request{bet}}), nil},
-		"a forwarded suspension": {message(&shard.Forward{Requests: []ledger.Request{bet, suspension}}), []Channel{Live}},
+		"a forwarded bet":        {message(&shard.Forward{Requests: []schema.Request{bet}}), nil},
+		"a forwarded suspension": {message(&shard.Forward{Requests: []schema.Request{bet, suspension}}), []Channel{Live}},
 		"a relayed bet":          {func(o *Outbox) { o.addCall(s1, 1, &shard.Call{Request: bet}, false) }, nil},
-		"its answer":             {func(o *Outbox) { o.addAnswer(s1, 1, &shard.Answer{Record: ledger.Record{Key: bet.Key}}) }, nil},
+		"its answer":             {func(o *Outbox) { o.addAnswer(s1, 1, &call.Answer{Record: schema.Record{Key: bet.Key}}) }, nil},
 		"an append":              {message(&shard.Append{}), []Channel{Live}},
 		"an acknowledgement":     {message(&shard.Ack{}), []Channel{Control}},
 	} {

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // A replica that has skipped its history votes at once, and its node copies that history from a donor, outside Raft:
@@ -49,7 +50,7 @@ type History interface {
 	Receive(topology.ShardID, File) (IncomingFile, error)
 	// Graft durably makes the files a part of the log, and returns the first entry of each of their epochs. If they do
 	// not lead to the gap's end, it drops those at fault and returns ErrCopyAgain. Any other error stops the node.
-	Graft(topology.ShardID, shard.Gap) ([]shard.Point, ledger.Index, error)
+	Graft(topology.ShardID, shard.Gap) ([]shardlog.Point, ledger.Index, error)
 	// Free removes all the files of a replica that has forgotten its history.
 	Free(topology.ShardID) error
 }
@@ -230,7 +231,7 @@ func (b *rebuild) hopesForMoreThan(reach uint64) bool {
 }
 
 func (b *rebuild) graft(gap shard.Gap) {
-	var epochs []shard.Point
+	var epochs []shardlog.Point
 	var books *ledger.Ledger
 	upkeep := b.replica.Upkeep()
 	var fatal error // The log may be whole on the disk by then, and only a boot would find out.

@@ -7,10 +7,11 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -286,9 +287,9 @@ func (g *registrar) catchUp(r *registry.Registry, how reading, done caughtUp) {
 
 // readChanges visits the changes after a position, until there are no more or visit returns false.
 func (g *registrar) readChanges(after uint64, how reading, visit func(registry.Entry) bool, done func(version uint64, err error)) {
-	req := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: registry.Market}, After: after, Limit: changesPerRead, Local: how.local}
-	g.asker.ask(req, how.deadline, func(a *shard.Answer, err error) {
-		if err != nil || a.Code == shard.NotFound {
+	req := schema.Request{Op: schema.Read, Key: schema.Key{Market: registry.Market}, After: after, Limit: changesPerRead, Local: how.local}
+	g.asker.ask(req, how.deadline, func(a *call.Answer, err error) {
+		if err != nil || a.Code == call.NotFound {
 			done(0, err)
 			return
 		}

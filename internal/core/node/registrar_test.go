@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -68,7 +69,7 @@ func atPosition(position uint64) []byte {
 }
 
 // answer gives the registrar's open requests one answer, and lets some time pass.
-func (g *registrar) answer(a shard.Answer, then time.Duration) (asked int) {
+func (g *registrar) answer(a call.Answer, then time.Duration) (asked int) {
 	calls := g.asker.takeCalls()
 	for _, c := range calls {
 		c.Caller.Answer(c.Tag, &a)
@@ -115,7 +116,7 @@ func TestANodeThatLostItsRegistryTrustsNoTokenUntilOthersVouchForIt(t *testing.T
 		g.neighbors.get(s1).generation = 1
 		g.tokens.renew(shard.Time{Mono: 1})
 		for range 20 {
-			g.answer(shard.Answer{Code: shard.Unavailable}, hearsayAfter)
+			g.answer(call.Answer{Code: call.Unavailable}, hearsayAfter)
 		}
 		if g.gossip(true); !g.current || g.readingLocal {
 			t.Fatalf("with no owner, current is %v, and it reads its own replica: %v", g.current, g.readingLocal)
@@ -129,7 +130,7 @@ func TestANodeThatLostItsRegistryTrustsNoTokenUntilOthersVouchForIt(t *testing.T
 			}
 			wantTrust("after a restart", false)
 		}
-		g.answer(shard.Answer{Code: shard.NotFound}, confirmGap)
+		g.answer(call.Answer{Code: call.NotFound}, confirmGap)
 		wantTrust("on the owner's word", true)
 		boot()
 		wantTrust("after the last restart", true)
@@ -153,7 +154,7 @@ func TestAConfirmationServesAllWhoAskedBeforeItBeganAndNoOthers(t *testing.T) {
 		g.confirm(func(error) { confirmed++ })
 	}
 	for _, want := range []int{1, 100} {
-		if asked := g.answer(shard.Answer{Code: shard.NotFound}, confirmGap); asked != 1 || confirmed != want {
+		if asked := g.answer(call.Answer{Code: call.NotFound}, confirmGap); asked != 1 || confirmed != want {
 			t.Fatalf("%d reads confirmed it for %d, want %d", asked, confirmed, want)
 		}
 	}
@@ -185,17 +186,17 @@ func TestWithoutItsOwnerARegistryIsCurrentOnlyOnTheLastingWordOfAPeerUnderALease
 func TestEveryChangeIsReadHoweverManyPagesThereAre(t *testing.T) {
 	for _, length := range []uint64{1, 99, 100, 101, 200, 201, 350} {
 		g := newTestRegistrar(new(fakeDisk))
-		var market []ledger.Record
+		var market []schema.Record
 		for i := range length {
 			note := g.founding().Note(registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: fmt.Sprint("token-", i)}})
-			market = append(market, ledger.Record{Position: i + 1, Outcome: ledger.Accepted, Note: note})
+			market = append(market, schema.Record{Position: i + 1, Outcome: schema.Accepted, Note: note})
 		}
 		got := g.founding()
 		g.catchUp(got, reading{}, func(r *registry.Registry, _ uint64, _ error) { got = r })
 		for len(g.asker.calls) > 0 {
 			req := g.asker.calls[0].Request
 			page := market[min(req.After, length):min(req.After+uint64(req.Limit), length)]
-			g.answer(shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: length, Records: page}}}, 0)
+			g.answer(call.Answer{Reading: &call.Reading{View: schema.View{Position: length, Records: page}}}, 0)
 		}
 		if got.Position != length || uint64(len(got.Tokens)) != length {
 			t.Errorf("%d changes gave %d tokens, as of position %d", length, len(got.Tokens), got.Position)
@@ -224,7 +225,7 @@ func TestAChangeThatKeepsLosingItsRaceIsGivenUp(t *testing.T) {
 	var outcome error
 	g.amending(nil, func(err error) { outcome = err }, registry.Change{Kind: registry.Noted}).write(g.founding(), 1)
 	for range 2 * amendTimeout / time.Second {
-		g.answer(shard.Answer{Record: ledger.Record{Outcome: ledger.Rejected}, Reading: &shard.Reading{View: ledger.View{Version: 2}}}, time.Second)
+		g.answer(call.Answer{Record: schema.Record{Outcome: schema.Rejected}, Reading: &call.Reading{View: schema.View{Version: 2}}}, time.Second)
 	}
 	if outcome == nil || len(g.asker.calls) > 0 {
 		t.Errorf("it is still trying after %v", g.asker.now.Since(0))
@@ -232,22 +233,22 @@ func TestAChangeThatKeepsLosingItsRaceIsGivenUp(t *testing.T) {
 }
 
 // serve answers the registrar's reads from a market of changes, until it asks no more.
-func (g *registrar) serve(market []ledger.Record) {
+func (g *registrar) serve(market []schema.Record) {
 	length := uint64(len(market))
 	for len(g.asker.calls) > 0 {
 		req := g.asker.calls[0].Request
 		page := market[min(req.After, length):min(req.After+uint64(req.Limit), length)]
-		g.answer(shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: length, Records: page}}}, 0)
+		g.answer(call.Answer{Reading: &call.Reading{View: schema.View{Position: length, Records: page}}}, 0)
 	}
 }
 
 // creating returns a market in which each change creates a token. Each name is a letter and the
 // epoch of its record, such as "a1". The name "-" is a change that lost its race.
-func creating(names string) (market []ledger.Record) {
+func creating(names string) (market []schema.Record) {
 	for i, name := range strings.Fields(names) {
-		record := ledger.Record{Position: uint64(i + 1), Outcome: ledger.Rejected}
+		record := schema.Record{Position: uint64(i + 1), Outcome: schema.Rejected}
 		if name != "-" {
-			record.Outcome, record.Epoch = ledger.Accepted, topology.Epoch(name[1]-'0')
+			record.Outcome, record.Epoch = schema.Accepted, topology.Epoch(name[1]-'0')
 			record.Note = registry.Founding("c", nil).Note(registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: name}})
 		}
 		market = append(market, record)
@@ -273,7 +274,7 @@ func TestAConfirmationGoesOnFromTheNodesCopy(t *testing.T) {
 			g.confirm(func(error) {})
 			g.serve(creating(market))
 			finishJobs(g.out)
-			g.answer(shard.Answer{}, confirmGap)
+			g.answer(call.Answer{}, confirmGap)
 		}
 		if got := tokensIn(g.out.Registry.Registry); got != want {
 			t.Errorf("the market %q gave the tokens %q", market, got)
@@ -287,7 +288,7 @@ func TestAChangeThatCannotBeReadIsNotSkipped(t *testing.T) {
 	var outcome error
 	g.confirm(func(err error) { outcome = err })
 	g.serve(market)
-	if g.answer(shard.Answer{}, confirmGap); outcome == nil || g.newest.Position != 0 {
+	if g.answer(call.Answer{}, confirmGap); outcome == nil || g.newest.Position != 0 {
 		t.Errorf("it was confirmed with %v, as of position %d", outcome, g.newest.Position)
 	}
 }
@@ -338,7 +339,7 @@ func TestHistoryAfterTheLargestPositionsIsEmpty(t *testing.T) {
 	n := &Node{registrar: *newTestRegistrar(new(fakeDisk))}
 	ended := false
 	n.History(math.MaxUint64-99, 2, func(entries []registry.Entry, err error) { ended = len(entries) == 0 && err == nil })
-	if n.registrar.answer(shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: 5}}}, 0); !ended {
+	if n.registrar.answer(call.Answer{Reading: &call.Reading{View: schema.View{Position: 5}}}, 0); !ended {
 		t.Errorf("it went on to ask %+v", n.registrar.asker.takeCalls())
 	}
 }
@@ -350,7 +351,7 @@ func TestAChangeIsAcknowledgedOnceThePeersHaveItOrHaveHadTime(t *testing.T) {
 		g.neighbors.hear(s1, new(heartbeat))
 		changed := after(g.founding(), registry.Noted, 0)
 		g.spread(changed, func(error) { done = true })
-		for ; !done && g.asker.now.Since(0) < time.Minute; g.answer(shard.Answer{}, tickEvery) {
+		for ; !done && g.asker.now.Since(0) < time.Minute; g.answer(call.Answer{}, tickEvery) {
 			if g.asker.now.Since(0) >= peerHasItAt {
 				g.neighbors.hear(s1, &heartbeat{registry: changed.Stamp})
 			}
@@ -382,15 +383,15 @@ func TestAChangeIsNotWrittenUnlessItPassesItsCheck(t *testing.T) {
 func TestAChangeThatLosesOneRaceIsCheckedAndWrittenAgain(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
 	g.amending(nil, func(err error) { t.Errorf("it ended with %v", err) }, registry.Change{Kind: registry.Noted}).write(g.founding(), 1)
-	g.answer(shard.Answer{Record: ledger.Record{Outcome: ledger.Rejected}}, 0)
-	g.answer(shard.Answer{Reading: &shard.Reading{View: ledger.View{Version: 2}}}, 0)
+	g.answer(call.Answer{Record: schema.Record{Outcome: schema.Rejected}}, 0)
+	g.answer(call.Answer{Reading: &call.Reading{View: schema.View{Version: 2}}}, 0)
 	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.MarketVersion != 2 {
 		t.Errorf("it went on with %+v", calls)
 	}
 }
 
 func TestQueuedChangesShareAReadUnlessTheyCameAfterIt(t *testing.T) {
-	g, noted := newTestRegistrar(new(fakeDisk)), registry.Change{Kind: registry.Noted, Detail: strings.Repeat("x", ledger.MaxNote/2)} // No two share a record.
+	g, noted := newTestRegistrar(new(fakeDisk)), registry.Change{Kind: registry.Noted, Detail: strings.Repeat("x", schema.MaxNote/2)} // No two share a record.
 	a := g.amending(nil, func(error) {}, noted, noted)
 	a.write(g.founding(), 1)
 	a.queue = append(a.queue, a.queue[0])
@@ -399,10 +400,10 @@ func TestQueuedChangesShareAReadUnlessTheyCameAfterIt(t *testing.T) {
 		if len(calls) != 1 || calls[0].Request.MarketVersion != version {
 			t.Fatalf("at version %d it asks %+v", version, calls)
 		}
-		made := ledger.Record{Position: version + 1, Version: version + 1, Outcome: ledger.Accepted, Note: calls[0].Request.Note}
-		g.answer(shard.Answer{Record: made}, 0)
+		made := schema.Record{Position: version + 1, Version: version + 1, Outcome: schema.Accepted, Note: calls[0].Request.Note}
+		g.answer(call.Answer{Record: made}, 0)
 	}
-	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.Op != ledger.Read {
+	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.Op != schema.Read {
 		t.Errorf("for the latecomer it asks %+v", calls)
 	}
 }
@@ -415,8 +416,8 @@ func TestAStaleAttemptSharesNoRecordWithTheChangeThatOutdatesIt(t *testing.T) {
 	r := g.founding()
 	var outcome error
 	g.amending(nil, func(err error) { outcome = cmp.Or(outcome, err) }, later, stale).write(r, 1)
-	made := ledger.Record{Position: 2, Version: 2, Outcome: ledger.Accepted, Note: g.asker.calls[0].Request.Note}
-	g.answer(shard.Answer{Record: made}, 0)
+	made := schema.Record{Position: 2, Version: 2, Outcome: schema.Accepted, Note: g.asker.calls[0].Request.Note}
+	g.answer(call.Answer{Record: made}, 0)
 	if !errors.Is(outcome, registry.ErrRefused) || g.newest.Emptied == topology.North {
 		t.Errorf("the stale attempt got %v, and the region that is emptied is %v", outcome, g.newest.Emptied)
 	}
@@ -471,7 +472,7 @@ func TestABatchFromAnotherClusterChangesNothing(t *testing.T) {
 	token := func(name string) registry.Change {
 		return registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: name}}
 	}
-	record := ledger.Record{Outcome: ledger.Accepted, Note: registry.Founding("old", nil).Note(token("a"), token("b"))}
+	record := schema.Record{Outcome: schema.Accepted, Note: registry.Founding("old", nil).Note(token("a"), token("b"))}
 	entry, _, _ := registry.EntryOf(&record)
 	for cluster, want := range map[string]string{"old": "a b", "restored": ""} {
 		if got := tokensIn(registry.Founding(cluster, nil).After(entry)); got != want {
@@ -486,7 +487,7 @@ func TestAReadBegunOnAnEmptyDiskConfirmsNothing(t *testing.T) {
 	var outcomes []error
 	g.confirm(func(err error) { outcomes = append(outcomes, err) })
 	g.load(generation.Found(g.cfg.cluster(), nil, generation.Occasion{}))
-	g.answer(shard.Answer{Reading: new(shard.Reading)}, confirmGap)
+	g.answer(call.Answer{Reading: new(call.Reading)}, confirmGap)
 	if len(outcomes) != 1 || outcomes[0] == nil {
 		t.Errorf("got %v", outcomes)
 	}

@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -93,7 +94,7 @@ func TestHeartbeatsThatWaitedOutAPauseRenewNoLease(t *testing.T) {
 
 func TestALeaseOnTokensEndsByEitherClock(t *testing.T) {
 	view := RegistryView{asOf: shard.Time{Mono: 1, Wall: 1}}
-	if view.Leased(shard.Time{Mono: 2, Wall: 1 + ledger.Micros(tokenLease.Microseconds())}) {
+	if view.Leased(shard.Time{Mono: 2, Wall: 1 + schema.Micros(tokenLease.Microseconds())}) {
 		t.Error("it outlasted a suspension of the machine")
 	}
 }
@@ -101,17 +102,17 @@ func TestALeaseOnTokensEndsByEitherClock(t *testing.T) {
 func TestADoubtedWriteGetsItsRecordAndMakesNone(t *testing.T) {
 	c := newRigs(t)
 	for _, r := range []*nodeRig{c[0], c[2], c[4]} { // In both regions, and at the witness.
-		create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.of-" + r.cfg.Self.String()}, Rules: ledger.Rules{Selections: 1}}
-		ask := func(doubted bool) shard.Code {
+		create := schema.Request{Op: schema.Create, Key: schema.Key{Market: "north.of-" + r.cfg.Self.String()}, Rules: schema.Rules{Selections: 1}}
+		ask := func(doubted bool) call.Code {
 			r.replies = nil
 			r.events.Calls = append(r.events.Calls, shard.Call{Request: create, Doubted: doubted})
 			c.run(200 * time.Millisecond)
 			return r.replies[0].Answer.Code
 		}
-		r.want("a new key in doubt", ask(true), shard.Unavailable)
-		r.want("the same, with no doubt", ask(false), shard.OK)
+		r.want("a new key in doubt", ask(true), call.Unavailable)
+		r.want("the same, with no doubt", ask(false), call.OK)
 		if r.cfg.Self != w1 {
-			r.want("an old key in doubt", ask(true), shard.OK)
+			r.want("an old key in doubt", ask(true), call.OK)
 		}
 	}
 }

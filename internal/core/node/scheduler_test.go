@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // slowWorkers is one worker, for whom each task takes a while.
@@ -24,7 +26,7 @@ func (w *slowWorkers) Each(n, _ int, do func(int)) {
 func costing(t *testing.T, cost time.Duration) *replica {
 	r := &replica{turn: turnState{cost: cost}}
 	var err error
-	if r.Shard, err = shard.New(shard.Config{Peers: new(peers.View), Self: w1, Founders: []topology.NodeID{w1}}, shard.Stored{}, nil, nil, shard.Time{}, &r.effects); err != nil {
+	if r.Shard, err = shard.New(shard.Config{Peers: new(peers.View), Self: w1, Founders: []topology.NodeID{w1}}, shardlog.Stored{}, nil, nil, shard.Time{}, &r.effects); err != nil {
 		t.Fatal(err)
 	}
 	return r
@@ -46,7 +48,7 @@ func TestATurnEndsOnTimeAndThoseLeftOutGoFirstInTheNext(t *testing.T) {
 func TestAQuietShardsEffectsLeaveBeforeAHotShards(t *testing.T) {
 	var s scheduler
 	hot, quiet := costing(t, time.Second), costing(t, 0)
-	hot.effects.Replies = make([]shard.Reply, 1000)
+	hot.effects.Replies = make([]call.Reply, 1000)
 	s.add(hot)
 	s.add(quiet)
 	if s.serve(shard.Time{}, nil, false, true, &slowWorkers{}); s.dirty[0] != quiet {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // spares knows what can wait. Only some of a healthy shard's messages and writes lie on a bet's
@@ -58,13 +59,13 @@ func (s spares) writeBy(r *replica, now lease.Instant) lease.Instant {
 
 // heldWrites are those that wait to share a sync. They go to the disk together and in order, once any is due.
 type heldWrites struct {
-	writes []shard.Write
+	writes []shardlog.Write
 	by     []*replica
 	due    lease.Instant
 }
 
 // add takes the writes of a replica, or if that is nil, of the node itself.
-func (h *heldWrites) add(r *replica, writes []shard.Write, due lease.Instant) {
+func (h *heldWrites) add(r *replica, writes []shardlog.Write, due lease.Instant) {
 	for _, w := range writes {
 		if len(h.writes) == 0 || due < h.due {
 			h.due = due
@@ -77,11 +78,11 @@ func (h *heldWrites) add(r *replica, writes []shard.Write, due lease.Instant) {
 }
 
 // take returns the writes and who made them, if they are due.
-func (h *heldWrites) take(now lease.Instant) (writes []shard.Write, by []*replica) {
+func (h *heldWrites) take(now lease.Instant) (writes []shardlog.Write, by []*replica) {
 	if len(h.writes) == 0 || now < h.due {
 		return nil, nil
 	}
 	writes, by = h.writes, h.by
-	*h = heldWrites{writes: make([]shard.Write, 0, len(writes)), by: make([]*replica, 0, len(by))}
+	*h = heldWrites{writes: make([]shardlog.Write, 0, len(writes)), by: make([]*replica, 0, len(by))}
 	return writes, by
 }

@@ -7,8 +7,9 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestASpareMessageLeavesWithTheNextOrAfterABeatAndInOrder(t *testing.T) {
@@ -17,7 +18,7 @@ func TestASpareMessageLeavesWithTheNextOrAfterABeatAndInOrder(t *testing.T) {
 	count := uint64(0)
 	add := func(size int, spare bool) {
 		count++
-		o.addMessage(&shard.Message{To: n2, Body: &shard.Append{Prev: shard.Point{Index: count}, Entries: []shard.Entry{{Data: make([]byte, size)}}}}, spare)
+		o.addMessage(&shard.Message{To: n2, Body: &shard.Append{Prev: shardlog.Point{Index: count}, Entries: []shardlog.Entry{{Data: make([]byte, size)}}}}, spare)
 	}
 	leave := func(after time.Duration) (sent []uint64) {
 		o.now = o.now.Add(after)
@@ -65,7 +66,7 @@ func TestOnlyWhatNoBetWaitsForIsSpare(t *testing.T) {
 					spare = append(spare, fmt.Sprint(self, " to ", m.To))
 				}
 			}
-			r.effects.Writes = []shard.Write{{Entries: make([]shard.Entry, 1)}}
+			r.effects.Writes = []shardlog.Write{{Entries: make([]shardlog.Entry, 1)}}
 			if from.spares.writeBy(r, from.now.Mono).Since(from.now.Mono) > gatherFor {
 				spare = append(spare, fmt.Sprint("the write at ", self))
 			}
@@ -92,7 +93,7 @@ func TestASettleOfABusyNodeWaitsForTheNextFrame(t *testing.T) {
 		return packets
 	}
 	leave(shortBeat)
-	settle := &shard.Call{Request: ledger.Request{Op: ledger.Settle, Key: ledger.Key{Account: "south.ben", Tagged: ledger.KindDebit}}}
+	settle := &shard.Call{Request: schema.Request{Op: schema.Settle, Key: schema.Key{Account: "south.ben", Tagged: schema.KindDebit}}}
 	tellOwner(r.Node, settle)
 	r.want("from a calm node", leave(0), 1)
 	r.pacer.busy = true
@@ -104,10 +105,10 @@ func TestASettleOfABusyNodeWaitsForTheNextFrame(t *testing.T) {
 func TestHeldWritesLeaveTogetherOnceAnyIsDue(t *testing.T) {
 	var h heldWrites
 	r := new(replica)
-	h.add(r, []shard.Write{{Shard: 1}}, 9)
+	h.add(r, []shardlog.Write{{Shard: 1}}, 9)
 	h.add(r, nil, 0)
-	h.add(nil, []shard.Write{{Shard: 2}}, 5)
-	h.add(r, []shard.Write{{Shard: 3}}, 7)
+	h.add(nil, []shardlog.Write{{Shard: 2}}, 5)
+	h.add(r, []shardlog.Write{{Shard: 3}}, 7)
 	for now, want := range []int{4: 0, 5: 3, 9: 0} {
 		if writes, by := h.take(lease.Instant(now)); len(writes) != want || want > 0 && (writes[2].Shard != 3 || len(by) != 2) {
 			t.Errorf("at %d: %d writes, of which replicas made %d", now, len(writes), len(by))

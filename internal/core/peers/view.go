@@ -7,7 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // View is all that one node knows of its peers. Several goroutines may call Of at once.
@@ -31,7 +31,7 @@ type Time struct {
 	// Awake leaves out the times when the node was paused or starved, and could hear nothing.
 	// Impatience with others goes by this, so that a node does not blame them for its own stalls.
 	Awake lease.Instant
-	Wall  ledger.Micros // Only stamps records, and judges their notAfter.
+	Wall  schema.Micros // Only stamps records, and judges their notAfter.
 }
 
 // Peer is the record of one other node.
@@ -336,7 +336,7 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 }
 
 // HeardClock takes in a peer's answer to a question for the time, which this node asked at a moment of Time.Awake.
-func (v *View) HeardClock(p *Peer, askedAt lease.Instant, wall ledger.Micros) {
+func (v *View) HeardClock(p *Peer, askedAt lease.Instant, wall schema.Micros) {
 	if !p.InTouch || askedAt < v.bootedAt || askedAt <= p.ClockAfter || askedAt > v.now.Awake {
 		return // It is no news, or cannot be for this boot.
 	}

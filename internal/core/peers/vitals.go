@@ -7,14 +7,14 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // Vitals is the part of a heartbeat that the view takes in.
 type Vitals struct {
 	Mono lease.Instant
-	Wall ledger.Micros
+	Wall schema.Micros
 	Condition
 	Contacts []Contact // The nodes that the sender finds alive.
 	// Confirms has the stamp of the receiver's newest frame to have arrived, on Control and on Live.
@@ -121,7 +121,7 @@ func (m *Vitals) Append(b []byte) []byte {
 
 // ReadVitals decodes what Append wrote.
 func ReadVitals(r *wire.Reader) Vitals {
-	m := Vitals{Mono: ReadInstant(r), Wall: ledger.Micros(r.Word())}
+	m := Vitals{Mono: ReadInstant(r), Wall: schema.Micros(r.Word())}
 	m.Confirms = [...]lease.Instant{ReadInstant(r), ReadInstant(r)}
 	slow := Cause(r.UintUpTo(uint64(SlowLinks)))
 	fullness, spare := readRoom(r)

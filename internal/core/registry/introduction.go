@@ -2,7 +2,7 @@ package registry
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // Introduction is what a node that was added says of itself when it calls. Nodes get a newer registry only from
@@ -15,7 +15,7 @@ type Introduction struct {
 	Generation  topology.Generation // As Registry.Generation.
 	AsOf        Stamp
 	// Certified is when that certificate was issued, to the second. The reader fills it in.
-	Certified ledger.Micros
+	Certified schema.Micros
 }
 
 // Introduce returns what r says of a member that was added. Founders need no introduction.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 var north1, north2 = topology.Node(topology.North, 1), topology.Node(topology.North, 2)
@@ -16,7 +16,7 @@ var north1, north2 = topology.Node(topology.North, 1), topology.Node(topology.No
 // amend takes a change the whole way, through a record.
 func amend(t *testing.T, r, by *Registry, c Change) *Registry {
 	t.Helper()
-	e, ok, err := EntryOf(&ledger.Record{Outcome: ledger.Accepted, Epoch: 1, Position: r.Position + 1, Note: by.Note(c)})
+	e, ok, err := EntryOf(&schema.Record{Outcome: schema.Accepted, Epoch: 1, Position: r.Position + 1, Note: by.Note(c)})
 	if !ok || err != nil {
 		t.Fatal(ok, err)
 	}
@@ -64,7 +64,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Founding("c", []topology.NodeID{north1, north2}).Encode(), `{"Kind":"node drained","Cluster":"c","Node":{"ID":"north-1"}}`)
 	f.Fuzz(func(t *testing.T, saved []byte, note string) {
 		r, err := Decode(saved, "c")
-		if e, ok, _ := EntryOf(&ledger.Record{Outcome: ledger.Accepted, Note: note}); ok && err == nil {
+		if e, ok, _ := EntryOf(&schema.Record{Outcome: schema.Accepted, Note: note}); ok && err == nil {
 			r.After(e).Encode()
 		}
 	})

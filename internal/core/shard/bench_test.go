@@ -12,9 +12,10 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
 
@@ -36,11 +37,11 @@ const (
 func benchmarkBets(b *testing.B, shards, marketsPerShard, betsPerTurn int, maxLiability int64) {
 	c := newBenchCluster(b, shards)
 	owner, follower := c.nodes[0], c.nodes[1]
-	markets, rules := make([]string, marketsPerShard), ledger.Rules{Selections: 8, MaxLiability: maxLiability}
+	markets, rules := make([]string, marketsPerShard), schema.Rules{Selections: 8, MaxLiability: maxLiability}
 	for i := range markets {
 		markets[i] = fmt.Sprint("north.market-", i)
 		for n := range shards {
-			owner.call(n, ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: markets[i]}, Rules: rules})
+			owner.call(n, schema.Request{Op: schema.Create, Key: schema.Key{Market: markets[i]}, Rules: rules})
 		}
 	}
 	c.finish()
@@ -59,14 +60,14 @@ func benchmarkBets(b *testing.B, shards, marketsPerShard, betsPerTurn int, maxLi
 	b.ReportMetric(float64(follower.spent-follower.reading)/float64(b.N), "follower-ns/op")
 }
 
-func randomBet(random *rand.Rand, markets []string) ledger.Request {
+func randomBet(random *rand.Rand, markets []string) schema.Request {
 	var raw, text [64]byte
 	market := append(text[:0], markets[random.IntN(len(markets))]...)
 	account := strconv.AppendInt(append(market, 'a'), random.Int64N(3_000_000), 10)
 	all := string(base64.RawURLEncoding.AppendEncode(account, wire.Word(wire.Word(raw[:0], random.Uint64()), random.Uint64())))
-	return ledger.Request{
-		Op: ledger.Place, Key: ledger.Key{Market: all[:len(market)], Account: all[len(market):len(account)], RequestID: all[len(account):]},
-		Bet: ledger.Bet{Selection: 3, Side: ledger.Lay, Price: 250, Stake: 1000},
+	return schema.Request{
+		Op: schema.Place, Key: schema.Key{Market: all[:len(market)], Account: all[len(market):len(account)], RequestID: all[len(account):]},
+		Bet: schema.Bet{Selection: 3, Side: schema.Lay, Price: 250, Stake: 1000},
 	}
 }
 
@@ -101,9 +102,9 @@ func newBenchCluster(b *testing.B, shards int) *benchCluster {
 		for number := range shards {
 			cfg := shard.Config{Peers: allWell{}, Shard: topology.Shard(topology.North, number), Self: id, Boot: 1, Founders: founders, Lease: time.Second}
 			log := new(memLog)
-			keys, err := indexes.Shard(cfg.Shard, shard.Stored{}, log)
+			keys, err := indexes.Shard(cfg.Shard, shardlog.Stored{}, log)
 			c.must(err)
-			replica, err := shard.New(cfg, shard.Stored{}, log, keys, shard.Time{}, &n.out)
+			replica, err := shard.New(cfg, shardlog.Stored{}, log, keys, shard.Time{}, &n.out)
 			c.must(err)
 			n.replicas, n.logs = append(n.replicas, replica), append(n.logs, log)
 		}
@@ -140,7 +141,7 @@ func (c *benchCluster) turn() {
 	}
 }
 
-func (n *benchNode) call(number int, req ledger.Request) {
+func (n *benchNode) call(number int, req schema.Request) {
 	n.calls[number] = append(n.calls[number], shard.Call{Request: req})
 	n.open++
 }
@@ -192,7 +193,7 @@ func (n *benchNode) carryOut(now shard.Time) {
 		*due = append(*due, m)
 	}
 	for i := range n.out.Replies {
-		if a := &n.out.Replies[i].Answer; a.Record.Outcome != ledger.Accepted {
+		if a := &n.out.Replies[i].Answer; a.Record.Outcome != schema.Accepted {
 			n.b.Fatalf("%v answered %+v", n.id, *a)
 		}
 	}
@@ -203,16 +204,16 @@ func (n *benchNode) carryOut(now shard.Time) {
 // memLog is a log that is only ever appended to. An index reads it in the background.
 type memLog struct {
 	mu      sync.Mutex
-	entries []shard.Entry
+	entries []shardlog.Entry
 }
 
-func (l *memLog) append(entries []shard.Entry) {
+func (l *memLog) append(entries []shardlog.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.entries = append(l.entries, entries...)
 }
 
-func (l *memLog) Entries(lo, _ uint64, _ int) ([]shard.Entry, error) {
+func (l *memLog) Entries(lo, _ uint64, _ int) ([]shardlog.Entry, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.entries[lo-1 : lo], nil

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // callsRig is a replica's calls, on a real ledger whose log is never in memory. Its
@@ -39,7 +41,7 @@ func newCallsRig(t *testing.T) *callsRig {
 		t.Fatal(err)
 	}
 	r.calls, r.draft = newCalls(north, 0, r, l, nil, &r.effects), l.BeginDraft(2)
-	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.m"}, Rules: ledger.Rules{Selections: 1}})
+	r.ask(schema.Request{Op: schema.Create, Key: schema.Key{Market: "north.m"}, Rules: schema.Rules{Selections: 1}})
 	r.release()
 	r.answers()
 	r.decided = nil
@@ -56,34 +58,34 @@ func (r *callsRig) ownerAlive() bool                              { return !r.ow
 func (r *callsRig) cutOff() bool                                  { return false }
 func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lease, uint64(len(r.batches)) }
 func (r *callsRig) durableIn(uint64) topology.Sites               { return topology.BothRegions }
-func (r *callsRig) reading() *Reading                             { return &Reading{Epoch: r.appliedEpoch} }
-func (r *callsRig) revoked(*ledger.Request) bool                  { return false }
-func (r *callsRig) needsClockCheck(*ledger.Request) bool          { return false }
+func (r *callsRig) reading() *call.Reading                        { return &call.Reading{Epoch: r.appliedEpoch} }
+func (r *callsRig) revoked(*schema.Request) bool                  { return false }
+func (r *callsRig) needsClockCheck(*schema.Request) bool          { return false }
 func (r *callsRig) clockCheckedAfter() (lease.Instant, bool)      { return 0, false }
 func (r *callsRig) awake() lease.Instant                          { return r.now }
-func (r *callsRig) stamp() ledger.Stamp                           { return ledger.Stamp{} }
+func (r *callsRig) stamp() schema.Stamp                           { return schema.Stamp{} }
 func (r *callsRig) shardOf(string) topology.ShardID               { return 0 }
-func (r *callsRig) mustWait(*ledger.Request) bool                 { return false }
+func (r *callsRig) mustWait(*schema.Request) bool                 { return false }
 func (r *callsRig) whyFull() *Refusal                             { return nil }
 func (r *callsRig) worthSendingAhead(string) bool                 { return false }
-func (r *callsRig) staysHere(*ledger.Request) bool                { return false }
+func (r *callsRig) staysHere(*schema.Request) bool                { return false }
 func (r *callsRig) whyWaiting() string                            { return "waiting" }
 func (r *callsRig) send(_ topology.NodeID, body Body)             { r.sent = append(r.sent, body) }
-func (r *callsRig) decide(req *ledger.Request, _ topology.NodeID) *Refusal {
+func (r *callsRig) decide(req *schema.Request, _ topology.NodeID) *Refusal {
 	if r.draft.Decide(req, 1) {
 		r.decided = append(r.decided, req.RequestID)
 	}
 	return nil
 }
 
-func bet(id string) ledger.Request {
-	return ledger.Request{Op: ledger.Place, Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: id}, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 1}}
+func bet(id string) schema.Request {
+	return schema.Request{Op: schema.Place, Key: schema.Key{Market: "north.m", Account: "ana", RequestID: id}, Bet: schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 1}}
 }
 
-func as(op ledger.Op, id string) ledger.Request { return ledger.Request{Op: op, Key: bet(id).Key} }
+func as(op schema.Op, id string) schema.Request { return schema.Request{Op: op, Key: bet(id).Key} }
 
 // ask submits requests, and works through the queue.
-func (r *callsRig) ask(reqs ...ledger.Request) {
+func (r *callsRig) ask(reqs ...schema.Request) {
 	for _, req := range reqs {
 		r.submit(&Call{Request: req}, 0)
 	}
@@ -111,8 +113,8 @@ func (r *callsRig) pass(d time.Duration) {
 func (r *callsRig) answers() (said []string) {
 	for _, reply := range r.effects.Replies {
 		switch a := reply.Answer; {
-		case a.Code != OK:
-			said = append(said, [...]string{NotFound: "not-found", Conflict: "conflict", Unavailable: "unavailable", Overloaded: "overloaded"}[a.Code])
+		case a.Code != call.OK:
+			said = append(said, [...]string{call.NotFound: "not-found", call.Conflict: "conflict", call.Unavailable: "unavailable", call.Overloaded: "overloaded"}[a.Code])
 		case a.Reading != nil:
 			said = append(said, fmt.Sprint("page-of-", len(a.Reading.Records)))
 		default:
@@ -149,7 +151,7 @@ func TestRequestsWaitForTheBeatButNotForASecondOne(t *testing.T) {
 func TestCallsExpireInAQueueThatStandsStill(t *testing.T) {
 	r := newCallsRig(t)
 	r.submit(&Call{Request: bet("a")}, 0)
-	r.submit(&Call{Request: as(ledger.Resolve, "b")}, 0)
+	r.submit(&Call{Request: as(schema.Resolve, "b")}, 0)
 	r.submit(&Call{Request: bet("forwarded")}, south)
 	r.pass(MaxWait)
 	r.want(r.answers(), "[]")
@@ -170,7 +172,7 @@ func TestABetIsDecidedOnceAndAnsweredOnlyByItsRecord(t *testing.T) {
 
 func TestAResolveGoesAheadOfBets(t *testing.T) {
 	r := newCallsRig(t)
-	r.ask(bet("a"), as(ledger.Resolve, "b"))
+	r.ask(bet("a"), as(schema.Resolve, "b"))
 	r.want(r.decided, "[b a]")
 }
 
@@ -179,7 +181,7 @@ func TestANewBetDoesNotWaitForAnOldKeyOrAPage(t *testing.T) {
 	r.ask(bet("old"))
 	r.release()
 	r.answers()
-	r.ask(bet("old"), ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 9, Local: true}, bet("new"))
+	r.ask(bet("old"), schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: 9, Local: true}, bet("new"))
 	r.release()
 	r.want(r.answers(), "[new@3]")
 	r.want(finishReads(&r.effects), "2")
@@ -243,7 +245,7 @@ func TestACallThatNobodyDecidesIsForwardedAgainAndThenGivenUp(t *testing.T) {
 func TestAnOwnerReadWaitsForARoundThatBeganAfterIt(t *testing.T) {
 	r := newCallsRig(t)
 	before := r.lease.Renew(0)
-	r.ask(as(ledger.Get, "a"))
+	r.ask(as(schema.Get, "a"))
 	r.lease.Accept(three, south, before, 0)
 	r.confirmReads()
 	r.want(r.answers(), "[]")
@@ -251,7 +253,7 @@ func TestAnOwnerReadWaitsForARoundThatBeganAfterIt(t *testing.T) {
 	r.confirmReads()
 	r.want(r.answers(), "[not-found]")
 
-	r.ask(as(ledger.Get, "a"))
+	r.ask(as(schema.Get, "a"))
 	r.failReads()
 	r.want(r.answers(), "[unavailable]")
 }
@@ -261,10 +263,10 @@ func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
 	r.owner = south
 	for i := range maxForward + 1 {
 		r.submit(&Call{Request: bet(fmt.Sprint(i))}, 0)
-		r.refuse(&queued{from: south}, Overloaded, "busy")
+		r.refuse(&queued{from: south}, call.Overloaded, "busy")
 	}
-	r.refuse(&queued{from: south}, Unavailable, "mending")
-	r.refuse(&queued{from: south2}, Unavailable, "mending")
+	r.refuse(&queued{from: south}, call.Unavailable, "mending")
+	r.refuse(&queued{from: south2}, call.Unavailable, "mending")
 	r.want(r.take(), fmt.Sprint(callsPerTake))
 	r.ask()
 	r.flush()
@@ -292,8 +294,8 @@ func TestKeysThatShareAHashDoNotShareAnAnswer(t *testing.T) {
 }
 
 func TestEachKindOfLookupHasBoundsOfItsOwn(t *testing.T) {
-	for kind, req := range map[ReadKind]ledger.Request{
-		ReadKey: bet("a"), ReadColdKey: {Op: ledger.Place, Key: ledger.Key{Market: "north.old"}}, ReadPage: as(ledger.Read, ""),
+	for kind, req := range map[ReadKind]schema.Request{
+		ReadKey: bet("a"), ReadColdKey: {Op: schema.Place, Key: schema.Key{Market: "north.old"}}, ReadPage: as(schema.Read, ""),
 	} {
 		r := newCallsRig(t)
 		bounds, l := lookupBounds[kind], &r.lookups[kind]
@@ -321,12 +323,12 @@ func TestAKeyThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
 }
 
 func TestWhichReadsNeedNeitherTheOwnerNorTheDisk(t *testing.T) {
-	r, market := newCallsRig(t), ledger.Key{Market: "north.m"}
-	r.ask(ledger.Request{Op: ledger.Get, Key: bet("a").Key, Local: true},
-		ledger.Request{Op: ledger.Read, Key: market, Local: true},
-		ledger.Request{Op: ledger.Read, Key: market, Local: true, After: 1, Limit: 9})
+	r, market := newCallsRig(t), schema.Key{Market: "north.m"}
+	r.ask(schema.Request{Op: schema.Get, Key: bet("a").Key, Local: true},
+		schema.Request{Op: schema.Read, Key: market, Local: true},
+		schema.Request{Op: schema.Read, Key: market, Local: true, After: 1, Limit: 9})
 	r.want(r.answers(), "[not-found page-of-0 page-of-0]")
-	r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.none"}, Local: true})
+	r.ask(schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.none"}, Local: true})
 	finishReads(&r.effects)
 	r.want(r.answers(), "[not-found]")
 }
@@ -334,7 +336,7 @@ func TestWhichReadsNeedNeitherTheOwnerNorTheDisk(t *testing.T) {
 // newCappedRig has a market on which ana has bet, too long ago for memory to know how much.
 func newCappedRig(t *testing.T) *callsRig {
 	r := newCallsRig(t)
-	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.capped"}, Rules: ledger.Rules{Selections: 1, MaxLiability: 9}})
+	r.ask(schema.Request{Op: schema.Create, Key: schema.Key{Market: "north.capped"}, Rules: schema.Rules{Selections: 1, MaxLiability: 9}})
 	r.ask(capped(bet("old")))
 	for r.release(); r.ledger.CanDecide(new(capped(bet("new")))); {
 		r.release()
@@ -344,7 +346,7 @@ func newCappedRig(t *testing.T) *callsRig {
 	return r
 }
 
-func capped(req ledger.Request) ledger.Request {
+func capped(req schema.Request) schema.Request {
 	req.Market = "north.capped"
 	return req
 }
@@ -352,7 +354,7 @@ func capped(req ledger.Request) ledger.Request {
 func TestAnAccountsTotalIsReadOnlyForABetThatWasLetIn(t *testing.T) {
 	r := newCappedRig(t)
 	r.waiting.open = maxHeld
-	r.ask(capped(bet("refused")), capped(ledger.Request{Op: ledger.Get, Key: bet("none").Key, Local: true}))
+	r.ask(capped(bet("refused")), capped(schema.Request{Op: schema.Get, Key: bet("none").Key, Local: true}))
 	r.want([]any{r.answers(), finishReads(&r.effects)}, "[[overloaded not-found] 0]")
 
 	r.waiting.open = 0
@@ -378,7 +380,7 @@ func TestABetIsStillDecidedIfTheLeaseLapsedDuringItsRead(t *testing.T) {
 func TestReadersOfOldKeysCannotKeepACappedBetOut(t *testing.T) {
 	r := newCappedRig(t)
 	for range lookupBounds[ReadKey].waiting {
-		r.submit(&Call{Request: capped(ledger.Request{Op: ledger.Get, Key: bet("old").Key, Local: true})}, 0)
+		r.submit(&Call{Request: capped(schema.Request{Op: schema.Get, Key: bet("old").Key, Local: true})}, 0)
 	}
 	r.ask(capped(bet("new")))
 	finishReads(&r.effects)
@@ -388,7 +390,7 @@ func TestReadersOfOldKeysCannotKeepACappedBetOut(t *testing.T) {
 func TestALocalReadThatWaitsForTheDiskBeginsAgainInANewEpoch(t *testing.T) {
 	r := newCallsRig(t)
 	r.appliedEpoch = 1
-	r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 9, Local: true})
+	r.ask(schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: 9, Local: true})
 	r.startLookups()
 	slow := r.effects.Reads
 	r.effects.Reads = nil
@@ -406,7 +408,7 @@ func TestALocalReadThatWaitsForTheDiskBeginsAgainInANewEpoch(t *testing.T) {
 func TestAnOwnerReadThatWaitsForTheDiskDoesNotOutliveItsEpoch(t *testing.T) {
 	for next, want := range map[string]string{"stays": "[page-of-1]", "steps down": "[unavailable]", "is elected again": "[unavailable]"} {
 		r := newCallsRig(t)
-		r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 9})
+		r.ask(schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: 9})
 		r.lease.Accept(three, south, r.lease.Renew(0), 0)
 		r.confirmReads()
 		r.startLookups()
@@ -424,18 +426,18 @@ func TestAnOwnerReadThatWaitsForTheDiskDoesNotOutliveItsEpoch(t *testing.T) {
 // Every change to the registry begins by reading its pages, so a token could otherwise block its own revocation.
 func TestClientsPagesCannotKeepTheRegistryFromBeingRead(t *testing.T) {
 	r := newCallsRig(t)
-	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}})
+	r.ask(schema.Request{Op: schema.Create, Key: schema.Key{Market: schema.NotesMarket}, Rules: schema.Rules{Selections: 1}})
 	r.release()
 	for range 2 { // The first time also starts the reads that may run at once. They do not finish.
 		for range lookupBounds[ReadPage].waiting {
-			r.submit(&Call{Request: ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 1, Local: true}}, 0)
+			r.submit(&Call{Request: schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: 1, Local: true}}, 0)
 		}
 		r.ask()
 	}
 	r.answers()
 	started := len(r.effects.Reads)
 
-	r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: ledger.NotesMarket}, Limit: 100, Local: true})
+	r.ask(schema.Request{Op: schema.Read, Key: schema.Key{Market: schema.NotesMarket}, Limit: 100, Local: true})
 	for _, read := range r.effects.Reads[started:] {
 		read.Run()
 		read.then()
@@ -445,7 +447,7 @@ func TestClientsPagesCannotKeepTheRegistryFromBeingRead(t *testing.T) {
 
 func TestOneTokensPagesLeaveRoomForAnothers(t *testing.T) {
 	r := newCallsRig(t)
-	page := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 1, Local: true}
+	page := schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: 1, Local: true}
 	for range 2 { // The first time also starts the reads that may run at once. They do not finish.
 		for range lookupBounds[ReadPage].waiting {
 			r.submit(&Call{Request: page, Token: 1}, 0)
@@ -455,9 +457,9 @@ func TestOneTokensPagesLeaveRoomForAnothers(t *testing.T) {
 	r.answers()
 
 	const other = 2
-	r.submit(&Call{Request: page, Token: other, Ticket: Ticket{Tag: other}}, 0)
+	r.submit(&Call{Request: page, Token: other, Ticket: call.Ticket{Tag: other}}, 0)
 	r.ask()
-	isOthers := func(reply Reply) bool { return reply.Tag == other }
+	isOthers := func(reply call.Reply) bool { return reply.Tag == other }
 	if slices.ContainsFunc(r.effects.Replies, isOthers) {
 		t.Fatalf("its page got %v", r.answers())
 	}
@@ -469,7 +471,7 @@ func TestOneTokensPagesLeaveRoomForAnothers(t *testing.T) {
 		r.effects.Reads[i].then()
 		r.flush()
 	}
-	if i := slices.IndexFunc(r.effects.Replies, isOthers); i < 0 || r.effects.Replies[i].Answer.Code != OK {
+	if i := slices.IndexFunc(r.effects.Replies, isOthers); i < 0 || r.effects.Replies[i].Answer.Code != call.OK {
 		t.Errorf("its page is not among %v", r.answers())
 	}
 }

@@ -7,30 +7,32 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 var (
 	someNodes   = []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.Witness, 2)}
 	someMembers = quorum.Members{Voters: someNodes, Outgoing: someNodes[:1], Learners: someNodes[1:]}
-	someGrant   = Grant{Epoch: 4, Owner: someNodes[0], Voters: someNodes}
-	someKey     = ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
+	someGrant   = shardlog.Grant{Epoch: 4, Owner: someNodes[0], Voters: someNodes}
+	someKey     = schema.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
 	someCursors = Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
 	someBodies  = []Body{
 		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, true, Vouch{3, 4, at(2, 1)}, &TrimPoint{at(5, 6), someMembers, someGrant, 3}},
 		&Renewal{},
-		&Append{Prev: Point{1, 2}, PrevHash: Hash{7}, Entries: []Entry{}},
+		&Append{Prev: shardlog.Point{Index: 1, Epoch: 2}, PrevHash: shardlog.Hash{7}, Entries: []shardlog.Entry{}},
 		&Notice{Cursors: someCursors},
-		&Report{lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, Point{6, 2}, Point{4, 1}, true, true, false, true, 300, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true, true},
-		&VoteRequest{Point{1, 2}, 3, true, true},
-		&Vote{7, lease.Vouched, lease.Lost, Point{1, 2}, Point{3, 4}},
-		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},
-		&Ack{2, Point{1, 1}, true, Point{2, 3}},
-		&Forward{[]ledger.Request{{Op: ledger.Resolve, Key: someKey}}, 5},
-		&Refusal{Code: Overloaded, Keys: []ledger.Key{someKey}, Detail: "full"},
-		&Refusal{Code: Overloaded, Subcode: RetriesFirst, Keys: []ledger.Key{someKey}, Detail: "later"},
+		&Report{lease.Rejoining, lease.Old, shardlog.Point{Index: 1, Epoch: 2}, shardlog.Point{Index: 5, Epoch: 2}, shardlog.Point{Index: 6, Epoch: 2}, shardlog.Point{Index: 4, Epoch: 1}, true, true, false, true, 300, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true, true},
+		&VoteRequest{shardlog.Point{Index: 1, Epoch: 2}, 3, true, true},
+		&Vote{7, lease.Vouched, lease.Lost, shardlog.Point{Index: 1, Epoch: 2}, shardlog.Point{Index: 3, Epoch: 4}},
+		&Append{Prev: shardlog.Point{Index: 1, Epoch: 2}, Entries: []shardlog.Entry{{Point: shardlog.Point{Index: 2, Epoch: 3}, Data: []byte("x")}}, Cursors: someCursors},
+		&Ack{2, shardlog.Point{Index: 1, Epoch: 1}, true, shardlog.Point{Index: 2, Epoch: 3}},
+		&Forward{[]schema.Request{{Op: schema.Resolve, Key: someKey}}, 5},
+		&Refusal{Code: call.Overloaded, Keys: []schema.Key{someKey}, Detail: "full"},
+		&Refusal{Code: call.Overloaded, Subcode: call.RetriesFirst, Keys: []schema.Key{someKey}, Detail: "later"},
 	}
 )
 
@@ -62,13 +64,13 @@ func FuzzMessage(f *testing.F) {
 }
 
 func FuzzState(f *testing.F) {
-	f.Add((&state{1, someNodes[0], at(2, 1), 3, someMembers, 4, someGrant, 5, Point{6, 1}, Root.Hash}).encode())
+	f.Add((&shardlog.State{Epoch: 1, Vote: someNodes[0], Committed: at(2, 1), InBoth: 3, Members: someMembers, MembersAt: 4, Grant: someGrant, VouchedIncarnation: 5, Floor: shardlog.Point{Index: 6, Epoch: 1}, BaseHash: shardlog.Root.Hash}).Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		first, err := decodeState(b)
+		first, err := shardlog.DecodeState(b)
 		if err != nil {
 			return
 		}
-		if second, err := decodeState(first.encode()); err != nil || !reflect.DeepEqual(first, second) {
+		if second, err := shardlog.DecodeState(first.Encode()); err != nil || !reflect.DeepEqual(first, second) {
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)
 		}
 	})

@@ -3,8 +3,8 @@ package shard
 import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // A machine that is frozen, as a paused virtual one is, stops both its clocks. It wakes with a wall clock that
@@ -17,8 +17,8 @@ import (
 //
 // A debit only keeps its bet's notAfter. It is judged once, where the bet is placed.
 
-func (sv *service) needsClockCheck(req *ledger.Request) bool {
-	if req.NotAfter == 0 || req.Op != ledger.Place || sv.now.Wall > req.NotAfter {
+func (sv *service) needsClockCheck(req *schema.Request) bool {
+	if req.NotAfter == 0 || req.Op != schema.Place || sv.now.Wall > req.NotAfter {
 		return false
 	}
 	return sv.intakeNow().agreed || sv.group.clockAgreedLately()
@@ -31,7 +31,7 @@ type timedBet struct {
 }
 
 // awaitClockCheck holds a bet that is ready to be decided.
-func (c *calls) awaitClockCheck(req *ledger.Request, from topology.NodeID) {
+func (c *calls) awaitClockCheck(req *schema.Request, from topology.NodeID) {
 	q := queued{Call: Call{Request: *req}, since: c.now, from: from, clockChecked: true}
 	if c.timedBets.Len() >= maxHeld {
 		c.turnAway(&q)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // role returns what the replica can do for clients, and in which epoch.
@@ -30,7 +31,7 @@ func (o *outlook) status() Status {
 		Shard: o.cfg.Shard, Owner: o.following.owner, Grant: o.raft.grant, Lease: o.following.promise.Left(o.now.Mono),
 		Members: o.group.members, Base: o.log.base.Index, Last: o.log.last, Committed: o.raft.committed, Released: o.release.released, Applied: o.release.applied(),
 		Horizon: o.release.horizon(), Amnesiac: o.trust.voter().Amnesiac(), Asked: o.now.Mono < o.election.askedUntil,
-		LastEpoch: o.log.end().Epoch, Floor: Point(o.standing().Floor),
+		LastEpoch: o.log.end().Epoch, Floor: shardlog.Point(o.standing().Floor),
 	}
 	st.Role, st.Epoch = o.role()
 	st.Wait, st.Waiting = o.waitingFor()

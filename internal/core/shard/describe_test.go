@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestOnlyAWitnessThatIsThereIsSaidToStandIn(t *testing.T) {
@@ -60,7 +61,7 @@ func TestAnEmptyReplicaAsksForNoOperatorBesideAPeerThatKnowsBetter(t *testing.T)
 			r.reports(func(_ topology.NodeID, m *said) { m.Holder, m.BoundFor = south3, r.cfg.Lease }, witness)
 		},
 		"one that is not yet in touch has later voters: false": func(r *replicaRig) {
-			r.hear(south3, &Report{End: Point{9, 1}, Settled: Point{9, 1}})
+			r.hear(south3, &Report{End: shardlog.Point{Index: 9, Epoch: 1}, Settled: shardlog.Point{Index: 9, Epoch: 1}})
 			r.node(south3).HeardAt = 0
 		},
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func newElection(self topology.NodeID) *election {
@@ -61,7 +62,7 @@ func TestWhomAReplicaVotesFor(t *testing.T) {
 		"a shorter log":                  {func(v *ballot, _ *bid) { v.standing.End.Index++ }, "refused"},
 		"a log short of its floor":       {func(v *ballot, _ *bid) { v.standing.Floor = lease.LogEnd{Index: 10, Epoch: 4} }, "refused"},
 		"a log that reaches its floor":   {func(v *ballot, _ *bid) { v.standing.End, v.standing.Floor = lease.LogEnd{}, v.standing.End }, "granted"},
-		"a longer log, but older":        {func(_ *ballot, b *bid) { b.End = Point{99, 3} }, "refused"},
+		"a longer log, but older":        {func(_ *ballot, b *bid) { b.End = shardlog.Point{Index: 99, Epoch: 3} }, "refused"},
 		"a stale bid":                    {func(_ *ballot, b *bid) { b.at = 0 }, "refused"},
 		"it is still catching up":        {func(v *ballot, _ *bid) { v.standing.Trust = lease.Rejoining }, "refused"},
 		"everyone is asked":              {func(v *ballot, b *bid) { v.standing.Trust, b.Unanimous = lease.Suspect, true }, "granted"},
@@ -72,7 +73,7 @@ func TestWhomAReplicaVotesFor(t *testing.T) {
 		"a promise to an earlier boot":   {func(v *ballot, _ *bid) { v.promise = promised(south, 5) }, "waiting"},
 	} {
 		e, voter := newElection(witness), ballot{epoch: 4, standing: lease.Standing{Voter: lease.Voter{Trust: lease.Vouched}, End: lease.LogEnd{Index: 9, Epoch: 4}}}
-		e.bid = &bid{VoteRequest: &VoteRequest{End: Point{9, 4}, Length: time.Second}, from: south, boot: 7, epoch: 5, at: now}
+		e.bid = &bid{VoteRequest: &VoteRequest{End: shardlog.Point{Index: 9, Epoch: 4}, Length: time.Second}, from: south, boot: 7, epoch: 5, at: now}
 		c.change(&voter, e.bid)
 		got := "refused"
 		if e.choose(now, voter) != nil {

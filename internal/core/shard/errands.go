@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/kestrel-odds/homeward/internal/core/ledger"
+import (
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
 
 // An errand is a call that one shard makes to another, or to itself. The replica puts it in Effects.Calls, and
 // its node routes and relays it as it would a client's. So shards need no kind of message of their own, and an
@@ -10,12 +13,12 @@ import "github.com/kestrel-odds/homeward/internal/core/ledger"
 
 // ask sends an errand, and calls then with its answer in a later turn. The replica may have
 // gained or lost the shard by then. then must not keep the pointer.
-func (sv *service) ask(req ledger.Request, then func(*Answer)) {
+func (sv *service) ask(req schema.Request, then func(*call.Answer)) {
 	*sv.asked.send(sv.out.Effects, &req, 0) = then
 }
 
 // Answered takes the answer to one of Effects.Calls.
-func (s *Shard) Answered(now Time, tag uint64, a *Answer) {
+func (s *Shard) Answered(now Time, tag uint64, a *call.Answer) {
 	s.observe(now)
 	if then := s.service.asked.find(tag); then != nil {
 		do := *then
@@ -61,7 +64,7 @@ func slotOf(tag uint64) uint32 { return uint32(tag % (1 << slotBits)) }
 func (e *errands[T]) open() int { return len(e.slots) - len(e.free) }
 
 // send adds an errand to the effects, and returns its T to be filled in.
-func (e *errands[T]) send(out *Effects, req *ledger.Request, token uint16) *T {
+func (e *errands[T]) send(out *Effects, req *schema.Request, token uint16) *T {
 	if len(e.free) == 0 {
 		e.free = append(e.free, uint32(len(e.slots)))
 		e.slots = append(e.slots, errandSlot[T]{})
@@ -71,7 +74,7 @@ func (e *errands[T]) send(out *Effects, req *ledger.Request, token uint16) *T {
 	e.sent++
 	slot := &e.slots[index]
 	slot.tag = (uint64(e.kind)<<32|uint64(e.sent))<<slotBits | uint64(index)
-	out.Calls = append(out.Calls, Call{Request: *req, Ticket: Ticket{Tag: slot.tag}, Token: token})
+	out.Calls = append(out.Calls, Call{Request: *req, Ticket: call.Ticket{Tag: slot.tag}, Token: token})
 	return &slot.item
 }
 

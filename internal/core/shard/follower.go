@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // following is a replica's side of another's epoch: the promise that it has made, and the
@@ -32,7 +33,7 @@ type following struct {
 	ownerFull     bool            // Likewise.
 	renewedAt     lease.Instant   // By Time.Awake.
 	near          near
-	handoverEnd   Point // If this replica was named heir, the end of the old owner's log.
+	handoverEnd   shardlog.Point // If this replica was named heir, the end of the old owner's log.
 }
 
 func newFollowing(p *parts) *following {
@@ -55,7 +56,7 @@ func (f *following) leaveEpoch() {
 	f.loseOwner()
 	f.source = 0
 	f.near = near{}
-	f.handoverEnd = Point{}
+	f.handoverEnd = shardlog.Point{}
 }
 
 func (f *following) tick() {
@@ -108,9 +109,9 @@ func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
 	if f.saver.exhausted {
 		return false // To the owner this is a lost message, and it will ask again.
 	}
-	invariant.Must(f.raft.checkAppend(Place{m.Prev, m.PrevHash}, m.Entries))
+	invariant.Must(f.raft.checkAppend(shardlog.Place{Point: m.Prev, Hash: m.PrevHash}, m.Entries))
 	f.near.learn(m.Cursors) // The cursors name the partner that also needs the acknowledgement.
-	var applied Point
+	var applied shardlog.Point
 	if f.release.hasLedger() {
 		applied = f.log.point(f.release.applied())
 	}
@@ -148,13 +149,13 @@ func (f *following) learn(owner *peer, c Cursors) {
 }
 
 // inherit says that the owner has handed over to this replica, with its log ending at end.
-func (f *following) inherit(end Point) { f.handoverEnd = end }
+func (f *following) inherit(end shardlog.Point) { f.handoverEnd = end }
 
 // inherited reports, once, that this replica is the heir and has the old owner's whole log.
 func (f *following) inherited() bool {
 	if f.handoverEnd.Index == 0 || !f.log.holds(f.handoverEnd) {
 		return false
 	}
-	f.handoverEnd = Point{}
+	f.handoverEnd = shardlog.Point{}
 	return true
 }

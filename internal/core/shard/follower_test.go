@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestAFollowerCommitsOnlyWhatTheOwnerHasAndItKnowsToMatch(t *testing.T) {
@@ -16,23 +17,27 @@ func TestAFollowerCommitsOnlyWhatTheOwnerHasAndItKnowsToMatch(t *testing.T) {
 			r.hear(north, r.renewal(Cursors{Committed: 9, Released: 9, InBoth: 9}))
 			r.hearIn(2, north2, r.renewal(Cursors{}))
 		},
-		"another says that the members changed: 2 2 2": func(r *replicaRig) { r.reports(only(func(m *said) { m.Settled = Point{4, 1} }, south2), south2) },
+		"another says that the members changed: 2 2 2": func(r *replicaRig) {
+			r.reports(only(func(m *said) { m.Settled = shardlog.Point{Index: 4, Epoch: 1} }, south2), south2)
+		},
 		"and there is no owner: 4 2 2": func(r *replicaRig) {
 			r.pass(r.cfg.Lease)
-			r.reports(only(func(m *said) { m.Settled = Point{4, 1} }, south2), south2)
+			r.reports(only(func(m *said) { m.Settled = shardlog.Point{Index: 4, Epoch: 1} }, south2), south2)
 		},
 	})
 }
 
 func TestAReplicaStopsRatherThanMixTwoHistories(t *testing.T) {
 	for name, arrange := range map[string]func(*replicaRig) *Append{
-		"before the entries": func(*replicaRig) *Append { return &Append{Prev: Point{2, 2}} },
-		"among them":         func(*replicaRig) *Append { return &Append{Prev: Point{1, 1}, Entries: emptyEntries(2, 2, 3)} },
+		"before the entries": func(*replicaRig) *Append { return &Append{Prev: shardlog.Point{Index: 2, Epoch: 2}} },
+		"among them": func(*replicaRig) *Append {
+			return &Append{Prev: shardlog.Point{Index: 1, Epoch: 1}, Entries: emptyEntries(2, 2, 3)}
+		},
 		"in what it applied before a crash lost its commit index": func(r *replicaRig) *Append {
 			for i := uint64(3); i <= 4; i++ {
 				r.want("applying", r.service.ledger.Apply(i, 1, nil, nil), nil)
 			}
-			return &Append{Prev: Point{3, 1}, Entries: emptyEntries(2, 4, 4)}
+			return &Append{Prev: shardlog.Point{Index: 3, Epoch: 1}, Entries: emptyEntries(2, 4, 4)}
 		},
 	} {
 		r := newSouthRig(t)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestWhichReplicasAnOwnerCountsOn(t *testing.T) {
@@ -158,7 +159,7 @@ func TestCatchUpKeepsToItsOwnChannelUntilItIsNearlyDone(t *testing.T) {
 		bulk  bool
 	}{{behindEntries, false}, {2 * behindEntries, true}, {behindEntries, true}, {behindEntries / 2, false}} {
 		r.progress(south).match = r.log.last - step.lacks
-		a := &Append{Prev: Point{Index: r.tenure.followers.match(south)}, Entries: make([]Entry, 1), Cursors: Cursors{Committed: 7}}
+		a := &Append{Prev: shardlog.Point{Index: r.tenure.followers.match(south)}, Entries: make([]shardlog.Entry, 1), Cursors: Cursors{Committed: 7}}
 		r.tenure.followers.sendAppend(r.progress(south), a)
 		r.want(fmt.Sprint("bulk and commit, ", step.lacks, " behind"), []any{a.Bulk, a.Cursors.Committed}, []any{step.bulk, 7})
 	}
@@ -188,7 +189,7 @@ func TestAnOwnerForgetsHowFarItsOwnDiskWasInAnEarlierEpoch(t *testing.T) {
 func TestARefusalOfEntriesCountsForNothing(t *testing.T) {
 	r := newOwnerRig(t)
 	r.place("a")
-	r.hear(witness, &Ack{Index: 3, Base: Point{3, 1}, Rejected: true, Hint: Point{2, 1}})
+	r.hear(witness, &Ack{Index: 3, Base: shardlog.Point{Index: 3, Epoch: 1}, Rejected: true, Hint: shardlog.Point{Index: 2, Epoch: 1}})
 	r.want("synced, and skipped", []uint64{r.tenure.followers.match(witness), r.tenure.followers.skipped}, "[2 0]")
 }
 

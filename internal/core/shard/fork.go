@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // No fault that Homeward covers can start a second ledger within a generation. Old disks in several sites can.
@@ -24,7 +25,7 @@ func (r *replicator) twoLedgers(at uint64) error {
 
 // disputes reports whether a place of the owner's cannot be in this replica's ledger. Another epoch at an index
 // that is not committed is no dispute: Raft replaces such entries. Another hash at the same point always is.
-func (r *replicator) disputes(theirs Place) bool {
+func (r *replicator) disputes(theirs shardlog.Place) bool {
 	if theirs.Index <= r.committed && r.log.contradicts(theirs.Point) {
 		return true
 	}
@@ -35,7 +36,7 @@ func (r *replicator) disputes(theirs Place) bool {
 	return own.Known() && theirs.Hash.Known() && own != theirs.Hash
 }
 
-func (r *replicator) mustAgree(theirs Place) {
+func (r *replicator) mustAgree(theirs shardlog.Place) {
 	if r.disputes(theirs) {
 		invariant.Must(r.twoLedgers(theirs.Index))
 	}
@@ -43,7 +44,7 @@ func (r *replicator) mustAgree(theirs Place) {
 
 // checkAppend must come before Raft sees the entries. Raft compares only points: given other data at the same
 // point, it would acknowledge and commit its own.
-func (r *replicator) checkAppend(prev Place, entries []Entry) error {
+func (r *replicator) checkAppend(prev shardlog.Place, entries []shardlog.Entry) error {
 	if r.disputes(prev) {
 		return r.twoLedgers(prev.Index)
 	}
@@ -67,7 +68,7 @@ func (r *replicator) checkAppend(prev Place, entries []Entry) error {
 // mustBeNew is for the entry that vouches for this replica's boot. It was written since that boot, and the replica
 // has taken nothing since. So if the log already has that point, or has committed that index, it is another ledger's.
 func (f *following) mustBeNew(v Vouch, epoch topology.Epoch) {
-	if v.Index <= max(f.raft.committed, f.release.applied()) || f.log.holds(Point{v.Index, epoch}) {
+	if v.Index <= max(f.raft.committed, f.release.applied()) || f.log.holds(shardlog.Point{Index: v.Index, Epoch: epoch}) {
 		invariant.Must(f.raft.twoLedgers(v.Index))
 	}
 	f.raft.mustAgree(v.Shared)
@@ -83,13 +84,13 @@ func (f *following) mustHaveOneSource(owner topology.NodeID) {
 
 // sharedWith returns the owner's place at the index up to which a witness or a former member has committed, once that has been read.
 // The place is zero, or lacks its hash, if the owner cannot tell.
-func (f *followers) sharedWith(p *progress) (shared Place, ready bool) {
+func (f *followers) sharedWith(p *progress) (shared shardlog.Place, ready bool) {
 	if p.node.Site().IsRegion() && f.group.members.Has(p.node) {
-		return Place{}, true
+		return shardlog.Place{}, true
 	}
 	committed := p.standing.Committed.Index
 	if !f.log.knows(committed) {
-		return Place{}, p.reported
+		return shardlog.Place{}, p.reported
 	}
 	shared, ready = p.sharedHash.find(f.log, f.out.Effects, committed)
 	return shared, ready && p.reported

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -26,24 +27,24 @@ func stops(do func()) (stopped bool) {
 }
 
 // chain returns a log that goes on from another, in one epoch, up to an index. Its entries differ from those of any other name.
-func chain(from []Entry, name string, epoch topology.Epoch, last uint64) []Entry {
+func chain(from []shardlog.Entry, name string, epoch topology.Epoch, last uint64) []shardlog.Entry {
 	log := slices.Clone(from)
 	for uint64(len(log)) < last {
 		parent := endOf(log)
-		log = append(log, Entry{Point{parent.Index + 1, epoch}, appendLink(nil, parent, epoch, entryVouch, []byte(name))})
+		log = append(log, shardlog.Entry{Point: shardlog.Point{Index: parent.Index + 1, Epoch: epoch}, Data: shardlog.AppendLink(nil, parent, epoch, shardlog.EntryVouch, []byte(name))})
 	}
 	return log
 }
 
-func endOf(log []Entry) Place {
+func endOf(log []shardlog.Entry) shardlog.Place {
 	if len(log) == 0 {
-		return Root
+		return shardlog.Root
 	}
 	return log[len(log)-1].Place()
 }
 
 // newChainedRig follows north-1, and holds a log of which four entries are committed.
-func newChainedRig(t *testing.T, self topology.NodeID, log []Entry) *replicaRig {
+func newChainedRig(t *testing.T, self topology.NodeID, log []shardlog.Entry) *replicaRig {
 	r := newReplicaRig(t, self)
 	r.hearIn(log[len(log)-1].Epoch, north, &Append{Entries: log, Cursors: Cursors{Committed: 4}})
 	r.sync()
@@ -53,18 +54,18 @@ func newChainedRig(t *testing.T, self topology.NodeID, log []Entry) *replicaRig 
 
 func TestAnEntryFollowsOnlyItsOwnParentAndOnlyUnchanged(t *testing.T) {
 	parent := at(4, 1)
-	e := Link(parent, 2, []byte("records"))
+	e := shardlog.Link(parent, 2, []byte("records"))
 	if !e.Follows(parent.Hash) || e.Follows(at(4, 2).Hash) || string(e.Batch()) != "records" {
 		t.Fatalf("%+v does not follow %v alone", e, parent)
 	}
 	for i := 1; i < len(e.Data); i++ {
-		changed := Entry{e.Point, slices.Clone(e.Data)}
+		changed := shardlog.Entry{Point: e.Point, Data: slices.Clone(e.Data)}
 		if changed.Data[i] ^= 1; changed.Follows(parent.Hash) {
 			t.Errorf("it still follows with byte %d changed", i)
 		}
 	}
-	for _, elsewhere := range []Point{{6, 2}, {5, 3}} {
-		if (Entry{elsewhere, e.Data}).Follows(parent.Hash) {
+	for _, elsewhere := range []shardlog.Point{{Index: 6, Epoch: 2}, {Index: 5, Epoch: 3}} {
+		if (shardlog.Entry{Point: elsewhere, Data: e.Data}).Follows(parent.Hash) {
 			t.Errorf("it still follows at %v", elsewhere)
 		}
 	}
@@ -72,7 +73,7 @@ func TestAnEntryFollowsOnlyItsOwnParentAndOnlyUnchanged(t *testing.T) {
 
 // Disks and cursors hold these, so they may never change.
 func TestTheHashesAreThoseOfTheStoredFormat(t *testing.T) {
-	got := fmt.Sprint(UnchainedHash(Point{4, 1}), " ", Link(at(4, 1), 2, []byte("records")).Place().Hash)
+	got := fmt.Sprint(shardlog.UnchainedHash(shardlog.Point{Index: 4, Epoch: 1}), " ", shardlog.Link(at(4, 1), 2, []byte("records")).Place().Hash)
 	if want := "aa266d3969edc098ebc7e5072e0a4f8f8b5041b0df0661316c8c24272441c371 0499c56d0f71f2dba4c4f13e74a11c38de54c4c243c61284f2413188b025b9a7"; got != want {
 		t.Errorf("got %s", got)
 	}
@@ -83,9 +84,9 @@ func TestAReplicaTakesNothingFromAnotherLedgerOfTheSameEpochs(t *testing.T) {
 		shared := chain(nil, "both", 1, partedAfter)
 		ours, theirs := chain(shared, "ours", 1, 6), chain(shared, "theirs", 1, 2000)
 		for name, m := range map[string]*Append{
-			"the next entry":      {Prev: Point{6, 1}, Entries: theirs[6:7]},
-			"entries that it has": {Prev: Point{1, 1}, Entries: theirs[1:6]},
-			"a probe":             {Prev: Point{6, 1}, PrevHash: theirs[5].Place().Hash, Cursors: Cursors{Committed: 6}},
+			"the next entry":      {Prev: shardlog.Point{Index: 6, Epoch: 1}, Entries: theirs[6:7]},
+			"entries that it has": {Prev: shardlog.Point{Index: 1, Epoch: 1}, Entries: theirs[1:6]},
+			"a probe":             {Prev: shardlog.Point{Index: 6, Epoch: 1}, PrevHash: theirs[5].Place().Hash, Cursors: Cursors{Committed: 6}},
 		} {
 			r := newChainedRig(t, south, ours)
 			r.want(fmt.Sprint("it stops for ", name, ", parted after ", partedAfter), stops(func() { r.hear(north, m) }), true)
@@ -98,7 +99,7 @@ func TestANewOwnerMayReplaceATailOfItsOwnLedger(t *testing.T) {
 	ours := chain(nil, "first", 1, 6)
 	theirs := chain(ours[:4], "second", 2, 8)
 	r := newChainedRig(t, south, ours)
-	r.hearIn(2, north2, &Append{Prev: Point{3, 1}, Entries: theirs[3:]})
+	r.hearIn(2, north2, &Append{Prev: shardlog.Point{Index: 3, Epoch: 1}, Entries: theirs[3:]})
 	r.want("its log", r.log.place(r.log.last), endOf(theirs))
 }
 
@@ -125,7 +126,7 @@ func TestWhatAReplicaChecksBeforeItRejoins(t *testing.T) {
 }
 
 // newLongOwnerRig has a log whose first entries have left its memory.
-func newLongOwnerRig(t *testing.T) (r *replicaRig, log []Entry) {
+func newLongOwnerRig(t *testing.T) (r *replicaRig, log []shardlog.Entry) {
 	r = newLeaderRig(t, north)
 	for range 2 * tailEntries {
 		r.tenure.followers.proposeVouch(r.group.self)
@@ -142,7 +143,7 @@ func newLongOwnerRig(t *testing.T) (r *replicaRig, log []Entry) {
 
 func TestAnOwnerShowsARestartedWitnessItsHashAtWhatThatHasCommitted(t *testing.T) {
 	r, log := newLongOwnerRig(t)
-	r.hear(witness, &Report{Committed: Point{4, 1}})
+	r.hear(witness, &Report{Committed: shardlog.Point{Index: 4, Epoch: 1}})
 	r.acks(north2, south)
 	r.want("it may rejoin before that is read", r.progress(witness).mayRejoin, false)
 	finishReads(&r.effects)
@@ -162,7 +163,7 @@ func TestATrimPointAlwaysHasItsHash(t *testing.T) {
 
 func TestAReplicaTakesNothingFromTwoOwnersOfOneEpoch(t *testing.T) {
 	for name, m := range map[string]Body{
-		"entries": &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 6)},
+		"entries": &Append{Prev: shardlog.Point{Index: 5, Epoch: 1}, Entries: emptyEntries(1, 6, 6)},
 		"cursors": &Renewal{Cursors: Cursors{Committed: 5, Released: 5}},
 	} {
 		r := newSouthRig(t)
@@ -176,7 +177,7 @@ func TestAReplicaTakesNothingFromTwoOwnersOfOneEpoch(t *testing.T) {
 
 // Every site is put back to an old disk, and the same node wins the same epoch again.
 func TestTwoBootsOpenOneEpochWithDifferentEntries(t *testing.T) {
-	opening := func(boot topology.Boot) Place {
+	opening := func(boot topology.Boot) shardlog.Place {
 		r := newReplicaRig(t, north)
 		r.cfg.Boot = boot
 		r.raft.campaign()
@@ -194,8 +195,8 @@ func TestLedgersThatPartedBeforeTheChainDiffer(t *testing.T) {
 	if knownissue.BeyondFaultModel(t, "a-second-ledger-can-pass-for-the-first", "follows this one's") {
 		return
 	}
-	ours, theirs := Unchained(Point{4, 1}, []byte("ours")), Unchained(Point{4, 1}, []byte("theirs"))
-	if Link(theirs.Place(), 2, []byte("records")).Follows(ours.Place().Hash) {
+	ours, theirs := shardlog.Unchained(shardlog.Point{Index: 4, Epoch: 1}, []byte("ours")), shardlog.Unchained(shardlog.Point{Index: 4, Epoch: 1}, []byte("theirs"))
+	if shardlog.Link(theirs.Place(), 2, []byte("records")).Follows(ours.Place().Hash) {
 		t.Error("the other ledger's next entry follows this one's last")
 	}
 }

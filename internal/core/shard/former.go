@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/kestrel-odds/homeward/internal/base/topology"
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
+)
 
 // A replica that its shard has left gets no more renewals, so it asks the owner whether it may forget its log.
 //
@@ -43,7 +46,7 @@ func (f *following) allowForgetting(allowed bool) { f.mayForget = allowed }
 //
 // The answer may be late, and the replica a member again. Then it either holds later entries, and
 // keeps all, or has yet to acknowledge the entry that adds it, which will tell the owner what it lacks.
-func (u Upkeep) forgetHistory(shared Place, trim *TrimPoint) {
+func (u Upkeep) forgetHistory(shared shardlog.Place, trim *TrimPoint) {
 	unused := u.following.mayForget && u.tenure == nil && u.service.calls.idle()
 	superseded := !trim.Members.Has(u.cfg.Self) && u.log.last <= trim.Index && shared == u.log.place(u.raft.committed)
 	if !unused || !superseded || shared.Index > u.log.synced || shared.Index == u.log.base.Index {

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // fundsRig is the owner of North's only shard, with the part of its node played by the test. Errands
@@ -16,7 +17,7 @@ import (
 type fundsRig struct {
 	*replicaRig
 	forSouth []Call
-	errands  []ledger.Op // All that it has sent.
+	errands  []schema.Op // All that it has sent.
 	told     map[string]string
 	reported func(topology.NodeID, *said)
 }
@@ -24,63 +25,63 @@ type fundsRig struct {
 // caller names a client's call.
 type caller string
 
-func (caller) Answer(uint64, *Answer) {}
+func (caller) Answer(uint64, *call.Answer) {}
 
 const ana = "north.ana"
 
 func newFundsRig(t *testing.T) *fundsRig {
 	r := &fundsRig{replicaRig: newOwnerRig(t), told: map[string]string{}}
 	r.cfg.Shard = topology.Shard(topology.North, 0)
-	r.call(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.m"}, Rules: ledger.Rules{Selections: 1, MaxStake: 90}})
-	r.want("the first deposit", r.call(cashier(ledger.Deposit, ana, "first", 100)), "accepted")
+	r.call(schema.Request{Op: schema.Create, Key: schema.Key{Market: "north.m"}, Rules: schema.Rules{Selections: 1, MaxStake: 90}})
+	r.want("the first deposit", r.call(cashier(schema.Deposit, ana, "first", 100)), "accepted")
 	return r
 }
 
-func cashier(op ledger.Op, account, id string, amount int64) ledger.Request {
-	return ledger.Request{Op: op, Key: ledger.Key{Account: account, RequestID: id, Tagged: ledger.KindCashier}, Amount: amount}
+func cashier(op schema.Op, account, id string, amount int64) schema.Request {
+	return schema.Request{Op: op, Key: schema.Key{Account: account, RequestID: id, Tagged: schema.KindCashier}, Amount: amount}
 }
 
-func freeze(account, id string) ledger.Request {
-	req := cashier(ledger.SetAccountStatus, account, id, 0)
-	req.Status = ledger.Frozen
+func freeze(account, id string) schema.Request {
+	req := cashier(schema.SetAccountStatus, account, id, 0)
+	req.Status = schema.Frozen
 	return req
 }
 
-func fundedBet(id string, stake int64) ledger.Request {
+func fundedBet(id string, stake int64) schema.Request {
 	req := bet(id)
 	req.Account, req.Bet.Stake = ana, stake
 	return req
 }
 
-func payout(account, id string, amount int64) ledger.Request {
-	return ledger.Request{Op: ledger.PayOut, Key: ledger.Key{Market: "north.m", Account: account, RequestID: id, Tagged: ledger.KindPayout}, Amount: amount}
+func payout(account, id string, amount int64) schema.Request {
+	return schema.Request{Op: schema.PayOut, Key: schema.Key{Market: "north.m", Account: account, RequestID: id, Tagged: schema.KindPayout}, Amount: amount}
 }
 
 var southShard = topology.Shard(topology.South, 0)
 
 // southDebit is what a replica of South's shard sends for a bet.
-func southDebit(id string, stake int64) ledger.Request {
+func southDebit(id string, stake int64) schema.Request {
 	req := fundedBet(id, stake)
 	req.Market = "south.m"
-	return req.DebitRequest(ledger.Stamp{Shard: southShard})
+	return req.DebitRequest(schema.Stamp{Shard: southShard})
 }
 
-func settle(debit ledger.Request, outcome ledger.Outcome) ledger.Request {
-	return ledger.Request{Op: ledger.Settle, Key: debit.Key, Heard: ledger.Verdict{Outcome: outcome, Stamp: ledger.Stamp{Shard: southShard, Epoch: 1, Serial: 1}}}
+func settle(debit schema.Request, outcome schema.Outcome) schema.Request {
+	return schema.Request{Op: schema.Settle, Key: debit.Key, Heard: schema.Verdict{Outcome: outcome, Stamp: schema.Stamp{Shard: southShard, Epoch: 1, Serial: 1}}}
 }
 
 // call returns the answer that a request gets before any time has passed.
-func (r *fundsRig) call(req ledger.Request) string {
+func (r *fundsRig) call(req schema.Request) string {
 	r.offer(req)
 	r.work()
 	return r.told[req.RequestID]
 }
 
-func (r *fundsRig) offer(req ledger.Request) {
-	if req.Op != ledger.Settle {
+func (r *fundsRig) offer(req schema.Request) {
+	if req.Op != schema.Settle {
 		r.told[req.RequestID] = "waits"
 	}
-	r.Submit(r.now, &Call{Request: req, Ticket: Ticket{Caller: caller(req.RequestID)}})
+	r.Submit(r.now, &Call{Request: req, Ticket: call.Ticket{Caller: caller(req.RequestID)}})
 }
 
 func (r *fundsRig) work() {
@@ -120,27 +121,27 @@ func (r *fundsRig) turn() bool {
 	return len(e.Reads)+len(e.Replies)+len(e.Calls) > 0 || r.HasCalls() || r.service.unsealed()
 }
 
-func describeAnswer(a *Answer) string {
-	reasons := map[ledger.Reason]string{
-		ledger.InsufficientFunds: "short", ledger.AccountFrozen: "frozen", ledger.UnknownAccount: "no account", ledger.AboveMaxStake: "too large",
+func describeAnswer(a *call.Answer) string {
+	reasons := map[schema.Reason]string{
+		schema.InsufficientFunds: "short", schema.AccountFrozen: "frozen", schema.UnknownAccount: "no account", schema.AboveMaxStake: "too large",
 	}
 	switch {
 	case a.Code.Undecided():
 		return "undecided"
-	case a.Code == Conflict:
+	case a.Code == call.Conflict:
 		return "conflict"
-	case a.Record.Outcome == ledger.Accepted:
+	case a.Record.Outcome == schema.Accepted:
 		return "accepted"
-	case a.Record.Outcome == ledger.Aborted:
+	case a.Record.Outcome == schema.Aborted:
 		return "aborted"
 	}
 	return reasons[a.Record.Reason]
 }
 
 // southSays answers the errands that have gathered.
-func (r *fundsRig) southSays(a Answer) {
+func (r *fundsRig) southSays(a call.Answer) {
 	calls := r.forSouth
-	r.forSouth, a.Stamp = nil, ledger.Stamp{Shard: southShard, Epoch: 1, Serial: 1}
+	r.forSouth, a.Stamp = nil, schema.Stamp{Shard: southShard, Epoch: 1, Serial: 1}
 	for _, call := range calls {
 		a.Record.Bet = call.Request.Bet
 		r.Answered(r.now, call.Tag, &a)
@@ -148,7 +149,9 @@ func (r *fundsRig) southSays(a Answer) {
 	r.work()
 }
 
-func recorded(outcome ledger.Outcome) Answer { return Answer{Record: ledger.Record{Outcome: outcome}} }
+func recorded(outcome schema.Outcome) call.Answer {
+	return call.Answer{Record: schema.Record{Outcome: outcome}}
+}
 
 func (r *fundsRig) wait(d time.Duration) {
 	for range d / RenewEvery {
@@ -161,7 +164,7 @@ func (r *fundsRig) wait(d time.Duration) {
 func (r *fundsRig) fillDisks() {
 	r.reported = only(full, r.others()...)
 	r.wait(RenewEvery)
-	r.want("a resolve", r.call(as(ledger.Resolve, "plain")), "undecided")
+	r.want("a resolve", r.call(as(schema.Resolve, "plain")), "undecided")
 }
 
 func (r *fundsRig) wantMoney(balance, held int64) {

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestAFundedBetIsDebitedOnceAndRefundedIfItIsRejected(t *testing.T) {
@@ -36,11 +39,11 @@ func TestARetryWithALargerStakeCannotRideOnTheFirstDebit(t *testing.T) {
 }
 
 func TestARequestThatIsShortOnlyOfHeldMoneyWaitsForItsFate(t *testing.T) {
-	for outcome, want := range map[ledger.Outcome]string{ledger.Accepted: "short", ledger.Rejected: "accepted"} {
+	for outcome, want := range map[schema.Outcome]string{schema.Accepted: "short", schema.Rejected: "accepted"} {
 		r := newFundsRig(t)
 		r.call(southDebit("open", 50))
-		r.want("a withdrawal of more than there could be", r.call(cashier(ledger.Withdraw, ana, "more", 101)), "short")
-		r.want("a withdrawal of everything", r.call(cashier(ledger.Withdraw, ana, "all", 100)), "waits")
+		r.want("a withdrawal of more than there could be", r.call(cashier(schema.Withdraw, ana, "more", 101)), "short")
+		r.want("a withdrawal of everything", r.call(cashier(schema.Withdraw, ana, "all", 100)), "waits")
 		r.call(settle(southDebit("open", 50), outcome))
 		r.want("once the bet is decided", r.told["all"], want)
 	}
@@ -49,7 +52,7 @@ func TestARequestThatIsShortOnlyOfHeldMoneyWaitsForItsFate(t *testing.T) {
 func TestAStoppedShardDoesNotSlowAnAccountsOtherBets(t *testing.T) {
 	r := newFundsRig(t)
 	r.call(southDebit("stuck", 50))
-	r.call(cashier(ledger.Withdraw, ana, "most", 90))
+	r.call(cashier(schema.Withdraw, ana, "most", 90))
 	r.want("a bet that it can pay for", r.call(fundedBet("b", 1)), "accepted")
 	r.wait(parkFor + RenewEvery)
 	r.want("the withdrawal", r.told["most"], "undecided")
@@ -60,14 +63,14 @@ func TestAParkedDebitThatIsSentTwiceTakesTheMoneyOnce(t *testing.T) {
 	r.call(southDebit("open", 90))
 	r.call(southDebit("twice", 20))
 	r.call(southDebit("twice", 20))
-	r.call(settle(southDebit("open", 90), ledger.Rejected))
+	r.call(settle(southDebit("open", 90), schema.Rejected))
 	r.wantMoney(80, 20)
 }
 
 func TestARequestForADebitThatHasBeenForgottenIsNotTakenForNew(t *testing.T) {
 	r := newFundsRig(t)
 	r.call(southDebit("b", 10))
-	r.call(settle(southDebit("b", 10), ledger.Accepted))
+	r.call(settle(southDebit("b", 10), schema.Accepted))
 	r.wait(MaxWait)
 	r.call(bet("plain"))
 	r.want("a delayed copy", r.call(southDebit("b", 10)), "undecided")
@@ -75,13 +78,13 @@ func TestARequestForADebitThatHasBeenForgottenIsNotTakenForNew(t *testing.T) {
 }
 
 func TestATokenThatIsRevokedWhileItsRequestIsParkedMovesNoMoney(t *testing.T) {
-	for _, req := range []ledger.Request{fundedBet("r", 80), cashier(ledger.Withdraw, ana, "r", 80)} {
+	for _, req := range []schema.Request{fundedBet("r", 80), cashier(schema.Withdraw, ana, "r", 80)} {
 		r := newFundsRig(t)
 		r.call(southDebit("open", 50))
 		req.Bearer = 7
 		r.want("at first", r.call(req), "waits")
 		r.cfg.Revoked = func(uint64) bool { return true }
-		r.call(settle(southDebit("open", 50), ledger.Rejected))
+		r.call(settle(southDebit("open", 50), schema.Rejected))
 		r.want("in the end", r.told["r"], "undecided")
 		r.wantMoney(100, 0)
 	}
@@ -131,7 +134,7 @@ func TestABetWhoseDebitWasSlowIsStillAnsweredWithinOneWait(t *testing.T) {
 		r.wait(MaxWait / 2)
 		r.offer(bet("in front"))
 		if debited {
-			a := recorded(ledger.Accepted)
+			a := recorded(schema.Accepted)
 			a.Record.Bet = req.Bet
 			r.Answered(r.now, r.forSouth[0].Tag, &a)
 		}
@@ -146,18 +149,18 @@ func TestADebitThatNobodySettlesIsLookedUpAndInTheEndResolved(t *testing.T) {
 	r := newFundsRig(t)
 	r.call(southDebit("placed", 10))
 	r.wait(sweepEvery + RenewEvery)
-	r.southSays(recorded(ledger.Accepted))
+	r.southSays(recorded(schema.Accepted))
 	r.wantMoney(90, 0)
 
 	r.call(southDebit("lost", 10))
 	for range resolveAfter/sweepEvery - 1 {
 		r.wait(sweepEvery)
-		r.want("it asks", r.forSouth[0].Request.Op, ledger.Get)
-		r.southSays(Answer{Code: NotFound})
+		r.want("it asks", r.forSouth[0].Request.Op, schema.Get)
+		r.southSays(call.Answer{Code: call.NotFound})
 	}
 	r.wait(sweepEvery)
-	r.want("then it asks", r.forSouth[0].Request.Op, ledger.Resolve)
-	r.southSays(recorded(ledger.Aborted))
+	r.want("then it asks", r.forSouth[0].Request.Op, schema.Resolve)
+	r.southSays(recorded(schema.Aborted))
 	r.wantMoney(90, 0)
 }
 
@@ -167,13 +170,13 @@ func TestAShardThatClosesNoTransfersGetsNoMoreAndShowsInTheStatus(t *testing.T) 
 		r.call(southDebit(fmt.Sprint(i), 1))
 	}
 	r.wait(resolveAfter)
-	r.southSays(Answer{Code: Unavailable})
+	r.southSays(call.Answer{Code: call.Unavailable})
 	st := r.Status()
 	r.want("the status", fmt.Sprint(st.OpenTransfers, st.OverdueTransfers, st.OldestTransfer), "16 16 3s")
 	r.want("a debit for it", r.call(southDebit("more", 1)), "undecided")
 	r.want("a bet on another", r.call(fundedBet("b", 1)), "accepted")
 	r.wait(sweepEvery)
-	r.southSays(recorded(ledger.Aborted))
+	r.southSays(recorded(schema.Aborted))
 	r.want("a debit, once it is back", r.call(southDebit("more", 1)), "accepted")
 }
 
@@ -185,20 +188,20 @@ func TestAPayoutIsAnsweredOnceItIsCreditedAndOpensNoAccount(t *testing.T) {
 	r.want("a payout to a misspelt account", r.told["p"], "no account")
 	r.want("a payout", r.call(payout(ana, "p", 10)), "accepted")
 	r.wantMoney(50, 0)
-	release := ledger.Request{Op: ledger.Release, Key: fundedBet("r", 0).As(ledger.KindRelease), BetRequestID: "b", Amount: 5}
-	release.ReleaseCause = ledger.Lapsed
+	release := schema.Request{Op: schema.Release, Key: fundedBet("r", 0).As(schema.KindRelease), BetRequestID: "b", Amount: 5}
+	release.ReleaseCause = schema.Lapsed
 	r.want("a release", r.call(release), "accepted")
 	r.wantMoney(55, 0)
 
 	r.call(payout("south.ben", "far", 10))
-	r.southSays(Answer{Code: NotFound})
+	r.southSays(call.Answer{Code: call.NotFound})
 	r.want("a replica's word will do", r.forSouth[0].Request.Local, false)
-	r.southSays(Answer{Reading: &Reading{View: ledger.View{Opened: true}}})
-	r.southSays(Answer{Code: Unavailable})
+	r.southSays(call.Answer{Reading: &call.Reading{View: schema.View{Opened: true}}})
+	r.southSays(call.Answer{Code: call.Unavailable})
 	r.wait(sweepEvery)
 	r.want("before its credit", r.told["far"], "waits")
-	r.want("which is sent again", r.forSouth[0].Request.Op, ledger.Credit)
-	r.southSays(recorded(ledger.Accepted))
+	r.want("which is sent again", r.forSouth[0].Request.Op, schema.Credit)
+	r.southSays(recorded(schema.Accepted))
 	r.want("after it", r.told["far"], "accepted")
 }
 
@@ -207,10 +210,10 @@ func TestAnOwnerAnswersAPayoutWithoutWaitingForItsSettlement(t *testing.T) {
 	r.call(fundedBet("b", 60))
 	paid := payout("south.ben", "far", 10)
 	r.call(paid)
-	r.southSays(Answer{Reading: &Reading{View: ledger.View{Opened: true}}})
+	r.southSays(call.Answer{Reading: &call.Reading{View: schema.View{Opened: true}}})
 	r.want("before its credit", r.told["far"], "waits")
 
-	credit := recorded(ledger.Accepted)
+	credit := recorded(schema.Accepted)
 	r.Answered(r.now, r.forSouth[0].Tag, &credit)
 	r.want("answers, with nothing more written", len(r.effects.Replies), 1)
 	r.want("its transfer is open", r.service.ledger.Funds.IsOpen(&paid.Key), true)
@@ -243,7 +246,7 @@ func TestAFullDiskFreezesEveryAccountAndTakesNothingThatHasNoBound(t *testing.T)
 		return accepted
 	}
 	for i := range accounts {
-		r.offer(cashier(ledger.Deposit, fmt.Sprint("north.a", i), "d", 1))
+		r.offer(cashier(schema.Deposit, fmt.Sprint("north.a", i), "d", 1))
 	}
 	r.work()
 	r.want("the reserve allows for", r.Books().Stoppable(), 1+(accounts+1)/accountsPerMarket)
@@ -251,31 +254,31 @@ func TestAFullDiskFreezesEveryAccountAndTakesNothingThatHasNoBound(t *testing.T)
 	r.want("freezes of names that no account has", freezeAll("north.x"), maxOtherChanges)
 	r.want("freezes of accounts", freezeAll("north.a"), accounts)
 
-	paid := ledger.Transfer{Record: ledger.Record{Key: payout(ana, "p", 5).Key, Amount: 5, Outcome: ledger.Accepted}, Serial: 1}
+	paid := ledger.Transfer{Record: schema.Record{Key: payout(ana, "p", 5).Key, Amount: 5, Outcome: schema.Accepted}, Serial: 1}
 	r.want("a credit", r.call(paid.CreditRequest(southShard)), "undecided")
-	r.want("a deposit", r.call(cashier(ledger.Deposit, ana, "d", 1)), "undecided")
+	r.want("a deposit", r.call(cashier(schema.Deposit, ana, "d", 1)), "undecided")
 }
 
 func TestAHaltStopsWithdrawalsAndNoDepositOrFreeze(t *testing.T) {
 	r := newFundsRig(t)
-	r.call(ledger.HaltRequest(ledger.Halt, r.cfg.Shard, "h"))
-	r.want("a withdrawal", r.call(cashier(ledger.Withdraw, ana, "w", 1)), "undecided")
-	r.want("a deposit", r.call(cashier(ledger.Deposit, ana, "d", 1)), "accepted")
+	r.call(schema.HaltRequest(schema.Halt, r.cfg.Shard, "h"))
+	r.want("a withdrawal", r.call(cashier(schema.Withdraw, ana, "w", 1)), "undecided")
+	r.want("a deposit", r.call(cashier(schema.Deposit, ana, "d", 1)), "accepted")
 	r.want("a freeze", r.call(freeze(ana, "f")), "accepted")
 }
 
 func TestAccountsAndUnpaidMarketsAreBounded(t *testing.T) {
 	r := newFundsRig(t)
 	r.cfg.MaxAccounts, r.cfg.MaxLiveMarkets = 1, 1
-	for _, op := range []ledger.Op{ledger.Deposit, ledger.Withdraw, ledger.Resolve} {
+	for _, op := range []schema.Op{schema.Deposit, schema.Withdraw, schema.Resolve} {
 		r.want(op.Name(), r.call(cashier(op, "north.ben", "x", 1)), "undecided")
 	}
 	r.want("a freeze", r.call(freeze("north.ben", "x")), "undecided")
-	r.want("a deposit to the first", r.call(cashier(ledger.Deposit, ana, "x", 1)), "accepted")
+	r.want("a deposit to the first", r.call(cashier(schema.Deposit, ana, "x", 1)), "accepted")
 
 	r.call(fundedBet("b", 10))
-	r.call(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "close"}, Status: ledger.Closed})
-	create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.n"}, Rules: ledger.Rules{Selections: 1}}
+	r.call(schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north.m", RequestID: "close"}, Status: schema.Closed})
+	create := schema.Request{Op: schema.Create, Key: schema.Key{Market: "north.n"}, Rules: schema.Rules{Selections: 1}}
 	r.want("a market", r.call(create), "undecided")
 	r.call(payout(ana, "p", 10))
 	r.wait(time.Second)
@@ -284,9 +287,9 @@ func TestAccountsAndUnpaidMarketsAreBounded(t *testing.T) {
 
 func TestSweepsAndCreditsHaveTheirOwnQueueForTheDisk(t *testing.T) {
 	var l lookups
-	credit, sweep := ledger.Request{Op: ledger.Credit}, ledger.Request{Op: ledger.Resolve, Heard: ledger.Verdict{Outcome: ledger.Accepted}}
-	for _, op := range []ledger.Op{ledger.Place, ledger.Resolve, ledger.SetStatus, ledger.SetAccountStatus} {
-		if queue := l.queueFor(&ledger.Request{Op: op}); queue == l.queueFor(&credit) || queue == l.queueFor(&sweep) {
+	credit, sweep := schema.Request{Op: schema.Credit}, schema.Request{Op: schema.Resolve, Heard: schema.Verdict{Outcome: schema.Accepted}}
+	for _, op := range []schema.Op{schema.Place, schema.Resolve, schema.SetStatus, schema.SetAccountStatus} {
+		if queue := l.queueFor(&schema.Request{Op: op}); queue == l.queueFor(&credit) || queue == l.queueFor(&sweep) {
 			t.Errorf("they share that of %s", op.Name())
 		}
 	}
@@ -295,8 +298,8 @@ func TestSweepsAndCreditsHaveTheirOwnQueueForTheDisk(t *testing.T) {
 // Stamps compare by epoch first. With the new one's, its request for a debit would pass for newer than bets that it has yet to apply.
 func TestAStampCoversOnlyWhatItsReplicaHasApplied(t *testing.T) {
 	r := newSouthRig(t)
-	r.hearIn(2, north2, &Append{Prev: Point{5, 1}, Entries: emptyEntries(2, 6, 6)})
+	r.hearIn(2, north2, &Append{Prev: shardlog.Point{Index: 5, Epoch: 1}, Entries: emptyEntries(2, 6, 6)})
 	r.sync()
-	r.want("the end of its log", r.log.point(r.log.last), Point{6, 2})
+	r.want("the end of its log", r.log.point(r.log.last), shardlog.Point{Index: 6, Epoch: 2})
 	r.want("its stamp's epoch", r.service.stamp().Epoch, 1)
 }

@@ -6,13 +6,13 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestReadingsFromBeforeAJumpOfBothClocksDoNotAgreeWithIt(t *testing.T) {
 	r := newOwnerRig(t)
 	_, before := r.group.decisionTime()
-	r.now.Mono, r.now.Wall = r.now.Mono.Add(time.Hour), r.now.Wall+ledger.Micros(time.Hour.Microseconds())
+	r.now.Mono, r.now.Wall = r.now.Mono.Add(time.Hour), r.now.Wall+schema.Micros(time.Hour.Microseconds())
 	r.observe(r.now)
 	_, after := r.group.decisionTime()
 	r.want("agreed before, and after", []bool{before, after}, []bool{true, false})

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestToWhomAnOwnerWouldHandOver(t *testing.T) {
@@ -147,19 +148,19 @@ func TestALeaderWhoseLedgerIsFarBehindPassesTheShardOn(t *testing.T) {
 
 func TestAnHeirStandsAsSoonAsItHasTheOwnersLog(t *testing.T) {
 	named := func(r *replicaRig, heir topology.NodeID, last uint64) {
-		r.hear(north, &Report{Heir: heir, End: Point{last, 1}})
+		r.hear(north, &Report{Heir: heir, End: shardlog.Point{Index: last, Epoch: 1}})
 	}
 	outcomes(t, newSouthRig, func(r *replicaRig) any { return r.raft.epoch > 1 }, map[string]func(*replicaRig){
 		"it has it: true":          func(r *replicaRig) { named(r, south, 5) },
 		"it lacks an entry: false": func(r *replicaRig) { named(r, south, 6) },
 		"the entry arrives: true": func(r *replicaRig) {
 			named(r, south, 6)
-			r.hear(north, &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 6)})
+			r.hear(north, &Append{Prev: shardlog.Point{Index: 5, Epoch: 1}, Entries: emptyEntries(1, 6, 6)})
 		},
 		"another is named: false": func(r *replicaRig) { named(r, south2, 5) },
 		"in an earlier epoch: false": func(r *replicaRig) {
 			r.following.promise = lease.Promise{}
-			r.hearIn(0, north, &Report{Heir: south, End: Point{5, 1}})
+			r.hearIn(0, north, &Report{Heir: south, End: shardlog.Point{Index: 5, Epoch: 1}})
 		},
 		"it is not vouched for: false":  func(r *replicaRig) { r.trust.level = lease.Rejoining; named(r, south, 5) },
 		"it is no voter: false":         func(r *replicaRig) { r.group.members.Voters[2] = south3; named(r, south, 5) },

@@ -1,14 +1,16 @@
 package shard
 
+import "github.com/kestrel-odds/homeward/internal/core/shardlog"
+
 // hashFinder finds the hash of one committed entry at a time, which may have left the log's memory.
 // It never blocks on the disk: on a miss it starts a Read, and the caller asks again later.
 type hashFinder struct {
-	found   Place // By the last Read. It has no hash if the entry could not be read.
+	found   shardlog.Place // By the last Read. It has no hash if the entry could not be read.
 	reading bool
 }
 
 // find returns the place at an index that the log knows.
-func (h *hashFinder) find(log *replicaLog, out *Effects, index uint64) (p Place, ready bool) {
+func (h *hashFinder) find(log *replicaLog, out *Effects, index uint64) (p shardlog.Place, ready bool) {
 	if p = log.place(index); p.Hash.Known() {
 		return p, true
 	}
@@ -20,7 +22,7 @@ func (h *hashFinder) find(log *replicaLog, out *Effects, index uint64) (p Place,
 	}
 	h.reading = true
 	unread := p
-	out.readEntries(ReadReplay, log.disk, index, index+1, 0, func(entries []Entry, err error) bool {
+	out.readEntries(ReadReplay, log.disk, index, index+1, 0, func(entries []shardlog.Entry, err error) bool {
 		if h.reading = false; err == nil {
 			h.found = entries[0].Place()
 		} else if !h.has(index) { // The log reports its own damage.
@@ -34,4 +36,4 @@ func (h *hashFinder) find(log *replicaLog, out *Effects, index uint64) (p Place,
 func (h *hashFinder) has(index uint64) bool { return h.found.Index == index && h.found.Hash.Known() }
 
 // learn takes a place of this log that has come from elsewhere.
-func (h *hashFinder) learn(p Place) { h.found = p }
+func (h *hashFinder) learn(p shardlog.Place) { h.found = p }

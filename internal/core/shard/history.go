@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -35,8 +36,8 @@ type history struct {
 // chunk is the entries of one read.
 type chunk struct {
 	first   uint64
-	cuts    uint64  // See replicaLog.cuts.
-	entries []Entry // Nil while it is loading, or if they are damaged.
+	cuts    uint64           // See replicaLog.cuts.
+	entries []shardlog.Entry // Nil while it is loading, or if they are damaged.
 	loading bool
 	// unreadable means that no store has given them, and that no witness has been asked yet. See loan.go.
 	unreadable bool
@@ -50,7 +51,7 @@ func (h *history) readAtLeast(bytes int) { h.wanted = bytes }
 
 // get returns some of the entries from lo up to hi, starting at lo, or none if they have
 // yet to be read. lo must lie before the tail.
-func (h *history) get(kind ReadKind, lo, hi uint64) []Entry {
+func (h *history) get(kind ReadKind, lo, hi uint64) []shardlog.Entry {
 	asked := false
 	for _, c := range h.chunks {
 		if c.cuts != h.log.cuts || lo < c.first {
@@ -101,18 +102,18 @@ func (h *history) load(kind ReadKind, lo uint64) {
 	if lo == h.afterLoan {
 		disk, h.afterLoan = withoutStores{disk}, 0
 	}
-	h.out.readEntries(kind, disk, lo, hi, maxBytes, func(entries []Entry, err error) bool {
+	h.out.readEntries(kind, disk, lo, hi, maxBytes, func(entries []shardlog.Entry, err error) bool {
 		c.loading, c.usedAt = false, h.now
 		if c.cuts != h.log.cuts || lo <= h.log.base.Index {
 			return false // The entries were overwritten or trimmed during the read, so ignore even an error.
 		}
-		c.unreadable = errors.Is(err, ErrNoStore) && c.entries == nil
+		c.unreadable = errors.Is(err, shardlog.ErrNoStore) && c.entries == nil
 		// A damaged entry that is committed has a copy on a peer, so wait for it to be healed. Any
 		// lasting error stops the node.
 		if lo <= *h.committed && mending(err) {
 			return false
 		}
-		if errors.Is(err, ErrReadLater) {
+		if errors.Is(err, shardlog.ErrReadLater) {
 			return false
 		}
 		invariant.Must(err)
@@ -138,7 +139,7 @@ func (h *history) takeUnreadable() (firsts []uint64) {
 }
 
 // borrow fills the chunk that waits for some committed entries.
-func (h *history) borrow(entries []Entry) {
+func (h *history) borrow(entries []shardlog.Entry) {
 	for _, c := range h.chunks {
 		if c.first == entries[0].Index && c.entries == nil {
 			c.entries, c.usedAt, h.afterLoan = entries, h.now, c.first+uint64(len(entries))

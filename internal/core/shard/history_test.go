@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // newHistory is a follower with ten entries, of which five are committed, and none in memory.
 func newHistory(t *testing.T) *raftRig {
 	r := newRaftRig(t, south)
 	r.enter(1)
-	r.onAppend(north, Point{}, entriesOf(1, 1, 10), 5)
+	r.onAppend(north, shardlog.Point{}, entriesOf(1, 1, 10), 5)
 	r.evictAll()
 	return r
 }
@@ -30,7 +31,7 @@ func finishReads(out *Effects) int {
 func TestOldEntriesAreReadOnceAndThenDropped(t *testing.T) {
 	r := newHistory(t)
 	r.history.get(ReadReplay, 2, 11)
-	r.want("before the read", r.history.get(ReadCatchUp, 2, 11), []Entry{})
+	r.want("before the read", r.history.get(ReadCatchUp, 2, 11), []shardlog.Entry{})
 	r.want("reads", finishReads(&r.effects), 1)
 	r.want("after it", r.history.get(ReadCatchUp, 4, 6), entriesOf(1, 4, 5))
 	r.history.now = r.history.now.Add(keepChunkFor + 1)
@@ -41,7 +42,7 @@ func TestOldEntriesAreReadOnceAndThenDropped(t *testing.T) {
 // The tail's start moves on during each round trip. A follower that was sent only what lies before it would never get there.
 func TestAReadForCatchUpRunsOnIntoTheTail(t *testing.T) {
 	r := newHistory(t)
-	r.onAppend(north, Point{10, 1}, entriesOf(1, 11, 12), 5)
+	r.onAppend(north, shardlog.Point{Index: 10, Epoch: 1}, entriesOf(1, 11, 12), 5)
 	r.history.get(ReadCatchUp, 9, 13)
 	finishReads(&r.effects)
 	r.want("entries", r.history.get(ReadCatchUp, 9, 13), entriesOf(1, 9, 12))
@@ -52,10 +53,10 @@ func TestEntriesThatWereReplacedDuringTheirReadAreNotUsed(t *testing.T) {
 		r := newHistory(t)
 		r.history.get(ReadCatchUp, 6, 11)
 		r.enter(2)
-		r.onAppend(witness, Point{7, 1}, entriesOf(2, 8, 10), 5)
+		r.onAppend(witness, shardlog.Point{Index: 7, Epoch: 1}, entriesOf(2, 8, 10), 5)
 		r.disk.err = err
 		finishReads(&r.effects)
-		r.want("entries", r.history.get(ReadCatchUp, 6, 8), []Entry{})
+		r.want("entries", r.history.get(ReadCatchUp, 6, 8), []shardlog.Entry{})
 	}
 }
 
@@ -64,10 +65,10 @@ func TestEntriesThatWereReplacedAfterTheirReadAreNotUsed(t *testing.T) {
 	r.history.get(ReadCatchUp, 6, 11)
 	finishReads(&r.effects)
 	r.enter(2)
-	r.onAppend(witness, Point{7, 1}, entriesOf(2, 8, 10), 5)
+	r.onAppend(witness, shardlog.Point{Index: 7, Epoch: 1}, entriesOf(2, 8, 10), 5)
 	r.disk.entries = r.disk.entries[:7]
 	r.evictAll()
-	r.want("before a new read", r.history.get(ReadReplay, 8, 11), []Entry{})
+	r.want("before a new read", r.history.get(ReadReplay, 8, 11), []shardlog.Entry{})
 	finishReads(&r.effects)
 	r.want("after it", r.history.get(ReadReplay, 8, 11), entriesOf(2, 8, 10))
 }
@@ -95,9 +96,9 @@ func TestOnlyACommittedEntryIsWaitedForWhileItIsMended(t *testing.T) {
 
 func TestABootFindsTheUncommittedChangesOfMembers(t *testing.T) {
 	disk := &fakeLog{entries: entriesOf(1, 1, 4)}
-	disk.entries[0].Data, disk.entries[2].Data = []byte{entryMembers}, []byte{entryMembers}
-	log := newReplicaLog(Stored{Last: 4, Epochs: []Point{{1, 1}}}, disk)
-	if err := log.load(Root.Hash, at(1, 1)); err != nil || len(log.control) != 1 || log.forCommit(2, 5)[1].Data == nil {
+	disk.entries[0].Data, disk.entries[2].Data = []byte{shardlog.EntryMembers}, []byte{shardlog.EntryMembers}
+	log := newReplicaLog(shardlog.Stored{Last: 4, Epochs: []shardlog.Point{{Index: 1, Epoch: 1}}}, disk)
+	if err := log.load(shardlog.Root.Hash, at(1, 1)); err != nil || len(log.control) != 1 || log.forCommit(2, 5)[1].Data == nil {
 		t.Errorf("got %v, %v", log.control, err)
 	}
 	if log.truncate(2); len(log.control) != 0 {
@@ -128,7 +129,7 @@ func TestTheLeastRecentlyUsedChunkMakesRoomButNeverOneThatIsLoading(t *testing.T
 func TestANodeStopsIfItsDiskReturnsAnotherEpochsEntry(t *testing.T) {
 	for name, read := range map[string]func(*raftRig){
 		"in use":  func(r *raftRig) { r.history.get(ReadReplay, 1, 11); finishReads(&r.effects) },
-		"at boot": func(r *raftRig) { _ = r.log.load(Root.Hash, Root) },
+		"at boot": func(r *raftRig) { _ = r.log.load(shardlog.Root.Hash, shardlog.Root) },
 	} {
 		r := newHistory(t)
 		r.disk.entries[3].Epoch = 2
@@ -151,9 +152,9 @@ func TestWhatStaysInTheTail(t *testing.T) {
 		"unless they are too large":  {9, large, 9, 0, 4},
 		"and all that are unwritten": {9, large, 1, 0, 8},
 	} {
-		log, data := newReplicaLog(Stored{}, nil), make([]byte, c.size)
+		log, data := newReplicaLog(shardlog.Stored{}, nil), make([]byte, c.size)
 		for i := range uint64(c.entries) {
-			log.append(toRaft([]Entry{{Point{i + 1, 1}, data}})[0])
+			log.append(toRaft([]shardlog.Entry{{Point: shardlog.Point{Index: i + 1, Epoch: 1}, Data: data}})[0])
 		}
 		log.synced = c.synced
 		if log.evict(c.done, log.last); log.tail.Len() != c.want || log.tailBytes != c.want*c.size {
@@ -168,7 +169,7 @@ func TestWhatStaysInTheTail(t *testing.T) {
 }
 
 func TestATruncationDoesNotMakeEarlierEntriesLookWritten(t *testing.T) {
-	log := newReplicaLog(Stored{}, nil)
+	log := newReplicaLog(shardlog.Stored{}, nil)
 	for _, e := range toRaft(entriesOf(1, 1, 5)) {
 		log.append(e)
 	}

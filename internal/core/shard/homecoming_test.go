@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestOnlyAReturnThatSoonFailsDoublesTheWait(t *testing.T) {
@@ -68,7 +69,7 @@ func TestAReturnThatFailsBeforeItsGrantDoublesTheWait(t *testing.T) {
 	r.part(&parting{heir: south})
 	r.Tick(r.now)
 	r.want("the wait, while the heir stands", r.group.homecoming.wait(south), r.cfg.Settle)
-	r.raft.learnGrant(Grant{Epoch: 3, Owner: north})
+	r.raft.learnGrant(shardlog.Grant{Epoch: 3, Owner: north})
 	r.Tick(r.now)
 	r.want("the wait, once the shard is back", r.group.homecoming.wait(south), 2*r.cfg.Settle)
 }

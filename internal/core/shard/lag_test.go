@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // lagRig appends an entry every 10 ms.
@@ -114,7 +114,7 @@ func newLaggedRig(t *testing.T) *replicaRig {
 
 // resolve reports whether the owner takes a resolve that must write.
 func (r *replicaRig) resolve(id string) bool {
-	req := as(ledger.Resolve, id)
+	req := as(schema.Resolve, id)
 	taken := r.service.decide(&req, north) == nil
 	r.Seal(r.now)
 	r.sync()

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // admits offers a call with a new key, and reports whether it now waits.
-func (r *callsRig) admits(op ledger.Op, market string, token uint16) bool {
+func (r *callsRig) admits(op schema.Op, market string, token uint16) bool {
 	req := bet(fmt.Sprint("k", r.waiting.calls.Newest()))
 	req.Op = op
 	req.Market = market
@@ -22,7 +23,7 @@ func (r *callsRig) admits(op ledger.Op, market string, token uint16) bool {
 }
 
 // flood offers calls until one is refused, and returns how many were admitted.
-func (r *callsRig) flood(op ledger.Op) (n int) {
+func (r *callsRig) flood(op schema.Op) (n int) {
 	for r.admits(op, "north.m", 1) {
 		n++
 	}
@@ -32,7 +33,7 @@ func (r *callsRig) flood(op ledger.Op) (n int) {
 func TestQueuedResolvesLeaveBetsAShareOfEachTake(t *testing.T) {
 	r := newCallsRig(t)
 	for i := range 2 * callsPerTake {
-		r.submit(&Call{Request: as(ledger.Resolve, fmt.Sprint(i))}, 0)
+		r.submit(&Call{Request: as(schema.Resolve, fmt.Sprint(i))}, 0)
 	}
 	r.submit(&Call{Request: bet("a")}, 0)
 	r.take()
@@ -40,8 +41,8 @@ func TestQueuedResolvesLeaveBetsAShareOfEachTake(t *testing.T) {
 }
 
 func TestNeitherReadsNorBetsWaitInTheOthersQueue(t *testing.T) {
-	read := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Local: true}
-	behindFlood := func(flood, late ledger.Request) *callsRig {
+	read := schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Local: true}
+	behindFlood := func(flood, late schema.Request) *callsRig {
 		r := newCallsRig(t)
 		for range 2 * callsPerTake {
 			r.submit(&Call{Request: flood}, 0)
@@ -62,8 +63,8 @@ func TestNeitherReadsNorBetsWaitInTheOthersQueue(t *testing.T) {
 func TestAReplicaThatHoldsAllItMayStillTakesASuspension(t *testing.T) {
 	r := newCallsRig(t)
 	r.owner = south
-	r.want(r.flood(ledger.Place), fmt.Sprint(maxHeld))
-	r.want(r.admits(ledger.SetStatus, "north.m", 1), "true")
+	r.want(r.flood(schema.Place), fmt.Sprint(maxHeld))
+	r.want(r.admits(schema.SetStatus, "north.m", 1), "true")
 }
 
 func TestCallsAreNotForwardedAgainToAnOwnerThatIsWorkingThroughThem(t *testing.T) {
@@ -93,11 +94,11 @@ func TestAQueueThatHasStoodForLongTakesOnlySuspensions(t *testing.T) {
 func requireOnlySuspensionsAfter(t *testing.T, stood time.Duration) {
 	r := newCallsRig(t)
 	r.submit(&Call{Request: bet("bet")}, 0)
-	r.submit(&Call{Request: as(ledger.Resolve, "resolve")}, 0)
+	r.submit(&Call{Request: as(schema.Resolve, "resolve")}, 0)
 	r.now = r.now.Add(stood + 1)
 	r.submit(&Call{Request: bet("forwarded")}, south)
-	suspension := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "suspension"}, Status: ledger.Suspended}
-	r.ask(bet("late"), as(ledger.Resolve, "late"), suspension)
+	suspension := schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north.m", RequestID: "suspension"}, Status: schema.Suspended}
+	r.ask(bet("late"), as(schema.Resolve, "late"), suspension)
 	r.want(r.answers(), "[overloaded overloaded]")
 	if len(r.sent) == 0 {
 		t.Fatal("the forwarded bet was not refused")
@@ -108,14 +109,14 @@ func requireOnlySuspensionsAfter(t *testing.T, stood time.Duration) {
 
 func TestOnlyAStopQueuesAheadOfAStop(t *testing.T) {
 	r := newCallsRig(t)
-	change := func(op ledger.Op, id string, status ledger.Status) *Call {
-		return &Call{Request: ledger.Request{Op: op, Key: ledger.Key{Market: "north.m", RequestID: id}, Status: status}}
+	change := func(op schema.Op, id string, status schema.Status) *Call {
+		return &Call{Request: schema.Request{Op: op, Key: schema.Key{Market: "north.m", RequestID: id}, Status: status}}
 	}
-	for _, op := range []ledger.Op{ledger.Place, ledger.Resolve, ledger.Create, ledger.Amend, ledger.SetStatus} {
-		r.submit(change(op, "other", ledger.Open), 0)
+	for _, op := range []schema.Op{schema.Place, schema.Resolve, schema.Create, schema.Amend, schema.SetStatus} {
+		r.submit(change(op, "other", schema.Open), 0)
 	}
-	r.submit(change(ledger.SetStatus, "suspension", ledger.Suspended), 0)
-	r.submit(change(ledger.SetStatus, "close", ledger.Closed), south)
+	r.submit(change(schema.SetStatus, "suspension", schema.Suspended), 0)
+	r.submit(change(schema.SetStatus, "close", schema.Closed), south)
 	r.take()
 	r.want(r.decided[:2], "[suspension close]")
 }
@@ -183,6 +184,6 @@ func TestAFloodThatWaitsForTheDiskLeavesRoomForASuspension(t *testing.T) {
 		r.lookUp(&queued{Call: Call{Request: bet("a")}})
 	}
 	r.want(r.answers(), "[overloaded]")
-	r.lookUp(&queued{Call: Call{Request: ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "s"}}}})
+	r.lookUp(&queued{Call: Call{Request: schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north.m", RequestID: "s"}}}})
 	r.want(r.answers(), "[]")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // An empty replica skips no further than the witness has trimmed, and is sent the rest. If its region was away for
@@ -15,15 +16,15 @@ import (
 
 // Loan is what a witness has of the start of its log, or of the part that it was asked for.
 type Loan struct {
-	Base    Place
-	Entries []Entry
+	Base    shardlog.Place
+	Entries []shardlog.Entry
 }
 
 // LoanBytes bounds a loan's entries, as it does those of a read for a replica that lags.
 const LoanBytes = catchUpBytes
 
 // Base returns the place before the replica's first entry.
-func (u Upkeep) Base() Place { return u.log.base }
+func (u Upkeep) Base() shardlog.Place { return u.log.base }
 
 // AskForLoans calls ask for each range of entries that a leader wants from a witness. An empty range is for the base alone.
 func (u Upkeep) AskForLoans(ask func(witness topology.NodeID, first, last uint64)) {
@@ -75,7 +76,7 @@ func (u Upkeep) Borrow(from topology.NodeID, loan Loan) {
 		f.skipHash.learn(loan.Base)
 	}
 	entries := loan.Entries
-	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Index > shared || !u.log.holds(e.Point) }); i >= 0 {
+	if i := slices.IndexFunc(entries, func(e shardlog.Entry) bool { return e.Index > shared || !u.log.holds(e.Point) }); i >= 0 {
 		entries = entries[:i]
 	}
 	if len(entries) > 0 {
@@ -85,12 +86,12 @@ func (u Upkeep) Borrow(from topology.NodeID, loan Loan) {
 }
 
 // withoutStores is a log that gives up at once on an entry that has been evicted.
-type withoutStores struct{ Log }
+type withoutStores struct{ shardlog.Log }
 
-func (l withoutStores) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
+func (l withoutStores) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	entries, err := l.Log.Entries(lo, hi, maxBytes)
-	if errors.Is(err, ErrArchived) {
-		return nil, ErrNoStore
+	if errors.Is(err, shardlog.ErrArchived) {
+		return nil, shardlog.ErrNoStore
 	}
 	return entries, err
 }

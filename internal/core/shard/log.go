@@ -2,9 +2,7 @@ package shard
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"sort"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -12,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // The in-memory tail keeps tailEntries entries that are already applied, for followers that
@@ -25,20 +24,20 @@ const (
 // disk. An entry leaves memory only once it is synced, so the disk is never
 // asked for anything that a write in progress could change.
 type replicaLog struct {
-	disk   Log
-	base   Place   // The log starts after this.
-	last   uint64  // Its last index.
-	epochs []Point // The first entry of each epoch. The oldest may lie before base.
+	disk   shardlog.Log
+	base   shardlog.Place   // The log starts after this.
+	last   uint64           // Its last index.
+	epochs []shardlog.Point // The first entry of each epoch. The oldest may lie before base.
 
 	// hashes end at last. They go back to the commit index and to just before the tail, so no turn reads the disk for one.
-	hashes fifo.Queue[Hash]
+	hashes fifo.Queue[shardlog.Hash]
 
 	tail      fifo.Queue[*pb.Entry] // Ends at last.
 	tailBytes int
 
 	// control holds the control entries (all but batches) that left the tail before they were
 	// committed. Committing one changes the replica's state, and must not wait for a disk read.
-	control []Entry
+	control []shardlog.Entry
 	cuts    uint64 // Counts truncations, so that a read which overlapped one can be discarded.
 
 	written uint64 // Entries up to here have been handed to the disk.
@@ -48,22 +47,22 @@ type replicaLog struct {
 }
 
 // newReplicaLog knows no hashes until load is called.
-func newReplicaLog(stored Stored, disk Log) replicaLog {
-	return replicaLog{disk: disk, base: Place{Point: stored.Base}, last: stored.Last, epochs: stored.Epochs, written: stored.Last, synced: stored.Last}
+func newReplicaLog(stored shardlog.Stored, disk shardlog.Log) replicaLog {
+	return replicaLog{disk: disk, base: shardlog.Place{Point: stored.Base}, last: stored.Last, epochs: stored.Epochs, written: stored.Last, synced: stored.Last}
 }
 
-func (l *replicaLog) end() Point        { return l.point(l.last) }
-func (l *replicaLog) tailStart() uint64 { return l.last + 1 - uint64(l.tail.Len()) }
+func (l *replicaLog) end() shardlog.Point { return l.point(l.last) }
+func (l *replicaLog) tailStart() uint64   { return l.last + 1 - uint64(l.tail.Len()) }
 
 // knows reports whether index is in the log or is its base, so that its epoch is known.
 func (l *replicaLog) knows(index uint64) bool { return l.base.Index <= index && index <= l.last }
 
 // holds reports whether p lies on this log.
-func (l *replicaLog) holds(p Point) bool { return l.knows(p.Index) && l.point(p.Index) == p }
+func (l *replicaLog) holds(p shardlog.Point) bool { return l.knows(p.Index) && l.point(p.Index) == p }
 
 // contradicts reports whether p is known not to lie on this log. Of the entries before its base
 // the log knows one thing: none is of a later epoch than the base.
-func (l *replicaLog) contradicts(p Point) bool {
+func (l *replicaLog) contradicts(p shardlog.Point) bool {
 	if p.Index < l.base.Index {
 		return p.Epoch > l.base.Epoch
 	}
@@ -71,28 +70,19 @@ func (l *replicaLog) contradicts(p Point) bool {
 }
 
 // point returns the point at an index that the log knows.
-func (l *replicaLog) point(index uint64) Point { return pointAt(l.base.Point, l.epochs, index) }
-
-func pointAt(base Point, epochs []Point, index uint64) Point {
-	if index == base.Index {
-		return base
-	}
-	i := len(epochs) - 1
-	if epochs[i].Index > index {
-		i = sort.Search(i, func(i int) bool { return epochs[i].Index > index }) - 1
-	}
-	return Point{index, epochs[i].Epoch}
+func (l *replicaLog) point(index uint64) shardlog.Point {
+	return shardlog.PointAt(l.base.Point, l.epochs, index)
 }
 
 // place is point, with the hash if that is in memory.
-func (l *replicaLog) place(index uint64) Place {
+func (l *replicaLog) place(index uint64) shardlog.Place {
 	switch first := l.firstHashed(); {
 	case index == l.base.Index:
 		return l.base
 	case index < first:
-		return Place{Point: l.point(index)}
+		return shardlog.Place{Point: l.point(index)}
 	default:
-		return Place{l.point(index), *l.hashes.At(int(index - first))}
+		return shardlog.Place{Point: l.point(index), Hash: *l.hashes.At(int(index - first))}
 	}
 }
 
@@ -104,7 +94,7 @@ func (l *replicaLog) append(e *pb.Entry) {
 		invariant.Fail("entry %d appended at %d", e.GetIndex(), l.last)
 	}
 	if epoch := topology.Epoch(e.GetTerm()); len(l.epochs) == 0 || l.epochs[len(l.epochs)-1].Epoch != epoch {
-		l.epochs = append(l.epochs, Point{l.last, epoch})
+		l.epochs = append(l.epochs, shardlog.Point{Index: l.last, Epoch: epoch})
 	}
 	l.hashes.Push(fromRaft(e).Place().Hash)
 	l.tail.Push(e)
@@ -122,13 +112,13 @@ func (l *replicaLog) truncate(last uint64) {
 	for len(l.epochs) > 0 && l.epochs[len(l.epochs)-1].Index > last {
 		l.epochs = l.epochs[:len(l.epochs)-1]
 	}
-	l.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index > last })
+	l.control = slices.DeleteFunc(l.control, func(e shardlog.Entry) bool { return e.Index > last })
 	l.cuts++
 	l.last, l.written, l.synced = last, min(l.written, last), min(l.synced, last)
 }
 
 // forget drops the entries up to a synced place.
-func (l *replicaLog) forget(base Place) {
+func (l *replicaLog) forget(base shardlog.Place) {
 	l.base, l.rebased = base, true
 	for l.tail.Len() > 0 && l.tailStart() <= base.Index {
 		l.tailBytes -= len(l.tail.Pop().Data)
@@ -136,7 +126,7 @@ func (l *replicaLog) forget(base Place) {
 }
 
 // restart empties the log, and carries on after base.
-func (l *replicaLog) restart(base Place) {
+func (l *replicaLog) restart(base shardlog.Place) {
 	*l = replicaLog{disk: l.disk, cuts: l.cuts + 1, base: base, last: base.Index, written: base.Index, rebased: true, reset: true}
 }
 
@@ -150,21 +140,21 @@ func (l *replicaLog) evict(done, committed uint64) {
 			l.keepIfControl(fromRaft(e))
 		}
 	}
-	l.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index <= committed })
+	l.control = slices.DeleteFunc(l.control, func(e shardlog.Entry) bool { return e.Index <= committed })
 	for l.firstHashed() < min(committed, l.tailStart()-1) {
 		l.hashes.Pop()
 	}
 }
 
-func (l *replicaLog) keepIfControl(e Entry) {
-	if kind, _ := e.content(); kind != 0 && kind != entryBatch {
+func (l *replicaLog) keepIfControl(e shardlog.Entry) {
+	if kind, _ := e.Content(); kind != 0 && kind != shardlog.EntryBatch {
 		l.control = append(l.control, e)
 	}
 }
 
 // load finds the hashes and the control entries after the commit index, which are seldom
 // more than a second's worth. It reads the disk, so it is called only at boot.
-func (l *replicaLog) load(baseHash Hash, committed Place) error {
+func (l *replicaLog) load(baseHash shardlog.Hash, committed shardlog.Place) error {
 	l.base.Hash = baseHash
 	l.hashes.Push(committed.Hash)
 	for next := committed.Index + 1; next <= l.last; {
@@ -184,9 +174,9 @@ func (l *replicaLog) load(baseHash Hash, committed Place) error {
 
 // forCommit returns some uncommitted entries from lo on, where lo lies before the tail,
 // without reading the disk. Batches come without their data, which committing does not need.
-func (l *replicaLog) forCommit(lo, hi uint64) []Entry {
+func (l *replicaLog) forCommit(lo, hi uint64) []shardlog.Entry {
 	const most = 4096
-	entries := make([]Entry, min(hi, l.tailStart(), lo+most)-lo)
+	entries := make([]shardlog.Entry, min(hi, l.tailStart(), lo+most)-lo)
 	for i := range entries {
 		entries[i].Point = l.point(lo + uint64(i))
 	}
@@ -199,12 +189,12 @@ func (l *replicaLog) forCommit(lo, hi uint64) []Entry {
 }
 
 // takeWrite returns the changes that have not been handed to the disk yet, if there are any.
-func (l *replicaLog) takeWrite() (w Write, ok bool) {
+func (l *replicaLog) takeWrite() (w shardlog.Write, ok bool) {
 	if l.rebased {
 		w.Base, w.Reset = l.base.Point, l.reset
 	}
 	if l.written < l.last {
-		w.Entries = make([]Entry, 0, l.last-l.written)
+		w.Entries = make([]shardlog.Entry, 0, l.last-l.written)
 		for i := l.written + 1; i <= l.last; i++ {
 			w.Entries = append(w.Entries, fromRaft(l.cached(i)))
 		}
@@ -217,15 +207,6 @@ func (l *replicaLog) takeWrite() (w Write, ok bool) {
 func (l *replicaLog) markSynced(index uint64) { l.synced = max(l.synced, index) }
 
 func (l *replicaLog) cached(index uint64) *pb.Entry { return *l.tail.At(int(index - l.tailStart())) }
-
-// ErrReadLater is wrapped by the error of a read that the system could not make just now. It is waited
-// out as damage is, but says nothing against the entry.
-var ErrReadLater = fmt.Errorf("the disk cannot be read just now: %w", ledger.ErrMending)
-
-// Rotted reports whether a read met an entry that is damaged, and waits for a peer's copy.
-func Rotted(err error) bool {
-	return errors.Is(err, ledger.ErrMending) && !errors.Is(err, ErrReadLater)
-}
 
 // mending reports whether a read hit damage that is being healed, and should be retried later.
 // It panics on any other error.
@@ -250,7 +231,7 @@ func (l *replicaLog) fromTail(lo, hi, maxBytes uint64) (entries []*pb.Entry) {
 
 // mustHold stops the node unless entries read from the disk, starting at lo, have the expected
 // indexes and epochs.
-func (l *replicaLog) mustHold(lo uint64, entries []Entry) {
+func (l *replicaLog) mustHold(lo uint64, entries []shardlog.Entry) {
 	for i, e := range entries {
 		if want := l.point(lo + uint64(i)); e.Point != want {
 			invariant.Fail("the disk returned entry %v for %v", e.Point, want)
@@ -278,7 +259,7 @@ func (l *replicaLog) Read(index uint64) (topology.Epoch, []byte, error) {
 
 // Pick implements ledger.Picker, on any goroutine.
 func (l *replicaLog) Pick(index uint64, key []byte) (topology.Epoch, []byte, error) {
-	picker, ok := l.disk.(Picker)
+	picker, ok := l.disk.(shardlog.Picker)
 	if !ok {
 		return l.Read(index)
 	}
@@ -288,7 +269,7 @@ func (l *replicaLog) Pick(index uint64, key []byte) (topology.Epoch, []byte, err
 
 // Locate implements ledger.Volumes, on any goroutine.
 func (l *replicaLog) Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span, error) {
-	return l.disk.(Locator).Locate(what, within)
+	return l.disk.(shardlog.Locator).Locate(what, within)
 }
 
 // ReadSpan implements ledger.Volumes, on any goroutine.

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // busyDisk serves the reads of a node's replicas in order, sixteen at a time, as the node's lane does.
@@ -41,7 +42,7 @@ func newBusyDisk(t *testing.T, shards int) *busyDisk {
 }
 
 // run offers old keys, spread over the shards, and returns how many calls were answered.
-func (d *busyDisk) run(length time.Duration, op ledger.Op, perMS int) (answered int) {
+func (d *busyDisk) run(length time.Duration, op schema.Op, perMS int) (answered int) {
 	for ms := range int(length / time.Millisecond) {
 		unfinished := d.queue[:0]
 		for i, read := range d.queue {
@@ -77,7 +78,7 @@ func (d *busyDisk) turn(r *callsRig) (answered int) {
 		d.queue = append(d.queue, diskRead{read, time.Duration(len(batches[i].calls)) * timePerSearch})
 	}
 	for _, reply := range r.effects.Replies {
-		if reply.Answer.Code == OK {
+		if reply.Answer.Code == call.OK {
 			answered++
 		}
 	}
@@ -88,17 +89,17 @@ func (d *busyDisk) turn(r *callsRig) (answered int) {
 func TestADiskThatIsOfferedTooManyOldKeysAnswersAllThatItCan(t *testing.T) {
 	for _, shards := range []int{1, 24} {
 		d := newBusyDisk(t, shards)
-		d.run(9*time.Second, ledger.Resolve, 10)
-		if got := d.run(2*time.Second, ledger.Resolve, 10) / 2; got < searchesPerSec*3/4 {
+		d.run(9*time.Second, schema.Resolve, 10)
+		if got := d.run(2*time.Second, schema.Resolve, 10) / 2; got < searchesPerSec*3/4 {
 			t.Errorf("%d shards answer %d a second, from a disk that makes %d searches", shards, got, searchesPerSec)
 		}
 	}
 }
 
 func TestAFloodThatWaitsForTheDiskHoldsUpNoResolveOrSuspension(t *testing.T) {
-	for flood, req := range map[ledger.Op]ledger.Request{
-		ledger.Place:   as(ledger.Resolve, "in-doubt"),
-		ledger.Resolve: {Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "s"}, Status: ledger.Suspended},
+	for flood, req := range map[schema.Op]schema.Request{
+		schema.Place:   as(schema.Resolve, "in-doubt"),
+		schema.Resolve: {Op: schema.SetStatus, Key: schema.Key{Market: "north.m", RequestID: "s"}, Status: schema.Suspended},
 	} {
 		d := newBusyDisk(t, 1)
 		r := d.replicas[0]

@@ -9,8 +9,11 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // lossesRig is the owners of a cluster's two shards. Their errands are late, lost and repeated, and each log can be cut
@@ -26,16 +29,18 @@ type lossesRig struct {
 // keptOwner is an owner and its disk.
 type keptOwner struct {
 	*replicaRig
-	kept []Entry
+	kept []shardlog.Entry
 }
 
-func (o *keptOwner) Entries(lo, hi uint64, _ int) ([]Entry, error) { return o.kept[lo-1 : hi-1], nil }
+func (o *keptOwner) Entries(lo, hi uint64, _ int) ([]shardlog.Entry, error) {
+	return o.kept[lo-1 : hi-1], nil
+}
 
 // Answer makes an owner the Caller of its errands.
-func (o *keptOwner) Answer(tag uint64, a *Answer) { o.Answered(o.now, tag, a) }
+func (o *keptOwner) Answer(tag uint64, a *call.Answer) { o.Answered(o.now, tag, a) }
 
 type errandOnItsWay struct {
-	ticket  Ticket
+	ticket  call.Ticket
 	request []byte
 }
 
@@ -48,12 +53,12 @@ func newLossesRig(t *testing.T, seed uint64) *lossesRig {
 }
 
 // elect starts an owner, in a new generation unless there has been none.
-func (r *lossesRig) elect(id topology.ShardID, log []Entry) *keptOwner {
+func (r *lossesRig) elect(id topology.ShardID, log []shardlog.Entry) *keptOwner {
 	o := &keptOwner{replicaRig: newReplicaRig(r.T, north)}
 	o.cfg.Shard, o.cfg.Shards, o.log.disk = id, 2, o
 	if r.epoch > 0 {
 		o.cfg.Start = Start{End: log[len(log)-1].Place(), Epoch: r.epoch}
-		log = append(slices.Clip(log), Link(o.cfg.Start.End, r.epoch, ledger.Opening(id, ledger.HaltID(fmt.Sprint(r.epoch)), 1<<32, 1)))
+		log = append(slices.Clip(log), shardlog.Link(o.cfg.Start.End, r.epoch, ledger.Opening(id, schema.HaltID(fmt.Sprint(r.epoch)), 1<<32, 1)))
 		o.hearIn(r.epoch, south, o.renewal(Cursors{}))
 		o.hear(south, &Append{Entries: log})
 		o.sync()
@@ -79,14 +84,14 @@ func (r *lossesRig) lose(entries [2]int) {
 	}
 }
 
-func (r *lossesRig) ownerOf(key *ledger.Key) *keptOwner {
+func (r *lossesRig) ownerOf(key *schema.Key) *keptOwner {
 	id, _ := topology.ShardOf(key.Book(), 1)
 	return r.owners[slices.Index(topology.Shards(1), id)]
 }
 
-func (r *lossesRig) send(req ledger.Request) {
+func (r *lossesRig) send(req schema.Request) {
 	o := r.ownerOf(&req.Key)
-	o.Submit(o.now, &Call{Request: req, Ticket: Ticket{Caller: caller("")}})
+	o.Submit(o.now, &Call{Request: req, Ticket: call.Ticket{Caller: caller("")}})
 }
 
 func (r *lossesRig) turn(o *keptOwner) { r.turnAfter(o, RenewEvery) }
@@ -103,7 +108,7 @@ func (r *lossesRig) turnAfter(o *keptOwner, wait time.Duration) {
 	o.effects = Effects{}
 	for _, w := range e.Writes {
 		for _, entry := range w.Entries {
-			o.kept = append(o.kept[:entry.Index-1], Entry{entry.Point, slices.Clone(entry.Data)})
+			o.kept = append(o.kept[:entry.Index-1], shardlog.Entry{Point: entry.Point, Data: slices.Clone(entry.Data)})
 		}
 	}
 	for _, read := range e.Reads {
@@ -113,8 +118,8 @@ func (r *lossesRig) turnAfter(o *keptOwner, wait time.Duration) {
 	for _, reply := range e.Replies {
 		reply.Caller.Answer(reply.Tag, &reply.Answer)
 	}
-	for _, call := range e.Calls {
-		r.errands = append(r.errands, errandOnItsWay{Ticket{Caller: o, Tag: call.Tag}, ledger.AppendRequest(nil, &call.Request)})
+	for _, sent := range e.Calls {
+		r.errands = append(r.errands, errandOnItsWay{call.Ticket{Caller: o, Tag: sent.Tag}, schema.AppendRequest(nil, &sent.Request)})
 	}
 }
 
@@ -123,13 +128,13 @@ func (r *lossesRig) step() {
 	r.errands = slices.DeleteFunc(r.errands, func(e errandOnItsWay) (gone bool) {
 		luck := r.dice.IntN(20)
 		if luck < 2 {
-			e.ticket.Caller.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+			e.ticket.Caller.Answer(e.ticket.Tag, &call.Answer{Code: call.Unavailable})
 			return luck == 0
 		} else if luck < 8 {
 			return false
 		}
 		call, reader := Call{Ticket: e.ticket}, wire.NewReader(e.request)
-		if ledger.ReadRequest(&reader, &call.Request); reader.Close() != nil {
+		if schema.ReadRequest(&reader, &call.Request); reader.Close() != nil {
 			r.Fatalf("no other node would take %+v", call.Request)
 		}
 		o := r.ownerOf(&call.Request.Key)
@@ -145,10 +150,10 @@ func (r *lossesRig) step() {
 func (r *lossesRig) reopen() {
 	for _, o := range r.owners {
 		if funds := &o.service.ledger.Funds; funds.Reconciling() || funds.OnHold() {
-			r.send(ledger.ResumeFundsRequest(o.cfg.Shard, topology.Generation(r.epoch)))
+			r.send(schema.ResumeFundsRequest(o.cfg.Shard, topology.Generation(r.epoch)))
 		}
 		for _, halt := range o.service.ledger.Halts() {
-			r.send(ledger.HaltRequest(ledger.Resume, o.cfg.Shard, halt.ID))
+			r.send(schema.HaltRequest(schema.Resume, o.cfg.Shard, halt.ID))
 		}
 	}
 }
@@ -167,10 +172,10 @@ func (r *lossesRig) comeToRest() {
 	r.Fatalf("the shards never came to rest:\n%+v\n%+v", r.owners[0].service.ledger.Books(), r.owners[1].service.ledger.Books())
 }
 
-func (r *lossesRig) records() (all []ledger.Record) {
+func (r *lossesRig) records() (all []schema.Record) {
 	for _, o := range r.owners {
 		for _, e := range o.kept {
-			if err := ledger.Scan(e.Epoch, e.Batch(), func(rec *ledger.Record) { all = append(all, *rec) }); err != nil {
+			if err := ledger.Scan(e.Epoch, e.Batch(), func(rec *schema.Record) { all = append(all, *rec) }); err != nil {
 				r.Fatal(err)
 			}
 		}
@@ -181,15 +186,15 @@ func (r *lossesRig) records() (all []ledger.Record) {
 // audit reads the logs, and relies on no flow.
 func (r *lossesRig) audit() {
 	r.Helper()
-	made := map[ledger.Key]int64{}
+	made := map[schema.Key]int64{}
 	for _, rec := range r.records() {
 		switch kind := rec.Kind(); {
 		case !rec.IsHalf():
-		case kind == ledger.KindBet:
+		case kind == schema.KindBet:
 			made[rec.Key] += rec.Liability
 		case !rec.OnStatement():
 			made[rec.Key] -= rec.Amount
-		case kind == ledger.KindDebit || rec.IsReversal():
+		case kind == schema.KindDebit || rec.IsReversal():
 			made[rec.Mirror()] -= rec.Amount
 		default:
 			made[rec.Mirror()] += rec.Amount

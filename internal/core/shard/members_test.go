@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // newSwapRig has begun to swap south-2 for south-3, which is a learner from entry 3.
@@ -37,8 +38,8 @@ func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
 	})
 
 	r := newSwapRig(t)
-	r.want("the members on disk", r.saved().members, quorum.Members{Voters: five, Learners: []topology.NodeID{south3}})
-	r.want("as of", r.saved().membersAt, 3)
+	r.want("the members on disk", r.saved().Members, quorum.Members{Voters: five, Learners: []topology.NodeID{south3}})
+	r.want("as of", r.saved().MembersAt, 3)
 
 	r = newLeaderRig(t, north)
 	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
@@ -74,7 +75,7 @@ func TestANewOwnerWithALearnerStopsTrimmingUntilItsGrantCommits(t *testing.T) {
 
 // An operator may destroy a drained node on this word.
 func TestWhenAShardIsInPlace(t *testing.T) {
-	unaware := func(m *said) { m.Settled = Point{} }
+	unaware := func(m *said) { m.Settled = shardlog.Point{} }
 	outcomes(t, func(t *testing.T) *replicaRig {
 		r := newOwnerRig(t)
 		r.group.membersAt = 2
@@ -147,6 +148,6 @@ func TestAnOwnerThatIsHandingOverChangesNoMembers(t *testing.T) {
 func TestLearningOfAChangeOfMembersShutsOutEarlierOwners(t *testing.T) {
 	r := newSouthRig(t)
 	r.pass(r.cfg.Lease)
-	r.hearIn(3, south2, &Report{Settled: Point{4, 1}})
+	r.hearIn(3, south2, &Report{Settled: shardlog.Point{Index: 4, Epoch: 1}})
 	r.want("its epoch", r.raft.epoch, 3)
 }

@@ -5,9 +5,11 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Message goes from one replica of a shard to another. Nothing in it changes
@@ -46,15 +48,15 @@ type Vouch struct {
 	Boot  topology.Boot
 	Index uint64
 	// Shared is for a witness: the owner's place at the index that the witness has committed. See fork.go.
-	Shared Place
+	Shared shardlog.Place
 }
 
 // TrimPoint is a point that a majority of the voters holds without the witness. The
 // witness may forget what comes before it, or start from it if it never had that much.
 type TrimPoint struct {
-	Place
+	shardlog.Place
 	Members   quorum.Members // As of that point.
-	Grant     Grant
+	Grant     shardlog.Grant
 	MembersAt uint64 // The entry that set Members.
 }
 
@@ -83,11 +85,11 @@ type Notice struct {
 type Report struct {
 	Trust   lease.Trust
 	Memory  lease.Memory
-	End     Point
-	Settled Point // A committed point, no earlier than the sender's last change of members.
-	Floor   Point // Zero if End reaches it. See trust.floor.
+	End     shardlog.Point
+	Settled shardlog.Point // A committed point, no earlier than the sender's last change of members.
+	Floor   shardlog.Point // Zero if End reaches it. See trust.floor.
 	// Committed is zero while the sender is vouched for and has an owner. See lease.Poll and followers.sharedWith.
-	Committed Point
+	Committed shardlog.Point
 	Stalled   bool
 	Behind    bool
 	Resting   bool
@@ -107,7 +109,7 @@ type Report struct {
 
 // VoteRequest asks for a vote in the message's epoch. End is the end of the candidate's log.
 type VoteRequest struct {
-	End    Point
+	End    shardlog.Point
 	Length time.Duration // Of the promise that goes with the vote.
 	// Unanimous invites replicas that nobody has vouched for to vote too.
 	Unanimous bool
@@ -120,15 +122,15 @@ type Vote struct {
 	Trust  lease.Trust
 	Memory lease.Memory
 	// The voter has synced a log that runs from Base to End. See followers.onVote.
-	Base, End Point
+	Base, End shardlog.Point
 }
 
 // Append carries the entries that follow Prev.
 type Append struct {
-	Prev Point
+	Prev shardlog.Point
 	// PrevHash is sent, if it is at hand, when there are no entries. Otherwise the first one's link stands for it.
-	PrevHash Hash
-	Entries  []Entry
+	PrevHash shardlog.Hash
+	Entries  []shardlog.Entry
 	Cursors  Cursors
 	Trim     *TrimPoint // For the witness, if it was never sent the entries before these. See holdback.go.
 	// Bulk marks catch-up or a backlog, which uses a connection of its own so that it does not delay new
@@ -143,22 +145,22 @@ type Ack struct {
 	// Base is where a witness's log starts. It does not hold the entries up to there, and may
 	// never have been sent them, because a majority of the voters had them without it. It
 	// cannot compare those with the owner's, so the owner checks that Base lies on its own log.
-	Base     Point
+	Base     shardlog.Point
 	Rejected bool
-	Hint     Point
+	Hint     shardlog.Point
 }
 
 // Forward passes requests to the owner. Their answers come back in the log.
 type Forward struct {
-	Requests []ledger.Request
+	Requests []schema.Request
 	Applied  uint64 // The sender had applied this much, and found none of their keys.
 }
 
 // Refusal says that the owner has left some forwarded requests undecided.
 type Refusal struct {
-	Code    Code
-	Subcode Subcode
-	Keys    []ledger.Key
+	Code    call.Code
+	Subcode call.Subcode
+	Keys    []schema.Key
 	Detail  string
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // A bet that enters at South for a shard owned in North would cross between the regions four
@@ -101,7 +102,7 @@ func (f *following) releaseNear() {
 	index := min(f.near.othersHave(), f.raft.matched, f.log.synced)
 	// An entry from an earlier epoch can be on a majority and still be replaced,
 	// until one from the present epoch is too.
-	if f.owner == 0 || index <= f.release.released || !f.log.holds(Point{index, f.raft.epoch}) {
+	if f.owner == 0 || index <= f.release.released || !f.log.holds(shardlog.Point{Index: index, Epoch: f.raft.epoch}) {
 		return
 	}
 	f.raft.commitTo(f.owner, index)

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // nearShard returns a replica of a 1+1+1 shard, in epoch 2. Its entries 1 and 2 are from epoch 1.
@@ -18,8 +19,8 @@ func nearShard(t *testing.T, site topology.Site) *Shard {
 	for _, site := range []topology.Site{topology.North, topology.South, topology.Witness} {
 		voters = append(voters, topology.Node(site, 1))
 	}
-	saved := state{epoch: 2, committed: at(3, 2), members: quorum.Members{Voters: voters}}
-	stored := Stored{State: saved.encode(), Last: 3, Epochs: []Point{{1, 1}, {3, 2}}}
+	saved := shardlog.State{Epoch: 2, Committed: at(3, 2), Members: quorum.Members{Voters: voters}}
+	stored := shardlog.Stored{State: saved.Encode(), Last: 3, Epochs: []shardlog.Point{{Index: 1, Epoch: 1}, {Index: 3, Epoch: 2}}}
 	s, err := New(Config{Peers: new(peers.View), Self: topology.Node(site, 1), Lease: time.Second, Founders: voters}, stored, nil, ledgertest.NewMemIndex(), Time{}, new(Effects))
 	if err != nil {
 		t.Fatal(err)
@@ -87,7 +88,7 @@ func TestAReplicaReportsThatItIsWatchedUntilItsFeedHasGone(t *testing.T) {
 
 func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T) {
 	r := newOwnerRig(t)
-	r.hear(south, &Forward{Requests: []ledger.Request{bet("a")}})
+	r.hear(south, &Forward{Requests: []schema.Request{bet("a")}})
 	r.TakeCalls(r.now)
 	r.Seal(r.now)
 	r.sync()
@@ -141,7 +142,7 @@ func TestHowFarAReplicaReleasesByItself(t *testing.T) {
 func TestAFollowerAcknowledgesToItsPartnerOnlyIfThatWaits(t *testing.T) {
 	for waits, want := range map[bool]string{true: "[north-1 south-2]", false: "[north-1]"} {
 		r := newSouthRig(t)
-		r.hear(north, &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 6), Cursors: Cursors{Partner: south2, PartnerWaits: waits}})
+		r.hear(north, &Append{Prev: shardlog.Point{Index: 5, Epoch: 1}, Entries: emptyEntries(1, 6, 6), Cursors: Cursors{Partner: south2, PartnerWaits: waits}})
 		r.sync()
 		r.want("acknowledgements", receivers[*Ack](r), want)
 	}

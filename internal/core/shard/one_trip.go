@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // Two kinds of funded bet take one round trip, and not two. Neither needs a record, a message or a step of recovery of its own.
@@ -20,12 +21,12 @@ import (
 //	South:                       ╰─▶ released, and the bet is sealed
 
 // staysHere reports whether a request that moves funds is a bet whose account is in this shard.
-func (sv *service) staysHere(req *ledger.Request) bool {
-	return req.Op == ledger.Place && sv.shardOf(req.Account) == sv.cfg.Shard
+func (sv *service) staysHere(req *schema.Request) bool {
+	return req.Op == schema.Place && sv.shardOf(req.Account) == sv.cfg.Shard
 }
 
 // debitAndDecide is decide for such a bet.
-func (sv *service) debitAndDecide(bet *ledger.Request, from topology.NodeID) *Refusal {
+func (sv *service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Refusal {
 	in, draft, here := sv.intakeNow(), sv.draft, sv.stamp()
 	if draft.Has(&bet.Key) {
 		sv.tenure.followers.expectCalls(from)
@@ -35,7 +36,7 @@ func (sv *service) debitAndDecide(bet *ledger.Request, from topology.NodeID) *Re
 	if why := cmp.Or(sv.whyNot(bet), sv.whyNot(&debit)); why != nil {
 		return why
 	}
-	var earlier ledger.Record
+	var earlier schema.Record
 	_, presence, _ := sv.ledger.FindPosting(&debit, &earlier)
 	if isNew := presence == ledger.Absent && !draft.Has(&debit.Key); !isNew || draft.MustWait(&debit) {
 		sv.calls.payments.consult(&sv.calls, &queued{Call: Call{Request: *bet, deadline: sv.now.Mono.Add(MaxWait)}, from: from})

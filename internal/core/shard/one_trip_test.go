@@ -4,7 +4,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestABetInItsAccountsShardSharesAnEntryWithItsDebit(t *testing.T) {
@@ -14,7 +15,7 @@ func TestABetInItsAccountsShardSharesAnEntryWithItsDebit(t *testing.T) {
 	r.turn()
 	r.want("after one entry", r.told["b"], "accepted")
 	r.work()
-	r.want("errands", r.errands, []ledger.Op{ledger.Settle})
+	r.want("errands", r.errands, []schema.Op{schema.Settle})
 	r.wantMoney(40, 0)
 }
 
@@ -39,10 +40,10 @@ func TestABetIsSentAheadOnlyFromItsAccountsHome(t *testing.T) {
 }
 
 func TestAnOwnerPlacesABetThatWasSentAheadOnlyOnceItIsDebited(t *testing.T) {
-	for escrow, debit := range map[int]Answer{0: {Code: Unavailable}, 10: recorded(ledger.Accepted)} {
+	for escrow, debit := range map[int]call.Answer{0: {Code: call.Unavailable}, 10: recorded(schema.Accepted)} {
 		r, req := newFundsRig(t), fundedBet("b", 10)
 		req.Account = "south.ben"
-		r.hear(south, &Forward{Requests: []ledger.Request{req}})
+		r.hear(south, &Forward{Requests: []schema.Request{req}})
 		r.work()
 		r.southSays(debit)
 		market, _ := r.service.ledger.Head("north.m")

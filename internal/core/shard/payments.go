@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // payments holds the calls on a market that wait for a funded account's shard.
@@ -23,26 +25,26 @@ import (
 // that, the account's owner sweeps it up. The market's owner sends every credit. See sweeper.go.
 type payments struct {
 	asking    errands[queued]
-	ahead     []ledger.Request // Bets to send ahead with the next forward.
+	ahead     []schema.Request // Bets to send ahead with the next forward.
 	expireAt  lease.Instant    // No call in asking has an earlier deadline.
 	crediting waiting          // Calls that have their record. They are never dispatched.
 	ownedAt   lease.Instant    // When the shard was last known to have an owner.
 }
 
 // Trips returns how many entries must be released, one after the other, before a new write is answered.
-func Trips(req *ledger.Request) int {
+func Trips(req *schema.Request) int {
 	switch {
 	case !req.MovesFunds():
-	case req.Op == ledger.Place:
+	case req.Op == schema.Place:
 		return 2
-	case req.Op == ledger.Release, req.Op == ledger.PayOut:
+	case req.Op == schema.Release, req.Op == schema.PayOut:
 		return 3 // Its record, its credit, and the settlement. At the owner it needs only the first two.
 	}
 	return 1
 }
 
 // needsAccount reports whether a request must hear from another shard before it can be decided.
-func (c *calls) needsAccount(req *ledger.Request) bool {
+func (c *calls) needsAccount(req *schema.Request) bool {
 	return req.NeedsDebit() && !c.replica.staysHere(req) || req.NeedsAccount()
 }
 
@@ -73,62 +75,62 @@ func (p *payments) consult(c *calls, q *queued) {
 // money would be held until the shard was well again, and each debit would cost a full disk one more record.
 func (p *payments) whyNoDebit(c *calls) *Refusal {
 	if c.now.Since(p.ownedAt) > debitAheadFor && !c.replica.ownerAlive() {
-		return &Refusal{Code: Unavailable, Detail: c.replica.whyWaiting()}
+		return &Refusal{Code: call.Unavailable, Detail: c.replica.whyWaiting()}
 	}
 	return c.replica.whyFull()
 }
 
-func (p *payments) ask(c *calls, call *queued, errand *ledger.Request) {
+func (p *payments) ask(c *calls, call *queued, errand *schema.Request) {
 	*p.asking.send(c.out, errand, call.Token) = *call
 	p.expireAt = min(p.expireAt, call.deadline)
 }
 
 func (p *payments) readAccount(c *calls, call *queued, local bool) {
-	p.ask(c, call, &ledger.Request{Op: ledger.Read, Key: ledger.Key{Account: call.Request.Account, Tagged: ledger.KindCashier}, Local: local})
+	p.ask(c, call, &schema.Request{Op: schema.Read, Key: schema.Key{Account: call.Request.Account, Tagged: schema.KindCashier}, Local: local})
 }
 
 // onAnswer takes what an account's shard has said, and returns the call to the queue with that verdict.
-func (p *payments) onAnswer(c *calls, tag uint64, a *Answer) {
-	call := p.asking.find(tag)
-	if call == nil {
+func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
+	sent := p.asking.find(tag)
+	if sent == nil {
 		return
 	}
 	defer p.asking.finish(tag)
-	switch req := &call.Request; {
-	case req.Op == ledger.Place && a.Code == OK:
-		call.otherTerms = req.PaidBy(&a.Record, a.Stamp)
-	case call.from != 0 && !c.replica.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
+	switch req := &sent.Request; {
+	case req.Op == schema.Place && a.Code == call.OK:
+		sent.otherTerms = req.PaidBy(&a.Record, a.Stamp)
+	case sent.from != 0 && !c.replica.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
 		return
-	case req.Op == ledger.Place:
-		c.refuse(call, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
+	case req.Op == schema.Place:
+		c.refuse(sent, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
 		return
-	case a.Code == OK && a.Reading.Opened:
+	case a.Code == call.OK && a.Reading.Opened:
 		req.Heard = a.Reading.Verdict(a.Stamp)
-	case !call.askedOwner: // The nearest replica may only have yet to apply the first deposit.
-		call.askedOwner = true
-		p.readAccount(c, call, false)
+	case !sent.askedOwner: // The nearest replica may only have yet to apply the first deposit.
+		sent.askedOwner = true
+		p.readAccount(c, sent, false)
 		return
 	case a.Code.Undecided():
-		c.undecided(call.Ticket, a.Code, "the payout's account could not be read: "+a.Detail)
+		c.undecided(sent.Ticket, a.Code, "the payout's account could not be read: "+a.Detail)
 		return
 	default:
-		req.Heard = new(ledger.View).Verdict(ledger.Stamp{Shard: c.replica.shardOf(req.Account)})
+		req.Heard = new(schema.View).Verdict(schema.Stamp{Shard: c.replica.shardOf(req.Account)})
 	}
-	c.submit(&call.Call, call.from)
+	c.submit(&sent.Call, sent.from)
 }
 
 // undecidedCode passes a failed errand on to a client. Only the bet's own record can make its answer final.
-func undecidedCode(a *Answer) Code {
-	if a.Code == Overloaded {
-		return Overloaded
+func undecidedCode(a *call.Answer) call.Code {
+	if a.Code == call.Overloaded {
+		return call.Overloaded
 	}
-	return Unavailable
+	return call.Unavailable
 }
 
 // answer is the end of calls.answer, for a record that moves funds.
-func (p *payments) answer(c *calls, call *Call, a *Answer) {
+func (p *payments) answer(c *calls, call *Call, a *call.Answer) {
 	req, record := &call.Request, &a.Record
-	if draws := record.Tagged == ledger.KindRelease || record.Tagged == ledger.KindPayout; draws && !req.Local && !isCredited(c, call, record) {
+	if draws := record.Tagged == schema.KindRelease || record.Tagged == schema.KindPayout; draws && !req.Local && !isCredited(c, call, record) {
 		p.awaitCredit(c, call)
 		return
 	}
@@ -137,25 +139,25 @@ func (p *payments) answer(c *calls, call *Call, a *Answer) {
 	c.reply(call.Ticket, *a)
 
 	// If this is lost, the debit's owner will ask. A sweep is that very question.
-	resolvesBet := req.Op == ledger.Resolve && record.Tagged == 0 && !sweeps(req)
+	resolvesBet := req.Op == schema.Resolve && record.Tagged == 0 && !sweeps(req)
 	if req.Debited() || c.replica.staysHere(req) || resolvesBet {
-		c.out.Calls = append(c.out.Calls, Call{Request: ledger.Request{Op: ledger.Settle, Key: record.Mirror(), Heard: record.Verdict(a.Stamp)}})
+		c.out.Calls = append(c.out.Calls, Call{Request: schema.Request{Op: schema.Settle, Key: record.Mirror(), Heard: record.Verdict(a.Stamp)}})
 	}
 }
 
 // isCredited reports whether the credit of a release or a payout is known to be released, if it needs one.
-func isCredited(c *calls, call *Call, record *ledger.Record) bool {
+func isCredited(c *calls, call *Call, record *schema.Record) bool {
 	return call.credited || !c.ledger.Funds.IsOpen(&record.Key)
 }
 
 // awaitCredit holds the answer to a release or a payout until its account has the money.
 // Otherwise the account's next bet could be rejected for want of it.
-func (p *payments) awaitCredit(c *calls, call *Call) {
+func (p *payments) awaitCredit(c *calls, sent *Call) {
 	if p.crediting.open >= maxHeld {
-		c.undecided(call.Ticket, Overloaded, "too many releases and payouts are waiting to be credited")
+		c.undecided(sent.Ticket, call.Overloaded, "too many releases and payouts are waiting to be credited")
 		return
 	}
-	p.crediting.add(&queued{Call: *call, since: c.now}, c.ledger.Hash(&call.Request.Key))
+	p.crediting.add(&queued{Call: *sent, since: c.now}, c.ledger.Hash(&sent.Request.Key))
 }
 
 // answerCredited answers the calls that wait for some transfers, whose credits are released. The owner
@@ -182,19 +184,19 @@ func (p *payments) tick(c *calls) {
 // expire gives up on the calls whose deadlines are before a time.
 func (p *payments) expire(c *calls, now lease.Instant) {
 	p.crediting.expire(now, func(w *waiter) {
-		c.undecided(w.Ticket, Unavailable, "the money has left the market, but its account's shard has yet to credit it: send this again")
+		c.undecided(w.Ticket, call.Unavailable, "the money has left the market, but its account's shard has yet to credit it: send this again")
 	})
 	if now <= p.expireAt {
 		return
 	}
 	p.expireAt = c.now.Add(MaxWait)
-	p.asking.giveUp(func(call *queued) bool {
-		if call.deadline >= now {
-			p.expireAt = min(p.expireAt, call.deadline)
+	p.asking.giveUp(func(sent *queued) bool {
+		if sent.deadline >= now {
+			p.expireAt = min(p.expireAt, sent.deadline)
 			return false
 		}
-		if call.from == 0 {
-			c.undecided(call.Ticket, Unavailable, "the account's shard has not answered in time")
+		if sent.from == 0 {
+			c.undecided(sent.Ticket, call.Unavailable, "the account's shard has not answered in time")
 		}
 		return true
 	})

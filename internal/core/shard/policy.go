@@ -1,9 +1,10 @@
 package shard
 
 import (
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // policy says how an operation meets load, the disk's reserve, deadlines and tokens.
@@ -26,7 +27,7 @@ type policy struct {
 }
 
 // rule returns why an owner will not decide a request just now, or nil.
-type rule func(sv *service, req *ledger.Request) *Refusal
+type rule func(sv *service, req *schema.Request) *Refusal
 
 // flow is a class of calls that compete with each other.
 type flow uint8
@@ -46,32 +47,32 @@ const (
 	vital
 )
 
-var policies = [ledger.Ops]policy{
-	ledger.Place:     {yields: true, allowed: clockIsAgreed, whileClosed: refuseBet},
-	ledger.Resolve:   {urgent: true, flow: resolving, allowed: both(notBetsTurn, hasRoomForAccount), whileClosed: paceResolve},
-	ledger.Create:    {flow: creditless, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
-	ledger.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},
-	ledger.Amend:     {urgent: true, flow: vital, whileClosed: refuseIfFull},
+var policies = [schema.Ops]policy{
+	schema.Place:     {yields: true, allowed: clockIsAgreed, whileClosed: refuseBet},
+	schema.Resolve:   {urgent: true, flow: resolving, allowed: both(notBetsTurn, hasRoomForAccount), whileClosed: paceResolve},
+	schema.Create:    {flow: creditless, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
+	schema.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},
+	schema.Amend:     {urgent: true, flow: vital, whileClosed: refuseIfFull},
 	// There can be as many of these as of bets, so they stop when bets do, and leave the disk's reserve alone.
 	// Nor are they urgent: a cancel that overtook its own bet would abort it.
-	ledger.Cancel:  {yields: true, whileClosed: refuseBet},
-	ledger.Release: {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
-	ledger.PayOut:  {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
+	schema.Cancel:  {yields: true, whileClosed: refuseBet},
+	schema.Release: {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
+	schema.PayOut:  {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
 	// A halt needs no ration. There are at most MaxHalts, and one more for each resume.
-	ledger.Halt:      {urgent: true, flow: vital, allowed: hasRoomForHalt},
-	ledger.AbortHalt: {urgent: true, flow: vital, whileClosed: rationOther},
-	ledger.Resume:    {urgent: true, flow: vital, allowed: haltIsInForce, whileClosed: rationOther},
+	schema.Halt:      {urgent: true, flow: vital, allowed: hasRoomForHalt},
+	schema.AbortHalt: {urgent: true, flow: vital, whileClosed: rationOther},
+	schema.Resume:    {urgent: true, flow: vital, allowed: haltIsInForce, whileClosed: rationOther},
 
-	ledger.Deposit:          {yields: true, allowed: hasRoomForAccount, whileOpen: paceOpening, whileClosed: refuseBet},
-	ledger.Withdraw:         {yields: true, allowed: both(notOnHold, both(mayWithdraw, hasRoomForAccount)), whileClosed: refuseBet},
-	ledger.SetAccountStatus: {urgent: true, flow: vital, allowed: hasRoomForAccount, whileClosed: rationAccountChange},
+	schema.Deposit:          {yields: true, allowed: hasRoomForAccount, whileOpen: paceOpening, whileClosed: refuseBet},
+	schema.Withdraw:         {yields: true, allowed: both(notOnHold, both(mayWithdraw, hasRoomForAccount)), whileClosed: refuseBet},
+	schema.SetAccountStatus: {urgent: true, flow: vital, allowed: hasRoomForAccount, whileClosed: rationAccountChange},
 	// There is one for each generation, so it needs no ration.
-	ledger.ResumeFunds: {urgent: true, flow: vital},
+	schema.ResumeFunds: {urgent: true, flow: vital},
 	// A debit has its bet's credit.
-	ledger.Debit: {flow: creditless, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
+	schema.Debit: {flow: creditless, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
 	// A credit's money has left its market, so it goes on after bets have stopped. But another shard
 	// may send any number, so it stops short of the room for freezes, and is sent again.
-	ledger.Credit: {flow: transferring, whileClosed: paceResolve},
+	schema.Credit: {flow: transferring, whileClosed: paceResolve},
 }
 
 // registryPolicy refuses nothing, since the token at fault is revoked through the registry.
@@ -80,7 +81,7 @@ var registryPolicy = policy{urgent: true, flow: vital}
 // haltLookupPolicy is a halt's own, since a halt is not answered without its lookups.
 var haltLookupPolicy = policy{urgent: true, flow: vital}
 
-func policyOf(req *ledger.Request) *policy {
+func policyOf(req *schema.Request) *policy {
 	switch {
 	case req.Market == registry.Market:
 		return &registryPolicy
@@ -88,35 +89,35 @@ func policyOf(req *ledger.Request) *policy {
 		return &repairPolicy
 	case sweeps(req):
 		return &sweepPolicy
-	case req.Op == ledger.Get && req.IsOfHalt():
+	case req.Op == schema.Get && req.IsOfHalt():
 		return &haltLookupPolicy
 	}
 	return &policies[req.Op]
 }
 
 // Urgent reports whether requests of a kind go ahead of bets.
-func Urgent(op ledger.Op) bool { return policies[op].urgent }
+func Urgent(op schema.Op) bool { return policies[op].urgent }
 
 // NeedsCredit reports whether a request needs a credit, and whether it counts as a resolve there. Any other write needs a place.
-func NeedsCredit(req *ledger.Request) (needed, resolves bool) {
+func NeedsCredit(req *schema.Request) (needed, resolves bool) {
 	flow := policyOf(req).flow
 	return req.Op.Writes() && flow <= resolving, flow == resolving
 }
 
 // IsStop reports whether a request stops a market, an account or a shard, or else may be needed to: a
 // halt has lookups, and a token is revoked through the registry. No other call queues ahead of one.
-func IsStop(req *ledger.Request) bool {
+func IsStop(req *schema.Request) bool {
 	switch p := policyOf(req); p {
-	case &policies[ledger.SetStatus], &policies[ledger.SetAccountStatus]:
-		return req.Status != ledger.Open
-	case &policies[ledger.Halt], &haltLookupPolicy, &registryPolicy:
+	case &policies[schema.SetStatus], &policies[schema.SetAccountStatus]:
+		return req.Status != schema.Open
+	case &policies[schema.Halt], &haltLookupPolicy, &registryPolicy:
 		return true
 	}
 	return false
 }
 
 // KindOfChange is for a write that needs no credit. Each operation has places of its own, and so have its stops.
-func KindOfChange(req *ledger.Request) credit.Kind {
+func KindOfChange(req *schema.Request) credit.Kind {
 	kind := 1 + 2*credit.Kind(req.Op)
 	if IsStop(req) {
 		kind++
@@ -125,10 +126,10 @@ func KindOfChange(req *ledger.Request) credit.Kind {
 }
 
 // essential reports whether a request is written even while bets are refused.
-func essential(req *ledger.Request) bool { return policyOf(req).flow == vital }
+func essential(req *schema.Request) bool { return policyOf(req).flow == vital }
 
 // whyNot returns why the owner will not decide a request just now, or nil. Its key is not in flight.
-func (sv *service) whyNot(req *ledger.Request) *Refusal {
+func (sv *service) whyNot(req *schema.Request) *Refusal {
 	if sv.revoked(req) {
 		return revokedBearer
 	} else if sv.heldBack(req) {
@@ -152,17 +153,17 @@ func (sv *service) whyNot(req *ledger.Request) *Refusal {
 
 var (
 	// revokedBearer is not final, since the same key may be on its way with another token.
-	revokedBearer  = &Refusal{Code: Unavailable, Detail: "this key was sent with a token that has been revoked, or that is too new for the market's owner: send it again"}
-	noAgreedClock  = &Refusal{Code: Unavailable, Detail: "the market's owner cannot judge notAfter, because no majority agrees with its clock"}
-	betsTurn       = &Refusal{Code: Overloaded, Detail: "the only path to a majority is narrow, and a bet has the next turn on it"}
+	revokedBearer  = &Refusal{Code: call.Unavailable, Detail: "this key was sent with a token that has been revoked, or that is too new for the market's owner: send it again"}
+	noAgreedClock  = &Refusal{Code: call.Unavailable, Detail: "the market's owner cannot judge notAfter, because no majority agrees with its clock"}
+	betsTurn       = &Refusal{Code: call.Overloaded, Detail: "the only path to a majority is narrow, and a bet has the next turn on it"}
 	tooManyMarkets = &Refusal{
-		Code:   Overloaded,
+		Code:   call.Overloaded,
 		Detail: "this market's shard has as many open and suspended markets as it may: close those that are over (see `homeward market list`), pay out any that hold funded money, and send this again",
 	}
-	tooManyCreations = &Refusal{Code: Overloaded, Detail: "markets or accounts are being created too quickly for the room that is left on the disk: send this again"}
-	tooManyHalts     = &Refusal{Code: Overloaded, Detail: "this shard is halted, by as many halts as it may have: end some (see `homeward market reopen --all`), and send this again"}
-	halted           = &Refusal{Code: Unavailable, Detail: "this market's shard is halted, so no money leaves it: end the halt (see `homeward market reopen --all`), and send this again"}
-	noSuchHalt       = &Refusal{Code: Unavailable, Detail: "this shard's owner has no such halt in force: send this again"}
+	tooManyCreations = &Refusal{Code: call.Overloaded, Detail: "markets or accounts are being created too quickly for the room that is left on the disk: send this again"}
+	tooManyHalts     = &Refusal{Code: call.Overloaded, Detail: "this shard is halted, by as many halts as it may have: end some (see `homeward market reopen --all`), and send this again"}
+	halted           = &Refusal{Code: call.Unavailable, Detail: "this market's shard is halted, so no money leaves it: end the halt (see `homeward market reopen --all`), and send this again"}
+	noSuchHalt       = &Refusal{Code: call.Unavailable, Detail: "this shard's owner has no such halt in force: send this again"}
 )
 
 // unless returns why, unless all is well.
@@ -174,7 +175,7 @@ func unless(well bool, why *Refusal) *Refusal {
 }
 
 func both(first, second rule) rule {
-	return func(sv *service, req *ledger.Request) *Refusal {
+	return func(sv *service, req *schema.Request) *Refusal {
 		if why := first(sv, req); why != nil {
 			return why
 		}
@@ -182,16 +183,16 @@ func both(first, second rule) rule {
 	}
 }
 
-func refuseAll(sv *service, _ *ledger.Request) *Refusal {
-	return &Refusal{Code: Overloaded, Detail: sv.intake.closed}
+func refuseAll(sv *service, _ *schema.Request) *Refusal {
+	return &Refusal{Code: call.Overloaded, Detail: sv.intake.closed}
 }
 
-func clockIsAgreed(sv *service, req *ledger.Request) *Refusal {
+func clockIsAgreed(sv *service, req *schema.Request) *Refusal {
 	return unless(req.NotAfter == 0 || sv.intake.agreed, noAgreedClock)
 }
 
 // refuseBet gives bets the next turn on a narrow path, if a resolve had the last. See turns.
-func refuseBet(sv *service, req *ledger.Request) *Refusal {
+func refuseBet(sv *service, req *schema.Request) *Refusal {
 	if !sv.intake.full {
 		sv.tenure.followers.noteCrowd()
 	}
@@ -202,52 +203,52 @@ func refuseBet(sv *service, req *ledger.Request) *Refusal {
 	return refuseAll(sv, req)
 }
 
-func notBetsTurn(sv *service, _ *ledger.Request) *Refusal {
+func notBetsTurn(sv *service, _ *schema.Request) *Refusal {
 	return unless(sv.now.Awake >= sv.turns.betsUntil, betsTurn)
 }
 
 // paceResolve lets resolves go on after bets have stopped, and slowly if the disks are full.
-func paceResolve(sv *service, req *ledger.Request) *Refusal {
+func paceResolve(sv *service, req *schema.Request) *Refusal {
 	if sv.tenure.whyRefusingResolves() != "" {
 		return refuseAll(sv, req)
 	}
 	return whileFull(sv, req, func() bool { return sv.resolves.take(sv.now.Awake) })
 }
 
-func hasRoomForMarket(sv *service, _ *ledger.Request) *Refusal {
+func hasRoomForMarket(sv *service, _ *schema.Request) *Refusal {
 	most := sv.cfg.MaxLiveMarkets
 	return unless(most <= 0 || sv.draft.LiveMarkets()+sv.ledger.UnpaidMarkets() < most, tooManyMarkets)
 }
 
-func paceCreation(sv *service, _ *ledger.Request) *Refusal {
+func paceCreation(sv *service, _ *schema.Request) *Refusal {
 	return unless(sv.creations.take(sv.now.Awake), tooManyCreations)
 }
 
-func hasRoomForHalt(sv *service, _ *ledger.Request) *Refusal {
+func hasRoomForHalt(sv *service, _ *schema.Request) *Refusal {
 	return unless(sv.draft.MayHalt(), tooManyHalts)
 }
 
-func haltIsInForce(sv *service, req *ledger.Request) *Refusal {
-	return unless(sv.draft.MayResume(ledger.HaltID(req.RequestID)), noSuchHalt)
+func haltIsInForce(sv *service, req *schema.Request) *Refusal {
+	return unless(sv.draft.MayResume(schema.HaltID(req.RequestID)), noSuchHalt)
 }
 
-func notHalted(sv *service, _ *ledger.Request) *Refusal { return unless(sv.draft.MayDraw(), halted) }
+func notHalted(sv *service, _ *schema.Request) *Refusal { return unless(sv.draft.MayDraw(), halted) }
 
-func rationChange(sv *service, req *ledger.Request) *Refusal {
+func rationChange(sv *service, req *schema.Request) *Refusal {
 	return whileFull(sv, req, func() bool { return sv.ration.take(req, sv.draft) })
 }
 
-func rationOther(sv *service, req *ledger.Request) *Refusal {
+func rationOther(sv *service, req *schema.Request) *Refusal {
 	return whileFull(sv, req, sv.ration.takeOther)
 }
 
 // refuseIfFull leaves the reserve to suspensions, which stop all that an amendment could, in far fewer bytes.
-func refuseIfFull(sv *service, req *ledger.Request) *Refusal {
+func refuseIfFull(sv *service, req *schema.Request) *Refusal {
 	return whileFull(sv, req, func() bool { return false })
 }
 
 // whileFull refuses a request if the disks are full, and it cannot take from its allowance.
-func whileFull(sv *service, req *ledger.Request, take func() bool) *Refusal {
+func whileFull(sv *service, req *schema.Request, take func() bool) *Refusal {
 	if sv.intake.full && !take() {
 		return refuseAll(sv, req)
 	}

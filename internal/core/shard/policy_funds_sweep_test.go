@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // sweepTakes sends a sweep as its sweeper would, and returns how long it was refused. Bets are refused for as long as the crowd lasts.
 func (r *fundsRig) sweepTakes(id string, crowd time.Duration) (took time.Duration) {
-	sweep := as(ledger.Resolve, id)
-	sweep.Heard = settle(sweep, ledger.Accepted).Heard
+	sweep := as(schema.Resolve, id)
+	sweep.Heard = settle(sweep, schema.Accepted).Heard
 	for ; took < 10*sweepsYieldFor; took += sweepEvery {
 		if took < crowd {
 			r.tenure.followers.noteCrowd()
@@ -40,8 +41,8 @@ func TestSweepsThatGiveWayHoldUpNoNewBets(t *testing.T) {
 		r.call(southDebit(fmt.Sprint(i), 1))
 	}
 	r.wait(resolveAfter)
-	r.southSays(Answer{Code: Unavailable})
+	r.southSays(call.Answer{Code: call.Unavailable})
 	r.wait(sweepEvery)
-	r.southSays(Answer{Code: retriesFirst.Code, Subcode: retriesFirst.Subcode})
+	r.southSays(call.Answer{Code: retriesFirst.Code, Subcode: retriesFirst.Subcode})
 	r.want("a debit", r.call(southDebit("more", 1)), "accepted")
 }

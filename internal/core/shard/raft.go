@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -45,9 +46,9 @@ type replicator struct {
 	epoch     topology.Epoch
 	votedFor  topology.NodeID // In that epoch.
 	committed uint64
-	grant     Grant  // The newest that is committed.
-	matched   uint64 // This log is known to equal that of the epoch's leader up to here.
-	paced     bool   // It leads and commits bets, so reads of old entries must leave room for them.
+	grant     shardlog.Grant // The newest that is committed.
+	matched   uint64         // This log is known to equal that of the epoch's leader up to here.
+	paced     bool           // It leads and commits bets, so reads of old entries must leave room for them.
 
 	node       *raft.RawNode
 	answer     *Ack   // To the append that is being taken in.
@@ -63,10 +64,10 @@ type news struct {
 	members *quorum.Members // These have just been committed.
 }
 
-func newReplicator(p *parts, saved state) *replicator {
+func newReplicator(p *parts, saved shardlog.State) *replicator {
 	return &replicator{
 		env: p.env, log: p.log, history: p.history, saver: p.saver, group: p.group,
-		epoch: saved.epoch, votedFor: saved.vote, committed: saved.committed.Index, grant: saved.grant,
+		epoch: saved.Epoch, votedFor: saved.Vote, committed: saved.Committed.Index, grant: saved.Grant,
 	}
 }
 
@@ -97,7 +98,7 @@ func (quietLogger) Infof(string, ...any) {}
 // enter moves to a newer epoch, with a message that carries only its term.
 func (r *replicator) enter(epoch topology.Epoch) {
 	r.setEpoch(epoch)
-	r.step(r.message(pb.MsgForgetLeader, r.cfg.Self, Point{}))
+	r.step(r.message(pb.MsgForgetLeader, r.cfg.Self, shardlog.Point{}))
 	r.settle()
 }
 
@@ -116,7 +117,7 @@ func (r *replicator) campaign() {
 }
 
 // vote votes for a candidate whose log ends at end.
-func (r *replicator) vote(candidate topology.NodeID, end Point) {
+func (r *replicator) vote(candidate topology.NodeID, end shardlog.Point) {
 	r.step(r.message(pb.MsgVote, candidate, end))
 	r.settle()
 	invariant.Check(r.votedFor == candidate, "%v: Raft refused %v its vote in epoch %d", r.cfg.Shard, candidate, r.epoch)
@@ -128,9 +129,9 @@ func (r *replicator) win(voters []topology.NodeID) {
 	r.paced = false
 	// The boot is random, so two ledgers that have counted to the same epoch part at its first entry.
 	body := wire.Word(wire.Word(wire.Uint(nil, r.cfg.Shard), r.cfg.Start.Generation), r.cfg.Boot)
-	r.opening = appendLink(nil, r.log.place(r.log.last), r.epoch, entryEpoch, body)
+	r.opening = shardlog.AppendLink(nil, r.log.place(r.log.last), r.epoch, shardlog.EntryEpoch, body)
 	for _, n := range voters {
-		r.step(r.message(pb.MsgVoteResp, n, Point{}))
+		r.step(r.message(pb.MsgVoteResp, n, shardlog.Point{}))
 	}
 	invariant.Check(r.leads(), "Raft does not accept %v as a majority", voters)
 }
@@ -152,7 +153,7 @@ func (r *replicator) demote() {
 
 // propose appends an entry to a leader's log. It keeps nothing of body, since Raft copies the data.
 func (r *replicator) propose(kind byte, body []byte) {
-	r.scratch = appendLink(r.scratch[:0], r.log.place(r.log.last), r.epoch, kind, body)
+	r.scratch = shardlog.AppendLink(r.scratch[:0], r.log.place(r.log.last), r.epoch, kind, body)
 	invariant.Must(r.node.Propose(r.scratch))
 }
 
@@ -167,7 +168,7 @@ func (r *replicator) chainOpening(unstored []*pb.Entry) {
 
 // onAppend takes a leader's entries that have passed checkAppend, and returns the answer. That must not be
 // sent until the log is synced.
-func (r *replicator) onAppend(from topology.NodeID, prev Point, entries []Entry, committed uint64) *Ack {
+func (r *replicator) onAppend(from topology.NodeID, prev shardlog.Point, entries []shardlog.Entry, committed uint64) *Ack {
 	for len(entries) > 0 && entries[0].Index <= r.committed {
 		prev, entries = entries[0].Point, entries[1:]
 	}
@@ -182,14 +183,14 @@ func (r *replicator) onAppend(from topology.NodeID, prev Point, entries []Entry,
 
 // onAck takes a follower's answer.
 func (r *replicator) onAck(from topology.NodeID, ack *Ack) {
-	m := r.message(pb.MsgAppResp, from, Point{ack.Index, ack.Hint.Epoch})
+	m := r.message(pb.MsgAppResp, from, shardlog.Point{Index: ack.Index, Epoch: ack.Hint.Epoch})
 	m.reject, m.rejectHint = ack.Rejected, ack.Hint.Index
 	r.step(m)
 }
 
 // commitTo raises the commit index, because another replica has said that index is committed.
 func (r *replicator) commitTo(from topology.NodeID, index uint64) {
-	m := r.message(pb.MsgHeartbeat, from, Point{})
+	m := r.message(pb.MsgHeartbeat, from, shardlog.Point{})
 	m.commit = index
 	r.step(m)
 	r.settle()
@@ -197,7 +198,7 @@ func (r *replicator) commitTo(from topology.NodeID, index uint64) {
 
 // nudge has a leader send a follower one more append, even if it is waiting for an answer.
 func (r *replicator) nudge(follower topology.NodeID) {
-	r.step(r.message(pb.MsgHeartbeatResp, follower, Point{}))
+	r.step(r.message(pb.MsgHeartbeatResp, follower, shardlog.Point{}))
 }
 
 // rewind has a leader go on from the last entry that a follower has acknowledged, after its next answer.
@@ -278,7 +279,7 @@ func (r *replicator) stepSwap(before, next quorum.Members) {
 // skipTo empties a witness's log, and carries on after a trim point. To the library that
 // is a snapshot with nothing in it. It returns the answer, as onAppend does.
 func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint) *Ack {
-	m := r.message(pb.MsgSnap, from, Point{})
+	m := r.message(pb.MsgSnap, from, shardlog.Point{})
 	m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		Index: new(trim.Index), Term: new(uint64(trim.Epoch)), ConfState: confState(trim.Members),
 	}}
@@ -291,7 +292,7 @@ func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint) *Ack {
 }
 
 // learnGrant takes a committed grant, whose entry a witness may never be sent.
-func (r *replicator) learnGrant(g Grant) {
+func (r *replicator) learnGrant(g shardlog.Grant) {
 	if g.Epoch > r.grant.Epoch {
 		r.grant = g
 		r.saver.changeState()
@@ -307,7 +308,7 @@ type raftMessage struct {
 }
 
 // message returns one of the present epoch, with p as its index and log term.
-func (r *replicator) message(typ pb.MessageType, from topology.NodeID, p Point) *raftMessage {
+func (r *replicator) message(typ pb.MessageType, from topology.NodeID, p shardlog.Point) *raftMessage {
 	m := &raftMessage{typ: typ, from: uint64(from), term: uint64(r.epoch), index: p.Index, logTerm: uint64(p.Epoch)}
 	m.Type, m.From, m.Term, m.Index, m.LogTerm = &m.typ, &m.from, &m.term, &m.index, &m.logTerm
 	m.Commit, m.RejectHint, m.Reject = &m.commit, &m.rejectHint, &m.reject
@@ -363,16 +364,16 @@ func (r *replicator) ready() iter.Seq[news] {
 // them. A batch of records must wait to be released, and may come without its data. But a control
 // entry takes effect now: a shard that cannot release, say with a region down, must still be able
 // to elect, vouch and change its members.
-func (r *replicator) commit(e Entry) *quorum.Members {
+func (r *replicator) commit(e shardlog.Entry) *quorum.Members {
 	r.committed = e.Index
-	kind, data := e.content()
+	kind, data := e.Content()
 	switch body := wire.NewReader(data); kind {
-	case 0, entryEpoch, entryBatch, entryVouch, entryOrigin, entryLandmark:
-	case entryGrant:
-		r.grant = readGrant(&body) // Before protocol 12, a random number may follow.
+	case 0, shardlog.EntryEpoch, shardlog.EntryBatch, shardlog.EntryVouch, shardlog.EntryOrigin, shardlog.EntryLandmark:
+	case shardlog.EntryGrant:
+		r.grant = shardlog.ReadGrant(&body) // Before protocol 12, a random number may follow.
 		invariant.Must(body.Err())
 		r.saver.changeState()
-	case entryMembers:
+	case shardlog.EntryMembers:
 		if e.Index <= r.cfg.Start.End.Index {
 			return nil // They are of an earlier generation. The plan has named this one's.
 		}
@@ -406,7 +407,7 @@ func (r *replicator) store(m *pb.Message) {
 		case pb.MsgStorageAppendResp:
 			invariant.Must(r.node.Step(resp))
 		case pb.MsgAppResp:
-			hint := Point{resp.GetRejectHint(), topology.Epoch(resp.GetLogTerm())}
+			hint := shardlog.Point{Index: resp.GetRejectHint(), Epoch: topology.Epoch(resp.GetLogTerm())}
 			ack := r.stored(&Ack{Index: resp.GetIndex(), Rejected: resp.GetReject(), Hint: hint})
 			if topology.NodeID(resp.GetTo()) == r.cfg.Self {
 				r.saver.sendWhenSynced(r.cfg.Self, ack)
@@ -427,7 +428,7 @@ func (r *replicator) stored(ack *Ack) *Ack {
 }
 
 func appendOf(m *pb.Message) *Append {
-	a := &Append{Prev: Point{m.GetIndex(), topology.Epoch(m.GetLogTerm())}, Entries: make([]Entry, len(m.Entries)), Cursors: Cursors{Committed: m.GetCommit()}}
+	a := &Append{Prev: shardlog.Point{Index: m.GetIndex(), Epoch: topology.Epoch(m.GetLogTerm())}, Entries: make([]shardlog.Entry, len(m.Entries)), Cursors: Cursors{Committed: m.GetCommit()}}
 	for i, e := range m.Entries {
 		a.Entries[i] = fromRaft(e)
 	}

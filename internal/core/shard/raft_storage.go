@@ -5,6 +5,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // raftStorage shows the library the replica's log. It never reads the disk.
@@ -48,11 +49,11 @@ func (raftStorage) Snapshot() (*pb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }
 
-func fromRaft(e *pb.Entry) Entry {
-	return Entry{Point{e.GetIndex(), topology.Epoch(e.GetTerm())}, e.Data}
+func fromRaft(e *pb.Entry) shardlog.Entry {
+	return shardlog.Entry{Point: shardlog.Point{Index: e.GetIndex(), Epoch: topology.Epoch(e.GetTerm())}, Data: e.Data}
 }
 
-func toRaft(entries []Entry) []*pb.Entry {
+func toRaft(entries []shardlog.Entry) []*pb.Entry {
 	type boxed struct {
 		pb.Entry
 		index, term uint64

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Each test here pins something that the replicator needs of the Raft library, and that
@@ -20,12 +21,12 @@ var (
 
 // fakeLog is a disk that holds whatever it is given, and counts its reads.
 type fakeLog struct {
-	entries []Entry
+	entries []shardlog.Entry
 	reads   int
 	err     error
 }
 
-func (l *fakeLog) Entries(lo, hi uint64, maxBytes int) (entries []Entry, err error) {
+func (l *fakeLog) Entries(lo, hi uint64, maxBytes int) (entries []shardlog.Entry, err error) {
 	if l.reads++; l.err != nil {
 		return nil, l.err
 	}
@@ -49,7 +50,7 @@ type raftRig struct {
 
 func newRaftRig(t *testing.T, self topology.NodeID) *raftRig {
 	r := &raftRig{T: t, appends: map[topology.NodeID][]*Append{}}
-	s, err := New(Config{Peers: new(peers.View), Self: self, Founders: three.Voters}, Stored{}, &r.disk, ledgertest.NewMemIndex(), Time{}, &r.effects)
+	s, err := New(Config{Peers: new(peers.View), Self: self, Founders: three.Voters}, shardlog.Stored{}, &r.disk, ledgertest.NewMemIndex(), Time{}, &r.effects)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -78,7 +79,7 @@ func newLeader(t *testing.T, n int) *raftRig {
 	r.win([]topology.NodeID{north, south})
 	r.take()
 	for range n {
-		r.propose(entryBatch, nil)
+		r.propose(shardlog.EntryBatch, nil)
 		r.take()
 	}
 	return r
@@ -111,9 +112,9 @@ func (r *raftRig) want(what string, got, want any) {
 	}
 }
 
-func entriesOf(epoch topology.Epoch, first, last uint64) (entries []Entry) {
+func entriesOf(epoch topology.Epoch, first, last uint64) (entries []shardlog.Entry) {
 	for i := first; i <= last; i++ {
-		entries = append(entries, Entry{Point{i, epoch}, []byte{entryBatch}})
+		entries = append(entries, shardlog.Entry{Point: shardlog.Point{Index: i, Epoch: epoch}, Data: []byte{shardlog.EntryBatch}})
 	}
 	return entries
 }
@@ -141,9 +142,9 @@ func TestRaftDoesNotCountACandidatesOwnVoteByItself(t *testing.T) {
 func TestRaftVotesAlthoughItHasJustHeardALeader(t *testing.T) {
 	r := newRaftRig(t, witness)
 	r.enter(1)
-	r.onAppend(north, Point{}, entriesOf(1, 1, 1), 0)
+	r.onAppend(north, shardlog.Point{}, entriesOf(1, 1, 1), 0)
 	r.enter(2)
-	r.vote(south, Point{1, 1})
+	r.vote(south, shardlog.Point{Index: 1, Epoch: 1})
 	r.want("vote", r.votedFor, south)
 }
 
@@ -166,7 +167,7 @@ func TestRaftCountsALeadersOwnCopyOnlyWhenItIsAcknowledged(t *testing.T) {
 func TestRaftCommitsOnAHeartbeatFromAnyone(t *testing.T) {
 	r := newRaftRig(t, south)
 	r.enter(1)
-	r.onAppend(north, Point{}, entriesOf(1, 1, 3), 0)
+	r.onAppend(north, shardlog.Point{}, entriesOf(1, 1, 3), 0)
 	r.commitTo(witness, 2)
 	r.want("committed", r.committed, 2)
 }
@@ -174,12 +175,12 @@ func TestRaftCommitsOnAHeartbeatFromAnyone(t *testing.T) {
 func TestRaftSaysWhenItReplacesEntries(t *testing.T) {
 	r := newRaftRig(t, south)
 	r.enter(1)
-	r.onAppend(north, Point{}, entriesOf(1, 1, 3), 0)
+	r.onAppend(north, shardlog.Point{}, entriesOf(1, 1, 3), 0)
 	r.saver.began(3, 0)
 	r.enter(2)
-	r.onAppend(witness, Point{1, 1}, entriesOf(2, 2, 2), 0)
+	r.onAppend(witness, shardlog.Point{Index: 1, Epoch: 1}, entriesOf(2, 2, 2), 0)
 	r.want("replaced after", r.saver.pending.At(0).last, 1)
-	r.want("end", r.log.end(), Point{2, 2})
+	r.want("end", r.log.end(), shardlog.Point{Index: 2, Epoch: 2})
 }
 
 func TestRaftSendsAgainWhenNudged(t *testing.T) {
@@ -224,7 +225,7 @@ func TestRaftTakesAnEmptySnapshotAsASkip(t *testing.T) {
 	r.enter(1)
 	ack := r.skipTo(north, &TrimPoint{Place: at(9, 1), Members: three})
 	r.want("acknowledged", ack.Index, 9)
-	r.onAppend(north, Point{9, 1}, entriesOf(1, 10, 10), 10)
+	r.onAppend(north, shardlog.Point{Index: 9, Epoch: 1}, entriesOf(1, 10, 10), 10)
 	r.want("committed", r.committed, 10)
 }
 
@@ -246,9 +247,9 @@ func TestRaftWaitsForOldEntriesAndSendsNoSnapshot(t *testing.T) {
 func TestRaftCommitsEntriesThatHaveLeftMemory(t *testing.T) {
 	r := newRaftRig(t, south)
 	entries := entriesOf(1, 1, 5000)
-	entries[4500].Data = quorum.Members{Voters: three.Voters, Learners: []topology.NodeID{south2}}.Append([]byte{entryMembers})
+	entries[4500].Data = quorum.Members{Voters: three.Voters, Learners: []topology.NodeID{south2}}.Append([]byte{shardlog.EntryMembers})
 	r.enter(1)
-	r.onAppend(north, Point{}, entries, 0)
+	r.onAppend(north, shardlog.Point{}, entries, 0)
 	r.evictAll()
 	r.commitTo(north, 5000)
 	r.want("reads", r.disk.reads, 0)
@@ -259,6 +260,6 @@ func TestRaftCommitsEntriesThatHaveLeftMemory(t *testing.T) {
 func TestRaftOpensAnEpochWithAnEntryThatCanBeChained(t *testing.T) {
 	r := newLeader(t, 0)
 	stored, sent := fromRaft(r.log.cached(1)), r.appends[south][0].Entries[0]
-	r.want("it follows the root", stored.Chained() && stored.Follows(Root.Hash), true)
+	r.want("it follows the root", stored.Chained() && stored.Follows(shardlog.Root.Hash), true)
 	r.want("what is sent", sent, stored)
 }

@@ -1,13 +1,12 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // An empty replica in a region does not replay years of history before it votes. It skips, as a witness would, to a point
@@ -140,8 +139,8 @@ func (sv *service) setLedger(books *ledger.Ledger) {
 
 // Gap is what a replica that has skipped needs from its node.
 type Gap struct {
-	Through Place  // It lacks the entries up to here.
-	Settled uint64 // Its own are committed and synced up to here. An index must not go further.
+	Through shardlog.Place // It lacks the entries up to here.
+	Settled uint64         // Its own are committed and synced up to here. An index must not go further.
 }
 
 // Gap reports false if the replica has not skipped, or has yet to save that it has.
@@ -152,11 +151,11 @@ func (u Upkeep) Gap() (_ Gap, ok bool) {
 // LoadLedger reads the disk, and any goroutine may call it.
 func (u Upkeep) LoadLedger(index ledger.Index) (*ledger.Ledger, error) {
 	books, err := ledger.Load(index, u.log)
-	return books, blame(u.cfg.Shard, err)
+	return books, shardlog.Blame(u.cfg.Shard, err)
 }
 
 // Regain says that the disk now durably holds the whole log. epochs are the first entry of each, up to the gap's end.
-func (u Upkeep) Regain(epochs []Point, books *ledger.Ledger) {
+func (u Upkeep) Regain(epochs []shardlog.Point, books *ledger.Ledger) {
 	invariant.Check(u.release.rebuilding(), "%v regains a log that it never skipped", u.cfg.Shard)
 	u.out.event(EventRebuilt, "with the %d entries that it had skipped, and an index of %d", u.log.base.Index, books.Applied())
 	u.log.regain(epochs)
@@ -167,18 +166,13 @@ func (u Upkeep) Regain(epochs []Point, books *ledger.Ledger) {
 }
 
 // regain makes the log start at its first entry again.
-func (l *replicaLog) regain(earlier []Point) {
+func (l *replicaLog) regain(earlier []shardlog.Point) {
 	if l.firstHashed() == l.base.Index+1 { // The base may be the commit index, whose hash is saved.
-		var hashes fifo.Queue[Hash]
+		var hashes fifo.Queue[shardlog.Hash]
 		for hashes.Push(l.base.Hash); l.hashes.Len() > 0; {
 			hashes.Push(l.hashes.Pop())
 		}
 		l.hashes = hashes
 	}
-	l.base, l.epochs = Root, JoinEpochs(earlier, l.epochs)
-}
-
-// JoinEpochs takes the first entry of each epoch in two consecutive parts of a log, and returns those of the whole.
-func JoinEpochs(earlier, later []Point) []Point {
-	return slices.CompactFunc(slices.Concat(earlier, later), func(a, b Point) bool { return a.Epoch == b.Epoch })
+	l.base, l.epochs = shardlog.Root, shardlog.JoinEpochs(earlier, l.epochs)
 }

@@ -4,9 +4,10 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
-func offerSkip(r *replicaRig, to Place) {
+func offerSkip(r *replicaRig, to shardlog.Place) {
 	m := r.renewal(Cursors{Committed: to.Index})
 	m.Trim = &TrimPoint{Place: to, Members: quorum.Members{Voters: five}}
 	r.hearIn(to.Epoch, north, m)
@@ -26,12 +27,12 @@ func TestOnlyAnEmptyReplicaSkips(t *testing.T) {
 
 // On an idle shard the entry that it skipped to is still the commit index, whose hash the next state must have.
 func TestAReplicaThatRegainsItsLogKeepsTheHashOfItsBase(t *testing.T) {
-	r, base := newReplicaRig(t, south), Place{Point{90, 3}, Hash{7}}
+	r, base := newReplicaRig(t, south), shardlog.Place{Point: shardlog.Point{Index: 90, Epoch: 3}, Hash: shardlog.Hash{7}}
 	books := r.release.ledger
 	offerSkip(r, base)
-	r.Upkeep().Regain([]Point{{1, 1}, {40, 3}}, books)
-	r.want("its commit index", r.state().committed, base)
-	r.want("its old entries", []Point{r.log.point(39), r.log.point(40)}, []Point{{39, 1}, {40, 3}})
+	r.Upkeep().Regain([]shardlog.Point{{Index: 1, Epoch: 1}, {Index: 40, Epoch: 3}}, books)
+	r.want("its commit index", r.state().Committed, base)
+	r.want("its old entries", []shardlog.Point{r.log.point(39), r.log.point(40)}, []shardlog.Point{{Index: 39, Epoch: 1}, {Index: 40, Epoch: 3}})
 }
 
 func TestALogCountsAsACopyOnlyOnceItIsKnownToBeWhole(t *testing.T) {

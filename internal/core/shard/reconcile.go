@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -59,9 +62,9 @@ type pair struct {
 	with       topology.ShardID
 	askAt      lease.Instant
 	asking     bool
-	theirs     *ledger.Standing // Nil unless it has answered the last question.
+	theirs     *schema.Standing // Nil unless it has answered the last question.
 	unanswered int              // Questions in a row.
-	seen       [2]ledger.Flows  // Ours and theirs, when they were last compared.
+	seen       [2]schema.Flows  // Ours and theirs, when they were last compared.
 	// Once flows have agreed, neither shard has a half without its other, and no repair can give it one.
 	stakesAgreed, agreed bool
 }
@@ -70,7 +73,7 @@ type pair struct {
 type pass struct {
 	next, last uint64
 	serial     uint64              // No more than the money records up to next.
-	undone     map[ledger.Key]bool // The transfers whose refunds or reversals it has met, and not yet what those undo. By the market's key.
+	undone     map[schema.Key]bool // The transfers whose refunds or reversals it has met, and not yet what those undo. By the market's key.
 
 	inArchive  bool          // It has come to entries that the disk has left to the stores.
 	readAt     lease.Instant // When it began, or last got further.
@@ -93,19 +96,19 @@ func (sv *service) beforeOpening() bool {
 
 // heldBack reports whether a request could move money twice or wrongly, if it were decided before the shard had reconciled.
 // A resolve or a cancel is too: it would abort a bet that can be rebuilt.
-func (sv *service) heldBack(req *ledger.Request) bool {
+func (sv *service) heldBack(req *schema.Request) bool {
 	switch {
 	case !sv.ledger.Funds.Reconciling() && !sv.beforeOpening():
 		return false
-	case req.Op == ledger.ResumeFunds:
+	case req.Op == schema.ResumeFunds:
 		return true
-	case req.Tagged == ledger.KindCashier:
-		return req.Op == ledger.Withdraw
-	case req.Op == ledger.Create, req.Op == ledger.SetStatus && req.Status == ledger.Closed:
+	case req.Tagged == schema.KindCashier:
+		return req.Op == schema.Withdraw
+	case req.Op == schema.Create, req.Op == schema.SetStatus && req.Status == schema.Closed:
 		// Either would decide, by when it happened to come, which of its market's bets were rebuilt.
-		return !ledger.IsInternal(req.Market) && sv.reconciler.expectsStakes(req)
+		return !schema.IsInternal(req.Market) && sv.reconciler.expectsStakes(req)
 	}
-	return ledger.Funded(req.Account) && !req.Rebuilt && !sweeps(req) && req.Op != ledger.Credit
+	return schema.Funded(req.Account) && !req.Rebuilt && !sweeps(req) && req.Op != schema.Credit
 }
 
 // reconcile does what is due. The owner must be deciding.
@@ -133,23 +136,23 @@ func (r *reconciler) wantsDraws() bool { return r.hasStakes() || r != nil && r.c
 // expectsStakes is the opposite of hasStakes, for the close of a market that survived: a log with no sign of funds may only
 // have lost them all. Any other market has no bets that are sure to come back. For those, such a shard does without a stopped
 // one once the operator has ended the halt. A cluster with only plain accounts must not lose its other shards to that.
-func (r *reconciler) expectsStakes(req *ledger.Request) bool {
+func (r *reconciler) expectsStakes(req *schema.Request) bool {
 	if r == nil {
 		return true
 	}
-	survived := req.Op != ledger.Create && !r.owner.ledger.BeganSinceOpening(req.Market)
+	survived := req.Op != schema.Create && !r.owner.ledger.BeganSinceOpening(req.Market)
 	patient := survived || r.owner.ledger.Funds.Serial() > 0 || len(r.owner.ledger.Halts()) > 0
 	return slices.ContainsFunc(r.pairs, func(p pair) bool {
 		// A lost market's stakes are refunded, so its payouts must be reversed too before it can be created again.
-		settled := p.agreed || p.stakesAgreed && req.Op != ledger.Create
+		settled := p.agreed || p.stakesAgreed && req.Op != schema.Create
 		return !settled && (patient || p.unanswered < stoppedAfter)
 	})
 }
 
 // standing answers another shard's Compare.
-func (sv *service) standing(with topology.ShardID) *ledger.Standing {
+func (sv *service) standing(with topology.ShardID) *schema.Standing {
 	funds := &sv.ledger.Funds
-	return &ledger.Standing{Flows: funds.Flows(with), HasStakes: sv.reconciler.wantsDraws(), Reconciled: !funds.Reconciling()}
+	return &schema.Standing{Flows: funds.Flows(with), HasStakes: sv.reconciler.wantsDraws(), Reconciled: !funds.Reconciling()}
 }
 
 func (r *reconciler) step() {
@@ -157,7 +160,7 @@ func (r *reconciler) step() {
 	for i := range r.pairs {
 		p := &r.pairs[i]
 		r.compare(p)
-		owesAny = owesAny || slices.ContainsFunc(halves, func(kind ledger.Kind) bool { return r.owes(p, kind) })
+		owesAny = owesAny || slices.ContainsFunc(halves, func(kind schema.Kind) bool { return r.owes(p, kind) })
 	}
 	switch {
 	case r.done():
@@ -166,7 +169,7 @@ func (r *reconciler) step() {
 		r.pass = nil
 	case r.pass == nil && sv.now.Mono >= r.nextAt:
 		top := sv.ledger.Funds.OpenedAt()
-		r.pass = &pass{next: top, last: top - min(r.depth, top-1), serial: sv.ledger.Funds.OpenedSerial(), undone: map[ledger.Key]bool{}, readAt: sv.now.Mono}
+		r.pass = &pass{next: top, last: top - min(r.depth, top-1), serial: sv.ledger.Funds.OpenedSerial(), undone: map[schema.Key]bool{}, readAt: sv.now.Mono}
 		r.depth, r.nextAt = min(2*r.depth, top), sv.now.Mono.Add(compareEvery)
 	}
 	r.readOn()
@@ -196,7 +199,7 @@ func (r *reconciler) compare(p *pair) {
 		ours, mirror := sv.ledger.Funds.Flows(p.with), p.theirs.Flows.Mirror()
 		p.agreed = p.agreed || p.theirs.Reconciled || ours == mirror
 		p.stakesAgreed = p.stakesAgreed || p.agreed || ours.Stakes == mirror.Stakes
-		if seen := [2]ledger.Flows{ours, mirror}; seen != p.seen {
+		if seen := [2]schema.Flows{ours, mirror}; seen != p.seen {
 			p.seen, r.movedAt, r.exhausted = seen, sv.now.Mono, false
 		}
 	} else if p.unanswered >= stoppedAfter { // It has an alarm of its own.
@@ -206,20 +209,20 @@ func (r *reconciler) compare(p *pair) {
 		return
 	}
 	p.asking = true
-	sv.ask(ledger.CompareRequest(sv.cfg.Shard, p.with), func(a *Answer) {
+	sv.ask(schema.CompareRequest(sv.cfg.Shard, p.with), func(a *call.Answer) {
 		p.asking, p.askAt, p.theirs = false, sv.now.Mono.Add(compareEvery), nil
-		if p.unanswered++; a.Code == OK {
+		if p.unanswered++; a.Code == call.OK {
 			p.theirs, p.unanswered = a.Reading.Standing, 0
 		}
 	})
 }
 
 // halves has one kind of record for each of a pair's flows.
-var halves = []ledger.Kind{ledger.KindBet, ledger.KindDebit, ledger.KindPayout, ledger.KindPayoutCredit}
+var halves = []schema.Kind{schema.KindBet, schema.KindDebit, schema.KindPayout, schema.KindPayoutCredit}
 
 // owes reports whether to offer a shard the halves of one kind. The side with fewer waits, since the other must have some to offer.
-func (r *reconciler) owes(p *pair, kind ledger.Kind) bool {
-	if p.agreed || p.theirs == nil || (&ledger.Key{Tagged: kind}).IsCredit() && !p.theirs.HasStakes {
+func (r *reconciler) owes(p *pair, kind schema.Kind) bool {
+	if p.agreed || p.theirs == nil || (&schema.Key{Tagged: kind}).IsCredit() && !p.theirs.HasStakes {
 		return false
 	}
 	all, mirror := r.owner.ledger.Funds.Flows(p.with), p.theirs.Flows.Mirror()
@@ -269,7 +272,7 @@ func (p *pass) advance(next uint64, unread error, now lease.Instant, patience ti
 	if next < p.next {
 		p.next, p.readAt = next, now
 	}
-	if errors.Is(unread, ErrArchived) {
+	if errors.Is(unread, shardlog.ErrArchived) {
 		p.inArchive = true
 	} else if unread != nil {
 		p.restsUntil, stuck = now.Add(compareEvery), now >= p.readAt.Add(patience)
@@ -291,7 +294,7 @@ func readBack(log ledger.Batches, next, last uint64, visit func(topology.Epoch, 
 }
 
 type foundHalf struct {
-	ledger.Record
+	schema.Record
 	// after is a serial up to which the log has never had its key. It spares an account a search of its oldest entries.
 	after uint64
 }
@@ -302,7 +305,7 @@ type foundHalf struct {
 func readHalves(log ledger.Batches, next, last uint64, serial *uint64) (found []foundHalf, _ uint64, unread error) {
 	next, unread = readBack(log, next, last, func(epoch topology.Epoch, batch []byte) {
 		from := len(found)
-		_ = ledger.Scan(epoch, batch, func(rec *ledger.Record) { // It has been applied, so it decodes.
+		_ = ledger.Scan(epoch, batch, func(rec *schema.Record) { // It has been applied, so it decodes.
 			if rec.MovesFunds() && *serial > 0 {
 				*serial--
 			}
@@ -335,20 +338,20 @@ func (r *reconciler) consider(p *pass, half *foundHalf) {
 
 func (r *reconciler) urgent(half *foundHalf) bool { return half.IsCredit() && r.full[half.Account] }
 
-func (r *reconciler) offer(half *foundHalf, at ledger.Stamp) {
+func (r *reconciler) offer(half *foundHalf, at schema.Stamp) {
 	r.offers++
-	req, flow := half.Offer(at), ledger.FlowOf(&half.Record)
+	req, flow := half.Offer(at), schema.FlowOf(&half.Record)
 	req.After = half.after
-	r.owner.ask(req, func(a *Answer) {
+	r.owner.ask(req, func(a *call.Answer) {
 		r.offers--
-		if decided := a.Code == OK && req.Op != ledger.Agree; decided && (a.Record.Outcome != ledger.Accepted || ledger.FlowOf(&a.Record) != flow) {
+		if decided := a.Code == call.OK && req.Op != schema.Agree; decided && (a.Record.Outcome != schema.Accepted || schema.FlowOf(&a.Record) != flow) {
 			r.offer(&foundHalf{Record: a.Record}, a.Stamp)
 		}
 	})
 }
 
 // agree decides an Agree, given the statement's newest entry for its transfer.
-func (sv *service) agree(req *ledger.Request, newest *ledger.Record) {
+func (sv *service) agree(req *schema.Request, newest *schema.Record) {
 	if sv.deciding() {
 		if full := sv.draft.Agree(req, newest, sv.intakeNow().now, func() bool { return sv.whyNot(req) == nil }); full {
 			sv.reconciler.full[strings.Clone(req.Account)] = true
@@ -360,27 +363,27 @@ func (sv *service) agree(req *ledger.Request, newest *ledger.Record) {
 var (
 	repairPolicy = policy{flow: transferring, allowed: mayRepair, whileClosed: paceResolve}
 
-	reconciling = &Refusal{Code: Unavailable, Detail: "the shards are making their books agree after a salvage or a restore, which needs an owner for each: send this again"}
-	noRepair    = &Refusal{Code: Unavailable, Detail: "the shard is not ready for that repair"}
+	reconciling = &Refusal{Code: call.Unavailable, Detail: "the shards are making their books agree after a salvage or a restore, which needs an owner for each: send this again"}
+	noRepair    = &Refusal{Code: call.Unavailable, Detail: "the shard is not ready for that repair"}
 )
 
 // mayRepair holds a release until its bet is back, or it would be reversed for nothing.
 //
 // Draws are usually offered once all the stakes are in. But money that was staked and drawn again and again may not fit in an escrow
 // all at once, so a stake may wait for draws too. If those are lost from both logs, the flows stand still, and the stake is rejected.
-func mayRepair(sv *service, req *ledger.Request) *Refusal {
+func mayRepair(sv *service, req *schema.Request) *Refusal {
 	r := sv.reconciler
 	if r == nil {
 		return noRepair
 	}
 	moreMayCome := sv.now.Mono.Since(r.movedAt) < awaitsOthersFor
 	switch req.Op {
-	case ledger.Place:
+	case schema.Place:
 		if moreMayCome && sv.draft.NeedsAnotherRepair(req) {
 			r.crowded = true
 			return noRepair
 		}
-	case ledger.Release, ledger.PayOut:
+	case schema.Release, schema.PayOut:
 		tooEarly := moreMayCome && !r.hasStakes() && sv.draft.NeedsAnotherRepair(req)
 		return unless(!tooEarly, noRepair)
 	}

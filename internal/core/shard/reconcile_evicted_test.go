@@ -1,18 +1,22 @@
 package shard
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
+)
 
 // evictedLog has left all of its entries up to one to a store.
 type evictedLog struct {
-	stored  Log
+	stored  shardlog.Log
 	through uint64
 }
 
-func (l evictedLog) WithStores() Log { return l.stored }
+func (l evictedLog) WithStores() shardlog.Log { return l.stored }
 
-func (l evictedLog) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
+func (l evictedLog) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	if lo <= l.through {
-		return nil, ErrArchived
+		return nil, shardlog.ErrArchived
 	}
 	return l.stored.Entries(lo, hi, maxBytes)
 }

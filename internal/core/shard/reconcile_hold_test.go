@@ -3,14 +3,15 @@ package shard
 import (
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // endHalts is reopen by an operator who has yet to send anything again.
 func (r *lossesRig) endHalts() {
 	for _, o := range r.owners {
 		for _, halt := range o.service.ledger.Halts() {
-			r.settle(ledger.HaltRequest(ledger.Resume, o.cfg.Shard, halt.ID))
+			r.settle(schema.HaltRequest(schema.Resume, o.cfg.Shard, halt.ID))
 		}
 	}
 }
@@ -20,9 +21,9 @@ func TestAfterALossOnlyAResentWithdrawalTakesMoneyUntilFundsAreResumed(t *testin
 	r.lose([2]int{})
 	r.comeToRest()
 	r.endHalts()
-	resent := cashier(ledger.Withdraw, ana, "lost", 900)
+	resent := cashier(schema.Withdraw, ana, "lost", 900)
 	resent.Resent = true
-	fresh := cashier(ledger.Withdraw, ana, "new", 20)
+	fresh := cashier(schema.Withdraw, ana, "new", 20)
 	r.settle(fresh, onSouth(fundedBet("early", 3)), resent)
 	r.wantBalance(1000 - 50 - 900)
 
@@ -33,7 +34,7 @@ func TestAfterALossOnlyAResentWithdrawalTakesMoneyUntilFundsAreResumed(t *testin
 
 func TestALostPennyReversesNoPayout(t *testing.T) {
 	r, _ := newLosingRig(t)
-	r.settle(cashier(ledger.Deposit, "south.bo", "d", 10))
+	r.settle(cashier(schema.Deposit, "south.bo", "d", 10))
 	sound, penny := len(r.owners[1].kept), onSouth(fundedBet("penny", 1))
 	penny.Account = "south.bo"
 	r.settle(penny, onSouth(payout(ana, "p", 30)), onSouth(payout(ana, "q", 21)))
@@ -64,7 +65,7 @@ func TestTheBooksNameADebitThatALossLeftUndecided(t *testing.T) {
 
 func TestAMarketThatLostEverySignOfFundsIsNotClosedBeforeItsBetsAreBack(t *testing.T) {
 	r := newLossesRig(t, 1)
-	r.settle(creation("south.m"), cashier(ledger.Deposit, ana, "d", 1000))
+	r.settle(creation("south.m"), cashier(schema.Deposit, ana, "d", 1000))
 	sound := len(r.owners[1].kept)
 	r.settle(onSouth(fundedBet("only", 50)))
 	r.cutSouthTo(sound)
@@ -72,11 +73,11 @@ func TestAMarketThatLostEverySignOfFundsIsNotClosedBeforeItsBetsAreBack(t *testi
 	for range 20 * stoppedAfter { // The account's shard is stopped.
 		r.turn(market)
 		for _, e := range r.errands {
-			e.ticket.Caller.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+			e.ticket.Caller.Answer(e.ticket.Tag, &call.Answer{Code: call.Unavailable})
 		}
 		r.errands = nil
 		r.reopen()
-		r.send(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "south.m", RequestID: "close"}, Status: ledger.Closed})
+		r.send(schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "south.m", RequestID: "close"}, Status: schema.Closed})
 	}
 	r.comeToRest()
 	r.wantBalance(1000 - 50)

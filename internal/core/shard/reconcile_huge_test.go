@@ -6,25 +6,26 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 const hugeStake = 1e17
 
-func releaseOf(bet ledger.Request) ledger.Request {
-	return ledger.Request{Op: ledger.Release, Key: bet.As(ledger.KindRelease), BetRequestID: bet.RequestID, ReleaseTerms: ledger.ReleaseTerms{ReleaseCause: ledger.Cancelled}}
+func releaseOf(bet schema.Request) schema.Request {
+	return schema.Request{Op: schema.Release, Key: bet.As(schema.KindRelease), BetRequestID: bet.RequestID, ReleaseTerms: schema.ReleaseTerms{ReleaseCause: schema.Cancelled}}
 }
 
-func payoutOf(bet ledger.Request) ledger.Request {
+func payoutOf(bet schema.Request) schema.Request {
 	return onSouth(payout(ana, bet.RequestID, bet.Bet.Stake))
 }
 
-var draws = map[string]func(ledger.Request) ledger.Request{"releases": releaseOf, "payouts": payoutOf}
+var draws = map[string]func(schema.Request) schema.Request{"releases": releaseOf, "payouts": payoutOf}
 
 // churn stakes and draws the same money until the sum of the stakes is past any int64. It returns how long South's log was before, with and without its market.
-func churn(t *testing.T, draw func(ledger.Request) ledger.Request) (r *lossesRig, with, without int) {
+func churn(t *testing.T, draw func(schema.Request) schema.Request) (r *lossesRig, with, without int) {
 	r = newLossesRig(t, 1)
 	without = len(r.owners[1].kept)
-	r.settle(unlimited("south.m"), cashier(ledger.Deposit, ana, "d", hugeStake))
+	r.settle(unlimited("south.m"), cashier(schema.Deposit, ana, "d", hugeStake))
 	with = len(r.owners[1].kept)
 	for i := range 200 {
 		bet := onSouth(fundedBet(fmt.Sprint(i), hugeStake))
@@ -33,8 +34,8 @@ func churn(t *testing.T, draw func(ledger.Request) ledger.Request) (r *lossesRig
 	return r, with, without
 }
 
-func unlimited(market string) ledger.Request {
-	return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 1}}
+func unlimited(market string) schema.Request {
+	return schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 1}}
 }
 
 func TestALossUndoesNothingForWantOfRoomInAnEscrow(t *testing.T) {
@@ -63,7 +64,7 @@ func TestALossOfAMarketUndoesMoreThanABalanceCanHold(t *testing.T) {
 // Each stake is paid out to an account of the market's own shard, so both halves of those payouts are lost.
 func TestAStakeIsRefundedIfALossTookTheDrawsThatMadeItsRoom(t *testing.T) {
 	r := newLossesRig(t, 1)
-	r.settle(unlimited("south.m"), unlimited("north.m"), cashier(ledger.Deposit, ana, "d", hugeStake), cashier(ledger.Deposit, "south.bo", "d", 1))
+	r.settle(unlimited("south.m"), unlimited("north.m"), cashier(schema.Deposit, ana, "d", hugeStake), cashier(schema.Deposit, "south.bo", "d", 1))
 	sound := len(r.owners[1].kept)
 	r.dice = rand.New(alwaysLucky{}) // A lost errand could have a bet aborted.
 	for i := range 48 {

@@ -3,11 +3,12 @@ package shard
 import (
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
-func (r *lossesRig) recordOf(key ledger.Key) (found ledger.Record) {
+func (r *lossesRig) recordOf(key schema.Key) (found schema.Record) {
 	for _, rec := range r.records() {
 		if rec.Key == key {
 			found = rec
@@ -33,12 +34,12 @@ func TestARebuiltBetHasThePositionThatItWasAnsweredWith(t *testing.T) {
 }
 
 // withdrawBesideAStoppedShard asks for the whole balance that North's log shows, while South answers nothing.
-func withdrawBesideAStoppedShard(r *lossesRig) ledger.Outcome {
-	withdrawal := cashier(ledger.Withdraw, ana, "all", 950)
+func withdrawBesideAStoppedShard(r *lossesRig) schema.Outcome {
+	withdrawal := cashier(schema.Withdraw, ana, "all", 950)
 	for range 40 * stoppedAfter {
 		r.turn(r.owners[0])
 		for _, e := range r.errands {
-			e.ticket.Caller.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+			e.ticket.Caller.Answer(e.ticket.Tag, &call.Answer{Code: call.Unavailable})
 		}
 		r.errands = nil
 		r.reopen()
@@ -64,7 +65,7 @@ func TestAfterALossAStoppedShardMayHaveTheStakeThatABalanceLacks(t *testing.T) {
 	kept := len(r.owners[0].kept)
 	r.settle(onSouth(fundedBet("second", 7)))
 	r.lose([2]int{len(r.owners[0].kept) - kept, 0})
-	if withdrawBesideAStoppedShard(r) == ledger.Accepted {
+	if withdrawBesideAStoppedShard(r) == schema.Accepted {
 		t.Error("money that had been staked was withdrawn")
 	}
 }

@@ -5,26 +5,28 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // neverReconciles is that part of a callHost, for a shard that has lost nothing.
 type neverReconciles struct{}
 
-func (neverReconciles) heldBack(*ledger.Request) bool              { return false }
-func (neverReconciles) standing(topology.ShardID) *ledger.Standing { return nil }
-func (neverReconciles) agree(*ledger.Request, *ledger.Record)      {}
+func (neverReconciles) heldBack(*schema.Request) bool              { return false }
+func (neverReconciles) standing(topology.ShardID) *schema.Standing { return nil }
+func (neverReconciles) agree(*schema.Request, *schema.Record)      {}
 
-func creation(market string) ledger.Request {
-	return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 1, MaxStake: 90, MaxLiability: 10_000}}
+func creation(market string) schema.Request {
+	return schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 1, MaxStake: 90, MaxLiability: 10_000}}
 }
 
 // In each story North has the account, and South the market.
 func TestWhatALossLeavesOfATransfer(t *testing.T) {
-	release := ledger.Request{Op: ledger.Release, Key: ledger.Key{Market: "south.m", Account: ana, RequestID: "r", Tagged: ledger.KindRelease}, BetRequestID: "b"}
-	release.ReleaseCause = ledger.Cancelled
-	story := []ledger.Request{
-		creation("south.m"), cashier(ledger.Deposit, ana, "d", 100), onSouth(fundedBet("a", 60)), onSouth(fundedBet("b", 30)), release, onSouth(payout(ana, "p", 25)),
+	release := schema.Request{Op: schema.Release, Key: schema.Key{Market: "south.m", Account: ana, RequestID: "r", Tagged: schema.KindRelease}, BetRequestID: "b"}
+	release.ReleaseCause = schema.Cancelled
+	story := []schema.Request{
+		creation("south.m"), cashier(schema.Deposit, ana, "d", 100), onSouth(fundedBet("a", 60)), onSouth(fundedBet("b", 30)), release, onSouth(payout(ana, "p", 25)),
 	}
 	for name, c := range map[string]struct {
 		north, south int // How many of the story's steps each keeps.
@@ -46,7 +48,7 @@ func TestWhatALossLeavesOfATransfer(t *testing.T) {
 		measure()
 		for range 3 * firstDepth { // The halves that survive are not the newest entries.
 			for _, market := range []string{"north.other", "south.other"} {
-				r.send(ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: market, Account: "plain", RequestID: fmt.Sprint(len(r.owners[0].kept))}})
+				r.send(schema.Request{Op: schema.Resolve, Key: schema.Key{Market: market, Account: "plain", RequestID: fmt.Sprint(len(r.owners[0].kept))}})
 			}
 			r.step()
 		}
@@ -73,14 +75,14 @@ func TestWhatALossLeavesOfATransfer(t *testing.T) {
 		if u, ok := r.owners[0].service.ledger.Books().Undone[ana]; ok {
 			got += fmt.Sprintf(", %d refunded, %d reversed", u.Refunded, u.Reversed)
 		}
-		if got != c.want || (account.Status == ledger.Frozen) != (account.Debt > 0) {
+		if got != c.want || (account.Status == schema.Frozen) != (account.Debt > 0) {
 			t.Errorf("%s: got %s, and the status %v", name, got, account.Status)
 		}
 	}
 }
 
 // anyRequest draws from so few keys that most are retries, often with other terms.
-func (r *lossesRig) anyRequest() ledger.Request {
+func (r *lossesRig) anyRequest() schema.Request {
 	pick := func(choices ...string) string { return choices[r.dice.IntN(len(choices))] }
 	id := func() string { return fmt.Sprint("k", r.dice.IntN(6)) }
 	market, account, amount := pick("north.m", "south.m"), pick(ana, "south.bo"), 10*r.dice.Int64N(10)+10
@@ -90,17 +92,17 @@ func (r *lossesRig) anyRequest() ledger.Request {
 	case 0:
 		return creation(market)
 	case 1, 2:
-		return cashier(ledger.Deposit, account, id(), 2*amount)
+		return cashier(schema.Deposit, account, id(), 2*amount)
 	case 3:
-		return cashier(ledger.Withdraw, account, "w"+id(), amount)
+		return cashier(schema.Withdraw, account, "w"+id(), amount)
 	case 4:
-		return ledger.Request{Op: ledger.Resolve, Key: req.Key}
+		return schema.Request{Op: schema.Resolve, Key: req.Key}
 	case 5, 6:
-		return ledger.Request{Op: ledger.PayOut, Key: req.As(ledger.KindPayout), Amount: amount}
+		return schema.Request{Op: schema.PayOut, Key: req.As(schema.KindPayout), Amount: amount}
 	case 7:
-		return ledger.Request{
-			Op: ledger.Release, Key: req.As(ledger.KindRelease), BetRequestID: id(), Amount: 10 * r.dice.Int64N(3),
-			ReleaseTerms: ledger.ReleaseTerms{ReleaseCause: ledger.Lapsed},
+		return schema.Request{
+			Op: schema.Release, Key: req.As(schema.KindRelease), BetRequestID: id(), Amount: 10 * r.dice.Int64N(3),
+			ReleaseTerms: schema.ReleaseTerms{ReleaseCause: schema.Lapsed},
 		}
 	}
 	return req
@@ -111,7 +113,7 @@ func TestNoLossesMakeOrDestroyMoney(t *testing.T) {
 	if testing.Short() {
 		seeds = 30
 	}
-	repairs := map[ledger.Kind]int{}
+	repairs := map[schema.Kind]int{}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := newLossesRig(t, seed)
@@ -130,7 +132,7 @@ func TestNoLossesMakeOrDestroyMoney(t *testing.T) {
 			r.comeToRest()
 			r.audit()
 			for _, rec := range r.records() {
-				if rec.Rebuilt && rec.Outcome == ledger.Accepted {
+				if rec.Rebuilt && rec.Outcome == schema.Accepted {
 					repairs[rec.Kind()]++
 				}
 			}
@@ -142,7 +144,7 @@ func TestNoLossesMakeOrDestroyMoney(t *testing.T) {
 }
 
 // settle repeats some requests until no lost errand can have left them undecided.
-func (r *lossesRig) settle(requests ...ledger.Request) {
+func (r *lossesRig) settle(requests ...schema.Request) {
 	for _, req := range requests {
 		for range 5 {
 			r.send(req)
@@ -151,7 +153,7 @@ func (r *lossesRig) settle(requests ...ledger.Request) {
 	}
 }
 
-func onSouth(req ledger.Request) ledger.Request {
+func onSouth(req schema.Request) schema.Request {
 	req.Market = "south.m"
 	return req
 }
@@ -159,7 +161,7 @@ func onSouth(req ledger.Request) ledger.Request {
 // newLosingRig has an account in North, and a market in South with one bet. It also returns how long South's log is.
 func newLosingRig(t *testing.T) (r *lossesRig, sound int) {
 	r = newLossesRig(t, 1)
-	r.settle(creation("south.m"), cashier(ledger.Deposit, ana, "d", 1000), onSouth(fundedBet("first", 50)))
+	r.settle(creation("south.m"), cashier(schema.Deposit, ana, "d", 1000), onSouth(fundedBet("first", 50)))
 	return r, len(r.owners[1].kept)
 }
 
@@ -206,14 +208,14 @@ func TestAReplicaThatHasYetToLearnOfALossShowsNoDebit(t *testing.T) {
 // A second loss takes the rejection that had a credit reversed. The payout's retry is accepted, and its credit is overtaken.
 func TestACreditThatALossReversedCanBeMadeAgain(t *testing.T) {
 	r := newFundsRig(t)
-	credit := func(id string, epoch topology.Epoch, serial uint64) ledger.Request {
-		paid := ledger.Record{Key: onSouth(payout(ana, id, 5)).Key, Outcome: ledger.Accepted, Amount: 5, Epoch: epoch}
+	credit := func(id string, epoch topology.Epoch, serial uint64) schema.Request {
+		paid := schema.Record{Key: onSouth(payout(ana, id, 5)).Key, Outcome: schema.Accepted, Amount: 5, Epoch: epoch}
 		return (&ledger.Transfer{Record: paid, Serial: serial}).CreditRequest(southShard)
 	}
 	r.call(credit("p", 1, 1))
 	books, first := r.service.ledger, credit("p", 1, 1)
 	newest, _, _, _ := books.Find(first.Key)
-	rejection := (&ledger.Record{Key: first.Mirror(), Outcome: ledger.Rejected}).Offer(ledger.Stamp{Shard: southShard, Epoch: 2})
+	rejection := (&schema.Record{Key: first.Mirror(), Outcome: schema.Rejected}).Offer(schema.Stamp{Shard: southShard, Epoch: 2})
 	r.service.draft.Agree(&rejection, &newest, 1, func() bool { return true })
 	r.work()
 	r.call(credit("q", 3, 2))
@@ -221,7 +223,7 @@ func TestACreditThatALossReversedCanBeMadeAgain(t *testing.T) {
 
 	r.open()
 	again := credit("p", 3, 1)
-	_, p, _ := books.FindPosting(&again, new(ledger.Record))
+	_, p, _ := books.FindPosting(&again, new(schema.Record))
 	r.want("memory's word on it", p, ledger.Unknown)
 }
 
@@ -237,21 +239,21 @@ func (r *fundsRig) open() {
 func TestALossLeavesNoRefundedDebitToPayForARetry(t *testing.T) {
 	r, debit := newFundsRig(t), southDebit("b", 10)
 	r.call(debit)
-	r.call(settle(debit, ledger.Rejected))
+	r.call(settle(debit, schema.Rejected))
 	r.open()
 	debit.Heard.Stamp.Epoch = 3
-	_, p, _ := r.service.ledger.FindPosting(&debit, new(ledger.Record))
+	_, p, _ := r.service.ledger.FindPosting(&debit, new(schema.Record))
 	r.want("the retry's debit", p, ledger.Absent)
 }
 
 func TestAfterALossNothingIsWithdrawnAbortedOrClosedUntilTheBooksAgree(t *testing.T) {
 	for name, c := range map[string]struct {
 		loser int
-		early ledger.Request
+		early schema.Request
 	}{
-		"the debit is lost":        {0, cashier(ledger.Withdraw, ana, "all", 950)},
-		"the bet is lost":          {1, ledger.Request{Op: ledger.Resolve, Key: onSouth(fundedBet("second", 7)).Key}},
-		"and its market is closed": {1, ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "south.m", RequestID: "close"}, Status: ledger.Closed}},
+		"the debit is lost":        {0, cashier(schema.Withdraw, ana, "all", 950)},
+		"the bet is lost":          {1, schema.Request{Op: schema.Resolve, Key: onSouth(fundedBet("second", 7)).Key}},
+		"and its market is closed": {1, schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "south.m", RequestID: "close"}, Status: schema.Closed}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, _ := newLosingRig(t)
@@ -279,7 +281,7 @@ func TestAfterALossAShardThatMissesOneQuestionIsNotTakenForStopped(t *testing.T)
 		r.turn(o)
 	}
 	for _, e := range r.errands {
-		o.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+		o.Answer(e.ticket.Tag, &call.Answer{Code: call.Unavailable})
 	}
 	r.reopen()
 	for range 10 {
@@ -297,7 +299,7 @@ func TestAfterALossAShardWithoutFundsWaitsForAStoppedOneOnlyWhileHalted(t *testi
 		for range 10 * stoppedAfter {
 			r.turn(o)
 			for _, e := range r.errands {
-				o.Answer(e.ticket.Tag, &Answer{Code: Unavailable})
+				o.Answer(e.ticket.Tag, &call.Answer{Code: call.Unavailable})
 			}
 			r.errands = nil
 			r.send(creation("south.m"))
@@ -318,13 +320,13 @@ func TestReconcilingOverflowsNoBalance(t *testing.T) {
 func loseHugeStakes(t *testing.T, loser int) {
 	const huge = 1e17
 	r, market := newLossesRig(t, 1), creation("south.m")
-	market.Rules = ledger.Rules{Selections: 1}
-	r.settle(market, cashier(ledger.Deposit, ana, "d", huge))
+	market.Rules = schema.Rules{Selections: 1}
+	r.settle(market, cashier(schema.Deposit, ana, "d", huge))
 	kept := len(r.owners[loser].kept)
 	for i := range 200 {
 		bet := onSouth(fundedBet(fmt.Sprint(i), huge))
-		release := ledger.Request{Op: ledger.Release, Key: bet.As(ledger.KindRelease), BetRequestID: bet.RequestID}
-		release.ReleaseCause = ledger.Cancelled
+		release := schema.Request{Op: schema.Release, Key: bet.As(schema.KindRelease), BetRequestID: bet.RequestID}
+		release.ReleaseCause = schema.Cancelled
 		r.settle(bet)
 		r.settle(release)
 	}
@@ -337,7 +339,7 @@ func loseHugeStakes(t *testing.T, loser int) {
 	}
 	var before int64
 	for _, rec := range r.records() {
-		if rose := rec.Balance > before; rec.OnStatement() && rose == (rec.Tagged == ledger.KindDebit || rec.IsReversal()) {
+		if rose := rec.Balance > before; rec.OnStatement() && rose == (rec.Tagged == schema.KindDebit || rec.IsReversal()) {
 			t.Fatalf("entry %d, a %v, takes the balance from %d to %d", rec.Position, rec.Tagged, before, rec.Balance)
 		} else if rec.OnStatement() {
 			before = rec.Balance

@@ -7,17 +7,19 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // failingLog fails so many reads of one entry.
 type failingLog struct {
-	Log
+	shardlog.Log
 	index uint64
 	err   error
 	times int
 }
 
-func (l *failingLog) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
+func (l *failingLog) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	if lo <= l.index && l.index < hi && l.times > 0 {
 		l.times--
 		return nil, l.err
@@ -26,7 +28,7 @@ func (l *failingLog) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
 }
 
 func TestAnEntryThatCannotBeReadRebuildsNoRefundedBet(t *testing.T) {
-	for _, err := range []error{ledger.ErrMending, ErrReadLater, ErrNoStore} {
+	for _, err := range []error{ledger.ErrMending, shardlog.ErrReadLater, shardlog.ErrNoStore} {
 		t.Run(fmt.Sprint(err), func(t *testing.T) {
 			r, sound := newLosingRig(t)
 			r.settle(onSouth(fundedBet("accepted", 7)), onSouth(fundedBet("too-large", 100)))
@@ -34,7 +36,7 @@ func TestAnEntryThatCannotBeReadRebuildsNoRefundedBet(t *testing.T) {
 			account := r.owners[0]
 			disk := &failingLog{Log: account, err: err, times: 100}
 			for _, e := range account.kept {
-				_ = ledger.Scan(e.Epoch, e.Batch(), func(rec *ledger.Record) {
+				_ = ledger.Scan(e.Epoch, e.Batch(), func(rec *schema.Record) {
 					if rec.Undoes() {
 						disk.index = e.Index
 					}
@@ -54,12 +56,12 @@ func (alwaysLucky) Uint64() uint64 { return math.MaxUint64 }
 
 // The first pass goes by the credit, since the market has yet to get its stake.
 func TestReconcilingDoesNotWaitForAnEntryThatItDoesNotNeed(t *testing.T) {
-	for _, err := range []error{ledger.ErrMending, ErrNoStore} {
+	for _, err := range []error{ledger.ErrMending, shardlog.ErrNoStore} {
 		t.Run(fmt.Sprint(err), func(t *testing.T) {
 			r, sound := newLosingRig(t)
 			old := uint64(len(r.owners[0].kept))
 			r.settle(onSouth(fundedBet("accepted", 7)))
-			r.settle(ledger.Request{Op: ledger.PayOut, Key: ledger.Key{Market: "south.m", Account: ana, RequestID: "win", Tagged: ledger.KindPayout}, Amount: 57})
+			r.settle(schema.Request{Op: schema.PayOut, Key: schema.Key{Market: "south.m", Account: ana, RequestID: "win", Tagged: schema.KindPayout}, Amount: 57})
 			r.wantBalance(1000)
 			r.dice = rand.New(alwaysLucky{}) // A lost question would end the pass too.
 			r.cutSouthTo(sound)
@@ -76,7 +78,7 @@ func TestReconcilingThatCannotEndSaysSo(t *testing.T) {
 	r.settle(onSouth(fundedBet("accepted", 7)))
 	r.cutSouthTo(sound)
 	account := r.owners[0]
-	disk := &failingLog{Log: account, index: debit, err: ErrNoStore, times: 1 << 30}
+	disk := &failingLog{Log: account, index: debit, err: shardlog.ErrNoStore, times: 1 << 30}
 	account.log.disk = disk
 	for _, inVain := range []bool{false, true} {
 		for range 3 * inVainAfter / 4 / RenewEvery {
@@ -104,7 +106,7 @@ func TestWithAnyEntriesUnreadableReconcilingEndsOrSaysThatItCannot(t *testing.T)
 			}
 			r.lose([2]int{r.dice.IntN(40), r.dice.IntN(40)})
 			for _, o := range r.owners {
-				err := []error{ledger.ErrMending, ErrReadLater, ErrNoStore}[r.dice.IntN(3)]
+				err := []error{ledger.ErrMending, shardlog.ErrReadLater, shardlog.ErrNoStore}[r.dice.IntN(3)]
 				o.log.disk = &failingLog{Log: o, index: 1 + r.dice.Uint64N(o.cfg.Start.End.Index), err: err, times: math.MaxInt}
 			}
 			for steps := 0; ; steps++ {

@@ -9,9 +9,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
-func wiped(m *said) { m.Trust, m.Memory, m.End = lease.Suspect, lease.Lost, Point{} }
+func wiped(m *said) { m.Trust, m.Memory, m.End = lease.Suspect, lease.Lost, shardlog.Point{} }
 
 // restartedAnd has every replica say that it has restarted, and one say more.
 func restartedAnd(one topology.NodeID, more func(*said)) func(topology.NodeID, *said) {
@@ -104,7 +105,7 @@ func TestWhatAnElectionByEveryoneWaitsForAmongNewcomers(t *testing.T) {
 		"enough to run the shard: true":            moving(time.Hour, north3, south3, witness2),
 		"one that knows of later members: true": func(r *replicaRig) {
 			moving(time.Hour, north3)(r)
-			r.hear(north3, &Report{Settled: Point{9, 1}})
+			r.hear(north3, &Report{Settled: shardlog.Point{Index: 9, Epoch: 1}})
 		},
 	})
 }
@@ -126,7 +127,9 @@ func TestTheCureThatAReplicaNames(t *testing.T) {
 		}
 	}
 	others := []topology.NodeID{north, north2, south2, witness}
-	rebuilding := func(floor uint64) func(*said) { return func(m *said) { m.End, m.Floor = Point{}, Point{floor, 1} } }
+	rebuilding := func(floor uint64) func(*said) {
+		return func(m *said) { m.End, m.Floor = shardlog.Point{}, shardlog.Point{Index: floor, Epoch: 1} }
+	}
 	cures := map[Cure]string{CureNone: "none", CureRecover: "recover", CureSalvage: "salvage"}
 	outcomes(t, afterAPowerCut, func(r *replicaRig) any { return cures[r.Status().Wait.Cure] }, map[string]func(*replicaRig){
 		"all are intact: none":                     lasting(only(restarted, five...), others...),
@@ -141,13 +144,13 @@ func TestTheCureThatAReplicaNames(t *testing.T) {
 // newStrandedRig is a witness that has trimmed entries which South lacks. North is given up.
 func newStrandedRig(t *testing.T) *replicaRig {
 	r := newFollowerRig(t, witness)
-	r.hear(north, &Append{Prev: Point{5, 1}, Trim: &TrimPoint{Place: at(5, 1)}, Cursors: Cursors{Committed: 5, Released: 5, InBoth: 5}})
+	r.hear(north, &Append{Prev: shardlog.Point{Index: 5, Epoch: 1}, Trim: &TrimPoint{Place: at(5, 1)}, Cursors: Cursors{Committed: 5, Released: 5, InBoth: 5}})
 	r.log.forget(at(5, 1))
 	r.sync()
 	r.pass(r.cfg.Lease)
 	r.Recover(r.now, lease.Permission{Without: []topology.NodeID{north, north2}})
 	for n, index := range map[topology.NodeID]uint64{south: 2, south2: 3} {
-		r.hear(n, &Report{End: Point{index, 1}})
+		r.hear(n, &Report{End: shardlog.Point{Index: index, Epoch: 1}})
 	}
 	return r
 }
@@ -159,10 +162,13 @@ func TestAWitnessAsksForASalvageOnlyIfNoRemainingReplicaCanHaveItsEntries(t *tes
 	}
 	outcomes(t, newStrandedRig, asks, map[string]func(*replicaRig){
 		"none has: [true 5]":                 func(*replicaRig) {},
-		"one has: [false 5]":                 func(r *replicaRig) { r.hear(south, &Report{End: Point{5, 1}}) },
+		"one has: [false 5]":                 func(r *replicaRig) { r.hear(south, &Report{End: shardlog.Point{Index: 5, Epoch: 1}}) },
 		"one is silent: [false 5]":           func(r *replicaRig) { r.silent(south) },
-		"only a former member has: [true 5]": func(r *replicaRig) { r.hear(south3, &Report{End: Point{5, 1}}) },
-		"only a dead one had: [true 5]":      func(r *replicaRig) { r.hear(north2, &Report{End: Point{5, 1}}); r.silent(north2) },
+		"only a former member has: [true 5]": func(r *replicaRig) { r.hear(south3, &Report{End: shardlog.Point{Index: 5, Epoch: 1}}) },
+		"only a dead one had: [true 5]": func(r *replicaRig) {
+			r.hear(north2, &Report{End: shardlog.Point{Index: 5, Epoch: 1}})
+			r.silent(north2)
+		},
 	})
 }
 
@@ -186,9 +192,9 @@ func TestAFullReplicaIsNeverStranded(t *testing.T) {
 
 func TestAReplicaSavesTheCommitsThatItHearsOf(t *testing.T) {
 	for name, word := range map[string]Body{
-		"a peer's commit index": &Report{End: Point{9, 1}, Committed: Point{9, 1}},
-		"a peer's floor":        &Report{Floor: Point{9, 1}},
-		"a witness's base":      &Report{End: Point{9, 1}, Settled: Point{9, 1}},
+		"a peer's commit index": &Report{End: shardlog.Point{Index: 9, Epoch: 1}, Committed: shardlog.Point{Index: 9, Epoch: 1}},
+		"a peer's floor":        &Report{Floor: shardlog.Point{Index: 9, Epoch: 1}},
+		"a witness's base":      &Report{End: shardlog.Point{Index: 9, Epoch: 1}, Settled: shardlog.Point{Index: 9, Epoch: 1}},
 		"an owner's renewal":    &Renewal{Serving: true, Cursors: Cursors{Committed: 9}},
 	} {
 		r := newFollowerRig(t, south)
@@ -197,9 +203,9 @@ func TestAReplicaSavesTheCommitsThatItHearsOf(t *testing.T) {
 		r.hear(north, word)
 		r.Tick(r.now)
 		r.sync()
-		r.want(name+": the saved floor", r.saved().floor, Point{9, 1})
+		r.want(name+": the saved floor", r.saved().Floor, shardlog.Point{Index: 9, Epoch: 1})
 		for end, votes := range []int{8: 0, 9: 1} {
-			r.hearIn(2, south2, &VoteRequest{End: Point{uint64(end), 1}, Length: r.cfg.Lease, Unanimous: true})
+			r.hearIn(2, south2, &VoteRequest{End: shardlog.Point{Index: uint64(end), Epoch: 1}, Length: r.cfg.Lease, Unanimous: true})
 			r.sync()
 			r.want(name+": votes", len(receivers[*Vote](r)), votes)
 		}

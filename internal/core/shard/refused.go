@@ -5,8 +5,10 @@ import (
 	"math"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 const (
@@ -41,7 +43,7 @@ type refusedWalk struct {
 	quiet         uint64 // Entries read since there was anything to ask.
 
 	reading bool
-	unasked []ledger.Key // The next entries are read only once each of these has been answered.
+	unasked []schema.Key // The next entries are read only once each of these has been answered.
 	asked   int
 	askAt   lease.Instant
 }
@@ -83,17 +85,17 @@ func (w *refusedWalk) step() (over bool) {
 
 func (w *refusedWalk) readOn() {
 	sv := w.owner
-	var found []ledger.Record
+	var found []schema.Record
 	var unread error
 	next, last, serial, oldestSettled := w.next, w.last, w.serial, w.oldestSettled
 	kind, log := w.source(sv)
 	visit := func(epoch topology.Epoch, batch []byte) { // It has been applied, so it decodes.
 		_ = ledger.ScanSettlements(epoch, batch, func(settled uint64) { oldestSettled = min(oldestSettled, settled) })
-		_ = ledger.Scan(epoch, batch, func(rec *ledger.Record) {
+		_ = ledger.Scan(epoch, batch, func(rec *schema.Record) {
 			if rec.MovesFunds() && serial > 0 {
 				serial--
 			}
-			if rec.Tagged == ledger.KindDebit || rec.Tagged == ledger.KindRefund {
+			if rec.Tagged == schema.KindDebit || rec.Tagged == schema.KindRefund {
 				found = append(found, *rec)
 			}
 		})
@@ -114,9 +116,9 @@ func (w *refusedWalk) readOn() {
 
 // consider queues the refused bets among some debits and refunds. For each shard that has yet to
 // show a survivor, it adds one bet that may be one.
-func (w *refusedWalk) consider(found []ledger.Record) {
-	refused := map[ledger.Key]bool{}
-	isRefusal := func(rec *ledger.Record) bool { return rec.Undoes() || rec.Outcome != ledger.Accepted }
+func (w *refusedWalk) consider(found []schema.Record) {
+	refused := map[schema.Key]bool{}
+	isRefusal := func(rec *schema.Record) bool { return rec.Undoes() || rec.Outcome != schema.Accepted }
 	for i := range found {
 		if isRefusal(&found[i]) {
 			refused[found[i].Mirror()] = true
@@ -125,7 +127,7 @@ func (w *refusedWalk) consider(found []ledger.Record) {
 	probed := map[topology.ShardID]bool{}
 	for i := len(found) - 1; i >= 0; i-- { // The oldest entries are the likeliest to have survivors.
 		rec := &found[i]
-		with, debit := w.owner.shardOf(rec.Market), rec.As(ledger.KindDebit)
+		with, debit := w.owner.shardOf(rec.Market), rec.As(schema.KindDebit)
 		oldest, matters := w.backTo[with]
 		switch {
 		case !matters, w.owner.ledger.Funds.IsOpen(&debit): // An open debit is the sweep's to close.
@@ -141,17 +143,17 @@ func (w *refusedWalk) consider(found []ledger.Record) {
 }
 
 // resolve asks as the sweep does, since the market's shard may still be reconciling with another.
-func (w *refusedWalk) resolve(bet ledger.Key) {
+func (w *refusedWalk) resolve(bet schema.Key) {
 	sv := w.owner
 	w.asked++
-	sv.ask(ledger.Request{Op: ledger.Resolve, Key: bet, Heard: ledger.Verdict{Outcome: ledger.Accepted, Stamp: sv.stamp()}}, func(a *Answer) {
+	sv.ask(schema.Request{Op: schema.Resolve, Key: bet, Heard: schema.Verdict{Outcome: schema.Accepted, Stamp: sv.stamp()}}, func(a *call.Answer) {
 		w.asked--
 		with, now := sv.shardOf(bet.Market), sv.now.Mono
-		unreadable := a.subcode() == LacksStore || a.subcode() == Mending
-		switch survived := a.Record.Outcome == ledger.Accepted && !a.Record.Rebuilt; {
-		case a.Code == OK && survived && w.backTo[with] == 0:
+		unreadable := a.Why() == call.LacksStore || a.Why() == call.Mending
+		switch survived := a.Record.Outcome == schema.Accepted && !a.Record.Rebuilt; {
+		case a.Code == call.OK && survived && w.backTo[with] == 0:
 			w.backTo[with] = w.oldestSettled
-		case a.Code == OK, unreadable && now.Since(w.readAt) >= refusedUnreadFor:
+		case a.Code == call.OK, unreadable && now.Since(w.readAt) >= refusedUnreadFor:
 		default:
 			w.unasked, w.askAt = append(w.unasked, bet), now.Add(compareEvery)
 		}

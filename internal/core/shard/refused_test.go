@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // decide sends a bet again at every step, so that no lost errand leaves it to be aborted.
-func (r *lossesRig) decide(bet ledger.Request) ledger.Outcome {
+func (r *lossesRig) decide(bet schema.Request) schema.Outcome {
 	r.Helper()
 	for range 2000 {
 		if outcome := r.recordOf(bet.Key).Outcome; outcome != 0 {
@@ -23,24 +24,24 @@ func (r *lossesRig) decide(bet ledger.Request) ledger.Outcome {
 }
 
 // debit has a bet's account decide its debit, and leaves the bet unplaced.
-func (r *lossesRig) debit(bet ledger.Request) {
+func (r *lossesRig) debit(bet schema.Request) {
 	r.send(bet.DebitRequest(r.owners[1].service.stamp()))
 	r.turn(r.owners[0])
 	r.turn(r.owners[0])
 }
 
 // wantRetriesAborted ends the halts and the hold, and sends the bets again.
-func (r *lossesRig) wantRetriesAborted(bets ...ledger.Request) {
+func (r *lossesRig) wantRetriesAborted(bets ...schema.Request) {
 	r.Helper()
 	r.comeToRest()
 	r.reopen()
 	r.comeToRest()
 	for _, bet := range bets {
-		r.owners[1].want("the retry of "+bet.RequestID, r.decide(bet), ledger.Aborted)
+		r.owners[1].want("the retry of "+bet.RequestID, r.decide(bet), schema.Aborted)
 	}
 }
 
-var goal = ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "south.m", RequestID: "goal"}, Status: ledger.Suspended}
+var goal = schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "south.m", RequestID: "goal"}, Status: schema.Suspended}
 
 // The account keeps the debit and its refund, so the rejection has left a trace.
 func TestARefundedBetStaysRejectedAfterALoss(t *testing.T) {
@@ -49,7 +50,7 @@ func TestARefundedBetStaysRejectedAfterALoss(t *testing.T) {
 	r.settle(goal)
 	r.debit(bet)
 	r.owners[0].want("the debited balance", r.owners[0].service.ledger.Funds.Account(ana).Balance, int64(1000-50-7))
-	r.owners[1].want("its first outcome", r.decide(bet), ledger.Rejected)
+	r.owners[1].want("its first outcome", r.decide(bet), schema.Rejected)
 	r.wantBalance(1000 - 50)
 	r.cutSouthTo(sound)
 	r.wantRetriesAborted(bet)
@@ -60,8 +61,8 @@ func TestABetThatItsAccountRefusedStaysRefusedAfterALoss(t *testing.T) {
 	r, sound := newLosingRig(t)
 	bet := onSouth(fundedBet("short", 7))
 	bet.Account = "north.bo" // It has no statement, so only the log has its debit.
-	r.owners[1].want("its first outcome", r.decide(bet), ledger.Rejected)
-	r.settle(cashier(ledger.Deposit, bet.Account, "d", 10))
+	r.owners[1].want("its first outcome", r.decide(bet), schema.Rejected)
+	r.settle(cashier(schema.Deposit, bet.Account, "d", 10))
 	r.cutSouthTo(sound)
 	r.wantRetriesAborted(bet)
 }
@@ -72,7 +73,7 @@ func (r *lossesRig) lengthen() {
 	account := r.owners[0]
 	want := len(account.kept) + passEntries + 1
 	for i := 0; i < 4*passEntries && len(account.kept) < want; i++ {
-		r.send(cashier(ledger.Deposit, ana, fmt.Sprint("filler-", want, "-", i), 1))
+		r.send(cashier(schema.Deposit, ana, fmt.Sprint("filler-", want, "-", i), 1))
 		r.turnAfter(account, 0)
 	}
 	account.want("the log's length", len(account.kept), want)
@@ -100,10 +101,10 @@ func TestALossKeepsARefusalAlthoughALaterDebitsBetSurvived(t *testing.T) {
 		r.step()
 	}
 	r.comeToRest()
-	market.want("the survivor", r.recordOf(survivor.Key).Outcome, ledger.Accepted)
-	r.settle(cashier(ledger.Deposit, short.Account, "d", 10))
+	market.want("the survivor", r.recordOf(survivor.Key).Outcome, schema.Accepted)
+	r.settle(cashier(schema.Deposit, short.Account, "d", 10))
 	r.cutSouthTo(sound)
-	market.want("the lost outcomes", []ledger.Outcome{r.recordOf(refunded.Key).Outcome, r.recordOf(short.Key).Outcome}, []ledger.Outcome{0, 0})
+	market.want("the lost outcomes", []schema.Outcome{r.recordOf(refunded.Key).Outcome, r.recordOf(short.Key).Outcome}, []schema.Outcome{0, 0})
 	r.wantRetriesAborted(refunded, short)
 }
 
@@ -113,9 +114,9 @@ func TestARefusalIsKeptBehindARebuiltBetAndThroughASecondLoss(t *testing.T) {
 	bet := onSouth(fundedBet("refunded", 7))
 	r.settle(goal)
 	r.decide(bet)
-	r.settle(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "south.m", RequestID: "on"}, Status: ledger.Open, MarketVersion: r.recordOf(goal.Key).Version})
+	r.settle(schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "south.m", RequestID: "on"}, Status: schema.Open, MarketVersion: r.recordOf(goal.Key).Version})
 	r.lengthen()
-	r.owners[1].want("the later bet", r.decide(onSouth(fundedBet("rebuilt", 1))), ledger.Accepted)
+	r.owners[1].want("the later bet", r.decide(onSouth(fundedBet("rebuilt", 1))), schema.Accepted)
 	for range 2 {
 		r.cutSouthTo(sound)
 		r.comeToRest()
@@ -127,9 +128,9 @@ func TestTheSearchForRefusalsEndsAtABetThatSurvived(t *testing.T) {
 	r, _ := newLosingRig(t)
 	old := uint64(len(r.owners[0].kept))
 	r.lengthen()
-	r.owners[1].want("the survivor", r.decide(onSouth(fundedBet("survivor", 1))), ledger.Accepted)
+	r.owners[1].want("the survivor", r.decide(onSouth(fundedBet("survivor", 1))), schema.Accepted)
 	r.lose([2]int{})
-	disk := &failingLog{Log: r.owners[0], index: old, err: ErrNoStore, times: 1}
+	disk := &failingLog{Log: r.owners[0], index: old, err: shardlog.ErrNoStore, times: 1}
 	r.owners[0].log.disk = disk
 	r.comeToRest()
 	r.owners[0].want("the old entry is unread", disk.times, 1)
@@ -143,10 +144,10 @@ func TestAfterALossARefusalThatCannotBeReadHoldsUpNoMoneyAndMakesNone(t *testing
 	r.decide(bet)
 	r.cutSouthTo(sound)
 	account := r.owners[0]
-	account.log.disk = &failingLog{Log: account, index: account.cfg.Start.End.Index, err: ErrNoStore, times: 1 << 30}
+	account.log.disk = &failingLog{Log: account, index: account.cfg.Start.End.Index, err: shardlog.ErrNoStore, times: 1 << 30}
 	r.comeToRest()
 	r.reopen()
 	r.comeToRest()
-	r.owners[1].want("its retry", r.decide(bet), ledger.Accepted)
+	r.owners[1].want("its retry", r.decide(bet), schema.Accepted)
 	r.wantBalance(1000 - 50 - 7)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // newLoneRelease is the part alone, with ten entries synced and eight committed.
@@ -91,11 +92,11 @@ func TestAnyWitnessMayStandInAndWhatOneSkippedIsInBothRegions(t *testing.T) {
 	r.silent(south, south2)
 	r.acks(north2, witness)
 	r.want("released, and in both", []uint64{r.release.released, r.release.inBoth}, "[3 2]")
-	r.hear(witness, &Ack{Index: 9, Base: Point{9, 1}})
-	r.hear(witness, &Ack{Index: 3, Base: Point{3, 7}})
+	r.hear(witness, &Ack{Index: 9, Base: shardlog.Point{Index: 9, Epoch: 1}})
+	r.hear(witness, &Ack{Index: 3, Base: shardlog.Point{Index: 3, Epoch: 7}})
 	r.want("after skips of entries that the owner never had", []uint64{r.tenure.followers.match(witness), r.release.inBoth}, "[3 2]")
-	r.hear(witness, &Ack{Index: 3, Base: Point{3, 1}})
-	r.hear(witness, &Ack{Index: 2, Base: Point{2, 1}})
+	r.hear(witness, &Ack{Index: 3, Base: shardlog.Point{Index: 3, Epoch: 1}})
+	r.hear(witness, &Ack{Index: 2, Base: shardlog.Point{Index: 2, Epoch: 1}})
 	r.place("b")
 	r.acks(north2, witness2)
 	r.want("after a skip", r.release.inBoth, 3)

@@ -9,9 +9,10 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 var (
@@ -63,7 +64,7 @@ func newRigAmong(t *testing.T, self topology.NodeID, voters []topology.NodeID) *
 	r.view = rigView{rig: r, facts: map[topology.NodeID]*peers.Facts{}}
 	cfg.Peers = &r.view
 	var err error
-	if r.Shard, err = New(cfg, Stored{}, new(fakeLog), ledgertest.NewMemIndex(), Time{}, &r.effects); err != nil {
+	if r.Shard, err = New(cfg, shardlog.Stored{}, new(fakeLog), ledgertest.NewMemIndex(), Time{}, &r.effects); err != nil {
 		t.Fatal(err)
 	}
 	r.trust.level = lease.Vouched
@@ -108,14 +109,14 @@ func newFollowerRig(t *testing.T, self topology.NodeID) *replicaRig {
 }
 
 // at returns a place among emptyEntries.
-func at(index uint64, epoch topology.Epoch) Place {
-	return Place{Point{index, epoch}, UnchainedHash(Point{index, epoch})}
+func at(index uint64, epoch topology.Epoch) shardlog.Place {
+	return shardlog.Place{Point: shardlog.Point{Index: index, Epoch: epoch}, Hash: shardlog.UnchainedHash(shardlog.Point{Index: index, Epoch: epoch})}
 }
 
 // emptyEntries are not chained, as in a log from before protocol 12.
-func emptyEntries(epoch topology.Epoch, first, last uint64) (entries []Entry) {
+func emptyEntries(epoch topology.Epoch, first, last uint64) (entries []shardlog.Entry) {
 	for i := first; i <= last; i++ {
-		entries = append(entries, Entry{Point: Point{i, epoch}})
+		entries = append(entries, shardlog.Entry{Point: shardlog.Point{Index: i, Epoch: epoch}})
 	}
 	return entries
 }
@@ -132,7 +133,7 @@ func (r *replicaRig) progress(n topology.NodeID) *progress { return r.tenure.fol
 
 // pass lets time go by, without a tick.
 func (r *replicaRig) pass(d time.Duration) {
-	r.observe(Time{Mono: r.now.Mono.Add(d), Awake: r.now.Awake.Add(d), Wall: r.now.Wall + ledger.Micros(d.Microseconds())})
+	r.observe(Time{Mono: r.now.Mono.Add(d), Awake: r.now.Awake.Add(d), Wall: r.now.Wall + schema.Micros(d.Microseconds())})
 }
 
 // run lets time go by for a leader, whose renewals every replica accepts.
@@ -230,10 +231,10 @@ func receivers[B Body](r *replicaRig) []topology.NodeID {
 }
 
 // saved returns the last state that the replica gave its disk.
-func (r *replicaRig) saved() (st state) {
+func (r *replicaRig) saved() (st shardlog.State) {
 	for _, w := range r.effects.Writes {
 		if w.State != nil {
-			st, _ = decodeState(w.State)
+			st, _ = shardlog.DecodeState(w.State)
 		}
 	}
 	return st

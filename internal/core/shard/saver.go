@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // saver hands the disk what has changed, and holds the messages that must wait for that.
@@ -47,15 +48,15 @@ func (sv *saver) changeState() { sv.stateChanged = true }
 func (sv *saver) setExhausted(exhausted bool) { sv.exhausted = exhausted }
 
 // save hands the disk whatever has changed, and returns the held messages that need no write.
-func (sv *saver) save(current func() state) []Message {
+func (sv *saver) save(current func() shardlog.State) []Message {
 	now := sv.now.Awake
 	w, changed := sv.log.takeWrite()
 	dropsEntries := w.Reset || w.Base.Index > 0
 	checkpointDue := changed && now.Since(sv.stateAt) >= checkpointEvery
 	if sv.stateChanged || dropsEntries || checkpointDue {
 		st := current()
-		w.State, changed = st.encode(), true
-		sv.stateChanged, sv.stateAt, sv.savedCommit = false, now, st.committed.Index
+		w.State, changed = st.Encode(), true
+		sv.stateChanged, sv.stateAt, sv.savedCommit = false, now, st.Committed.Index
 	}
 	if changed {
 		w.Shard = sv.cfg.Shard

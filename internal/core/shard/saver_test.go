@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // newEnv is for testing one part alone.
@@ -66,7 +67,7 @@ func TestAMessageWaitsForEveryChangeThatCameBeforeIt(t *testing.T) {
 		sv := newSaver()
 		c.change(sv)
 		sv.sendWhenSynced(south, new(Ack))
-		atOnce := sv.save(func() state { return state{} })
+		atOnce := sv.save(func() shardlog.State { return shardlog.State{} })
 		if len(sv.out.Writes) != c.writes || len(atOnce) != 1-c.writes || sv.hasWork() {
 			t.Errorf("after %s, it made %d writes and let %d messages go", name, len(sv.out.Writes), len(atOnce))
 		}
@@ -78,9 +79,9 @@ func TestAMessageWaitsForEveryChangeThatCameBeforeIt(t *testing.T) {
 
 func TestAWriteOfReplacedEntriesDoesNotMakeTheNewOnesDurable(t *testing.T) {
 	r := newSouthRig(t)
-	r.hear(north, &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 7)})
+	r.hear(north, &Append{Prev: shardlog.Point{Index: 5, Epoch: 1}, Entries: emptyEntries(1, 6, 7)})
 	r.Flush(r.now)
-	r.hearIn(2, north2, &Append{Prev: Point{3, 1}, Entries: emptyEntries(2, 4, 7)})
+	r.hearIn(2, north2, &Append{Prev: shardlog.Point{Index: 3, Epoch: 1}, Entries: emptyEntries(2, 4, 7)})
 	r.want("synced", r.log.synced, 3)
 	r.Flush(r.now)
 	r.Synced(r.now)
@@ -97,11 +98,11 @@ func TestTheCommitIndexIsSavedNowAndThenAndReadBackAtBoot(t *testing.T) {
 	}{{checkpointEvery / 2, 0}, {checkpointEvery / 2, 6}, {checkpointEvery / 2, 6}} {
 		r.pass(step.after)
 		last := r.log.last
-		r.hear(north, &Append{Prev: Point{last, 1}, Entries: emptyEntries(1, last+1, last+1), Cursors: Cursors{Committed: last, Released: last, InBoth: last}})
+		r.hear(north, &Append{Prev: shardlog.Point{Index: last, Epoch: 1}, Entries: emptyEntries(1, last+1, last+1), Cursors: Cursors{Committed: last, Released: last, InBoth: last}})
 		r.sync()
-		r.want("on disk", r.saved().committed.Index, step.saved)
+		r.want("on disk", r.saved().Committed.Index, step.saved)
 	}
-	stored := Stored{State: new(r.saved()).encode(), Last: 6, Epochs: []Point{{1, 1}}}
+	stored := shardlog.Stored{State: new(r.saved()).Encode(), Last: 6, Epochs: []shardlog.Point{{Index: 1, Epoch: 1}}}
 	s, err := New(r.cfg, stored, nil, ledgertest.NewMemIndex(), Time{}, new(Effects))
 	r.want("released at boot", []any{s.release.released, err}, "[6 <nil>]")
 }
@@ -114,5 +115,5 @@ func TestAQuietReplicaSavesItsCommitIndexOnce(t *testing.T) {
 		r.Tick(r.now)
 		r.sync()
 	}
-	r.want("the saved commit index, and the writes", []any{r.saved().committed.Index, len(r.effects.Writes)}, []int{5, 1})
+	r.want("the saved commit index, and the writes", []any{r.saved().Committed.Index, len(r.effects.Writes)}, []int{5, 1})
 }

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestAnOwnerReadThatCannotBeConfirmedIsAnswered(t *testing.T) {
@@ -16,16 +18,16 @@ func TestAnOwnerReadThatCannotBeConfirmedIsAnswered(t *testing.T) {
 		"the owner goes":    func(r *replicaRig) { r.part(stepDown("")) },
 	} {
 		r := newOwnerRig(t)
-		r.Submit(r.now, &Call{Request: as(ledger.Get, "a")})
+		r.Submit(r.now, &Call{Request: as(schema.Get, "a")})
 		r.TakeCalls(r.now)
 		end(r)
-		r.want(name, len(r.effects.Replies) == 1 && r.effects.Replies[0].Answer.Code == Unavailable, true)
+		r.want(name, len(r.effects.Replies) == 1 && r.effects.Replies[0].Answer.Code == call.Unavailable, true)
 	}
 }
 
 func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
-		r.hear(south, &Forward{Requests: []ledger.Request{bet("forwarded")}})
+		r.hear(south, &Forward{Requests: []schema.Request{bet("forwarded")}})
 		r.TakeCalls(r.now)
 		if r.Flush(r.now); len(receivers[*Refusal](r)) > 0 {
 			return "refused"
@@ -55,7 +57,7 @@ func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 // grow has an owner release entries that south-1 has not acknowledged.
 func (r *replicaRig) grow(entries int) {
 	for range entries {
-		r.tenure.followers.propose(entryEpoch, nil)
+		r.tenure.followers.propose(shardlog.EntryEpoch, nil)
 	}
 	r.acks(north2, south2)
 }
@@ -63,7 +65,7 @@ func (r *replicaRig) grow(entries int) {
 func TestALocalReadDoesNotWaitForALapsedLease(t *testing.T) {
 	r := newOwnerRig(t)
 	r.tenure.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
-	r.Submit(r.now, &Call{Request: ledger.Request{Op: ledger.Read, Local: true}})
+	r.Submit(r.now, &Call{Request: schema.Request{Op: schema.Read, Local: true}})
 	r.want("answers", len(r.service.calls.out.Replies), 1)
 }
 
@@ -131,9 +133,9 @@ func TestAWaitingCallIsForwardedOnceToEachOwner(t *testing.T) {
 func TestOneFlushAppliesABoundedAmount(t *testing.T) {
 	r, entries := newSouthRig(t), emptyEntries(1, 6, 9)
 	for i := range entries {
-		entries[i].Data = append([]byte{entryVouch}, make([]byte, maxApplyBytes/2)...)
+		entries[i].Data = append([]byte{shardlog.EntryVouch}, make([]byte, maxApplyBytes/2)...)
 	}
-	r.hear(north, &Append{Prev: Point{5, 1}, Entries: entries})
+	r.hear(north, &Append{Prev: shardlog.Point{Index: 5, Epoch: 1}, Entries: entries})
 	r.sync()
 	r.hear(north, &Notice{Cursors: Cursors{Committed: 9, Released: 9}})
 	r.want("more is left, and applied", []any{r.Flush(r.now), r.release.applied()}, "[true 7]")
@@ -144,20 +146,20 @@ func TestWhatAnOwnerStillTakesWhileItRefusesBets(t *testing.T) {
 	r.place("in-flight")
 	r.tenure.followers.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - 1)
 	r.pass(1)
-	taken := func(req ledger.Request) bool { return r.service.decide(&req, north) == nil }
-	r.want("a bet, and a resolve that must write", []bool{taken(bet("new")), taken(as(ledger.Resolve, "in-doubt"))}, "[false true]")
+	taken := func(req schema.Request) bool { return r.service.decide(&req, north) == nil }
+	r.want("a bet, and a resolve that must write", []bool{taken(bet("new")), taken(as(schema.Resolve, "in-doubt"))}, "[false true]")
 	r.tenure.followers.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - time.Second - 1)
 	r.pass(1)
-	r.want("a resolve that must write, a second later", taken(as(ledger.Resolve, "new")), false)
-	r.want("a resolve of a key in flight", taken(as(ledger.Resolve, "in-flight")), true)
-	r.want("a suspension", taken(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "s"}, Status: ledger.Suspended}), true)
-	r.want("the registry's creation", taken(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}}), true)
+	r.want("a resolve that must write, a second later", taken(as(schema.Resolve, "new")), false)
+	r.want("a resolve of a key in flight", taken(as(schema.Resolve, "in-flight")), true)
+	r.want("a suspension", taken(schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north.m", RequestID: "s"}, Status: schema.Suspended}), true)
+	r.want("the registry's creation", taken(schema.Request{Op: schema.Create, Key: schema.Key{Market: schema.NotesMarket}, Rules: schema.Rules{Selections: 1}}), true)
 }
 
 func TestWhenAnOwnerTakesWhatFollowsABet(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
 		var taken []string
-		for _, op := range []ledger.Op{ledger.Cancel, ledger.Release, ledger.PayOut, ledger.Amend} {
+		for _, op := range []schema.Op{schema.Cancel, schema.Release, schema.PayOut, schema.Amend} {
 			req := as(op, "new")
 			req.Tagged, req.BetRequestID, req.Amount = op.Tag(), "bet", 1
 			if r.service.decide(&req, north) == nil {
@@ -168,7 +170,7 @@ func TestWhenAnOwnerTakesWhatFollowsABet(t *testing.T) {
 	}, map[string]func(*replicaRig){
 		"all is well: [cancel release pay_out amend]": func(*replicaRig) {},
 		"a halt is in flight: [cancel amend]": func(r *replicaRig) {
-			r.service.decide(new(ledger.HaltRequest(ledger.Halt, r.cfg.Shard, "h")), north)
+			r.service.decide(new(schema.HaltRequest(schema.Halt, r.cfg.Shard, "h")), north)
 		},
 		"it has a backlog: [amend]": func(r *replicaRig) { r.service.intakeNow().closed = "behind" },
 		"the disks are full: []": func(r *replicaRig) {

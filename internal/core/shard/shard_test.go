@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestWhatKeepsAReplicaThatHasMovedOutAwake(t *testing.T) {
@@ -26,10 +27,10 @@ func TestWhatKeepsAReplicaThatHasMovedOutAwake(t *testing.T) {
 
 func TestAReplicaRefusesToStartFromStorageThatMakesNoSense(t *testing.T) {
 	for name, saved := range map[string][]byte{
-		"a newer format":          append([]byte{chainedState + 1}, new(state).encode()[1:]...),
-		"a commit beyond the log": (&state{committed: at(1, 1), members: three}).encode(),
+		"a newer format":          append([]byte{shardlog.ChainedState + 1}, new(shardlog.State).Encode()[1:]...),
+		"a commit beyond the log": (&shardlog.State{Committed: at(1, 1), Members: three}).Encode(),
 	} {
-		if _, err := New(Config{Self: north}, Stored{State: saved}, nil, ledgertest.NewMemIndex(), Time{}, new(Effects)); err == nil {
+		if _, err := New(Config{Self: north}, shardlog.Stored{State: saved}, nil, ledgertest.NewMemIndex(), Time{}, new(Effects)); err == nil {
 			t.Errorf("it started with %s", name)
 		}
 	}

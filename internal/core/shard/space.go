@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // room judges, for an owner, whether enough of the shard's disks can take more.
@@ -184,11 +185,11 @@ const (
 
 // take reports whether a change of status may be decided. One that stops a market always may:
 // a market has only two of those, and one more for each reopen.
-func (r *ration) take(req *ledger.Request, draft *ledger.Draft) bool {
+func (r *ration) take(req *schema.Request, draft *ledger.Draft) bool {
 	from, accepted := draft.Preview(req)
 	switch {
 	case accepted && req.Status > from:
-	case accepted && req.Status == ledger.Suspended && r.renewals[req.Market] < maxRenewals:
+	case accepted && req.Status == schema.Suspended && r.renewals[req.Market] < maxRenewals:
 		if r.renewals == nil {
 			r.renewals = map[string]int{}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
@@ -32,7 +33,7 @@ func freeCallsIfHung(s *Shard) {
 		return
 	}
 	why := s.outlook.whyWaiting()
-	c.waiting.sweep(s.now.Mono, func(call *waiter) { c.undecided(call.Ticket, Unavailable, why) })
+	c.waiting.sweep(s.now.Mono, func(sent *waiter) { c.undecided(sent.Ticket, call.Unavailable, why) })
 }
 
 // othersSyncWithin reports whether the other voters may have a majority whose writes take no longer than limit. In doubt they have.

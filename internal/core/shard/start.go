@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // A generation begins with a plan, which every remaining node has saved before any acts on it. See package generation.
@@ -23,14 +24,14 @@ type Start struct {
 	Generation topology.Generation
 	Voters     []topology.NodeID // Nil means Config.Founders. Changes of members up to End are ignored.
 
-	End     Place          // Of the log that the generation inherits.
-	Epoch   topology.Epoch // Of the opening entry. It is zero if the generation inherits nothing, and has no such entry.
-	Opening []byte         // That entry's batch.
-	Dropped []Point        // The first entry of each tail that was cut off, and may still be on a disk.
+	End     shardlog.Place   // Of the log that the generation inherits.
+	Epoch   topology.Epoch   // Of the opening entry. It is zero if the generation inherits nothing, and has no such entry.
+	Opening []byte           // That entry's batch.
+	Dropped []shardlog.Point // The first entry of each tail that was cut off, and may still be on a disk.
 	// Restart is for a witness whose log is empty, or cannot be joined to End. It starts again from InBoth, the last place
 	// up to End that both regions have had. An owner takes a witness to lack only such entries, and sends it the rest.
 	Restart bool
-	InBoth  Place
+	InBoth  shardlog.Place
 
 	// The replica counts as intact if its disk still has the Incarnation on which it saved the plan.
 	// One that Joined later, from an empty disk, counts as having lost its data.
@@ -43,9 +44,9 @@ func (s *Start) awaited() bool { return s.Joined && s.Generation == 0 }
 
 // Empties reports whether a replica that had skipped is about to enter the generation with an empty log.
 // Any index that it has copied is then ahead of its log.
-func (s *Start) Empties(stored Stored) bool {
-	saved, err := decodeState(stored.State)
-	return err == nil && saved.epoch < s.Epoch && s.Restart && s.InBoth.Index == 0 && stored.Base.Index > 0
+func (s *Start) Empties(stored shardlog.Stored) bool {
+	saved, err := shardlog.DecodeState(stored.State)
+	return err == nil && saved.Epoch < s.Epoch && s.Restart && s.InBoth.Index == 0 && stored.Base.Index > 0
 }
 
 func (c *Config) firstMembers() quorum.Members {
@@ -56,27 +57,27 @@ func (c *Config) firstMembers() quorum.Members {
 }
 
 // enterGeneration changes a state from before the generation, or the zero state, into the generation's first.
-func enterGeneration(cfg *Config, st *state, log *replicaLog) {
+func enterGeneration(cfg *Config, st *shardlog.State, log *replicaLog) {
 	start := &cfg.Start
-	st.epoch, st.vote = start.Epoch, 0
-	st.members, st.membersAt = cfg.firstMembers(), 0
-	if st.vouchedIncarnation = start.Incarnation; start.Joined {
-		st.vouchedIncarnation = ^cfg.Incarnation
+	st.Epoch, st.Vote = start.Epoch, 0
+	st.Members, st.MembersAt = cfg.firstMembers(), 0
+	if st.VouchedIncarnation = start.Incarnation; start.Joined {
+		st.VouchedIncarnation = ^cfg.Incarnation
 	}
 	if start.Epoch == 0 {
 		return
 	}
 	if start.Restart {
 		log.restart(start.InBoth)
-		st.committed = start.InBoth
+		st.Committed = start.InBoth
 	}
 	// An old owner's word may cover entries that were lost, and others will take their indexes.
-	st.inBoth = min(st.inBoth, st.committed.Index)
-	opening := Link(start.End, start.Epoch, start.Opening)
-	st.floor = opening.Point
+	st.InBoth = min(st.InBoth, st.Committed.Index)
+	opening := shardlog.Link(start.End, start.Epoch, start.Opening)
+	st.Floor = opening.Point
 	if log.knows(start.End.Index) && log.place(start.End.Index) == start.End && !start.Joined {
 		log.truncate(start.End.Index)
-		log.append(toRaft([]Entry{opening})[0])
+		log.append(toRaft([]shardlog.Entry{opening})[0])
 	}
 }
 
@@ -89,25 +90,25 @@ func (u Upkeep) Join(start Start) {
 }
 
 // Restored returns the last write of a replica to which a restore has copied a log that ends at end.
-func Restored(id topology.ShardID, end Place) Write {
-	st := state{epoch: end.Epoch, committed: end, inBoth: end.Index, baseHash: Root.Hash}
-	return Write{Shard: id, State: st.encode()}
+func Restored(id topology.ShardID, end shardlog.Place) shardlog.Write {
+	st := shardlog.State{Epoch: end.Epoch, Committed: end, InBoth: end.Index, BaseHash: shardlog.Root.Hash}
+	return shardlog.Write{Shard: id, State: st.Encode()}
 }
 
 // Holding is what a replica has to offer a salvage.
 type Holding struct {
 	Epoch                topology.Epoch // The newest that it has heard of.
-	Base, Committed, End Place
+	Base, Committed, End shardlog.Place
 	InBoth               uint64 // Its entries up to here are committed, and have been in both regions.
-	Floor                Point
-	Epochs               []Point // The first entry of each epoch. The oldest may lie before Base.
-	Dropped              Point   // The entry after End, if the disk still has a tail that an earlier salvage cut off.
+	Floor                shardlog.Point
+	Epochs               []shardlog.Point // The first entry of each epoch. The oldest may lie before Base.
+	Dropped              shardlog.Point   // The entry after End, if the disk still has a tail that an earlier salvage cut off.
 }
 
 // Holding describes the replica's log.
 func (u Upkeep) Holding() Holding {
 	h := Holding{
-		Epoch: u.raft.epoch, Floor: u.trust.floor, Epochs: append([]Point(nil), u.log.epochs...),
+		Epoch: u.raft.epoch, Floor: u.trust.floor, Epochs: append([]shardlog.Point(nil), u.log.epochs...),
 		InBoth: max(u.log.base.Index, min(u.release.inBoth, u.raft.committed)),
 		Base:   u.log.base, Committed: u.log.place(max(u.raft.committed, u.release.applied())), End: u.log.place(u.log.last),
 	}
@@ -123,7 +124,9 @@ func (u Upkeep) Holding() Holding {
 func (u Upkeep) Unwritten() bool { return u.log.written < u.log.last || u.log.reset }
 
 // Point returns the point at an index from Base to End.
-func (h Holding) Point(index uint64) Point { return pointAt(h.Base.Point, h.Epochs, index) }
+func (h Holding) Point(index uint64) shardlog.Point {
+	return shardlog.PointAt(h.Base.Point, h.Epochs, index)
+}
 
 // Abdicate gives up any epoch that the replica leads or stands for. Its node then keeps all messages from it,
 // which to the protocol is only a cut link. So the log changes no more, and the replica can carry on later.
@@ -138,7 +141,7 @@ func (s *Shard) Abdicate(now Time) {
 }
 
 // Extend is for a replica that will not run again in this generation. It takes the entries that follow prev in a witness's log.
-func (s *Shard) Extend(now Time, prev Point, entries []Entry) error {
+func (s *Shard) Extend(now Time, prev shardlog.Point, entries []shardlog.Entry) error {
 	s.observe(now)
 	if len(entries) == 0 || !s.log.holds(prev) {
 		return errors.New("the entries do not join its log")
@@ -148,7 +151,7 @@ func (s *Shard) Extend(now Time, prev Point, entries []Entry) error {
 			return errors.New("the entries are not consecutive")
 		}
 	}
-	if err := s.raft.checkAppend(Place{Point: prev}, entries); err != nil {
+	if err := s.raft.checkAppend(shardlog.Place{Point: prev}, entries); err != nil {
 		return err
 	}
 	s.adopt(entries[len(entries)-1].Epoch)

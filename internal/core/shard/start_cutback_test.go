@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Only a write of its state clears the disk's mark, which would keep it out of the new generation's first election.
@@ -13,7 +14,7 @@ func TestACutBackReplicaSavesItsLossWhenASalvageStopsIt(t *testing.T) {
 	self := topology.Node(topology.Witness, 1)
 	cfg := Config{Peers: new(peers.View), Self: self, Lease: time.Second, Founders: []topology.NodeID{north, south, self}}
 	for _, cutBack := range []bool{false, true} {
-		s, err := New(cfg, Stored{CutBack: cutBack}, nil, nil, Time{}, new(Effects))
+		s, err := New(cfg, shardlog.Stored{CutBack: cutBack}, nil, nil, Time{}, new(Effects))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // sparseMarket is a market with each record in an entry of its own, and the store that those are read from.
@@ -37,7 +37,7 @@ func (m *sparseMarket) Read(entry uint64) (topology.Epoch, []byte, error) {
 
 // readPage returns once the replica has no more to ask of the store.
 func (m *sparseMarket) readPage(limit uint32, perRequest time.Duration) {
-	page := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: limit, Local: true}
+	page := schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: limit, Local: true}
 	m.lookUpBy(ReadStoredPage, &queued{Call: Call{Request: page}, since: m.now})
 	for m.flush(); len(m.effects.Reads) > 0; m.flush() {
 		read, before := m.effects.Reads[0], m.requests

@@ -1,72 +1,17 @@
 package shard
 
 import (
-	"strings"
-
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
-	"github.com/kestrel-odds/homeward/internal/base/wire"
-)
-
-// Subcode singles out an undecided answer that another shard's owner treats differently from the rest. Most have none.
-type Subcode uint8
-
-// The subcodes.
-const (
-	LacksStore   Subcode = iota + 1 // Only this market or account is stuck, because no store gives its old entries.
-	RetriesFirst                    // The shard is deciding again, and lets bets be sent again before it aborts them.
-	Mending                         // What the request needs is damaged, and has yet to be repaired.
-
-	lastSubcode = Mending
+	"github.com/kestrel-odds/homeward/internal/core/call"
 )
 
 // subcodesSince is the first protocol whose nodes can read a Subcode.
 const subcodesSince protocol.Version = 14
 
-// Nodes of protocol 13 send no subcode, and go by these words instead. So the words are fixed for as long as that is spoken.
-const (
-	lacksStoreWords   = " cannot read the part of the archive that this request needs"
-	mendingWords      = " is mending the part of its disk that this request needs"
-	retriesFirstWords = "bets that were kept waiting may be sent again before they are aborted"
-)
-
-// subcode returns an answer's subcode, even if it was made while protocol 13 was in force.
-func (a *Answer) subcode() Subcode {
-	switch {
-	case a.Subcode != 0:
-		return a.Subcode
-	case strings.HasSuffix(a.Detail, lacksStoreWords):
-		return LacksStore
-	case strings.HasSuffix(a.Detail, mendingWords):
-		return Mending
-	case a.Detail == retriesFirstWords:
-		return RetriesFirst
-	}
-	return 0
-}
-
 // readable returns a subcode, or none if it might reach a node that cannot read it.
-func (c *calls) readable(s Subcode) Subcode {
+func (c *calls) readable(s call.Subcode) call.Subcode {
 	if s != 0 && c.inForce != nil && c.inForce() < subcodesSince {
 		return 0
 	}
 	return s
-}
-
-// codeBits are the low bits of the number that holds a code and its subcode. Protocol 13 had only those.
-const codeBits = 3
-
-// AppendCode encodes a code that nodes send to each other, with its subcode.
-func AppendCode(b []byte, c Code, s Subcode) []byte {
-	return wire.Uint(b, uint8(s)<<codeBits|uint8(c))
-}
-
-// ReadCode reads what AppendCode wrote.
-func ReadCode(r *wire.Reader) (Code, Subcode) {
-	both := r.UintUpTo(uint64(lastSubcode)<<codeBits | uint64(Overloaded))
-	c, s := Code(both&(1<<codeBits-1)), Subcode(both>>codeBits)
-	if c > Overloaded || s != 0 && !c.Undecided() {
-		r.Fail()
-		return 0, 0
-	}
-	return c, s
 }

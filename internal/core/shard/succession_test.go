@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestWhatBindsAVoter(t *testing.T) {
@@ -37,12 +38,12 @@ func TestWhatBindsAVoter(t *testing.T) {
 	r.hearIn(2, north2, &VoteRequest{End: r.log.end(), Length: r.cfg.Lease})
 	r.Flush(r.now)
 	r.want("votes before the sync", receivers[*Vote](r), "[]")
-	r.want("on its way to the disk", []any{r.saved().epoch, r.saved().vote}, "[2 north-2]")
+	r.want("on its way to the disk", []any{r.saved().Epoch, r.saved().Vote}, "[2 north-2]")
 
 	r = newSouthRig(t)
 	r.hearIn(2, north2, r.renewal(Cursors{}))
 	r.sync()
-	r.want("the epoch of a new owner, on disk", r.saved().epoch, 2)
+	r.want("the epoch of a new owner, on disk", r.saved().Epoch, 2)
 }
 
 // standsAfter has a replica that hears all but north-1 seek an owner. It returns how soon it stands.
@@ -206,14 +207,14 @@ func TestASlowDiskThatNoMajorityNeedsDoesNotLengthenACampaign(t *testing.T) {
 // Even the longest back-off would be too short for that disk, so no campaign could ever be won.
 func TestACampaignWaitsForASlowDiskIfTheQuickOnesWouldNotVote(t *testing.T) {
 	for name, refuses := range map[string]*Report{
-		"it has restarted":  {End: Point{5, 1}, Trust: lease.Suspect},
-		"its log is longer": {End: Point{6, 1}, Trust: lease.Vouched},
+		"it has restarted":  {End: shardlog.Point{Index: 5, Epoch: 1}, Trust: lease.Suspect},
+		"its log is longer": {End: shardlog.Point{Index: 6, Epoch: 1}, Trust: lease.Vouched},
 	} {
 		r := newFollowerRig(t, south2)
 		r.pass(r.cfg.Lease)
 		r.hear(witness, refuses)
 		for n, lastSync := range map[topology.NodeID]time.Duration{north2: time.Second, south: 0} {
-			r.hear(n, &Report{End: Point{5, 1}, Trust: lease.Vouched})
+			r.hear(n, &Report{End: shardlog.Point{Index: 5, Epoch: 1}, Trust: lease.Vouched})
 			r.node(n).LastSync = lastSync
 		}
 		r.stand(lease.Majority)

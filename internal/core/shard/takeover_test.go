@@ -7,7 +7,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // newCandidateRig is south-1, standing in epoch 2. North's last entry, the sixth, has the bet "old".
@@ -15,7 +16,7 @@ func newCandidateRig(t *testing.T) *replicaRig {
 	owner := newOwnerRig(t)
 	owner.place("old")
 	r := newFollowerRig(t, south)
-	r.hear(north, &Append{Prev: Point{5, 1}, Entries: []Entry{Link(at(5, 1), 1, fromRaft(owner.log.cached(3)).Batch())}})
+	r.hear(north, &Append{Prev: shardlog.Point{Index: 5, Epoch: 1}, Entries: []shardlog.Entry{shardlog.Link(at(5, 1), 1, fromRaft(owner.log.cached(3)).Batch())}})
 	r.pass(r.cfg.Lease)
 	r.reports(nil, south2, witness)
 	r.stand(lease.Majority)
@@ -24,7 +25,7 @@ func newCandidateRig(t *testing.T) *replicaRig {
 	return r
 }
 
-func (r *replicaRig) votes(end Point, from ...topology.NodeID) {
+func (r *replicaRig) votes(end shardlog.Point, from ...topology.NodeID) {
 	for _, n := range from {
 		r.hear(n, &Vote{For: r.cfg.Boot, Trust: lease.Vouched, End: end})
 	}
@@ -44,15 +45,21 @@ func (r *replicaRig) appendsTo(node topology.NodeID) (indexes []uint64) {
 }
 
 func TestWhichVotesCountAsAcknowledgements(t *testing.T) {
-	elect := func(r *replicaRig) { r.votes(Point{6, 1}, north2, witness) }
+	elect := func(r *replicaRig) { r.votes(shardlog.Point{Index: 6, Epoch: 1}, north2, witness) }
 	outcomes(t, newCandidateRig, func(r *replicaRig) any { return r.progress(south2).match }, map[string]func(*replicaRig){
-		"one that elects it: 4":          func(r *replicaRig) { r.votes(Point{4, 1}, south2); elect(r) },
-		"one that comes later: 4":        func(r *replicaRig) { elect(r); r.votes(Point{4, 1}, south2) },
-		"one with another last entry: 0": func(r *replicaRig) { r.votes(Point{4, 0}, south2); elect(r) },
-		"one for an earlier boot: 0":     func(r *replicaRig) { elect(r); r.hear(south2, &Vote{For: 9, Trust: lease.Vouched, End: Point{4, 1}}) },
-		"one that is not vouched for: 0": func(r *replicaRig) { elect(r); r.hear(south2, &Vote{For: r.cfg.Boot, End: Point{4, 1}}) },
+		"one that elects it: 4":          func(r *replicaRig) { r.votes(shardlog.Point{Index: 4, Epoch: 1}, south2); elect(r) },
+		"one that comes later: 4":        func(r *replicaRig) { elect(r); r.votes(shardlog.Point{Index: 4, Epoch: 1}, south2) },
+		"one with another last entry: 0": func(r *replicaRig) { r.votes(shardlog.Point{Index: 4, Epoch: 0}, south2); elect(r) },
+		"one for an earlier boot: 0": func(r *replicaRig) {
+			elect(r)
+			r.hear(south2, &Vote{For: 9, Trust: lease.Vouched, End: shardlog.Point{Index: 4, Epoch: 1}})
+		},
+		"one that is not vouched for: 0": func(r *replicaRig) {
+			elect(r)
+			r.hear(south2, &Vote{For: r.cfg.Boot, End: shardlog.Point{Index: 4, Epoch: 1}})
+		},
 		"one whose voter has restarted: 0": func(r *replicaRig) {
-			r.votes(Point{4, 1}, south2)
+			r.votes(shardlog.Point{Index: 4, Epoch: 1}, south2)
 			r.Receive(r.now, Message{From: south2, Boot: 2, Body: new(Report)})
 			elect(r)
 		},
@@ -63,14 +70,14 @@ func TestTheFirstBatchFollowsTheGrantAndNothingIsSentTwice(t *testing.T) {
 	r := newCandidateRig(t)
 	r.place("old")
 	r.place("new")
-	r.votes(Point{4, 1}, south2, witness)
+	r.votes(shardlog.Point{Index: 4, Epoch: 1}, south2, witness)
 	r.sync()
 	r.want("its voters", r.effects.Events[0].Detail, "majority, by [south-1 south-2 witness-1]")
 	r.want("the probe, and then all from the voter's end", r.appendsTo(south2), "[7 5 6 7 8 9]")
 	r.want("records in flight", r.service.inFlight(), 2)
 	r.want("answers", len(r.effects.Replies), 0)
 
-	r.hear(south2, &Ack{Index: 6, Rejected: true, Hint: Point{4, 1}})
+	r.hear(south2, &Ack{Index: 6, Rejected: true, Hint: shardlog.Point{Index: 4, Epoch: 1}})
 	r.want("once the probe is refused", r.appendsTo(south2), "[]")
 	r.acks(south2, witness)
 	var answers []string
@@ -108,7 +115,7 @@ func TestAFollowerForwardsAsSoonAsTheNewOwnerDecides(t *testing.T) {
 	m := r.renewal(Cursors{})
 	m.Serving = false
 	r.hearIn(2, south2, m)
-	r.Submit(r.now, &Call{Request: as(ledger.Resolve, "a")})
+	r.Submit(r.now, &Call{Request: as(schema.Resolve, "a")})
 	r.TakeCalls(r.now)
 	r.sync()
 	r.want("forwards", receivers[*Forward](r), "[south-2]")
@@ -118,7 +125,7 @@ func TestOnlyAShardThatHasLeftHomeKeepsOffTheWitnessesLiveChannel(t *testing.T) 
 	for home, want := range map[topology.Site]string{topology.North: "[witness-1]", topology.South: "[]"} {
 		r := newCandidateRig(t)
 		r.cfg.Shard = topology.Shard(home, 0)
-		r.votes(Point{4, 1}, south2, witness)
+		r.votes(shardlog.Point{Index: 4, Epoch: 1}, south2, witness)
 		r.sync()
 		r.effects.Sends = slices.DeleteFunc(r.effects.Sends, func(m Message) bool {
 			a, ok := m.Body.(*Append)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestAnOwnerRenewsOnTheBeatAndEarlyForReads(t *testing.T) {
@@ -15,7 +15,7 @@ func TestAnOwnerRenewsOnTheBeatAndEarlyForReads(t *testing.T) {
 	rounds := func(after time.Duration, reads int) int {
 		r.pass(after)
 		for range reads {
-			r.Submit(r.now, &Call{Request: as(ledger.Get, "a")})
+			r.Submit(r.now, &Call{Request: as(schema.Get, "a")})
 		}
 		r.TakeCalls(r.now)
 		r.Tick(r.now)

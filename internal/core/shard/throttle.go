@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Raft sends a follower all that it lacks, up to megabytes. On a congested path that is a queue
@@ -101,7 +102,7 @@ func windowAfterFixedDelay(size int, rest time.Duration) int {
 //
 // Old entries come one read at a time, which may be less than the log grows by in a round trip. So with a backlog
 // and a clear path, an append stands for the whole window. Otherwise that would never grow, nor the throttle end.
-func (th *throttle) fit(entries []Entry, wholeWindow bool, now lease.Instant) []Entry {
+func (th *throttle) fit(entries []shardlog.Entry, wholeWindow bool, now lease.Instant) []shardlog.Entry {
 	count, room := 1, th.window
 	for count < len(entries) && len(entries[count].Data) <= room {
 		room -= len(entries[count].Data)

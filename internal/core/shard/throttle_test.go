@@ -9,8 +9,9 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // congestedRig is an owner with twenty entries that south-1 lacks, of which it has been sent the first.
@@ -67,7 +68,7 @@ func TestAThrottledAppendIsSentAgainOnlyIfItWasLost(t *testing.T) {
 	r.appendsToSouth()
 	r.runCongested(time.Second)
 	r.want("the largest probe", slices.Max(r.appendsToSouth()), 0)
-	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: Point{2, 1}})
+	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: shardlog.Point{Index: 2, Epoch: 1}})
 	r.runCongested(time.Second)
 	r.want("once one is refused", slices.Max(r.appendsToSouth()), 1)
 }
@@ -104,10 +105,10 @@ func TestAThrottleEndsUnderLoadOnceThePathIsClear(t *testing.T) {
 	} {
 		r := congestedRig(t)
 		disk := r.log.disk.(*fakeLog)
-		body := make([]byte, max(c.entryBytes-chainedHeader, 0))
+		body := make([]byte, max(c.entryBytes-shardlog.ChainedHeader, 0))
 		grow := func(entries int) {
 			for range entries {
-				r.tenure.followers.propose(entryVouch, body)
+				r.tenure.followers.propose(shardlog.EntryVouch, body)
 				for index := uint64(len(disk.entries)) + 1; index <= r.log.last; index++ {
 					disk.entries = append(disk.entries, fromRaft(r.log.cached(index)))
 				}
@@ -178,7 +179,7 @@ func TestResolvesLeaveBetsATurnOnANarrowPath(t *testing.T) {
 	r.runWith(MaxWait+2*RenewEvery, only(func(m *said) { m.Congested = true }, south, south2, witness))
 	r.acks(r.others()...)
 	sent, bets := 0, 0
-	taken := func(req ledger.Request) bool {
+	taken := func(req schema.Request) bool {
 		before := r.log.last
 		r.pass(time.Millisecond)
 		r.Submit(r.now, &Call{Request: req})
@@ -190,7 +191,7 @@ func TestResolvesLeaveBetsATurnOnANarrowPath(t *testing.T) {
 	for range 4 {
 		for range 50 { // The resolves always come first.
 			sent++
-			taken(as(ledger.Resolve, strconv.Itoa(sent)))
+			taken(as(schema.Resolve, strconv.Itoa(sent)))
 		}
 		if sent++; taken(bet(strconv.Itoa(sent))) {
 			bets++
@@ -206,7 +207,7 @@ func TestALongCatchUpStartsSlowly(t *testing.T) {
 		r.place(strconv.Itoa(i))
 	}
 	r.appendsToSouth()
-	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: Point{2, 1}})
+	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: shardlog.Point{Index: 2, Epoch: 1}})
 	r.want("at first", r.appendsToSouth(), []int{1})
 	r.want("once that is answered", r.southAcks(), []int{4})
 }
@@ -219,7 +220,7 @@ func TestARefusedAppendIsNotTakenForAQueue(t *testing.T) {
 		r.place(strconv.Itoa(i))
 	}
 	p.onBulk = stamp{r.log.last, r.now.Awake}
-	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: Point{2, 1}})
+	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: shardlog.Point{Index: 2, Epoch: 1}})
 	r.southAcks()
 	r.run(2 * throttledTrip)
 	r.want("overdue", f.overdueOnBulk(p), false)
@@ -230,7 +231,7 @@ func TestReadsForAThrottledFollowerGrowOnlyWhileTheyCauseNoQueue(t *testing.T) {
 		th, narrow := throttle{on: true, queues: true}, &peers.Facts{LatelyCongested: true}
 		now := lease.Instant(time.Hour)
 		for range 100 {
-			read := make([]Entry, max(th.read, catchUpBytes)>>10)
+			read := make([]shardlog.Entry, max(th.read, catchUpBytes)>>10)
 			for i := range read {
 				read[i].Data = make([]byte, 1<<10)
 			}

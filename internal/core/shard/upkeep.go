@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Upkeep is the side of a replica that its node uses in looking after the disk: when that is full, rotten or old.
@@ -33,7 +34,7 @@ func (u Upkeep) IndexStuck() bool {
 }
 
 // Remembered returns those of a range of entries that are still in memory, where the disk's rot cannot reach them.
-func (u Upkeep) Remembered(first, last uint64) (entries []Entry) {
+func (u Upkeep) Remembered(first, last uint64) (entries []shardlog.Entry) {
 	for index := max(first, u.log.tailStart()); index <= min(last, u.log.last); index++ {
 		entries = append(entries, fromRaft(u.log.cached(index)))
 	}

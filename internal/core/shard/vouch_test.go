@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // If it passed for whole, it and a wiped region could elect an owner that lacks
@@ -15,20 +16,20 @@ import (
 func TestACutBackReplicaIsAmnesiacUntilVouchedFor(t *testing.T) {
 	self := topology.Node(topology.Witness, 1)
 	cfg := Config{Peers: new(peers.View), Self: self, Lease: time.Second, Founders: []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.South, 1), self}}
-	boot := func(stored Stored) *Shard {
+	boot := func(stored shardlog.Stored) *Shard {
 		s, err := New(cfg, stored, nil, nil, Time{}, new(Effects))
 		if err != nil {
 			t.Fatal(err)
 		}
 		return s
 	}
-	whole := boot(Stored{})
+	whole := boot(shardlog.Stored{})
 	if whole.trust.voter().Amnesiac() {
 		t.Fatal("a founder is amnesiac")
 	}
-	for _, state := range [][]byte{nil, new(whole.state()).encode()} {
-		cut := boot(Stored{State: state, CutBack: true})
-		if !cut.trust.voter().Amnesiac() || !boot(Stored{State: new(cut.state()).encode()}).trust.voter().Amnesiac() {
+	for _, state := range [][]byte{nil, new(whole.state()).Encode()} {
+		cut := boot(shardlog.Stored{State: state, CutBack: true})
+		if !cut.trust.voter().Amnesiac() || !boot(shardlog.Stored{State: new(cut.state()).Encode()}).trust.voter().Amnesiac() {
 			t.Errorf("with state %x, it passes for whole, now or after a restart", state)
 		}
 	}
@@ -36,12 +37,12 @@ func TestACutBackReplicaIsAmnesiacUntilVouchedFor(t *testing.T) {
 
 func TestTheStepsFromALostDiskToVotingAgain(t *testing.T) {
 	sv := newSaver()
-	tr := newTrust(sv.env, sv, state{})
+	tr := newTrust(sv.env, sv, shardlog.State{})
 	tr.noteLoss()
-	save := func() { sv.save(func() state { return state{} }) }
+	save := func() { sv.save(func() shardlog.State { return shardlog.State{} }) }
 	offer := func(v Vouch) {
 		if tr.awaits(v) {
-			tr.rejoin(Point{v.Index, 1}, false)
+			tr.rejoin(shardlog.Point{Index: v.Index, Epoch: 1}, false)
 		}
 	}
 	for _, step := range []struct {
@@ -122,7 +123,7 @@ func TestWhatAReplicaSaysOfItsMemory(t *testing.T) {
 	suspect(r)
 	r.want("retiring twice", []bool{r.Upkeep().Retire(), r.Upkeep().Retire()}, "[true false]")
 	r.sync()
-	r.want("the loss is on disk", r.saved().vouchedIncarnation, ^r.cfg.Incarnation)
+	r.want("the loss is on disk", r.saved().VouchedIncarnation, ^r.cfg.Incarnation)
 }
 
 func TestADeposedOwnerVouchesForNobody(t *testing.T) {
@@ -149,7 +150,7 @@ func TestAnEmptiedReplicaTakesACommittedEntryAsItsFloor(t *testing.T) {
 	afterARestart := func(r *replicaRig) any {
 		r.sync()
 		st := r.saved()
-		s, err := New(r.cfg, Stored{State: st.encode()}, new(fakeLog), ledgertest.NewMemIndex(), Time{}, new(Effects))
+		s, err := New(r.cfg, shardlog.Stored{State: st.Encode()}, new(fakeLog), ledgertest.NewMemIndex(), Time{}, new(Effects))
 		r.want("starting again", err, nil)
 		return []any{s.Status().Amnesiac, s.outlook.report().Floor, s.outlook.report().Trust == lease.Suspect}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // trimPoint returns the point up to which the witness may trim its log: what a majority of the
@@ -22,7 +23,7 @@ func (f *followers) trimPoint() *TrimPoint {
 	return f.raft.trimPointAt(place)
 }
 
-func (r *replicator) trimPointAt(place Place) *TrimPoint {
+func (r *replicator) trimPointAt(place shardlog.Place) *TrimPoint {
 	return &TrimPoint{Place: place, Members: r.group.members, Grant: r.grant, MembersAt: r.group.membersAt}
 }
 
@@ -32,7 +33,7 @@ func (f *followers) trimIndex() uint64 { return f.trimPlace().Index }
 // That is safe only because it is also committed, so no holder will replace it.
 //
 // A witness that skips there needs the entry's hash, to go on with the chain. While that is being read, an earlier place will do.
-func (f *followers) trimPlace() Place {
+func (f *followers) trimPlace() shardlog.Place {
 	forgotten := lastForgotten(f)
 	held := quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 {
 		if f.isCopyAfter(n, forgotten) {
@@ -48,7 +49,7 @@ func (f *followers) trimPlace() Place {
 	place, _ := f.trimHash.find(f.log, f.out.Effects, index)
 	if !place.Hash.Known() {
 		place = f.log.base
-		for _, earlier := range []Place{f.trimmable, f.trimHash.found} {
+		for _, earlier := range []shardlog.Place{f.trimmable, f.trimHash.found} {
 			if earlier.Hash.Known() && place.Index < earlier.Index && earlier.Index <= index {
 				place = earlier
 			}
@@ -56,7 +57,7 @@ func (f *followers) trimPlace() Place {
 	}
 	f.trimmable = place
 	if place.Index < f.group.membersAt {
-		return Place{}
+		return shardlog.Place{}
 	}
 	return place
 }
@@ -126,14 +127,14 @@ func (f *following) onTrimPoint(owner *peer, trim *TrimPoint) {
 
 // trimUnvouched is for a witness that may not follow the owner. It keeps its entries unless the owner shows
 // that it has them, since it may have the only second copy of another ledger's.
-func (f *following) trimUnvouched(shared, trim Place) {
+func (f *following) trimUnvouched(shared, trim shardlog.Place) {
 	if shared == f.log.place(f.raft.committed) {
 		f.trimTo(trim)
 	}
 }
 
 // trimTo forgets the entries up to a trim point, as far as they are known here to be committed.
-func (f *following) trimTo(trim Place) {
+func (f *following) trimTo(trim shardlog.Place) {
 	index := min(trim.Index, f.raft.committed, f.log.synced)
 	if !f.cfg.atWitness() || index <= f.log.base.Index {
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestHowFarTheWitnessMayTrim(t *testing.T) {
@@ -27,13 +28,13 @@ func TestHowFarTheWitnessMayTrim(t *testing.T) {
 func TestAWitnessTrimsWhatItHasAndSkipsWhatItLacks(t *testing.T) {
 	trim := func(r *replicaRig, index uint64, voters []topology.NodeID) {
 		m := r.renewal(Cursors{Committed: index})
-		m.Trim = &TrimPoint{Place: at(index, 1), Members: quorum.Members{Voters: voters}, Grant: Grant{Epoch: 1, Owner: north}, MembersAt: index}
+		m.Trim = &TrimPoint{Place: at(index, 1), Members: quorum.Members{Voters: voters}, Grant: shardlog.Grant{Epoch: 1, Owner: north}, MembersAt: index}
 		r.hear(north, m)
 	}
 	outcomes(t, func(t *testing.T) *replicaRig { return newFollowerRig(t, witness) }, func(r *replicaRig) any {
 		r.sync()
 		w, st := r.effects.Writes[len(r.effects.Writes)-1], r.saved()
-		return fmt.Sprint("base ", w.Base.Index, ", members at ", st.membersAt, ", ", r.log.tail.Len(), " in memory, granted to ", st.grant.Owner)
+		return fmt.Sprint("base ", w.Base.Index, ", members at ", st.MembersAt, ", ", r.log.tail.Len(), " in memory, granted to ", st.Grant.Owner)
 	}, map[string]func(*replicaRig){
 		"it has them: base 4, members at 0, 1 in memory, granted to north-1":           func(r *replicaRig) { trim(r, 4, five) },
 		"some are not synced: base 3, members at 0, 2 in memory, granted to north-1":   func(r *replicaRig) { r.log.synced = 3; trim(r, 4, five) },
@@ -44,7 +45,7 @@ func TestAWitnessTrimsWhatItHasAndSkipsWhatItLacks(t *testing.T) {
 
 func TestAWriteFromBeforeASkipDoesNotMakeTheSkipDurable(t *testing.T) {
 	r := newFollowerRig(t, witness)
-	r.hear(north, &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 9)})
+	r.hear(north, &Append{Prev: shardlog.Point{Index: 5, Epoch: 1}, Entries: emptyEntries(1, 6, 9)})
 	r.Flush(r.now)
 	trim := &TrimPoint{Place: at(7, 2), Members: quorum.Members{Voters: five}}
 	r.hearIn(2, north2, &Append{Prev: trim.Point, Trim: trim})
@@ -66,14 +67,14 @@ func TestWhoTrimsBeforeItIsVouchedFor(t *testing.T) {
 		r := newFollowerRig(t, c.self)
 		r.adopt(2)
 		r.trust.level = lease.Suspect
-		r.hearIn(c.epoch, north, &Append{Prev: Point{2, 1}, PrevHash: at(2, 1).Hash, Trim: &TrimPoint{Place: at(4, 1)}})
+		r.hearIn(c.epoch, north, &Append{Prev: shardlog.Point{Index: 2, Epoch: 1}, PrevHash: at(2, 1).Hash, Trim: &TrimPoint{Place: at(4, 1)}})
 		r.want(c.name, r.log.base.Index, c.want)
 	}
 }
 
 // It may have the only second copy of them.
 func TestAWitnessThatIsNotVouchedForTrimsNothingForAnotherHistory(t *testing.T) {
-	for name, shown := range map[string]Place{"another epoch": at(2, 3), "another hash": {Point{2, 1}, Hash{1}}, "nothing": {}} {
+	for name, shown := range map[string]shardlog.Place{"another epoch": at(2, 3), "another hash": {Point: shardlog.Point{Index: 2, Epoch: 1}, Hash: shardlog.Hash{1}}, "nothing": {}} {
 		r := newFollowerRig(t, witness)
 		r.trust.level = lease.Suspect
 		r.hearIn(3, north2, &Append{Prev: shown.Point, PrevHash: shown.Hash, Trim: &TrimPoint{Place: at(9, 3)}})

@@ -4,7 +4,7 @@ package diskview
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
@@ -14,9 +14,9 @@ import (
 // View follows the log in one node's data directory.
 type View struct {
 	// Saw is that of segment.Contents. Set it before the first Look.
-	Saw func(topology.ShardID, shard.Entry)
+	Saw func(topology.ShardID, shardlog.Entry)
 	// Stored returns the entries of a stub's volume, if a store was seen to hold them when it was evicted.
-	Stored func(volume.Summary) []shard.Entry
+	Stored func(volume.Summary) []shardlog.Entry
 
 	log      segment.Options
 	contents *segment.Contents

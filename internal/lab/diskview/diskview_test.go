@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
@@ -42,13 +42,13 @@ type machine struct {
 // image is a replica's storage, kept in the most obvious way.
 type image struct {
 	state   []byte
-	base    shard.Point
-	entries []shard.Entry
+	base    shardlog.Point
+	entries []shardlog.Entry
 }
 
 func (im image) equal(other image) bool {
 	return bytes.Equal(im.state, other.state) && im.base == other.base &&
-		slices.EqualFunc(im.entries, other.entries, func(a, b shard.Entry) bool { return a.Point == b.Point && bytes.Equal(a.Data, b.Data) })
+		slices.EqualFunc(im.entries, other.entries, func(a, b shardlog.Entry) bool { return a.Point == b.Point && bytes.Equal(a.Data, b.Data) })
 }
 
 func imageOf(im segment.Image) image { return image{im.State, im.Base, im.Entries} }
@@ -100,13 +100,13 @@ func read(d *store.Disk, id topology.ShardID) (im image, err error) {
 }
 
 // draw returns a write that may forget, reset, replace and append entries.
-func (m *machine) draw() shard.Write {
-	w := shard.Write{Shard: shards[m.rng.IntN(len(shards))]}
+func (m *machine) draw() shardlog.Write {
+	w := shardlog.Write{Shard: shards[m.rng.IntN(len(shards))]}
 	im := m.written[w.Shard]
 	switch n := m.rng.IntN(40); {
 	case n == 0:
 		m.epoch++
-		w.Reset, w.Base = true, shard.Point{Index: 1 + m.rng.Uint64N(50), Epoch: m.epoch}
+		w.Reset, w.Base = true, shardlog.Point{Index: 1 + m.rng.Uint64N(50), Epoch: m.epoch}
 		im.base, im.entries = w.Base, nil
 	case n < 4 && len(im.entries) > 0:
 		i := m.rng.IntN(len(im.entries))
@@ -120,7 +120,7 @@ func (m *machine) draw() shard.Write {
 	}
 	im.entries = slices.Clip(im.entries[:len(im.entries)-replaced])
 	for range min(replaced, 1) + m.rng.IntN(4) {
-		e := shard.Entry{Point: shard.Point{Index: im.base.Index + uint64(len(im.entries)) + 1, Epoch: m.epoch}}
+		e := shardlog.Entry{Point: shardlog.Point{Index: im.base.Index + uint64(len(im.entries)) + 1, Epoch: m.epoch}}
 		e.Data = bytes.Repeat(fmt.Append(nil, m.rng.Uint64()), m.rng.IntN(1<<m.rng.IntN(7)))
 		w.Entries, im.entries = append(w.Entries, e), append(im.entries, e)
 	}
@@ -154,7 +154,7 @@ func (m *machine) writeUntilFailure(synced func(topology.ShardID, []image)) {
 	for !failed {
 		w := m.draw()
 		unanswered[w.Shard] = append(unanswered[w.Shard], m.written[w.Shard])
-		m.store.Write([]shard.Write{w}, func(err error) {
+		m.store.Write([]shardlog.Write{w}, func(err error) {
 			if failed = err != nil; !failed {
 				synced(w.Shard, unanswered[w.Shard])
 			}
@@ -315,11 +315,11 @@ func TestTheViewGoesByTheDurableBytes(t *testing.T) {
 		}
 		return nil
 	})
-	w := shard.Write{Shard: shards[0]}
+	w := shardlog.Write{Shard: shards[0]}
 	for i, data := range []string{"first", "second", "third"} {
-		w.Entries = append(w.Entries, shard.Entry{Point: shard.Point{Index: uint64(i + 1), Epoch: 1}, Data: []byte(data)})
+		w.Entries = append(w.Entries, shardlog.Entry{Point: shardlog.Point{Index: uint64(i + 1), Epoch: 1}, Data: []byte(data)})
 	}
-	m.store.Write([]shard.Write{w}, m.must)
+	m.store.Write([]shardlog.Write{w}, m.must)
 	m.runner.Advance(10 * time.Millisecond)
 	m.disk = m.disk.Kill()
 	m.must(m.boot()) // This finalizes the segment, so its entries can be read one by one.
@@ -351,8 +351,8 @@ func aged(b *testing.B) *machine {
 // append stores an entry of 200 bytes.
 func (m *machine) append(index uint64) {
 	done := false
-	e := shard.Entry{Point: shard.Point{Index: index, Epoch: 1}, Data: bytes.Repeat([]byte{1}, 200)}
-	m.store.Write([]shard.Write{{Shard: shards[0], Entries: []shard.Entry{e}}}, func(err error) { m.must(err); done = true })
+	e := shardlog.Entry{Point: shardlog.Point{Index: index, Epoch: 1}, Data: bytes.Repeat([]byte{1}, 200)}
+	m.store.Write([]shardlog.Write{{Shard: shards[0], Entries: []shardlog.Entry{e}}}, func(err error) { m.must(err); done = true })
 	for !done {
 		m.runner.Step()
 	}

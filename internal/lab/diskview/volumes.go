@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -18,7 +18,7 @@ type volumes struct {
 	dir         string
 	packed      uint64 // How far the log relied on them.
 	seen, spare []memfs.Snapshot
-	entries     map[string][]shard.Entry // Those that can be read, by the name of their file.
+	entries     map[string][]shardlog.Entry // Those that can be read, by the name of their file.
 }
 
 // lookAtVolumes takes a replica's packed entries from its files, and from nowhere else.
@@ -28,7 +28,7 @@ func (v *View) lookAtVolumes(disk *memfs.FS, id topology.ShardID, afresh bool) {
 	if packed == 0 && vs == nil {
 		return
 	} else if vs == nil {
-		vs = &volumes{dir: filepath.Join(v.volumesDir, volume.Folder(id)), entries: map[string][]shard.Entry{}}
+		vs = &volumes{dir: filepath.Join(v.volumesDir, volume.Folder(id)), entries: map[string][]shardlog.Entry{}}
 		v.volumes[id] = vs
 	}
 	now := disk.DurableFiles(vs.spare[:0], vs.dir)
@@ -41,7 +41,7 @@ func (v *View) lookAtVolumes(disk *memfs.FS, id topology.ShardID, afresh bool) {
 			vs.entries[change.Name] = v.readable(change)
 		}
 	}
-	found := make([]shard.Entry, packed+1)
+	found := make([]shardlog.Entry, packed+1)
 	for _, file := range now {
 		if stem, isStub := strings.CutSuffix(file.Name, ".stub"); isStub {
 			if _, both := vs.entries[stem+".volume"]; both {
@@ -54,7 +54,7 @@ func (v *View) lookAtVolumes(disk *memfs.FS, id topology.ShardID, afresh bool) {
 			}
 		}
 	}
-	v.contents.SetPacked(id, func(index uint64) (shard.Entry, bool) {
+	v.contents.SetPacked(id, func(index uint64) (shardlog.Entry, bool) {
 		e := found[index]
 		if e.Index == index && index > vs.packed && v.Saw != nil {
 			v.Saw(id, e)
@@ -65,7 +65,7 @@ func (v *View) lookAtVolumes(disk *memfs.FS, id topology.ShardID, afresh bool) {
 }
 
 // readable returns the entries of a file, but for those that are damaged.
-func (v *View) readable(file segment.Change) (entries []shard.Entry) {
+func (v *View) readable(file segment.Change) (entries []shardlog.Entry) {
 	name, ok := volume.ParseName(file.Name)
 	if !ok {
 		return nil

@@ -17,10 +17,11 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -36,7 +37,7 @@ type backend struct {
 
 func (b backend) Submit(calls []shard.Call) {
 	for _, c := range calls {
-		if c.Request.Op == ledger.Place || c.Request.Op == ledger.SetStatus {
+		if c.Request.Op == schema.Place || c.Request.Op == schema.SetStatus {
 			b.bets(c)
 		} else {
 			accept(c)
@@ -49,9 +50,9 @@ func (backend) Recover(lease.Permission) error { return nil }
 
 func accept(c shard.Call) {
 	r := &c.Request
-	answer := shard.Answer{DurableIn: topology.BothRegions, Record: ledger.Record{Key: r.Key, Position: 1, Outcome: ledger.Accepted, Bet: r.Bet}}
-	if r.Op == ledger.Read {
-		answer.Reading = &shard.Reading{Authoritative: !r.Local}
+	answer := call.Answer{DurableIn: topology.BothRegions, Record: schema.Record{Key: r.Key, Position: 1, Outcome: schema.Accepted, Bet: r.Bet}}
+	if r.Op == schema.Read {
+		answer.Reading = &call.Reading{Authoritative: !r.Local}
 	}
 	c.Caller.Answer(c.Tag, &answer)
 }
@@ -189,8 +190,8 @@ func TestAReopenWaitsForEarlierChangesAndNamesTheirNewestVersion(t *testing.T) {
 			case "later":
 				arrive()
 			}
-			record := ledger.Record{Key: c.Request.Key, Outcome: ledger.Accepted, Version: versions[c.Request.RequestID]}
-			c.Caller.Answer(c.Tag, &shard.Answer{Record: record})
+			record := schema.Record{Key: c.Request.Key, Outcome: schema.Accepted, Version: versions[c.Request.RequestID]}
+			c.Caller.Answer(c.Tag, &call.Answer{Record: record})
 		}()
 	}
 	// Of two parts, the first must get all of the market's changes.
@@ -210,7 +211,7 @@ func TestAReopenWaitsForEarlierChangesAndNamesTheirNewestVersion(t *testing.T) {
 }
 
 func TestWithNoResendARefusedBetIsUnanswered(t *testing.T) {
-	refuse := func(c shard.Call) { c.Caller.Answer(c.Tag, &shard.Answer{Code: shard.Overloaded}) }
+	refuse := func(c shard.Call) { c.Caller.Answer(c.Tag, &call.Answer{Code: call.Overloaded}) }
 	_, total := run(t, prepare(t, refuse, Options{Source: small(), NoResend: true}))
 	if want := countRows(small())[history.Place]; total.Unanswered != want || total.Bets != 0 {
 		t.Errorf("%+v, want %d unanswered", total, want)

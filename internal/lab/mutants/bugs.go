@@ -126,7 +126,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Ask for an operator: never save that a disk was made whole", "core/shard/state.go",
-		"vouchedIncarnation: p.trust.vouchedIncarnation,",
+		"VouchedIncarnation: p.trust.vouchedIncarnation,",
 		"",
 	},
 	{
@@ -217,7 +217,7 @@ var plainBugs = []bug{
 	{
 		"Skip vouching", "core/shard/shard.go",
 		"\treturn s, nil",
-		"\tif saved.epoch > 0 { s.trust.level = lease.Vouched }\n\treturn s, nil",
+		"\tif saved.Epoch > 0 { s.trust.level = lease.Vouched }\n\treturn s, nil",
 	},
 	{
 		"Rejoin before the vouching entry commits", "core/shard/vouch.go",
@@ -242,12 +242,12 @@ var plainBugs = []bug{
 	{
 		"Forget an abort", "core/ledger/find.go",
 		"found = true",
-		"found = rec.Outcome != Aborted",
+		"found = rec.Outcome != schema.Aborted",
 	},
 	{
 		"Decide a forwarded retry again", "core/shard/calls.go",
 		"case f.presence == ledger.Present && q.from != 0:",
-		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == ledger.Place && c.ledger.CanDecide(req) { c.decide(req, q.from) }",
+		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == schema.Place && c.ledger.CanDecide(req) { c.decide(req, q.from) }",
 	},
 	{
 		"Take a vote for a copy", "core/shard/rebuild.go",
@@ -261,8 +261,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Graft a log without its earlier epochs", "core/shard/rebuild.go",
-		"Root, JoinEpochs(earlier, l.epochs)",
-		"Root, JoinEpochs(earlier[:1], l.epochs)",
+		"shardlog.Root, shardlog.JoinEpochs(earlier, l.epochs)",
+		"shardlog.Root, shardlog.JoinEpochs(earlier[:1], l.epochs)",
 	},
 	{
 		"Judge deadlines by any clock", "core/shard/policy.go",
@@ -271,7 +271,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Let a bet past a halt", "core/ledger/market.go",
-		"if m.status == Open && h.halted() {",
+		"if m.status == schema.Open && h.halted() {",
 		"if false {",
 	},
 	{
@@ -321,7 +321,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Let a bet land after its cancel", "core/ledger/draft.go",
-		"ops[req.Op].namesBet && g.bet.outcome == 0",
+		"schema.OpTable[req.Op].NamesBet && g.bet.outcome == 0",
 		"false",
 	},
 	{
@@ -341,8 +341,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Forget the removed selections at a restart", "core/ledger/row.go",
-		"m.rules.Removed = readSelections(r)",
-		"readSelections(r)",
+		"m.rules.Removed = schema.ReadSelections(r)",
+		"schema.ReadSelections(r)",
 	},
 	{
 		"Show inherited records before they are released", "core/shard/service.go",
@@ -386,7 +386,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Release an earlier epoch's entry from the near side", "core/shard/near.go",
-		" || !f.log.holds(Point{index, f.raft.epoch})",
+		" || !f.log.holds(shardlog.Point{Index: index, Epoch: f.raft.epoch})",
 		"",
 	},
 	{
@@ -441,8 +441,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Give a horizon without confirming it", "core/node/node.go",
-		"ledger.Request{Op: ledger.Read}",
-		"ledger.Request{Op: ledger.Read, Local: true}",
+		"schema.Request{Op: schema.Read}",
+		"schema.Request{Op: schema.Read, Local: true}",
 	},
 	{
 		"Go on appending after a new manifest has failed", "storage/segment/roll.go",
@@ -622,7 +622,7 @@ var plainBugs = []bug{
 	{
 		"Have an owner read wait only for what is committed", "core/shard/service.go",
 		"return sv.tenure.lease, sv.log.last",
-		"return sv.tenure.lease, sv.tenure.raft.committed",
+		"return sv.tenure.lease, sv.tenure.raft.Committed",
 	},
 	{
 		"Answer a lookup again after it has expired", "core/shard/lookups.go",
@@ -631,7 +631,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Keep a change of members that was replaced", "core/shard/log.go",
-		"\tl.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index > last })\n",
+		"\tl.control = slices.DeleteFunc(l.control, func(e shardlog.Entry) bool { return e.Index > last })\n",
 		"",
 	},
 	{
@@ -725,7 +725,7 @@ var plainBugs = []bug{
 		"if false {",
 	},
 	{
-		"Link an entry to no parent", "core/shard/entry.go",
+		"Link an entry to no parent", "core/shardlog/entry.go",
 		"append(room[:0], parent[:]...)",
 		"room[:sha256.Size]",
 	},
@@ -776,13 +776,13 @@ var plainBugs = []bug{
 	},
 	{
 		"Enter a generation without its floor", "core/shard/start.go",
-		"\tst.floor = opening.Point\n",
+		"\tst.Floor = opening.Point\n",
 		"",
 	},
 	{
 		"Let an opening halt nothing", "core/ledger/halt.go",
-		"if rec.Kind() == KindHalt {",
-		"if rec.Kind() == KindHalt && rec.Leap == 0 {",
+		"if rec.Kind() == schema.KindHalt {",
+		"if rec.Kind() == schema.KindHalt && rec.Leap == 0 {",
 	},
 	{
 		"Keep the old tokens through a salvage", "core/registry/registry.go",
@@ -816,7 +816,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Thin the links of deposits", "core/ledger/hash.go",
-		"if kind == KindCashier {",
+		"if kind == schema.KindCashier {",
 		"if false {",
 	},
 	{
@@ -841,7 +841,7 @@ var plainBugs = []bug{
 	},
 	{
 		"File a release in a volume only under its own key", "storage/volume/keys.go",
-		"if r.Tagged == ledger.KindRelease {",
+		"if r.Tagged == schema.KindRelease {",
 		"if false {",
 	},
 	{

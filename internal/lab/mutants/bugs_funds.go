@@ -6,29 +6,29 @@ import "maps"
 var fundsBugs = []bug{
 	// The debit.
 	{
-		"Funds: place a retry's stake on the first debit", "core/ledger/request_funds.go",
+		"Funds: place a retry's stake on the first debit", "core/schema/request_funds.go",
 		"= debit.Bet, debit.Ref, debit.MarketVersion,",
 		"= r.Bet, debit.Ref, debit.MarketVersion,",
 	},
 	{
-		"Funds: place a bet under its retry's deadline and version", "core/ledger/request_funds.go",
+		"Funds: place a bet under its retry's deadline and version", "core/schema/request_funds.go",
 		"debit.MarketVersion, debit.NotAfter",
 		"r.MarketVersion, r.NotAfter",
 	},
 	{
-		"Funds: give a retry with another ref the first one's record", "core/ledger/request_funds.go",
+		"Funds: give a retry with another ref the first one's record", "core/schema/request_funds.go",
 		" || r.Ref != debit.Ref",
 		"",
 	},
 	{
 		"Funds: accept a bet that its account could not pay for", "core/ledger/market.go",
-		"case req.Heard.Outcome == Rejected:",
-		"case req.Heard.Reason == AccountFrozen:",
+		"case req.Heard.Outcome == schema.Rejected:",
+		"case req.Heard.Reason == schema.AccountFrozen:",
 	},
 	{
 		"Funds: name no debit in a bet's record", "core/ledger/market.go",
 		"req.Ref, req.Heard.Stamp",
-		"req.Ref, Stamp{Shard: req.Heard.Stamp.Shard, Epoch: req.Heard.Stamp.Epoch}",
+		"req.Ref, schema.Stamp{Shard: req.Heard.Stamp.Shard, Epoch: req.Heard.Stamp.Epoch}",
 	},
 	{
 		"Funds: let a bet begin a statement", "core/ledger/account.go",
@@ -46,7 +46,7 @@ var fundsBugs = []bug{
 		"amount-a.balance < a.held",
 	},
 	{
-		"Funds: park no withdrawal", "core/ledger/request_funds.go",
+		"Funds: park no withdrawal", "core/schema/request_funds.go",
 		"return r.Op == Withdraw || r.Op == Debit",
 		"return r.Op == Debit",
 	},
@@ -92,17 +92,17 @@ var fundsBugs = []bug{
 	{
 		"Funds: let a withdrawal pass a freeze", "core/ledger/account.go",
 		"case a.frozen(), a.status",
-		"case a.frozen() && op == Debit, a.status",
+		"case a.frozen() && op == schema.Debit, a.status",
 	},
 	{
 		"Funds: let a bet pass a self-exclusion", "core/ledger/account.go",
-		", a.status == Excluded && op == Debit:",
+		", a.status == schema.Excluded && op == schema.Debit:",
 		":",
 	},
 	{
 		"Funds: keep an excluded customer's money", "core/ledger/account.go",
-		"a.status == Excluded && op == Debit:",
-		"a.status == Excluded:",
+		"a.status == schema.Excluded && op == schema.Debit:",
+		"a.status == schema.Excluded:",
 	},
 	{
 		"Funds: let a late reopen end a later exclusion", "core/ledger/stops.go",
@@ -115,7 +115,7 @@ var fundsBugs = []bug{
 		"hasRoomForAccount",
 	},
 	{
-		"Funds: let a withdrawal's retry meet a deposit", "core/ledger/validate.go",
+		"Funds: let a withdrawal's retry meet a deposit", "core/schema/validate.go",
 		"return rec.Op != r.Op || rec.Amount != r.Amount",
 		"return rec.Amount != r.Amount",
 	},
@@ -127,7 +127,7 @@ var fundsBugs = []bug{
 	{
 		"Funds: lose an account's status in a checkpoint", "core/ledger/checkpoint_funds.go",
 		"wire.Uint(b, a.status)",
-		"wire.Uint(b, Open)",
+		"wire.Uint(b, schema.Open)",
 	},
 
 	// Stamps.
@@ -160,18 +160,18 @@ var fundsBugs = []bug{
 	// Refunds and the sweep.
 	{
 		"Funds: refund no aborted bet", "core/ledger/draft_funds.go",
-		"heard.Outcome == Accepted {",
-		"heard.Outcome != Rejected {",
+		"heard.Outcome == schema.Accepted {",
+		"heard.Outcome != schema.Rejected {",
 	},
 	{
 		"Funds: refund a debit because a lookup found no bet", "core/shard/sweeper.go",
-		"if a.Code == OK && s.mayClose",
+		"if a.Code == call.OK && s.mayClose",
 		"if !a.Code.Undecided() && s.mayClose",
 	},
 	{
 		"Funds: close a transfer on an undecided answer", "core/shard/sweeper.go",
-		"if a.Code == OK && s.mayClose",
-		"if a.Code != NotFound && s.mayClose",
+		"if a.Code == call.OK && s.mayClose",
+		"if a.Code != call.NotFound && s.mayClose",
 	},
 	{
 		"Funds: close a transfer whose closing is in flight", "core/ledger/draft_funds.go",
@@ -222,13 +222,13 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: answer a release before it is credited", "core/shard/payments.go",
-		"record.Tagged == ledger.KindRelease || ",
+		"record.Tagged == schema.KindRelease || ",
 		"",
 	},
 	{
 		"Funds: answer a payout's resolve before it is credited", "core/shard/payments.go",
 		"draws && !req.Local",
-		"draws && req.Op != ledger.Resolve && !req.Local",
+		"draws && req.Op != schema.Resolve && !req.Local",
 	},
 	{
 		"Funds: say where a payout's settlement is durable", "core/shard/payments.go",
@@ -242,7 +242,7 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: believe any replica that an account is unknown", "core/shard/payments.go",
-		"case !call.askedOwner:",
+		"case !sent.askedOwner:",
 		"case !call.askedOwner && a.Code.Undecided():",
 	},
 	{
@@ -259,22 +259,22 @@ var fundsBugs = []bug{
 	// Reconciling.
 	{
 		"Funds: hold no withdrawal while reconciling", "core/shard/reconcile.go",
-		"return req.Op == ledger.Withdraw",
+		"return req.Op == schema.Withdraw",
 		"return false",
 	},
 	{
 		"Funds: hold no resolve while reconciling", "core/shard/reconcile.go",
 		"!req.Rebuilt && !sweeps(req)",
-		"!req.Rebuilt && req.Op != ledger.Resolve",
+		"!req.Rebuilt && req.Op != schema.Resolve",
 	},
 	{
 		"Funds: close a market before its bets are back", "core/shard/reconcile.go",
-		", req.Op == ledger.SetStatus && req.Status == ledger.Closed:",
+		", req.Op == schema.SetStatus && req.Status == schema.Closed:",
 		":",
 	},
 	{
 		"Funds: create a lost market before its bets are refunded", "core/shard/reconcile.go",
-		"case req.Op == ledger.Create, ",
+		"case req.Op == schema.Create, ",
 		"case ",
 	},
 	{

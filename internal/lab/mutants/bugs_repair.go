@@ -54,8 +54,8 @@ var repairBugs = []bug{
 	},
 	{
 		"Repair: credit a rebuilt payout again", "core/ledger/transfers.go",
-		"!rec.Rebuilt && (rec.Tagged == KindDebit ||",
-		"(!rec.Rebuilt && rec.Tagged == KindDebit ||",
+		"!rec.Rebuilt && (rec.Tagged == schema.KindDebit ||",
+		"(!rec.Rebuilt && rec.Tagged == schema.KindDebit ||",
 	},
 	{
 		"Repair: take a reversed credit for one that stands", "core/ledger/statements.go",

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -138,9 +138,9 @@ func TestKeysInDoubtGetTheirTurnOnAThinLink(t *testing.T) {
 	s.narrow("south", "north", 5e6/8)
 	entrances := s.nodes("north-1,south-1")
 	var longest time.Duration
-	var resolve func(key ledger.Key, since time.Duration, turn int)
-	resolve = func(key ledger.Key, since time.Duration, turn int) {
-		s.c.client.call(entrances[turn%2], ledger.Request{Op: ledger.Resolve, Key: key}, func(a *shard.Answer) {
+	var resolve func(key schema.Key, since time.Duration, turn int)
+	resolve = func(key schema.Key, since time.Duration, turn int) {
+		s.c.client.call(entrances[turn%2], schema.Request{Op: schema.Resolve, Key: key}, func(a *call.Answer) {
 			longest = max(longest, s.c.now-since)
 			if a.Code.Undecided() {
 				s.c.after(retryAfter, func() { resolve(key, since, turn+1) })
@@ -151,7 +151,7 @@ func TestKeysInDoubtGetTheirTurnOnAThinLink(t *testing.T) {
 		bet := storyRequest("bet", fmt.Sprintf("%064d", i))
 		bet.Account = strings.Repeat("a", 64)
 		sentAt, decided := s.c.now, false
-		s.c.client.call(entrances[i%2], bet, func(a *shard.Answer) { decided = !a.Code.Undecided() })
+		s.c.client.call(entrances[i%2], bet, func(a *call.Answer) { decided = !a.Code.Undecided() })
 		if i%7 == 0 {
 			s.c.after(3*time.Second, func() {
 				if !decided {

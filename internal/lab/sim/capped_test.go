@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
@@ -34,8 +35,8 @@ func TestAnOwnerThatIsSlowToSearchItsIndexIsNoWorseThanADeadOne(t *testing.T) {
 			c := newCluster(shape, newDice(1), nil)
 			trial := &trial{cluster: c, load: newSteadyLoad(c)}
 			market := c.referees[0].marketNamed("hot")
-			create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2, MaxLiability: kind.maxLiability}}
-			c.client.insist(create, func(*shard.Answer) {})
+			create := schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 2, MaxLiability: kind.maxLiability}}
+			c.client.insist(create, func(*call.Answer) {})
 			trial.requireRest()
 
 			betInTurn(trial.load, market, 100, 3*time.Second)
@@ -56,8 +57,8 @@ func TestAnOwnerThatIsSlowToSearchItsIndexIsNoWorseThanADeadOne(t *testing.T) {
 func betInTurn(l *steadyLoad, market string, accounts int, d time.Duration) {
 	for end := l.now + d; l.now < end && l.violation == nil; l.runFor(time.Second / steadyBets) {
 		n := len(l.bets)
-		key := ledger.Key{Market: market, Account: "a" + strconv.Itoa(n%accounts), RequestID: "r" + strconv.Itoa(n)}
-		b := &steadyBet{Request: ledger.Request{Op: ledger.Place, Key: key, Bet: evens}, dueAt: l.now, backoff: minBackoff}
+		key := schema.Key{Market: market, Account: "a" + strconv.Itoa(n%accounts), RequestID: "r" + strconv.Itoa(n)}
+		b := &steadyBet{Request: schema.Request{Op: schema.Place, Key: key, Bet: evens}, dueAt: l.now, backoff: minBackoff}
 		l.bets = append(l.bets, b)
 		l.client.undecided++
 		l.advance(b)

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -16,7 +16,7 @@ const (
 )
 
 // wallAtStart is the wall clock when a run begins.
-const wallAtStart ledger.Micros = 1_800_000_000_000_000
+const wallAtStart schema.Micros = 1_800_000_000_000_000
 
 // clock is a node's idea of time.
 type clock struct {
@@ -29,7 +29,7 @@ type clock struct {
 
 func (k *clock) read(now time.Duration) shard.Time {
 	mono := k.reading + (now-k.since)*time.Duration(k.rate)/100
-	return shard.Time{Mono: lease.Instant(mono), Wall: wallAtStart + ledger.Micros((now + k.skew).Microseconds())}
+	return shard.Time{Mono: lease.Instant(mono), Wall: wallAtStart + schema.Micros((now + k.skew).Microseconds())}
 }
 
 func (k *clock) honest() bool { return slowestHonest <= k.rate && k.rate <= fastestHonest }

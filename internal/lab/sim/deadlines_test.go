@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -29,18 +29,18 @@ func TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline(t *testing.T) {
 
 	// The bet is sent well after its deadline. It arrives before the peers' connections have recovered.
 	bet := storyRequest("bet", "late")
-	bet.NotAfter = wallAtStart + ledger.Micros((s.c.now - lateBy).Microseconds())
+	bet.NotAfter = wallAtStart + schema.Micros((s.c.now - lateBy).Microseconds())
 	s.c.client.call(owner, bet, nil)
 	s.play("run 20ms\nmend north-1\nrun 3s")
 	owner.skewClock(0)
 
-	var final *shard.Answer
-	s.c.client.insist(bet, func(a *shard.Answer) { final = a })
+	var final *call.Answer
+	s.c.client.insist(bet, func(a *call.Answer) { final = a })
 	s.wait(func() bool { return final != nil })
 	if s.c.violation != nil {
 		t.Fatal(s.c.violation)
 	}
-	if final.Record.Outcome == ledger.Accepted {
+	if final.Record.Outcome == schema.Accepted {
 		t.Errorf("a bet that was first sent %v after its notAfter is %s", lateBy, outcome(final))
 	}
 }
@@ -53,9 +53,9 @@ func TestAnswersFromBeforeAFreezeVouchForNoLaterBet(t *testing.T) {
 		s := &story{T: t, lease: config.DefaultLease}
 		s.play("cluster 1+1+1\ncrash south\nrun 1s")
 		owner := s.nodes("north-1")[0]
-		send := func(id string, notAfter time.Duration) ledger.Request {
+		send := func(id string, notAfter time.Duration) schema.Request {
 			bet := storyRequest("bet", id)
-			bet.NotAfter = wallAtStart + ledger.Micros(notAfter.Microseconds())
+			bet.NotAfter = wallAtStart + schema.Micros(notAfter.Microseconds())
 			s.c.client.call(owner, bet, nil)
 			return bet
 		}
@@ -73,13 +73,13 @@ func TestAnswersFromBeforeAFreezeVouchForNoLaterBet(t *testing.T) {
 		s.play("run 20ms\nmend north-1\nrun 1s")
 		owner.skewClock(0)
 
-		var final *shard.Answer
-		s.c.client.insist(late, func(a *shard.Answer) { final = a })
+		var final *call.Answer
+		s.c.client.insist(late, func(a *call.Answer) { final = a })
 		s.wait(func() bool { return final != nil })
 		if s.c.violation != nil {
 			t.Fatal(s.c.violation)
 		}
-		if final.Record.Outcome == ledger.Accepted {
+		if final.Record.Outcome == schema.Accepted {
 			t.Errorf("phase %d: a bet that was first sent %v after its notAfter is %s", phase, lateBy, outcome(final))
 		}
 	}
@@ -89,17 +89,17 @@ func TestADeadlineCostsOneRoundTrip(t *testing.T) {
 	const roundTrip = 50 * ms // To the witness, which is the farthest voter.
 	s := &story{T: t, lease: config.DefaultLease}
 	s.play("cluster 2+2+1\nrun 2s")
-	wait := func(id string, notAfter ledger.Micros) time.Duration {
+	wait := func(id string, notAfter schema.Micros) time.Duration {
 		bet, start := storyRequest("bet", id), s.c.now
 		bet.NotAfter = notAfter
-		var final *shard.Answer
-		s.c.client.call(s.nodes("north-1")[0], bet, func(a *shard.Answer) { final = a })
-		if s.wait(func() bool { return final != nil }); final.Record.Outcome != ledger.Accepted {
+		var final *call.Answer
+		s.c.client.call(s.nodes("north-1")[0], bet, func(a *call.Answer) { final = a })
+		if s.wait(func() bool { return final != nil }); final.Record.Outcome != schema.Accepted {
 			t.Errorf("the bet %s is %s", id, outcome(final))
 		}
 		return s.c.now - start
 	}
-	plain, timed := wait("plain", 0), wait("timed", wallAtStart+ledger.Micros(time.Hour.Microseconds()))
+	plain, timed := wait("plain", 0), wait("timed", wallAtStart+schema.Micros(time.Hour.Microseconds()))
 	if timed > plain+roundTrip {
 		t.Errorf("a plain bet waits %v, and one with a deadline %v", plain, timed)
 	}

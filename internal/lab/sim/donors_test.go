@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -97,8 +97,8 @@ func (s *story) burst(at string, from, to int) {
 			bet.Market = fmt.Sprint("north.unknown-", i/20%100)
 			s.c.runFor(20 * ms)
 		}
-		s.c.client.call(s.nodes(at)[0], bet, func(a *shard.Answer) {
-			if answers++; a.Code != shard.OK {
+		s.c.client.call(s.nodes(at)[0], bet, func(a *call.Answer) {
+			if answers++; a.Code != call.OK {
 				s.Fatalf("%s: %s", bet.RequestID, outcome(a))
 			}
 		})

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // This file is for the seeds whose markets come and go. A market that is created first, and is called for
@@ -41,10 +41,10 @@ func (w *workload) fixtureRequest() {
 	switch roll := w.IntN(40); {
 	case roll < 6 && number <= newest:
 		// Every other market is capped, and its creations disagree on the cap.
-		rules := ledger.Rules{Selections: 3, MaxLiability: int64(number%2) * pick[int64](w.dice, 300, 301)}
-		w.write(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: rules})
+		rules := schema.Rules{Selections: 3, MaxLiability: int64(number%2) * pick[int64](w.dice, 300, 301)}
+		w.write(schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: rules})
 	case roll == 6:
-		w.write(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: w.newID()}, Status: ledger.Closed})
+		w.write(schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: w.newID()}, Status: schema.Closed})
 	default:
 		w.write(w.newBet(market))
 	}
@@ -70,14 +70,14 @@ func (c *cluster) auditKeys(markets []string) {
 		ref := c.refereeOf(market)
 		story := ref.market(market)
 		rec := story.records[story.newest]
-		if rec == nil || rec.Kind() != ledger.KindBet {
+		if rec == nil || rec.Kind() != schema.KindBet {
 			continue
 		}
 		for _, id := range ref.rank[:2*c.copies] {
 			c.client.undecided++
-			c.client.call(c.node(id), ledger.Request{Op: ledger.Get, Key: rec.Key, Local: true}, func(a *shard.Answer) {
+			c.client.call(c.node(id), schema.Request{Op: schema.Get, Key: rec.Key, Local: true}, func(a *call.Answer) {
 				c.client.undecided--
-				if a.Code == shard.NotFound {
+				if a.Code == call.NotFound {
 					c.fail("one record per key", "%v has applied the whole log, and finds nothing for %+v", id, *rec)
 				}
 			})

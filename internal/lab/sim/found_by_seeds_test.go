@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
@@ -126,7 +127,7 @@ func TestTheRefereeKnowsTheVotersOfAnEntryThatItSawEarly(t *testing.T) {
 	two := log.entries[len(log.entries)-2:]
 	delete(ref.entries, two[0].Point)
 	delete(ref.entries, two[1].Point)
-	maps.DeleteFunc(ref.homes, func(_ decision, home shard.Point) bool { return home.Index >= two[0].Index })
+	maps.DeleteFunc(ref.homes, func(_ decision, home shardlog.Point) bool { return home.Index >= two[0].Index })
 	if ref.noteEntries(owner, two[0].Point, two[1:]); ref.membershipAt(two[1].Point) != nil {
 		t.Fatal("the voters are known without the entry before")
 	}
@@ -245,7 +246,7 @@ func TestAGrantThatOnlyTheWitnessHasIsNoSecondLedger(t *testing.T) {
 		s.play("stop holding \n mend north \n cut witness from all")
 		s.requireKept("south-1")
 		s.play("crash north,south \n mend all \n start all")
-		if !slices.ContainsFunc(witness.synced.entries, func(e shard.Entry) bool { return e.Point == grant }) {
+		if !slices.ContainsFunc(witness.synced.entries, func(e shardlog.Entry) bool { return e.Point == grant }) {
 			s.Fatal("the witness no longer has its grant")
 		}
 		s.requireKept("south-1")

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -133,10 +133,10 @@ func (s *story) requireSuspension(at string) {
 
 func (s *story) requireSuspensionOf(market, at string) {
 	s.Helper()
-	var answer *shard.Answer
-	suspend := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: "stop"}, Status: ledger.Suspended}
-	s.c.client.call(s.nodes(at)[0], suspend, func(a *shard.Answer) { answer = a })
-	if s.wait(func() bool { return answer != nil }); answer == nil || answer.Record.Outcome != ledger.Accepted {
+	var answer *call.Answer
+	suspend := schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: "stop"}, Status: schema.Suspended}
+	s.c.client.call(s.nodes(at)[0], suspend, func(a *call.Answer) { answer = a })
+	if s.wait(func() bool { return answer != nil }); answer == nil || answer.Record.Outcome != schema.Accepted {
 		s.Fatalf("the suspension got %+v", answer)
 	}
 }
@@ -159,7 +159,7 @@ func TestABacklogDoesNotSpendAFullWitness(t *testing.T) {
 			s := &story{T: t, catchUp: 32 << 20}
 			s.play("cluster 2+2+3 \n crash north-2 \n run 2s")
 			const quiet = "south.quiet"
-			s.c.client.insist(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: quiet}, Rules: ledger.Rules{Selections: 2}}, func(*shard.Answer) {})
+			s.c.client.insist(schema.Request{Op: schema.Create, Key: schema.Key{Market: quiet}, Rules: schema.Rules{Selections: 2}}, func(*call.Answer) {})
 			witness := s.nodes("witness-1")[0]
 			witness.leaveFree(c.free)
 			s.play("run 1s \n stall witness-1 \n tokens 1 \n run 2s")

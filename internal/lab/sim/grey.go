@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 	forever       = time.Hour
 )
 
-var evens = ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 10}
+var evens = schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 10}
 
 // endure inflicts one failure that does not end, and that leaves a safe majority
 // able to talk. Bets must resume all the same, and the shard must come to rest.
@@ -49,18 +49,18 @@ func (s *storm) endure(w *workload) {
 
 // requireBet offers every region's nodes a new bet for each shard, until one takes it.
 func (s *storm) requireBet(w *workload, deadline time.Duration) {
-	var bets []ledger.Request
+	var bets []schema.Request
 	for _, ref := range s.referees {
-		key := ledger.Key{Market: ref.marketNamed("probe"), Account: "probe", RequestID: w.newID()}
-		bets = append(bets, ledger.Request{Op: ledger.Place, Key: key, Bet: evens})
+		key := schema.Key{Market: ref.marketNamed("probe"), Account: "probe", RequestID: w.newID()}
+		bets = append(bets, schema.Request{Op: schema.Place, Key: key, Bet: evens})
 	}
 	market := s.await(deadline-s.now, func() string {
 		if len(bets) == 0 {
 			return ""
 		}
 		for _, bet := range bets {
-			s.client.call(s.client.entrance(), bet, func(a *shard.Answer) {
-				bets = slices.DeleteFunc(bets, func(b ledger.Request) bool { return a.Code == shard.OK && b == bet })
+			s.client.call(s.client.entrance(), bet, func(a *call.Answer) {
+				bets = slices.DeleteFunc(bets, func(b schema.Request) bool { return a.Code == call.OK && b == bet })
 			})
 		}
 		return bets[0].Market

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 )
 
 // The seeds and the matrix bet too lightly to meet the rule for load. These loads are heavier.
@@ -17,8 +17,8 @@ func (s *story) offer(length time.Duration, node string) (refused *int) {
 	for range length / (10 * ms) {
 		for range 10 {
 			s.serial++
-			s.c.client.call(s.nodes(node)[0], storyRequest("bet", fmt.Sprint("heavy-", s.serial)), func(a *shard.Answer) {
-				if a.Code == shard.Overloaded {
+			s.c.client.call(s.nodes(node)[0], storyRequest("bet", fmt.Sprint("heavy-", s.serial)), func(a *call.Answer) {
+				if a.Code == call.Overloaded {
 					*refused++
 				}
 			})

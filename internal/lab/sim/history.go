@@ -8,7 +8,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // history is what the referee knows of one generation. Several may run at once, each on its own machines, and each is held
@@ -71,7 +72,7 @@ func (n *machine) join(h *history) {
 // inherit takes over the log that a salvage keeps, and what clients were told of it. They may be told anything else anew.
 func (ref *referee) inherit(parent *referee, plan generation.ShardPlan) {
 	ref.founders = plan.Voters
-	ref.members = ref.membershipAt(shard.Point{})
+	ref.members = ref.membershipAt(shardlog.Point{})
 	for p, w := range parent.entries { // The disks may hold more than is kept, until Raft has replaced it.
 		ref.entries[p] = written{data: w.data, prev: w.prev, members: ref.members}
 	}
@@ -81,7 +82,7 @@ func (ref *referee) inherit(parent *referee, plan generation.ShardPlan) {
 			ref.homes[d] = p
 		}
 	}
-	opening := shard.Link(plan.End, ref.plan.Epoch, ledger.Opening(ref.shard, ref.plan.Halt, ref.plan.Leap, ref.plan.At))
+	opening := shardlog.Link(plan.End, ref.plan.Epoch, ledger.Opening(ref.shard, ref.plan.Halt, ref.plan.Leap, ref.plan.At))
 	ref.entries[opening.Point] = written{data: opening.Data, prev: plan.End.Point, members: ref.members}
 	ref.noteRecords(opening)
 	ref.opening, ref.shown = opening.Point, []shown{{Point: opening.Point}}
@@ -92,7 +93,7 @@ func (ref *referee) inherit(parent *referee, plan generation.ShardPlan) {
 }
 
 func (ref *referee) inheritKnowledge(parent *referee) {
-	isKept := func(rec *ledger.Record) bool {
+	isKept := func(rec *schema.Record) bool {
 		_, ok := ref.homes[decision{rec.Key, rec.Epoch}]
 		return ok
 	}
@@ -122,8 +123,8 @@ func (ref *referee) inheritKnowledge(parent *referee) {
 }
 
 // chain returns the entries of the log that ends at a point.
-func (ref *referee) chain(end shard.Point) map[shard.Point]bool {
-	points := map[shard.Point]bool{}
+func (ref *referee) chain(end shardlog.Point) map[shardlog.Point]bool {
+	points := map[shardlog.Point]bool{}
 	for p := end; p.Index > 0; p = ref.entries[p].prev {
 		points[p] = true
 	}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 const (
@@ -55,7 +55,7 @@ type entranceKey struct {
 
 // steadyBet has at most one attempt under way in each region.
 type steadyBet struct {
-	ledger.Request
+	schema.Request
 	slot      int
 	dueAt     time.Duration
 	decidedAt time.Duration // Zero until its client has the answer.
@@ -75,7 +75,7 @@ func newSteadyLoad(c *cluster) *steadyLoad {
 	for _, ref := range c.referees {
 		market := ref.marketNamed("steady")
 		l.markets = append(l.markets, market)
-		c.client.insist(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}, func(*shard.Answer) {})
+		c.client.insist(schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 2}}, func(*call.Answer) {})
 	}
 	l.probe()
 	l.refreshRoutes(0)
@@ -88,10 +88,10 @@ func (l *steadyLoad) run() {
 		return
 	}
 	b := &steadyBet{slot: l.IntN(len(l.markets)), dueAt: l.now, next: l.IntN(len(regions)), backoff: minBackoff}
-	key := ledger.Key{Market: l.markets[b.slot], Account: steadyAccount, RequestID: "r" + strconv.Itoa(len(l.bets))}
-	b.Request = ledger.Request{Op: ledger.Place, Key: key, Bet: evens}
+	key := schema.Key{Market: l.markets[b.slot], Account: steadyAccount, RequestID: "r" + strconv.Itoa(len(l.bets))}
+	b.Request = schema.Request{Op: schema.Place, Key: key, Bet: evens}
 	if l.validFor != 0 {
-		b.NotAfter = wallAtStart + ledger.Micros((l.now + l.validFor).Microseconds())
+		b.NotAfter = wallAtStart + schema.Micros((l.now + l.validFor).Microseconds())
 	}
 	l.bets = append(l.bets, b)
 	l.client.undecided++
@@ -145,7 +145,7 @@ func (l *steadyLoad) send(b *steadyBet, region int) bool {
 	b.attempts[region] = try
 	b.next = 1 - region
 	b.sentAt = l.now
-	l.client.call(n, b.Request, func(a *shard.Answer) {
+	l.client.call(n, b.Request, func(a *call.Answer) {
 		switch {
 		case b.decidedAt != 0:
 		case !a.Code.Undecided():

@@ -13,7 +13,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // The operator runs homeward found and homeward salvage by the commands' own code. That is sequential, so each of its calls
@@ -42,7 +43,7 @@ func (o *operator) newRun(nodes []*machine, without []topology.NodeID) *run {
 	seed := o.Uint64()
 	token := registry.Token{Name: fmt.Sprintf("admin-%x", seed), Role: registry.Admin, Hash: fmt.Sprintf("%064x", seed)}
 	r.Command = generation.Command{
-		Occasion: generation.Occasion{At: wallAtStart + ledger.Micros(o.now.Microseconds()), By: "operator", Seed: seed, Token: token},
+		Occasion: generation.Occasion{At: wallAtStart + schema.Micros(o.now.Microseconds()), By: "operator", Seed: seed, Token: token},
 		Nodes:    ids(nodes), Without: without, Call: r.call, Agree: r.agree, Keep: r.keep, OpenCopies: r.openCopies,
 	}
 	return r
@@ -98,7 +99,7 @@ func (r *run) agree(plan *generation.Plan, found generation.Survey) error {
 	return nil
 }
 
-func (r *run) keep(_ generation.CutOff, entries []shard.Entry) error {
+func (r *run) keep(_ generation.CutOff, entries []shardlog.Entry) error {
 	r.cutOff -= uint64(len(entries))
 	return nil
 }
@@ -167,13 +168,13 @@ func (o *operator) reopen() (none bool) {
 			st := owner.core().Status()
 			none = none && st.Applied >= ref.opening.Index
 			if st.FundsOnHold {
-				o.client.call(owner.machine, ledger.ResumeFundsRequest(ref.shard, ref.plan.Generation), nil)
+				o.client.call(owner.machine, schema.ResumeFundsRequest(ref.shard, ref.plan.Generation), nil)
 			}
 			none = none && !st.Reconciling && !st.FundsOnHold
 			for _, halt := range st.Halts {
 				if halt.AskedBy == ledger.OpenedBy {
 					none = false
-					o.client.call(owner.machine, ledger.HaltRequest(ledger.Resume, ref.shard, halt.ID), nil)
+					o.client.call(owner.machine, schema.HaltRequest(schema.Resume, ref.shard, halt.ID), nil)
 				}
 			}
 		}

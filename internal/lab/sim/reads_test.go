@@ -4,7 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -15,8 +16,8 @@ type pageCounter struct {
 	records map[int]int
 }
 
-func (p *pageCounter) Answer(_ uint64, a *shard.Answer) {
-	if a.Code == shard.OK {
+func (p *pageCounter) Answer(_ uint64, a *call.Answer) {
+	if a.Code == call.OK {
 		p.pages++
 		step := int(p.agenda.count) - len(p.agenda.items)
 		p.records[step] += len(a.Reading.Records)
@@ -31,12 +32,12 @@ func TestOwnerReadsAreServedALittleAtATime(t *testing.T) {
 	s.play("cluster 2+2+1\nbets 20 at north-1")
 
 	owner, caller := s.nodes("north-1")[0], &pageCounter{cluster: s.c, records: map[int]int{}}
-	call := shard.Call{Request: storyRequest("read", "owner"), Ticket: shard.Ticket{Caller: caller}}
+	call := shard.Call{Request: storyRequest("read", "owner"), Ticket: call.Ticket{Caller: caller}}
 	call.Request.Limit = page
 	owner.process.host.Submit(slices.Repeat([]shard.Call{call}, reads))
 	s.wait(func() bool { return caller.pages == reads })
 	for _, records := range caller.records {
-		if records > ledger.MaxPage+page {
+		if records > schema.MaxPage+page {
 			t.Fatalf("one step read %d records", records)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
@@ -138,22 +138,22 @@ func (ref *referee) missingCopies() (found []sighting) {
 }
 
 // shownBy returns the newest entry that a client had seen by some time.
-func (ref *referee) shownBy(t time.Duration) shard.Point {
+func (ref *referee) shownBy(t time.Duration) shardlog.Point {
 	for _, s := range slices.Backward(ref.shown) {
 		if s.at <= t {
 			return s.Point
 		}
 	}
-	return shard.Point{}
+	return shardlog.Point{}
 }
 
 // firstLost is firstBeyond for every disk of the generation, whether or not its node runs.
-func (ref *referee) firstLost() shard.Point {
+func (ref *referee) firstLost() shardlog.Point {
 	return ref.firstBeyond(func(*replica) bool { return true })
 }
 
 // firstBeyond returns the first entry of the acknowledged log that neither some disks nor the stores can supply, or zero.
-func (ref *referee) firstBeyond(counts func(*replica) bool) (first shard.Point) {
+func (ref *referee) firstBeyond(counts func(*replica) bool) (first shardlog.Point) {
 	stored := ref.storedIn(topology.North, topology.South)
 	stubs := map[*replica][]volume.Name{}
 	for _, r := range ref.replicas {

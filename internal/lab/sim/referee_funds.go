@@ -8,7 +8,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // The referee judges each record of funded money as soon as it is written, and not when a client sees it. One shard writes
@@ -21,13 +22,13 @@ import (
 // moneyLog is the funded money in the log of a shard's newest leader. That log has every released entry,
 // and its tail may yet be dropped.
 type moneyLog struct {
-	tip        shard.Point
+	tip        shardlog.Point
 	postings   []*posting              // By serial, from 1.
-	byKey      map[ledger.Key]*posting // The newest.
+	byKey      map[schema.Key]*posting // The newest.
 	open       map[uint64]*posting     // By serial: debits, and what is still to be credited.
 	statements map[string]*statement
 	// gains has what each transfer has added to this shard's balances, under the key of its bet, release or payout.
-	gains map[ledger.Key]int64
+	gains map[schema.Key]int64
 	halts int    // In force.
 	leaps uint64 // Of all the halts so far.
 
@@ -39,31 +40,31 @@ type moneyLog struct {
 
 // posting is an entry on a statement, or a funded account's bet, release or payout.
 type posting struct {
-	ledger.Record
-	entry  shard.Point
+	schema.Record
+	entry  shardlog.Point
 	serial uint64
 	onHold bool // The shard's funds were.
 }
 
 func newMoneyLog() moneyLog {
 	return moneyLog{
-		byKey: map[ledger.Key]*posting{}, open: map[uint64]*posting{},
-		statements: map[string]*statement{}, gains: map[ledger.Key]int64{}, live: map[string]bool{},
+		byKey: map[schema.Key]*posting{}, open: map[uint64]*posting{},
+		statements: map[string]*statement{}, gains: map[schema.Key]int64{}, live: map[string]bool{},
 	}
 }
 
 func funded(account string) bool { return strings.Contains(account, ".") }
 
-func movesFunds(key ledger.Key) bool { return funded(key.Account) && key.Kind() != ledger.KindCancel }
+func movesFunds(key schema.Key) bool { return funded(key.Account) && key.Kind() != schema.KindCancel }
 
 // marketKey and accountKey name a whole book, as in a read.
-func marketKey(market string) ledger.Key { return ledger.Key{Market: market} }
+func marketKey(market string) schema.Key { return schema.Key{Market: market} }
 
-func accountKey(account string) ledger.Key {
-	return ledger.Key{Tagged: ledger.KindCashier, Account: account}
+func accountKey(account string) schema.Key {
+	return schema.Key{Tagged: schema.KindCashier, Account: account}
 }
 
-func bookOf(key ledger.Key) ledger.Key {
+func bookOf(key schema.Key) schema.Key {
 	if key.OnStatement() {
 		return accountKey(key.Account)
 	}
@@ -71,13 +72,13 @@ func bookOf(key ledger.Key) ledger.Key {
 }
 
 // keeperOf returns the referee of the shard that keeps a key's record.
-func (h *history) keeperOf(key ledger.Key) *referee { return h.refereeOf(key.Book()) }
+func (h *history) keeperOf(key schema.Key) *referee { return h.refereeOf(key.Book()) }
 
 // logged returns a key's record, which need not be released, or nil.
-func (h *history) logged(key ledger.Key) *posting { return h.keeperOf(key).money.byKey[key] }
+func (h *history) logged(key schema.Key) *posting { return h.keeperOf(key).money.byKey[key] }
 
 // released returns a key's record if the disks would let it be released, or nil.
-func (h *history) released(key ledger.Key) *posting {
+func (h *history) released(key schema.Key) *posting {
 	keeper := h.keeperOf(key)
 	if p := keeper.money.byKey[key]; p != nil && keeper.onEnoughDisks(p.entry) {
 		return p
@@ -85,15 +86,15 @@ func (h *history) released(key ledger.Key) *posting {
 	return nil
 }
 
-func (ref *referee) onEnoughDisks(p shard.Point) bool {
+func (ref *referee) onEnoughDisks(p shardlog.Point) bool {
 	anywhere := func(*replica) bool { return true }
 	return ref.inherited[p] || ref.sitesThatHeld(p).Len() >= 2 && ref.copiesOf(p, anywhere) > len(ref.founders)/2
 }
 
 // followMoney takes in the log that ends at an entry. If that does not follow on from the
 // last one, a tail was dropped, and it reads the whole log again.
-func (ref *referee) followMoney(newest shard.Point) {
-	var unread []shard.Point
+func (ref *referee) followMoney(newest shardlog.Point) {
+	var unread []shardlog.Point
 	p := newest
 	for ; p.Index > 0 && p != ref.money.tip; p = ref.entries[p].prev {
 		if _, seen := ref.entries[p]; !seen {
@@ -114,7 +115,7 @@ func (ref *referee) followMoney(newest shard.Point) {
 }
 
 // readMoney adds an entry to the money log. It judges only one that is new, since the other shards have moved on.
-func (ref *referee) readMoney(entry shard.Point) {
+func (ref *referee) readMoney(entry shardlog.Point) {
 	data := ref.entries[entry].data
 	if kindOfEntry(data) != batchEntry {
 		return
@@ -128,18 +129,18 @@ func (ref *referee) readMoney(entry shard.Point) {
 			r := wire.NewReader(items[0][1:])
 			serial := r.Uint()
 			if isNew {
-				ref.checkSettlement(serial, ledger.ReadStamp(&r))
+				ref.checkSettlement(serial, schema.ReadStamp(&r))
 			}
 			m.settle(serial)
 		}
 	}
-	err := ledger.Scan(entry.Epoch, data[entryHeader:], func(rec *ledger.Record) {
+	err := ledger.Scan(entry.Epoch, data[entryHeader:], func(rec *schema.Record) {
 		settle()
 		items = items[1:]
 		switch {
 		case rec.IsOfHalt():
 			m.noteHalt(rec)
-		case rec.Kind() == ledger.KindChange:
+		case rec.Kind() == schema.KindChange:
 			m.noteChange(rec)
 		case movesFunds(rec.Key):
 			p := &posting{Record: *rec, entry: entry, serial: uint64(len(m.postings) + 1), onHold: m.onHold}
@@ -155,11 +156,11 @@ func (ref *referee) readMoney(entry shard.Point) {
 	}
 }
 
-func (m *moneyLog) noteHalt(rec *ledger.Record) {
+func (m *moneyLog) noteHalt(rec *schema.Record) {
 	switch {
-	case rec.Outcome != ledger.Accepted:
+	case rec.Outcome != schema.Accepted:
 		m.onHold = m.onHold && !strings.HasPrefix(rec.RequestID, "funds.")
-	case rec.Kind() == ledger.KindHalt:
+	case rec.Kind() == schema.KindHalt:
 		m.halts++
 		m.leaps += rec.Leap
 		if rec.Leap > 0 {
@@ -171,8 +172,8 @@ func (m *moneyLog) noteHalt(rec *ledger.Record) {
 	}
 }
 
-func (m *moneyLog) noteChange(rec *ledger.Record) {
-	if rec.Outcome != ledger.Accepted || !rec.IsCreation() && rec.Status != ledger.Closed {
+func (m *moneyLog) noteChange(rec *schema.Record) {
+	if rec.Outcome != schema.Accepted || !rec.IsCreation() && rec.Status != schema.Closed {
 		return
 	}
 	m.live[rec.Market] = rec.IsCreation()
@@ -187,21 +188,21 @@ func (m *moneyLog) post(p *posting) {
 	var held int64
 	switch kind := p.Kind(); {
 	case p.Rebuilt: // Its other half exists.
-	case kind == ledger.KindDebit:
+	case kind == schema.KindDebit:
 		m.open[p.serial], held = p, -p.gain()
-	case kind == ledger.KindRefund:
-		if debit := m.byKey[p.As(ledger.KindDebit)]; m.isOpen(debit) {
+	case kind == schema.KindRefund:
+		if debit := m.byKey[p.As(schema.KindDebit)]; m.isOpen(debit) {
 			delete(m.open, debit.serial)
 			held = debit.gain()
 		}
-	case drawsOnEscrow(p.Key) && p.Outcome == ledger.Accepted:
+	case drawsOnEscrow(p.Key) && p.Outcome == schema.Accepted:
 		m.open[p.serial] = p
 	}
 	if !p.OnStatement() {
 		return
 	}
 	m.enter(p, held)
-	if p.Kind() != ledger.KindCashier {
+	if p.Kind() != schema.KindCashier {
 		m.gains[p.Mirror()] += p.gain()
 	}
 }
@@ -210,32 +211,32 @@ func (m *moneyLog) isOpen(p *posting) bool { return p != nil && m.open[p.serial]
 
 // settle closes a debit that needs no refund, or a release or payout that has been credited.
 func (m *moneyLog) settle(serial uint64) {
-	if p := m.open[serial]; p != nil && p.Kind() == ledger.KindDebit && p.Outcome == ledger.Accepted {
+	if p := m.open[serial]; p != nil && p.Kind() == schema.KindDebit && p.Outcome == schema.Accepted {
 		m.statements[p.Account].settle(p.Amount)
 	}
 	delete(m.open, serial)
 	m.reconciling = m.reconciling && serial != settlesAll
 }
 
-func drawsOnEscrow(key ledger.Key) bool {
-	return key.Kind() == ledger.KindRelease || key.Kind() == ledger.KindPayout
+func drawsOnEscrow(key schema.Key) bool {
+	return key.Kind() == schema.KindRelease || key.Kind() == schema.KindPayout
 }
 
 // gain returns what a record adds to its own book's balance or escrow.
 func (p *posting) gain() int64 {
 	switch {
-	case p == nil || p.Outcome != ledger.Accepted:
+	case p == nil || p.Outcome != schema.Accepted:
 		return 0
-	case p.Kind() == ledger.KindBet:
+	case p.Kind() == schema.KindBet:
 		return liability(p.Bet)
-	case p.Kind() == ledger.KindDebit, p.Op == ledger.Withdraw, p.IsReversal(), drawsOnEscrow(p.Key):
+	case p.Kind() == schema.KindDebit, p.Op == schema.Withdraw, p.IsReversal(), drawsOnEscrow(p.Key):
 		return -p.Amount
 	}
 	return p.Amount
 }
 
-func liability(bet ledger.Bet) int64 {
-	if bet.Side == ledger.Lay {
+func liability(bet schema.Bet) int64 {
+	if bet.Side == schema.Lay {
 		return (bet.Stake*int64(bet.Price-100) + 99) / 100
 	}
 	return bet.Stake

@@ -11,10 +11,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -113,7 +113,7 @@ func (p *process) isForeign(f *node.Frame) bool {
 }
 
 // checkNotBorrowed is for an entry that is new to a generation.
-func (ref *referee) checkNotBorrowed(r *replica, e shard.Entry) {
+func (ref *referee) checkNotBorrowed(r *replica, e shardlog.Entry) {
 	for _, h := range ref.histories {
 		if bytes.Equal(h.referees[ref.slot(ref.shard)].entries[e.Point].data, e.Data) {
 			ref.fail(neverMix, "%v has entry %v of another generation", r, e.Point)
@@ -122,8 +122,8 @@ func (ref *referee) checkNotBorrowed(r *replica, e shard.Entry) {
 }
 
 // checkLink requires each entry to hold the hash of its parent's hash and of its own point and content.
-func (ref *referee) checkLink(r *replica, prev shard.Point, e shard.Entry) {
-	parent := shard.Root.Hash[:]
+func (ref *referee) checkLink(r *replica, prev shardlog.Point, e shardlog.Entry) {
+	parent := shardlog.Root.Hash[:]
 	if w, ok := ref.entries[prev]; ok {
 		parent = w.data[1:entryHeader]
 	} else if prev.Index > 0 {
@@ -140,33 +140,33 @@ func (ref *referee) checkLink(r *replica, prev shard.Point, e shard.Entry) {
 }
 
 // checkReplaced is for a write that drops a replica's entries from an index on. Only a tail that was never committed may go.
-func (ref *referee) checkReplaced(r *replica, w *shard.Write) {
+func (ref *referee) checkReplaced(r *replica, w *shardlog.Write) {
 	if len(ref.shown) == 0 {
 		return
 	}
 	committed := ref.chain(ref.shown[len(ref.shown)-1].Point)
 	for index := w.Entries[0].Index; index <= r.written.last(); index++ {
 		old := r.written.point(index)
-		if committed[old] && !slices.ContainsFunc(w.Entries, func(e shard.Entry) bool { return e.Point == old }) && w.Entries[len(w.Entries)-1].Epoch >= ref.shownIn(old) {
+		if committed[old] && !slices.ContainsFunc(w.Entries, func(e shardlog.Entry) bool { return e.Point == old }) && w.Entries[len(w.Entries)-1].Epoch >= ref.shownIn(old) {
 			ref.fail("nothing committed is given up", "%v replaces entry %v", r, old)
 		}
 	}
 }
 
 // shownIn returns the epoch in which a committed entry, or a later one, was first shown. Until then it may rightly have been replaced.
-func (ref *referee) shownIn(p shard.Point) (epoch topology.Epoch) {
+func (ref *referee) shownIn(p shardlog.Point) (epoch topology.Epoch) {
 	return ref.shown[slices.IndexFunc(ref.shown, func(s shown) bool { return s.Index >= p.Index })].in
 }
 
 // checkStartsHalted requires that a salvaged shard accepts no bet before an operator has asked it to.
-func (ref *referee) checkStartsHalted(r *replica, rec *ledger.Record) {
-	if !ref.inherits() || rec.Epoch < ref.plan.Epoch || rec.Kind() != ledger.KindBet {
+func (ref *referee) checkStartsHalted(r *replica, rec *schema.Record) {
+	if !ref.inherits() || rec.Epoch < ref.plan.Epoch || rec.Kind() != schema.KindBet {
 		return
 	}
-	if ref.keys[ledger.HaltRequest(ledger.Resume, ref.shard, ref.plan.Halt).Key].has(ledger.Resume) {
+	if ref.keys[schema.HaltRequest(schema.Resume, ref.shard, ref.plan.Halt).Key].has(schema.Resume) {
 		return
 	}
-	if ref.reach(BetMetASalvage); rec.Outcome == ledger.Accepted {
+	if ref.reach(BetMetASalvage); rec.Outcome == schema.Accepted {
 		ref.fail("a salvage starts halted", "%v shows %+v", r, *rec)
 	}
 }
@@ -233,7 +233,7 @@ func (c *cluster) checkPlan(plan *generation.Plan, found generation.Survey, toke
 
 // withoutCutOff leaves out what the generation's own salvage cut off. An operator has been told that it is lost, so it must not return.
 func (ref *referee) withoutCutOff(log stoppedLog) stoppedLog {
-	log.entries = slices.DeleteFunc(slices.Clone(log.entries), func(e shard.Entry) bool { return e.Epoch < ref.plan.Epoch && !ref.inherited[e.Point] })
+	log.entries = slices.DeleteFunc(slices.Clone(log.entries), func(e shardlog.Entry) bool { return e.Epoch < ref.plan.Epoch && !ref.inherited[e.Point] })
 	return log
 }
 
@@ -242,7 +242,7 @@ func (ref *referee) withoutCutOff(log stoppedLog) stoppedLog {
 //
 // One committed entry may be missed: that which a disk holds without knowing it, beside another disk's entry of a later epoch.
 // Nothing that is left can tell that from a deposed owner's tail, so it is only among what is cut off.
-func (ref *referee) checkKept(end shard.Point, disks []stoppedLog, cutOff []generation.CutOff) {
+func (ref *referee) checkKept(end shardlog.Point, disks []stoppedLog, cutOff []generation.CutOff) {
 	supplied := ref.supplied(disks, end)
 	if !supplied[end] {
 		ref.fail(salvageKeeps, "the plan ends %v at %v, which the disks cannot supply", ref.shard, end)
@@ -267,7 +267,7 @@ func (ref *referee) checkKept(end shard.Point, disks []stoppedLog, cutOff []gene
 }
 
 // losesCommitted reports whether the log that ends at a point lacks an entry of the kept one that some disk knows to be committed.
-func (ref *referee) losesCommitted(end shard.Point, kept map[shard.Point]bool, disks []stoppedLog) bool {
+func (ref *referee) losesCommitted(end shardlog.Point, kept map[shardlog.Point]bool, disks []stoppedLog) bool {
 	other := ref.chain(end)
 	return slices.ContainsFunc(disks, func(r stoppedLog) bool {
 		committed := r.before(r.committed + 1)
@@ -277,8 +277,8 @@ func (ref *referee) losesCommitted(end shard.Point, kept map[shard.Point]bool, d
 
 // supplied returns the points at which a log could end that is made of these disks' entries, with no gap.
 // Copied volumes may have rotted, so they count only as far as the log that is kept. judgedCopies requires the sound ones.
-func (ref *referee) supplied(disks []stoppedLog, kept shard.Point) map[shard.Point]bool {
-	var held []shard.Point
+func (ref *referee) supplied(disks []stoppedLog, kept shardlog.Point) map[shardlog.Point]bool {
+	var held []shardlog.Point
 	for _, r := range disks {
 		for p := kept; r.copied > 0 && p.Index > 0; p = ref.entries[p].prev {
 			if p.Index <= r.copied {
@@ -289,8 +289,8 @@ func (ref *referee) supplied(disks []stoppedLog, kept shard.Point) map[shard.Poi
 			held = append(held, e.Point)
 		}
 	}
-	slices.SortFunc(held, func(a, b shard.Point) int { return cmp.Compare(a.Index, b.Index) })
-	supplied := map[shard.Point]bool{{}: true}
+	slices.SortFunc(held, func(a, b shardlog.Point) int { return cmp.Compare(a.Index, b.Index) })
+	supplied := map[shardlog.Point]bool{{}: true}
 	for _, p := range held {
 		supplied[p] = supplied[ref.entries[p].prev]
 	}

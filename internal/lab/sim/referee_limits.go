@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
@@ -38,7 +39,7 @@ func (ref *referee) excuseIfBlind(winner *replica, epoch topology.Epoch) {
 // nothing in reach could have shown that. The disks are then those of a cluster that was switched off when the copy
 // was made, which a recovery must bring back. model/blind.pml has the two runs.
 func (ref *referee) isBlindRecovery(winner *replica, epoch topology.Epoch) bool {
-	var lost []shard.Point
+	var lost []shardlog.Point
 	for _, s := range ref.shown {
 		if s.in < epoch && !winner.synced.holds(s.Point) {
 			lost = append(lost, s.Point)
@@ -61,7 +62,7 @@ func (ref *referee) isBlindRecovery(winner *replica, epoch topology.Epoch) bool 
 }
 
 // hasForgotten reports whether a fault took from the disk one of some entries, or its word in an epoch.
-func (r *replica) hasForgotten(epoch topology.Epoch, entries []shard.Point) bool {
+func (r *replica) hasForgotten(epoch topology.Epoch, entries []shardlog.Point) bool {
 	return slices.ContainsFunc(r.destroyed, func(was image) bool {
 		if len(entries) > 0 {
 			return slices.ContainsFunc(entries, was.holds)
@@ -71,7 +72,7 @@ func (r *replica) hasForgotten(epoch topology.Epoch, entries []shard.Point) bool
 }
 
 // hasASignOf reports whether the replica holds an entry, has a floor that is as high, or has been told of its commit in this boot.
-func (r *replica) hasASignOf(entry shard.Point) bool {
+func (r *replica) hasASignOf(entry shardlog.Point) bool {
 	renewal := r.commits.renewal
 	toldByOwner := renewal.Epoch >= entry.Epoch && renewal.Index >= entry.Index
 	toldByPeer := !precedes(r.reportedCommit, entry)
@@ -80,7 +81,7 @@ func (r *replica) hasASignOf(entry shard.Point) bool {
 
 // noteReportedCommit is shown each report that reaches the replica.
 func (r *replica) noteReportedCommit(report *shard.Report) {
-	for _, committed := range [...]shard.Point{report.Settled, report.Floor, report.Committed} {
+	for _, committed := range [...]shardlog.Point{report.Settled, report.Floor, report.Committed} {
 		if precedes(r.reportedCommit, committed) {
 			r.reportedCommit = committed
 		}

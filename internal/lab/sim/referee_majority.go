@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // This file works out whether a shard could elect an owner by itself, as docs/promises.md
@@ -23,7 +24,7 @@ type membership struct {
 }
 
 // after returns the membership of a log that goes on with an entry.
-func (m *membership) after(e shard.Entry) *membership {
+func (m *membership) after(e shardlog.Entry) *membership {
 	if kindOfEntry(e.Data) != membersEntry {
 		return m
 	}
@@ -56,9 +57,9 @@ const (
 
 // commitView is how much a replica has shown, in this boot, that it knows to be committed.
 type commitView struct {
-	acked   shard.Point // Its furthest acknowledgement, and the epoch in which it gave it.
-	renewal shard.Point // The commit index and the epoch of the last renewal to reach it.
-	round   uint64      // That renewal's.
+	acked   shardlog.Point // Its furthest acknowledgement, and the epoch in which it gave it.
+	renewal shardlog.Point // The commit index and the epoch of the last renewal to reach it.
+	round   uint64         // That renewal's.
 
 	committed uint64
 	counted   uint64 // The round that last showed it.
@@ -73,7 +74,7 @@ func (ref *referee) followCommits(r *replica, m *shard.Message) {
 	switch body := m.Body.(type) {
 	case *shard.Ack:
 		if !body.Rejected && (m.Epoch > t.acked.Epoch || body.Index > t.acked.Index) {
-			t.acked = shard.Point{Index: body.Index, Epoch: m.Epoch}
+			t.acked = shardlog.Point{Index: body.Index, Epoch: m.Epoch}
 		}
 	case *shard.Report:
 		if body.Accepted.Round == t.round && m.Epoch == t.renewal.Epoch && m.Epoch == t.acked.Epoch {
@@ -96,7 +97,7 @@ func (ref *referee) noteCommitted(r *replica, index, round uint64) {
 		ref.members = m
 		for _, other := range ref.replicas {
 			if !m.has(other.id) {
-				other.loss, other.floor = lostForGood, shard.Point{} // It will retire, unless it runs on.
+				other.loss, other.floor = lostForGood, shardlog.Point{} // It will retire, unless it runs on.
 			}
 		}
 	}
@@ -120,7 +121,7 @@ func (r *replica) lossOnDisk() dataLoss {
 	return r.loss
 }
 
-func (ref *referee) membershipAt(p shard.Point) *membership {
+func (ref *referee) membershipAt(p shardlog.Point) *membership {
 	if p.Index == 0 {
 		return &membership{voters: [][]topology.NodeID{ref.founders}}
 	}
@@ -150,7 +151,7 @@ type savedState struct {
 	epoch       topology.Epoch
 	committed   uint64
 	incarnation topology.Incarnation
-	floor       shard.Point
+	floor       shardlog.Point
 }
 
 func readState(stored []byte) (st savedState) {
@@ -160,7 +161,7 @@ func readState(stored []byte) (st savedState) {
 	_, _, _ = r.Uint(), quorum.Read(&r), r.Uint()      // How far both regions have come, and the members.
 	_, _, _ = r.Uint(), r.Uint(), quorum.ReadNodes(&r) // The grant.
 	st.incarnation = topology.Incarnation(r.Word())
-	st.floor = shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
+	st.floor = shardlog.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
 	return st
 }
 

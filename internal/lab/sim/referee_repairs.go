@@ -5,7 +5,8 @@ import (
 	"math"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // A salvage cuts each log at a place of its own, and so leaves some transfers with one half. This file has what the referee
@@ -28,12 +29,12 @@ func (ref *referee) checkRepair(p *posting) {
 	switch {
 	case !p.OnStatement():
 		ref.checkRebuiltOnMarket(p)
-	case p.Kind() == ledger.KindDebit:
+	case p.Kind() == schema.KindDebit:
 		ref.reach(EntryRebuilt)
 		if bet := ref.requireReleased(p.Mirror(), p.Needs, p); bet != nil && (bet.gain() != p.Amount || !sameBet(bet, p)) {
 			ref.fail(onlyRepairs, "%v follows from %v", p, bet)
 		}
-	case p.Kind() == ledger.KindRefund:
+	case p.Kind() == schema.KindRefund:
 		ref.checkRefund(p)
 	case p.IsCredit():
 		ref.reach(EntryRebuilt)
@@ -48,12 +49,12 @@ func (ref *referee) checkRebuiltOnMarket(p *posting) {
 	half := ref.released(p.Mirror())
 	if half == nil || !ref.lacksAHalf(p.Key) || !sameBet(p, half) || !sameRelease(p, half) {
 		ref.fail(onlyRepairs, "%v follows from %v", p, half)
-	} else if p.Outcome == ledger.Accepted && p.gain() != -half.gain() {
+	} else if p.Outcome == schema.Accepted && p.gain() != -half.gain() {
 		ref.fail(conserved, "%v follows from %v", p, half)
 	}
 	// A refund would balance the books too, but it hands a loser's stake back. So a bet's fate
 	// must follow from what the salvage kept, and not from a close or a creation that came first.
-	if survived := ref.money.salvaged[p.Market]; p.Kind() == ledger.KindBet && survived != (p.Outcome == ledger.Accepted) {
+	if survived := ref.money.salvaged[p.Market]; p.Kind() == schema.KindBet && survived != (p.Outcome == schema.Accepted) {
 		ref.fail(betsComeBack, "%v has %v; its market was open or suspended when the generation began: %v", ref.shard, p, survived)
 	}
 }
@@ -72,7 +73,7 @@ func (ref *referee) checkNotARetryTooSoon(p *posting) {
 	case !ref.inherits():
 	case !p.OnStatement() && ref.lacksAHalf(p.Key):
 		ref.fail(repairsFirst, "%v has %v, and the account has %v", ref.shard, p, ref.logged(p.Mirror()))
-	case p.Kind() == ledger.KindDebit, p.Op == ledger.Withdraw:
+	case p.Kind() == schema.KindDebit, p.Op == schema.Withdraw:
 		for key := range ref.transfers() {
 			if key.Account == p.Account && ref.lacksAHalf(key) {
 				ref.fail(repairsFirst, "%v has %v, while %s lacks a half", ref.shard, p, nameOf(key))
@@ -83,26 +84,26 @@ func (ref *referee) checkNotARetryTooSoon(p *posting) {
 
 // checkHold requires that nothing is staked or withdrawn after a salvage, until the operator has resumed funds.
 func (ref *referee) checkHold(p *posting) {
-	if p.onHold && (p.Op == ledger.Withdraw || p.Kind() == ledger.KindBet && p.Outcome == ledger.Accepted) {
+	if p.onHold && (p.Op == schema.Withdraw || p.Kind() == schema.KindBet && p.Outcome == schema.Accepted) {
 		ref.fail("a salvage puts funds on hold", "%v has %v", ref.shard, p)
 	}
 }
 
 // metTheHold reports whether a bet was rejected for that.
-func (ref *referee) metTheHold(rec *ledger.Record) bool {
+func (ref *referee) metTheHold(rec *schema.Record) bool {
 	p := ref.money.byKey[rec.Key]
-	return p != nil && p.onHold && rec.Reason == ledger.MarketSuspended
+	return p != nil && p.onHold && rec.Reason == schema.MarketSuspended
 }
 
 // mayHaveBeenAccepted is for a debit that is being closed. If a salvage may have lost its bet's
 // acceptance, it must be settled and then refunded as Rebuilt, so that the books name it.
 func (ref *referee) mayHaveBeenAccepted(debit, bet *posting) bool {
-	return ref.money.reconciling && debit != nil && bet != nil && bet.Outcome == ledger.Aborted && debit.Kind() == ledger.KindDebit
+	return ref.money.reconciling && debit != nil && bet != nil && bet.Outcome == schema.Aborted && debit.Kind() == schema.KindDebit
 }
 
 // lacksAHalf reports whether a transfer is out of balance, and no sweep will mend that.
-func (h *history) lacksAHalf(key ledger.Key) bool {
-	isOpen := func(key ledger.Key) bool { return h.keeperOf(key).money.isOpen(h.logged(key)) }
+func (h *history) lacksAHalf(key schema.Key) bool {
+	isOpen := func(key schema.Key) bool { return h.keeperOf(key).money.isOpen(h.logged(key)) }
 	return h.made(key) != 0 && !isOpen(key) && !isOpen(key.Mirror())
 }
 
@@ -117,7 +118,7 @@ func (ref *referee) checkReconciled() {
 }
 
 // sawBooks requires that a shard's books name each debt, and all that reconciling has ever taken back, as of an entry.
-func (ref *referee) sawBooks(r *replica, books *ledger.Books, asOf shard.Point) {
+func (ref *referee) sawBooks(r *replica, books *ledger.Books, asOf shardlog.Point) {
 	debts, undone := map[string]int64{}, ledger.Undoings{}
 	for account, s := range ref.money.statements {
 		var balance int64
@@ -128,7 +129,7 @@ func (ref *referee) sawBooks(r *replica, books *ledger.Books, asOf shard.Point) 
 			}
 			if balance = line.balance; line.IsReversal() {
 				u.Reversed += line.Amount
-			} else if line.Rebuilt && line.Kind() == ledger.KindRefund {
+			} else if line.Rebuilt && line.Kind() == schema.KindRefund {
 				u.Refunded += line.Amount
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 const (
@@ -25,7 +25,7 @@ type statement struct {
 type standing struct {
 	*posting
 	balance int64 // Below zero it is a debt.
-	status  ledger.Status
+	status  schema.Status
 	stops   stopsInForce
 	changes uint64 // Of its status.
 	leaps   uint64 // The shard's, by then.
@@ -52,15 +52,15 @@ func (s *statement) newest() standing {
 	if lines := s.entries(); len(lines) > 0 {
 		return lines[len(lines)-1]
 	}
-	return standing{posting: new(posting), status: ledger.Open}
+	return standing{posting: new(posting), status: schema.Open}
 }
 
 func (s *statement) settle(amount int64) { s.lines[len(s.lines)-1].leastHeld -= amount }
 
 // shownStatus is frozen for as long as the account owes.
-func (s standing) shownStatus() ledger.Status {
+func (s standing) shownStatus() schema.Status {
 	if s.balance < 0 {
-		return ledger.Frozen
+		return schema.Frozen
 	}
 	return s.status
 }
@@ -79,7 +79,7 @@ func (m *moneyLog) enter(p *posting, held int64) {
 	line.balance += p.gain()
 	line.leastHeld += held
 	line.mostHeld = line.leastHeld
-	if p.Op == ledger.SetAccountStatus && p.Outcome == ledger.Accepted {
+	if p.Op == schema.SetAccountStatus && p.Outcome == schema.Accepted {
 		line.status = p.Status
 		line.stops, _ = line.stops.after(&p.Record)
 		line.changes++
@@ -88,7 +88,7 @@ func (m *moneyLog) enter(p *posting, held int64) {
 	if s.opening == nil && (p.gain() > 0 || p.Rebuilt) {
 		s.opening = p
 	}
-	if p.Kind() == ledger.KindCashier {
+	if p.Kind() == schema.KindCashier {
 		s.deposited += p.gain()
 	}
 }
@@ -97,7 +97,7 @@ func (m *moneyLog) enter(p *posting, held int64) {
 func (ref *referee) checkEntry(p *posting) {
 	before := ref.money.statements[p.Account].newest()
 	position := before.Position + 1
-	if p.Kind() == ledger.KindDebit && before.Position == 0 && !p.Rebuilt {
+	if p.Kind() == schema.KindDebit && before.Position == 0 && !p.Rebuilt {
 		position = 0 // A bet begins no statement.
 		ref.reach(BetWithoutAnAccount)
 	}
@@ -117,24 +117,24 @@ func (ref *referee) checkEntry(p *posting) {
 
 func (ref *referee) checkAskedFor(p *posting, before standing) {
 	switch key := ref.keys[p.Key]; {
-	case key == nil || !slices.ContainsFunc(key.sent, func(req ledger.Request) bool { return askedForEntry(&req, &p.Record) }):
+	case key == nil || !slices.ContainsFunc(key.sent, func(req schema.Request) bool { return askedForEntry(&req, &p.Record) }):
 		ref.fail("answers fit their calls", "%v has %+v, which nobody asked for", ref.shard, p.Record)
 	case key.floor > before.Position:
 		// With checkVerdict, this lets no bet pass an answered freeze, or miss an answered deposit, release or payout.
 		ref.fail("records follow what was acknowledged before them", "%v was first sent after a client saw position %d", p, key.floor)
-	case p.Op == ledger.Withdraw && p.Outcome == ledger.Accepted && ref.money.halts > 0:
+	case p.Op == schema.Withdraw && p.Outcome == schema.Accepted && ref.money.halts > 0:
 		ref.fail("no money leaves during a halt", "%v", p)
 	}
 }
 
 // askedForEntry reports whether a client's request explains an entry. Refunds and credits are
 // held against their markets' records instead.
-func askedForEntry(req *ledger.Request, rec *ledger.Record) bool {
+func askedForEntry(req *schema.Request, rec *schema.Record) bool {
 	switch rec.Kind() {
-	case ledger.KindDebit:
+	case schema.KindDebit:
 		sameConditions := req.NotAfter == rec.NotAfter && req.MarketVersion == rec.MarketVersion
 		return req.Bet == rec.Bet && req.Ref == rec.Ref && liability(req.Bet) == rec.Amount && sameConditions
-	case ledger.KindCashier:
+	case schema.KindCashier:
 		return askedFor(req, rec) && req.Cause == rec.Cause
 	}
 	return true
@@ -142,41 +142,41 @@ func askedForEntry(req *ledger.Request, rec *ledger.Record) bool {
 
 // checkVerdict requires that an entry is rejected for the first reason that applies, and for no other.
 func (ref *referee) checkVerdict(p *posting, before standing) {
-	bets, setsStatus := p.Kind() == ledger.KindDebit, p.Op == ledger.SetAccountStatus
-	spends := bets || p.Op == ledger.Withdraw
+	bets, setsStatus := p.Kind() == schema.KindDebit, p.Op == schema.SetAccountStatus
+	spends := bets || p.Op == schema.Withdraw
 	version := 1 + before.changes + ref.money.leaps
 	// An excluded account may withdraw, so a customer must not be able to swap a freeze for that.
-	seesEveryFreeze := p.MarketVersion != 0 && before.stops.count(ledger.Frozen) == 1
-	liftsAFreezeUnseen := !seesEveryFreeze && statusAskedBy(&p.Record) == ledger.Excluded && before.status == ledger.Frozen
+	seesEveryFreeze := p.MarketVersion != 0 && before.stops.count(schema.Frozen) == 1
+	liftsAFreezeUnseen := !seesEveryFreeze && statusAskedBy(&p.Record) == schema.Excluded && before.status == schema.Frozen
 	// No version from before a loss ends a stop.
 	endsItsStop := before.stops.areNamedBy(&p.Record) && p.MarketVersion > ref.money.leaps
-	if setsStatus && p.Outcome == ledger.Accepted {
+	if setsStatus && p.Outcome == schema.Accepted {
 		if left, fits := before.stops.after(&p.Record); !fits {
 			ref.fail(freezesHold, "%v leaves %d exclusions and freezes", p, len(left))
 		}
 	}
 
-	var want ledger.Reason
+	var want schema.Reason
 	check := statementsAddUp
 	switch {
-	case spends && before.shownStatus() == ledger.Frozen, bets && before.status == ledger.Excluded:
-		want, check = ledger.AccountFrozen, freezesHold
+	case spends && before.shownStatus() == schema.Frozen, bets && before.status == schema.Excluded:
+		want, check = schema.AccountFrozen, freezesHold
 		ref.reach(FrozenOut)
 	case spends && before.balance < p.Amount:
-		want, check = ledger.InsufficientFunds, noOverdraft
+		want, check = schema.InsufficientFunds, noOverdraft
 		ref.checkShortfall(p, before)
 	case spends:
 		check = rejectionsAreTrue
 	case setsStatus && p.MarketVersion != 0 && p.MarketVersion != version && !endsItsStop:
-		want, check = ledger.VersionChanged, freezesHold
+		want, check = schema.VersionChanged, freezesHold
 	case setsStatus && liftsAFreezeUnseen:
-		want, check = ledger.AccountFrozen, freezesHold
+		want, check = schema.AccountFrozen, freezesHold
 	case setsStatus && p.Version != version+1:
 		ref.fail(freezesHold, "%v takes version %d to %d", p, version, p.Version)
-	case p.Op == ledger.Deposit && p.Amount > ref.roomForDeposit(p.Amount):
-		want, check = ledger.TooMuchMoney, "no balance can overflow"
+	case p.Op == schema.Deposit && p.Amount > ref.roomForDeposit(p.Amount):
+		want, check = schema.TooMuchMoney, "no balance can overflow"
 	}
-	if p.Reason != want || (p.Outcome == ledger.Rejected) != (want != 0) {
+	if p.Reason != want || (p.Outcome == schema.Rejected) != (want != 0) {
 		ref.fail(check, "%v comes when the account has %d, status %d and version %d", p, before.balance, before.status, version)
 	}
 }
@@ -186,11 +186,11 @@ func (ref *referee) checkVerdict(p *posting, before standing) {
 func (ref *referee) checkShortfall(p *posting, before standing) {
 	atBest := before.balance
 	for _, debit := range ref.money.open {
-		if debit.Kind() == ledger.KindDebit && debit.Account == p.Account && ref.released(debit.Mirror()).gain() == 0 {
+		if debit.Kind() == schema.KindDebit && debit.Account == p.Account && ref.released(debit.Mirror()).gain() == 0 {
 			atBest -= debit.gain()
 		}
 	}
-	if p.Outcome == ledger.Rejected && atBest >= p.Amount {
+	if p.Outcome == schema.Rejected && atBest >= p.Amount {
 		ref.fail(rejectionsAreTrue, "%v comes when the account has %d, and %d with what may be refunded", p, before.balance, atBest)
 	}
 }
@@ -209,7 +209,7 @@ func (ref *referee) roomForDeposit(amount int64) int64 {
 }
 
 // sawEntry checks an entry that a client is shown.
-func (ref *referee) sawEntry(r *replica, rec *ledger.Record) {
+func (ref *referee) sawEntry(r *replica, rec *schema.Record) {
 	entries := ref.money.statements[rec.Account].entries()
 	if rec.Position == 0 || rec.Position > uint64(len(entries)) || entries[rec.Position-1].Record != *rec {
 		ref.fail("one record per position", "%v shows %+v, which is not in the log", r, *rec)
@@ -226,7 +226,7 @@ func (ref *referee) sawStatementUpTo(account string, position uint64) {
 }
 
 // sawAccount checks the head of a statement that a client is shown.
-func (ref *referee) sawAccount(r *replica, account string, v ledger.View) {
+func (ref *referee) sawAccount(r *replica, account string, v schema.View) {
 	entries := ref.money.statements[account].entries()
 	if v.Position == 0 || v.Position > uint64(len(entries)) {
 		ref.fail(statementsAddUp, "%v shows %s at position %d, and the log has %d entries", r, account, v.Position, len(entries))

@@ -3,30 +3,30 @@ package sim
 import (
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // stopsInForce holds the records of a market's suspensions, or of an account's exclusions and freezes, oldest first.
-type stopsInForce []*ledger.Record
+type stopsInForce []*schema.Record
 
 // statusAskedBy tells a reopen that left other stops in force from a new stop.
-func statusAskedBy(rec *ledger.Record) ledger.Status {
+func statusAskedBy(rec *schema.Record) schema.Status {
 	if rec.Ends != 0 && !rec.Begins {
-		return ledger.Open
+		return schema.Open
 	}
 	return rec.Status
 }
 
 func (s stopsInForce) place(version uint64) int {
-	return slices.IndexFunc(s, func(stop *ledger.Record) bool { return stop.Version == version })
+	return slices.IndexFunc(s, func(stop *schema.Record) bool { return stop.Version == version })
 }
 
 // areNamedBy reports whether a record is of a reopen that names one of the stops.
-func (s stopsInForce) areNamedBy(rec *ledger.Record) bool {
-	return rec.Amends == 0 && statusAskedBy(rec) == ledger.Open && s.place(rec.MarketVersion) >= 0
+func (s stopsInForce) areNamedBy(rec *schema.Record) bool {
+	return rec.Amends == 0 && statusAskedBy(rec) == schema.Open && s.place(rec.MarketVersion) >= 0
 }
 
-func (s stopsInForce) count(status ledger.Status) (n int) {
+func (s stopsInForce) count(status schema.Status) (n int) {
 	for _, stop := range s {
 		if stop.Status == status {
 			n++
@@ -37,27 +37,27 @@ func (s stopsInForce) count(status ledger.Status) (n int) {
 
 // after returns the stops that an accepted change of status must leave, going by what it asked for,
 // and whether it left the status that those give.
-func (s stopsInForce) after(rec *ledger.Record) (_ stopsInForce, fits bool) {
+func (s stopsInForce) after(rec *schema.Record) (_ stopsInForce, fits bool) {
 	s = slices.Clone(s)
 	switch asked := statusAskedBy(rec); {
-	case asked == ledger.Closed && !rec.OnStatement():
+	case asked == schema.Closed && !rec.OnStatement():
 		return nil, true
 	case s.areNamedBy(rec):
-		s = slices.DeleteFunc(s, func(stop *ledger.Record) bool { return stop.Version == rec.MarketVersion })
-	case asked == ledger.Open: // It names the current version.
+		s = slices.DeleteFunc(s, func(stop *schema.Record) bool { return stop.Version == rec.MarketVersion })
+	case asked == schema.Open: // It names the current version.
 		s = s[:max(len(s)-1, 0)]
-	case rec.OnStatement() && asked == ledger.Excluded && s.count(ledger.Frozen) > 0:
+	case rec.OnStatement() && asked == schema.Excluded && s.count(schema.Frozen) > 0:
 		s = append(s[:len(s)-1], rec) // In the place of the freeze.
 	default:
 		s = append(s, rec)
 	}
-	for i := 1; len(s) > ledger.MaxStops; i++ {
+	for i := 1; len(s) > schema.MaxStops; i++ {
 		if s[i].Status == s[i-1].Status {
-			s = slices.Replace(s, i-1, i+1, &ledger.Record{Status: s[i].Status})
+			s = slices.Replace(s, i-1, i+1, &schema.Record{Status: s[i].Status})
 		}
 	}
 	if len(s) == 0 {
-		return nil, rec.Status == ledger.Open
+		return nil, rec.Status == schema.Open
 	}
 	return s, rec.Status == s[len(s)-1].Status
 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"iter"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // This file has what the referee checks of money as it passes between an account and a market.
@@ -39,13 +39,13 @@ func (ref *referee) checkPosting(p *posting) {
 // checkFollows holds a record against the one in another shard that it follows from.
 func (ref *referee) checkFollows(p *posting) {
 	switch kind := p.Kind(); {
-	case kind == ledger.KindBet && p.Outcome == ledger.Aborted:
+	case kind == schema.KindBet && p.Outcome == schema.Aborted:
 		ref.checkAbort(p)
-	case kind == ledger.KindBet:
+	case kind == schema.KindBet:
 		ref.checkPaidFor(p)
-	case kind == ledger.KindPayout:
+	case kind == schema.KindPayout:
 		ref.checkPayee(p)
-	case kind == ledger.KindRefund:
+	case kind == schema.KindRefund:
 		ref.checkRefund(p)
 	case p.IsCredit():
 		ref.checkCredit(p)
@@ -59,7 +59,7 @@ func (ref *referee) checkOnce(p *posting) {
 	if first == nil {
 		return
 	}
-	ofTransfer := p.OnStatement() && p.Kind() != ledger.KindCashier
+	ofTransfer := p.OnStatement() && p.Kind() != schema.KindCashier
 	if !ofTransfer || !ref.inherits() {
 		ref.fail(movesOnce, "%v has %v, and then %v", ref.shard, first, p)
 	} else if moved := ref.money.gains[p.Mirror()]; moved != 0 && moved+p.gain() != 0 {
@@ -69,7 +69,7 @@ func (ref *referee) checkOnce(p *posting) {
 
 // requireReleased returns the record in another shard that something depends on, or fails and returns nil. The stamp
 // that it names must cover that record and nothing unreleased, or a backup could not be trimmed by it.
-func (ref *referee) requireReleased(key ledger.Key, needs ledger.Stamp, dependent any) *posting {
+func (ref *referee) requireReleased(key schema.Key, needs schema.Stamp, dependent any) *posting {
 	p, keeper := ref.released(key), ref.keeperOf(key)
 	switch all := keeper.money.postings; {
 	case p == nil:
@@ -87,7 +87,7 @@ func (ref *referee) requireReleased(key ledger.Key, needs ledger.Stamp, dependen
 func (ref *referee) debitOf(bet *posting) *posting {
 	debit := ref.money.byKey[bet.Mirror()]
 	justBefore := debit != nil && debit.serial == bet.serial-1 && debit.entry == bet.entry
-	if justBefore && bet.Needs == (ledger.Stamp{Shard: ref.shard, Epoch: debit.Epoch, Serial: debit.serial}) {
+	if justBefore && bet.Needs == (schema.Stamp{Shard: ref.shard, Epoch: debit.Epoch, Serial: debit.serial}) {
 		return debit
 	}
 	return ref.requireReleased(bet.Mirror(), bet.Needs, bet)
@@ -95,16 +95,16 @@ func (ref *referee) debitOf(bet *posting) *posting {
 
 func (ref *referee) checkPaidFor(bet *posting) {
 	debit := ref.debitOf(bet)
-	accountsReason := bet.Reason == ledger.InsufficientFunds || bet.Reason == ledger.AccountFrozen
+	accountsReason := bet.Reason == schema.InsufficientFunds || bet.Reason == schema.AccountFrozen
 	switch {
 	case debit == nil:
 	case !sameBet(bet, debit):
 		ref.fail(firstTerms, "%+v follows from %+v", bet.Record, debit.Record)
-	case debit.Outcome != ledger.Accepted && bet.Outcome == ledger.Accepted:
+	case debit.Outcome != schema.Accepted && bet.Outcome == schema.Accepted:
 		ref.fail(noOverdraft, "%v follows from %v", bet, debit)
-	case bet.Reason != debit.Reason && (accountsReason || debit.Outcome != ledger.Accepted):
+	case bet.Reason != debit.Reason && (accountsReason || debit.Outcome != schema.Accepted):
 		ref.fail(rejectionsAreTrue, "%v follows from %v", bet, debit)
-	case bet.Outcome == ledger.Accepted && bet.Liability != -ref.keeperOf(debit.Key).money.gains[bet.Key]:
+	case bet.Outcome == schema.Accepted && bet.Liability != -ref.keeperOf(debit.Key).money.gains[bet.Key]:
 		ref.fail(conserved, "%v follows from %v, which has another amount or was refunded", bet, debit)
 	}
 }
@@ -115,7 +115,7 @@ func sameBet(a, b *posting) bool {
 
 // checkAbort lets a funded bet be aborted only for a client, or for a debit that has long been open.
 func (ref *referee) checkAbort(p *posting) {
-	if ref.keys[p.Key].has(ledger.Resolve) {
+	if ref.keys[p.Key].has(schema.Resolve) {
 		return
 	}
 	ref.reach(DebitSwept)
@@ -142,9 +142,9 @@ func (ref *referee) checkPayee(p *posting) {
 	keeper := ref.refereeOf(p.Account)
 	opening := keeper.money.statements[p.Account].openedBy()
 	switch key := keeper.keys[p.Mirror()]; {
-	case p.Outcome == ledger.Accepted && (opening == nil || !keeper.onEnoughDisks(opening.entry)):
+	case p.Outcome == schema.Accepted && (opening == nil || !keeper.onEnoughDisks(opening.entry)):
 		ref.fail(opensNoAccount, "%v has %v, and the account's first deposit is %v", ref.shard, p, opening)
-	case p.Reason != ledger.UnknownAccount:
+	case p.Reason != schema.UnknownAccount:
 	case opening != nil && key != nil && opening.Position <= key.floor:
 		ref.fail(opensNoAccount, "%v was first sent after a client saw %v", p, opening)
 	default:
@@ -154,19 +154,19 @@ func (ref *referee) checkPayee(p *posting) {
 
 func (ref *referee) checkRefund(p *posting) {
 	ref.reach(Refunded)
-	if taken := -ref.money.gains[p.Mirror()]; p.Outcome != ledger.Accepted || p.Amount != taken {
+	if taken := -ref.money.gains[p.Mirror()]; p.Outcome != schema.Accepted || p.Amount != taken {
 		ref.fail(conserved, "%v has %v, and %d was taken under that key", ref.shard, p, taken)
 	}
 	if bet := ref.requireReleased(p.Mirror(), p.Needs, p); bet.gain() == p.Amount {
 		ref.fail(conserved, "%v returns the money for %v", p, bet)
-	} else if !p.Rebuilt && ref.mayHaveBeenAccepted(ref.money.byKey[p.As(ledger.KindDebit)], bet) {
+	} else if !p.Rebuilt && ref.mayHaveBeenAccepted(ref.money.byKey[p.As(schema.KindDebit)], bet) {
 		ref.fail("the books name every shortfall", "%v follows from %v, and is not marked", p, bet)
 	}
 }
 
 func (ref *referee) checkCredit(p *posting) {
 	source := ref.requireReleased(p.Mirror(), p.Needs, p)
-	if source != nil && (p.Outcome != ledger.Accepted || source.gain() != -p.Amount || !sameRelease(p, source)) {
+	if source != nil && (p.Outcome != schema.Accepted || source.gain() != -p.Amount || !sameRelease(p, source)) {
 		ref.fail(conserved, "%+v follows from %+v", p.Record, source.Record)
 	}
 }
@@ -175,7 +175,7 @@ func sameRelease(a, b *posting) bool {
 	return a.BetRequestID == b.BetRequestID && a.ReleaseTerms == b.ReleaseTerms && a.AllLeft == b.AllLeft
 }
 
-func (ref *referee) checkSettlement(serial uint64, needs ledger.Stamp) {
+func (ref *referee) checkSettlement(serial uint64, needs schema.Stamp) {
 	if serial == settlesAll {
 		ref.checkReconciled()
 		return
@@ -197,8 +197,8 @@ func (s settlementOf) String() string { return "the settlement of " + s.posting.
 
 // sawTransferAnswered is for a client that has been told what became of its funded bet, release or payout.
 // The account must from now on be seen to have the debit or the credit.
-func (ref *referee) sawTransferAnswered(rec *ledger.Record) {
-	if rec.Outcome == ledger.Aborted || drawsOnEscrow(rec.Key) && rec.Outcome == ledger.Rejected {
+func (ref *referee) sawTransferAnswered(rec *schema.Record) {
+	if rec.Outcome == schema.Aborted || drawsOnEscrow(rec.Key) && rec.Outcome == schema.Rejected {
 		return
 	}
 	if p := ref.money.byKey[rec.Key]; p != nil && ref.inherited[p.entry] && !ref.money.isOpen(p) {
@@ -212,15 +212,15 @@ func (ref *referee) sawTransferAnswered(rec *ledger.Record) {
 }
 
 // transfers yields the key of the bet, release or payout that each money record belongs to.
-func (h *history) transfers() iter.Seq[ledger.Key] {
-	return func(yield func(ledger.Key) bool) {
+func (h *history) transfers() iter.Seq[schema.Key] {
+	return func(yield func(schema.Key) bool) {
 		for _, ref := range h.referees {
 			for _, p := range ref.money.postings {
 				key := p.Key
 				if key.OnStatement() {
 					key = key.Mirror()
 				}
-				if p.Kind() != ledger.KindCashier && !yield(key) {
+				if p.Kind() != schema.KindCashier && !yield(key) {
 					return
 				}
 			}
@@ -229,7 +229,7 @@ func (h *history) transfers() iter.Seq[ledger.Key] {
 }
 
 // made returns what a transfer has given to one book, less what it has taken from the other.
-func (h *history) made(key ledger.Key) int64 {
+func (h *history) made(key schema.Key) int64 {
 	return h.logged(key).gain() + h.refereeOf(key.Account).money.gains[key]
 }
 

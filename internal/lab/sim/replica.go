@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
@@ -17,10 +18,10 @@ type replica struct {
 
 	// synced is what the disk durably holds, read from its bytes.
 	synced       image
-	unreadable   []uint64             // The indexes of those of its entries that have rotted.
-	everHeld     map[shard.Point]bool // The entries themselves, unlike those that a witness skipped.
-	rottenPacked uint64               // An entry that its volume has lost, if any.
-	destroyed    []image              // What the disk held each time that a fault took it.
+	unreadable   []uint64                // The indexes of those of its entries that have rotted.
+	everHeld     map[shardlog.Point]bool // The entries themselves, unlike those that a witness skipped.
+	rottenPacked uint64                  // An entry that its volume has lost, if any.
+	destroyed    []image                 // What the disk held each time that a fault took it.
 	// written is the log as the node would have it. It dates entries and shows bad
 	// writes, and is no evidence that anything is durable.
 	written image
@@ -30,12 +31,12 @@ type replica struct {
 	loss   dataLoss
 	conduct
 
-	floor   shard.Point          // The committed entry that it was told of while its data was lost.
+	floor   shardlog.Point       // The committed entry that it was told of while its data was lost.
 	floorOn topology.Incarnation // That of its disk at that moment.
 }
 
 func newReplica(n *machine, ref *referee) *replica {
-	r := &replica{machine: n, referee: ref, everHeld: map[shard.Point]bool{}, loss: lostForGood}
+	r := &replica{machine: n, referee: ref, everHeld: map[shardlog.Point]bool{}, loss: lostForGood}
 	if slices.Contains(ref.founders, n.id) {
 		if r.steady = slices.Contains(ref.rank, n.id); ref.signedBy(n.id) {
 			r.loss = noLoss
@@ -50,7 +51,7 @@ func (r *replica) up() bool { return r.machine.up() && r.machine.history == r.re
 // noteLoss is called before a fault takes what the disk holds.
 func (r *replica) noteLoss() {
 	r.destroyed, r.sworn = append(r.destroyed, r.synced), 0
-	r.loss, r.floor, r.commits = lostForGood, shard.Point{}, commitView{}
+	r.loss, r.floor, r.commits = lostForGood, shardlog.Point{}, commitView{}
 }
 
 func (n *machine) replica(id topology.ShardID) *replica { return n.replicas[n.slot(id)] }
@@ -68,7 +69,7 @@ func (r *replica) sawImage(now image, unreadable []uint64) {
 	grafted := r.skipped() && now.base.Index == 0 && now.last() > 0
 	if base := r.written.base; grafted && base.Index > 0 && now.point(base.Index) == base {
 		r.reach(HistoryCopied)
-		r.written.base, r.written.entries = shard.Point{}, slices.Concat(now.entries[:base.Index], r.written.entries)
+		r.written.base, r.written.entries = shardlog.Point{}, slices.Concat(now.entries[:base.Index], r.written.entries)
 	}
 	for _, e := range slices.Backward(now.entries) {
 		if r.synced.point(e.Index) == e.Point && !grafted {
@@ -96,7 +97,7 @@ func (r *replica) sawVolumes(found segment.Image) {
 	r.rottenPacked = 0
 }
 
-func (r *replica) sawOnDisk(e shard.Entry) {
+func (r *replica) sawOnDisk(e shardlog.Entry) {
 	if first, ok := r.referee.entries[e.Point]; !ok || !bytes.Equal(first.data, e.Data) {
 		r.fail("disks hold only what was written", "%v has other bytes for entry %v", r, e.Point)
 	}
@@ -104,7 +105,7 @@ func (r *replica) sawOnDisk(e shard.Entry) {
 }
 
 // hasSynced reports whether the disk holds an entry, or did when a fault destroyed it.
-func (r *replica) hasSynced(p shard.Point) bool {
+func (r *replica) hasSynced(p shardlog.Point) bool {
 	return r.synced.holds(p) || slices.ContainsFunc(r.destroyed, func(im image) bool { return im.holds(p) })
 }
 
@@ -112,7 +113,7 @@ func (r *replica) hasSynced(p shard.Point) bool {
 func (r *replica) skipped() bool { return r.id.Site().IsRegion() && r.synced.base.Index > 0 }
 
 // hasBeenWholeTo is hasSynced for a replica in a region, and for every entry up to one.
-func (r *replica) hasBeenWholeTo(p shard.Point) bool {
+func (r *replica) hasBeenWholeTo(p shardlog.Point) bool {
 	whole := func(im image) bool { return im.base.Index == 0 && im.holds(p) }
 	return r.id.Site().IsRegion() && (whole(r.synced) || slices.ContainsFunc(r.destroyed, whole))
 }
@@ -123,7 +124,7 @@ func (r *replica) sawRebuilt() {
 		r.fail("a vote is no copy", "%v has a ledger again, and its disk starts after %v", r, r.synced.base)
 	}
 	for im := &r.written; im.base.Index > 0; im.base = r.referee.entries[im.base].prev {
-		im.entries = slices.Insert(slices.Clip(im.entries), 0, shard.Entry{Point: im.base, Data: r.referee.entries[im.base].data})
+		im.entries = slices.Insert(slices.Clip(im.entries), 0, shardlog.Entry{Point: im.base, Data: r.referee.entries[im.base].data})
 	}
 	r.lookAtDisk()
 }

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -146,16 +146,16 @@ func (s *story) freeze(n *machine) (thaw func()) {
 
 // betWith sends a bet as a gateway does that has taken a token. It returns what waits for the answer.
 func (s *story) betWith(token registry.Token, id string, at *machine) (accepted func() bool) {
-	var answer *shard.Answer
+	var answer *call.Answer
 	bet := storyRequest("bet", id)
 	bet.Bearer = token.ID()
-	s.c.client.call(at, bet, func(a *shard.Answer) { kept := *a; answer = &kept })
+	s.c.client.call(at, bet, func(a *call.Answer) { kept := *a; answer = &kept })
 	return func() bool {
 		s.wait(func() bool { return answer != nil })
 		if s.c.violation != nil {
 			s.Fatal(s.c.violation)
 		}
-		return answer.Record.Outcome == ledger.Accepted
+		return answer.Record.Outcome == schema.Accepted
 	}
 }
 

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // revokeWhileFrozen revokes stolenToken without a node, and then has the bet "later" placed.
@@ -28,14 +28,14 @@ func revokeWhileFrozen(t *testing.T, name string) (s *story, n *machine, thaw fu
 
 // answersTo sends requests to a node every few milliseconds, as its gateway would, until that has heard of the revocation.
 // It returns those that a node then answered, by their names, with the latest answer to each.
-func (s *story) answersTo(token registry.Token, requests map[string]ledger.Request, at *machine) map[string]shard.Answer {
-	answered := map[string]shard.Answer{}
+func (s *story) answersTo(token registry.Token, requests map[string]schema.Request, at *machine) map[string]call.Answer {
+	answered := map[string]call.Answer{}
 	for slices.Contains(at.process.host.Registry().Tokens, stolenToken) {
 		for _, what := range slices.Sorted(maps.Keys(requests)) {
 			req := requests[what]
 			req.Bearer = token.ID()
-			s.c.client.call(at, req, func(a *shard.Answer) {
-				if a.Code == shard.OK {
+			s.c.client.call(at, req, func(a *call.Answer) {
+				if a.Code == call.OK {
 					answered[what] = *a
 				}
 			})
@@ -50,7 +50,7 @@ func (s *story) answersTo(token registry.Token, requests map[string]ledger.Reque
 func TestAFrozenNodeFetchesNothingForARevokedToken(t *testing.T) {
 	localLookup := storyRequest("get", "later")
 	localLookup.Local = true
-	requests := map[string]ledger.Request{
+	requests := map[string]schema.Request{
 		"an owner read":  storyRequest("read", "owner"),
 		"a local read":   storyRequest("read", "local"),
 		"a lookup":       storyRequest("get", "later"),
@@ -77,7 +77,7 @@ func TestANodeThatIsBackInTouchAnswersNoLocalReadForARevokedToken(t *testing.T) 
 		for _, paused := range []bool{true, false} {
 			s := withStolenToken(t, "2+2+1")
 			other := map[byte]string{'n': "south-1", 's': "north-1"}[away[0]]
-			requests := map[string]ledger.Request{"a lookup of a later bet": localLookup}
+			requests := map[string]schema.Request{"a lookup of a later bet": localLookup}
 			if paused {
 				s.play("pause " + away)
 				requests["a read"] = storyRequest("read", "local") // One that was cut off answers that, until it hears somebody.
@@ -172,7 +172,7 @@ func (s *story) requireLocalRead(at *machine) {
 func (s *story) answersLocalRead(at *machine) (answered bool) {
 	read := storyRequest("read", "local")
 	read.Bearer = honestToken.ID()
-	s.c.client.call(at, read, func(a *shard.Answer) { answered = a.Code == shard.OK })
+	s.c.client.call(at, read, func(a *call.Answer) { answered = a.Code == call.OK })
 	s.play("run 1s")
 	return answered
 }
@@ -180,7 +180,7 @@ func (s *story) answersLocalRead(at *machine) (answered bool) {
 func TestAFrozenNodeWhoseWallClockIsSetRightAnswersNoLocalReadForARevokedToken(t *testing.T) {
 	s, n, thaw := revokeWhileFrozen(t, "south-2")
 	thaw()
-	if len(s.answersTo(stolenToken, map[string]ledger.Request{"local": storyRequest("read", "local")}, n)) > 0 {
+	if len(s.answersTo(stolenToken, map[string]schema.Request{"local": storyRequest("read", "local")}, n)) > 0 {
 		t.Error("the revocation had succeeded, and south-2 answered a local read")
 	}
 }
@@ -201,8 +201,8 @@ func TestAFrozenNodeAnswersNoLocalReadForARevokedToken(t *testing.T) {
 	s.must(s.confirmRevocations("south-1"))
 	read := storyRequest("read", "local")
 	read.Bearer = stolenToken.ID()
-	s.c.client.call(n, read, func(a *shard.Answer) {
-		if a.Code == shard.OK {
+	s.c.client.call(n, read, func(a *call.Answer) {
+		if a.Code == call.OK {
 			t.Error("the revocation had succeeded, and south-2 answered a local read")
 		}
 	})

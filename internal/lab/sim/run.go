@@ -10,8 +10,9 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -269,7 +270,7 @@ func (c *cluster) audit(markets []string) {
 			ref := c.keeperOf(book)
 			for i, id := range ref.rank[:2*c.copies] {
 				r := c.node(id).replica(ref.shard)
-				c.readWhole(r, r.epoch, ledger.Request{Op: ledger.Read, Key: book, Limit: ledger.MaxPage, Local: i > 0})
+				c.readWhole(r, r.epoch, schema.Request{Op: schema.Read, Key: book, Limit: schema.MaxPage, Local: i > 0})
 			}
 		}
 		if c.funds {
@@ -290,12 +291,12 @@ func (c *cluster) audit(markets []string) {
 func (c *cluster) askForBooks() {
 	for _, ref := range c.referees {
 		c.client.undecided++
-		c.client.askHorizon(c.node(ref.rank[0]), ref, func(*shard.Answer) { c.client.undecided-- })
+		c.client.askHorizon(c.node(ref.rank[0]), ref, func(*call.Answer) { c.client.undecided-- })
 	}
 }
 
 // books returns the keys of some markets, and of every account that has a statement.
-func (c *cluster) books(markets []string) (books []ledger.Key) {
+func (c *cluster) books(markets []string) (books []schema.Key) {
 	for _, market := range markets {
 		books = append(books, marketKey(market))
 	}
@@ -317,25 +318,25 @@ func (c *cluster) countPostings() (count int) {
 // readWhole reads a book from a replica that was at rest in epoch. A fault's last
 // messages can still cost the owner that epoch. Or a store may just have lost a volume that the other has
 // yet to get, so that peers must send its entries. Nothing else excuses an Unavailable.
-func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request) {
+func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req schema.Request) {
 	newest, itsVolumes := r.referee.newestIn(req.Key), path.Join(volumesDir, volume.Folder(r.referee.shard))+"/"
 	c.client.undecided++
-	c.client.call(r.machine, req, func(a *shard.Answer) {
+	c.client.call(r.machine, req, func(a *call.Answer) {
 		c.client.undecided--
 		switch {
-		case a.Code == shard.NotFound && newest == 0:
-		case a.Code == shard.Unavailable && (req.Local || r.leads && r.epoch == epoch) && !r.machine.hasStubMissingFrom(itsVolumes, topology.North, topology.South):
+		case a.Code == call.NotFound && newest == 0:
+		case a.Code == call.Unavailable && (req.Local || r.leads && r.epoch == epoch) && !r.machine.hasStubMissingFrom(itsVolumes, topology.North, topology.South):
 			c.fail(progressAtRest, "%v cannot read %s: %s", r, req.Book(), a.Detail)
-		case a.Code == shard.Unavailable:
+		case a.Code == call.Unavailable:
 			c.client.undecided++
 			c.after(50*ms, func() {
 				c.client.undecided--
 				c.readWhole(r, epoch, req)
 			})
-		case a.Code != shard.OK || a.Reading.Position < newest:
+		case a.Code != call.OK || a.Reading.Position < newest:
 			c.fail(nothingLost, "%v shows %s as %s, and a client saw position %d", r.id, req.Book(), outcome(a), newest)
-		case a.Reading.Position > req.After+ledger.MaxPage:
-			req.After += ledger.MaxPage
+		case a.Reading.Position > req.After+schema.MaxPage:
+			req.After += schema.MaxPage
 			c.readWhole(r, epoch, req)
 		case !req.Local:
 			r.referee.audited[req.Key] = a.Reading.View

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 )
 
 // longestGap sends a thousand bets a second to a node, each once, and returns the longest time in which none was decided.
@@ -15,7 +15,7 @@ func (s *story) longestGap(length time.Duration, node string) (gap time.Duration
 	for range length / (10 * ms) {
 		for range 10 {
 			s.serial++
-			s.c.client.call(s.nodes(node)[0], storyRequest("bet", fmt.Sprint("heavy-", s.serial)), func(a *shard.Answer) {
+			s.c.client.call(s.nodes(node)[0], storyRequest("bet", fmt.Sprint("heavy-", s.serial)), func(a *call.Answer) {
 				if !a.Code.Undecided() {
 					last = s.c.now
 				}
@@ -151,9 +151,9 @@ func (s *story) requireThatResolvesGetIn() {
 	refused := 0
 	var resolve func(id string, again bool)
 	resolve = func(id string, again bool) {
-		s.c.client.call(s.nodes("south-2")[0], storyRequest("resolve", id), func(a *shard.Answer) {
+		s.c.client.call(s.nodes("south-2")[0], storyRequest("resolve", id), func(a *call.Answer) {
 			switch {
-			case a.Code != shard.Overloaded:
+			case a.Code != call.Overloaded:
 			case again:
 				refused++
 			default: // A simulated sync also covers the newest write, so the disk looks quick for a moment.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -13,7 +13,7 @@ import (
 func (s *story) betWithin(limit time.Duration, id string) {
 	s.Helper()
 	began, answered := s.c.now, false
-	s.c.client.insist(storyRequest("bet", id), func(*shard.Answer) { answered = true })
+	s.c.client.insist(storyRequest("bet", id), func(*call.Answer) { answered = true })
 	for !answered && s.c.now-began <= limit {
 		s.c.runFor(10 * ms)
 	}

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -73,9 +73,9 @@ func TestAResolveAnswersWithARecordWhoseCreditIsHeldUp(t *testing.T) {
 	if s.c.logged(key) == nil {
 		t.Fatal("the payout was never written")
 	}
-	var answer *shard.Answer
-	s.c.client.call(s.nodes("north-1")[0], ledger.Request{Op: ledger.Resolve, Key: key}, func(a *shard.Answer) { answer = a })
-	if s.wait(func() bool { return answer != nil }); answer.Record.Outcome != ledger.Accepted {
+	var answer *call.Answer
+	s.c.client.call(s.nodes("north-1")[0], schema.Request{Op: schema.Resolve, Key: key}, func(a *call.Answer) { answer = a })
+	if s.wait(func() bool { return answer != nil }); answer.Record.Outcome != schema.Accepted {
 		t.Errorf("the payout has its record, and its resolve got %+v", answer)
 	}
 }

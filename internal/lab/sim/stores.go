@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/host"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
@@ -27,9 +28,9 @@ const roundEvery = 500 * ms
 type stores struct {
 	dice     // Its own, so that a run is the same without stores until a volume is evicted.
 	of       map[topology.Site]*archivetest.Store
-	evicted  map[volume.Summary][]shard.Entry // As the referee read them from a store, when a node deleted its own.
-	keepsAll bool                             // Nodes that start now have keep_local = "forever".
-	apart    bool                             // They cannot reach the other region's store.
+	evicted  map[volume.Summary][]shardlog.Entry // As the referee read them from a store, when a node deleted its own.
+	keepsAll bool                                // Nodes that start now have keep_local = "forever".
+	apart    bool                                // They cannot reach the other region's store.
 }
 
 func newStores(seed uint64) *stores {
@@ -37,7 +38,7 @@ func newStores(seed uint64) *stores {
 		return nil
 	}
 	return &stores{
-		dice: newDice(^seed), evicted: map[volume.Summary][]shard.Entry{},
+		dice: newDice(^seed), evicted: map[volume.Summary][]shardlog.Entry{},
 		of: map[topology.Site]*archivetest.Store{topology.North: archivetest.New(2 * seed), topology.South: archivetest.New(2*seed + 1)},
 	}
 }
@@ -114,9 +115,9 @@ func (n archivingNode) Confirm(_ context.Context, ids []topology.ShardID) map[to
 	return ends
 }
 
-func lastShown(ref *referee) shard.Point {
+func lastShown(ref *referee) shardlog.Point {
 	if len(ref.shown) == 0 {
-		return shard.Point{}
+		return shardlog.Point{}
 	}
 	return ref.shown[len(ref.shown)-1].Point
 }
@@ -181,7 +182,7 @@ func (s *stores) hold(site topology.Site, file string) (held bool) {
 }
 
 // entriesOf is diskview.View's Stored.
-func (s *stores) entriesOf(v volume.Summary) []shard.Entry { return s.evicted[v] }
+func (s *stores) entriesOf(v volume.Summary) []shardlog.Entry { return s.evicted[v] }
 
 // storeHasFailed reports whether a machine has a stub of which its region's store has lost the volume.
 func (n *machine) storeHasFailed() bool { return n.hasStubMissingFrom(volumesDir, n.id.Site()) }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
@@ -98,7 +98,7 @@ func (a *archives) harm(s *archivetest.Store) {
 }
 
 // read returns the points of each shard's entries in a store.
-func (a *archives) read(s *archivetest.Store) ([][]shard.Point, error) {
+func (a *archives) read(s *archivetest.Store) ([][]shardlog.Point, error) {
 	contents, err := archive.Inspect(a.Context(), "the store", s)
 	if err != nil {
 		return nil, err
@@ -115,8 +115,8 @@ func (a *archives) read(s *archivetest.Store) ([][]shard.Point, error) {
 	} else if len(set.Lineage) == 0 {
 		return nil, fmt.Errorf("it has no receipt of generation %v", a.c.plan.Generation)
 	}
-	h, logs := a.c.histories[set.Lineage[len(set.Lineage)-1].Generation], make([][]shard.Point, len(a.c.shards))
-	err = set.EachEntry(a.Context(), func(slot int, e shard.Entry) error {
+	h, logs := a.c.histories[set.Lineage[len(set.Lineage)-1].Generation], make([][]shardlog.Point, len(a.c.shards))
+	err = set.EachEntry(a.Context(), func(slot int, e shardlog.Entry) error {
 		known := false
 		for _, its := range a.c.histories { // A later generation's files come before its receipts.
 			follows := its == h || its.plan != nil && its.plan.DescendsFrom(h.plan.Generation)

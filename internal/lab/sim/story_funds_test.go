@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // storyAccount is the one funded account of a story. Its shard is not the market's, and its home is south-1.
@@ -14,23 +14,23 @@ const storyAccount = "south.ana"
 // moneyRequests are the commands of the form VERB ID [of AMOUNT] [from BET] [for ACCOUNT] [on MARKET] at NODE [&]. The amount
 // of "stake", which is a funded bet, is its liability, and that of "readmit" is the account's version.
 var moneyRequests = map[string]struct {
-	op   ledger.Op
-	kind ledger.Kind
+	op   schema.Op
+	kind schema.Kind
 }{
-	"stake":        {ledger.Place, ledger.KindBet},
-	"abort":        {ledger.Resolve, ledger.KindBet},
-	"deposit":      {ledger.Deposit, ledger.KindCashier},
-	"withdraw":     {ledger.Withdraw, ledger.KindCashier},
-	"freeze":       {ledger.SetAccountStatus, ledger.KindCashier},
-	"exclude":      {ledger.SetAccountStatus, ledger.KindCashier},
-	"readmit":      {ledger.SetAccountStatus, ledger.KindCashier},
-	"release":      {ledger.Release, ledger.KindRelease},
-	"payout":       {ledger.PayOut, ledger.KindPayout},
-	"abort-payout": {ledger.Resolve, ledger.KindPayout},
-	"get-payout":   {ledger.Get, ledger.KindPayout},
+	"stake":        {schema.Place, schema.KindBet},
+	"abort":        {schema.Resolve, schema.KindBet},
+	"deposit":      {schema.Deposit, schema.KindCashier},
+	"withdraw":     {schema.Withdraw, schema.KindCashier},
+	"freeze":       {schema.SetAccountStatus, schema.KindCashier},
+	"exclude":      {schema.SetAccountStatus, schema.KindCashier},
+	"readmit":      {schema.SetAccountStatus, schema.KindCashier},
+	"release":      {schema.Release, schema.KindRelease},
+	"payout":       {schema.PayOut, schema.KindPayout},
+	"abort-payout": {schema.Resolve, schema.KindPayout},
+	"get-payout":   {schema.Get, schema.KindPayout},
 }
 
-var storyStatuses = map[string]ledger.Status{"freeze": ledger.Frozen, "exclude": ledger.Excluded, "readmit": ledger.Open}
+var storyStatuses = map[string]schema.Status{"freeze": schema.Frozen, "exclude": schema.Excluded, "readmit": schema.Open}
 
 // doMoney reports whether it knows the command.
 func (s *story) doMoney(verb string, args []string) bool {
@@ -40,7 +40,7 @@ func (s *story) doMoney(verb string, args []string) bool {
 	}
 	switch verb {
 	case "statement": // [for ACCOUNT] at NODE. It is an owner read.
-		s.sayStatement(args, ledger.MaxPage)
+		s.sayStatement(args, schema.MaxPage)
 	case "balance": // The same, with no entries.
 		s.sayStatement(args, 0)
 	case "stakes": // COUNT of AMOUNT at NODES. They are sent at once, each through all of those nodes.
@@ -48,7 +48,7 @@ func (s *story) doMoney(verb string, args []string) bool {
 	case "payouts": // COUNT of AMOUNT at NODE. They are sent at once, and nobody waits for them.
 		for range s.number(args[0]) {
 			s.serial++
-			payout := ledger.Request{Op: ledger.PayOut, Key: storyKey("payout", "many-"+strconv.Itoa(s.serial)), Amount: s.number(args[2])}
+			payout := schema.Request{Op: schema.PayOut, Key: storyKey("payout", "many-"+strconv.Itoa(s.serial)), Amount: s.number(args[2])}
 			s.c.client.call(s.nodes(args[4])[0], payout, nil)
 		}
 	case "deposits": // COUNT of AMOUNT for ACCOUNT at NODE
@@ -63,19 +63,19 @@ func (s *story) doMoney(verb string, args []string) bool {
 	case "written": // KIND ID
 		s.say("%s %s is written: %v", args[0], args[1], s.c.logged(storyKey(args[0], args[1])) != nil)
 	case "close", "open": // MARKET &. It is closed or created at the first moment at which it can be.
-		req := ledger.Request{Op: ledger.Create, Key: marketKey(args[0]), Rules: ledger.Rules{Selections: 2}}
+		req := schema.Request{Op: schema.Create, Key: marketKey(args[0]), Rules: schema.Rules{Selections: 2}}
 		if verb == "close" {
-			req = ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: args[0], RequestID: verb}, Status: ledger.Closed}
+			req = schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: args[0], RequestID: verb}, Status: schema.Closed}
 		}
 		s.pester(verb+" "+args[0], req)
 	case "halt": // ID, of every shard
 		for _, id := range s.c.shards {
-			s.c.client.insist(ledger.HaltRequest(ledger.Halt, id, ledger.HaltID(args[0])), func(*shard.Answer) {})
+			s.c.client.insist(schema.HaltRequest(schema.Halt, id, schema.HaltID(args[0])), func(*call.Answer) {})
 		}
 		s.wait(func() bool { return s.c.client.undecided == 0 })
 	case "end-halt": // ID
 		for _, id := range s.c.shards {
-			s.c.client.endHalt(id, ledger.HaltID(args[0]))
+			s.c.client.endHalt(id, schema.HaltID(args[0]))
 		}
 		s.wait(func() bool { return s.c.client.undecided == 0 })
 	default:
@@ -84,12 +84,12 @@ func (s *story) doMoney(verb string, args []string) bool {
 	return true
 }
 
-var storyKinds = map[string]ledger.Kind{
-	"bet": ledger.KindBet, "payout": ledger.KindPayout, "debit": ledger.KindDebit, "refund": ledger.KindRefund, "credit": ledger.KindPayoutCredit,
+var storyKinds = map[string]schema.Kind{
+	"bet": schema.KindBet, "payout": schema.KindPayout, "debit": schema.KindDebit, "refund": schema.KindRefund, "credit": schema.KindPayoutCredit,
 }
 
-func storyKey(kind, id string) ledger.Key {
-	return ledger.Key{Market: storyMarket, Account: storyAccount, RequestID: id}.As(storyKinds[kind])
+func storyKey(kind, id string) schema.Key {
+	return schema.Key{Market: storyMarket, Account: storyAccount, RequestID: id}.As(storyKinds[kind])
 }
 
 func (s *story) number(word string) int64 {
@@ -99,8 +99,8 @@ func (s *story) number(word string) int64 {
 }
 
 func (s *story) askMoney(verb string, args []string) {
-	key := ledger.Key{Account: storyAccount, RequestID: args[0]}.As(moneyRequests[verb].kind)
-	req := ledger.Request{Op: moneyRequests[verb].op, Key: key, Status: storyStatuses[verb]}
+	key := schema.Key{Account: storyAccount, RequestID: args[0]}.As(moneyRequests[verb].kind)
+	req := schema.Request{Op: moneyRequests[verb].op, Key: key, Status: storyStatuses[verb]}
 	if !req.OnStatement() {
 		req.Market = storyMarket
 	}
@@ -114,11 +114,11 @@ func (s *story) askMoney(verb string, args []string) {
 		case word == "on":
 			req.Market = value
 		case word == "from":
-			req.BetRequestID, req.ReleaseCause = value, ledger.Cancelled
-		case req.Op == ledger.Place:
+			req.BetRequestID, req.ReleaseCause = value, schema.Cancelled
+		case req.Op == schema.Place:
 			req.Bet = evens
 			req.Bet.Stake = s.number(value)
-		case req.Op == ledger.SetAccountStatus:
+		case req.Op == schema.SetAccountStatus:
 			req.MarketVersion = uint64(s.number(value))
 		default:
 			req.Amount = s.number(value)
@@ -133,7 +133,7 @@ func (s *story) sayStatement(args []string, limit uint32) {
 		account = args[1]
 	}
 	done := false
-	s.c.client.call(at, ledger.Request{Op: ledger.Read, Key: accountKey(account), Limit: limit}, func(a *shard.Answer) {
+	s.c.client.call(at, schema.Request{Op: schema.Read, Key: accountKey(account), Limit: limit}, func(a *call.Answer) {
 		done = true
 		s.say("%s: %s", account, outcome(a))
 		if a.Reading == nil {
@@ -141,7 +141,7 @@ func (s *story) sayStatement(args []string, limit uint32) {
 		}
 		for _, entry := range a.Reading.Records {
 			what := strings.TrimSpace(kindNames[entry.Kind()])
-			if entry.Kind() == ledger.KindCashier {
+			if entry.Kind() == schema.KindCashier {
 				what = opNames[entry.Op]
 			}
 			s.say("  %s %s: %s", what, entry.RequestID, describeRecord(&entry))
@@ -152,33 +152,33 @@ func (s *story) sayStatement(args []string, limit uint32) {
 
 // stakes sends each bet until it is decided, and says what became of them at the next "rest".
 func (s *story) stakes(count int, amount int64, entrances []*machine) {
-	outcomes := map[ledger.Key]ledger.Outcome{}
+	outcomes := map[schema.Key]schema.Outcome{}
 	for range count {
 		s.serial++
-		bet := ledger.Request{Op: ledger.Place, Key: storyKey("bet", "many-"+strconv.Itoa(s.serial)), Bet: evens}
+		bet := schema.Request{Op: schema.Place, Key: storyKey("bet", "many-"+strconv.Itoa(s.serial)), Bet: evens}
 		bet.Bet.Stake = amount
 		for _, n := range entrances {
-			s.c.client.call(n, bet, func(*shard.Answer) {
-				s.c.client.insist(bet, func(a *shard.Answer) { outcomes[bet.Key] = a.Record.Outcome })
+			s.c.client.call(n, bet, func(*call.Answer) {
+				s.c.client.insist(bet, func(a *call.Answer) { outcomes[bet.Key] = a.Record.Outcome })
 			})
 		}
 	}
 	s.atRest = func() {
-		counts := map[ledger.Outcome]int{}
+		counts := map[schema.Outcome]int{}
 		for _, o := range outcomes {
 			counts[o]++
 		}
-		s.say("of %d bets, %d accepted and %d rejected", count, counts[ledger.Accepted], counts[ledger.Rejected])
+		s.say("of %d bets, %d accepted and %d rejected", count, counts[schema.Accepted], counts[schema.Rejected])
 	}
 }
 
 // pester sends a request to every leader of its shard, every few milliseconds until it is decided, and does not wait for that.
-func (s *story) pester(name string, req ledger.Request) {
+func (s *story) pester(name string, req schema.Request) {
 	decided := false
 	var send func()
 	send = func() {
 		for _, r := range s.c.keeperOf(req.Key).leaders() {
-			s.c.client.call(r.machine, req, func(a *shard.Answer) {
+			s.c.client.call(r.machine, req, func(a *call.Answer) {
 				if !decided && !a.Code.Undecided() {
 					decided = true
 					s.say("%s: %s", name, outcome(a))

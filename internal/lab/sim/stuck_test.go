@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -202,8 +203,8 @@ func newTrialWithCappedMarket() (_ *trial, market string) {
 	c := newCluster(shape, newDice(1), nil)
 	trial := &trial{cluster: c, load: newSteadyLoad(c)}
 	market = c.referees[0].marketNamed("hot")
-	create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2, MaxLiability: 1e15}}
-	c.client.insist(create, func(*shard.Answer) {})
+	create := schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 2, MaxLiability: 1e15}}
+	c.client.insist(create, func(*call.Answer) {})
 	trial.requireRest()
 	betInTurn(trial.load, market, 100, 5*time.Second)
 	return trial, market
@@ -235,8 +236,8 @@ func stopIndex(n *machine) (mend func()) {
 
 // ownerReadWorks asks for a read of the first shard, which only an owner with a current ledger can answer.
 func (t *trial) ownerReadWorks() (works bool) {
-	read := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: t.load.markets[0]}}
-	t.client.call(t.where((*machine).up)[0], read, func(a *shard.Answer) { works = a.Reading != nil })
+	read := schema.Request{Op: schema.Read, Key: schema.Key{Market: t.load.markets[0]}}
+	t.client.call(t.where((*machine).up)[0], read, func(a *call.Answer) { works = a.Reading != nil })
 	t.runFor(shard.MaxWait)
 	return works
 }

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // North lacks 1.5 MB of the log when a third site dies, and its links carry that in 40 s. Frames have their real
@@ -50,8 +50,8 @@ func leaveNorthBehind(t *testing.T, layout string) *story {
 	for i := range 9000 {
 		bet := storyRequest("bet", fmt.Sprintf("%064d", i))
 		bet.Account = strings.Repeat("a", 64)
-		s.c.client.call(s.nodes("south-1")[0], bet, func(a *shard.Answer) {
-			if a.Record.Outcome == ledger.Accepted {
+		s.c.client.call(s.nodes("south-1")[0], bet, func(a *call.Answer) {
+			if a.Record.Outcome == schema.Accepted {
 				accepted++
 			}
 		})

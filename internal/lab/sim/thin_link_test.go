@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -68,15 +68,15 @@ func (s *story) betOnEveryShard() stalls {
 	south := s.nodes("south")
 	for slot, ref := range s.c.referees {
 		id, market, sent := s.c.shards[slot], s.marketOf(ref), 0
-		s.c.client.insist(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}, func(*shard.Answer) {})
+		s.c.client.insist(schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 2}}, func(*call.Answer) {})
 		seen.last[id] = s.c.now
 		var next func()
 		next = func() {
 			sent++
 			bet := storyRequest("bet", fmt.Sprint("r", sent))
 			bet.Market = market
-			s.c.client.call(south[sent%len(south)], bet, func(a *shard.Answer) {
-				if a.Record.Outcome == ledger.Accepted {
+			s.c.client.call(south[sent%len(south)], bet, func(a *call.Answer) {
+				if a.Record.Outcome == schema.Accepted {
 					seen.longest[id] = max(seen.longest[id], s.c.now-seen.last[id])
 					seen.last[id] = s.c.now
 				}

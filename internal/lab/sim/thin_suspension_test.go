@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
@@ -28,10 +29,10 @@ func TestASuspensionOverAThinLinkWaitsBehindFewBets(t *testing.T) {
 	var waits []time.Duration
 	for i := range count {
 		sentAt := s.c.now
-		key := ledger.Key{Market: markets[i%len(markets)], RequestID: fmt.Sprint("s", i)}
+		key := schema.Key{Market: markets[i%len(markets)], RequestID: fmt.Sprint("s", i)}
 		var send func()
 		send = func() {
-			s.c.client.call(north, ledger.Request{Op: ledger.SetStatus, Key: key, Status: ledger.Suspended}, func(a *shard.Answer) {
+			s.c.client.call(north, schema.Request{Op: schema.SetStatus, Key: key, Status: schema.Suspended}, func(a *call.Answer) {
 				if a.Code.Undecided() {
 					s.c.after(retryAfter, send)
 				} else {
@@ -66,8 +67,8 @@ func TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin(t *testing.T) {
 	var waits []time.Duration
 	for i := range count {
 		sentAt := s.c.now
-		key := ledger.Key{Market: markets[i%len(markets)], RequestID: fmt.Sprint("s", i)}
-		s.c.client.insist(ledger.Request{Op: ledger.SetStatus, Key: key, Status: ledger.Suspended}, func(*shard.Answer) {
+		key := schema.Key{Market: markets[i%len(markets)], RequestID: fmt.Sprint("s", i)}
+		s.c.client.insist(schema.Request{Op: schema.SetStatus, Key: key, Status: schema.Suspended}, func(*call.Answer) {
 			waits = append(waits, s.c.now-sentAt)
 		})
 		s.play("run 250ms")
@@ -118,7 +119,7 @@ func loseTheWitness(t *testing.T) (s *story, markets []string) {
 		if ref.shard.Home() == topology.North {
 			market := s.marketOf(ref)
 			markets = append(markets, market)
-			s.c.client.insist(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}, func(*shard.Answer) {})
+			s.c.client.insist(schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 2}}, func(*call.Answer) {})
 		}
 	}
 	s.play("run 1s")
@@ -140,7 +141,7 @@ func (s *story) overfillInBurstsOf(size int, at *machine, markets []string, last
 			bet := storyRequest("bet", fmt.Sprintf("%064d", max(size, 100)*round+i))
 			bet.Market = markets[round%len(markets)]
 			bet.Account = strings.Repeat("a", 64)
-			s.c.client.call(at, bet, func(*shard.Answer) {})
+			s.c.client.call(at, bet, func(*call.Answer) {})
 		}
 		if s.c.now < end {
 			s.c.after(50*ms*time.Duration(size)/80, func() { burst(round + 1) })

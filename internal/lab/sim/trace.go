@@ -6,8 +6,9 @@ import (
 	"log/slog"
 	"strings"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -38,7 +39,7 @@ func (p *process) traceFrame(f *node.Frame) {
 		p.logf("%v <- %v epoch %d %s", p.replica(m.Shard), m.From, m.Epoch, describe(m.Body))
 	}
 	for _, c := range f.Calls {
-		p.logf("%v <- %v call %x: %v", p.id, f.From.Node, c.Tag, &call{Request: c.Request})
+		p.logf("%v <- %v call %x: %v", p.id, f.From.Node, c.Tag, &clientCall{Request: c.Request})
 	}
 	for _, a := range f.Answers {
 		p.logf("%v <- %v answer %x: %s %s", p.id, f.From.Node, a.Tag, outcome(&a.Answer), a.Answer.Detail)
@@ -65,32 +66,32 @@ func describe(body shard.Body) string {
 func kindOf(body shard.Body) string { return strings.TrimPrefix(fmt.Sprintf("%T", body), "*shard.") }
 
 var (
-	opNames = [ledger.Ops]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read",
-		ledger.Halt: "halt", ledger.AbortHalt: "abort-halt", ledger.Resume: "resume", ledger.ResumeFunds: "resume-funds",
-		ledger.Cancel: "cancel", ledger.Release: "release", ledger.PayOut: "pay-out", ledger.Amend: "amend",
-		ledger.Deposit: "deposit", ledger.Withdraw: "withdraw", ledger.SetAccountStatus: "set-account-status", ledger.Debit: "post", ledger.Credit: "post", ledger.Settle: "settle",
-		ledger.Agree: "agree", ledger.Compare: "compare"}
-	kindNames = map[ledger.Kind]string{
-		ledger.KindRelease: "release ", ledger.KindPayout: "payout ", ledger.KindDebit: "debit ", ledger.KindRefund: "refund ",
-		ledger.KindReleaseCredit: "release-credit ", ledger.KindPayoutCredit: "credit ", ledger.KindReleaseReversal: "release-reversal ", ledger.KindPayoutReversal: "reversal ",
+	opNames = [schema.Ops]string{schema.Place: "bet", schema.Resolve: "resolve", schema.Create: "create", schema.SetStatus: "set-status", schema.Get: "get", schema.Read: "read",
+		schema.Halt: "halt", schema.AbortHalt: "abort-halt", schema.Resume: "resume", schema.ResumeFunds: "resume-funds",
+		schema.Cancel: "cancel", schema.Release: "release", schema.PayOut: "pay-out", schema.Amend: "amend",
+		schema.Deposit: "deposit", schema.Withdraw: "withdraw", schema.SetAccountStatus: "set-account-status", schema.Debit: "post", schema.Credit: "post", schema.Settle: "settle",
+		schema.Agree: "agree", schema.Compare: "compare"}
+	kindNames = map[schema.Kind]string{
+		schema.KindRelease: "release ", schema.KindPayout: "payout ", schema.KindDebit: "debit ", schema.KindRefund: "refund ",
+		schema.KindReleaseCredit: "release-credit ", schema.KindPayoutCredit: "credit ", schema.KindReleaseReversal: "release-reversal ", schema.KindPayoutReversal: "reversal ",
 	}
 	// reasonNames has those that concern funds.
-	reasonNames = map[ledger.Reason]string{
-		ledger.InsufficientFunds: " (insufficient funds)", ledger.AccountFrozen: " (account frozen)", ledger.UnknownAccount: " (unknown account)",
-		ledger.InsufficientEscrow: " (insufficient escrow)", ledger.TooMuchMoney: " (too much money)", ledger.OverRelease: " (over release)",
+	reasonNames = map[schema.Reason]string{
+		schema.InsufficientFunds: " (insufficient funds)", schema.AccountFrozen: " (account frozen)", schema.UnknownAccount: " (unknown account)",
+		schema.InsufficientEscrow: " (insufficient escrow)", schema.TooMuchMoney: " (too much money)", schema.OverRelease: " (over release)",
 	}
-	outcomeNames = [...]string{ledger.Accepted: "accepted", ledger.Rejected: "rejected", ledger.Aborted: "aborted"}
-	codeNames    = [...]string{shard.NotFound: "not found", shard.Conflict: "conflict", shard.Unavailable: "unavailable", shard.Overloaded: "overloaded"}
+	outcomeNames = [...]string{schema.Accepted: "accepted", schema.Rejected: "rejected", schema.Aborted: "aborted"}
+	codeNames    = [...]string{call.NotFound: "not found", call.Conflict: "conflict", call.Unavailable: "unavailable", call.Overloaded: "overloaded"}
 )
 
-func nameOf(key ledger.Key) string {
+func nameOf(key schema.Key) string {
 	return fmt.Sprintf("%s%s/%.16s/%.8s", kindNames[key.Kind()], key.Market, key.Account, key.RequestID)
 }
 
 // outcome says in a few words what a client was told.
-func outcome(a *shard.Answer) string {
+func outcome(a *call.Answer) string {
 	switch {
-	case a.Code != shard.OK:
+	case a.Code != call.OK:
 		return codeNames[a.Code]
 	case a.Reading != nil && a.Reading.Debt > 0:
 		return fmt.Sprintf("position=%d debt=%d held=%d", a.Reading.Position, a.Reading.Debt, a.Reading.Held)
@@ -102,7 +103,7 @@ func outcome(a *shard.Answer) string {
 	return fmt.Sprintf("%s durable=%v", describeRecord(&a.Record), a.DurableIn)
 }
 
-func describeRecord(rec *ledger.Record) string {
+func describeRecord(rec *schema.Record) string {
 	line := fmt.Sprintf("%s%s position=%d", outcomeNames[rec.Outcome], reasonNames[rec.Reason], rec.Position)
 	if rec.Amount != 0 {
 		line += fmt.Sprintf(" amount=%d", rec.Amount)

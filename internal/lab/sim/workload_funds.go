@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // customers are a workload's funded accounts. They make some of its ordinary bets, and so meet all of its
@@ -17,8 +17,8 @@ type customers struct {
 	accounts []string
 	stranger string           // It has no deposit, or only a late one.
 	final    string           // A market that takes only funded bets, and may be closed.
-	entries  []ledger.Request // The deposits, withdrawals and changes of status so far.
-	rushed   []ledger.Request // See rush.
+	entries  []schema.Request // The deposits, withdrawals and changes of status so far.
+	rushed   []schema.Request // See rush.
 	late     []string         // The markets of a rush.
 }
 
@@ -31,15 +31,15 @@ const (
 func newCustomers(w *workload) *customers {
 	cs := &customers{workload: w, stranger: pick(w.dice, "north", "south") + ".stranger", final: pick(w.dice, w.referees...).marketNamed("final")}
 	w.markets = append(w.markets, cs.final)
-	w.write(ledger.Request{Op: ledger.Create, Key: marketKey(cs.final), Rules: ledger.Rules{Selections: 3, FundedOnly: true}})
+	w.write(schema.Request{Op: schema.Create, Key: marketKey(cs.final), Rules: schema.Rules{Selections: 3, FundedOnly: true}})
 
 	// One account has the name of a market, and so its shard too.
-	longest := strings.Repeat("x", min(len(w.padding), ledger.MaxNameLength-len("Ana")))
+	longest := strings.Repeat("x", min(len(w.padding), schema.MaxNameLength-len("Ana")))
 	cs.accounts = []string{"south.Ana" + longest, "north.Bo" + longest, w.markets[0], "south.Cy"}
 	w.Shuffle(len(cs.accounts), func(i, j int) { cs.accounts[i], cs.accounts[j] = cs.accounts[j], cs.accounts[i] })
 	cs.accounts = cs.accounts[:1+w.IntN(len(cs.accounts))]
 	for _, account := range cs.accounts {
-		w.write(cs.cashier(ledger.Request{Op: ledger.Deposit, Amount: pick[int64](w.dice, modestFunds, modestFunds, ampleFunds)}, account))
+		w.write(cs.cashier(schema.Request{Op: schema.Deposit, Amount: pick[int64](w.dice, modestFunds, modestFunds, ampleFunds)}, account))
 	}
 	return cs
 }
@@ -65,10 +65,10 @@ func (cs *customers) request() {
 		cs.writeLater(100*ms, cs.otherTerms(bet))
 	case roll < 6: // A resolve races its bet.
 		bet := cs.betFrom(account)
-		cs.writeLater(100*ms, about(ledger.Resolve, &bet))
+		cs.writeLater(100*ms, about(schema.Resolve, &bet))
 		cs.writeLater(100*ms, bet)
 	case roll < 11:
-		cs.thenSpend(cs.cashier(ledger.Request{Op: ledger.Deposit, Amount: 1 + cs.Int64N(2*modestFunds)}, account))
+		cs.thenSpend(cs.cashier(schema.Request{Op: schema.Deposit, Amount: 1 + cs.Int64N(2*modestFunds)}, account))
 	case roll < 13:
 		cs.withdraw(account, 1+cs.Int64N(modestFunds))
 	case roll < 14:
@@ -80,21 +80,21 @@ func (cs *customers) request() {
 	}
 }
 
-func (cs *customers) revisit(req ledger.Request) {
+func (cs *customers) revisit(req schema.Request) {
 	switch cs.IntN(6) {
 	case 0:
 		cs.thenSpend(req)
 	case 1:
 		cs.write(cs.otherTerms(req))
 	case 2:
-		cs.write(about(ledger.Resolve, &req))
+		cs.write(about(schema.Resolve, &req))
 	default:
 		cs.read(cs.client.entrance(), req.Key, cs.oneIn(2))
 	}
 }
 
 // writeLater keeps the run from resting until then.
-func (cs *customers) writeLater(within time.Duration, req ledger.Request) {
+func (cs *customers) writeLater(within time.Duration, req schema.Request) {
 	cs.client.undecided++
 	cs.after(cs.between(ms, within), func() {
 		cs.client.undecided--
@@ -103,7 +103,7 @@ func (cs *customers) writeLater(within time.Duration, req ledger.Request) {
 }
 
 // thenSpend sends a request, and may withdraw just its amount as soon as it is answered.
-func (cs *customers) thenSpend(req ledger.Request) {
+func (cs *customers) thenSpend(req schema.Request) {
 	cs.tryThenResolve(req, followUpTries, func() {
 		if cs.left > 0 && req.Amount > 0 && cs.oneIn(6) {
 			cs.withdraw(req.Account, req.Amount)
@@ -112,10 +112,10 @@ func (cs *customers) thenSpend(req ledger.Request) {
 }
 
 func (cs *customers) withdraw(account string, amount int64) {
-	cs.tryThenResolve(cs.cashier(ledger.Request{Op: ledger.Withdraw, Amount: amount}, account), followUpTries, func() {})
+	cs.tryThenResolve(cs.cashier(schema.Request{Op: schema.Withdraw, Amount: amount}, account), followUpTries, func() {})
 }
 
-func (cs *customers) betFrom(account string) ledger.Request {
+func (cs *customers) betFrom(account string) schema.Request {
 	return cs.newBetFrom(account, pick(cs.dice, cs.markets...))
 }
 
@@ -125,7 +125,7 @@ func (cs *customers) payOut(account, market string) {
 		cs.close(market)
 	}
 	for range pick(cs.dice, 1, 1, 3) {
-		payout := cs.newFollowUp(ledger.PayOut, ledger.Key{Market: market, Account: account})
+		payout := cs.newFollowUp(schema.PayOut, schema.Key{Market: market, Account: account})
 		payout.Amount = 1 + cs.Int64N(pick[int64](cs.dice, 20, 100))
 		cs.followUps = append(cs.followUps, payout)
 		cs.thenSpend(payout)
@@ -134,7 +134,7 @@ func (cs *customers) payOut(account, market string) {
 }
 
 // cashier gives a request about an account a new key.
-func (cs *customers) cashier(req ledger.Request, account string) ledger.Request {
+func (cs *customers) cashier(req schema.Request, account string) schema.Request {
 	req.Key = accountKey(account)
 	req.RequestID, req.AskedBy = cs.newID(), "cashier"
 	cs.entries = append(cs.entries, req)
@@ -144,14 +144,14 @@ func (cs *customers) cashier(req ledger.Request, account string) ledger.Request 
 // restrict freezes or excludes an account, and at once tries to get past that. The reopen may
 // be late, and so meet a later restriction, which it must not end.
 func (cs *customers) restrict(account string) {
-	change := ledger.Request{Op: ledger.SetAccountStatus, Status: pick(cs.dice, ledger.Frozen, ledger.Excluded)}
-	cs.writeThen(cs.cashier(change, account), func(a *shard.Answer) {
+	change := schema.Request{Op: schema.SetAccountStatus, Status: pick(cs.dice, schema.Frozen, schema.Excluded)}
+	cs.writeThen(cs.cashier(change, account), func(a *call.Answer) {
 		if cs.left == 0 {
 			return
 		}
 		cs.write(cs.betFrom(account))
 		cs.withdraw(account, 1)
-		change.Status, change.MarketVersion = ledger.Open, max(1, a.Record.Version)
+		change.Status, change.MarketVersion = schema.Open, max(1, a.Record.Version)
 		cs.writeLater(500*ms, cs.cashier(change, account))
 		if cs.oneIn(4) {
 			cs.restrict(account)
@@ -171,11 +171,11 @@ func (cs *customers) openMarkets() (markets []string) {
 }
 
 func (cs *customers) create(market string) {
-	cs.write(ledger.Request{Op: ledger.Create, Key: marketKey(market), Rules: ledger.Rules{Selections: 3}})
+	cs.write(schema.Request{Op: schema.Create, Key: marketKey(market), Rules: schema.Rules{Selections: 3}})
 }
 
 func (cs *customers) close(market string) {
-	cs.write(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: cs.newID()}, Status: ledger.Closed})
+	cs.write(schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: cs.newID()}, Status: schema.Closed})
 }
 
 // rush moves much money in the moments before a salvage, and spends it again, so that what is lost leaves debts.
@@ -186,7 +186,7 @@ func (cs *customers) rush(markets []string) {
 		if cs.oneIn(2) { // It has nothing but a deposit that may be lost.
 			account = pick(cs.dice, "north", "south") + ".new" + strconv.Itoa(cs.serial)
 		}
-		cs.thenSpend(cs.cashier(ledger.Request{Op: ledger.Deposit, Amount: modestFunds}, account))
+		cs.thenSpend(cs.cashier(schema.Request{Op: schema.Deposit, Amount: modestFunds}, account))
 		cs.runFor(cs.upTo(100 * ms))
 		bet := cs.newBetFrom(account, pick(cs.dice, markets...))
 		cs.write(bet)
@@ -215,7 +215,7 @@ func (cs *customers) retryRush() {
 		case roll < 2 || !movesFunds(req.Key):
 			continue
 		case roll < 3:
-			req = about(ledger.Resolve, &req)
+			req = about(schema.Resolve, &req)
 		case roll < 4:
 			req = cs.otherTerms(req)
 		}
@@ -224,16 +224,16 @@ func (cs *customers) retryRush() {
 }
 
 // otherTerms returns a request for the same key that must not get the same record.
-func (cs *customers) otherTerms(req ledger.Request) ledger.Request {
+func (cs *customers) otherTerms(req schema.Request) schema.Request {
 	switch {
-	case req.Op == ledger.Place && cs.oneIn(4):
+	case req.Op == schema.Place && cs.oneIn(4):
 		req.Ref += "x"
-	case req.Op == ledger.Place:
+	case req.Op == schema.Place:
 		req.Bet.Stake += 50
 		req.NotAfter, req.MarketVersion = 0, 0
-	case req.Op == ledger.Withdraw:
-		req.Op = ledger.Deposit
-	case req.Op == ledger.SetAccountStatus:
+	case req.Op == schema.Withdraw:
+		req.Op = schema.Deposit
+	case req.Op == schema.SetAccountStatus:
 		req.MarketVersion++
 	default:
 		req.Amount++

@@ -19,7 +19,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
@@ -30,7 +31,7 @@ import (
 const oldCluster = "old"
 
 // oneShard is an upgraded cluster in which only north/0 has a log.
-type oneShard []shard.Entry
+type oneShard []shardlog.Entry
 
 // batchesOf returns resolves on one market, one to a batch.
 func batchesOf(t testing.TB, n int) (batches [][]byte) {
@@ -38,16 +39,16 @@ func batchesOf(t testing.TB, n int) (batches [][]byte) {
 	must(t, err)
 	draft := l.BeginDraft(2)
 	for i := range n {
-		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: fmt.Sprint(i)}}, 1)
+		draft.Decide(&schema.Request{Op: schema.Resolve, Key: schema.Key{Market: "north.a", Account: "ana", RequestID: fmt.Sprint(i)}}, 1)
 		batches = append(batches, draft.Seal(nil))
 	}
 	return batches
 }
 
 func chain(batches ...[]byte) (log oneShard) {
-	parent := shard.Root
+	parent := shardlog.Root
 	for _, batch := range batches {
-		e := shard.Link(parent, 1, batch)
+		e := shardlog.Link(parent, 1, batch)
 		log, parent = append(log, e), e.Place()
 	}
 	return log
@@ -56,7 +57,7 @@ func chain(batches ...[]byte) (log oneShard) {
 func withRecords(t testing.TB, n int) oneShard { return chain(batchesOf(t, n)...) }
 
 func (log oneShard) equals(other oneShard) bool {
-	return slices.EqualFunc(log, other, func(a, b shard.Entry) bool { return a.Point == b.Point && slices.Equal(a.Data, b.Data) })
+	return slices.EqualFunc(log, other, func(a, b shardlog.Entry) bool { return a.Point == b.Point && slices.Equal(a.Data, b.Data) })
 }
 
 // ReadLog gives an empty page, and then one for each entry.
@@ -168,7 +169,7 @@ func TestEveryChangedByteAndMissingFileIsFound(t *testing.T) {
 func TestGoodChecksumsHideNeitherAGapNorABrokenChain(t *testing.T) {
 	batches := batchesOf(t, 3)
 	log, other := chain(batches...), chain(nil, batches[1], batches[2])
-	changed := shard.Entry{Point: log[0].Point, Data: slices.Clone(log[0].Data)}
+	changed := shardlog.Entry{Point: log[0].Point, Data: slices.Clone(log[0].Data)}
 	changed.Data[len(changed.Data)-1]++
 	for want, c := range map[string]struct {
 		cluster  oneShard
@@ -178,7 +179,7 @@ func TestGoodChecksumsHideNeitherAGapNorABrokenChain(t *testing.T) {
 		"entry 3 where 2 should be":    {oneShard{log[0], log[2]}, 2},
 		"is broken at entry 1":         {oneShard{changed, log[1]}, 1},
 		"is broken at entry 3":         {oneShard{log[0], log[1], other[2]}, 3},
-		"is broken at entry 2":         {oneShard{log[0], shard.Unchained(log[1].Point, batches[1])}, 2},
+		"is broken at entry 2":         {oneShard{log[0], shardlog.Unchained(log[1].Point, batches[1])}, 2},
 	} {
 		if _, err := unpackedFolder(t, c.cluster).Verify(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -305,25 +306,25 @@ func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
 	must(t, err)
 	draft := l.BeginDraft(2)
 	create := func(market string) {
-		draft.Decide(&ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}, 1)
+		draft.Decide(&schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 2}}, 1)
 	}
 	changes := 0
-	set := func(market string, status ledger.Status, version uint64) {
+	set := func(market string, status schema.Status, version uint64) {
 		changes++
-		key := ledger.Key{Market: market, RequestID: fmt.Sprint(changes)}
-		draft.Decide(&ledger.Request{Op: ledger.SetStatus, Key: key, Status: status, MarketVersion: version}, 1)
+		key := schema.Key{Market: market, RequestID: fmt.Sprint(changes)}
+		draft.Decide(&schema.Request{Op: schema.SetStatus, Key: key, Status: status, MarketVersion: version}, 1)
 	}
 	const stale = 9 // A change that names this version is rejected.
 	create("north.open")
-	set("north.open", ledger.Suspended, stale)
+	set("north.open", schema.Suspended, stale)
 	create("north.reopened")
-	set("north.reopened", ledger.Suspended, 0)
-	set("north.reopened", ledger.Open, 2)
+	set("north.reopened", schema.Suspended, 0)
+	set("north.reopened", schema.Open, 2)
 	create("north.suspended")
-	set("north.suspended", ledger.Suspended, 0)
-	set("north.suspended", ledger.Open, stale)
+	set("north.suspended", schema.Suspended, 0)
+	set("north.suspended", schema.Open, stale)
 	create("north.closed")
-	set("north.closed", ledger.Closed, 0)
+	set("north.closed", schema.Closed, 0)
 
 	f := on(newDisk())
 	take(t, f, chain(draft.Seal(nil)))
@@ -343,7 +344,7 @@ func TestAMarketsPositionsAreCheckedAfterItHasLeftMemory(t *testing.T) {
 		tally := newTally(1, 4)
 		defer tally.markets.stretches.close()
 		add := func(market string, position uint64) {
-			must(t, tally.advance(tally.shards[0].id, &ledger.Record{Key: ledger.Key{Market: market, Account: "ana"}, Position: position}))
+			must(t, tally.advance(tally.shards[0].id, &schema.Record{Key: schema.Key{Market: market, Account: "ana"}, Position: position}))
 		}
 		add("north.a", 1)
 		add("north.a", 2)
@@ -364,7 +365,7 @@ func TestVerifyFindsAKeyThatWasDecidedTwice(t *testing.T) {
 	var batches [][]byte
 	for i, id := range []string{"a", "b", "twice", "c", "d", "e", "twice", "f"} {
 		draft := l.BeginDraft(2) // Like an owner whose index has lost a key, it decides without a search.
-		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: id}}, 1)
+		draft.Decide(&schema.Request{Op: schema.Resolve, Key: schema.Key{Market: "north.a", Account: "ana", RequestID: id}}, 1)
 		batches = append(batches, draft.Seal(nil))
 		must(t, l.Apply(uint64(i+1), 1, batches[i], nil))
 	}

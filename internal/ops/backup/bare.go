@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
@@ -22,13 +22,13 @@ import (
 // eachRenumbered visits the batches of a folder that was never completed, as the entries of a new chain.
 // No cursor is on that chain, so none can be taken for a place that has moved.
 func (f Folder) eachRenumbered(ctx context.Context, m *Manifest, visit visitor) error {
-	last := map[uint32]shard.Place{}
+	last := map[uint32]shardlog.Place{}
 	return f.readParts(ctx, m, 0, len(m.Parts), func(b *pb.LogEntry) error {
 		parent, begun := last[b.Shard]
 		if !begun {
-			parent = shard.Root
+			parent = shardlog.Root
 		}
-		e := shard.Link(parent, topology.Epoch(b.Epoch), b.Data)
+		e := shardlog.Link(parent, topology.Epoch(b.Epoch), b.Data)
 		last[b.Shard] = e.Place()
 		return visit(int(b.Shard), e)
 	})
@@ -36,7 +36,7 @@ func (f Folder) eachRenumbered(ctx context.Context, m *Manifest, visit visitor) 
 
 // eachCompleted visits the batches of the bare parts at their own indexes, and the entries between them.
 func (f Folder) eachCompleted(ctx context.Context, m *Manifest, visit visitor) error {
-	between, last := map[uint32][]shard.Entry{}, map[uint32]uint64{}
+	between, last := map[uint32][]shardlog.Entry{}, map[uint32]uint64{}
 	err := f.readParts(ctx, m, m.BareParts, m.BareParts+1, func(e *pb.LogEntry) error {
 		between[e.Shard] = append(between[e.Shard], decodeEntry(e))
 		return nil
@@ -52,7 +52,7 @@ func (f Folder) eachCompleted(ctx context.Context, m *Manifest, visit visitor) e
 			}
 		}
 		last[b.Shard], between[b.Shard] = next, waiting
-		return visit(int(b.Shard), shard.Unchained(shard.Point{Index: next, Epoch: topology.Epoch(b.Epoch)}, b.Data))
+		return visit(int(b.Shard), shardlog.Unchained(shardlog.Point{Index: next, Epoch: topology.Epoch(b.Epoch)}, b.Data))
 	})
 }
 

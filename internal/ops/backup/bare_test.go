@@ -12,7 +12,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -20,11 +20,11 @@ import (
 
 // upgradedLog has an election before every third batch. The chain begins after six batches.
 func upgradedLog(batches [][]byte) (log oneShard) {
-	parent := shard.Root
+	parent := shardlog.Root
 	add := func(chained bool, batch []byte) {
-		e := shard.Unchained(shard.Point{Index: parent.Index + 1, Epoch: 1}, batch)
+		e := shardlog.Unchained(shardlog.Point{Index: parent.Index + 1, Epoch: 1}, batch)
 		if chained {
-			e = shard.Link(parent, 1, batch)
+			e = shardlog.Link(parent, 1, batch)
 		}
 		log, parent = append(log, e), e.Place()
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Cut is a prefix of every shard's log that is closed: it holds all that its entries depend on. So it
@@ -39,7 +39,7 @@ func (c *Cut) ShardsPerHome() int { return c.shardsPerHome }
 // EachBatch visits each shard's batches in order.
 func (c *Cut) EachBatch(ctx context.Context, visit func(topology.ShardID, topology.Epoch, []byte) error) error {
 	ids := topology.Shards(c.shardsPerHome)
-	return c.eachEntry(ctx, func(slot int, e shard.Entry) error {
+	return c.eachEntry(ctx, func(slot int, e shardlog.Entry) error {
 		if len(e.Batch()) == 0 {
 			return nil
 		}
@@ -70,7 +70,7 @@ func (c *ledgerCopy) largestCut(ctx context.Context, whole *tally) (*Cut, error)
 	ends := trimAll(trails)
 	for slices.ContainsFunc(trails, func(t *trail) bool { return !t.olderNeedsMet(ends) }) {
 		trails = newTrails(c.shardsPerHome, c.trailSteps)
-		if err := c.eachEntry(ctx, func(slot int, e shard.Entry) error { return trails[slot].add(e, ends) }); err != nil {
+		if err := c.eachEntry(ctx, func(slot int, e shardlog.Entry) error { return trails[slot].add(e, ends) }); err != nil {
 			return nil, err
 		}
 		ends = trimAll(trails)
@@ -81,7 +81,7 @@ func (c *ledgerCopy) largestCut(ctx context.Context, whole *tally) (*Cut, error)
 	}
 	cut.ends, cut.leftOut = nil, cut.LeftOut
 	cut.eachEntry = func(ctx context.Context, visit visitor) error {
-		return c.eachEntry(ctx, func(slot int, e shard.Entry) error {
+		return c.eachEntry(ctx, func(slot int, e shardlog.Entry) error {
 			if e.Index > trails[slot].end.index {
 				return nil
 			}

@@ -15,7 +15,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/ops/books"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -50,10 +51,10 @@ func (v seen) ReadLog(_ context.Context, after string, _ func(error)) iter.Seq2[
 }
 
 // entries chains the batches, with an empty entry at the start of each epoch.
-func (s seenShard) entries() (log []shard.Entry) {
-	parent := shard.Root
+func (s seenShard) entries() (log []shardlog.Entry) {
+	parent := shardlog.Root
 	link := func(epoch topology.Epoch, batch []byte) {
-		log = append(log, shard.Link(parent, epoch, batch))
+		log = append(log, shardlog.Link(parent, epoch, batch))
 		parent = log[len(log)-1].Place()
 	}
 	for _, b := range append(slices.Clip(s.log), ledgertest.Batch{Epoch: s.epoch}) {
@@ -100,15 +101,15 @@ func booksOf(t *testing.T, c *Cut) *books.Report {
 var (
 	north  = topology.Shard(topology.North, 0)
 	south  = topology.Shard(topology.South, 0)
-	anaKey = ledger.Key{Market: "south.final", Account: "north.ana", RequestID: "k"}
+	anaKey = schema.Key{Market: "south.final", Account: "north.ana", RequestID: "k"}
 )
 
 // funded has Ana deposit 1,000 and stake 100 of it.
 func funded(t *testing.T) *ledgertest.Shards {
 	s := ledgertest.NewShards(t, 1)
 	s.Create(anaKey.Market)
-	s.Cash(ledger.Deposit, anaKey.Account, "d", 1000)
-	s.Bet(ledger.Key{Market: anaKey.Market, Account: anaKey.Account, RequestID: "first"}, 1, 100).Take(3)
+	s.Cash(schema.Deposit, anaKey.Account, "d", 1000)
+	s.Bet(schema.Key{Market: anaKey.Market, Account: anaKey.Account, RequestID: "first"}, 1, 100).Take(3)
 	return s
 }
 
@@ -181,7 +182,7 @@ func TestANeedOfALaterEpochIsNotHiddenByOneThatWasGivenUp(t *testing.T) {
 	s.Restart(north, 9, kept)
 	began := seen{}.look(s, north, south)
 
-	s.Bet(ledger.Key{Market: anaKey.Market, Account: anaKey.Account, RequestID: "later"}, 1, 20).Take(2)
+	s.Bet(schema.Key{Market: anaKey.Market, Account: anaKey.Account, RequestID: "later"}, 1, 20).Take(2)
 	contents := maps.Clone(began).look(s, south).backUp(t, on(newDisk()))
 	if len(restoredLogs(t, contents)[south]) != len(began[south].log) {
 		t.Error("the cut has a bet without its debit")
@@ -202,12 +203,12 @@ var inEachShard = slices.Concat(topology.MarketInEachShard(topology.North, 2), t
 func (tr *traffic) run(steps int) {
 	for range steps {
 		tr.keys++
-		key := ledger.Key{Market: inEachShard[tr.luck.IntN(4)], Account: inEachShard[tr.luck.IntN(4)], RequestID: fmt.Sprint(tr.keys)}
+		key := schema.Key{Market: inEachShard[tr.luck.IntN(4)], Account: inEachShard[tr.luck.IntN(4)], RequestID: fmt.Sprint(tr.keys)}
 		switch n := tr.luck.IntN(12); {
 		case n == 0:
-			tr.Cash(ledger.Deposit, key.Account, key.RequestID, 100)
+			tr.Cash(schema.Deposit, key.Account, key.RequestID, 100)
 		case n == 1:
-			tr.Cash(ledger.Withdraw, key.Account, key.RequestID, 10)
+			tr.Cash(schema.Withdraw, key.Account, key.RequestID, 10)
 		case n == 2:
 			tr.open = append(tr.open, tr.Payout(key, 15))
 		case n < 5 || len(tr.open) == 0:
@@ -226,16 +227,16 @@ func largestClosedCut(v seen) map[topology.ShardID]int {
 		lengths[id] = len(v[id].log)
 	}
 	for trimmed := true; trimmed; {
-		serials, needed := map[topology.ShardID]uint64{}, map[topology.ShardID][]ledger.Stamp{}
+		serials, needed := map[topology.ShardID]uint64{}, map[topology.ShardID][]schema.Stamp{}
 		for id, n := range lengths {
 			for _, b := range v[id].log[:n] {
-				count, _ := ledger.ScanNeeds(b.Epoch, b.Records, func(m ledger.Stamp) { needed[id] = append(needed[id], m) })
+				count, _ := ledger.ScanNeeds(b.Epoch, b.Records, func(m schema.Stamp) { needed[id] = append(needed[id], m) })
 				serials[id] += count
 			}
 		}
 		trimmed = false
 		for id, needs := range needed {
-			if slices.ContainsFunc(needs, func(m ledger.Stamp) bool { return m.Serial > serials[m.Shard] }) {
+			if slices.ContainsFunc(needs, func(m schema.Stamp) bool { return m.Serial > serials[m.Shard] }) {
 				lengths[id]--
 				trimmed = true
 			}

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
@@ -28,7 +28,7 @@ type Head struct {
 	Hash  [16]byte
 }
 
-func headOf(p shard.Place) Head { return Head{p.Index, [16]byte(p.Hash[:])} }
+func headOf(p shardlog.Place) Head { return Head{p.Index, [16]byte(p.Hash[:])} }
 
 // ReadHeads asks each shard's owner for the entry that holds its newest record.
 func ReadHeads(ctx context.Context, cluster *client.Client, interrupted func(error)) (Heads, error) {
@@ -40,8 +40,8 @@ func ReadHeads(ctx context.Context, cluster *client.Client, interrupted func(err
 		heads := make(Heads, len(cursor.Places))
 		for slot, p := range cursor.Places {
 			if heads[slot] = (Head{p.Index, p.Hash}); p.Epoch != 0 || p.Index == 0 {
-				at := shard.Point{Index: p.Index, Epoch: p.Epoch}
-				heads[slot] = headOf(shard.Place{Point: at, Hash: shard.UnchainedHash(at)})
+				at := shardlog.Point{Index: p.Index, Epoch: p.Epoch}
+				heads[slot] = headOf(shardlog.Place{Point: at, Hash: shardlog.UnchainedHash(at)})
 			}
 		}
 		return heads, err
@@ -103,7 +103,7 @@ func parseHead(fields []string) (head Head, ok bool) {
 var ErrNotAsHeads = errors.New("the copy does not match the heads")
 
 // check takes each entry of a chain that is known to be unbroken so far.
-func (hs Heads) check(slot int, e shard.Entry) error {
+func (hs Heads) check(slot int, e shardlog.Entry) error {
 	if hs == nil || e.Index != hs[slot].Index || headOf(e.Place()) == hs[slot] {
 		return nil
 	}

@@ -7,13 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestHeadsShowALedgerThatWasWrittenAgain(t *testing.T) {
 	batches := batchesOf(t, 9)
 	log := upgradedLog(batches)
-	heads := Heads{headOf(log[10].Place()), headOf(shard.Root)}
+	heads := Heads{headOf(log[10].Place()), headOf(shardlog.Root)}
 	prove := func(log oneShard) (*Proof, error) {
 		f := on(newDisk())
 		take(t, f, log)

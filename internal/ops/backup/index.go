@@ -11,7 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 )
 
@@ -108,19 +108,19 @@ func (s section) All(context.Context) ([]byte, error) {
 }
 
 // addUnpacked takes the parts from before there were pieces as one file for each shard, and returns where those end.
-func (x *indexedFolder) addUnpacked(ctx context.Context) ([]shard.Place, error) {
+func (x *indexedFolder) addUnpacked(ctx context.Context) ([]shardlog.Place, error) {
 	old := *x.manifest
 	if packed := slices.IndexFunc(old.Parts, func(p Part) bool { return p.Packed }); packed >= 0 {
 		old.Parts = old.Parts[:packed]
 	}
-	ends := slices.Repeat([]shard.Place{shard.Root}, 2*x.ShardsPerHome)
-	err := x.folder.eachEntry(ctx, &old, func(slot int, e shard.Entry) error {
+	ends := slices.Repeat([]shardlog.Place{shardlog.Root}, 2*x.ShardsPerHome)
+	err := x.folder.eachEntry(ctx, &old, func(slot int, e shardlog.Entry) error {
 		ends[slot] = e.Place()
 		return nil
 	})
 	for slot, id := range topology.Shards(x.ShardsPerHome) {
 		if err == nil && ends[slot].Index > 0 {
-			file := copies.File{Name: partName(0), Prev: copies.HeadOf(shard.Root), End: copies.HeadOf(ends[slot]), Content: &unpacked{folder: x.folder, manifest: &old, slot: slot}}
+			file := copies.File{Name: partName(0), Prev: copies.HeadOf(shardlog.Root), End: copies.HeadOf(ends[slot]), Content: &unpacked{folder: x.folder, manifest: &old, slot: slot}}
 			x.files[id] = append(x.files[id], file)
 		}
 	}
@@ -132,14 +132,14 @@ type unpacked struct {
 	folder   Folder
 	manifest *Manifest
 	slot     int
-	ahead    []shard.Entry // Those after the last that were asked for.
+	ahead    []shardlog.Entry // Those after the last that were asked for.
 }
 
 // aheadBytes spares a salvage a reading of the parts for each lot of entries that it copies.
 const aheadBytes = 64 << 20
 
-func (u *unpacked) Each(ctx context.Context, visit func(shard.Entry) error) error {
-	return u.folder.eachEntry(ctx, u.manifest, func(slot int, e shard.Entry) error {
+func (u *unpacked) Each(ctx context.Context, visit func(shardlog.Entry) error) error {
+	return u.folder.eachEntry(ctx, u.manifest, func(slot int, e shardlog.Entry) error {
 		if slot != u.slot {
 			return nil
 		}
@@ -147,7 +147,7 @@ func (u *unpacked) Each(ctx context.Context, visit func(shard.Entry) error) erro
 	})
 }
 
-func (u *unpacked) Entries(ctx context.Context, first, last uint64) ([]shard.Entry, error) {
+func (u *unpacked) Entries(ctx context.Context, first, last uint64) ([]shardlog.Entry, error) {
 	if len(u.ahead) == 0 || u.ahead[0].Index != first {
 		if err := u.readAhead(ctx, first, last); err != nil {
 			return nil, err
@@ -163,11 +163,11 @@ func (u *unpacked) Entries(ctx context.Context, first, last uint64) ([]shard.Ent
 }
 
 func (u *unpacked) readAhead(ctx context.Context, first, last uint64) error {
-	var entries []shard.Entry
+	var entries []shardlog.Entry
 	size := 0
-	err := u.Each(ctx, func(e shard.Entry) error {
+	err := u.Each(ctx, func(e shardlog.Entry) error {
 		if e.Index >= first {
-			entries, size = append(entries, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)}), size+len(e.Data)
+			entries, size = append(entries, shardlog.Entry{Point: e.Point, Data: bytes.Clone(e.Data)}), size+len(e.Data)
 		}
 		if e.Index == last || size >= aheadBytes {
 			return errEnough

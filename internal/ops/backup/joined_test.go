@@ -19,8 +19,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
@@ -94,7 +94,7 @@ func TestAFolderThatWasNeverCompletedLendsTheBatchesBetweenAHolesFlanks(t *testi
 			lender, err := Lend(t.Context(), f)
 			must(t, err)
 			hole := generation.Hole{Shard: north, First: first, Last: last}
-			flanks, err := generation.FindFlanks(generation.Request{First: first, Last: last}, uint64(len(log)), func(index uint64) (shard.Entry, error) { return log[index-1], nil })
+			flanks, err := generation.FindFlanks(generation.Request{First: first, Last: last}, uint64(len(log)), func(index uint64) (shardlog.Entry, error) { return log[index-1], nil })
 			must(t, err)
 			lender.Locate(hole, flanks)
 			var sent, want oneShard
@@ -103,7 +103,7 @@ func TestAFolderThatWasNeverCompletedLendsTheBatchesBetweenAHolesFlanks(t *testi
 				sent = append(sent, req.Entries...)
 				return generation.Reply{}, nil
 			})
-			if last <= 7 && !slices.ContainsFunc(log[first-1:last], func(e shard.Entry) bool { return e.Batch() == nil }) {
+			if last <= 7 && !slices.ContainsFunc(log[first-1:last], func(e shardlog.Entry) bool { return e.Batch() == nil }) {
 				want = log[first-1 : last]
 			}
 			if !sent.equals(want) || (patches[0].Err == nil) != (want != nil) {
@@ -149,7 +149,7 @@ func TestAFolderCarriesOnInTheClusterThatWasRestoredFromItsCut(t *testing.T) {
 	for id, v := range began {
 		s.Restart(id, restored.Epoch, v.log)
 	}
-	s.Bet(ledger.Key{Market: anaKey.Market, Account: anaKey.Account, RequestID: "later"}, 1, 5).Take(3)
+	s.Bet(schema.Key{Market: anaKey.Market, Account: anaKey.Account, RequestID: "later"}, 1, 5).Take(3)
 	now := seen{}.look(s, north, south)
 	if _, _, err := f.Take(t.Context(), descended{now, lineage}, nil); !errors.Is(err, client.ErrCursorRefused) {
 		t.Errorf("in a cluster that has only been rolled back, it got %v", err)
@@ -229,8 +229,8 @@ func TestARestoreByAnEarlierReleaseIsToldForEver(t *testing.T) {
 	const originKind = 5
 	origin, err := (&pb.Origin{Cluster: "first", CompleteBefore: &timestamppb.Timestamp{Seconds: 7}}).MarshalVT()
 	must(t, err)
-	note := shard.Entry{Point: shard.Point{Index: 1, Epoch: 1}, Data: append([]byte{originKind}, origin...)}
-	f, log := on(newDisk()), oneShard{note, shard.Link(note.Place(), 1, batchesOf(t, 1)[0])}
+	note := shardlog.Entry{Point: shardlog.Point{Index: 1, Epoch: 1}, Data: append([]byte{originKind}, origin...)}
+	f, log := on(newDisk()), oneShard{note, shardlog.Link(note.Place(), 1, batchesOf(t, 1)[0])}
 	take(t, f, log[:1])
 	m := take(t, f, log)
 	restored, _, err := Restore(t.Context(), f, blankCluster(t), generation.Occasion{}, &keyring{})

@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
@@ -49,8 +49,8 @@ type Manifest struct {
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
 	Cursor         string    `json:"cursor"` // Where the next run starts.
 	// Heads is where each shard's chain ends, with the whole hash, of which the cursor has half.
-	Heads []shard.Place `json:"heads,omitempty"`
-	Parts []Part        `json:"parts"`
+	Heads []shardlog.Place `json:"heads,omitempty"`
+	Parts []Part           `json:"parts"`
 	// BareParts is how many of the first were written in an earlier format. The one after them completes them.
 	BareParts int    `json:"bare_parts,omitempty"`
 	Trims     []Trim `json:"trims,omitempty"`

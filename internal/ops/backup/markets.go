@@ -7,7 +7,7 @@ import (
 	"hash/maphash"
 	"strings"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // marketTallies checks that each market's positions count up from 1, with no gap or repeat.
@@ -28,7 +28,7 @@ type marketTallies struct {
 // marketTally is a market's records since it was last set aside.
 type marketTally struct {
 	after, position uint64
-	status          ledger.Status
+	status          schema.Status
 }
 
 func newMarketTallies(inMemory int) *marketTallies {
@@ -39,10 +39,10 @@ func newMarketTallies(inMemory int) *marketTallies {
 }
 
 // begin is for a record whose market is not among the recent.
-func (t *marketTallies) begin(r *ledger.Record) *marketTally {
+func (t *marketTallies) begin(r *schema.Record) *marketTally {
 	if len(t.recent) >= t.fullAt {
 		for market, m := range t.recent {
-			if m.status != ledger.Open {
+			if m.status != schema.Open {
 				t.endStretch(market, m)
 				delete(t.recent, market)
 			}

@@ -7,7 +7,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 )
 
@@ -59,8 +59,8 @@ func (b *bareLender) locate(h generation.Hole, f generation.Flanks) {
 
 // read gives a hole the batches between its flanks only if they fill it. Otherwise it also had
 // an entry with no records, which the folder lacks, and nothing says which index that had.
-func (b *bareLender) read(_ []generation.Hole, visit func(topology.ShardID, shard.Entry)) (failure error) {
-	found, inside := make([][]shard.Entry, len(b.holes)), make([]bool, len(b.holes))
+func (b *bareLender) read(_ []generation.Hole, visit func(topology.ShardID, shardlog.Entry)) (failure error) {
+	found, inside := make([][]shardlog.Entry, len(b.holes)), make([]bool, len(b.holes))
 	for i, h := range b.holes {
 		inside[i] = !h.Before.Known()
 	}
@@ -74,7 +74,7 @@ func (b *bareLender) read(_ []generation.Hole, visit func(topology.ShardID, shar
 			case sum == h.After || index > h.Last+1: // One too many is enough to show that they do not fit.
 				inside[i] = false
 			case inside[i]:
-				found[i] = append(found[i], shard.Unchained(shard.Point{Index: index, Epoch: topology.Epoch(batch.Epoch)}, batch.Data))
+				found[i] = append(found[i], shardlog.Unchained(shardlog.Point{Index: index, Epoch: topology.Epoch(batch.Epoch)}, batch.Data))
 			}
 		}
 		return nil

@@ -5,7 +5,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // withEarlierRestore puts at the head of a lineage the restore that a release before protocol 12 made, of which
@@ -15,7 +15,7 @@ func withEarlierRestore(lineage []generation.Summary, note []byte) []generation.
 	if len(note) == 0 || origin.UnmarshalVT(note) != nil {
 		return lineage
 	}
-	through := ledger.Micros(origin.CompleteBefore.AsTime().UnixMicro())
+	through := schema.Micros(origin.CompleteBefore.AsTime().UnixMicro())
 	earlier := generation.Summary{Generation: generation.OfUpgraded(string(note)), Kind: generation.KindRestored, Through: through, Newest: through}
 	if slices.ContainsFunc(lineage, func(g generation.Summary) bool { return g.Generation == earlier.Generation }) {
 		return lineage

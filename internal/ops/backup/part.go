@@ -15,7 +15,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
@@ -59,7 +59,7 @@ func (f Folder) finishPart(p *partWriter) (Part, error) {
 }
 
 // visitor takes an entry of the shard that has a slot in topology.Shards. It must keep none of its memory.
-type visitor = func(slot int, e shard.Entry) error
+type visitor = func(slot int, e shardlog.Entry) error
 
 // errEnough is for a visitor that wants no more entries. It comes back only if those that it has had are sound.
 var errEnough = errors.New("no more entries are wanted")
@@ -80,8 +80,8 @@ func (f Folder) eachEntry(ctx context.Context, m *Manifest, visit visitor) error
 	return f.readParts(ctx, m, first, len(m.Parts), func(e *pb.LogEntry) error { return visit(int(e.Shard), decodeEntry(e)) })
 }
 
-func decodeEntry(e *pb.LogEntry) shard.Entry {
-	return shard.Entry{Point: shard.Point{Index: e.Index, Epoch: topology.Epoch(e.Epoch)}, Data: e.Data}
+func decodeEntry(e *pb.LogEntry) shardlog.Entry {
+	return shardlog.Entry{Point: shardlog.Point{Index: e.Index, Epoch: topology.Epoch(e.Epoch)}, Data: e.Data}
 }
 
 // readParts visits what is stored in the parts from lo up to hi, all of which is of the manifest's shards.
@@ -116,7 +116,7 @@ func (f Folder) readPart(name string, part Part, shards []topology.ShardID, visi
 		if !part.Packed {
 			return readUnpacked(in, visit)
 		}
-		return readPieces(in, shards, func(slot int, e shard.Entry) error {
+		return readPieces(in, shards, func(slot int, e shardlog.Entry) error {
 			return visit(&pb.LogEntry{Shard: uint32(slot), Index: e.Index, Epoch: uint64(e.Epoch), Data: e.Data})
 		})
 	})

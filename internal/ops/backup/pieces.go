@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -24,9 +24,9 @@ const (
 
 // packer sorts entries into a piece for each shard.
 type packer struct {
-	heads  []shard.Place // Of each shard's last entry, by slot.
-	pieces []*piece      // Nil for a shard that has none open.
-	bytes  int64         // Of the entries in those.
+	heads  []shardlog.Place // Of each shard's last entry, by slot.
+	pieces []*piece         // Nil for a shard that has none open.
+	bytes  int64            // Of the entries in those.
 }
 
 type piece struct {
@@ -34,11 +34,11 @@ type piece struct {
 	file bytes.Buffer
 }
 
-func newPacker(heads []shard.Place) *packer {
+func newPacker(heads []shardlog.Place) *packer {
 	return &packer{heads: slices.Clone(heads), pieces: make([]*piece, len(heads))}
 }
 
-func (p *packer) add(slot int, e shard.Entry) error {
+func (p *packer) add(slot int, e shardlog.Entry) error {
 	if slot >= len(p.heads) {
 		return fmt.Errorf("the cluster sent an entry of shard number %d, and has %d shards", slot, len(p.heads))
 	}
@@ -104,7 +104,7 @@ func readPiece(file []byte, shards []topology.ShardID, visit visitor) error {
 	if slot < 0 {
 		return damaged("it holds entries of shard %v, and there are %d shards", r.Shard, len(shards))
 	}
-	if err := r.Prove(func(e shard.Entry) error { return visit(slot, e) }).Run(); err != nil {
+	if err := r.Prove(func(e shardlog.Entry) error { return visit(slot, e) }).Run(); err != nil {
 		return fmt.Errorf("in entries %d to %d of shard %v: %w", r.Prev.Index+1, r.End.Index, r.Shard, err)
 	}
 	return nil

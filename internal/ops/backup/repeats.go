@@ -6,9 +6,9 @@ import (
 	"hash/maphash"
 	"strings"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -32,11 +32,11 @@ func newKeySorter(inMemory int) *keySorter {
 
 // hash returns false for the registry's records, which are of each cluster that the ledger was restored from.
 // It does so for debits and credits too, whose keys may repeat after a salvage. Package books holds those against the markets.
-func (s *keySorter) hash(r *ledger.Record) (uint64, bool) {
-	return maphash.Comparable(s.seed, r.Key), r.Market != registry.Market && r.Kind() <= ledger.KindCashier
+func (s *keySorter) hash(r *schema.Record) (uint64, bool) {
+	return maphash.Comparable(s.seed, r.Key), r.Market != registry.Market && r.Kind() <= schema.KindCashier
 }
 
-func (s *keySorter) add(r *ledger.Record) {
+func (s *keySorter) add(r *schema.Record) {
 	if hash, ok := s.hash(r); ok {
 		s.hashes.add([1]uint64{hash})
 	}
@@ -61,12 +61,12 @@ func (c *ledgerCopy) checkKeys(ctx context.Context, keys *keySorter) error {
 	}
 	firstAt := map[string]uint64{}
 	var repeats []string
-	err = c.eachEntry(ctx, func(_ int, e shard.Entry) error {
-		return scan(e, func(r *ledger.Record) {
+	err = c.eachEntry(ctx, func(_ int, e shardlog.Entry) error {
+		return scan(e, func(r *schema.Record) {
 			if hash, ok := keys.hash(r); !ok || !suspects[hash] {
 				return
 			}
-			key := string(ledger.AppendKey(nil, &r.Key))
+			key := string(schema.AppendKey(nil, &r.Key))
 			if first, seen := firstAt[key]; !seen {
 				firstAt[key] = r.Position
 			} else if len(repeats) < maxNamed {

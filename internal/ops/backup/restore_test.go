@@ -11,7 +11,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -94,8 +94,8 @@ func TestARestoreKeepsNodesOut(t *testing.T) {
 			return // The restore keeps nodes out.
 		}
 		synced := make(chan error, 1)
-		bet := shard.Entry{Point: shard.Point{Index: 1, Epoch: 1}, Data: []byte("an acknowledged bet")}
-		running.Write([]shard.Write{{Shard: topology.Shards(1)[0], Entries: []shard.Entry{bet}}}, func(err error) { synced <- err })
+		bet := shardlog.Entry{Point: shardlog.Point{Index: 1, Epoch: 1}, Data: []byte("an acknowledged bet")}
+		running.Write([]shardlog.Write{{Shard: topology.Shards(1)[0], Entries: []shardlog.Entry{bet}}}, func(err error) { synced <- err })
 		must(t, <-synced)
 	})
 	_, err := restore(t, f, c)

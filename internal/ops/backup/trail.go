@@ -5,7 +5,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // defaultTrailSteps is shared evenly by the shards. It takes 100 MB, and covers some seconds of the peak.
@@ -23,7 +24,7 @@ type place struct {
 
 // meets reports whether a longer prefix would have no more of what an entry needs. That is not to say that this one has it:
 // a salvage may have given it up, and then reconciled the transfer. To wait for it would trim every backup back to the salvage.
-func (f frontier) meets(need ledger.Stamp) bool {
+func (f frontier) meets(need schema.Stamp) bool {
 	end := f[need.Shard]
 	return need.Serial <= end.serial || need.Epoch < end.epoch
 }
@@ -68,14 +69,14 @@ type trail struct {
 // step is a batch that needs more of some shard than any batch before it did.
 type step struct {
 	before place
-	need   ledger.Stamp
+	need   schema.Stamp
 }
 
 // stamps holds the furthest stamp in each shard.
-type stamps map[topology.ShardID]ledger.Stamp
+type stamps map[topology.ShardID]schema.Stamp
 
 // raise reports whether m is further than any before it.
-func (ms stamps) raise(m ledger.Stamp) bool {
+func (ms stamps) raise(m schema.Stamp) bool {
 	if !ms[m.Shard].Before(m) {
 		return false
 	}
@@ -84,7 +85,7 @@ func (ms stamps) raise(m ledger.Stamp) bool {
 }
 
 // add takes the next entry. The trail stops short of the first that needs more than bound has, unless that is nil.
-func (t *trail) add(e shard.Entry, bound frontier) error {
+func (t *trail) add(e shardlog.Entry, bound frontier) error {
 	if t.stopped {
 		return nil
 	}
@@ -94,7 +95,7 @@ func (t *trail) add(e shard.Entry, bound frontier) error {
 		t.end.index++
 		return nil
 	}
-	moneyRecords, err := ledger.ScanNeeds(e.Epoch, e.Batch(), func(need ledger.Stamp) {
+	moneyRecords, err := ledger.ScanNeeds(e.Epoch, e.Batch(), func(need schema.Stamp) {
 		if t.newest.raise(need) {
 			t.steps = append(t.steps, step{before: t.end, need: need})
 			t.stopped = t.stopped || bound != nil && !bound.meets(need)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Trim says that a folder carried on in a cluster which was restored from its closed cut.
@@ -56,7 +56,7 @@ func (t *backupRun) trimToRestore(ctx context.Context, cluster Cluster, interrup
 		return false, err
 	}
 	trim := Trim{Parts: len(m.Parts)}
-	m.Heads = make([]shard.Place, len(kept.shards))
+	m.Heads = make([]shardlog.Place, len(kept.shards))
 	for slot, s := range kept.shards {
 		trim.Ends, m.Heads[slot], ends.Places[slot] = append(trim.Ends, s.end.Index), s.end, s.place
 	}

@@ -5,7 +5,7 @@ import (
 	"iter"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Watch returns a source that reports each entry as it is read. Most jobs read a source more
@@ -29,7 +29,7 @@ func (w watchedSource) open(ctx context.Context) (*ledgerCopy, error) {
 	c.eachEntry = func(ctx context.Context, visit visitor) error {
 		var entries int64
 		reading++
-		return eachEntry(ctx, func(slot int, e shard.Entry) error {
+		return eachEntry(ctx, func(slot int, e shardlog.Entry) error {
 			entries++
 			w.report(reading, entries)
 			return visit(slot, e)

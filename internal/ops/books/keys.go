@@ -12,7 +12,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // The shards keep only sums in memory. This file reads the history, to name the requests behind them.
@@ -29,7 +29,7 @@ type Request struct {
 	Amount    int64  `json:"amount,string"`
 }
 
-func requestOf(key ledger.Key, amount int64) Request {
+func requestOf(key schema.Key, amount int64) Request {
 	kind := strings.ToLower(strings.TrimPrefix(pb.RecordKind(key.Kind()).String(), "RECORD_KIND_"))
 	return Request{kind, key.Market, key.Account, key.RequestID, amount}
 }
@@ -44,13 +44,13 @@ func sortRequests(all []Request) {
 	})
 }
 
-func keyOf(r *client.Record) ledger.Key {
-	return ledger.Key{Market: r.Market, Account: r.Account, RequestID: r.RequestId}.As(ledger.Kind(r.Kind))
+func keyOf(r *client.Record) schema.Key {
+	return schema.Key{Market: r.Market, Account: r.Account, RequestID: r.RequestId}.As(schema.Kind(r.Kind))
 }
 
 // transferOf returns the key of the bet, release or payout that an entry belongs to.
-func transferOf(e *client.Entry) ledger.Key {
-	return ledger.Key{Market: e.Market, Account: e.Account, RequestID: e.RequestId}.As(ledger.Kind(e.RecordKind))
+func transferOf(e *client.Entry) schema.Key {
+	return schema.Key{Market: e.Market, Account: e.Account, RequestID: e.RequestId}.As(schema.Kind(e.RecordKind))
 }
 
 // NameUndone fills in the Requests of each of the report's Undone.
@@ -72,7 +72,7 @@ func (u *Undone) name(ctx context.Context, c *client.Client) error {
 	const refund, reversal = pb.EntryKind_ENTRY_KIND_REFUND, pb.EntryKind_ENTRY_KIND_REVERSAL
 	unnamed := map[pb.EntryKind]int64{refund: u.Refunded, reversal: u.Reversed}
 	for end := head.Position; end > 0 && (unnamed[refund] > 0 || unnamed[reversal] > 0); {
-		size := min(end, ledger.MaxPage)
+		size := min(end, schema.MaxPage)
 		end -= size
 		for e, err := range c.Statement(ctx, u.Account, end) { // It asks for shorter pages if they come from a store.
 			if err != nil {

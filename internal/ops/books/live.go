@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // Each owner sums up its shard at a moment of its own. So under load some transfers have one half in those
@@ -77,7 +78,7 @@ type liveCheck struct {
 
 type loneHalf struct {
 	half
-	key  ledger.Key
+	key  schema.Key
 	pass int // In which it came.
 }
 
@@ -164,13 +165,13 @@ func decodeBooks(m *pb.ShardBooks, ids map[string]topology.ShardID) *ledger.Book
 	b := &ledger.Books{
 		Accounts: int(m.Accounts), OpenTransfers: int(m.OpenTransfers), Deposited: m.Deposited, Withdrawn: m.Withdrawn,
 		Balances: m.Balances, Escrow: m.Escrow, Reconciling: m.Reconciling, OnHold: m.OnHold,
-		Flows: map[topology.ShardID]ledger.Flows{}, Debts: map[string]int64{},
+		Flows: map[topology.ShardID]schema.Flows{}, Debts: map[string]int64{},
 	}
-	flow := func(f *pb.Flow) ledger.Flow {
-		return ledger.Flow{Count: f.GetCount(), Sum: f.GetSum(), Hash: f.GetHash()}
+	flow := func(f *pb.Flow) schema.Flow {
+		return schema.Flow{Count: f.GetCount(), Sum: f.GetSum(), Hash: f.GetHash()}
 	}
 	for _, f := range m.Flows {
-		b.Flows[ids[f.Shard]] = ledger.Flows{Stakes: flow(f.Stakes), Debits: flow(f.Debits), Draws: flow(f.Draws), Credits: flow(f.Credits)}
+		b.Flows[ids[f.Shard]] = schema.Flows{Stakes: flow(f.Stakes), Debits: flow(f.Debits), Draws: flow(f.Draws), Credits: flow(f.Credits)}
 	}
 	return b
 }
@@ -225,7 +226,7 @@ func (c *liveCheck) take(page *client.FeedPage) {
 	c.cursor = page.Cursor
 }
 
-func (c *liveCheck) see(key ledger.Key, amount, sent int64) {
+func (c *liveCheck) see(key schema.Key, amount, sent int64) {
 	h := halfOf(key, amount, sent, len(c.shards)/2)
 	if _, unproven := c.unproven[h.route]; !unproven {
 		return
@@ -248,6 +249,6 @@ func (c *liveCheck) prove() gaps {
 			left.add(h.route, h.flow, h.sent)
 		}
 	}
-	maps.DeleteFunc(c.unproven, func(r route, _ ledger.Flow) bool { return left[r] == ledger.Flow{} })
+	maps.DeleteFunc(c.unproven, func(r route, _ schema.Flow) bool { return left[r] == schema.Flow{} })
 	return left
 }

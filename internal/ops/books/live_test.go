@@ -13,22 +13,22 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // busy is a cluster that never rests. Its accounts are in north/0, and its market in south/0.
 type busy struct {
 	luck         *rand.Rand
-	logs         [2][]ledger.Record // North's and South's.
+	logs         [2][]schema.Record // North's and South's.
 	read         [2]int             // How far the one reader has got.
-	open         []ledger.Record    // The second halves that are yet to be written.
+	open         []schema.Record    // The second halves that are yet to be written.
 	keys         int
 	debtors      []string
 	reconciledAt time.Time
 	over         int64 // What North's balances have beyond the truth.
 }
 
-func (b *busy) write(rec ledger.Record) {
+func (b *busy) write(rec schema.Record) {
 	if rec.OnStatement() {
 		b.logs[0] = append(b.logs[0], rec)
 	} else {
@@ -37,9 +37,9 @@ func (b *busy) write(rec ledger.Record) {
 }
 
 func (b *busy) run(steps int) {
-	halves := [][2]ledger.Kind{
-		{ledger.KindDebit, ledger.KindBet}, {ledger.KindDebit, ledger.KindRefund},
-		{ledger.KindRelease, ledger.KindReleaseCredit}, {ledger.KindPayout, ledger.KindPayoutCredit},
+	halves := [][2]schema.Kind{
+		{schema.KindDebit, schema.KindBet}, {schema.KindDebit, schema.KindRefund},
+		{schema.KindRelease, schema.KindReleaseCredit}, {schema.KindPayout, schema.KindPayoutCredit},
 	}
 	for range steps {
 		if i := b.luck.IntN(20); i < len(b.open) {
@@ -54,8 +54,8 @@ func (b *busy) run(steps int) {
 	}
 }
 
-func record(kind ledger.Kind, id string, amount int64) ledger.Record {
-	return ledger.Record{Key: ledger.Key{Market: "south.final", Account: "north.ana", RequestID: id}.As(kind), Amount: amount}
+func record(kind schema.Kind, id string, amount int64) schema.Record {
+	return schema.Record{Key: schema.Key{Market: "south.final", Account: "north.ana", RequestID: id}.As(kind), Amount: amount}
 }
 
 // ReadFeed gives the sums, or one pass. Either way the cluster runs on between the two shards.
@@ -82,10 +82,10 @@ func (b *busy) ReadFeed(_ context.Context, feed client.Feed) iter.Seq2[*client.F
 	return func(yield func(*client.FeedPage, error) bool) { yield(page, nil) }
 }
 
-func show(page *client.FeedPage, records []ledger.Record) {
-	kinds := map[ledger.Kind]pb.EntryKind{
-		ledger.KindDebit: pb.EntryKind_ENTRY_KIND_DEBIT, ledger.KindRefund: pb.EntryKind_ENTRY_KIND_REFUND,
-		ledger.KindReleaseCredit: pb.EntryKind_ENTRY_KIND_CREDIT, ledger.KindPayoutCredit: pb.EntryKind_ENTRY_KIND_CREDIT,
+func show(page *client.FeedPage, records []schema.Record) {
+	kinds := map[schema.Kind]pb.EntryKind{
+		schema.KindDebit: pb.EntryKind_ENTRY_KIND_DEBIT, schema.KindRefund: pb.EntryKind_ENTRY_KIND_REFUND,
+		schema.KindReleaseCredit: pb.EntryKind_ENTRY_KIND_CREDIT, schema.KindPayoutCredit: pb.EntryKind_ENTRY_KIND_CREDIT,
 	}
 	for _, r := range records {
 		if r.OnStatement() {
@@ -104,11 +104,11 @@ func show(page *client.FeedPage, records []ledger.Record) {
 }
 
 func (b *busy) sums(slot int, debtsAfter string) *pb.ShardBooks {
-	var f ledger.Flows
+	var f schema.Flows
 	for i := range b.logs[slot] {
 		f.Add(&b.logs[slot][i])
 	}
-	flow := func(f ledger.Flow) *pb.Flow { return &pb.Flow{Count: f.Count, Sum: f.Sum, Hash: f.Hash} }
+	flow := func(f schema.Flow) *pb.Flow { return &pb.Flow{Count: f.Count, Sum: f.Sum, Hash: f.Hash} }
 	if slot == 1 {
 		flows := &pb.Flows{Shard: "north/0", Stakes: flow(f.Stakes), Draws: flow(f.Draws)}
 		return &pb.ShardBooks{Shard: "south/0", Escrow: int64(f.Stakes.Sum - f.Draws.Sum), Flows: []*pb.Flows{flows}}
@@ -150,14 +150,14 @@ func TestOnePennyIsFoundUnderLoad(t *testing.T) {
 	stakes := func(n, amount int64) Gap { return Gap{"stakes", "north/0", "south/0", n, amount} }
 	payouts := func(n, amount int64) Gap { return Gap{"payouts", "south/0", "north/0", n, amount} }
 	for name, c := range map[string]struct {
-		planted []ledger.Record
+		planted []schema.Record
 		want    Gap
 	}{
-		"a bet without its debit":     {[]ledger.Record{record(ledger.KindBet, "x", 1)}, stakes(-1, -1)},
-		"a debit without its bet":     {[]ledger.Record{record(ledger.KindDebit, "x", 1)}, stakes(1, 1)},
-		"a payout without its credit": {[]ledger.Record{record(ledger.KindPayout, "x", 1)}, payouts(1, 1)},
-		"a credit without its payout": {[]ledger.Record{record(ledger.KindPayoutCredit, "x", 1)}, payouts(-1, -1)},
-		"two errors that cancel out":  {[]ledger.Record{record(ledger.KindBet, "x", 1), record(ledger.KindDebit, "y", 1)}, stakes(0, 0)},
+		"a bet without its debit":     {[]schema.Record{record(schema.KindBet, "x", 1)}, stakes(-1, -1)},
+		"a debit without its bet":     {[]schema.Record{record(schema.KindDebit, "x", 1)}, stakes(1, 1)},
+		"a payout without its credit": {[]schema.Record{record(schema.KindPayout, "x", 1)}, payouts(1, 1)},
+		"a credit without its payout": {[]schema.Record{record(schema.KindPayoutCredit, "x", 1)}, payouts(-1, -1)},
+		"two errors that cancel out":  {[]schema.Record{record(schema.KindBet, "x", 1), record(schema.KindDebit, "y", 1)}, stakes(0, 0)},
 	} {
 		for seed := range uint64(4) {
 			r := check(t, seed, func(b *busy) {
@@ -214,7 +214,7 @@ func (s *script) ReadFeed(context.Context, client.Feed) iter.Seq2[*client.FeedPa
 func TestACheckThatIsPausedCountsWhatArrivedMeanwhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b busy
-		b.write(record(ledger.KindDebit, "x", 400))
+		b.write(record(schema.KindDebit, "x", 400))
 		r, err := Check(t.Context(), &script{pages: func(call int) []*client.FeedPage {
 			page := &client.FeedPage{Cursor: "any"}
 			switch call {
@@ -223,7 +223,7 @@ func TestACheckThatIsPausedCountsWhatArrivedMeanwhile(t *testing.T) {
 			case 2:
 				time.Sleep(2 * patience)
 			case 3:
-				show(page, []ledger.Record{record(ledger.KindBet, "x", 400)})
+				show(page, []schema.Record{record(schema.KindBet, "x", 400)})
 			}
 			return []*client.FeedPage{page}
 		}}, nil)
@@ -249,10 +249,10 @@ func TestBooksMayComeInPartsAndBeginAgain(t *testing.T) {
 }
 
 func TestTheRequestsBehindAGapAreNamed(t *testing.T) {
-	lone := record(ledger.KindPayout, "lone", 9)
+	lone := record(schema.KindPayout, "lone", 9)
 	r := check(t, 1, func(b *busy) { b.write(lone) })
 	history := new(client.FeedPage)
-	show(history, []ledger.Record{record(ledger.KindPayoutCredit, "whole", 4), lone, record(ledger.KindPayout, "whole", 4)})
+	show(history, []schema.Record{record(schema.KindPayoutCredit, "whole", 4), lone, record(schema.KindPayout, "whole", 4)})
 	err := r.NameFromFeed(t.Context(), &script{pages: func(int) []*client.FeedPage { return []*client.FeedPage{history} }}, nil)
 	if err != nil || !slices.Equal(r.Unmatched, []Request{{"payout", "south.final", "north.ana", "lone", 9}}) {
 		t.Errorf("got %v and %v", r.Unmatched, err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // Logs is a beginning of every shard's log, which has no transfer's second half without its first. A *backup.Cut is one.
@@ -48,11 +49,11 @@ func CheckLogs(ctx context.Context, logs Logs) (*Report, error) {
 func leaveOut(ctx context.Context, logs Logs, open map[uint64]bool, g gaps) error {
 	sums := map[uint64]half{}
 	err := logs.EachBatch(ctx, func(_ topology.ShardID, epoch topology.Epoch, batch []byte) error {
-		return ledger.Scan(epoch, batch, func(rec *ledger.Record) {
-			if !rec.IsHalf() || !open[ledger.FlowOf(rec).Hash] {
+		return ledger.Scan(epoch, batch, func(rec *schema.Record) {
+			if !rec.IsHalf() || !open[schema.FlowOf(rec).Hash] {
 				return
 			}
-			var f ledger.Flows
+			var f schema.Flows
 			f.Add(rec)
 			key := rec.Key
 			if key.OnStatement() {
@@ -83,12 +84,12 @@ type replay struct {
 
 func newReplay() *replay {
 	return &replay{
-		Books:    ledger.Books{Flows: map[topology.ShardID]ledger.Flows{}, Debts: map[string]int64{}},
+		Books:    ledger.Books{Flows: map[topology.ShardID]schema.Flows{}, Debts: map[string]int64{}},
 		balances: map[string]*int64{}, escrows: map[string]int64{}, serials: map[uint64]uint64{}, hashes: map[uint64]uint64{},
 	}
 }
 
-func (r *replay) add(rec *ledger.Record) {
+func (r *replay) add(rec *schema.Record) {
 	if !rec.MovesFunds() {
 		return
 	}
@@ -107,7 +108,7 @@ func (r *replay) add(rec *ledger.Record) {
 	}
 }
 
-func (r *replay) addHalf(rec *ledger.Record) {
+func (r *replay) addHalf(rec *schema.Record) {
 	r.Undone.Add(rec)
 	flows := r.Flows[rec.Needs.Shard]
 	flows.Add(rec)
@@ -119,14 +120,14 @@ func (r *replay) addHalf(rec *ledger.Record) {
 		}
 	}
 	switch rec.Kind() {
-	case ledger.KindDebit, ledger.KindRelease, ledger.KindPayout:
+	case schema.KindDebit, schema.KindRelease, schema.KindPayout:
 		if rec.Rebuilt {
 			return // Its other half came first.
 		}
-		hash := ledger.FlowOf(rec).Hash
+		hash := schema.FlowOf(rec).Hash
 		r.serials[hash], r.hashes[r.serial] = r.serial, hash
-	case ledger.KindRefund:
-		r.settle(r.serials[ledger.FlowOf(rec).Hash])
+	case schema.KindRefund:
+		r.settle(r.serials[schema.FlowOf(rec).Hash])
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
 
@@ -42,9 +42,9 @@ func TestANameThatIsUsedAgainIsBelievedThoughTheOperatorsClockIsSlow(t *testing.
 	text := postdate()
 	chain, err := credentials.ParseAuthorities(text)
 	r.must(err)
-	missedTheAdd := registry.Registry{Generation: 1, Nodes: []registry.Node{{ID: n.ID, State: registry.Removed, RemovedAt: ledger.Micros(removed.UnixMicro())}}}
+	missedTheAdd := registry.Registry{Generation: 1, Nodes: []registry.Node{{ID: n.ID, State: registry.Removed, RemovedAt: schema.Micros(removed.UnixMicro())}}}
 	if !missedTheAdd.IsNews(registry.Introduction{
-		Node: n.ID, PeerAddress: n.PeerAddress, Generation: 1, AsOf: registry.Stamp{Position: 1}, Certified: ledger.Micros(credentials.IssuedAt(chain[0]).UnixMicro()),
+		Node: n.ID, PeerAddress: n.PeerAddress, Generation: 1, AsOf: registry.Stamp{Position: 1}, Certified: schema.Micros(credentials.IssuedAt(chain[0]).UnixMicro()),
 	}) {
 		t.Error("a node that missed the add takes it for the removed machine")
 	}

@@ -10,7 +10,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
@@ -33,7 +34,7 @@ func (f CutOffFolder) Of(plan *generation.Plan) string {
 }
 
 // Keep returns once the entries are synced, since the nodes may then forget them.
-func (f CutOffFolder) Keep(plan *generation.Plan, cut generation.CutOff, entries []shard.Entry) error {
+func (f CutOffFolder) Keep(plan *generation.Plan, cut generation.CutOff, entries []shardlog.Entry) error {
 	if err := durable.MakeDir(files.OS, f.Of(plan)); err != nil {
 		return err
 	}
@@ -46,7 +47,7 @@ func (f CutOffFolder) Keep(plan *generation.Plan, cut generation.CutOff, entries
 	for _, e := range entries {
 		line := cutEntry{Index: e.Index, Epoch: uint64(e.Epoch), Data: e.Data}
 		if batch := e.Batch(); batch != nil {
-			_ = ledger.Scan(e.Epoch, batch, func(r *ledger.Record) { // What cannot be read is still in Data.
+			_ = ledger.Scan(e.Epoch, batch, func(r *schema.Record) { // What cannot be read is still in Data.
 				record, _ := json.Marshal(r)
 				line.Records = append(line.Records, record)
 			})

@@ -10,14 +10,14 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestEveryEntryThatIsCutOffIsKeptWholeAndCanBeSearched(t *testing.T) {
 	folder, plan := CutOffFolder(t.TempDir()), &generation.Plan{Summary: generation.Summary{Generation: 0x5a}}
 	cut := generation.CutOff{Shard: topology.Shards(1)[0], Node: topology.Node(topology.Witness, 1)}
-	first := shard.Link(shard.Root, 1, ledger.Opening(cut.Shard, "needle", 0, 1))
-	entries := []shard.Entry{first, shard.Link(first.Place(), 2, []byte("not a batch"))}
+	first := shardlog.Link(shardlog.Root, 1, ledger.Opening(cut.Shard, "needle", 0, 1))
+	entries := []shardlog.Entry{first, shardlog.Link(first.Place(), 2, []byte("not a batch"))}
 	for i := range entries { // A long tail comes in several parts.
 		if err := folder.Keep(plan, cut, entries[i:i+1]); err != nil {
 			t.Fatal(err)

@@ -22,8 +22,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -141,7 +141,7 @@ type run struct {
 func NewOccasion() (o generation.Occasion, secret string) {
 	secret = rand.Text()
 	return generation.Occasion{
-		At: ledger.Micros(time.Now().UnixMicro()), Seed: mathrand.Uint64(),
+		At: schema.Micros(time.Now().UnixMicro()), Seed: mathrand.Uint64(),
 		Token: registry.Token{Name: firstToken, Role: registry.Admin, Hash: config.HashToken(secret)},
 	}, secret
 }
@@ -275,13 +275,13 @@ func idOf(name string) topology.NodeID {
 
 // VerifiedThrough returns, for each stopped shard, the time of the newest record that a recovery is sure to keep, or zero.
 // If a shard's disks have all been put back to an earlier copy, only the operator can tell, by knowing of a later one.
-func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey, plan survey.Recovery) map[string]ledger.Micros {
+func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey, plan survey.Recovery) map[string]schema.Micros {
 	logs, shards := s.KeptLogs(plan.Without), make(map[string]topology.ShardID)
 	for _, id := range topology.Shards(len(s.Shards) / 2) {
 		shards[id.String()] = id
 	}
 	replies := make([]generation.Reply, len(logs))
-	now := ledger.Micros(time.Now().UnixMicro())
+	now := schema.Micros(time.Now().UnixMicro())
 	var asking errgroup.Group
 	asking.SetLimit(maxAsked)
 	for i, log := range logs {
@@ -292,7 +292,7 @@ func (o Operator) VerifiedThrough(ctx context.Context, s *survey.Survey, plan su
 		})
 	}
 	_ = asking.Wait()
-	newest := make(map[string]ledger.Micros)
+	newest := make(map[string]schema.Micros)
 	for i, log := range logs {
 		newest[log.Shard] = max(newest[log.Shard], replies[i].Newest)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
@@ -27,7 +27,7 @@ type Salvage struct {
 	// Agree is shown a new plan, and the survey from before the nodes were stopped. An error refuses it.
 	Agree func(*generation.Plan, generation.Survey, *survey.Survey) error
 	// Keep saves entries that the plan cuts off.
-	Keep func(*generation.Plan, generation.CutOff, []shard.Entry) error
+	Keep func(*generation.Plan, generation.CutOff, []shardlog.Entry) error
 }
 
 // Salvage starts a generation from what the remaining nodes hold, or finishes doing so, and returns it. Its shards may yet need a recovery.
@@ -71,7 +71,7 @@ func (o Operator) Salvage(ctx context.Context, keys Keyring, salvage Salvage) (s
 		if err := salvage.Agree(plan, found, s); err != nil {
 			return err
 		}
-		run.Keep = func(cut generation.CutOff, entries []shard.Entry) error { return salvage.Keep(plan, cut, entries) }
+		run.Keep = func(cut generation.CutOff, entries []shardlog.Entry) error { return salvage.Keep(plan, cut, entries) }
 		return hold(plan, found)
 	}
 	run.OpenCopies = func(found generation.Remains) (generation.Copies, error) { return run.openCopies(found, salvage) }
@@ -147,7 +147,7 @@ func (r *run) lenderOf(current *generation.Plan, shardsPerHome int, from []*copi
 		}
 		return copies.JoinTo(current, shardsPerHome, sources, nil)
 	})
-	read := func(holes []generation.Hole, visit func(topology.ShardID, shard.Entry)) error {
+	read := func(holes []generation.Hole, visit func(topology.ShardID, shardlog.Entry)) error {
 		set, err := join()
 		if err != nil {
 			return err

@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // Deposits is a file of deposits to funded accounts.
@@ -22,8 +22,8 @@ type Deposited struct {
 // ReadDeposits reads a file as a spreadsheet saves it. An error names its line.
 func ReadDeposits(from io.Reader, options Options) (*Deposits, error) {
 	f, err := readFile(from, "deposit", options, func(r row, _ []string) error {
-		request := ledger.Request{Op: ledger.Deposit, Amount: r.amount}
-		request.Key = ledger.Key{Account: r.account, RequestID: r.requestID, Tagged: ledger.Deposit.Tag()}
+		request := schema.Request{Op: schema.Deposit, Amount: r.amount}
+		request.Key = schema.Key{Account: r.account, RequestID: r.requestID, Tagged: schema.Deposit.Tag()}
 		return request.Validate()
 	})
 	return &Deposits{f}, err

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // Payouts is a file of payouts from one market's escrow.
@@ -18,7 +18,7 @@ type Payouts struct {
 
 // ReadPayouts reads a file as a spreadsheet saves it. An error names its line.
 func ReadPayouts(from io.Reader, market string, options Options) (*Payouts, error) {
-	if err := (&ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}}).Validate(); err != nil {
+	if err := (&schema.Request{Op: schema.Read, Key: schema.Key{Market: market}}).Validate(); err != nil {
 		return nil, err
 	}
 	f, err := readFile(from, "payout", options, func(r row, markets []string) error {
@@ -27,8 +27,8 @@ func ReadPayouts(from io.Reader, market string, options Options) (*Payouts, erro
 				return fmt.Errorf("its market is %.70q, and it would be paid from %s: give each market a file of its own, with its id in that column", named, market)
 			}
 		}
-		request := ledger.Request{Op: ledger.PayOut, Amount: r.amount}
-		request.Key = ledger.Key{Market: market, Account: r.account, RequestID: r.requestID, Tagged: ledger.KindPayout}
+		request := schema.Request{Op: schema.PayOut, Amount: r.amount}
+		request.Key = schema.Key{Market: market, Account: r.account, RequestID: r.requestID, Tagged: schema.KindPayout}
 		return request.Validate()
 	})
 	return &Payouts{f, market}, err

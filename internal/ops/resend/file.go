@@ -15,7 +15,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/ops/payments"
 )
 
@@ -102,36 +102,36 @@ func (r row) parse() (request client.Request, err error) {
 	if r.kind == "void" { // The command makes up its request ids, so the operator may have none.
 		r.requestID = cmp.Or(r.requestID, "resent-void")
 	}
-	check := ledger.Request{Key: ledger.Key{Market: r.market, Account: r.account, RequestID: r.requestID}, Amount: amount}
+	check := schema.Request{Key: schema.Key{Market: r.market, Account: r.account, RequestID: r.requestID}, Amount: amount}
 	switch r.kind {
 	case "close", "void":
-		check.Op, check.Status = ledger.SetStatus, ledger.Closed
+		check.Op, check.Status = schema.SetStatus, schema.Closed
 		request = client.StatusChange{Market: r.market, RequestID: r.requestID, Status: client.Closed}
 	case "suspend":
-		check.Op, check.Status = ledger.SetStatus, ledger.Suspended
+		check.Op, check.Status = schema.SetStatus, schema.Suspended
 		// Without its blanket mark, the reopen of its prefix would leave the market suspended.
 		request = client.StatusChange{Market: r.market, RequestID: r.requestID, Status: client.Suspended, Blanket: strings.HasPrefix(r.requestID, prefixSuspension)}
 	case "exclude":
-		check.Op, check.Status = ledger.SetAccountStatus, ledger.Excluded
+		check.Op, check.Status = schema.SetAccountStatus, schema.Excluded
 		request = client.AccountChange{Account: r.account, RequestID: r.requestID, Status: client.AccountExcluded}
 	case "freeze":
-		check.Op, check.Status = ledger.SetAccountStatus, ledger.Frozen
+		check.Op, check.Status = schema.SetAccountStatus, schema.Frozen
 		request = client.AccountChange{Account: r.account, RequestID: r.requestID, Status: client.AccountFrozen}
 	case "deposit":
-		check.Op, request = ledger.Deposit, client.Deposit{Account: r.account, RequestID: r.requestID, Amount: amount}
+		check.Op, request = schema.Deposit, client.Deposit{Account: r.account, RequestID: r.requestID, Amount: amount}
 	case "withdrawal":
-		check.Op, request = ledger.Withdraw, client.Withdrawal{Account: r.account, RequestID: r.requestID, Amount: amount}
+		check.Op, request = schema.Withdraw, client.Withdrawal{Account: r.account, RequestID: r.requestID, Amount: amount}
 	case "payout":
-		check.Op, request = ledger.PayOut, client.Payout{Market: r.market, Account: r.account, RequestID: r.requestID, Amount: amount}
+		check.Op, request = schema.PayOut, client.Payout{Market: r.market, Account: r.account, RequestID: r.requestID, Amount: amount}
 	case "release":
 		cause := client.ReleaseCause(pb.ReleaseCause_value["RELEASE_CAUSE_"+strings.ToUpper(r.cause)])
-		check.Op, check.BetRequestID, check.ReleaseCause = ledger.Release, r.bet, ledger.ReleaseCause(cause)
+		check.Op, check.BetRequestID, check.ReleaseCause = schema.Release, r.bet, schema.ReleaseCause(cause)
 		request = client.Release{Market: r.market, Account: r.account, RequestID: r.requestID, BetRequestID: r.bet, Cause: cause, Amount: amount, All: amount == 0}
 	default:
 		return nil, fmt.Errorf("kind %.40q is not valid: use %s", r.kind, Kinds)
 	}
 	// A field that was passed over would make the request wider than its line: a void of one bet would void the market.
-	isChange := check.Op == ledger.SetStatus || check.Op == ledger.SetAccountStatus
+	isChange := check.Op == schema.SetStatus || check.Op == schema.SetAccountStatus
 	if isChange && r.amount+r.bet+r.cause != "" {
 		return nil, fmt.Errorf("kind %s applies to a whole market or account, so it takes no amount, bet_request_id or cause: to give back one bet's stake, list a release", r.kind)
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -39,7 +39,7 @@ func (s *sampler) offer(calls []shard.Call) {
 	for skip := s.skip.Load(); skip < 0 && len(calls) > 0; s.picked++ {
 		stride := 1 << (s.picked / picksPerStride)
 		// Others' batches may have gone by since ours. One of ours then stands for theirs.
-		if r := &calls[len(calls)-1-int(-skip-1)%len(calls)].Request; r.Op == ledger.Place {
+		if r := &calls[len(calls)-1-int(-skip-1)%len(calls)].Request; r.Op == schema.Place {
 			s.picks = append(s.picks, Pick{strings.Clone(r.Market), stride})
 		}
 		// Gaps are random, so that traffic with a rhythm cannot hide a market.

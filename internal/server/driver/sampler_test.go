@@ -3,15 +3,15 @@ package driver
 import (
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // mixedCalls are half bets on one market, a quarter on another, and a quarter reads.
 func mixedCalls(n int) []shard.Call {
-	kinds := []ledger.Request{
-		{Op: ledger.Place, Key: ledger.Key{Market: "north.hot"}}, {Op: ledger.Place, Key: ledger.Key{Market: "north.warm"}},
-		{Op: ledger.Place, Key: ledger.Key{Market: "north.hot"}}, {Op: ledger.Read, Key: ledger.Key{Market: "north.read"}},
+	kinds := []schema.Request{
+		{Op: schema.Place, Key: schema.Key{Market: "north.hot"}}, {Op: schema.Place, Key: schema.Key{Market: "north.warm"}},
+		{Op: schema.Place, Key: schema.Key{Market: "north.hot"}}, {Op: schema.Read, Key: schema.Key{Market: "north.read"}},
 	}
 	calls := make([]shard.Call, n)
 	for i := range calls {

@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 var (
@@ -75,14 +77,14 @@ func (e endpoint) Status() *node.Status {
 	return status
 }
 
-func (e endpoint) horizon(id topology.ShardID) shard.Point {
+func (e endpoint) horizon(id topology.ShardID) shardlog.Point {
 	return e.logs[id][len(e.logs[id])-1].Point
 }
 
-func (e endpoint) Log(id topology.ShardID) shard.Log { return e.logs[id] }
+func (e endpoint) Log(id topology.ShardID) shardlog.Log { return e.logs[id] }
 
-func (e endpoint) AskHorizon(id topology.ShardID, books bool, ticket shard.Ticket) {
-	ticket.Caller.Answer(ticket.Tag, &shard.Answer{Reading: &shard.Reading{Horizon: e.horizon(id)}})
+func (e endpoint) AskHorizon(id topology.ShardID, books bool, ticket call.Ticket) {
+	ticket.Caller.Answer(ticket.Tag, &call.Answer{Reading: &call.Reading{Horizon: e.horizon(id)}})
 }
 
 func (e endpoint) Send(to topology.NodeID, payload []byte) {
@@ -162,7 +164,7 @@ func (e farEndpoint) Status() *node.Status {
 	return status
 }
 
-func (e farEndpoint) AskHorizon(id topology.ShardID, books bool, ticket shard.Ticket) {
+func (e farEndpoint) AskHorizon(id topology.ShardID, books bool, ticket call.Ticket) {
 	time.AfterFunc(farRoundTrip, func() { e.endpoint.AskHorizon(id, books, ticket) })
 }
 
@@ -172,7 +174,7 @@ func (e farEndpoint) Send(to topology.NodeID, payload []byte) {
 
 func TestAnEndIsFetchedOverALongPath(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		end := shard.Point{Index: 1, Epoch: 1}
+		end := shardlog.Point{Index: 1, Epoch: 1}
 		n := newBadNetwork(t.Context(), 1, map[topology.ShardID]memoryLog{north: {{Point: end}}, south: {{Point: end}}})
 		for id := range n.fetchers {
 			n.fetchers[id] = NewFetcher(t.Context(), farEndpoint{endpoint{n, id}}, 0)

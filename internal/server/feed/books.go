@@ -7,6 +7,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
@@ -62,7 +63,7 @@ func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
 	return encoded
 }
 
-func encodeFlow(f ledger.Flow) *pb.Flow { return &pb.Flow{Count: f.Count, Sum: f.Sum, Hash: f.Hash} }
+func encodeFlow(f schema.Flow) *pb.Flow { return &pb.Flow{Count: f.Count, Sum: f.Sum, Hash: f.Hash} }
 
 // keepBooks holds a shard's books for TellBooks. If that makes a message's worth, it sends them with no
 // cursor: a reader who is cut off before it has every shard's books must begin again.

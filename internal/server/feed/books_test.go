@@ -9,7 +9,8 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
@@ -34,7 +35,7 @@ type fullestBooks struct {
 
 func (f *fullestBooks) Fetch(_ context.Context, wants []Want) (excerpts []Excerpt) {
 	for _, w := range wants {
-		x := Excerpt{Horizon: shard.Point{Index: 1, Epoch: 1}, Place: Place{Index: 1, Epoch: 1}}
+		x := Excerpt{Horizon: shardlog.Point{Index: 1, Epoch: 1}, Place: Place{Index: 1, Epoch: 1}}
 		if w.Books != (WantBooks{}) {
 			x.Books = encodeBooks(w.Shard, &f.Books, w.Books)
 		}
@@ -46,10 +47,10 @@ func (f *fullestBooks) Fetch(_ context.Context, wants []Want) (excerpts []Excerp
 
 func TestTheBooksOfManyShardsFitTheirFramesAndMessages(t *testing.T) {
 	const perHome = 150
-	source := &fullestBooks{Books: ledger.Books{Flows: map[topology.ShardID]ledger.Flows{}}}
-	most := ledger.Flow{Count: math.MaxUint64, Sum: math.MaxUint64, Hash: math.MaxUint64}
+	source := &fullestBooks{Books: ledger.Books{Flows: map[topology.ShardID]schema.Flows{}}}
+	most := schema.Flow{Count: math.MaxUint64, Sum: math.MaxUint64, Hash: math.MaxUint64}
 	for _, id := range topology.Shards(perHome) {
-		source.Flows[id] = ledger.Flows{Stakes: most, Debits: most, Draws: most, Credits: most}
+		source.Flows[id] = schema.Flows{Stakes: most, Debits: most, Draws: most, Credits: most}
 	}
 	s, told := &Stream{Source: source, Cursor: Cursor{Places: make([]Place, 2*perHome)}, FromNow: true, Books: BooksFrom("", perHome)}, 0
 	s.Send = func(_ []Entry, cursor string) error {

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // appendWants encodes what one node asks of another.
@@ -92,7 +93,7 @@ func readNews(r *wire.Reader) []news {
 	return all
 }
 
-func appendEntries(b []byte, entries []shard.Entry) []byte {
+func appendEntries(b []byte, entries []shardlog.Entry) []byte {
 	b = wire.Uint(b, len(entries))
 	for _, e := range entries {
 		b = wire.Bytes(appendPoint(b, e.Point), e.Data)
@@ -100,18 +101,18 @@ func appendEntries(b []byte, entries []shard.Entry) []byte {
 	return b
 }
 
-func readEntries(r *wire.Reader) []shard.Entry {
-	entries := make([]shard.Entry, r.Count())
+func readEntries(r *wire.Reader) []shardlog.Entry {
+	entries := make([]shardlog.Entry, r.Count())
 	for i := range entries {
-		entries[i] = shard.Entry{Point: readPoint(r), Data: r.Bytes()}
+		entries[i] = shardlog.Entry{Point: readPoint(r), Data: r.Bytes()}
 	}
 	return entries
 }
 
-func appendPoint(b []byte, p shard.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
+func appendPoint(b []byte, p shardlog.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
 
-func readPoint(r *wire.Reader) shard.Point {
-	return shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
+func readPoint(r *wire.Reader) shardlog.Point {
+	return shardlog.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
 }
 
 // appendPlace writes the hash only of a place that has one. Cursors are kept for ever, so this may not change.

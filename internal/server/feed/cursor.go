@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Cursor is a place in the feed.
@@ -34,7 +34,7 @@ type Place struct {
 }
 
 // PlaceOf returns an entry's place.
-func PlaceOf(e shard.Entry) Place {
+func PlaceOf(e shardlog.Entry) Place {
 	if !e.Chained() {
 		return Place{Index: e.Index, Epoch: e.Epoch}
 	}

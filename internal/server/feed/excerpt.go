@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Want asks a replica what comes after a place in its shard's log.
@@ -26,10 +27,10 @@ type Want struct {
 
 // Excerpt answers a Want.
 type Excerpt struct {
-	Entries []shard.Entry // They follow on from Want.After.
-	Horizon shard.Point   // How far the replica could have gone.
-	Place   Place         // That of the last records up to the horizon, for a Want that is Placed.
-	Books   []byte        // A homeward.v1.ShardBooks as at Place, if it was wanted.
+	Entries []shardlog.Entry // They follow on from Want.After.
+	Horizon shardlog.Point   // How far the replica could have gone.
+	Place   Place            // That of the last records up to the horizon, for a Want that is Placed.
+	Books   []byte           // A homeward.v1.ShardBooks as at Place, if it was wanted.
 	// Problem says why there is no answer just now. Another replica may have one.
 	Problem string
 	// Lost means that the shard has released another entry at the index of Want.After.
@@ -41,11 +42,11 @@ type Excerpt struct {
 }
 
 func unread(err error) Excerpt {
-	return Excerpt{Problem: err.Error(), archived: errors.Is(err, shard.ErrArchived)}
+	return Excerpt{Problem: err.Error(), archived: errors.Is(err, shardlog.ErrArchived)}
 }
 
 // Read answers a Want from a replica's disk, with about maxBytes of entries at most.
-func Read(replica *shard.Status, log shard.Log, w Want, maxBytes int) Excerpt {
+func Read(replica *shard.Status, log shardlog.Log, w Want, maxBytes int) Excerpt {
 	horizon, after := replica.Horizon, w.After.Index
 	nothingNew := after == horizon.Index
 	switch {

@@ -14,16 +14,17 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // memoryLog is a log that starts at entry 1.
-type memoryLog []shard.Entry
+type memoryLog []shardlog.Entry
 
 // logOf returns a log with one batch in each of the epochs, after an entry that holds none.
 func logOf(epochs ...topology.Epoch) memoryLog {
-	log := memoryLog{shard.Link(shard.Root, 1, nil)}
+	log := memoryLog{shardlog.Link(shardlog.Root, 1, nil)}
 	for i, epoch := range epochs {
-		log = append(log, shard.Link(log[i].Place(), epoch, fmt.Appendf(nil, "%-4000d", i)))
+		log = append(log, shardlog.Link(log[i].Place(), epoch, fmt.Appendf(nil, "%-4000d", i)))
 	}
 	return log
 }
@@ -39,10 +40,10 @@ func streamAfter(saved string, source Source, send func([]Entry, string) error) 
 
 // equals reports whether a reader has got just this log.
 func (l memoryLog) equals(got []Entry) bool {
-	return slices.EqualFunc(got, l, func(g Entry, e shard.Entry) bool { return g.Point == e.Point && slices.Equal(g.Data, e.Data) })
+	return slices.EqualFunc(got, l, func(g Entry, e shardlog.Entry) bool { return g.Point == e.Point && slices.Equal(g.Data, e.Data) })
 }
 
-func (l memoryLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (l memoryLog) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	return l[lo-1 : min(hi-1, lo+uint64(maxBytes/4000))], nil
 }
 
@@ -200,7 +201,7 @@ func FuzzCursor(f *testing.F) {
 
 func FuzzFetch(f *testing.F) {
 	f.Add(appendWants(nil, []Want{{Shard: south, After: someCursor.Places[0], End: true}, {Generation: 1, After: someCursor.Places[1], Proven: true}}))
-	f.Add(appendExcerpts(nil, []Excerpt{{Entries: logOf(), Horizon: shard.Point{Index: 9, Epoch: 2}}, {Problem: "late", Lost: true}}))
+	f.Add(appendExcerpts(nil, []Excerpt{{Entries: logOf(), Horizon: shardlog.Point{Index: 9, Epoch: 2}}, {Problem: "late", Lost: true}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, readWants, appendWants)
 		roundTrip(t, b, readExcerpts, appendExcerpts)

@@ -8,8 +8,9 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/node"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
@@ -31,8 +32,8 @@ const (
 // Node is what a Fetcher needs of the node that it runs beside. No method waits.
 type Node interface {
 	Status() *node.Status
-	Log(topology.ShardID) shard.Log
-	AskHorizon(id topology.ShardID, books bool, t shard.Ticket)
+	Log(topology.ShardID) shardlog.Log
+	AskHorizon(id topology.ShardID, books bool, t call.Ticket)
 	// Send takes a message to another node's Fetcher.Receive. It may be lost.
 	Send(to topology.NodeID, payload []byte)
 }

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
 func TestExcerptsOfManyShardsFitOneFrame(t *testing.T) {
-	first := shard.Point{Index: 1, Epoch: 1}
-	full := Excerpt{Entries: []shard.Entry{{Point: first, Data: make([]byte, 32<<10)}}, Horizon: first}
+	first := shardlog.Point{Index: 1, Epoch: 1}
+	full := Excerpt{Entries: []shardlog.Entry{{Point: first, Data: make([]byte, 32<<10)}}, Horizon: first}
 	excerpts := fitFrame(slices.Repeat([]Excerpt{full}, 2048))
 	if size := len(appendExcerpts(nil, excerpts)); size >= peer.MaxPayload {
 		t.Errorf("the answer takes %d bytes, which would stop the node", size)

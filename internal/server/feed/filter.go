@@ -8,7 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // Filter says which markets, and which funded accounts, a reader is shown. The zero Filter shows all.
@@ -23,9 +23,9 @@ type Filter struct {
 
 const maxParts = 1024
 
-var marketPrefix = regexp.MustCompile(fmt.Sprintf(`^(north|south)(\.[a-z0-9_.-]{0,%d})?$`, ledger.MaxNameLength))
+var marketPrefix = regexp.MustCompile(fmt.Sprintf(`^(north|south)(\.[a-z0-9_.-]{0,%d})?$`, schema.MaxNameLength))
 
-var accountPrefix = regexp.MustCompile(fmt.Sprintf(`^(north|south)\.[A-Za-z0-9_-]{0,%d}$`, ledger.MaxNameLength))
+var accountPrefix = regexp.MustCompile(fmt.Sprintf(`^(north|south)\.[A-Za-z0-9_-]{0,%d}$`, schema.MaxNameLength))
 
 // NewFilter refuses one that nothing could pass, whose reader would wait for ever. An account can pass only if entries are read.
 func NewFilter(prefix string, part, parts uint32, entries bool) (Filter, error) {

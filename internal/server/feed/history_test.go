@@ -13,12 +13,13 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // spell returns a log. A letter is a batch, and a dash an entry with no records. A digit is a batch that no reader is shown,
 // like the entry that names a generation. A slash begins an epoch. Whatever comes before a bar was written before the chain.
 func spell(text string) (log memoryLog) {
-	epoch, chained, parent := topology.Epoch(1), !strings.Contains(text, "|"), shard.Root
+	epoch, chained, parent := topology.Epoch(1), !strings.Contains(text, "|"), shardlog.Root
 	for _, c := range text {
 		batch := []byte(strings.Trim(string(c), "-"))
 		switch {
@@ -29,9 +30,9 @@ func spell(text string) (log memoryLog) {
 			chained = true
 			continue
 		case chained:
-			log = append(log, shard.Link(parent, epoch, batch))
+			log = append(log, shardlog.Link(parent, epoch, batch))
 		default:
-			log = append(log, shard.Unchained(shard.Point{Index: parent.Index + 1, Epoch: epoch}, batch))
+			log = append(log, shardlog.Unchained(shardlog.Point{Index: parent.Index + 1, Epoch: epoch}, batch))
 		}
 		parent = log[len(log)-1].Place()
 	}
@@ -207,7 +208,7 @@ type rottenLog struct {
 	hole uint64
 }
 
-func (l rottenLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (l rottenLog) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	if lo == l.hole {
 		return nil, errors.New("it has rotted")
 	}

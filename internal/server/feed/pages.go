@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -60,7 +60,7 @@ func (s *Stream) take(p *progress, x Excerpt) (more bool, err error) {
 	return p.at.Index < x.Horizon.Index, nil
 }
 
-func (s *Stream) shows(p *progress, e shard.Entry) (bool, error) {
+func (s *Stream) shows(p *progress, e shardlog.Entry) (bool, error) {
 	if len(e.Batch()) == 0 || s.Shows == nil {
 		return len(e.Batch()) > 0, nil
 	}
@@ -68,17 +68,17 @@ func (s *Stream) shows(p *progress, e shard.Entry) (bool, error) {
 }
 
 // withhold reports whether there was room for e. It copies the data, which would keep a whole answer in memory.
-func (s *Stream) withhold(p *progress, e shard.Entry) bool {
+func (s *Stream) withhold(p *progress, e shardlog.Entry) bool {
 	if p.withheldBytes += entryOverhead + len(e.Data); p.withheldBytes > maxWithheldBytes/len(s.Cursor.Places) {
 		return false
 	}
 	if s.Shows == nil {
-		p.withheld = append(p.withheld, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
+		p.withheld = append(p.withheld, shardlog.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
 	}
 	return true
 }
 
-func (s *Stream) addToPage(slot int, entries []shard.Entry) {
+func (s *Stream) addToPage(slot int, entries []shardlog.Entry) {
 	for _, e := range entries {
 		s.page = append(s.page, Entry{slot, e})
 		s.pageBytes += len(e.Data)

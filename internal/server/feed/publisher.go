@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
@@ -16,15 +17,15 @@ const watchLasts = 10 * pollEvery
 // Replica is what is published of a shard.Shard.
 type Replica interface {
 	Role() (shard.Role, topology.Epoch)
-	Newest(after uint64, maxBytes int) (horizon shard.Point, entries []shard.Entry)
+	Newest(after uint64, maxBytes int) (horizon shardlog.Point, entries []shardlog.Entry)
 }
 
 // news is how a replica stands after a turn.
 type news struct {
 	shard   topology.ShardID
 	role    shard.Role
-	horizon shard.Point
-	entries []shard.Entry // They end at the horizon. Any may be left out before them, or all.
+	horizon shardlog.Point
+	entries []shardlog.Entry // They end at the horizon. Any may be left out before them, or all.
 }
 
 // publisher tells the nodes that watch this one's replicas what those release. Nothing is acknowledged

@@ -8,7 +8,9 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -61,7 +63,7 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 			sharers++
 		}
 	}
-	answer := func(i int, logOf func(topology.ShardID) shard.Log) {
+	answer := func(i int, logOf func(topology.ShardID) shardlog.Log) {
 		if st := replicas[i]; st != nil {
 			excerpts[i] = Read(st, logOf(st.Shard), wants[i], maxExcerptBytes/max(sharers, 1))
 		} else if wants[i].Placed && ends[i].Horizon.Index > 0 {
@@ -84,7 +86,9 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 	_ = r.storeTurn.take(ctx, func() { // If its turn never comes, each keeps its Problem.
 		var reads sync.WaitGroup
 		for _, i := range archived {
-			reads.Go(func() { answer(i, func(id topology.ShardID) shard.Log { return shard.WithStores(r.node.Log(id)) }) })
+			reads.Go(func() {
+				answer(i, func(id topology.ShardID) shardlog.Log { return shardlog.WithStores(r.node.Log(id)) })
+			})
 		}
 		reads.Wait()
 	})
@@ -92,7 +96,7 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 }
 
 // placed goes back over the entries that a stream would withhold, so that any later backup has the place.
-func placed(log shard.Log, end Excerpt) Excerpt {
+func placed(log shardlog.Log, end Excerpt) Excerpt {
 	for index := end.Horizon.Index; index > 0; index-- {
 		at, err := log.Entries(index, index+1, 0)
 		if err != nil {
@@ -111,7 +115,7 @@ func (r *reader) ends(ctx context.Context, wants []Want) []Excerpt {
 	for i, w := range wants {
 		if w.End {
 			excerpts[i].Problem = r.node.Status().Node.String() + " could not confirm that it is the owner"
-			r.node.AskHorizon(w.Shard, w.Books != WantBooks{}, shard.Ticket{Caller: answers, Tag: uint64(i)})
+			r.node.AskHorizon(w.Shard, w.Books != WantBooks{}, call.Ticket{Caller: answers, Tag: uint64(i)})
 			asked++
 		}
 	}
@@ -138,11 +142,11 @@ type horizons chan horizon
 
 type horizon struct {
 	want    uint64
-	reading *shard.Reading
+	reading *call.Reading
 }
 
 // Answer implements shard.Caller.
-func (h horizons) Answer(tag uint64, a *shard.Answer) { h <- horizon{tag, a.Reading} }
+func (h horizons) Answer(tag uint64, a *call.Answer) { h <- horizon{tag, a.Reading} }
 
 // take runs read once the reads before it, and the rest that they owe, are over.
 func (t turn) take(ctx context.Context, read func()) error {

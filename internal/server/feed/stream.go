@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -27,7 +27,7 @@ type Source interface {
 // Entry is one of a shard's log.
 type Entry struct {
 	Slot int // The shard's place in topology.Shards.
-	shard.Entry
+	shardlog.Entry
 }
 
 // Stream is one reader's pass over the feed.
@@ -71,12 +71,12 @@ type progress struct {
 	at     Place // The last entry that was read.
 	proven bool  // A replica has been found to hold the cursor's place.
 	// What lies between the cursor's place and at shows the reader nothing, and waits for an entry that does.
-	withheld      []shard.Entry
+	withheld      []shardlog.Entry
 	withheldBytes int
 
-	end       shard.Point // Zero until the owner has said.
-	books     []byte      // Until they have been told.
-	inherited bool        // The end is an earlier stream's.
+	end       shardlog.Point // Zero until the owner has said.
+	books     []byte         // Until they have been told.
+	inherited bool           // The end is an earlier stream's.
 	done      bool
 
 	troubled   bool // Its last answer was a problem.
@@ -293,7 +293,7 @@ func (s *Stream) takeEnd(p *progress, x Excerpt) (more bool, err error) {
 		return true, nil
 	}
 	if earlier := s.EarlierEnd.Places[p.slot]; 0 < earlier.Index && earlier.Index <= p.end.Index {
-		p.end, p.inherited = shard.Point{Index: earlier.Index, Epoch: earlier.Epoch}, true
+		p.end, p.inherited = shardlog.Point{Index: earlier.Index, Epoch: earlier.Epoch}, true
 	}
 	return true, nil
 }

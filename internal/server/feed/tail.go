@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // maxTailBytes is shared evenly by the shards. With 48, each holds half a second of a market that takes 25,000 bets a second.
@@ -34,8 +35,8 @@ type window struct {
 	source  topology.NodeID // Whose news it takes.
 
 	heardAt time.Time
-	replica shard.Status  // Only its Role and Horizon.
-	entries []shard.Entry // With no gap. Readers keep slices of it, so no element is written twice.
+	replica shard.Status     // Only its Role and Horizon.
+	entries []shardlog.Entry // With no gap. Readers keep slices of it, so no element is written twice.
 	bytes   int
 }
 
@@ -146,20 +147,20 @@ func (w *window) holds(index uint64) bool {
 }
 
 // Entries implements shard.Log. All of a window fits in one excerpt.
-func (w *window) Entries(lo, hi uint64, _ int) ([]shard.Entry, error) {
+func (w *window) Entries(lo, hi uint64, _ int) ([]shardlog.Entry, error) {
 	first := w.entries[0].Index
 	return w.entries[lo-first : hi-first], nil
 }
 
 // add starts afresh unless e is next on the chain. It copies the data, which would keep a whole frame in memory.
-func (w *window) add(e shard.Entry) {
+func (w *window) add(e shardlog.Entry) {
 	if w.holds(e.Index) {
 		return
 	}
 	if !w.holds(e.Index-1) || !e.Follows(w.entries[len(w.entries)-1].Place().Hash) {
 		w.entries, w.bytes = nil, 0
 	}
-	w.entries = append(w.entries, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
+	w.entries = append(w.entries, shardlog.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
 	w.bytes += entryOverhead + len(e.Data)
 	for w.bytes > w.room && len(w.entries) > 2 { // A reader needs the one at its cursor, and the next.
 		w.bytes -= entryOverhead + len(w.entries[0].Data)

@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 var neighbour = topology.Node(topology.North, 2)
@@ -57,7 +59,7 @@ func (c *liveCluster) turns(turns, entries int) {
 	for range turns {
 		for range entries {
 			c.change(func() {
-				c.log = append(c.log, shard.Link(c.log[len(c.log)-1].Place(), 1, fmt.Appendf(nil, "%-4000d", len(c.log))))
+				c.log = append(c.log, shardlog.Link(c.log[len(c.log)-1].Place(), 1, fmt.Appendf(nil, "%-4000d", len(c.log))))
 			})
 		}
 		for id, f := range c.fetchers {
@@ -72,12 +74,12 @@ func (c *liveCluster) turns(turns, entries int) {
 
 func (c *liveCluster) Role() (shard.Role, topology.Epoch) { return shard.Following, 1 }
 
-func (c *liveCluster) Newest(after uint64, maxBytes int) (shard.Point, []shard.Entry) {
+func (c *liveCluster) Newest(after uint64, maxBytes int) (shardlog.Point, []shardlog.Entry) {
 	log := c.released()
 	return log[len(log)-1].Point, log[max(int(after), len(log)-maxBytes/4000):]
 }
 
-func (c *liveCluster) Entries(lo, hi uint64, maxBytes int) (entries []shard.Entry, err error) {
+func (c *liveCluster) Entries(lo, hi uint64, maxBytes int) (entries []shardlog.Entry, err error) {
 	c.reads.Add(1)
 	c.change(func() { entries, err = c.log.Entries(lo, hi, maxBytes) })
 	return entries, err
@@ -100,11 +102,11 @@ func (n liveNode) Status() *node.Status {
 	return status
 }
 
-func (n liveNode) Log(topology.ShardID) shard.Log { return n }
+func (n liveNode) Log(topology.ShardID) shardlog.Log { return n }
 
-func (n liveNode) AskHorizon(_ topology.ShardID, books bool, ticket shard.Ticket) {
+func (n liveNode) AskHorizon(_ topology.ShardID, books bool, ticket call.Ticket) {
 	horizon, _ := n.Newest(0, 0)
-	ticket.Caller.Answer(ticket.Tag, &shard.Answer{Reading: &shard.Reading{Horizon: horizon}})
+	ticket.Caller.Answer(ticket.Tag, &call.Answer{Reading: &call.Reading{Horizon: horizon}})
 }
 
 func (n liveNode) Send(to topology.NodeID, payload []byte) {
@@ -275,7 +277,7 @@ func TestAWindowKeepsToItsRoomAndToOneChain(t *testing.T) {
 func TestThePresentIsPlacedAtTheLastRecords(t *testing.T) {
 	log := logOf(1, 1)
 	want := PlaceOf(log[len(log)-1])
-	log = append(log, shard.Link(log[len(log)-1].Place(), 2, nil))
+	log = append(log, shardlog.Link(log[len(log)-1].Place(), 2, nil))
 	if got := placed(log, Excerpt{Horizon: log[len(log)-1].Point}); got.Place != want {
 		t.Errorf("it is placed at %v, and not at %v", got.Place, want)
 	}

@@ -6,7 +6,8 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/codec"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 const entryKeyJSON = `"account":"north.ana","requestId":"k"`
@@ -50,19 +51,19 @@ func TestOnlyMoveFundsTakesAnAccountsItems(t *testing.T) {
 	} {
 		var item pb.Item
 		must(t, codec.ReadJSON([]byte(`{`+entryKeyJSON+`,`+fields+`}`), &item))
-		err := decodeItem(new(ledger.Request), &item, true)
+		err := convert.DecodeItem(new(schema.Request), &item, true)
 		if (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
 			t.Errorf("%s: got %v, want %q", fields, err, refusal)
 		}
-		if decodeItem(new(ledger.Request), &item, false) == nil {
+		if convert.DecodeItem(new(schema.Request), &item, false) == nil {
 			t.Errorf("PlaceBets takes %s", fields)
 		}
 	}
 }
 
 func TestAnEntryShowsADebtAndNoNegativeBalance(t *testing.T) {
-	key := ledger.Key{Market: "north.final", Account: "south.ana", RequestID: "k", Tagged: ledger.KindPayoutCredit}
-	e := encodeEntry(&ledger.Record{Key: key, Amount: 5, Balance: -7})
+	key := schema.Key{Market: "north.final", Account: "south.ana", RequestID: "k", Tagged: schema.KindPayoutCredit}
+	e := convert.EncodeEntry(&schema.Record{Key: key, Amount: 5, Balance: -7})
 	if e.Balance != 0 || e.Debt != 7 || e.Kind != pb.EntryKind_ENTRY_KIND_CREDIT || e.RecordKind != pb.RecordKind_RECORD_KIND_PAYOUT {
 		t.Errorf("got %v", e)
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 func TestANullAmountReleasesNothing(t *testing.T) {
@@ -14,9 +16,9 @@ func TestANullAmountReleasesNothing(t *testing.T) {
 
 	const item = `{"kind": "RECORD_KIND_RELEASE", ` + release
 	var batch pb.PlaceBetsRequest
-	must(t, jsonCodec{}.Unmarshal([]byte(`{"items": [`+item+`, "notAfter": null}, `+item+`, "amount": null}]}`), &batch))
+	must(t, convert.JSONCodec{}.Unmarshal([]byte(`{"items": [`+item+`, "notAfter": null}, `+item+`, "amount": null}]}`), &batch))
 	for i, want := range []bool{false, true} {
-		if why := whyInvalid(batch.Items[i], errors.New("it was read")); strings.Contains(why.Error(), "amount is null") != want {
+		if why := convert.WhyInvalid(batch.Items[i], errors.New("it was read")); strings.Contains(why.Error(), "amount is null") != want {
 			t.Errorf("item %d of a stream: %v", i, why)
 		}
 	}

@@ -4,13 +4,13 @@ import (
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestEachChangeNamesItsAsker(t *testing.T) {
 	askers := make(chan string, 1)
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		askers <- r.AskedBy
 		return accept(r)
 	})
@@ -34,9 +34,9 @@ func TestEachChangeNamesItsAsker(t *testing.T) {
 
 func TestEachReadNamesItsBearerToo(t *testing.T) {
 	bearers := make(chan uint64, 1)
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		bearers <- r.Bearer
-		return &shard.Answer{Reading: new(shard.Reading)}
+		return &call.Answer{Reading: new(call.Reading)}
 	})
 	caller, _ := h.server.findToken("Bearer " + token)
 	h.post("MarketService/ReadMarket", `{"market": "north.a"}`)
@@ -51,7 +51,7 @@ func TestEachReadNamesItsBearerToo(t *testing.T) {
 
 func TestEachWriteNamesItsBearer(t *testing.T) {
 	bearers := make(chan uint64, 1)
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		bearers <- r.Bearer
 		return accept(r)
 	})

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 func TestAJSONItemThatDoesNotFitItsTypeFailsAlone(t *testing.T) {
@@ -14,7 +15,7 @@ func TestAJSONItemThatDoesNotFitItsTypeFailsAlone(t *testing.T) {
 		`"bet":{"selection":1,"side":"BACK","price":200,"stake":1}`, `"bet":{"price":2.5}`, `"resolve":true,"x":1`, bet + `,"notAftre":"2030-01-01T00:00:00Z"`,
 	} {
 		var batch pb.PlaceBetsRequest
-		must(t, jsonCodec{}.Unmarshal([]byte(`{"items":[{`+bad+`,"tag":7,`+key+`},{`+key+`,`+bet+`},3]}`), &batch))
+		must(t, convert.JSONCodec{}.Unmarshal([]byte(`{"items":[{`+bad+`,"tag":7,`+key+`},{`+key+`,`+bet+`},3]}`), &batch))
 		var calls [3]shard.Call
 		var errs [3]error
 		for i := range calls {
@@ -30,8 +31,8 @@ func TestAJSONItemThatDoesNotFitItsTypeFailsAlone(t *testing.T) {
 }
 
 func TestJSONThatIsNoBatchStillEndsItsStream(t *testing.T) {
-	for _, text := range []string{`{"items":[{"x":1}],"y":1}`, `{"items":[{"x":1}]} 1`, `{"items":[{"x":1}`, `[]`, `{"items":[` + strings.Repeat("1,", maxBatch) + `1]}`} {
-		if (jsonCodec{}).Unmarshal([]byte(text), new(pb.PlaceBetsRequest)) == nil {
+	for _, text := range []string{`{"items":[{"x":1}],"y":1}`, `{"items":[{"x":1}]} 1`, `{"items":[{"x":1}`, `[]`, `{"items":[` + strings.Repeat("1,", convert.MaxBatch) + `1]}`} {
+		if (convert.JSONCodec{}).Unmarshal([]byte(text), new(pb.PlaceBetsRequest)) == nil {
 			t.Errorf("%.40s was read", text)
 		}
 	}
@@ -41,7 +42,7 @@ func TestABadItemFailsAloneInABatchThatAsksForCredits(t *testing.T) {
 	const items = `"items":[{"tag":1,"bet":7},{"tag":2}]`
 	for _, text := range []string{`{"wantsCredits":true,` + items + `}`, `{` + items + `,"wants_credits":true}`} {
 		var batch pb.PlaceBetsRequest
-		if !readItemByItem([]byte(text), &batch) || len(batch.Items) != 2 || !batch.WantsCredits {
+		if !convert.ReadItemByItem([]byte(text), &batch) || len(batch.Items) != 2 || !batch.WantsCredits {
 			t.Errorf("%s was read as %v", text, &batch)
 		}
 	}

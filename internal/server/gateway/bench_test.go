@@ -11,8 +11,10 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 	"github.com/kestrel-odds/homeward/internal/transport/h2"
 )
 
@@ -23,7 +25,7 @@ type discard struct{ *httptest.ResponseRecorder }
 func (discard) Write(b []byte) (int, error) { return len(b), nil }
 
 func benchmark(b *testing.B, path, contentType string, body []byte, bets int, room int) {
-	answer := accept(&ledger.Request{Op: ledger.Place, Key: decodeKey(items(0, 1).Items[0], ledger.Place), Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: 30}})
+	answer := accept(&schema.Request{Op: schema.Place, Key: convert.DecodeKey(items(0, 1).Items[0], schema.Place), Bet: schema.Bet{Selection: 1, Side: schema.Back, Price: 250, Stake: 30}})
 	s := newServer(instantBackend{new(fakeBackend), answer})
 	roomForBets(room)(&s.limits)
 	b.ReportAllocs()
@@ -38,7 +40,7 @@ func benchmark(b *testing.B, path, contentType string, body []byte, bets int, ro
 
 type instantBackend struct {
 	*fakeBackend
-	answer *shard.Answer
+	answer *call.Answer
 }
 
 func (b instantBackend) Submit(calls []shard.Call) {
@@ -66,7 +68,7 @@ func BenchmarkJSONCall(b *testing.B) {
 func BenchmarkCallsBesideOpenOnes(b *testing.B) {
 	for _, open := range []int{0, 500, 4000} {
 		b.Run(strconv.Itoa(open), func(b *testing.B) {
-			h := start(b, func(r *ledger.Request) *shard.Answer {
+			h := start(b, func(r *schema.Request) *call.Answer {
 				if r.Account == "held" {
 					return nil
 				}

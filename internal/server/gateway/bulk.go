@@ -12,19 +12,20 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // This file slows one token's bulk work to the pace at which the node can do it, or refuse it.
 
-const _ = uint(credit.Places - maxBatch) // A batch that has its turn finds places.
+const _ = uint(credit.Places - convert.MaxBatch) // A batch that has its turn finds places.
 
 var tooManyBatches = undecided(connect.CodeResourceExhausted, "this token's earlier batches are still being worked on: send this one again", time.Second)
 
 // line names the batches of one token that take turns with each other.
 type line struct {
-	op    ledger.Op
+	op    schema.Op
 	stops bool
 }
 
@@ -33,12 +34,12 @@ type line struct {
 //
 // If batches that are sent side by side all went in, the node would refuse a part of each. Each would then
 // be sent again whole, and few would ever succeed. So a line has one full batch in the node at a time.
-func (x *exchange) awaitLine(ctx context.Context, batch []ledger.Request) (*weighted.Weighted, error) {
+func (x *exchange) awaitLine(ctx context.Context, batch []schema.Request) (*weighted.Weighted, error) {
 	if len(batch) == 1 {
 		return nil, nil
 	}
-	l := line{batch[0].Op, slices.ContainsFunc(batch, func(r ledger.Request) bool { return shard.IsStop(&r) })}
-	found, _ := x.account.lines.LoadOrStore(l, weighted.NewWeighted(maxBatch))
+	l := line{batch[0].Op, slices.ContainsFunc(batch, func(r schema.Request) bool { return shard.IsStop(&r) })}
+	found, _ := x.account.lines.LoadOrStore(l, weighted.NewWeighted(convert.MaxBatch))
 	room, size := found.(*weighted.Weighted), int64(len(batch))
 	if room.TryAcquire(size) {
 		return room, nil
@@ -88,7 +89,7 @@ const (
 	// refusalTime lets one token's refusals have about a tenth of a core, while the node is short of CPU.
 	refusalTime = 40 * time.Microsecond
 	// freeRefusals is the time that they may run ahead. It is enough for the largest message.
-	freeRefusals = maxBatch * refusalTime
+	freeRefusals = convert.MaxBatch * refusalTime
 )
 
 // restAfterRefusals comes between a stream's messages. A refusal costs half as much as a decision, and frees its

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // postBatch sends a list in the background. Each item is a format for its number.
@@ -33,10 +35,10 @@ func TestATokensBatchesTakeTurnsButNoneHoldsUpItsStops(t *testing.T) {
 		return h.postBatch("SetMarketStatuses", "changes", `{"market": "north.m%d", "requestId": "r", "marketVersion": 1, "status": "MARKET_STATUS_`+status+`"}`, count)
 	}
 	var answers []<-chan response
-	for range maxBatch / maxChanges {
-		answers = append(answers, change("OPEN", maxChanges))
+	for range convert.MaxBatch / convert.MaxChanges {
+		answers = append(answers, change("OPEN", convert.MaxChanges))
 	}
-	inNode := h.takeHeld(maxBatch)
+	inNode := h.takeHeld(convert.MaxBatch)
 
 	select {
 	case r := <-change("OPEN", 2):
@@ -51,8 +53,8 @@ func TestATokensBatchesTakeTurnsButNoneHoldsUpItsStops(t *testing.T) {
 	acceptHeld(h.takeHeld(2)...)
 
 	acceptHeld(inNode...)
-	answers = append(answers, change("OPEN", maxChanges))
-	acceptHeld(h.takeHeld(maxChanges)...)
+	answers = append(answers, change("OPEN", convert.MaxChanges))
+	acceptHeld(h.takeHeld(convert.MaxChanges)...)
 	for _, answer := range answers {
 		if r := <-answer; r.StatusCode != http.StatusOK {
 			t.Errorf("a batch got %s", r.body)
@@ -68,15 +70,15 @@ func TestBatchesForAStoppedShardHoldUpNoneForAnother(t *testing.T) {
 	}
 	h.server.statement = func(uint16) credit.Statement { return credit.Statement{Silent: norths} }
 	suspend := func(home string) <-chan response {
-		return h.postBatch("SetMarketStatuses", "changes", `{"market": "`+home+`.m%d", "requestId": "r", "status": "MARKET_STATUS_SUSPENDED"}`, maxChanges)
+		return h.postBatch("SetMarketStatuses", "changes", `{"market": "`+home+`.m%d", "requestId": "r", "status": "MARKET_STATUS_SUSPENDED"}`, convert.MaxChanges)
 	}
 	var answers []<-chan response
-	for range maxBatch / maxChanges {
+	for range convert.MaxBatch / convert.MaxChanges {
 		answers = append(answers, suspend("north"))
 	}
-	stuck := h.takeHeld(maxBatch)
+	stuck := h.takeHeld(convert.MaxBatch)
 	answers = append(answers, suspend("south"))
-	acceptHeld(h.takeHeld(maxChanges)...)
+	acceptHeld(h.takeHeld(convert.MaxChanges)...)
 	acceptHeld(stuck...)
 	for _, answer := range answers {
 		if r := <-answer; r.StatusCode != http.StatusOK {
@@ -86,7 +88,7 @@ func TestBatchesForAStoppedShardHoldUpNoneForAnother(t *testing.T) {
 }
 
 func TestAStreamThatIsRefusedRestsWhileTheNodeIsShortOfCPU(t *testing.T) {
-	h := start(t, func(*ledger.Request) *shard.Answer { return &shard.Answer{Code: shard.Overloaded} })
+	h := start(t, func(*schema.Request) *call.Answer { return &call.Answer{Code: call.Overloaded} })
 	h.server.shortOfCPU = func() bool { return true }
 	stream := h.openStream(t.Context())
 	refuse := func(bets int) {

@@ -20,8 +20,9 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 const (
@@ -83,36 +84,36 @@ func TestJSONOverHTTP2AndCompressed(t *testing.T) {
 }
 
 func TestRequestsReachTheBackendWhole(t *testing.T) {
-	seen := make(chan ledger.Request, 1)
-	h := start(t, func(r *ledger.Request) *shard.Answer { seen <- *r; return accept(r) })
-	key := ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
-	bet := ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: 30}
-	market := ledger.Key{Market: "north.final"}
-	tagged := func(kind ledger.Kind) ledger.Key { k := key; k.Tagged = kind; return k }
+	seen := make(chan schema.Request, 1)
+	h := start(t, func(r *schema.Request) *call.Answer { seen <- *r; return accept(r) })
+	key := schema.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
+	bet := schema.Bet{Selection: 1, Side: schema.Back, Price: 250, Stake: 30}
+	market := schema.Key{Market: "north.final"}
+	tagged := func(kind schema.Kind) schema.Key { k := key; k.Tagged = kind; return k }
 	for _, c := range []struct {
 		method, body string
-		want         ledger.Request
+		want         schema.Request
 	}{
 		{"BetService/PlaceBet", keyJSON + `,` + betJSON + `,"marketVersion":4,"notAfter":"1970-01-01T00:00:02.5Z"`,
-			ledger.Request{Op: ledger.Place, Key: key, Bet: bet, MarketVersion: 4, NotAfter: 2_500_000}},
+			schema.Request{Op: schema.Place, Key: key, Bet: bet, MarketVersion: 4, NotAfter: 2_500_000}},
 		{"BetService/PlaceBet", keyJSON + `,` + betJSON + `,"notAfter":"1970-01-01T00:00:00Z"`,
-			ledger.Request{Op: ledger.Place, Key: key, Bet: bet, NotAfter: 1}},
+			schema.Request{Op: schema.Place, Key: key, Bet: bet, NotAfter: 1}},
 		{"MarketService/ReadMarket", `"market":"north.final","after":5,"limit":9`,
-			ledger.Request{Op: ledger.Read, Key: market, After: 5, Limit: 9, BetsOnly: true}},
+			schema.Request{Op: schema.Read, Key: market, After: 5, Limit: 9, BetsOnly: true}},
 		{"BetService/PlaceBet", keyJSON + `,` + betJSON + `,"ref":"acca:7.1","sentAt":"1970-01-01T00:00:02Z"`,
-			ledger.Request{Op: ledger.Place, Key: key, Bet: bet, Ref: "acca:7.1"}},
+			schema.Request{Op: schema.Place, Key: key, Bet: bet, Ref: "acca:7.1"}},
 		{"BetService/CancelBet", keyJSON + `,"betRequestId":"b6"`,
-			ledger.Request{Op: ledger.Cancel, Key: tagged(ledger.KindCancel), BetRequestID: "b6"}},
+			schema.Request{Op: schema.Cancel, Key: tagged(schema.KindCancel), BetRequestID: "b6"}},
 		{"BetService/ReleaseBet", keyJSON + `,"betRequestId":"b6","cause":"RELEASE_CAUSE_LAPSED","amount":5`,
-			ledger.Request{Op: ledger.Release, Key: tagged(ledger.KindRelease), BetRequestID: "b6", Amount: 5, ReleaseTerms: ledger.ReleaseTerms{ReleaseCause: ledger.Lapsed}}},
-		{"MarketService/PayOut", keyJSON + `,"amount":5`, ledger.Request{Op: ledger.PayOut, Key: tagged(ledger.KindPayout), Amount: 5}},
-		{"BetService/ResolveCancel", keyJSON, ledger.Request{Op: ledger.Resolve, Key: tagged(ledger.KindCancel)}},
-		{"BetService/ResolveRelease", keyJSON, ledger.Request{Op: ledger.Resolve, Key: tagged(ledger.KindRelease)}},
-		{"MarketService/ResolvePayout", keyJSON, ledger.Request{Op: ledger.Resolve, Key: tagged(ledger.KindPayout)}},
+			schema.Request{Op: schema.Release, Key: tagged(schema.KindRelease), BetRequestID: "b6", Amount: 5, ReleaseTerms: schema.ReleaseTerms{ReleaseCause: schema.Lapsed}}},
+		{"MarketService/PayOut", keyJSON + `,"amount":5`, schema.Request{Op: schema.PayOut, Key: tagged(schema.KindPayout), Amount: 5}},
+		{"BetService/ResolveCancel", keyJSON, schema.Request{Op: schema.Resolve, Key: tagged(schema.KindCancel)}},
+		{"BetService/ResolveRelease", keyJSON, schema.Request{Op: schema.Resolve, Key: tagged(schema.KindRelease)}},
+		{"MarketService/ResolvePayout", keyJSON, schema.Request{Op: schema.Resolve, Key: tagged(schema.KindPayout)}},
 		{"MarketService/ResolveAmendment", `"market":"north.final","requestId":"a"`,
-			ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.final", RequestID: "a"}, OfChange: true}},
+			schema.Request{Op: schema.Resolve, Key: schema.Key{Market: "north.final", RequestID: "a"}, OfChange: true}},
 		{"MarketService/ReadMarket", `"market":"north.final","consistency":"CONSISTENCY_LOCAL"`,
-			ledger.Request{Op: ledger.Read, Key: market, Local: true}},
+			schema.Request{Op: schema.Read, Key: market, Local: true}},
 	} {
 		h.post(c.method, `{`+c.body+`}`)
 		caller, _ := h.server.findToken("Bearer " + token)
@@ -124,10 +125,10 @@ func TestRequestsReachTheBackendWhole(t *testing.T) {
 }
 
 func TestReadMarket(t *testing.T) {
-	h := start(t, func(r *ledger.Request) *shard.Answer {
-		created := accept(&ledger.Request{Op: ledger.Create, Key: r.Key, Status: ledger.Open, Rules: ledger.Rules{Selections: 2}}).Record
-		view := ledger.View{Status: ledger.Suspended, Rules: created.Rules, Version: 2, Escrow: 30, Position: 9, Records: []ledger.Record{created}}
-		return &shard.Answer{Reading: &shard.Reading{View: view, Epoch: 4, ServedBy: south1, Authoritative: true}}
+	h := start(t, func(r *schema.Request) *call.Answer {
+		created := accept(&schema.Request{Op: schema.Create, Key: r.Key, Status: schema.Open, Rules: schema.Rules{Selections: 2}}).Record
+		view := schema.View{Status: schema.Suspended, Rules: created.Rules, Version: 2, Escrow: 30, Position: 9, Records: []schema.Record{created}}
+		return &call.Answer{Reading: &call.Reading{View: view, Epoch: 4, ServedBy: south1, Authoritative: true}}
 	})
 	wantJSON(t, h.post("MarketService/ReadMarket", `{"market":"north.final","limit":1}`),
 		`{"status":"MARKET_STATUS_SUSPENDED","version":"2","escrow":"30","epoch":"4","position":"9","servedBy":"south-1","authoritative":true,"rules":{"selections":2},
@@ -135,7 +136,7 @@ func TestReadMarket(t *testing.T) {
 }
 
 func TestBadRequestsNeverReachTheBackend(t *testing.T) {
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		t.Errorf("the backend got %+v", r)
 		return accept(r)
 	})
@@ -173,8 +174,8 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 		{"MarketService/CreateMarkets", `{"markets":[` + market + `,{"id":"north.b"}]}`, "markets[1]"},
 		{"MarketService/CreateMarkets", `{"markets":[` + market + `,{"id":"north.a","selections":3}]}`, "twice"},
 		{"MarketService/CreateMarkets", `{"markets":[{"id":"north.a","selections":2,"status":3}]}`, "created open"},
-		{"MarketService/CreateMarkets", `{"markets":[` + strings.Repeat(market+",", maxBatch) + market + `]}`, "from 1 to"},
-		{"MarketService/CreateMarkets", `{"markets":[` + strings.Repeat("{},", 3*maxBatch) + `{}]}`, "split it"},
+		{"MarketService/CreateMarkets", `{"markets":[` + strings.Repeat(market+",", convert.MaxBatch) + market + `]}`, "from 1 to"},
+		{"MarketService/CreateMarkets", `{"markets":[` + strings.Repeat("{},", 3*convert.MaxBatch) + `{}]}`, "split it"},
 	} {
 		wantError(t, h.post(c.method, c.body), "invalid_argument", c.mention)
 	}
@@ -192,14 +193,14 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 
 // Earlier releases recorded such changes, and a retry at any later time gets the original record.
 func TestAHugeMarketVersionIsRefusedUnlessItsKeyHasARecord(t *testing.T) {
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		if r.RequestID == "old" {
 			return accept(r)
 		}
 		if r.Op.Writes() {
 			t.Errorf("the backend got %+v", r)
 		}
-		return &shard.Answer{Code: shard.NotFound}
+		return &call.Answer{Code: call.NotFound}
 	})
 	for method, body := range map[string]string{"SetMarketStatus": "%s", "SetMarketStatuses": `{"changes":[%s]}`} {
 		send := func(id string) response {
@@ -215,16 +216,16 @@ func TestAHugeMarketVersionIsRefusedUnlessItsKeyHasARecord(t *testing.T) {
 
 func TestUndecidedErrorsSayWhenToComeBack(t *testing.T) {
 	for _, c := range []struct {
-		answer shard.Answer
+		answer call.Answer
 		code   codes.Code
 		hint   time.Duration
 		header string
 	}{
-		{shard.Answer{Code: shard.Unavailable, Detail: "waiting for south-1", RetryAfter: 1500 * time.Millisecond}, codes.Unavailable, 1500 * time.Millisecond, "2"},
-		{shard.Answer{Code: shard.Overloaded}, codes.ResourceExhausted, defaultRetryAfter, "1"},
-		{shard.Answer{Code: shard.Conflict}, codes.AlreadyExists, 0, ""},
+		{call.Answer{Code: call.Unavailable, Detail: "waiting for south-1", RetryAfter: 1500 * time.Millisecond}, codes.Unavailable, 1500 * time.Millisecond, "2"},
+		{call.Answer{Code: call.Overloaded}, codes.ResourceExhausted, defaultRetryAfter, "1"},
+		{call.Answer{Code: call.Conflict}, codes.AlreadyExists, 0, ""},
 	} {
-		h := start(t, func(*ledger.Request) *shard.Answer { return &c.answer })
+		h := start(t, func(*schema.Request) *call.Answer { return &c.answer })
 		req := &pb.PlaceBetRequest{Market: "north.final", Account: "ana", RequestId: "b7", Bet: goodBet}
 		got := status.Convert(h.grpc.Invoke(authorized(t.Context()), homewardv1connect.BetServicePlaceBetProcedure, req, new(pb.PlaceBetResponse)))
 		var hint time.Duration
@@ -240,18 +241,18 @@ func TestUndecidedErrorsSayWhenToComeBack(t *testing.T) {
 
 func TestGetBetBelievesOnlyTheOwnersNotFound(t *testing.T) {
 	for _, c := range []struct {
-		local, owner shard.Code
+		local, owner call.Code
 		status, asks int
 	}{
-		{shard.OK, shard.Unavailable, http.StatusOK, 1},
-		{shard.NotFound, shard.OK, http.StatusOK, 2},
-		{shard.Unavailable, shard.OK, http.StatusOK, 2},
-		{shard.NotFound, shard.NotFound, http.StatusNotFound, 2},
-		{shard.NotFound, shard.Unavailable, http.StatusServiceUnavailable, 2},
-		{shard.Overloaded, shard.OK, http.StatusTooManyRequests, 1},
+		{call.OK, call.Unavailable, http.StatusOK, 1},
+		{call.NotFound, call.OK, http.StatusOK, 2},
+		{call.Unavailable, call.OK, http.StatusOK, 2},
+		{call.NotFound, call.NotFound, http.StatusNotFound, 2},
+		{call.NotFound, call.Unavailable, http.StatusServiceUnavailable, 2},
+		{call.Overloaded, call.OK, http.StatusTooManyRequests, 1},
 	} {
 		var asks atomic.Int32
-		h := start(t, func(r *ledger.Request) *shard.Answer {
+		h := start(t, func(r *schema.Request) *call.Answer {
 			asks.Add(1)
 			a := accept(r)
 			if a.Code = c.owner; r.Local {
@@ -268,7 +269,7 @@ func TestGetBetBelievesOnlyTheOwnersNotFound(t *testing.T) {
 func TestCreateMarketsKeepsOrder(t *testing.T) {
 	h := start(t, accept)
 	var req pb.CreateMarketsRequest
-	for i := range maxBatch {
+	for i := range convert.MaxBatch {
 		req.Markets = append(req.Markets, &pb.Market{Id: fmt.Sprint("south.m", i), Selections: 8})
 	}
 	var resp pb.CreateMarketsResponse
@@ -281,9 +282,9 @@ func TestCreateMarketsKeepsOrder(t *testing.T) {
 func TestCreateMarketsIsUndecidedIfAnyMarketIs(t *testing.T) {
 	const batch = `{"markets":[{"id":"north.a","selections":2},{"id":"north.b","selections":2},{"id":"north.c","selections":2}]}`
 	for _, market := range []string{"north.a", "north.b", "north.c"} {
-		h := start(t, func(r *ledger.Request) *shard.Answer {
-			if r.Op == ledger.Create && r.Market == market {
-				return &shard.Answer{Code: shard.Unavailable}
+		h := start(t, func(r *schema.Request) *call.Answer {
+			if r.Op == schema.Create && r.Market == market {
+				return &call.Answer{Code: call.Unavailable}
 			}
 			return accept(r)
 		})
@@ -294,33 +295,33 @@ func TestCreateMarketsIsUndecidedIfAnyMarketIs(t *testing.T) {
 func TestCreateMarketsWithOtherRules(t *testing.T) {
 	const batch = `{"markets":[{"id":"north.new","selections":2},{"id":"north.old","selections":2}]}`
 	t.Run("creates nothing", func(t *testing.T) {
-		h := start(t, func(r *ledger.Request) *shard.Answer {
-			if r.Op == ledger.Create && r.Market == "north.old" {
-				return &shard.Answer{Code: shard.Conflict}
+		h := start(t, func(r *schema.Request) *call.Answer {
+			if r.Op == schema.Create && r.Market == "north.old" {
+				return &call.Answer{Code: call.Conflict}
 			}
-			if r.Op != ledger.Read {
+			if r.Op != schema.Read {
 				t.Errorf("the backend got %+v", r)
 			}
 			if r.Market == "north.old" {
-				return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Status: ledger.Open, Rules: ledger.Rules{Selections: 3}}}}
+				return &call.Answer{Reading: &call.Reading{View: schema.View{Status: schema.Open, Rules: schema.Rules{Selections: 3}}}}
 			}
 			return accept(r)
 		})
 		wantError(t, h.post("MarketService/CreateMarkets", batch), "already_exists", "north.old")
 	})
 	t.Run("is undecided once others may have been created", func(t *testing.T) {
-		h := start(t, func(r *ledger.Request) *shard.Answer {
-			if r.Op == ledger.Create && r.Market == "north.old" {
-				return &shard.Answer{Code: shard.Conflict}
+		h := start(t, func(r *schema.Request) *call.Answer {
+			if r.Op == schema.Create && r.Market == "north.old" {
+				return &call.Answer{Code: call.Conflict}
 			}
-			return &shard.Answer{Code: shard.Unavailable}
+			return &call.Answer{Code: call.Unavailable}
 		})
 		wantError(t, h.post("MarketService/CreateMarkets", batch), "unavailable", "north.old")
 	})
 }
 
 func TestAFullNodeStillTakesResolvesAndSuspensions(t *testing.T) {
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		if r.Account == "slow" {
 			return nil
 		}

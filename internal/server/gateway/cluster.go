@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // clusterService implements homeward.v1.ClusterService.
@@ -195,7 +196,7 @@ func encodeReplica(r shard.Status, evicted uint64) *pb.Replica {
 	return m
 }
 
-func encodeGrant(g shard.Grant) *pb.Grant {
+func encodeGrant(g shardlog.Grant) *pb.Grant {
 	if g.Epoch == 0 {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/console"
 )
 
@@ -28,9 +28,9 @@ func (s *Server) OpenConsole(n console.Node) *console.Console {
 
 // bets reads the existing Prometheus series, so the console's charts add no work to a bet.
 func (m *metrics) bets() console.Bets {
-	count := func(code connect.Code) uint64 { return uint64(read(m.requests[ledger.Place][code]).Counter.GetValue()) }
+	count := func(code connect.Code) uint64 { return uint64(read(m.requests[schema.Place][code]).Counter.GetValue()) }
 	b := console.Bets{Answered: count(0), Undecided: count(connect.CodeUnavailable) + count(connect.CodeResourceExhausted)}
-	seconds := read(m.seconds[ledger.Place].(prometheus.Metric)).Histogram
+	seconds := read(m.seconds[schema.Place].(prometheus.Metric)).Histogram
 	for _, bucket := range seconds.Bucket {
 		b.Waits = append(b.Waits, console.Bucket{UpTo: bucket.GetUpperBound(), Count: bucket.GetCumulativeCount()})
 	}

@@ -8,7 +8,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/transport/h2"
 )
@@ -25,10 +26,10 @@ type directCall struct {
 	plain    plainCall
 	reply    h2.Reply
 
-	request   ledger.Request
+	request   schema.Request
 	submitted time.Time
 	waiter    waiter
-	answer    [1]shard.Answer
+	answer    [1]call.Answer
 	deadline  *time.Timer // Nil unless the client gave a time-out.
 
 	settled   atomic.Bool // The node has answered, or time has run out.
@@ -54,7 +55,7 @@ func (s session) Offer(head *h2.Head, reply h2.Reply) h2.Call {
 		return nil
 	}
 	a, now := s.server.usage.accountOf(token), time.Now()
-	if method.op == ledger.Place {
+	if method.op == schema.Place {
 		if call := s.shed(a, &plain, reply, now); call != nil {
 			return call
 		}

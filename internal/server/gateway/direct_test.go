@@ -18,8 +18,8 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // framedConn makes calls in HTTP/2, with whatever headers the test chooses.
@@ -146,14 +146,14 @@ func FuzzDirectCalls(f *testing.F) {
 	}
 
 	var mu sync.Mutex
-	var asked []ledger.Request
-	h := start(f, func(r *ledger.Request) *shard.Answer {
+	var asked []schema.Request
+	h := start(f, func(r *schema.Request) *call.Answer {
 		mu.Lock()
 		defer mu.Unlock()
 		asked = append(asked, *r)
 		if id := r.RequestID; len(id) == 2 && id[0] == 'x' {
-			return &shard.Answer{Code: []shard.Code{shard.NotFound, shard.Conflict, shard.Overloaded, shard.Unavailable}[id[1]%4], Detail: "100% wrong"}
-		} else if r.Op == ledger.Read {
+			return &call.Answer{Code: []call.Code{call.NotFound, call.Conflict, call.Overloaded, call.Unavailable}[id[1]%4], Detail: "100% wrong"}
+		} else if r.Op == schema.Read {
 			return fullPage(r)
 		}
 		return accept(r)
@@ -164,7 +164,7 @@ func FuzzDirectCalls(f *testing.F) {
 			return
 		}
 		h.t = t
-		call := func(address string) (string, []ledger.Request) {
+		call := func(address string) (string, []schema.Request) {
 			c := dialFramed(t, address)
 			c.post(path, body, name, value, "content-type", media, "authorization", authorization)
 			answer := c.answer()

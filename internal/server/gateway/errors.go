@@ -6,15 +6,15 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // failure is why a request got no record, whether on a call or on a stream. The
@@ -44,24 +44,24 @@ func undecided(code connect.Code, detail string, retryAfter time.Duration) failu
 }
 
 func malformed(err error) failure {
-	return failure{code: connect.CodeInvalidArgument, detail: strings.Clone(truncate(err.Error(), maxDetailBytes))}
+	return failure{code: connect.CodeInvalidArgument, detail: strings.Clone(convert.Truncate(err.Error(), convert.MaxDetailBytes))}
 }
 
 func invalid(err error) error { return malformed(err).err() }
 
 // failureOf converts the node's answer. An unknown code is reported as undecided,
 // which is always safe: the client sends the request again.
-func failureOf(a *shard.Answer) failure {
+func failureOf(a *call.Answer) failure {
 	switch a.Code {
-	case shard.OK:
+	case call.OK:
 		return failure{}
-	case shard.NotFound:
+	case call.NotFound:
 		return failure{code: connect.CodeNotFound, detail: cmp.Or(a.Detail, "there is no such record yet")}
-	case shard.Conflict:
+	case call.Conflict:
 		return failure{code: connect.CodeAlreadyExists, detail: cmp.Or(a.Detail, "the key was used with other terms: repeat those, or use a new request id")}
-	case shard.OtherKind:
+	case call.OtherKind:
 		return failure{code: connect.CodeFailedPrecondition, detail: a.Detail}
-	case shard.Overloaded:
+	case call.Overloaded:
 		return undecided(connect.CodeResourceExhausted, cmp.Or(a.Detail, "a queue was full: send it again, in either region"), a.RetryAfter)
 	default:
 		return undecided(connect.CodeUnavailable, cmp.Or(a.Detail, "no owner could be reached: send it again, in either region"), a.RetryAfter)
@@ -76,7 +76,7 @@ func (f failure) err() error {
 	if !f.failed() {
 		return nil
 	}
-	err := connect.NewError(f.code, errors.New(truncate(f.detail, maxDetailBytes)))
+	err := connect.NewError(f.code, errors.New(convert.Truncate(f.detail, convert.MaxDetailBytes)))
 	if f.retryAfter == 0 {
 		return err
 	}
@@ -96,13 +96,13 @@ type errorMessage struct {
 	retryAfter durationpb.Duration
 }
 
-func (m *errorMessage) encode(f failure, key ledger.Key) *pb.ItemError {
+func (m *errorMessage) encode(f failure, key schema.Key) *pb.ItemError {
 	m.error = pb.ItemError{
 		Code:      pb.ErrorCode(f.code),
-		Message:   truncate(f.detail, maxDetailBytes),
-		Market:    truncate(key.Market, maxEchoBytes),
-		Account:   truncate(key.Account, maxEchoBytes),
-		RequestId: truncate(key.RequestID, maxEchoBytes),
+		Message:   convert.Truncate(f.detail, convert.MaxDetailBytes),
+		Market:    convert.Truncate(key.Market, convert.MaxEchoBytes),
+		Account:   convert.Truncate(key.Account, convert.MaxEchoBytes),
+		RequestId: convert.Truncate(key.RequestID, convert.MaxEchoBytes),
 		Kind:      pb.RecordKind(key.Tagged),
 	}
 	if f.retryAfter != 0 {
@@ -110,18 +110,4 @@ func (m *errorMessage) encode(f failure, key ledger.Key) *pb.ItemError {
 		m.error.RetryAfter = &m.retryAfter
 	}
 	return &m.error
-}
-
-const (
-	maxDetailBytes = 400
-	maxEchoBytes   = 128 // Longer than any part of a valid key.
-)
-
-// truncate makes a client's own bytes safe to send back. One huge string, or one that
-// is not UTF-8, would make the client drop every answer in the same message.
-func truncate(s string, bound int) string {
-	if s = s[:min(len(s), bound)]; utf8.ValidString(s) {
-		return s // Checking is many times faster than ToValidUTF8.
-	}
-	return strings.ToValidUTF8(s, "?")
 }

@@ -15,7 +15,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
@@ -97,7 +97,7 @@ func (s feedService) booksOf(req *pb.ReadFeedRequest) (want feed.WantBooks, err 
 		return want, nil
 	case !req.FromNow:
 		return want, errors.New("books go with fromNow: at the beginning of the feed there is no money")
-	case len(req.DebtsAfter) > ledger.MaxIDLength:
+	case len(req.DebtsAfter) > schema.MaxIDLength:
 		return want, errors.New("debtsAfter is longer than any account's name")
 	case req.After != "": // The stream carries on for one that has told them.
 		return want, nil

@@ -6,7 +6,9 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // skipsPerRecord is about how many records can be decoded and passed over for the cost of sending one.
@@ -20,7 +22,7 @@ type recordPage struct {
 	ids        []topology.ShardID // By slot,
 	names      []string           // as are these.
 
-	messages []*recordMessage
+	messages []*convert.RecordMessage
 	records  []*pb.Record
 	shards   []string // Of each of the records.
 	halts    []*pb.HaltRecord
@@ -34,7 +36,7 @@ func newRecordPage(filter feed.Filter, req *pb.ReadFeedRequest, shardsPerHome in
 }
 
 // passes reports whether the reader is shown a record. A halt covers every market of its shard, so it passes any filter.
-func (p *recordPage) passes(r *ledger.Record, slot int) bool {
+func (p *recordPage) passes(r *schema.Record, slot int) bool {
 	// A debit with no position was refused by an account that has no statement. Its bet's record says that.
 	if r.OnStatement() && (!p.statements || r.Position == 0) {
 		return false
@@ -52,7 +54,7 @@ func (p *recordPage) shows(e feed.Entry) (shows bool, err error) {
 			p.skipped++
 		case p.allKinds:
 			return true, nil
-		case r.Kind() > ledger.KindResume && !r.OnStatement():
+		case r.Kind() > schema.KindResume && !r.OnStatement():
 			return false, fmt.Errorf("record %d of %s is a %v: %w", r.Position, r.Market, pb.RecordKind(r.Kind()), errUnaskedKind)
 		default:
 			shows = true
@@ -65,7 +67,7 @@ func (p *recordPage) shows(e feed.Entry) (shows bool, err error) {
 func (p *recordPage) fill(entries []feed.Entry) (cost int, err error) {
 	p.records, p.shards, p.halts, p.entries = p.records[:0], p.shards[:0], nil, p.entries[:0]
 	for _, e := range entries {
-		if err := ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { p.add(r, e.Slot) }); err != nil {
+		if err := ledger.Scan(e.Epoch, e.Batch(), func(r *schema.Record) { p.add(r, e.Slot) }); err != nil {
 			return 0, err
 		}
 	}
@@ -73,22 +75,22 @@ func (p *recordPage) fill(entries []feed.Entry) (cost int, err error) {
 	return cost, nil
 }
 
-func (p *recordPage) add(r *ledger.Record, slot int) {
+func (p *recordPage) add(r *schema.Record, slot int) {
 	switch {
 	case !p.passes(r, slot):
 		p.skipped++
 	case r.OnStatement():
-		p.entries = append(p.entries, encodeEntry(r))
+		p.entries = append(p.entries, convert.EncodeEntry(r))
 	case r.IsOfHalt():
 		p.halts = append(p.halts, &pb.HaltRecord{
-			Shard: p.names[slot], Halt: r.RequestID, Resume: r.Kind() == ledger.KindResume, AfterRecords: uint32(len(p.records)),
-			Epoch: uint64(r.Epoch), DecidedAt: encodeTime(r.DecidedAt), AskedBy: r.AskedBy, Leap: r.Leap,
+			Shard: p.names[slot], Halt: r.RequestID, Resume: r.Kind() == schema.KindResume, AfterRecords: uint32(len(p.records)),
+			Epoch: uint64(r.Epoch), DecidedAt: convert.EncodeTime(r.DecidedAt), AskedBy: r.AskedBy, Leap: r.Leap,
 		})
 	default:
 		if len(p.records) == len(p.messages) {
-			p.messages = append(p.messages, new(recordMessage))
+			p.messages = append(p.messages, new(convert.RecordMessage))
 		}
-		p.records = append(p.records, p.messages[len(p.records)].encode(r))
+		p.records = append(p.records, p.messages[len(p.records)].Encode(r))
 		p.shards = append(p.shards, p.names[slot])
 	}
 }

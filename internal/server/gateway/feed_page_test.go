@@ -5,18 +5,18 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
 func TestEntriesGoOnlyToAReaderThatAsksAndAreFilteredByAccount(t *testing.T) {
 	s := ledgertest.NewShards(t, 1)
 	s.Create("north.final")
-	s.Cash(ledger.Deposit, "north.ana", "d", 100)
+	s.Cash(schema.Deposit, "north.ana", "d", 100)
 	for _, account := range []string{"north.ana", "north.nobody"} {
-		s.Bet(ledger.Key{Market: "north.final", Account: account, RequestID: "b"}, 1, 10).Take(3)
+		s.Bet(schema.Key{Market: "north.final", Account: account, RequestID: "b"}, 1, 10).Take(3)
 	}
 	log, _ := s.Log(topology.Shard(topology.North, 0))
 	for req, want := range map[*pb.ReadFeedRequest][2]int{
@@ -29,7 +29,7 @@ func TestEntriesGoOnlyToAReaderThatAsksAndAreFilteredByAccount(t *testing.T) {
 		page := newRecordPage(feed.Filter{Prefix: req.Prefix}, req, 1)
 		var shown []feed.Entry
 		for _, b := range log {
-			e := feed.Entry{Entry: shard.Link(shard.Root, b.Epoch, b.Records)}
+			e := feed.Entry{Entry: shardlog.Link(shardlog.Root, b.Epoch, b.Records)}
 			shows, err := page.shows(e)
 			if must(t, err); shows {
 				shown = append(shown, e)

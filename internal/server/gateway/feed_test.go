@@ -18,7 +18,8 @@ import (
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
@@ -26,11 +27,11 @@ import (
 type idleLogs struct{}
 
 func (idleLogs) Fetch(_ context.Context, wants []feed.Want) []feed.Excerpt {
-	only := shard.Point{Index: 1, Epoch: 1}
+	only := shardlog.Point{Index: 1, Epoch: 1}
 	excerpts := slices.Repeat([]feed.Excerpt{{Horizon: only}}, len(wants))
 	for i, w := range wants {
 		if w.After.Index == 0 {
-			excerpts[i].Entries = []shard.Entry{{Point: only}}
+			excerpts[i].Entries = []shardlog.Entry{{Point: only}}
 		}
 	}
 	return excerpts
@@ -69,8 +70,8 @@ type busyLogs struct{ batch []byte }
 
 func (l busyLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
 	for _, w := range wants {
-		next := shard.Unchained(shard.Point{Index: w.After.Index + 1, Epoch: 1}, l.batch)
-		excerpts = append(excerpts, feed.Excerpt{Horizon: next.Point, Entries: []shard.Entry{next}})
+		next := shardlog.Unchained(shardlog.Point{Index: w.After.Index + 1, Epoch: 1}, l.batch)
+		excerpts = append(excerpts, feed.Excerpt{Horizon: next.Point, Entries: []shardlog.Entry{next}})
 	}
 	return excerpts
 }
@@ -80,7 +81,7 @@ func TestNoFeedOrBackupIsServedByANodeThatMayHaveMissedARevocation(t *testing.T)
 	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
-	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
+	draft.Decide(&schema.Request{Op: schema.Resolve, Key: schema.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
 	h.server.feed = busyLogs{draft.Seal(nil)}
 	endOf := func(s grpc.ClientStream, page any) (err error) {
 		for pages := 0; err == nil && pages < 100; pages++ { // Some may be empty, or on their way.
@@ -119,7 +120,7 @@ func withBusyLogs(t *testing.T, h *harness) (firstRecords func() error) {
 	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
-	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
+	draft.Decide(&schema.Request{Op: schema.Resolve, Key: schema.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
 	h.server.feed = busyLogs{draft.Seal(nil)}
 	return func() error {
 		ctx, cancel := context.WithTimeout(authorized(t.Context()), time.Minute)

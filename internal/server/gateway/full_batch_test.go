@@ -16,9 +16,10 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // fullBatches returns the most that each batch method may be sent, with the longest ids.
@@ -26,8 +27,8 @@ func fullBatches() map[string]proto.Message {
 	bets, markets, accounts := &pb.PlaceBetsRequest{WantsCredits: true}, new(pb.ReadMarketsRequest), new(pb.ReadAccountsRequest)
 	creations, changes, amendments := new(pb.CreateMarketsRequest), new(pb.SetMarketStatusesRequest), new(pb.AmendMarketsRequest)
 	funds := &pb.PlaceBetsRequest{WantsCredits: true}
-	id := strings.Repeat("a", ledger.MaxIDLength)
-	for i := range uint64(maxBatch) {
+	id := strings.Repeat("a", schema.MaxIDLength)
+	for i := range uint64(convert.MaxBatch) {
 		name := fmt.Sprintf("north.%048d", i)
 		bets.Items = append(bets.Items, &pb.Item{Tag: i, Market: name, Account: id, RequestId: id, Ref: id, Bet: goodBet})
 		funds.Items = append(funds.Items, &pb.Item{
@@ -36,7 +37,7 @@ func fullBatches() map[string]proto.Message {
 		markets.Items = append(markets.Items, &pb.ReadItem{Tag: i, Market: name})
 		accounts.Items = append(accounts.Items, &pb.ReadAccountItem{Tag: i, Account: name})
 		creations.Markets = append(creations.Markets, &pb.Market{Id: name, Selections: 8, MaxStake: math.MaxInt64})
-		if i < maxChanges {
+		if i < convert.MaxChanges {
 			changes.Changes = append(changes.Changes, &pb.SetMarketStatusRequest{Market: name, RequestId: id, Status: pb.MarketStatus_MARKET_STATUS_SUSPENDED})
 			amendments.Amendments = append(amendments.Amendments, &pb.AmendMarketRequest{Market: name, RequestId: id, MarketVersion: 1, Selections: 9})
 		}
@@ -55,9 +56,9 @@ func fullBatches() map[string]proto.Message {
 
 func TestEveryBatchMethodTakesItsMaximum(t *testing.T) {
 	full := fullBatches()
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		if r.Op.Views() {
-			return &shard.Answer{Reading: new(shard.Reading)}
+			return &call.Answer{Reading: new(call.Reading)}
 		}
 		return accept(r)
 	})
@@ -67,7 +68,7 @@ func TestEveryBatchMethodTakesItsMaximum(t *testing.T) {
 		}
 	}
 	for path, batch := range full {
-		for _, c := range []connect.Codec{binaryCodec{}, jsonCodec{}} {
+		for _, c := range []connect.Codec{convert.BinaryCodec{}, convert.JSONCodec{}} {
 			body, err := c.Marshal(batch)
 			must(t, err)
 			if streams[path] == nil {
@@ -75,7 +76,7 @@ func TestEveryBatchMethodTakesItsMaximum(t *testing.T) {
 				if r.StatusCode != http.StatusOK {
 					t.Errorf("%s in %s: %s", path, c.Name(), r.body)
 				}
-			} else if answered, end := h.streamOnce(path, c, body); answered != maxBatch || end != "{}" {
+			} else if answered, end := h.streamOnce(path, c, body); answered != convert.MaxBatch || end != "{}" {
 				t.Errorf("%s in %s, of %d bytes, served %d items and ended with %s", path, c.Name(), len(body), answered, end)
 			}
 		}
@@ -111,7 +112,7 @@ func (h *harness) streamOnce(path string, c connect.Codec, message []byte) (answ
 
 func TestTheFeedTakesACursorAndAnEndOfTheLargestCluster(t *testing.T) {
 	cursor := feed.Cursor{Places: slices.Repeat([]feed.Place{{Index: math.MaxInt64, Hash: [16]byte{1}}}, 2*1024)}.String()
-	body, err := jsonCodec{}.Marshal(&pb.ReadFeedRequest{After: cursor, End: cursor})
+	body, err := convert.JSONCodec{}.Marshal(&pb.ReadFeedRequest{After: cursor, End: cursor})
 	if limit := formOf(homewardv1connect.FeedServiceReadFeedProcedure).maxBytes; err != nil || len(body) > limit {
 		t.Errorf("the request has %d bytes, and the limit is %d: %v", len(body), limit, err)
 	}

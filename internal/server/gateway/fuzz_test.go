@@ -16,7 +16,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func marshal(t testing.TB, m proto.Message) []byte {
@@ -105,10 +105,10 @@ func FuzzStream(f *testing.F) {
 // FuzzRequests puts the same fields into every call that asks a shard.
 // It reaches what random bytes seldom do: the requests that the gateway makes up from those that it accepts.
 func FuzzRequests(f *testing.F) {
-	for _, market := range []string{"north.a", "south." + strings.Repeat("m", ledger.MaxNameLength), "south.$marks", ledger.NotesMarket, ""} {
+	for _, market := range []string{"north.a", "south." + strings.Repeat("m", schema.MaxNameLength), "south.$marks", schema.NotesMarket, ""} {
 		for _, large := range []uint64{0, 1, math.MaxInt64, 1 << 63, math.MaxUint64} {
 			for kind := range int32(4) {
-				f.Add(market, "ana", strings.Repeat("r", ledger.MaxIDLength), large, int64(large), uint32(large), kind, kind == 2)
+				f.Add(market, "ana", strings.Repeat("r", schema.MaxIDLength), large, int64(large), uint32(large), kind, kind == 2)
 			}
 		}
 	}
@@ -118,7 +118,7 @@ func FuzzRequests(f *testing.F) {
 		if !utf8.ValidString(market) || !utf8.ValidString(account) || !utf8.ValidString(id) {
 			return
 		}
-		bet := &pb.Bet{Selection: small, Side: pb.Side(kind), Price: max(small, ledger.MinPrice), Stake: amount}
+		bet := &pb.Bet{Selection: small, Side: pb.Side(kind), Price: max(small, schema.MinPrice), Stake: amount}
 		change := &pb.SetMarketStatusRequest{Market: market, RequestId: id, Status: pb.MarketStatus(kind), MarketVersion: version, Blanket: flag}
 		created := &pb.Market{Id: market, Selections: small, MinStake: int64(kind), MaxStake: amount, MaxLiability: int64(version)}
 		for path, m := range map[string]proto.Message{
@@ -143,7 +143,7 @@ func FuzzRequests(f *testing.F) {
 func TestARequestThatNoPeerCouldReadGoesNoFurther(t *testing.T) {
 	backend := &fakeBackend{t: t, decide: accept} // It fails the test if it gets one.
 	s := newServer(backend)
-	lookup := ledger.Request{Op: ledger.Get, Key: ledger.Key{Market: "north.$marks", RequestID: "s"}}
+	lookup := schema.Request{Op: schema.Get, Key: schema.Key{Market: "north.$marks", RequestID: "s"}}
 	if _, err := s.submit(t.Context(), lookup); connect.CodeOf(err) != connect.CodeInternal {
 		t.Errorf("got %v", err)
 	}

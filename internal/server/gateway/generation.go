@@ -7,7 +7,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 var generationKinds = map[generation.Kind]pb.GenerationKind{
@@ -42,7 +42,7 @@ func encodeSummary(g generation.Summary) *pb.Generation {
 	return m
 }
 
-func timeIfAny(at ledger.Micros) *timestamppb.Timestamp {
+func timeIfAny(at schema.Micros) *timestamppb.Timestamp {
 	if at == 0 {
 		return nil
 	}

@@ -18,8 +18,8 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 var grpcBet = &pb.PlaceBetRequest{Market: "north.final", Account: "ana", RequestId: "r", Bet: &pb.Bet{Selection: 1, Side: pb.Side_SIDE_BACK, Price: 250, Stake: 1}}
@@ -55,23 +55,23 @@ func (h *harness) callInFrames(path, bearer string, body []byte) (kinds string, 
 // gRFC A6: an error before any message should be sent as Trailers-Only.
 func TestAnErrorBeforeAnyMessageIsTrailersOnly(t *testing.T) {
 	const place = homewardv1connect.BetServicePlaceBetProcedure
-	refuse := func(code shard.Code) func(*ledger.Request) *shard.Answer {
-		return func(*ledger.Request) *shard.Answer {
-			return &shard.Answer{Code: code, RetryAfter: 1500 * time.Microsecond}
+	refuse := func(code call.Code) func(*schema.Request) *call.Answer {
+		return func(*schema.Request) *call.Answer {
+			return &call.Answer{Code: code, RetryAfter: 1500 * time.Microsecond}
 		}
 	}
 	bet := envelope(marshal(t, grpcBet))
 	for name, c := range map[string]struct {
-		decide           func(*ledger.Request) *shard.Answer
+		decide           func(*schema.Request) *call.Answer
 		path, bearer     string
 		body             []byte
 		frames           string
 		status, pushback string
 	}{
 		"a record":         {accept, place, token, bet, "HEADERS DATA HEADERS", "0", ""},
-		"no owner":         {refuse(shard.Unavailable), place, token, bet, "HEADERS", "14", "2"},
-		"overload":         {refuse(shard.Overloaded), place, token, bet, "HEADERS", "8", "2"},
-		"other terms":      {refuse(shard.Conflict), place, token, bet, "HEADERS", "6", ""},
+		"no owner":         {refuse(call.Unavailable), place, token, bet, "HEADERS", "14", "2"},
+		"overload":         {refuse(call.Overloaded), place, token, bet, "HEADERS", "8", "2"},
+		"other terms":      {refuse(call.Conflict), place, token, bet, "HEADERS", "6", ""},
 		"an invalid bet":   {accept, place, token, envelope(nil), "HEADERS", "3", ""},
 		"a wrong token":    {accept, place, "guess", bet, "HEADERS", "16", ""},
 		"a refused stream": {accept, homewardv1connect.BetServicePlaceBetsProcedure, "guess", nil, "HEADERS", "16", ""},
@@ -104,9 +104,9 @@ func (h *harness) retryingClient() *grpc.ClientConn {
 
 func TestAStockClientRetriesWhenItIsToldTo(t *testing.T) {
 	var attempts atomic.Int64
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		if n := attempts.Add(1); n < 3 {
-			return &shard.Answer{Code: []shard.Code{shard.Unavailable, shard.Overloaded}[n-1], RetryAfter: time.Millisecond}
+			return &call.Answer{Code: []call.Code{call.Unavailable, call.Overloaded}[n-1], RetryAfter: time.Millisecond}
 		}
 		return accept(r)
 	})
@@ -125,7 +125,7 @@ func TestARetryWhoseTokenWasRevokedIsUndecided(t *testing.T) {
 	}()
 	first := <-h.held
 	h.revokeToken("wallet")
-	first.Caller.Answer(first.Tag, &shard.Answer{Code: shard.Unavailable})
+	first.Caller.Answer(first.Tag, &call.Answer{Code: call.Unavailable})
 	if err := <-answered; status.Code(err) != codes.Unavailable {
 		t.Errorf("got %v", err)
 	}

@@ -9,19 +9,20 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // Halt counts a shard as halted once it has the halt's record, and its owner has no record of the halt's end.
 // The first never changes, so any replica may give it. The second may, so a replica that lags would be wrong.
 func (s marketService) Halt(ctx context.Context, req *connect.Request[pb.HaltRequest]) (_ *connect.Response[pb.HaltResponse], err error) {
-	defer s.metrics.observeCall(ledger.Halt, time.Now(), &err)
-	call := haltCall{marketService: s, id: ledger.HaltID(req.Msg.Halt)}
+	defer s.metrics.observeCall(schema.Halt, time.Now(), &err)
+	call := haltCall{marketService: s, id: schema.HaltID(req.Msg.Halt)}
 	if err := call.validate(); err != nil {
 		return nil, err
 	}
@@ -29,7 +30,7 @@ func (s marketService) Halt(ctx context.Context, req *connect.Request[pb.HaltReq
 	if call.knownToHaveEnded(ctx, shards) {
 		return nil, haltEnded.err()
 	}
-	halted, err := call.ask(ctx, ledger.Halt, shards)
+	halted, err := call.ask(ctx, schema.Halt, shards)
 	if err != nil {
 		return nil, err
 	}
@@ -49,16 +50,16 @@ func (s marketService) Halt(ctx context.Context, req *connect.Request[pb.HaltReq
 
 // Resume first keeps the halt out of each shard that it has not reached, and then ends it in the others.
 func (s marketService) Resume(ctx context.Context, req *connect.Request[pb.ResumeRequest]) (_ *connect.Response[pb.ResumeResponse], err error) {
-	defer s.metrics.observeCall(ledger.Resume, time.Now(), &err)
-	call := haltCall{marketService: s, id: ledger.HaltID(req.Msg.Halt)}
+	defer s.metrics.observeCall(schema.Resume, time.Now(), &err)
+	call := haltCall{marketService: s, id: schema.HaltID(req.Msg.Halt)}
 	if err := call.validate(); err != nil {
 		return nil, err
 	}
-	halted, err := call.ask(ctx, ledger.AbortHalt, topology.Shards(s.config.Shards))
+	halted, err := call.ask(ctx, schema.AbortHalt, topology.Shards(s.config.Shards))
 	if err != nil {
 		return nil, err
 	}
-	resumed, err := call.ask(ctx, ledger.Resume, halted)
+	resumed, err := call.ask(ctx, schema.Resume, halted)
 	switch {
 	case err != nil:
 		return nil, err
@@ -74,7 +75,7 @@ func (s marketService) Resume(ctx context.Context, req *connect.Request[pb.Resum
 // haltCall is one call of Halt or Resume.
 type haltCall struct {
 	marketService
-	id         ledger.HaltID
+	id         schema.HaltID
 	undecided  []string           // The shards that gave no answer,
 	why        failure            // and the reason of the first.
 	overloaded []topology.ShardID // Those of them that had no room, in a queue or among their halts.
@@ -90,7 +91,7 @@ var (
 const haltGlance = 100 * time.Millisecond
 
 func (c *haltCall) validate() error {
-	request := ledger.HaltRequest(ledger.Halt, topology.Shard(topology.North, 0), c.id)
+	request := schema.HaltRequest(schema.Halt, topology.Shard(topology.North, 0), c.id)
 	if err := request.ValidateFromNode(); err != nil {
 		return invalid(err)
 	}
@@ -98,9 +99,9 @@ func (c *haltCall) validate() error {
 }
 
 // lookups returns a Get, for each shard, of the record that op makes.
-func (c *haltCall) lookups(op ledger.Op, shards []topology.ShardID, local bool) []ledger.Request {
-	return each(shards, func(id topology.ShardID) ledger.Request {
-		return ledger.Request{Op: ledger.Get, Key: ledger.HaltRequest(op, id, c.id).Key, Local: local}
+func (c *haltCall) lookups(op schema.Op, shards []topology.ShardID, local bool) []schema.Request {
+	return each(shards, func(id topology.ShardID) schema.Request {
+		return schema.Request{Op: schema.Get, Key: schema.HaltRequest(op, id, c.id).Key, Local: local}
 	})
 }
 
@@ -109,9 +110,9 @@ func (c *haltCall) lookups(op ledger.Op, shards []topology.ShardID, local bool) 
 func (c *haltCall) knownToHaveEnded(ctx context.Context, shards []topology.ShardID) bool {
 	ctx, cancel := context.WithTimeout(ctx, haltGlance)
 	defer cancel()
-	answers, err := c.submit(ctx, slices.Concat(c.lookups(ledger.Halt, shards, true), c.lookups(ledger.Resume, shards, true))...)
-	return err == nil && slices.ContainsFunc(answers, func(a shard.Answer) bool {
-		return a.Code == shard.OK && (a.Record.Tagged == ledger.KindResume || a.Record.Outcome == ledger.Aborted)
+	answers, err := c.submit(ctx, slices.Concat(c.lookups(schema.Halt, shards, true), c.lookups(schema.Resume, shards, true))...)
+	return err == nil && slices.ContainsFunc(answers, func(a call.Answer) bool {
+		return a.Code == call.OK && (a.Record.Tagged == schema.KindResume || a.Record.Outcome == schema.Aborted)
 	})
 }
 
@@ -120,48 +121,48 @@ func (c *haltCall) askOwnersForEnd(ctx context.Context, shards []topology.ShardI
 	if len(shards) == 0 {
 		return nil, nil
 	}
-	answers, err := c.submit(ctx, c.lookups(ledger.Resume, shards, false)...)
+	answers, err := c.submit(ctx, c.lookups(schema.Resume, shards, false)...)
 	if err != nil {
 		return nil, err
 	}
 	return c.tally(shards, answers)
 }
 
-func (c *haltCall) isListed(a *shard.Answer) bool {
+func (c *haltCall) isListed(a *call.Answer) bool {
 	return slices.Contains(each(a.Reading.Halts, haltID), string(c.id))
 }
 
-func (c *haltCall) noteUndecided(id topology.ShardID, a *shard.Answer) {
+func (c *haltCall) noteUndecided(id topology.ShardID, a *call.Answer) {
 	c.undecided = append(c.undecided, id.String())
 	c.why = cmp.Or(c.why, failureOf(a))
-	if a.Code == shard.Overloaded {
+	if a.Code == call.Overloaded {
 		c.overloaded = append(c.overloaded, id)
 	}
 }
 
 // ask sends a request to each of some shards at once. It returns those whose record is an accepted one.
-func (c *haltCall) ask(ctx context.Context, op ledger.Op, shards []topology.ShardID) ([]topology.ShardID, error) {
+func (c *haltCall) ask(ctx context.Context, op schema.Op, shards []topology.ShardID) ([]topology.ShardID, error) {
 	if len(shards) == 0 {
 		return nil, nil
 	}
-	answers, err := c.submitChanges(ctx, each(shards, func(id topology.ShardID) ledger.Request { return ledger.HaltRequest(op, id, c.id) }))
+	answers, err := c.submitChanges(ctx, each(shards, func(id topology.ShardID) schema.Request { return schema.HaltRequest(op, id, c.id) }))
 	if err != nil {
 		return nil, err
 	}
 	return c.tally(shards, answers)
 }
 
-func (c *haltCall) tally(shards []topology.ShardID, answers []shard.Answer) (accepted []topology.ShardID, err error) {
+func (c *haltCall) tally(shards []topology.ShardID, answers []call.Answer) (accepted []topology.ShardID, err error) {
 	for i := range answers {
 		switch a := &answers[i]; {
 		case a.Code.Undecided():
 			c.noteUndecided(shards[i], a)
-		case a.Code == shard.Conflict:
+		case a.Code == call.Conflict:
 			c.ended = true
-		case a.Code == shard.NotFound:
-		case a.Code != shard.OK:
+		case a.Code == call.NotFound:
+		case a.Code != call.OK:
 			return nil, failureOf(a).err()
-		case a.Record.Outcome == ledger.Accepted:
+		case a.Record.Outcome == schema.Accepted:
 			accepted = append(accepted, shards[i])
 		}
 	}
@@ -178,7 +179,7 @@ func (c *haltCall) fullShards(ctx context.Context) (full []string) {
 		return nil // They stay undecided, and are asked again.
 	}
 	for i, id := range c.overloaded {
-		if a := &answers[i]; a.Code == shard.OK && len(a.Reading.Halts) >= ledger.MaxHalts && !c.isListed(a) {
+		if a := &answers[i]; a.Code == call.OK && len(a.Reading.Halts) >= ledger.MaxHalts && !c.isListed(a) {
 			full = append(full, id.String())
 		}
 	}
@@ -186,11 +187,11 @@ func (c *haltCall) fullShards(ctx context.Context) (full []string) {
 }
 
 // askForHalts asks the owners of some shards for the halts in force.
-func (s marketService) askForHalts(ctx context.Context, shards []topology.ShardID) ([]shard.Answer, error) {
+func (s marketService) askForHalts(ctx context.Context, shards []topology.ShardID) ([]call.Answer, error) {
 	all := topology.Shards(s.config.Shards)
 	names := slices.Concat(topology.MarketInEachShard(topology.North, s.config.Shards), topology.MarketInEachShard(topology.South, s.config.Shards))
-	return s.submit(ctx, each(shards, func(id topology.ShardID) ledger.Request {
-		return ledger.Request{Op: ledger.List, Key: ledger.Key{Market: names[slices.Index(all, id)]}}
+	return s.submit(ctx, each(shards, func(id topology.ShardID) schema.Request {
+		return schema.Request{Op: schema.List, Key: schema.Key{Market: names[slices.Index(all, id)]}}
 	})...)
 }
 
@@ -201,20 +202,20 @@ func (c *haltCall) unfinished() error {
 }
 
 func (s marketService) ListHalts(ctx context.Context, _ *connect.Request[pb.ListHaltsRequest]) (_ *connect.Response[pb.ListHaltsResponse], err error) {
-	defer s.metrics.observeCall(ledger.List, time.Now(), &err)
+	defer s.metrics.observeCall(schema.List, time.Now(), &err)
 	answers, err := s.askForHalts(ctx, topology.Shards(s.config.Shards))
 	if err != nil {
 		return nil, err
 	}
 	var response pb.ListHaltsResponse
-	halts := map[ledger.HaltID]*pb.Halt{}
+	halts := map[schema.HaltID]*pb.Halt{}
 	for i, id := range topology.Shards(s.config.Shards) {
-		if answers[i].Code != shard.OK {
+		if answers[i].Code != call.OK {
 			response.Unreachable = append(response.Unreachable, id.String())
 			continue
 		}
 		for _, inForce := range answers[i].Reading.Halts {
-			since := encodeTime(inForce.Since)
+			since := convert.EncodeTime(inForce.Since)
 			halt := halts[inForce.ID]
 			if halt == nil {
 				halt = &pb.Halt{Id: string(inForce.ID), AskedBy: inForce.AskedBy, Since: since}
@@ -231,8 +232,4 @@ func (s marketService) ListHalts(ctx context.Context, _ *connect.Request[pb.List
 	return connect.NewResponse(&response), nil
 }
 
-func encodeTime(t ledger.Micros) *timestamppb.Timestamp {
-	return timestamppb.New(time.UnixMicro(int64(t)))
-}
-
-func haltID(h ledger.HaltInForce) string { return string(h.ID) }
+func haltID(h schema.HaltInForce) string { return string(h.ID) }

@@ -6,15 +6,17 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
 func TestNoClientCanNameAMarketOfTheClustersOwn(t *testing.T) {
 	h := start(t, accept)
-	for _, market := range []string{"south.$marks", ledger.NotesMarket, ledger.HaltsMarket(topology.Shard(topology.North, 0))} {
+	for _, market := range []string{"south.$marks", schema.NotesMarket, schema.HaltsMarket(topology.Shard(topology.North, 0))} {
 		for method, body := range map[string]string{
 			"MarketService/SetMarketStatus": `{"market": "` + market + `", "requestId": "s", "status": 2, "marketVersion": "9223372036854775808"}`,
 			"MarketService/ReadMarket":      `{"market": "` + market + `"}`,
@@ -27,13 +29,13 @@ func TestNoClientCanNameAMarketOfTheClustersOwn(t *testing.T) {
 }
 
 func TestAHaltOrAResumeSucceedsOnlyIfEveryShardHasIt(t *testing.T) {
-	stopped := ledger.HaltsMarket(topology.Shard(topology.South, 0))
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	stopped := schema.HaltsMarket(topology.Shard(topology.South, 0))
+	h := start(t, func(r *schema.Request) *call.Answer {
 		a := accept(r)
 		if r.RequestID == "slow" && r.Market == stopped {
-			a.Code = shard.Unavailable
+			a.Code = call.Unavailable
 		} else if r.RequestID == "unknown" {
-			a.Record.Outcome = ledger.Aborted
+			a.Record.Outcome = schema.Aborted
 		}
 		return a
 	})
@@ -51,18 +53,18 @@ func TestTheFeedShowsEachHaltInItsPlaceAndNoMark(t *testing.T) {
 	l, err := ledger.Load(ledgertest.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft(2)
-	resolve := func(request string) ledger.Request {
-		return ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: request}}
+	resolve := func(request string) schema.Request {
+		return schema.Request{Op: schema.Resolve, Key: schema.Key{Market: "north.a", Account: "ana", RequestID: request}}
 	}
-	for _, req := range []ledger.Request{
-		resolve("1"), ledger.HaltRequest(ledger.Halt, id, "h"), ledger.HaltRequest(ledger.AbortHalt, id, "never"),
-		{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.$marks", RequestID: "s"}, Status: ledger.Suspended},
-		resolve("2"), ledger.HaltRequest(ledger.Resume, id, "h"),
+	for _, req := range []schema.Request{
+		resolve("1"), schema.HaltRequest(schema.Halt, id, "h"), schema.HaltRequest(schema.AbortHalt, id, "never"),
+		{Op: schema.SetStatus, Key: schema.Key{Market: "north.$marks", RequestID: "s"}, Status: schema.Suspended},
+		resolve("2"), schema.HaltRequest(schema.Resume, id, "h"),
 	} {
 		draft.Decide(&req, 1)
 	}
 	page := newRecordPage(feed.Filter{}, new(pb.ReadFeedRequest), 24)
-	_, err = page.fill([]feed.Entry{{Slot: id.Number(), Entry: shard.Link(shard.Root, 1, draft.Seal(nil))}})
+	_, err = page.fill([]feed.Entry{{Slot: id.Number(), Entry: shardlog.Link(shardlog.Root, 1, draft.Seal(nil))}})
 	must(t, err)
 	if len(page.records) != 2 || !slices.Equal(page.shards, []string{"north/3", "north/3"}) || len(page.halts) != 2 {
 		t.Fatalf("it has %v of the shards %v, and %v", page.records, page.shards, page.halts)
@@ -75,18 +77,18 @@ func TestTheFeedShowsEachHaltInItsPlaceAndNoMark(t *testing.T) {
 }
 
 func TestAHaltThatHasBeenEndedNeitherSucceedsNorHaltsAShard(t *testing.T) {
-	first := ledger.HaltsMarket(topology.Shard(topology.North, 0))
-	h := start(t, func(r *ledger.Request) *shard.Answer {
-		seeksEnd := r.Op == ledger.Get && r.Tagged == ledger.KindResume
+	first := schema.HaltsMarket(topology.Shard(topology.North, 0))
+	h := start(t, func(r *schema.Request) *call.Answer {
+		seeksEnd := r.Op == schema.Get && r.Tagged == schema.KindResume
 		switch id := r.RequestID; {
-		case id == "known" && r.Op == ledger.Halt:
+		case id == "known" && r.Op == schema.Halt:
 			t.Error("a halt was sent, although one shard had its end")
 		case id == "known" && seeksEnd && r.Market == first, id == "lagging" && seeksEnd && !r.Local:
-			return &shard.Answer{Record: ledger.Record{Key: r.Key, Outcome: ledger.Accepted}}
+			return &call.Answer{Record: schema.Record{Key: r.Key, Outcome: schema.Accepted}}
 		case id == "cut-off" && seeksEnd && !r.Local:
-			return &shard.Answer{Code: shard.Unavailable}
-		case id == "racing" && r.Op == ledger.Halt && r.Market == first:
-			return &shard.Answer{Code: shard.Conflict}
+			return &call.Answer{Code: call.Unavailable}
+		case id == "racing" && r.Op == schema.Halt && r.Market == first:
+			return &call.Answer{Code: call.Conflict}
 		}
 		return accept(r)
 	})

@@ -28,11 +28,12 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -51,7 +52,7 @@ var (
 type fakeBackend struct {
 	registrytest.Memory
 	t      testing.TB
-	decide func(*ledger.Request) *shard.Answer
+	decide func(*schema.Request) *call.Answer
 	held   chan shard.Call
 
 	mu         sync.Mutex
@@ -63,12 +64,12 @@ type fakeBackend struct {
 func (b *fakeBackend) Submit(calls []shard.Call) {
 	for i := range calls {
 		c := &calls[i]
-		if err := c.Request.Validate(); err != nil && (c.Request.Op != ledger.Get && !c.Request.IsOfHalt() || c.Request.ValidateFromNode() != nil) {
+		if err := c.Request.Validate(); err != nil && (c.Request.Op != schema.Get && !c.Request.IsOfHalt() || c.Request.ValidateFromNode() != nil) {
 			b.t.Errorf("the backend got an invalid request: %v", err)
 		}
 		b.checkPeersCanRead(&c.Request)
 		if c.Doubted {
-			c.Caller.Answer(c.Tag, &shard.Answer{Code: shard.Unavailable, Detail: shard.WhyDoubted})
+			c.Caller.Answer(c.Tag, &call.Answer{Code: call.Unavailable, Detail: shard.WhyDoubted})
 		} else if a := b.decide(&c.Request); a != nil {
 			c.Caller.Answer(c.Tag, a)
 		} else {
@@ -78,10 +79,10 @@ func (b *fakeBackend) Submit(calls []shard.Call) {
 }
 
 // checkPeersCanRead sends a request over the wire. A peer that cannot read one drops the rest of its packet.
-func (b *fakeBackend) checkPeersCanRead(sent *ledger.Request) {
-	var got ledger.Request
-	r := wire.NewReader(ledger.AppendRequest(nil, sent))
-	if ledger.ReadRequest(&r, &got); r.Close() != nil || got != *sent {
+func (b *fakeBackend) checkPeersCanRead(sent *schema.Request) {
+	var got schema.Request
+	r := wire.NewReader(schema.AppendRequest(nil, sent))
+	if schema.ReadRequest(&r, &got); r.Close() != nil || got != *sent {
 		b.t.Errorf("a peer reads %+v as %+v, with the error %v", *sent, got, r.Err())
 	}
 }
@@ -114,29 +115,29 @@ func (b *fakeBackend) Recover(p lease.Permission) error {
 }
 
 // accept records whatever is asked.
-func accept(r *ledger.Request) *shard.Answer {
-	rec := ledger.Record{
-		Key: r.Key, Position: 7, Epoch: 3, Outcome: ledger.Accepted, DecidedAt: 1_800_000_000_000_250,
+func accept(r *schema.Request) *call.Answer {
+	rec := schema.Record{
+		Key: r.Key, Position: 7, Epoch: 3, Outcome: schema.Accepted, DecidedAt: 1_800_000_000_000_250,
 		Bet: r.Bet, Liability: r.Bet.Stake, Status: r.Status, Rules: r.Rules,
 	}
 	switch r.Op {
-	case ledger.Resolve:
-		rec.Outcome = ledger.Aborted
-	case ledger.Create, ledger.SetStatus:
+	case schema.Resolve:
+		rec.Outcome = schema.Aborted
+	case schema.Create, schema.SetStatus:
 		rec.Version = 1
-	case ledger.Read:
-		return &shard.Answer{Code: shard.NotFound}
-	case ledger.Get:
+	case schema.Read:
+		return &call.Answer{Code: call.NotFound}
+	case schema.Get:
 		if r.IsOfHalt() {
-			return &shard.Answer{Code: shard.NotFound}
+			return &call.Answer{Code: call.NotFound}
 		}
-	case ledger.List:
-		return &shard.Answer{Reading: new(shard.Reading)}
+	case schema.List:
+		return &call.Answer{Reading: new(call.Reading)}
 	}
-	return &shard.Answer{Record: rec, DurableIn: topology.BothRegions}
+	return &call.Answer{Record: rec, DurableIn: topology.BothRegions}
 }
 
-func hold(*ledger.Request) *shard.Answer { return nil }
+func hold(*schema.Request) *call.Answer { return nil }
 
 func acceptHeld(calls ...shard.Call) {
 	for _, c := range calls {
@@ -157,15 +158,15 @@ type harness struct {
 }
 
 // starter is start or startTLS.
-type starter func(testing.TB, func(*ledger.Request) *shard.Answer, ...func(*limits)) *harness
+type starter func(testing.TB, func(*schema.Request) *call.Answer, ...func(*limits)) *harness
 
-func start(t testing.TB, decide func(*ledger.Request) *shard.Answer, adjust ...func(*limits)) *harness {
+func start(t testing.TB, decide func(*schema.Request) *call.Answer, adjust ...func(*limits)) *harness {
 	t.Helper()
 	return startWith(t, nil, nil, decide, adjust...)
 }
 
 // startTLS is start with a client port as a real cluster has it.
-func startTLS(t testing.TB, decide func(*ledger.Request) *shard.Answer, adjust ...func(*limits)) *harness {
+func startTLS(t testing.TB, decide func(*schema.Request) *call.Answer, adjust ...func(*limits)) *harness {
 	t.Helper()
 	hosts, dir := []string{"localhost"}, t.TempDir()
 	c, err := bootstrap.Plan{North: hosts, South: hosts, Witness: hosts}.Config()
@@ -179,7 +180,7 @@ func startTLS(t testing.TB, decide func(*ledger.Request) *shard.Answer, adjust .
 	return startWith(t, folder.ForClients(), cluster.TLS(), decide, adjust...)
 }
 
-func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*ledger.Request) *shard.Answer, adjust ...func(*limits)) *harness {
+func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*schema.Request) *call.Answer, adjust ...func(*limits)) *harness {
 	t.Helper()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

@@ -22,8 +22,9 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // attacker is a client that never reads an answer, and never ends a stream.
@@ -116,7 +117,7 @@ func TestAHostileClientHoldsLittleAndKeepsNobodyOut(t *testing.T) {
 	hugeName := marshal(t, &pb.ReadMarketsRequest{Items: []*pb.ReadItem{{Market: strings.Repeat("A", megabyte)}}})
 	zippedName := slices.Concat([]byte{1}, envelope([]byte(gzipped(string(hugeName))))[1:])
 	padding := envelope(protowire.AppendBytes(protowire.AppendTag(nil, 15, protowire.BytesType), make([]byte, megabyte)))
-	emptyItems := envelope(bytes.Repeat([]byte{0x0a, 0}, maxBatch))
+	emptyItems := envelope(bytes.Repeat([]byte{0x0a, 0}, convert.MaxBatch))
 	pages := envelope(marshal(t, &pb.ReadMarketsRequest{Items: longReads(100)}))
 	hugeField := gzipped(`{"` + strings.Repeat("A", megabyte) + `":1}`)
 	tinyHeaders := "GET /healthz HTTP/1.1\r\nHost: n\r\n"
@@ -143,8 +144,8 @@ func TestAHostileClientHoldsLittleAndKeepsNobodyOut(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := start(t, func(r *ledger.Request) *shard.Answer {
-				if r.Op == ledger.Read {
+			h := start(t, func(r *schema.Request) *call.Answer {
+				if r.Op == schema.Read {
 					return fullPage(r)
 				}
 				return accept(r)
@@ -197,7 +198,7 @@ func TestHalfSentMessagesAndUnreadAnswersAreCutOff(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var placed atomic.Bool
-			h := start(t, func(r *ledger.Request) *shard.Answer {
+			h := start(t, func(r *schema.Request) *call.Answer {
 				placed.Store(true)
 				return accept(r)
 			}, func(l *limits) {
@@ -320,7 +321,7 @@ func TestGroupsAreRefusedAtEveryDepth(t *testing.T) {
 		bytes.Repeat(protowire.AppendTag(nil, 15, protowire.EndGroupType), 5000))
 	notAfter := new(pb.Item).ProtoReflect().Descriptor().Fields().ByName("not_after").Number()
 	for depth, b := range [][]byte{groups, field(1, groups), field(1, field(notAfter, groups))} {
-		if err := (binaryCodec{}).Unmarshal(b, new(pb.PlaceBetsRequest)); err != errGroup {
+		if err := (convert.BinaryCodec{}).Unmarshal(b, new(pb.PlaceBetsRequest)); err != convert.ErrGroup {
 			t.Errorf("at depth %d: %v", depth, err)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // rawConn is one HTTP/1.1 connection, whose bytes the test chooses.
@@ -125,7 +125,7 @@ func TestShutdownAnswersBetsAndClosesIdleConnections(t *testing.T) {
 
 // These were once recorded, by a hand-written HTTP/1.1 server that has since been removed.
 func TestABetThatHTTPOrConnectRefusesIsNotRecorded(t *testing.T) {
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		t.Errorf("the backend got %+v", r)
 		return accept(r)
 	})

@@ -6,8 +6,9 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/codec"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // Otherwise a token with the role bets could move money, or abort a payout's key.
@@ -35,7 +36,7 @@ func TestEachStreamTakesOnlyItsKindsAndTheirFields(t *testing.T) {
 	} {
 		var item pb.Item
 		must(t, codec.ReadJSON([]byte(`{`+keyJSON+`,`+c.fields+`}`), &item))
-		err := decodeItem(new(ledger.Request), &item, c.funds)
+		err := convert.DecodeItem(new(schema.Request), &item, c.funds)
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("%s, on MoveFunds %v: got %v, want %q", c.fields, c.funds, err, c.refusal)
 		}
@@ -43,9 +44,9 @@ func TestEachStreamTakesOnlyItsKindsAndTheirFields(t *testing.T) {
 }
 
 func TestAPageWithAReleaseNeedsAllKinds(t *testing.T) {
-	h := start(t, func(r *ledger.Request) *shard.Answer {
-		release := ledger.Record{Key: ledger.Key{Market: r.Market, Account: "ana", RequestID: "r", Tagged: ledger.KindRelease}, Position: 3}
-		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Records: []ledger.Record{release}}}}
+	h := start(t, func(r *schema.Request) *call.Answer {
+		release := schema.Record{Key: schema.Key{Market: r.Market, Account: "ana", RequestID: "r", Tagged: schema.KindRelease}, Position: 3}
+		return &call.Answer{Reading: &call.Reading{View: schema.View{Records: []schema.Record{release}}}}
 	})
 	wantError(t, h.post("MarketService/ReadMarket", `{"market":"north.final","limit":1}`), "failed_precondition", "position 3")
 	if r := h.post("MarketService/ReadMarket", `{"market":"north.final","limit":1,"allKinds":true}`); r.StatusCode != 200 {

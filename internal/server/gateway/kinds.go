@@ -3,7 +3,8 @@ package gateway
 import (
 	"fmt"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -24,14 +25,14 @@ func (g kindGuard) Submit(calls []shard.Call) {
 	g.Backend.Submit(calls)
 }
 
-type betsOnly struct{ shard.Caller }
+type betsOnly struct{ call.Caller }
 
 // Answer implements shard.Caller.
-func (c betsOnly) Answer(tag uint64, a *shard.Answer) {
-	if a.Code == shard.OK {
+func (c betsOnly) Answer(tag uint64, a *call.Answer) {
+	if a.Code == call.OK {
 		for i := range a.Reading.Records {
-			if r := &a.Reading.Records[i]; r.Kind() > ledger.KindChange {
-				c.Caller.Answer(tag, &shard.Answer{Code: shard.OtherKind, Detail: fmt.Sprintf(
+			if r := &a.Reading.Records[i]; r.Kind() > schema.KindChange {
+				c.Caller.Answer(tag, &call.Answer{Code: call.OtherKind, Detail: fmt.Sprintf(
 					"the record at position %d is a cancel, a release or a payout: look at each record's kind, and set allKinds", r.Position)})
 				return
 			}

@@ -8,8 +8,6 @@ import (
 
 // A request over one of these limits is invalid, since sending it again cannot help.
 const (
-	maxBatch           = 10_000    // Items in a stream's message, or markets in a CreateMarkets or a list.
-	maxChanges         = 1000      // In a SetMarketStatuses. They go ahead of bets.
 	maxBatchBytes      = 4 << 20   // One such message, before and after decompression.
 	maxCursorsBytes    = 256 << 10 // A request for the feed or the log, with a cursor and an end that each have a place in every shard.
 	maxSingleBytes     = 64 << 10  // Any other request to the API.

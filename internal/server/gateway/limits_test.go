@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 func TestABodyIsTooLargeThoughItsLastReadAlsoEndsIt(t *testing.T) {
@@ -30,7 +31,7 @@ func TestAGroupIsRefusedInTheShortestMessage(t *testing.T) {
 	request := new(pb.PlaceBetRequest)
 	terms := request.ProtoReflect().Descriptor().Fields().ByName("bet").Number()
 	body := protowire.AppendBytes(protowire.AppendTag(nil, terms, protowire.BytesType), group)
-	if err := (binaryCodec{}).Unmarshal(body, request); err != errGroup {
+	if err := (convert.BinaryCodec{}).Unmarshal(body, request); err != convert.ErrGroup {
 		t.Errorf("got %v", err)
 	}
 }

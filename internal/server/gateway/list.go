@@ -14,18 +14,19 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 const (
 	defaultListLimit = 1000
 	// These end a page early, so that its markets' removed selections and suspensions cannot take it over the 4 MiB that gRPC clients accept.
 	maxListedRemovals = 50_000
-	maxListedStops    = maxBatch
+	maxListedStops    = convert.MaxBatch
 )
 
 func (s marketService) ListMarkets(ctx context.Context, req *connect.Request[pb.ListMarketsRequest]) (_ *connect.Response[pb.ListMarketsResponse], err error) {
-	defer s.metrics.observeCall(ledger.List, time.Now(), &err)
+	defer s.metrics.observeCall(schema.List, time.Now(), &err)
 	l, err := decodeListing(req.Msg)
 	if err != nil {
 		return nil, invalid(err)
@@ -55,11 +56,11 @@ type listing struct {
 }
 
 func decodeListing(m *pb.ListMarketsRequest) (*listing, error) {
-	if m.Limit > maxBatch {
-		return nil, fmt.Errorf("limit is %d: ask for at most %d markets, and page on with after", m.Limit, maxBatch)
+	if m.Limit > convert.MaxBatch {
+		return nil, fmt.Errorf("limit is %d: ask for at most %d markets, and page on with after", m.Limit, convert.MaxBatch)
 	}
-	if max(len(m.Prefix), len(m.After)) > ledger.MaxIDLength {
-		return nil, fmt.Errorf("prefix or after is over %d bytes long, and no market's id is", ledger.MaxIDLength)
+	if max(len(m.Prefix), len(m.After)) > schema.MaxIDLength {
+		return nil, fmt.Errorf("prefix or after is over %d bytes long, and no market's id is", schema.MaxIDLength)
 	}
 	if len(m.Skip) > 0 && !m.AllowPartial {
 		return nil, errors.New("skip needs allow_partial")
@@ -84,9 +85,9 @@ func (s marketService) listHome(ctx context.Context, l *listing, home topology.S
 	names := topology.MarketInEachShard(home, s.config.Shards)
 	// Markets are spread at random, so some shards have more than an even share of a page.
 	share := l.limit / len(names)
-	share = min(share+share/8+8, ledger.MaxList)
+	share = min(share+share/8+8, schema.MaxList)
 	var asked []string
-	var lists []ledger.Request
+	var lists []schema.Request
 	for i, name := range names {
 		id := topology.Shard(home, i).String()
 		if slices.Contains(l.skip, id) {
@@ -94,7 +95,7 @@ func (s marketService) listHome(ctx context.Context, l *listing, home topology.S
 			continue
 		}
 		asked = append(asked, id)
-		lists = append(lists, ledger.Request{Op: ledger.List, Key: ledger.Key{Market: name}, From: l.from, Limit: uint32(share)})
+		lists = append(lists, schema.Request{Op: schema.List, Key: schema.Key{Market: name}, From: l.from, Limit: uint32(share)})
 	}
 	if len(lists) == 0 {
 		return nil
@@ -103,7 +104,7 @@ func (s marketService) listHome(ctx context.Context, l *listing, home topology.S
 	if err != nil {
 		return err
 	}
-	var pages [][]ledger.Listed
+	var pages [][]schema.Listed
 	for i := range answers {
 		switch f := failureOf(&answers[i]); {
 		case !f.failed():
@@ -120,7 +121,7 @@ func (s marketService) listHome(ctx context.Context, l *listing, home topology.S
 
 // mergeLists returns, in order, the markets of some shards' pages as far as none can be missing.
 // That is up to the end of the first page that is full, since its shard may have more.
-func mergeLists(pages [][]ledger.Listed, full int) (markets []*ledger.Listed, end string) {
+func mergeLists(pages [][]schema.Listed, full int) (markets []*schema.Listed, end string) {
 	for _, page := range pages {
 		if len(page) == full && (end == "" || page[full-1].ID < end) {
 			end = page[full-1].ID
@@ -133,12 +134,12 @@ func mergeLists(pages [][]ledger.Listed, full int) (markets []*ledger.Listed, en
 			}
 		}
 	}
-	slices.SortFunc(markets, func(a, b *ledger.Listed) int { return strings.Compare(a.ID, b.ID) })
+	slices.SortFunc(markets, func(a, b *schema.Listed) int { return strings.Compare(a.ID, b.ID) })
 	return markets, end
 }
 
 // add puts markets on the page. Unless end is empty, others may follow that id.
-func (l *listing) add(markets []*ledger.Listed, end string) {
+func (l *listing) add(markets []*schema.Listed, end string) {
 	for _, m := range markets {
 		if !strings.HasPrefix(m.ID, l.prefix) {
 			return
@@ -147,7 +148,7 @@ func (l *listing) add(markets []*ledger.Listed, end string) {
 			l.page.NextAfter = l.page.Markets[len(l.page.Markets)-1].Id
 			return
 		}
-		market := encodeMarket(m)
+		market := convert.EncodeMarket(m)
 		l.removals += m.Rules.Removed.Len()
 		l.stops += len(market.Suspensions)
 		l.page.Markets = append(l.page.Markets, market)

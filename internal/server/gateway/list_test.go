@@ -7,13 +7,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // A replica that is behind would hide an open market from the command that suspends them all.
 func TestAListAsksOnlyOwners(t *testing.T) {
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		if r.Local {
 			t.Errorf("any replica may answer %+v", r)
 		}
@@ -25,7 +26,7 @@ func TestAListAsksOnlyOwners(t *testing.T) {
 }
 
 func TestAMergedListEndsWhereAnyShardMayHaveMore(t *testing.T) {
-	markets, end := mergeLists([][]ledger.Listed{
+	markets, end := mergeLists([][]schema.Listed{
 		{{ID: "north.b"}, {ID: "north.y"}},
 		{{ID: "north.a"}, {ID: "north.c"}},
 		{{ID: "north.x"}},
@@ -40,21 +41,21 @@ func TestAListOfMarketsWithManyRemovedSelectionsFitsStockClients(t *testing.T) {
 }
 
 func TestAListOfMarketsWithManySuspensionsFitsStockClients(t *testing.T) {
-	wantAPageThatFits(t, ledger.Rules{}, longestStops())
+	wantAPageThatFits(t, schema.Rules{}, longestStops())
 }
 
-func longestStops() ledger.Stops {
-	long := strings.Repeat("x", ledger.MaxIDLength)
-	return ledger.StopsOf(slices.Repeat([]ledger.Stop{{Version: 1 << 60, Status: ledger.Suspended, RequestID: long, AskedBy: long, Since: 1 << 51}}, ledger.MaxStops))
+func longestStops() schema.Stops {
+	long := strings.Repeat("x", schema.MaxIDLength)
+	return schema.StopsOf(slices.Repeat([]schema.Stop{{Version: 1 << 60, Status: schema.Suspended, RequestID: long, AskedBy: long, Since: 1 << 51}}, schema.MaxStops))
 }
 
-func wantAPageThatFits(t *testing.T, rules ledger.Rules, stops ledger.Stops) {
+func wantAPageThatFits(t *testing.T, rules schema.Rules, stops schema.Stops) {
 	t.Helper()
-	var markets []*ledger.Listed
-	for i := range maxBatch {
-		markets = append(markets, &ledger.Listed{ID: fmt.Sprintf("north.m%04d", i), Rules: rules, Stops: stops})
+	var markets []*schema.Listed
+	for i := range convert.MaxBatch {
+		markets = append(markets, &schema.Listed{ID: fmt.Sprintf("north.m%04d", i), Rules: rules, Stops: stops})
 	}
-	l := &listing{limit: maxBatch}
+	l := &listing{limit: convert.MaxBatch}
 	l.add(markets, "")
 	if last := l.page.Markets[len(l.page.Markets)-1]; l.page.SizeVT() > 4<<20 || l.page.NextAfter != last.Id {
 		t.Errorf("the page has %d bytes, ends at %s, and goes on after %q", l.page.SizeVT(), last.Id, l.page.NextAfter)

@@ -3,17 +3,17 @@ package gateway
 import (
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestCheckOnlyPassesNoMarketThatItsOwnerHasNotRead(t *testing.T) {
-	for want, code := range map[string]shard.Code{"unavailable": shard.Unavailable, "resource_exhausted": shard.Overloaded} {
-		h := start(t, func(r *ledger.Request) *shard.Answer {
+	for want, code := range map[string]call.Code{"unavailable": call.Unavailable, "resource_exhausted": call.Overloaded} {
+		h := start(t, func(r *schema.Request) *call.Answer {
 			if r.Local { // This replica is behind.
-				return &shard.Answer{Reading: &shard.Reading{}}
+				return &call.Answer{Reading: &call.Reading{}}
 			}
-			return &shard.Answer{Code: code}
+			return &call.Answer{Code: code}
 		})
 		wantError(t, h.post("MarketService/CheckMarkets", `{"markets":[{"id":"north.old","selections":2}]}`), want, "send it again")
 	}

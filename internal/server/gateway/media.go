@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // The media types that a method takes. In all but the first two, each message has a prefix.
@@ -38,5 +40,5 @@ func (x *exchange) refuseMediaType(accepted []string) {
 	x.WriteHeader(http.StatusUnsupportedMediaType)
 	x.refuse(failure{code: connect.CodeInvalidArgument, detail: fmt.Sprintf(
 		`this method does not take the Content-Type %q: send the header "Content-Type: %s" with JSON, or use gRPC`,
-		truncate(x.request.Header.Get("Content-Type"), maxEchoBytes), accepted[0])})
+		convert.Truncate(x.request.Header.Get("Content-Type"), convert.MaxEchoBytes), accepted[0])})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 const (
@@ -52,7 +53,7 @@ type note struct {
 func (s *Server) note(ctx context.Context, what string) { s.noteIn(ctx, 0, what) }
 
 func (s *Server) noteIn(ctx context.Context, in topology.Generation, what string) {
-	n := note{By: callerOf(ctx), What: truncate(what, maxNoteDetail), At: time.Now().UTC().Format(time.RFC3339), In: in}
+	n := note{By: callerOf(ctx), What: convert.Truncate(what, maxNoteDetail), At: time.Now().UTC().Format(time.RFC3339), In: in}
 	if in == 0 {
 		s.log.Warn("admin action", "by", n.By, "kind", registry.Noted, "detail", s.changeOf(n).Detail)
 	}

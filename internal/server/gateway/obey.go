@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -125,7 +126,7 @@ func (s *Server) recordStep(ctx context.Context, step *generation.Request) {
 	if last := s.lastReader.Swap(reader); reader != 0 && reader == last { // A salvage reads thousands of times in a row.
 		return
 	}
-	s.log.Warn("admin action", "by", x.token.Name, "kind", "a step of found, salvage or mend", "detail", truncate(string(step.Step), maxEchoBytes))
+	s.log.Warn("admin action", "by", x.token.Name, "kind", "a step of found, salvage or mend", "detail", convert.Truncate(string(step.Step), convert.MaxEchoBytes))
 	switch plan := step.Plan; {
 	case does == showsBets && role(x.token.Role) == roleOperator:
 		s.note(ctx, "read the ledger for a salvage")

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 	"github.com/kestrel-odds/homeward/internal/transport/h2"
 )
 
@@ -112,8 +113,8 @@ type messageCodec interface {
 var formats = func() map[string]*format {
 	all := map[string]*format{}
 	for media, codec := range map[string]messageCodec{
-		"application/json": jsonCodec{}, "application/proto": binaryCodec{},
-		"application/grpc": binaryCodec{}, "application/grpc+proto": binaryCodec{},
+		"application/json": convert.JSONCodec{}, "application/proto": convert.BinaryCodec{},
+		"application/grpc": convert.BinaryCodec{}, "application/grpc+proto": convert.BinaryCodec{},
 	} {
 		f := &format{grpc: strings.HasPrefix(media, "application/grpc"), codec: codec}
 		accepts := "accept-encoding"

@@ -10,8 +10,9 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 type readStream = grpc.GenericClientStream[pb.ReadMarketsRequest, pb.ReadMarketsResponse]
@@ -34,13 +35,13 @@ func receiveReads(t *testing.T, s *readStream, n int) (answers []*pb.ReadAnswer)
 }
 
 // fullPage fills every read of north.final to its limit.
-func fullPage(r *ledger.Request) *shard.Answer {
+func fullPage(r *schema.Request) *call.Answer {
 	if r.Market != "north.final" {
-		return &shard.Answer{Code: shard.NotFound}
+		return &call.Answer{Code: call.NotFound}
 	}
-	record := accept(&ledger.Request{Op: ledger.Place, Key: ledger.Key{Market: r.Market, Account: "ana", RequestID: "0123456789012345678901"}}).Record
-	view := ledger.View{Position: r.After, Records: slices.Repeat([]ledger.Record{record}, int(r.Limit))}
-	return &shard.Answer{Reading: &shard.Reading{View: view, ServedBy: north1, Authoritative: !r.Local}}
+	record := accept(&schema.Request{Op: schema.Place, Key: schema.Key{Market: r.Market, Account: "ana", RequestID: "0123456789012345678901"}}).Record
+	view := schema.View{Position: r.After, Records: slices.Repeat([]schema.Record{record}, int(r.Limit))}
+	return &call.Answer{Reading: &call.Reading{View: view, ServedBy: north1, Authoritative: !r.Local}}
 }
 
 func longReads(n int) []*pb.ReadItem {
@@ -88,8 +89,8 @@ func TestReadsTakeRoomByTheirLimitAndLeaveSomeForBets(t *testing.T) {
 
 func TestOneMessageCannotPileUpPagesThatNobodyReads(t *testing.T) {
 	var taken atomic.Int64
-	h := start(t, func(r *ledger.Request) *shard.Answer { taken.Add(1); return fullPage(r) }, func(l *limits) { l.sendTimeout = time.Second })
-	_, err := h.sendReads(longReads(maxBatch)...).Header()
+	h := start(t, func(r *schema.Request) *call.Answer { taken.Add(1); return fullPage(r) }, func(l *limits) { l.sendTimeout = time.Second })
+	_, err := h.sendReads(longReads(convert.MaxBatch)...).Header()
 	must(t, err)
 	eventually(t, "the stream ends", func() bool { return h.server.usage.streams.Load() == 0 })
 	// The client's window holds about 15 pages, and the outbox and the sender 10 each.
@@ -98,9 +99,9 @@ func TestOneMessageCannotPileUpPagesThatNobodyReads(t *testing.T) {
 	}
 }
 
-func mostRemoved() (rules ledger.Rules) {
-	for n := range uint32(ledger.MaxRemoved) {
-		rules.Removed = ledger.SelectionsOf(append(rules.Removed.List(), 300_000_000+n)...)
+func mostRemoved() (rules schema.Rules) {
+	for n := range uint32(schema.MaxRemoved) {
+		rules.Removed = schema.SelectionsOf(append(rules.Removed.List(), 300_000_000+n)...)
 	}
 	return rules
 }
@@ -108,13 +109,13 @@ func mostRemoved() (rules ledger.Rules) {
 func TestReadsOfAMarketWithManyRemovedSelectionsFitStockClients(t *testing.T) {
 	rules := mostRemoved()
 	for _, r := range []reply{
-		{reading: &shard.Reading{View: ledger.View{Rules: rules}}},
-		{reading: &shard.Reading{View: ledger.View{Records: slices.Repeat([]ledger.Record{{Rules: rules}}, 9)}}},
-		{record: ledger.Record{Rules: rules}},
+		{reading: &call.Reading{View: schema.View{Rules: rules}}},
+		{reading: &call.Reading{View: schema.View{Records: slices.Repeat([]schema.Record{{Rules: rules}}, 9)}}},
+		{record: schema.Record{Rules: rules}},
 	} {
 		const longestVarint = 5
-		sets := len(fillMessage(slices.Repeat([]reply{r}, maxBatch))) * max(1, int(r.records())-1)
-		if size := sets * ledger.MaxRemoved * longestVarint; size > 2<<20 {
+		sets := len(fillMessage(slices.Repeat([]reply{r}, convert.MaxBatch))) * max(1, int(r.records())-1)
+		if size := sets * schema.MaxRemoved * longestVarint; size > 2<<20 {
 			t.Errorf("one message has %d bytes of selections", size)
 		}
 	}
@@ -122,7 +123,7 @@ func TestReadsOfAMarketWithManyRemovedSelectionsFitStockClients(t *testing.T) {
 
 func TestReadsOfAMarketWithManySuspensionsFitStockClients(t *testing.T) {
 	stops := longestStops()
-	replies := slices.Repeat([]reply{{reading: &shard.Reading{View: ledger.View{Stops: stops}}}}, maxBatch)
+	replies := slices.Repeat([]reply{{reading: &call.Reading{View: schema.View{Stops: stops}}}}, convert.MaxBatch)
 	if size := len(fillMessage(replies)) * len(stops); size > 2<<20 {
 		t.Errorf("one message has %d bytes of suspensions", size)
 	}

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // services asks the schema itself, so that no test can forget a new one.
@@ -36,36 +36,36 @@ func wantSameNumbers[A ~uint8 | ~uint32, B ~int32](t *testing.T, names map[int32
 
 // The gateway converts enums by number.
 func TestEnumsHaveTheServersNumbers(t *testing.T) {
-	wantSameNumbers(t, pb.Side_name, map[ledger.Side]pb.Side{
-		ledger.Back: pb.Side_SIDE_BACK,
-		ledger.Lay:  pb.Side_SIDE_LAY,
+	wantSameNumbers(t, pb.Side_name, map[schema.Side]pb.Side{
+		schema.Back: pb.Side_SIDE_BACK,
+		schema.Lay:  pb.Side_SIDE_LAY,
 	})
-	wantSameNumbers(t, pb.Outcome_name, map[ledger.Outcome]pb.Outcome{
-		ledger.Accepted: pb.Outcome_OUTCOME_ACCEPTED,
-		ledger.Rejected: pb.Outcome_OUTCOME_REJECTED,
-		ledger.Aborted:  pb.Outcome_OUTCOME_ABORTED,
+	wantSameNumbers(t, pb.Outcome_name, map[schema.Outcome]pb.Outcome{
+		schema.Accepted: pb.Outcome_OUTCOME_ACCEPTED,
+		schema.Rejected: pb.Outcome_OUTCOME_REJECTED,
+		schema.Aborted:  pb.Outcome_OUTCOME_ABORTED,
 	})
-	wantSameNumbers(t, pb.MarketStatus_name, map[ledger.Status]pb.MarketStatus{
-		ledger.Open:      pb.MarketStatus_MARKET_STATUS_OPEN,
-		ledger.Suspended: pb.MarketStatus_MARKET_STATUS_SUSPENDED,
-		ledger.Closed:    pb.MarketStatus_MARKET_STATUS_CLOSED,
+	wantSameNumbers(t, pb.MarketStatus_name, map[schema.Status]pb.MarketStatus{
+		schema.Open:      pb.MarketStatus_MARKET_STATUS_OPEN,
+		schema.Suspended: pb.MarketStatus_MARKET_STATUS_SUSPENDED,
+		schema.Closed:    pb.MarketStatus_MARKET_STATUS_CLOSED,
 	})
-	wantSameNumbers(t, pb.AccountStatus_name, map[ledger.Status]pb.AccountStatus{
-		ledger.Open:     pb.AccountStatus_ACCOUNT_STATUS_OPEN,
-		ledger.Frozen:   pb.AccountStatus_ACCOUNT_STATUS_FROZEN,
-		ledger.Excluded: pb.AccountStatus_ACCOUNT_STATUS_EXCLUDED,
+	wantSameNumbers(t, pb.AccountStatus_name, map[schema.Status]pb.AccountStatus{
+		schema.Open:     pb.AccountStatus_ACCOUNT_STATUS_OPEN,
+		schema.Frozen:   pb.AccountStatus_ACCOUNT_STATUS_FROZEN,
+		schema.Excluded: pb.AccountStatus_ACCOUNT_STATUS_EXCLUDED,
 	})
-	wantSameNumbers(t, pb.Reason_name, map[ledger.Reason]pb.Reason{
-		ledger.UnknownMarket:     pb.Reason_REASON_UNKNOWN_MARKET,
-		ledger.MarketSuspended:   pb.Reason_REASON_MARKET_SUSPENDED,
-		ledger.MarketClosed:      pb.Reason_REASON_MARKET_CLOSED,
-		ledger.VersionChanged:    pb.Reason_REASON_VERSION_CHANGED,
-		ledger.TooLate:           pb.Reason_REASON_TOO_LATE,
-		ledger.UnknownSelection:  pb.Reason_REASON_UNKNOWN_SELECTION,
-		ledger.BelowMinStake:     pb.Reason_REASON_BELOW_MIN_STAKE,
-		ledger.AboveMaxStake:     pb.Reason_REASON_ABOVE_MAX_STAKE,
-		ledger.OverLiabilityCap:  pb.Reason_REASON_OVER_LIABILITY_CAP,
-		ledger.EscrowFull:        pb.Reason_REASON_ESCROW_FULL,
+	wantSameNumbers(t, pb.Reason_name, map[schema.Reason]pb.Reason{
+		schema.UnknownMarket:     pb.Reason_REASON_UNKNOWN_MARKET,
+		schema.MarketSuspended:   pb.Reason_REASON_MARKET_SUSPENDED,
+		schema.MarketClosed:      pb.Reason_REASON_MARKET_CLOSED,
+		schema.VersionChanged:    pb.Reason_REASON_VERSION_CHANGED,
+		schema.TooLate:           pb.Reason_REASON_TOO_LATE,
+		schema.UnknownSelection:  pb.Reason_REASON_UNKNOWN_SELECTION,
+		schema.BelowMinStake:     pb.Reason_REASON_BELOW_MIN_STAKE,
+		schema.AboveMaxStake:     pb.Reason_REASON_ABOVE_MAX_STAKE,
+		schema.OverLiabilityCap:  pb.Reason_REASON_OVER_LIABILITY_CAP,
+		schema.EscrowFull:        pb.Reason_REASON_ESCROW_FULL,
 		11:                       pb.Reason_REASON_UNKNOWN_BET,
 		12:                       pb.Reason_REASON_OVER_RELEASE,
 		13:                       pb.Reason_REASON_INSUFFICIENT_ESCROW,
@@ -73,11 +73,11 @@ func TestEnumsHaveTheServersNumbers(t *testing.T) {
 		15:                       pb.Reason_REASON_INVALID_AMENDMENT,
 		16:                       pb.Reason_REASON_MARKET_PAID_OUT,
 		17:                       pb.Reason_REASON_MARKET_VOIDED,
-		ledger.InsufficientFunds: pb.Reason_REASON_INSUFFICIENT_FUNDS,
-		ledger.AccountFrozen:     pb.Reason_REASON_ACCOUNT_FROZEN,
-		ledger.FundedOnly:        pb.Reason_REASON_FUNDED_ONLY,
-		ledger.TooMuchMoney:      pb.Reason_REASON_TOO_MUCH_MONEY,
-		ledger.UnknownAccount:    pb.Reason_REASON_UNKNOWN_ACCOUNT,
+		schema.InsufficientFunds: pb.Reason_REASON_INSUFFICIENT_FUNDS,
+		schema.AccountFrozen:     pb.Reason_REASON_ACCOUNT_FROZEN,
+		schema.FundedOnly:        pb.Reason_REASON_FUNDED_ONLY,
+		schema.TooMuchMoney:      pb.Reason_REASON_TOO_MUCH_MONEY,
+		schema.UnknownAccount:    pb.Reason_REASON_UNKNOWN_ACCOUNT,
 	})
 	wantSameNumbers(t, pb.ErrorCode_name, map[connect.Code]pb.ErrorCode{
 		connect.CodeInvalidArgument:    pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,

@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // procedures returns the path of every method in the schema.
@@ -107,7 +108,7 @@ func TestGetStatus(t *testing.T) {
 		Routes: []node.Route{{Shard: id, Epoch: 2, Entrances: []topology.NodeID{north1, south1}}},
 		Replicas: []shard.Status{{
 			Shard: id, Role: shard.Owning, Epoch: 2, Owner: north1, Lease: time.Second, Last: 9, Committed: 8, Released: 7, Applied: 6,
-			Grant:   shard.Grant{Epoch: 2, Owner: north1, Voters: []topology.NodeID{north1, witness1}},
+			Grant:   shardlog.Grant{Epoch: 2, Owner: north1, Voters: []topology.NodeID{north1, witness1}},
 			Waiting: "south-1", StandIn: true, Redundant: true, Takeover: 12 * time.Second, CatchUp: 11 * time.Second, Followers: []shard.Follower{{Node: witness1, Synced: 8, Healthy: true}},
 		}},
 		Peers:     []node.Peer{{Node: south1, Facts: peers.Facts{Alive: true, Via: witness1, Late: true, RoundTrip: time.Second}, Silent: 3 * time.Second, LinkCut: true}},

@@ -7,7 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/transport/h2"
 )
 
@@ -92,7 +92,7 @@ func (c *shedCall) Start([]byte) bool {
 func (c *shedCall) Respond(r *h2.Response) {
 	why := undecided(connect.CodeResourceExhausted, "bets are arriving faster than this node can read them: send it again", c.pushback)
 	_ = c.format.writeRefusal(r, c.server.errors, why) // That error is the refusal itself.
-	c.server.metrics.requestsOf(ledger.Place, why.code).Inc()
+	c.server.metrics.requestsOf(schema.Place, why.code).Inc()
 }
 
 // End implements h2.Call.

@@ -9,89 +9,98 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 // singles holds, by path, each method that makes one request of a shard and returns its answer.
 var singles = map[string]*single{
-	homewardv1connect.BetServicePlaceBetProcedure: singleOf(ledger.Place,
-		func(r *ledger.Request, m *pb.PlaceBetRequest) error { return decodePlace(r, m) },
-		func(a *shard.Answer) *pb.PlaceBetResponse {
-			return &pb.PlaceBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}
+	homewardv1connect.BetServicePlaceBetProcedure: singleOf(schema.Place,
+		func(r *schema.Request, m *pb.PlaceBetRequest) error { return convert.DecodePlace(r, m) },
+		func(a *call.Answer) *pb.PlaceBetResponse {
+			return &pb.PlaceBetResponse{Record: convert.EncodeRecord(&a.Record), DurableIn: convert.SiteNames[a.DurableIn]}
 		}),
-	homewardv1connect.BetServiceResolveBetProcedure: singleOf(ledger.Resolve,
-		func(r *ledger.Request, m *pb.ResolveBetRequest) error {
-			return decodeLookup(r, ledger.Resolve, ledger.Place, m)
+	homewardv1connect.BetServiceResolveBetProcedure: singleOf(schema.Resolve,
+		func(r *schema.Request, m *pb.ResolveBetRequest) error {
+			return convert.DecodeLookup(r, schema.Resolve, schema.Place, m)
 		},
-		func(a *shard.Answer) *pb.ResolveBetResponse {
-			return &pb.ResolveBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}
+		func(a *call.Answer) *pb.ResolveBetResponse {
+			return &pb.ResolveBetResponse{Record: convert.EncodeRecord(&a.Record), DurableIn: convert.SiteNames[a.DurableIn]}
 		}),
-	homewardv1connect.BetServiceGetBetProcedure: singleOf(ledger.Get,
-		func(r *ledger.Request, m *pb.GetBetRequest) error {
-			of, badKind := opOfKind(m.Kind)
-			err := cmp.Or(badKind, decodeLookup(r, ledger.Get, of, m))
+	homewardv1connect.BetServiceGetBetProcedure: singleOf(schema.Get,
+		func(r *schema.Request, m *pb.GetBetRequest) error {
+			of, badKind := convert.OpOfKind(m.Kind)
+			err := cmp.Or(badKind, convert.DecodeLookup(r, schema.Get, of, m))
 			r.Local = true // See needsOwner.
 			return err
 		},
-		func(a *shard.Answer) *pb.GetBetResponse { return &pb.GetBetResponse{Record: encodeRecord(&a.Record)} }),
-	homewardv1connect.MarketServiceReadMarketProcedure: singleOf(ledger.Read,
-		func(r *ledger.Request, m *pb.ReadMarketRequest) error { return decodeRead(r, m) },
-		func(a *shard.Answer) *pb.ReadMarketResponse { return encodeReading(a.Reading) }),
+		func(a *call.Answer) *pb.GetBetResponse {
+			return &pb.GetBetResponse{Record: convert.EncodeRecord(&a.Record)}
+		}),
+	homewardv1connect.MarketServiceReadMarketProcedure: singleOf(schema.Read,
+		func(r *schema.Request, m *pb.ReadMarketRequest) error { return convert.DecodeRead(r, m) },
+		func(a *call.Answer) *pb.ReadMarketResponse { return convert.EncodeReading(a.Reading) }),
 
-	homewardv1connect.BetServiceCancelBetProcedure: singleOf(ledger.Cancel,
-		func(r *ledger.Request, m *pb.CancelBetRequest) error { return decodeCancel(r, m) }, encodeReceipt),
-	homewardv1connect.BetServiceReleaseBetProcedure: singleOf(ledger.Release,
-		func(r *ledger.Request, m *pb.ReleaseBetRequest) error { return decodeRelease(r, m, m.Amount) }, encodeReceipt),
-	homewardv1connect.MarketServicePayOutProcedure: singleOf(ledger.PayOut,
-		func(r *ledger.Request, m *pb.PayOutRequest) error { return decodePayout(r, m) }, encodeReceipt),
+	homewardv1connect.BetServiceCancelBetProcedure: singleOf(schema.Cancel,
+		func(r *schema.Request, m *pb.CancelBetRequest) error { return convert.DecodeCancel(r, m) }, convert.EncodeReceipt),
+	homewardv1connect.BetServiceReleaseBetProcedure: singleOf(schema.Release,
+		func(r *schema.Request, m *pb.ReleaseBetRequest) error { return convert.DecodeRelease(r, m, m.Amount) }, convert.EncodeReceipt),
+	homewardv1connect.MarketServicePayOutProcedure: singleOf(schema.PayOut,
+		func(r *schema.Request, m *pb.PayOutRequest) error { return convert.DecodePayout(r, m) }, convert.EncodeReceipt),
 
-	homewardv1connect.BetServiceResolveCancelProcedure:       resolverOf(ledger.Cancel),
-	homewardv1connect.BetServiceResolveReleaseProcedure:      resolverOf(ledger.Release),
-	homewardv1connect.MarketServiceResolvePayoutProcedure:    resolverOf(ledger.PayOut),
-	homewardv1connect.MarketServiceResolveAmendmentProcedure: resolverOf(ledger.Amend),
+	homewardv1connect.BetServiceResolveCancelProcedure:       resolverOf(schema.Cancel),
+	homewardv1connect.BetServiceResolveReleaseProcedure:      resolverOf(schema.Release),
+	homewardv1connect.MarketServiceResolvePayoutProcedure:    resolverOf(schema.PayOut),
+	homewardv1connect.MarketServiceResolveAmendmentProcedure: resolverOf(schema.Amend),
 
-	homewardv1connect.AccountServiceDepositProcedure: singleOf(ledger.Deposit,
-		func(r *ledger.Request, m *pb.DepositRequest) error { return decodeCash(r, ledger.Deposit, m, m.Amount) }, encodeEntryReceipt),
-	homewardv1connect.AccountServiceWithdrawProcedure: singleOf(ledger.Withdraw,
-		func(r *ledger.Request, m *pb.WithdrawRequest) error {
-			return decodeCash(r, ledger.Withdraw, m, m.Amount)
-		}, encodeEntryReceipt),
-	homewardv1connect.AccountServiceSetAccountStatusProcedure: singleOf(ledger.SetAccountStatus,
-		func(r *ledger.Request, m *pb.SetAccountStatusRequest) error { return decodeAccountChange(r, m) }, encodeEntryReceipt),
-	homewardv1connect.AccountServiceResolveEntryProcedure: singleOf(ledger.Resolve,
-		func(r *ledger.Request, m *pb.ResolveEntryRequest) error {
-			return decodeEntryLookup(r, ledger.Resolve, m)
-		}, encodeEntryReceipt),
-	homewardv1connect.AccountServiceGetEntryProcedure: singleOf(ledger.Get,
-		func(r *ledger.Request, m *pb.GetEntryRequest) error { return decodeEntryLookup(r, ledger.Get, m) },
-		func(a *shard.Answer) *pb.GetEntryResponse { return &pb.GetEntryResponse{Entry: encodeEntry(&a.Record)} }),
-	homewardv1connect.AccountServiceReadAccountProcedure: singleOf(ledger.Read,
-		func(r *ledger.Request, m *pb.ReadAccountRequest) error { return decodeAccountRead(r, m) },
-		func(a *shard.Answer) *pb.ReadAccountResponse { return encodeAccount(a.Reading) }),
+	homewardv1connect.AccountServiceDepositProcedure: singleOf(schema.Deposit,
+		func(r *schema.Request, m *pb.DepositRequest) error {
+			return convert.DecodeCash(r, schema.Deposit, m, m.Amount)
+		}, convert.EncodeEntryReceipt),
+	homewardv1connect.AccountServiceWithdrawProcedure: singleOf(schema.Withdraw,
+		func(r *schema.Request, m *pb.WithdrawRequest) error {
+			return convert.DecodeCash(r, schema.Withdraw, m, m.Amount)
+		}, convert.EncodeEntryReceipt),
+	homewardv1connect.AccountServiceSetAccountStatusProcedure: singleOf(schema.SetAccountStatus,
+		func(r *schema.Request, m *pb.SetAccountStatusRequest) error { return convert.DecodeAccountChange(r, m) }, convert.EncodeEntryReceipt),
+	homewardv1connect.AccountServiceResolveEntryProcedure: singleOf(schema.Resolve,
+		func(r *schema.Request, m *pb.ResolveEntryRequest) error {
+			return convert.DecodeEntryLookup(r, schema.Resolve, m)
+		}, convert.EncodeEntryReceipt),
+	homewardv1connect.AccountServiceGetEntryProcedure: singleOf(schema.Get,
+		func(r *schema.Request, m *pb.GetEntryRequest) error {
+			return convert.DecodeEntryLookup(r, schema.Get, m)
+		},
+		func(a *call.Answer) *pb.GetEntryResponse {
+			return &pb.GetEntryResponse{Entry: convert.EncodeEntry(&a.Record)}
+		}),
+	homewardv1connect.AccountServiceReadAccountProcedure: singleOf(schema.Read,
+		func(r *schema.Request, m *pb.ReadAccountRequest) error { return convert.DecodeAccountRead(r, m) },
+		func(a *call.Answer) *pb.ReadAccountResponse { return convert.EncodeAccount(a.Reading) }),
 }
 
 // single is all that differs between those methods.
 type single struct {
-	op         ledger.Op
+	op         schema.Op
 	newMessage func() any
-	decode     func(r *ledger.Request, message any) error
-	encode     func(*shard.Answer) any
+	decode     func(r *schema.Request, message any) error
+	encode     func(*call.Answer) any
 }
 
-func singleOf[Req, Res any](op ledger.Op, decode func(*ledger.Request, *Req) error, encode func(*shard.Answer) *Res) *single {
+func singleOf[Req, Res any](op schema.Op, decode func(*schema.Request, *Req) error, encode func(*call.Answer) *Res) *single {
 	return &single{
 		op:         op,
 		newMessage: func() any { return new(Req) },
-		decode:     func(r *ledger.Request, message any) error { return decode(r, message.(*Req)) },
-		encode:     func(a *shard.Answer) any { return encode(a) },
+		decode:     func(r *schema.Request, message any) error { return decode(r, message.(*Req)) },
+		encode:     func(a *call.Answer) any { return encode(a) },
 	}
 }
 
 // needsOwner reports whether a request that failed must now go to the owner. A lookup asks a nearby
 // replica first, since a record never changes. But that replica may lag.
-func needsOwner(r *ledger.Request, code connect.Code) bool {
-	askedNearby := r.Op == ledger.Get && r.Local
+func needsOwner(r *schema.Request, code connect.Code) bool {
+	askedNearby := r.Op == schema.Get && r.Local
 	return askedNearby && (code == connect.CodeNotFound || code == connect.CodeUnavailable)
 }
 
@@ -99,7 +108,7 @@ func needsOwner(r *ledger.Request, code connect.Code) bool {
 func serveSingle[Res, Req any](ctx context.Context, s *Server, req *connect.Request[Req]) (_ *connect.Response[Res], err error) {
 	method, start := singles[req.Spec().Procedure], time.Now()
 	defer s.metrics.observeCall(method.op, start, &err)
-	var r ledger.Request
+	var r schema.Request
 	if err := method.decode(&r, req.Msg); err != nil {
 		return nil, invalid(err)
 	}

@@ -15,8 +15,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
 var goodBet = &pb.Bet{Selection: 1, Side: pb.Side_SIDE_BACK, Price: 250, Stake: 30}
@@ -109,12 +111,12 @@ func TestEveryItemIsAnsweredOnce(t *testing.T) {
 }
 
 func TestABadItemFailsAloneAndNamesItsKey(t *testing.T) {
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		switch r.RequestID {
 		case "b3":
-			return &shard.Answer{Code: shard.Conflict}
+			return &call.Answer{Code: call.Conflict}
 		case "b4":
-			return &shard.Answer{Code: shard.Unavailable}
+			return &call.Answer{Code: call.Unavailable}
 		}
 		return accept(r)
 	})
@@ -149,7 +151,7 @@ func TestAnswersOutliveTheEndOfRequests(t *testing.T) {
 		want codes.Code
 	}{
 		"half close":       {func(_ *harness, s *betStream) { s.CloseSend() }, codes.OK},
-		"a long batch":     {func(_ *harness, s *betStream) { s.Send(items(2, maxBatch+1)) }, codes.InvalidArgument},
+		"a long batch":     {func(_ *harness, s *betStream) { s.Send(items(2, convert.MaxBatch+1)) }, codes.InvalidArgument},
 		"the node's close": {func(h *harness, _ *betStream) { go h.server.Shutdown(context.Background()) }, codes.Unavailable},
 		"a huge message": {func(_ *harness, s *betStream) {
 			s.Send(&pb.PlaceBetsRequest{Items: []*pb.Item{{Account: strings.Repeat("a", maxBatchBytes)}}})
@@ -218,7 +220,7 @@ func TestAVanishedClientLeavesNothingBehind(t *testing.T) {
 
 func TestAClientThatNeverReadsIsHeldBackAndCutOff(t *testing.T) {
 	var taken atomic.Int64
-	h := start(t, func(r *ledger.Request) *shard.Answer { taken.Add(1); return accept(r) },
+	h := start(t, func(r *schema.Request) *call.Answer { taken.Add(1); return accept(r) },
 		func(l *limits) { l.unread, l.sendTimeout = 1000, time.Second })
 	s := h.openStream(t.Context())
 
@@ -234,7 +236,7 @@ func TestAClientThatNeverReadsIsHeldBackAndCutOff(t *testing.T) {
 
 func TestAMessageOfTheLongestErrorsFitsStockClients(t *testing.T) {
 	long := strings.Repeat("x", 1000)
-	worst := refusal(&shard.Call{Request: ledger.Request{Key: ledger.Key{Market: long, Account: long, RequestID: long}}}, undecided(14, long, time.Hour))
+	worst := refusal(&shard.Call{Request: schema.Request{Key: schema.Key{Market: long, Account: long, RequestID: long}}}, undecided(14, long, time.Hour))
 	worst.tag = 1 << 63
 	must(t, betBatches{}.send(slices.Repeat([]reply{worst}, recordsPerMessage), func(m *pb.PlaceBetsResponse) error {
 		if size := m.SizeVT(); size > 4<<20 {

@@ -15,10 +15,10 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -186,9 +186,9 @@ func TestAStreamPlacesNoBetAfterItsTokenIsRevoked(t *testing.T) {
 func TestACallWhoseTokenIsRevokedUnderItIsRefusedLikeAnyOther(t *testing.T) {
 	var h *harness
 	var once sync.Once
-	h = start(t, func(*ledger.Request) *shard.Answer {
+	h = start(t, func(*schema.Request) *call.Answer {
 		once.Do(func() { h.revokeToken(initName) })
-		return &shard.Answer{Code: shard.NotFound}
+		return &call.Answer{Code: call.NotFound}
 	})
 	h.createToken("heir", roleAdmin)
 	answer := h.post("MarketService/CreateMarkets", `{"markets":[{"id":"north.a","selections":2},{"id":"north.b","selections":2}]}`)

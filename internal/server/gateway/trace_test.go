@@ -11,8 +11,8 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 const someTraceparent = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"
@@ -35,7 +35,7 @@ func (l *logLines) take() string {
 	return l.text.String()
 }
 
-func startTracing(t *testing.T, decide func(*ledger.Request) *shard.Answer, slowBet time.Duration) (*harness, *logLines) {
+func startTracing(t *testing.T, decide func(*schema.Request) *call.Answer, slowBet time.Duration) (*harness, *logLines) {
 	h, log := start(t, decide, func(l *limits) { l.slowBet = slowBet }), new(logLines)
 	h.server.log = slog.New(slog.NewTextHandler(log, nil))
 	return h, log
@@ -71,8 +71,8 @@ func TestASlowBetLeavesATrace(t *testing.T) {
 }
 
 func TestASlowRefusalSaysWhatItWaitedFor(t *testing.T) {
-	h, log := startTracing(t, func(*ledger.Request) *shard.Answer {
-		return &shard.Answer{Code: shard.Unavailable, Detail: "an election"}
+	h, log := startTracing(t, func(*schema.Request) *call.Answer {
+		return &call.Answer{Code: call.Unavailable, Detail: "an election"}
 	}, -time.Second)
 	h.placeWithin("")
 	wantWords(t, log.take(), "account=ana", "an election", "replicating_ms=0")
@@ -110,7 +110,7 @@ func TestATraceDividesTheWaitAtTheDecision(t *testing.T) {
 		-5000: "deciding_ms=0 replicating_ms=370", // It was a retry, or the owner's clock is behind.
 		5000:  "deciding_ms=370 replicating_ms=0",
 	} {
-		record := ledger.Record{DecidedAt: ledger.Micros(at(decided).UnixMicro())}
+		record := schema.Record{DecidedAt: schema.Micros(at(decided).UnixMicro())}
 		slow := trace{record: &record, arrived: at(0), submitted: at(10), answered: at(380), ended: at(400)}
 		var log logLines
 		slog.New(slog.NewTextHandler(&log, nil)).Info("", slow.stages()...)

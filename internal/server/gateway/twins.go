@@ -3,7 +3,7 @@ package gateway
 import (
 	"github.com/zeebo/xxh3"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -15,8 +15,8 @@ import (
 type twins [256]uint16
 
 // find returns the one of calls that r repeats. If there is none, the caller must append r's call to them.
-func (t *twins) find(r *ledger.Request, calls []shard.Call) *shard.Call {
-	if readsOnlyTheHead := r.Op == ledger.Read && r.Limit == 0; !readsOnlyTheHead {
+func (t *twins) find(r *schema.Request, calls []shard.Call) *shard.Call {
+	if readsOnlyTheHead := r.Op == schema.Read && r.Limit == 0; !readsOnlyTheHead {
 		return nil
 	}
 	hash := uint8(xxh3.HashString(r.Market))

@@ -5,13 +5,13 @@ import (
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestTheNodeIsAskedOnceForTheSameReadsOfOneMessage(t *testing.T) {
 	var asked atomic.Int64
-	h := start(t, func(r *ledger.Request) *shard.Answer {
+	h := start(t, func(r *schema.Request) *call.Answer {
 		asked.Add(1)
 		return fullPage(r)
 	})

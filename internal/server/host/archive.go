@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/node"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -20,7 +20,7 @@ func (h *Host) Replicas() (list []archive.Replica, _ []generation.Summary) {
 	if st.Plan == nil {
 		return nil, nil
 	}
-	inherited := map[topology.ShardID]shard.Place{}
+	inherited := map[topology.ShardID]shardlog.Place{}
 	for _, p := range st.Plan.Shards {
 		inherited[p.Shard] = p.End
 	}
@@ -45,7 +45,7 @@ func (s *Storage) Seek(ids []topology.ShardID, makeHoles bool) (seen generation.
 		}
 		for _, name := range unseen[id] {
 			if makeHoles && !seen.Unlisted {
-				s.disk.Shelf().AskPeers(id, name, shard.ErrNoStore)
+				s.disk.Shelf().AskPeers(id, name, shardlog.ErrNoStore)
 			}
 			seen.Unstored = append(seen.Unstored, node.Hole{Shard: id, First: name.After + 1, Last: name.Last})
 		}

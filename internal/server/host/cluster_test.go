@@ -12,12 +12,14 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -78,7 +80,7 @@ func newDiskCluster(t *testing.T, perRegion int, tuning index.Tuning) *diskClust
 		tasks := new(background.Manual)
 		disk, err := store.Open("/data", "test", n.id, store.Options{FS: n.fs, Runner: tasks, Random: c.random.Uint64, Tuning: logTuning})
 		c.must(err)
-		disk.Write([]shard.Write{generation.Saved{Current: plan}.Write()}, c.must)
+		disk.Write([]shardlog.Write{generation.Saved{Current: plan}.Write()}, c.must)
 		c.must(disk.Close())
 		n.start()
 	}
@@ -128,7 +130,7 @@ func (n *diskNode) start() {
 			},
 			Network: n, Workers: n, Wake: func() {}, Log: slog.New(slog.DiscardHandler),
 			Clock: func() shard.Time {
-				return shard.Time{Mono: lease.Instant(c.now), Awake: lease.Instant(c.now), Wall: ledger.Micros(1.8e15 + c.now.Microseconds())}
+				return shard.Time{Mono: lease.Instant(c.now), Awake: lease.Instant(c.now), Wall: schema.Micros(1.8e15 + c.now.Microseconds())}
 			},
 		})
 		if err != nil {
@@ -187,15 +189,15 @@ func (c *diskCluster) run(d time.Duration) {
 	}
 }
 
-type answerBook map[uint64]shard.Answer
+type answerBook map[uint64]call.Answer
 
-func (as answerBook) Answer(tag uint64, a *shard.Answer) { as[tag] = *a }
+func (as answerBook) Answer(tag uint64, a *call.Answer) { as[tag] = *a }
 
 // ask sends valid requests to one node, all at once, and returns their answers.
-func (n *diskNode) ask(reqs ...ledger.Request) answerBook { return n.askWithTokens(1, reqs) }
+func (n *diskNode) ask(reqs ...schema.Request) answerBook { return n.askWithTokens(1, reqs) }
 
 // askWithTokens deals the requests out to so many tokens, since one alone may have only some thousands of changes open.
-func (n *diskNode) askWithTokens(tokens int, reqs []ledger.Request) answerBook {
+func (n *diskNode) askWithTokens(tokens int, reqs []schema.Request) answerBook {
 	answers, calls := answerBook{}, make([]shard.Call, len(reqs))
 	for i, req := range reqs {
 		if req.IsOfHalt() {
@@ -203,7 +205,7 @@ func (n *diskNode) askWithTokens(tokens int, reqs []ledger.Request) answerBook {
 		} else {
 			n.c.must(req.Validate())
 		}
-		calls[i] = shard.Call{Request: req, Token: uint16(i % tokens), Ticket: shard.Ticket{Caller: answers, Tag: uint64(i)}}
+		calls[i] = shard.Call{Request: req, Token: uint16(i % tokens), Ticket: call.Ticket{Caller: answers, Tag: uint64(i)}}
 	}
 	n.Submit(calls)
 	for deadline := n.c.now + 10*time.Second; len(answers) < len(reqs); n.c.run(clusterTick) {
@@ -215,7 +217,7 @@ func (n *diskNode) askWithTokens(tokens int, reqs []ledger.Request) answerBook {
 }
 
 // insist repeats a request for as long as it is undecided, up to a limit, and returns the last answer.
-func (n *diskNode) insist(limit time.Duration, req ledger.Request) (a shard.Answer) {
+func (n *diskNode) insist(limit time.Duration, req schema.Request) (a call.Answer) {
 	for deadline := n.c.now + limit; ; n.c.run(100 * time.Millisecond) {
 		if a = n.ask(req)[0]; !a.Code.Undecided() || n.c.now > deadline {
 			return a
@@ -223,10 +225,10 @@ func (n *diskNode) insist(limit time.Duration, req ledger.Request) (a shard.Answ
 	}
 }
 
-func (n *diskNode) accept(req ledger.Request) ledger.Record {
+func (n *diskNode) accept(req schema.Request) schema.Record {
 	n.c.Helper()
 	a := n.insist(10*time.Second, req)
-	if a.Code != shard.OK || a.Record.Outcome != ledger.Accepted {
+	if a.Code != call.OK || a.Record.Outcome != schema.Accepted {
 		n.c.Fatalf("%+v got %+v", req.Key, a)
 	}
 	return a.Record
@@ -248,17 +250,17 @@ func (n *diskNode) rot(text string) {
 	n.c.Fatalf("%v does not hold %q", n.id, text)
 }
 
-func creationOf(market string) ledger.Request {
-	return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 1}}
+func creationOf(market string) schema.Request {
+	return schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 1}}
 }
 
-func betOn(market string, id any) ledger.Request {
-	key := ledger.Key{Market: market, Account: "ana", RequestID: fmt.Sprint(id)}
-	return ledger.Request{Op: ledger.Place, Key: key, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 100}}
+func betOn(market string, id any) schema.Request {
+	key := schema.Key{Market: market, Account: "ana", RequestID: fmt.Sprint(id)}
+	return schema.Request{Op: schema.Place, Key: key, Bet: schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 100}}
 }
 
-func suspensionOf(market string, id any) ledger.Request {
-	return ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: fmt.Sprint(id)}, Status: ledger.Suspended}
+func suspensionOf(market string, id any) schema.Request {
+	return schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: fmt.Sprint(id)}, Status: schema.Suspended}
 }
 
 // pushOutOfMemory places bets, one to an entry, until earlier entries have left the nodes' memory.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/api/admission"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -22,12 +23,12 @@ type credits struct {
 
 // refusal is a call that found no credit.
 type refusal struct {
-	shard.Ticket
-	why *shard.Answer
+	call.Ticket
+	why *call.Answer
 }
 
-var noPlace = &shard.Answer{
-	Code:       shard.Overloaded,
+var noPlace = &call.Answer{
+	Code:       call.Overloaded,
 	Detail:     "this token has too many changes of this kind unanswered at this node: send it again",
 	RetryAfter: 200 * time.Millisecond,
 }
@@ -44,7 +45,7 @@ func (c *credits) admit(calls []shard.Call) []shard.Call {
 func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []refusal) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var why *shard.Answer
+	var why *call.Answer
 	for i := range calls {
 		call, ok := &calls[i], true
 		if need, needed := c.config.NeedOf(&call.Request); needed {
@@ -71,15 +72,15 @@ func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []ref
 
 // whyNot returns the last refusal's answer again, if that will do. Without an owner the load
 // is not the cause, and to report an overload would send an operator looking for capacity.
-func (c *credits) whyNot(token uint16, flow admission.Flow, last *shard.Answer) *shard.Answer {
-	code, detail, wait := shard.Unavailable, shard.WhyNoMoreCanWait, c.pool.Pushback()
+func (c *credits) whyNot(token uint16, flow admission.Flow, last *call.Answer) *call.Answer {
+	code, detail, wait := call.Unavailable, shard.WhyNoMoreCanWait, c.pool.Pushback()
 	if !c.pool.Silent(flow) {
-		code, detail, wait = shard.Overloaded, "this node has no credit left for this market or token: send it again", c.pool.TurnAway(token)
+		code, detail, wait = call.Overloaded, "this node has no credit left for this market or token: send it again", c.pool.TurnAway(token)
 	}
 	if last != nil && last.Code == code && last.RetryAfter == wait {
 		return last
 	}
-	return &shard.Answer{Code: code, Detail: detail, RetryAfter: wait}
+	return &call.Answer{Code: code, Detail: detail, RetryAfter: wait}
 }
 
 // settle takes in a turn's effects. It comes before the replies go out, so that a client which has its answer finds the credit free.

@@ -3,7 +3,8 @@ package host
 import (
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -16,19 +17,19 @@ func TestAFloodIsRefusedBeforeAnyTurnAndKeepsOutNothingElse(t *testing.T) {
 
 	answers, calls := answerBook{}, make([]shard.Call, flood)
 	for i := range calls {
-		calls[i] = shard.Call{Request: betOn("north.derby", i), Ticket: shard.Ticket{Caller: answers, Tag: uint64(i)}}
+		calls[i] = shard.Call{Request: betOn("north.derby", i), Ticket: call.Ticket{Caller: answers, Tag: uint64(i)}}
 	}
 	north.Submit(calls)
 	if held := north.Credits().Held; held < largestMessage || held == flood || held+len(answers) != flood {
 		t.Fatalf("%d hold a credit, and %d were refused", held, len(answers))
 	}
-	if last := answers[flood-1]; last.Code != shard.Overloaded || last.RetryAfter == 0 {
+	if last := answers[flood-1]; last.Code != call.Overloaded || last.RetryAfter == 0 {
 		t.Errorf("the last got %+v", last)
 	}
 
-	resolve := ledger.Request{Op: ledger.Resolve, Key: betOn("north.derby", "in-doubt").Key}
+	resolve := schema.Request{Op: schema.Resolve, Key: betOn("north.derby", "in-doubt").Key}
 	for i, a := range north.ask(betOn("north.oaks", 1), resolve, suspensionOf("north.derby", "goal")) {
-		if a.Code != shard.OK {
+		if a.Code != call.OK {
 			t.Errorf("request %d got %+v", i, a)
 		}
 	}

@@ -10,8 +10,9 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -34,13 +35,13 @@ func TestIdleChangesOfStatusLeaveTheReserveForSuspensions(t *testing.T) {
 				north.accept(suspensionOf(suspended, "goal"))
 			}
 			c.fillTheRegions()
-			if a := north.insist(0, betOn("north.derby", 1)); a.Code != shard.Overloaded {
+			if a := north.insist(0, betOn("north.derby", 1)); a.Code != call.Overloaded {
 				t.Fatalf("a bet on full disks got %+v", a)
 			}
 
 			sent := 0
 			for refused := false; !refused && sent < 200_000; {
-				var flood []ledger.Request
+				var flood []schema.Request
 				for ; len(flood) < 500; sent++ {
 					flood = append(flood, suspensionOf(market(sent), fmt.Sprintf("%060d", sent)))
 				}
@@ -48,17 +49,17 @@ func TestIdleChangesOfStatusLeaveTheReserveForSuspensions(t *testing.T) {
 			}
 			c.run(10 * time.Second)
 
-			for what, req := range map[string]ledger.Request{
+			for what, req := range map[string]schema.Request{
 				"the suspension of an open market": suspensionOf("north.derby", "goal"),
 				"the renewal of a suspension":      suspensionOf("north.ascot", "again"),
-				"a halt":                           ledger.HaltRequest(ledger.Halt, topology.Shard(topology.North, 0), "stop"),
-				"an owner read":                    {Op: ledger.Read, Key: ledger.Key{Market: "north.derby"}},
+				"a halt":                           schema.HaltRequest(schema.Halt, topology.Shard(topology.North, 0), "stop"),
+				"an owner read":                    {Op: schema.Read, Key: schema.Key{Market: "north.derby"}},
 			} {
-				if a := north.insist(30*time.Second, req); a.Code != shard.OK {
+				if a := north.insist(30*time.Second, req); a.Code != call.OK {
 					t.Errorf("after %d idle changes of status, %s is undecided for 30 s: %s", sent, what, a.Detail)
 				}
 			}
-			if a := north.insist(0, ledger.HaltRequest(ledger.AbortHalt, topology.Shard(topology.North, 0), "none")); a.Code != shard.Overloaded {
+			if a := north.insist(0, schema.HaltRequest(schema.AbortHalt, topology.Shard(topology.North, 0), "none")); a.Code != call.Overloaded {
 				t.Errorf("the end of a halt that nobody made got %+v", a)
 			}
 		})
@@ -86,9 +87,9 @@ func TestStoppingManyMarketsLeavesTheReserveForSuspensions(t *testing.T) {
 			}
 			north := c.nodes[0]
 			north.accept(creationOf("north.derby"))
-			onEveryMarket := func(what string, request func(market string) ledger.Request) {
+			onEveryMarket := func(what string, request func(market string) schema.Request) {
 				for first := 0; first < markets; first += batch {
-					var requests []ledger.Request
+					var requests []schema.Request
 					for i := range batch {
 						requests = append(requests, request(fmt.Sprint("north.m", first+i)))
 					}
@@ -100,15 +101,15 @@ func TestStoppingManyMarketsLeavesTheReserveForSuspensions(t *testing.T) {
 			}
 			onEveryMarket("the creations", creationOf)
 			fill(c)
-			if a := north.insist(0, betOn("north.derby", 1)); a.Code != shard.Overloaded {
+			if a := north.insist(0, betOn("north.derby", 1)); a.Code != call.Overloaded {
 				t.Fatalf("a bet on full disks got %+v", a)
 			}
 			north.resolveUntilRefused("north.derby")
 			for pass := range 3 {
-				onEveryMarket("the suspensions", func(market string) ledger.Request { return suspensionOf(market, fmt.Sprintf("%060d", pass)) })
+				onEveryMarket("the suspensions", func(market string) schema.Request { return suspensionOf(market, fmt.Sprintf("%060d", pass)) })
 			}
 			c.run(10 * time.Second)
-			if a := north.insist(30*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
+			if a := north.insist(30*time.Second, suspensionOf("north.derby", "goal")); a.Code != call.OK {
 				t.Errorf("a suspension is undecided for 30 s: %s", a.Detail)
 			}
 		})
@@ -209,12 +210,12 @@ func (c *diskCluster) nearlyFill(nodes []*diskNode) {
 }
 
 func (n *diskNode) createInABurst() (created []string) {
-	var creations []ledger.Request
+	var creations []schema.Request
 	for i := range burstMarkets {
 		creations = append(creations, creationOf(fmt.Sprint("north.m", i)))
 	}
 	for i, a := range n.askWithTokens(2, creations) {
-		if a.Code == shard.OK {
+		if a.Code == call.OK {
 			created = append(created, creations[i].Market)
 		}
 	}
@@ -230,7 +231,7 @@ func (c *diskCluster) suspendAfterABurstOfCreations() {
 	}
 	for pass := range 3 {
 		for batch := range slices.Chunk(created, 500) {
-			var suspensions []ledger.Request
+			var suspensions []schema.Request
 			for _, market := range batch {
 				suspensions = append(suspensions, suspensionOf(market, fmt.Sprintf("%064d", pass)))
 			}
@@ -238,7 +239,7 @@ func (c *diskCluster) suspendAfterABurstOfCreations() {
 		}
 	}
 	c.run(5 * time.Second)
-	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
+	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != call.OK {
 		c.Errorf("after %d creations, a suspension is undecided: %s", len(created), a.Detail)
 	}
 }
@@ -275,14 +276,14 @@ func TestResolvesTakeAWitnessOnlyALittlePastItsBudget(t *testing.T) {
 }
 
 // spendBudget kills South, and bets in batches until the witness has no room. It returns the first bet that was refused.
-func (c *diskCluster) spendBudget(budget int64, batch int) (refused ledger.Request) {
+func (c *diskCluster) spendBudget(budget int64, batch int) (refused schema.Request) {
 	north, south, witness := c.nodes[0], c.nodes[1], c.nodes[2]
 	north.accept(creationOf("north.derby"))
 	witness.Disk.budget = budget
 	south.kill()
 	c.run(5 * time.Second)
 	for sent := 0; sent < 100_000; sent += batch {
-		var bets []ledger.Request
+		var bets []schema.Request
 		for i := range batch {
 			bets = append(bets, betOn("north.derby", sent+i))
 		}
@@ -301,7 +302,7 @@ func TestAKeyIsResolvedAlthoughBetsInFlightOverdrewASmallBudget(t *testing.T) {
 	if kept := c.nodes[2].Disk.Inspect().LogBytes; kept < budget+budget/resolveShare {
 		t.Fatalf("the bets took the witness only to %d bytes", kept)
 	}
-	if a := c.nodes[0].insist(10*time.Second, resolveOf(inDoubt.Market, inDoubt.RequestID)); a.Record.Outcome != ledger.Aborted {
+	if a := c.nodes[0].insist(10*time.Second, resolveOf(inDoubt.Market, inDoubt.RequestID)); a.Record.Outcome != schema.Aborted {
 		t.Errorf("the key stays in doubt: %s", a.Detail)
 	}
 }
@@ -342,18 +343,18 @@ func (c *diskCluster) suspendAfterAFloodOfResolves() {
 		calls := make([]shard.Call, 600)
 		for i := range calls {
 			sent++
-			id := fmt.Sprintf("%0*d", ledger.MaxIDLength, sent)
-			key := ledger.Key{Market: fmt.Sprintf("north.%0*d", ledger.MaxNameLength, sent), Account: id, RequestID: id}
-			calls[i] = shard.Call{Request: ledger.Request{Op: ledger.Resolve, Key: key}, Ticket: shard.Ticket{Caller: answers, Tag: sent}}
+			id := fmt.Sprintf("%0*d", schema.MaxIDLength, sent)
+			key := schema.Key{Market: fmt.Sprintf("north.%0*d", schema.MaxNameLength, sent), Account: id, RequestID: id}
+			calls[i] = shard.Call{Request: schema.Request{Op: schema.Resolve, Key: key}, Ticket: call.Ticket{Caller: answers, Tag: sent}}
 		}
 		north.Submit(calls)
 		c.run(clusterTick)
 	}
 	c.run(5 * time.Second)
-	if answers[1].Record.Outcome != ledger.Aborted {
+	if answers[1].Record.Outcome != schema.Aborted {
 		c.Errorf("the first resolve got %+v", answers[1])
 	}
-	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
+	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != call.OK {
 		c.Errorf("%d bytes are left in South, and a suspension is undecided: %s", south.Disk.Inspect().FreeBytes, a.Detail)
 	}
 }
@@ -371,13 +372,13 @@ func TestEveryKeyIsResolvedOnFullDisks(t *testing.T) {
 	north.accept(creationOf("north.derby"))
 	c.fillTheRegions()
 	resolved := north.resolveUntilRefused("north.derby")
-	if a := north.insist(10*time.Second, resolveOf("north.derby", "one-more")); a.Code != shard.OK {
+	if a := north.insist(10*time.Second, resolveOf("north.derby", "one-more")); a.Code != call.OK {
 		t.Errorf("after %d others, a key stays in doubt: %s", resolved, a.Detail)
 	}
 }
 
-func resolveOf(market string, id any) ledger.Request {
-	return ledger.Request{Op: ledger.Resolve, Key: betOn(market, id).Key}
+func resolveOf(market string, id any) schema.Request {
+	return schema.Request{Op: schema.Resolve, Key: betOn(market, id).Key}
 }
 
 // resolveUntilRefused resolves new keys, at 25,000 a second or less, until they are refused
@@ -385,11 +386,11 @@ func resolveOf(market string, id any) ledger.Request {
 func (n *diskNode) resolveUntilRefused(market string) (resolved int) {
 	const batch, most = 250, 200_000
 	for abortedAt := n.c.now; resolved < most && n.c.now-abortedAt < time.Second; {
-		var flood []ledger.Request
+		var flood []schema.Request
 		for i := range batch {
 			flood = append(flood, resolveOf(market, fmt.Sprintf("%060d", resolved+i)))
 		}
-		if n.ask(flood...)[batch-1].Record.Outcome == ledger.Aborted {
+		if n.ask(flood...)[batch-1].Record.Outcome == schema.Aborted {
 			resolved += batch
 			abortedAt = n.c.now
 		}
@@ -431,7 +432,7 @@ func TestAnEntryIsHealedThoughItsNeighbourHasNoCopy(t *testing.T) {
 	south.rot("before-the-outage")
 	south.rot("during-the-outage")
 	c.run(time.Minute)
-	if a := south.insist(time.Minute, bet); a.Code != shard.OK || a.Record != original {
+	if a := south.insist(time.Minute, bet); a.Code != call.OK || a.Record != original {
 		t.Errorf("two minutes after it rotted, a bet that the witness holds gets %q; the holes are %v", a.Detail, south.Disk.Inspect().Holes)
 	}
 }
@@ -460,7 +461,7 @@ func TestAnIndexIsRebuiltThoughAnotherWaitsForAnEntry(t *testing.T) {
 		c.run(10 * time.Second)
 	}
 	c.run(time.Minute)
-	if a := south.insist(time.Minute, bet); a.Code != shard.OK || a.Record != original {
+	if a := south.insist(time.Minute, bet); a.Code != call.OK || a.Record != original {
 		t.Errorf("two minutes on, a retry on the shard with a sound log gets %q; %d runs are damaged", a.Detail, south.Disk.Inspect().DamagedRuns)
 	}
 }
@@ -474,7 +475,7 @@ func TestACutBackNeedsNoRoomForASecondLog(t *testing.T) {
 	north.accept(creationOf("south.oaks"))
 	const rounds, lastOfOaks = 6000, 5970
 	for round := range rounds {
-		var bets []ledger.Request
+		var bets []schema.Request
 		for i := range 100 {
 			bets = append(bets, betOn("north.derby", fmt.Sprintf("%030d-%030d", round, i)))
 		}
@@ -562,7 +563,7 @@ func TestAShardOutlivesAnEntryThatHasRottedEverywhere(t *testing.T) {
 
 	north.kill()
 	north.start()
-	if a := north.insist(time.Minute, betOn("north.oaks", "a-new-bet")); a.Code != shard.OK {
+	if a := north.insist(time.Minute, betOn("north.oaks", "a-new-bet")); a.Code != call.OK {
 		t.Errorf("a bet on another market gets %q", a.Detail)
 	}
 }
@@ -584,14 +585,14 @@ func TestAReadWithoutAFileDescriptorStopsNoNode(t *testing.T) {
 		}
 		return nil
 	})
-	get := ledger.Request{Op: ledger.Get, Key: bet.Key}
-	north.Submit([]shard.Call{{Request: get, Ticket: shard.Ticket{Caller: answerBook{}}}})
+	get := schema.Request{Op: schema.Get, Key: bet.Key}
+	north.Submit([]shard.Call{{Request: get, Ticket: call.Ticket{Caller: answerBook{}}}})
 	c.run(100 * time.Millisecond)
 	north.fs.Intercept(nil)
 	if north.Host == nil {
 		t.Fatalf("the node has stopped, and does not start again: %v", north.exit)
 	}
-	if a := north.insist(time.Second, get); a.Code != shard.OK {
+	if a := north.insist(time.Second, get); a.Code != call.OK {
 		t.Errorf("with descriptors to spare, the read gets %+v", a)
 	}
 }

@@ -7,41 +7,42 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
 
 // bulkWrites has every kind of write that a client can send, each made from a request id. All are for North's shard.
-func bulkWrites() map[string]func(id string) ledger.Request {
-	keyed := func(market, account string, req ledger.Request) func(string) ledger.Request {
-		return func(id string) ledger.Request {
-			req.Key = ledger.Key{Market: market, Account: account, RequestID: id, Tagged: req.Op.Tag()}
+func bulkWrites() map[string]func(id string) schema.Request {
+	keyed := func(market, account string, req schema.Request) func(string) schema.Request {
+		return func(id string) schema.Request {
+			req.Key = schema.Key{Market: market, Account: account, RequestID: id, Tagged: req.Op.Tag()}
 			if market == "" {
 				req.Account += id
 			}
 			return req
 		}
 	}
-	ofHalt := func(op ledger.Op) func(string) ledger.Request {
-		return func(id string) ledger.Request {
-			return ledger.HaltRequest(op, topology.Shards(1)[0], ledger.HaltID(id))
+	ofHalt := func(op schema.Op) func(string) schema.Request {
+		return func(id string) schema.Request {
+			return schema.HaltRequest(op, topology.Shards(1)[0], schema.HaltID(id))
 		}
 	}
-	return map[string]func(string) ledger.Request{
-		"bets":            func(id string) ledger.Request { return betOn("north.derby", id) },
-		"creations":       func(id string) ledger.Request { return creationOf("north." + id) },
-		"suspensions":     func(id string) ledger.Request { return suspensionOf("north.derby", id) },
-		"reopens":         keyed("north.derby", "", ledger.Request{Op: ledger.SetStatus, Status: ledger.Open, MarketVersion: 1}),
-		"amendments":      keyed("north.derby", "", ledger.Request{Op: ledger.Amend, MarketVersion: 1, Amends: ledger.RuleSelections, Rules: ledger.Rules{Selections: 2}}),
-		"resolves":        keyed("north.derby", "ana", ledger.Request{Op: ledger.Resolve}),
-		"cancels":         keyed("north.derby", "ana", ledger.Request{Op: ledger.Cancel, BetRequestID: "b"}),
-		"releases":        keyed("north.derby", "ana", ledger.Request{Op: ledger.Release, BetRequestID: "b", ReleaseTerms: ledger.ReleaseTerms{ReleaseCause: ledger.Void}}),
-		"payouts":         keyed("north.derby", "ana", ledger.Request{Op: ledger.PayOut, Amount: 1}),
-		"deposits":        keyed("", "north.", ledger.Request{Op: ledger.Deposit, Amount: 1}),
-		"withdrawals":     keyed("", "north.", ledger.Request{Op: ledger.Withdraw, Amount: 1}),
-		"self-exclusions": keyed("", "north.", ledger.Request{Op: ledger.SetAccountStatus, Status: ledger.Excluded}),
-		"resumes":         ofHalt(ledger.Resume),
+	return map[string]func(string) schema.Request{
+		"bets":            func(id string) schema.Request { return betOn("north.derby", id) },
+		"creations":       func(id string) schema.Request { return creationOf("north." + id) },
+		"suspensions":     func(id string) schema.Request { return suspensionOf("north.derby", id) },
+		"reopens":         keyed("north.derby", "", schema.Request{Op: schema.SetStatus, Status: schema.Open, MarketVersion: 1}),
+		"amendments":      keyed("north.derby", "", schema.Request{Op: schema.Amend, MarketVersion: 1, Amends: schema.RuleSelections, Rules: schema.Rules{Selections: 2}}),
+		"resolves":        keyed("north.derby", "ana", schema.Request{Op: schema.Resolve}),
+		"cancels":         keyed("north.derby", "ana", schema.Request{Op: schema.Cancel, BetRequestID: "b"}),
+		"releases":        keyed("north.derby", "ana", schema.Request{Op: schema.Release, BetRequestID: "b", ReleaseTerms: schema.ReleaseTerms{ReleaseCause: schema.Void}}),
+		"payouts":         keyed("north.derby", "ana", schema.Request{Op: schema.PayOut, Amount: 1}),
+		"deposits":        keyed("", "north.", schema.Request{Op: schema.Deposit, Amount: 1}),
+		"withdrawals":     keyed("", "north.", schema.Request{Op: schema.Withdraw, Amount: 1}),
+		"self-exclusions": keyed("", "north.", schema.Request{Op: schema.SetAccountStatus, Status: schema.Excluded}),
+		"resumes":         ofHalt(schema.Resume),
 	}
 }
 
@@ -54,17 +55,17 @@ type sender struct {
 	longest                                    time.Duration
 }
 
-func (s *sender) send(to *Host, count int, write func(id string) ledger.Request) {
+func (s *sender) send(to *Host, count int, write func(id string) schema.Request) {
 	calls := make([]shard.Call, count)
 	for i := range calls {
 		s.sent++
-		calls[i] = shard.Call{Request: write(fmt.Sprint(s.token, "-", s.sent)), Token: s.token, Ticket: shard.Ticket{Caller: s, Tag: uint64(*s.now)}}
+		calls[i] = shard.Call{Request: write(fmt.Sprint(s.token, "-", s.sent)), Token: s.token, Ticket: call.Ticket{Caller: s, Tag: uint64(*s.now)}}
 		calls[i].Request.Bearer = uint64(s.token)
 	}
 	to.Submit(calls)
 }
 
-func (s *sender) Answer(sentAt uint64, a *shard.Answer) {
+func (s *sender) Answer(sentAt uint64, a *call.Answer) {
 	switch waited := *s.now - time.Duration(sentAt); {
 	case !a.Code.Undecided():
 		s.decided++
@@ -120,8 +121,8 @@ func floodAnOwner(t *testing.T) {
 		mostOpen               = 40_000
 	)
 	writes := bulkWrites()
-	halt := func(id string) ledger.Request {
-		return ledger.HaltRequest(ledger.Halt, topology.Shards(1)[0], ledger.HaltID(id))
+	halt := func(id string) schema.Request {
+		return schema.HaltRequest(schema.Halt, topology.Shards(1)[0], schema.HaltID(id))
 	}
 	for kind, write := range bulkWrites() {
 		t.Run(kind, func(t *testing.T) {
@@ -146,7 +147,7 @@ func floodAnOwner(t *testing.T) {
 						other.send(n.Host, 50, writes["bets"])
 					}
 					if i < turns && i%10 == 0 {
-						other.send(n.Host, 1, func(id string) ledger.Request { return suspensionOf("north.oaks", id) })
+						other.send(n.Host, 1, func(id string) schema.Request { return suspensionOf("north.oaks", id) })
 						other.send(n.Host, 1, writes["self-exclusions"])
 						other.send(n.Host, 1, writes["resolves"])
 						other.send(n.Host, i/firstHalt, halt)

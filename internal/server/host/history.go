@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
@@ -114,7 +115,7 @@ func (s *Storage) Receive(id topology.ShardID, f node.File) (node.IncomingFile, 
 }
 
 // Graft implements node.History.
-func (s *Storage) Graft(id topology.ShardID, gap shard.Gap) ([]shard.Point, ledger.Index, error) {
+func (s *Storage) Graft(id topology.ShardID, gap shard.Gap) ([]shardlog.Point, ledger.Index, error) {
 	epochs, sound, err := s.disk.Shelf().Trace(id, gap.Through)
 	if err != nil && !files.OutOfDescriptors(err) {
 		err = errors.Join(err, s.disk.Shelf().Rewind(id, sound))
@@ -130,7 +131,7 @@ func (s *Storage) Graft(id topology.ShardID, gap shard.Gap) ([]shard.Point, ledg
 		return nil, nil, fmt.Errorf("%w: it has been emptied meanwhile", node.ErrCopyAgain)
 	}
 	stored.Last = gap.Settled // Later entries may be replaced while the index is checked.
-	stored.Epochs = slices.DeleteFunc(slices.Clone(stored.Epochs), func(first shard.Point) bool { return first.Index > gap.Settled })
+	stored.Epochs = slices.DeleteFunc(slices.Clone(stored.Epochs), func(first shardlog.Point) bool { return first.Index > gap.Settled })
 	keys, err := s.indexes.Shard(id, stored, log)
 	return epochs, keys, err
 }

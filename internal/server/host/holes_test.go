@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -181,7 +181,7 @@ func TestARepairWaitsForANodeThatIsCatchingUp(t *testing.T) {
 	south.exhaustAndRotIndex("south-0")
 	c.run(time.Minute)
 	south.fs.SetCapacity(1 << 30)
-	if a := south.insist(time.Minute, betOn("north.derby", "a-new-bet")); a.Code != shard.OK {
+	if a := south.insist(time.Minute, betOn("north.derby", "a-new-bet")); a.Code != call.OK {
 		t.Errorf("South has booted %d times, and a bet gets %q", south.boots, a.Detail)
 	}
 }
@@ -193,13 +193,13 @@ func TestAnOwnerThatCannotMendItsIndexHandsOver(t *testing.T) {
 	creation := creationOf("north.derby")
 	creation.Rules.MaxLiability = 1e15
 	north.accept(creation)
-	betOf := func(account int, id string) ledger.Request {
+	betOf := func(account int, id string) schema.Request {
 		bet := betOn("north.derby", id)
 		bet.Key.Account = fmt.Sprint("a", account)
 		return bet
 	}
 	for first := 0; first < 60_000; first += 500 {
-		var bets []ledger.Request
+		var bets []schema.Request
 		for i := range 500 {
 			bets = append(bets, betOf(first+i, "first"))
 		}
@@ -222,7 +222,7 @@ func TestAnOwnerThatCannotMendItsIndexHandsOver(t *testing.T) {
 		t.Fatalf("North's disk is %+v", disk)
 	}
 	for account := range 200 {
-		if a := c.nodes[2].insist(10*time.Second, betOf(account, "second")); a.Code != shard.OK {
+		if a := c.nodes[2].insist(10*time.Second, betOf(account, "second")); a.Code != call.OK {
 			t.Fatalf("a bet of account %d, sent to South, gets %q", account, a.Detail)
 		}
 	}

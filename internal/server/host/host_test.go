@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -35,7 +36,7 @@ func newHost(t *testing.T) (*Host, *background.Manual) {
 
 func TestAWriteIsReportedOnlyOnceItIsSynced(t *testing.T) {
 	h, runner := newHost(t)
-	write := func() { h.write([]shard.Write{{State: []byte("x")}}) }
+	write := func() { h.write([]shardlog.Write{{State: []byte("x")}}) }
 	if write(); h.inbox.events.Synced != 0 {
 		t.Fatal("reported before the disk had run")
 	}
@@ -59,7 +60,7 @@ func TestOnlyAnIndexThatIsAheadOfItsLogIsErased(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		h.guard(func() { panic(shard.Failure{Shard: topology.Shard(topology.North, 0), Cause: cause}) })
+		h.guard(func() { panic(shardlog.Failure{Shard: topology.Shard(topology.North, 0), Cause: cause}) })
 		err := h.Close()
 		for folder, kept := range map[string]bool{"/north-0": kept, "/south-0": true} {
 			if _, missing := h.Storage.FS.Stat(h.Disk.disk.IndexDir() + folder); !Repairable(err) || (missing == nil) != kept {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -37,7 +37,7 @@ func TestOnlyTheCallsThatNeedALostEntryAreUndecidedAfterRebuilds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, id := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12}), topology.Shard(topology.North, 0)
-			north, south, records := c.nodes[0], c.nodes[1], []ledger.Record(nil)
+			north, south, records := c.nodes[0], c.nodes[1], []schema.Record(nil)
 			north.accept(creationOf("north.derby"))
 			for i := range 1000 {
 				if records = append(records, north.accept(betOn("north.derby", i))); i == 500 {
@@ -101,7 +101,7 @@ func TestAShardOutlivesALostEntryThatNoIndexCovers(t *testing.T) {
 		c.must(n.fs.RemoveAll("/data/shard-index"))
 		n.start()
 	}
-	if a := north.insist(time.Minute, betOn("north.oaks", "a-new-bet")); a.Code != shard.OK {
+	if a := north.insist(time.Minute, betOn("north.oaks", "a-new-bet")); a.Code != call.OK {
 		t.Errorf("a bet on another market gets %q", a.Detail)
 	}
 }

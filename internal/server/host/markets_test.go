@@ -6,23 +6,23 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
 
 func TestAShardRefusesMarketsBeyondItsBound(t *testing.T) {
 	c := newDiskCluster(t, 1, index.Tuning{})
 	north, south := c.nodes[0], c.nodes[1]
-	var flood []ledger.Request
+	var flood []schema.Request
 	for i := range 2 * clusterMarkets {
 		flood = append(flood, creationOf(fmt.Sprint("north.m", i)))
 	}
 	created := 0
 	for _, a := range north.ask(flood...) { // All at once, so that those in flight must count.
-		if a.Code == shard.OK {
+		if a.Code == call.OK {
 			created++
-		} else if a.Code != shard.Overloaded || !strings.Contains(a.Detail, "close those that are over") {
+		} else if a.Code != call.Overloaded || !strings.Contains(a.Detail, "close those that are over") {
 			t.Fatalf("a creation got %+v", a)
 		}
 	}
@@ -36,11 +36,11 @@ func TestAShardRefusesMarketsBeyondItsBound(t *testing.T) {
 	south.accept(betOn("north.m0", "a-bet"))
 	south.accept(suspensionOf("north.m0", "goal"))
 	south.accept(creationOf("south.oaks"))
-	if a := south.insist(time.Second, creationOf("north.derby")); a.Code != shard.Overloaded {
+	if a := south.insist(time.Second, creationOf("north.derby")); a.Code != call.Overloaded {
 		t.Fatalf("under the next owner, one more creation got %+v", a)
 	}
 	closing := suspensionOf("north.m0", "full-time")
-	closing.Status = ledger.Closed
+	closing.Status = schema.Closed
 	south.accept(closing)
 	south.accept(creationOf("north.derby"))
 }

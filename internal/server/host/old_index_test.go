@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
 
@@ -61,7 +61,7 @@ func TestAnUpgradeGetsPastARottenEntry(t *testing.T) {
 			for _, n := range regions {
 				n.kill()
 				if n.eachFooter(func(footer []byte) { footer[0] = 6 }); story.noted {
-					rotten := slices.IndexFunc(backup, func(e shard.Entry) bool { return strings.Contains(string(e.Data), "the-rotten-bet") })
+					rotten := slices.IndexFunc(backup, func(e shardlog.Entry) bool { return strings.Contains(string(e.Data), "the-rotten-bet") })
 					c.must(n.fs.MkdirAll(fmt.Sprintf("%s/kept-for-entry-%d", dir, backup[rotten].Index)))
 				}
 				n.start()

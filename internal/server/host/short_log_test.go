@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -28,7 +28,7 @@ func TestAShortLogIsRebuiltPastALostEntry(t *testing.T) {
 	c.rotEverywhere("the-rotten-bet")
 	south.replaceDisk()
 	north.kill()
-	if a := south.insist(time.Minute, betOn("north.oaks", "a-new-bet")); a.Code != shard.OK {
+	if a := south.insist(time.Minute, betOn("north.oaks", "a-new-bet")); a.Code != call.OK {
 		t.Errorf("South cannot take over: a bet on another market gets %q", a.Detail)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -106,7 +107,7 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 }
 
 // Replica implements node.Disk.
-func (s *Storage) Replica(id topology.ShardID) (stored shard.Stored, log shard.Log, keys ledger.Index, err error) {
+func (s *Storage) Replica(id topology.ShardID) (stored shardlog.Stored, log shardlog.Log, keys ledger.Index, err error) {
 	if stored, log = s.disk.Replica(id); s.indexes != nil {
 		keys, err = s.indexes.Shard(id, stored, log)
 	}
@@ -114,27 +115,27 @@ func (s *Storage) Replica(id topology.ShardID) (stored shard.Stored, log shard.L
 }
 
 // Stored implements node.Disk.
-func (s *Storage) Stored(id topology.ShardID) shard.Stored {
+func (s *Storage) Stored(id topology.ShardID) shardlog.Stored {
 	stored, _ := s.disk.Replica(id)
 	return stored
 }
 
 // Reader returns a reader of a shard's log.
-func (s *Storage) Reader(id topology.ShardID) shard.Log {
+func (s *Storage) Reader(id topology.ShardID) shardlog.Log {
 	_, log := s.disk.Replica(id)
 	return log
 }
 
 // Entries implements node.Disk.
-func (s *Storage) Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error) {
+func (s *Storage) Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shardlog.Entry, error) {
 	stored, log := s.disk.Replica(id)
 	return log.Entries(first, min(last, stored.Last)+1, maxBytes)
 }
 
 // Fetch implements node.Disk.
-func (s *Storage) Fetch(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error) {
+func (s *Storage) Fetch(id topology.ShardID, first, last uint64, maxBytes int) ([]shardlog.Entry, error) {
 	stored, log := s.disk.Replica(id)
-	return shard.WithStores(log).Entries(first, min(last, stored.Last)+1, maxBytes)
+	return shardlog.WithStores(log).Entries(first, min(last, stored.Last)+1, maxBytes)
 }
 
 // Registry implements node.Disk.
@@ -165,7 +166,7 @@ func (s *Storage) Renew() (topology.Incarnation, error) {
 }
 
 // Fill implements node.Disk.
-func (s *Storage) Fill(id topology.ShardID, copies []shard.Entry) { s.disk.Fill(id, copies) }
+func (s *Storage) Fill(id topology.ShardID, copies []shardlog.Entry) { s.disk.Fill(id, copies) }
 
 // Reclaim implements node.Disk.
 func (s *Storage) Reclaim() error {
@@ -293,7 +294,7 @@ func (s *Storage) close(cause error) error {
 		errs = append(errs, s.indexes.Close())
 	}
 	// An index that fails one call is better than none, if it cannot be made again.
-	if f, ok := errors.AsType[shard.Failure](cause); ok && (errors.Is(f, shard.ErrIndexAhead) || errors.Is(f, ledger.ErrBadIndex) && s.canReplay(f.Shard)) {
+	if f, ok := errors.AsType[shardlog.Failure](cause); ok && (errors.Is(f, shard.ErrIndexAhead) || errors.Is(f, ledger.ErrBadIndex) && s.canReplay(f.Shard)) {
 		errs = append(errs, s.indexes.Erase(f.Shard))
 	}
 	if errors.Is(cause, store.ErrDamaged) {

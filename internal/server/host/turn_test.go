@@ -16,7 +16,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -72,11 +74,11 @@ func (w *world) open() *Host {
 
 // write stores entries 1 to last of the first shard.
 func (w *world) write(h *Host, last uint64, state []byte) {
-	write := shard.Write{Shard: topology.Shards(1)[0], State: state}
+	write := shardlog.Write{Shard: topology.Shards(1)[0], State: state}
 	for i := range last {
-		write.Entries = append(write.Entries, shard.Entry{Point: shard.Point{Index: i + 1, Epoch: 1}, Data: []byte("x")})
+		write.Entries = append(write.Entries, shardlog.Entry{Point: shardlog.Point{Index: i + 1, Epoch: 1}, Data: []byte("x")})
 	}
-	h.write([]shard.Write{write})
+	h.write([]shardlog.Write{write})
 	w.runner.Advance(0)
 }
 
@@ -87,7 +89,7 @@ func TestHeartbeatsLeaveBeforeTheHeavyHalfOfATurn(t *testing.T) {
 	}
 }
 
-func aRead() []shard.Call { return []shard.Call{{Request: ledger.Request{Op: ledger.Read}}} }
+func aRead() []shard.Call { return []shard.Call{{Request: schema.Request{Op: schema.Read}}} }
 
 func TestCallsWakeANodeThatGathersOnlyIfTheyCrowdIt(t *testing.T) {
 	wakes := 0
@@ -289,8 +291,8 @@ func TestALaneStartsNoMoreThanItsWidth(t *testing.T) {
 func TestASecondLedgerDestroysNothingOnADiskThatTookNoChangeAtAll(t *testing.T) {
 	w, id := newWorld(t, north), topology.Shards(1)[0]
 	h, fs := w.open(), w.options.Storage.FS.(*memfs.FS)
-	store := func(h *Host, epoch topology.Epoch, key ledger.HaltID) {
-		h.write([]shard.Write{{Shard: id, Entries: []shard.Entry{shard.Link(shard.Root, epoch, ledger.Opening(id, key, 0, 1))}}})
+	store := func(h *Host, epoch topology.Epoch, key schema.HaltID) {
+		h.write([]shardlog.Write{{Shard: id, Entries: []shardlog.Entry{shardlog.Link(shardlog.Root, epoch, ledger.Opening(id, key, 0, 1))}}})
 		w.runner.Advance(0)
 	}
 	store(h, 1, "answered")

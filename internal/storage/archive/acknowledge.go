@@ -11,7 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -20,7 +20,7 @@ const maxParted = 16
 
 // acknowledge writes a receipt, with the time of the newest goal that the store has reached. Before it has
 // reached any there is nothing to say, and the receipt from the node's last boot stays.
-func (h *holding) acknowledge(ctx context.Context, inherited shard.Place, lineage []generation.Summary) error {
+func (h *holding) acknowledge(ctx context.Context, inherited shardlog.Place, lineage []generation.Summary) error {
 	r := Receipt{Cluster: h.Cluster, Shards: h.Shards, Shard: volume.Folder(h.id), By: h.Self.String(), End: h.reach, Inherited: inherited, Boundary: h.boundary, Through: h.receipt.Through, Lineage: lineage}
 	rest := h.goals
 	for ; len(rest) > 0 && rest[0].index <= r.End.Index; rest = rest[1:] {
@@ -138,12 +138,12 @@ func (h *holding) isPastReading(ctx context.Context, name string) bool {
 }
 
 // includes reports whether a place is on the log, up to its horizon.
-func (h *holding) includes(p shard.Place, horizon uint64) (bool, error) {
+func (h *holding) includes(p shardlog.Place, horizon uint64) (bool, error) {
 	if p.Index == 0 || p.Index > horizon {
 		return p.Index == 0, nil
 	}
 	entries, err := h.Disk.Entries(h.id, p.Index, p.Index+1, 0)
-	if errors.Is(err, shard.ErrArchived) {
+	if errors.Is(err, shardlog.ErrArchived) {
 		err = h.Library.Use(h.id, p.Index, h.volumeEnd, func(r *volume.Reader) (err error) {
 			entries, err = r.Entries(p.Index, p.Index+1, 0)
 			return err
@@ -152,11 +152,11 @@ func (h *holding) includes(p shard.Place, horizon uint64) (bool, error) {
 	return err == nil && entries[0].Place() == p, err
 }
 
-func (h *holding) volumeEnd(index uint64) (shard.Place, bool) {
+func (h *holding) volumeEnd(index uint64) (shardlog.Place, bool) {
 	for _, v := range h.own {
 		if v.last.Index == index {
 			return v.last, true
 		}
 	}
-	return shard.Place{}, false
+	return shardlog.Place{}, false
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
@@ -84,8 +84,8 @@ func (r *region) read() (*copies.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	var got [2][]shard.Entry
-	err = c.EachEntry(r.Context(), func(slot int, e shard.Entry) error {
+	var got [2][]shardlog.Entry
+	err = c.EachEntry(r.Context(), func(slot int, e shardlog.Entry) error {
 		e.Data = bytes.Clone(e.Data)
 		got[slot] = append(got[slot], e)
 		return nil
@@ -165,7 +165,7 @@ func (n *node) Volumes(id topology.ShardID) (names []volume.Name, _ error) {
 }
 
 func (n *node) OpenVolume(id topology.ShardID, name volume.Name) (files.File, *volume.Reader, error) {
-	entries, prev := n.region.logs[id].Entries, shard.Root
+	entries, prev := n.region.logs[id].Entries, shardlog.Root
 	if name.After > 0 {
 		prev = entries[name.After-1].Place()
 	}
@@ -193,7 +193,7 @@ func (n *node) Describe(id topology.ShardID, name volume.Name) (volume.Summary, 
 func (*node) Evicted() map[topology.ShardID]uint64 { return nil }
 func (*node) Listed(topology.ShardID, uint64)      {}
 
-func (n *node) Entries(id topology.ShardID, lo, hi uint64, _ int) ([]shard.Entry, error) {
+func (n *node) Entries(id topology.ShardID, lo, hi uint64, _ int) ([]shardlog.Entry, error) {
 	return n.region.logs[id].Entries[lo-1 : hi-1], nil
 }
 
@@ -372,7 +372,7 @@ func TestAHistoryThatWasGivenUpIsNeverTaken(t *testing.T) {
 		r.rounds(1)
 		for id, log := range r.logs {
 			log.Entries = log.Entries[:24]
-			log.Entries = append(log.Entries, shard.Link(log.End(), 1_500_000, ledger.Opening(id, "halt", 0, 1)))
+			log.Entries = append(log.Entries, shardlog.Link(log.End(), 1_500_000, ledger.Opening(id, "halt", 0, 1)))
 		}
 		r.grow(grown)
 		r.lineage = append(r.lineage, generation.Summary{Generation: 3, Parent: 7})

@@ -17,7 +17,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -64,7 +64,7 @@ type Replica struct {
 	Shard   topology.ShardID
 	Horizon uint64 // The last entry that may be shown. After a restart it is zero, for as long as the shard is stopped.
 	// Inherited is the end of the shard in its generation's plan, if that has one.
-	Inherited shard.Place
+	Inherited shardlog.Place
 	// First is true of one replica in each region. The others upload only what it has left undone.
 	First bool
 }
@@ -74,7 +74,7 @@ type Disk interface {
 	Volumes(topology.ShardID) ([]volume.Name, error)
 	Describe(topology.ShardID, volume.Name) (_ volume.Summary, size int64, _ error)
 	OpenVolume(topology.ShardID, volume.Name) (files.File, *volume.Reader, error)
-	Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error)
+	Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shardlog.Entry, error)
 
 	Evict(topology.ShardID, volume.Name) error
 	Recall(id topology.ShardID, name volume.Name, pace func(bytes int) error) error

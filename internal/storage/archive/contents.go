@@ -14,7 +14,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -203,7 +203,7 @@ type storedContent struct {
 	file storedFile
 }
 
-func (s storedContent) Entries(ctx context.Context, first, last uint64) ([]shard.Entry, error) {
+func (s storedContent) Entries(ctx context.Context, first, last uint64) ([]shardlog.Entry, error) {
 	entries, err := s.Content.Entries(ctx, first, last)
 	if err != nil {
 		return nil, cmp.Or(s.file.in.fetched[s.file.path()], err)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/archive/archivetest"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -76,7 +76,7 @@ func (e *evicting) Evict(id topology.ShardID, name volume.Name) error {
 
 func (e *evicting) Recall(id topology.ShardID, name volume.Name, _ func(int) error) error {
 	if err := readEvicted(e.region.T, e.Library, e.region.logs[id], name.Last); err != nil {
-		return fmt.Errorf("%w: %v", shard.ErrNoStore, err)
+		return fmt.Errorf("%w: %v", shardlog.ErrNoStore, err)
 	}
 	delete(e.stubs[id], name.Last)
 	return nil
@@ -92,9 +92,9 @@ func (e *evicting) Evicted() map[topology.ShardID]uint64 {
 	return ends
 }
 
-func (e *evicting) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (e *evicting) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	if e.stubs[id][(lo+9)/10*10] {
-		return nil, shard.ErrArchived
+		return nil, shardlog.ErrArchived
 	}
 	return e.node.Entries(id, lo, hi, maxBytes)
 }

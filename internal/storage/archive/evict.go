@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -152,7 +152,7 @@ func (h *holding) uploadLacking(ctx context.Context) (notRecalled error) {
 			continue
 		} else if v.name.Stub {
 			err := h.recall(ctx, v)
-			if errors.Is(err, shard.ErrNoStore) {
+			if errors.Is(err, shardlog.ErrNoStore) {
 				h.Disk.AskPeers(h.id, v.name, err)
 			}
 			if err != nil {

@@ -12,7 +12,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -22,7 +22,7 @@ type head struct {
 	hash  [16]byte
 }
 
-func headOf(p shard.Place) head { return head{p.Index, [16]byte(p.Hash[:])} }
+func headOf(p shardlog.Place) head { return head{p.Index, [16]byte(p.Hash[:])} }
 
 // span is the entries after one head, through another. Files of one span hold the same entries, whatever their bytes.
 type span struct{ prev, end head }

@@ -11,7 +11,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -45,8 +46,8 @@ type holding struct {
 	// What the last survey found, of the log up to surveyed.
 	surveyed            uint64
 	lacking             []ownVolume
-	boundary            uint64      // The store has every volume up to this entry,
-	reach               shard.Place // and every entry up to here.
+	boundary            uint64         // The store has every volume up to this entry,
+	reach               shardlog.Place // and every entry up to here.
 	bytes, lackingBytes int64
 	evictedBytes        int64
 
@@ -64,9 +65,9 @@ type holding struct {
 type ownVolume struct {
 	name volume.Name
 	span
-	last   shard.Place
+	last   shardlog.Place
 	size   int64
-	newest ledger.Micros
+	newest schema.Micros
 }
 
 // goal says that a store which has the log up to an entry is whole through a time.
@@ -92,7 +93,7 @@ func newHolding(a *Archiver, id topology.ShardID) *holding {
 	return &holding{
 		Archiver: a, id: id, own: map[volume.Name]ownVolume{}, spoiled: map[string]bool{},
 		unreadSince: map[string]int{}, notRecalledAt: map[volume.Name]time.Time{},
-		volumes: listing{folder: volumesFolder(a.Cluster, id)}, reach: shard.Root, helpedAt: a.Now(),
+		volumes: listing{folder: volumesFolder(a.Cluster, id)}, reach: shardlog.Root, helpedAt: a.Now(),
 	}
 }
 
@@ -186,7 +187,7 @@ func (h *holding) survey(ctx context.Context, horizon uint64) error {
 	if err = cmp.Or(h.refresh(ctx, &h.volumes, h.boundary), err); err != nil { // tidy needs the listing in any case.
 		return err
 	}
-	held, reach, bytes := h.heldVolumes(), shard.Root, int64(0)
+	held, reach, bytes := h.heldVolumes(), shardlog.Root, int64(0)
 	h.lacking, h.lackingBytes, h.evictedBytes = nil, 0, 0
 	for _, v := range own {
 		if v.name.Stub {
@@ -220,7 +221,7 @@ func (h *holding) heldVolumes() map[span]file {
 }
 
 // followPieces returns the furthest place of this replica's log to which pieces lead from a boundary, and their size.
-func (h *holding) followPieces(ctx context.Context, boundary shard.Place, horizon uint64) (shard.Place, int64, error) {
+func (h *holding) followPieces(ctx context.Context, boundary shardlog.Place, horizon uint64) (shardlog.Place, int64, error) {
 	if folder := piecesFolder(h.Cluster, h.id, boundary.Index); folder != h.pieces.folder {
 		h.pieces = listing{folder: folder}
 	}
@@ -237,7 +238,7 @@ func (h *holding) followPieces(ctx context.Context, boundary shard.Place, horizo
 	slices.SortStableFunc(ends, func(a, b head) int { return cmp.Compare(b.index, a.index) })
 	for _, end := range ends {
 		entries, err := h.Disk.Entries(h.id, end.index, end.index+1, 0)
-		if errors.Is(err, shard.ErrArchived) {
+		if errors.Is(err, shardlog.ErrArchived) {
 			continue // The store has lost the volume that took the place of these pieces.
 		} else if err != nil {
 			return boundary, 0, err

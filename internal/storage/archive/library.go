@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -75,7 +76,7 @@ func NewLibrary(ctx context.Context, cluster string, stores ...Store) *Library {
 }
 
 // Use implements shelf.Stores.
-func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shard.Place, bool), read func(*volume.Reader) error) error {
+func (l *Library) Use(id topology.ShardID, entry uint64, own func(uint64) (shardlog.Place, bool), read func(*volume.Reader) error) error {
 	var well, failed []int
 	for i, s := range l.sources {
 		if s.failure.Load() == nil {
@@ -124,7 +125,7 @@ func (l *Library) doubt(s *source, id topology.ShardID, f file) {
 }
 
 // holders returns those of some files, which are in the order in which they begin, that hold an entry of a log.
-func holders(all []file, entry uint64, own func(uint64) (shard.Place, bool)) (found []file) {
+func holders(all []file, entry uint64, own func(uint64) (shardlog.Place, bool)) (found []file) {
 	for i := range all {
 		if f := &all[i]; f.prev.index < entry && entry <= f.end.index && leadsToLog(all, f.end, own) {
 			found = append(found, *f)
@@ -135,7 +136,7 @@ func holders(all []file, entry uint64, own func(uint64) (shard.Place, bool)) (fo
 
 // leadsToLog reports whether a head is on a log. A stub has its end, so the log itself can nearly always
 // tell. But replicas that had different sizes of volume cut them differently, for a while.
-func leadsToLog(all []file, from head, own func(uint64) (shard.Place, bool)) bool {
+func leadsToLog(all []file, from head, own func(uint64) (shardlog.Place, bool)) bool {
 	seen := map[head]bool{}
 	for ahead := []head{from}; len(ahead) > 0; ahead = ahead[1:] {
 		at := ahead[0]

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/archive"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -24,7 +25,7 @@ var firstShard = topology.Shards(1)[0]
 
 // readEvicted reads an entry as a node would that has a stub for every ten.
 func readEvicted(t *testing.T, l *archive.Library, log *volumetest.Log, index uint64) error {
-	own := func(index uint64) (shard.Place, bool) { return log.Entries[index-1].Place(), index%10 == 0 }
+	own := func(index uint64) (shardlog.Place, bool) { return log.Entries[index-1].Place(), index%10 == 0 }
 	return l.Use(log.Shard, index, own, func(r *volume.Reader) error {
 		entries, err := r.Entries(index, index+1, 0)
 		if err == nil && !volumetest.Same(entries, log.Entries[index-1:index]) {
@@ -96,7 +97,7 @@ func TestAListingThatOutlastsEveryCallStillEnds(t *testing.T) {
 	r.rounds(1)
 	synctest.Test(t, func(t *testing.T) {
 		l := archive.NewLibrary(t.Context(), "c", slowLister{r.store})
-		own := func(index uint64) (shard.Place, bool) { return r.logs[firstShard].Entries[index-1].Place(), true }
+		own := func(index uint64) (shardlog.Place, bool) { return r.logs[firstShard].Entries[index-1].Place(), true }
 		find := func() error { return l.Use(firstShard, 25, own, func(*volume.Reader) error { return nil }) }
 		mustSay(t, find(), "did not answer")
 		must(t, find())
@@ -183,7 +184,7 @@ func TestARestoreTakesWhatOneStoreLacksFromTheOther(t *testing.T) {
 			c, err := copies.Join(both, nil)
 			must(t, err)
 			count := 0
-			must(t, c.EachEntry(t.Context(), func(slot int, e shard.Entry) error {
+			must(t, c.EachEntry(t.Context(), func(slot int, e shardlog.Entry) error {
 				if e.Place() == north.logs[topology.Shards(1)[slot]].Entries[e.Index-1].Place() {
 					count++
 				}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -21,7 +21,7 @@ const (
 )
 
 // Listing is shelf.Listing.
-type Listing = func(id topology.ShardID, entry uint64, size int64, own func(uint64) (shard.Place, bool)) (uint64, error)
+type Listing = func(id topology.ShardID, entry uint64, size int64, own func(uint64) (shardlog.Place, bool)) (uint64, error)
 
 // Listings implements shelf.Stores. It passes the circuit breakers by, so an operator's command neither trips one nor is stopped by one.
 func (l *Library) Listings(ids []topology.ShardID) iter.Seq2[Listing, error] {
@@ -48,7 +48,7 @@ func (l *Library) listAfresh(ctx context.Context, s *source, ids []topology.Shar
 			return err
 		})
 	}
-	return func(id topology.ShardID, entry uint64, size int64, own func(uint64) (shard.Place, bool)) (_ uint64, unread error) {
+	return func(id topology.ShardID, entry uint64, size int64, own func(uint64) (shardlog.Place, bool)) (_ uint64, unread error) {
 		all := listed[slices.Index(ids, id)]
 		if len(all) == 0 {
 			return 0, volume.ErrAway // A folder that is away lists nothing.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -49,9 +49,9 @@ type Receipt struct {
 	Shard   string `json:"shard"`        // As its folders spell it.
 	By      string `json:"by,omitempty"` // The node, unless it ran a release before protocol 13.
 
-	End shard.Place `json:"end"`
+	End shardlog.Place `json:"end"`
 	// Inherited is where the salvage or restore that began the generation cut the log. A release before protocol 13 leaves it out.
-	Inherited shard.Place `json:"inherited,omitzero"`
+	Inherited shardlog.Place `json:"inherited,omitzero"`
 	// Boundary is the entry at which volumes give way to pieces.
 	Boundary uint64 `json:"boundary"`
 	// Every record that was acknowledged before Through is at or before End.

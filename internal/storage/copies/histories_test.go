@@ -9,8 +9,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
 )
@@ -37,7 +37,7 @@ func TestOfTwoHistoriesTheOperatorMustNameOne(t *testing.T) {
 		if log, err := restore([]*store{c.store}, rivals...); err == nil {
 			t.Errorf("if %s, and both are given up, it keeps %d entries and says nothing", name, len(log))
 		}
-		var kept [][]shard.Entry
+		var kept [][]shardlog.Entry
 		for _, givenUp := range rivals {
 			log, err := restore([]*store{c.store}, givenUp)
 			if kept = append(kept, log); err != nil {
@@ -45,7 +45,7 @@ func TestOfTwoHistoriesTheOperatorMustNameOne(t *testing.T) {
 			}
 		}
 		for _, h := range []history{c.a, c.b} {
-			if !slices.ContainsFunc(kept, func(log []shard.Entry) bool { return volumetest.Same(log, h.entries) }) {
+			if !slices.ContainsFunc(kept, func(log []shardlog.Entry) bool { return volumetest.Same(log, h.entries) }) {
 				t.Errorf("if %s, the history of %d entries cannot be chosen", name, len(h.entries))
 			}
 		}
@@ -99,15 +99,15 @@ func TestAHoleIsLentFromEitherSideOfAGap(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var lent []shard.Entry
-	err = set.Lend(t.Context())([]generation.Hole{{Shard: busy, First: 2, Last: 3}, {Shard: busy, First: 11, Last: 13}}, func(_ topology.ShardID, e shard.Entry) { lent = append(lent, e) })
+	var lent []shardlog.Entry
+	err = set.Lend(t.Context())([]generation.Hole{{Shard: busy, First: 2, Last: 3}, {Shard: busy, First: 11, Last: 13}}, func(_ topology.ShardID, e shardlog.Entry) { lent = append(lent, e) })
 	if err != nil || !volumetest.Same(lent, slices.Concat(later.entries[1:3], later.entries[10:13])) {
 		t.Errorf("it lent %v: %v", lent, err)
 	}
 }
 
 // restoreDespite gives up what a first attempt names.
-func restoreDespite(s *store) (log []shard.Entry, names []string, err error) {
+func restoreDespite(s *store) (log []shardlog.Entry, names []string, err error) {
 	_, err = restore([]*store{s})
 	names = namesIn(err)
 	log, err = restore([]*store{s}, names...)
@@ -121,7 +121,7 @@ func TestADamagedFilesNameShowsWhereAHistoryWasGivenUp(t *testing.T) {
 		for damaged, want := range map[int]int{1: 4, 5: 8} { // One is before the cut, and the other begins there.
 			s := newStore("s").with(first, 0, 2, 6, 8, 20).with(first, 0, 4).with(newest, 8, 25, 30, 35).claiming(first, 20).claiming(newest, 35)
 			if newest.name() == second.name() {
-				s.Claims[2].Inherited = shard.Place{} // As an earlier release wrote it.
+				s.Claims[2].Inherited = shardlog.Place{} // As an earlier release wrote it.
 			}
 			s.files[damaged].refusal = fs.ErrPermission
 			log, names, err := restoreDespite(s)
@@ -146,7 +146,7 @@ func TestAnAncestorsReceiptShowsWhereAHistoryWasGivenUp(t *testing.T) {
 func salvagedByTheLastRelease(kept int) (first, second history) {
 	log := volumetest.NewLog(busy, 1)
 	log.Grow(kept)
-	through := ledger.Micros(log.Now / time.Microsecond)
+	through := schema.Micros(log.Now / time.Microsecond)
 	log.Grow(20 - kept)
 	first = founded(0)
 	first.entries = log.Entries
@@ -158,7 +158,7 @@ func salvagedByTheLastRelease(kept int) (first, second history) {
 // lackingTheCut has the earlier history, but nothing that says where the later one left it.
 func lackingTheCut(first, second history) *store {
 	s := newStore("s").with(first, 0, 8, 20).with(second, 25, 30).claiming(second, 30)
-	s.Claims[0].Inherited = shard.Place{}
+	s.Claims[0].Inherited = shardlog.Place{}
 	return s
 }
 
@@ -189,7 +189,7 @@ func TestANameOfferedForALaterGapPlacesNoCut(t *testing.T) {
 	first, second := salvagedByTheLastRelease(8)
 	for _, gap := range []int{15, 25} { // Within the tail that was given up, and beyond it.
 		s := newStore("s").with(second, 8, gap).with(second, 28, 30).with(first, 0, 8, 20).claiming(second, 30)
-		s.Claims[0].Inherited = shard.Place{}
+		s.Claims[0].Inherited = shardlog.Place{}
 		stores := []*store{s}
 		_, err := restore(stores)
 		offered := namesIn(err)
@@ -208,7 +208,7 @@ func TestABackupOfTheKeptGenerationIsTrustedUpToItsGap(t *testing.T) {
 	first, second := salvagedByTheLastRelease(12)
 	second.lineage[1].Bare = 1
 	backup := newStore("backup").with(second, 0, 10).with(second, 25, 30).claiming(second, 30)
-	backup.OneHistory, backup.Claims[0].Inherited = true, shard.Place{}
+	backup.OneHistory, backup.Claims[0].Inherited = true, shardlog.Place{}
 	stores := []*store{lackingTheCut(first, second), backup}
 	_, err := restore(stores)
 	if log, err := restore(stores, namesIn(err)...); err != nil || !volumetest.Same(log, first.entries[:10]) {

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // inventory is every source's files of one shard, and what has been learned by reading them.
@@ -28,8 +28,8 @@ type inventory struct {
 type link struct {
 	prev, end Head
 	files     []*listedFile
-	places    map[uint64]shard.Place // Those that have been read.
-	visited   bool                   // The present log has its entries, so no later failure can take them away.
+	places    map[uint64]shardlog.Place // Those that have been read.
+	visited   bool                      // The present log has its entries, so no later failure can take them away.
 }
 
 type listedFile struct {
@@ -90,12 +90,12 @@ func (v *inventory) fail(f *listedFile, err error) {
 }
 
 // place reads that of one of a link's entries. A file that has failed elsewhere may still give it.
-func (v *inventory) place(ctx context.Context, k *link, index uint64) (_ shard.Place, known bool) {
+func (v *inventory) place(ctx context.Context, k *link, index uint64) (_ shardlog.Place, known bool) {
 	if p, tried := k.places[index]; tried {
 		return p, p.Hash.Known()
 	}
 	if k.places == nil {
-		k.places = map[uint64]shard.Place{}
+		k.places = map[uint64]shardlog.Place{}
 	}
 	for _, f := range k.files {
 		entries, err := f.Entries(ctx, index, index)
@@ -105,8 +105,8 @@ func (v *inventory) place(ctx context.Context, k *link, index uint64) (_ shard.P
 		}
 		v.fail(f, err)
 	}
-	k.places[index] = shard.Place{}
-	return shard.Place{}, false
+	k.places[index] = shardlog.Place{}
+	return shardlog.Place{}, false
 }
 
 // passesThrough reports whether a head is known to be on a link, or at either of its ends.
@@ -119,7 +119,7 @@ func (v *inventory) passesThrough(ctx context.Context, k *link, h Head) bool {
 }
 
 // entries reads from the first file of some links that can supply any of a range.
-func (v *inventory) entries(ctx context.Context, links []*link, first, last uint64) ([]shard.Entry, error) {
+func (v *inventory) entries(ctx context.Context, links []*link, first, last uint64) ([]shardlog.Entry, error) {
 	failure := fmt.Errorf("the copy lacks entry %d", first)
 	for _, d := range v.unlisted {
 		failure = fmt.Errorf("%s: %w", d.Name, d.Why)

@@ -11,13 +11,13 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Log is what is kept of one shard, beyond a base.
 type Log struct {
-	End shard.Place
+	End shardlog.Place
 	// Through is the time before which it has every record that was acknowledged. It is zero if no claim says.
 	Through time.Time
 	// Forked means that the generation has another history too, whose bets are not kept.
@@ -34,7 +34,7 @@ type Log struct {
 	others   []route // The branches that were not chosen.
 	stranded []*link
 	trust    trust
-	reached  ledger.Micros // The time of the newest record up to End. See trust.through.
+	reached  schema.Micros // The time of the newest record up to End. See trust.through.
 	// atLeap means that the route goes on, into a later generation.
 	atLeap bool
 	doubts []Doubt
@@ -63,7 +63,7 @@ func (l *Log) keeps(ctx context.Context, h Head) bool {
 var errLeap = errors.New("a later generation begins")
 
 // follow visits the entries that the sources can add to a base. If a file fails, it looks for another way on.
-func (s *Set) follow(ctx context.Context, id topology.ShardID, base generation.Base, visit func(shard.Entry) error) (*Log, error) {
+func (s *Set) follow(ctx context.Context, id topology.ShardID, base generation.Base, visit func(shardlog.Entry) error) (*Log, error) {
 	l := s.newLog(ctx, id, base)
 	for done := false; !done; {
 		l.choose(ctx)
@@ -199,7 +199,7 @@ func (l *Log) isOnAnyBranch(ctx context.Context, h Head) bool {
 }
 
 // readRoute reads on from End. It is not done if some link had no sound file.
-func (l *Log) readRoute(ctx context.Context, visit func(shard.Entry) error) (done bool, _ error) {
+func (l *Log) readRoute(ctx context.Context, visit func(shardlog.Entry) error) (done bool, _ error) {
 	for k, last := l.route.at(l.End.Index + 1); k != nil; k, last = l.route.at(last + 1) {
 		switch err := l.readLink(ctx, k, last, visit); {
 		case errors.Is(err, errLeap):
@@ -212,14 +212,14 @@ func (l *Log) readRoute(ctx context.Context, visit func(shard.Entry) error) (don
 	return true, nil
 }
 
-func (l *Log) readLink(ctx context.Context, k *link, last uint64, visit func(shard.Entry) error) error {
+func (l *Log) readLink(ctx context.Context, k *link, last uint64, visit func(shardlog.Entry) error) error {
 	for _, f := range k.files {
 		if f.err != nil {
 			continue
 		}
 		var stop error
 		before := l.End
-		err := f.Each(ctx, func(e shard.Entry) error {
+		err := f.Each(ctx, func(e shardlog.Entry) error {
 			switch {
 			case e.Index <= l.End.Index || e.Index > last:
 			case l.isBeyondGeneration(e):
@@ -242,7 +242,7 @@ func (l *Log) readLink(ctx context.Context, k *link, last uint64, visit func(sha
 }
 
 // isBeyondGeneration reports whether an entry is of a later one, or is one that a salvage may have given up.
-func (l *Log) isBeyondGeneration(e shard.Entry) bool {
+func (l *Log) isBeyondGeneration(e shardlog.Entry) bool {
 	inherited, inherits := l.set.inherited[l.id]
 	wasGivenUp := !l.trust.covers(e, l.reached) || inherits && e.Index > inherited.Index && generation.Leaps(e.Epoch, l.set.epoch)
 	return wasGivenUp || l.set.pinned && generation.Leaps(l.set.epoch, e.Epoch)

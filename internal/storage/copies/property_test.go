@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/copies"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
@@ -30,7 +30,7 @@ type history struct {
 	lineage   []generation.Summary
 	epoch     topology.Epoch
 	inherited int
-	entries   []shard.Entry
+	entries   []shardlog.Entry
 	since     int64 // When it came into use. Each entry takes a second.
 }
 
@@ -42,7 +42,7 @@ func founded(length int) history {
 func (h history) grown(kept, added int) history {
 	h.entries = slices.Clone(h.entries[:kept])
 	for range added {
-		h.entries = append(h.entries, shard.Link(h.place(len(h.entries)), h.epoch, nil))
+		h.entries = append(h.entries, shardlog.Link(h.place(len(h.entries)), h.epoch, nil))
 	}
 	return h
 }
@@ -64,9 +64,9 @@ func (h history) resumed(successor history, added int) history {
 	return h.rolledBack(len(h.entries), added)
 }
 
-func (h history) place(index int) shard.Place {
+func (h history) place(index int) shardlog.Place {
 	if index == 0 {
-		return shard.Root
+		return shardlog.Root
 	}
 	return h.entries[index-1].Place()
 }
@@ -74,8 +74,8 @@ func (h history) place(index int) shard.Place {
 // file implements copies.Bytes.
 type file struct {
 	name    string
-	prev    shard.Place
-	entries []shard.Entry
+	prev    shardlog.Place
+	entries []shardlog.Entry
 	content []byte
 
 	lost, rotten bool
@@ -94,8 +94,8 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	return bytes.NewReader(f.content).ReadAt(p, offset)
 }
 
-func (f *file) has(e shard.Entry) bool {
-	return slices.ContainsFunc(f.entries, func(own shard.Entry) bool { return own.Place() == e.Place() })
+func (f *file) has(e shardlog.Entry) bool {
+	return slices.ContainsFunc(f.entries, func(own shardlog.Entry) bool { return own.Place() == e.Place() })
 }
 
 type store struct {
@@ -140,12 +140,12 @@ func (s *store) with(h history, cuts ...int) *store {
 
 func (s *store) claiming(h history, end int) *store {
 	through := time.Unix(h.since+int64(end)+1, 0)
-	var inherited shard.Place
+	var inherited shardlog.Place
 	if len(h.lineage) > 1 {
 		inherited = h.place(h.inherited)
 	}
 	s.Claims = append(s.Claims, copies.Claim{Shard: busy, End: h.place(end), Inherited: inherited, Through: through, Lineage: h.lineage},
-		copies.Claim{Shard: idle, End: shard.Root, Through: through, Lineage: h.lineage})
+		copies.Claim{Shard: idle, End: shardlog.Root, Through: through, Lineage: h.lineage})
 	return s
 }
 
@@ -156,15 +156,15 @@ func sourcesOf(stores []*store) (sources []*copies.Source) {
 	return sources
 }
 
-func restore(stores []*store, givenUp ...string) (log []shard.Entry, _ error) {
+func restore(stores []*store, givenUp ...string) (log []shardlog.Entry, _ error) {
 	set, err := copies.Join(sourcesOf(stores), givenUp)
 	if err != nil {
 		return nil, err
 	}
 	for reading := 0; reading < 2 && err == nil; reading++ {
 		log = nil
-		err = set.EachEntry(context.Background(), func(_ int, e shard.Entry) error {
-			log = append(log, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
+		err = set.EachEntry(context.Background(), func(_ int, e shardlog.Entry) error {
+			log = append(log, shardlog.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
 			return nil
 		})
 	}
@@ -172,7 +172,7 @@ func restore(stores []*store, givenUp ...string) (log []shard.Entry, _ error) {
 }
 
 // salvage adds the stores to a disk that has the first entries of a history.
-func salvage(h history, onDisk int, stores []*store, givenUp ...string) ([]shard.Entry, error) {
+func salvage(h history, onDisk int, stores []*store, givenUp ...string) ([]shardlog.Entry, error) {
 	last := len(h.lineage) - 1
 	current := &generation.Plan{Summary: h.lineage[last], Earlier: h.lineage[:last], Registry: &registry.Registry{Cluster: "c"}}
 	if last > 0 {
@@ -184,14 +184,14 @@ func salvage(h history, onDisk int, stores []*store, givenUp ...string) ([]shard
 	}
 	kept := history{entries: slices.Clone(h.entries[:onDisk])}
 	has := func(index uint64, hash []byte) bool { return copies.HeadOf(h.place(int(index))).Hash == [16]byte(hash) }
-	tail, err := all.Follow(busy, generation.Base{End: h.place(onDisk), Has: has}, func(e shard.Entry) error {
-		kept.entries = append(kept.entries, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
+	tail, err := all.Follow(busy, generation.Base{End: h.place(onDisk), Has: has}, func(e shardlog.Entry) error {
+		kept.entries = append(kept.entries, shardlog.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
 		return nil
 	})
 	// A salvage reads them again, to copy them.
 	end := uint64(len(kept.entries))
 	for kept.entries = kept.entries[:onDisk]; err == nil && uint64(len(kept.entries)) < end; {
-		var entries []shard.Entry
+		var entries []shardlog.Entry
 		entries, err = tail.Entries(uint64(len(kept.entries))+1, end)
 		kept.entries = append(kept.entries, entries...)
 	}
@@ -284,8 +284,8 @@ func (w *world) supplied(onDisk int) (count int) {
 // signsOfMore reports whether anything in sight could be of the newest history beyond some entries, and whether anything is of an earlier one.
 func (w *world) signsOfMore(count int) (must, may bool) {
 	kept := &file{entries: w.newest.entries[:count]}
-	judge := func(end shard.Place, ofLeftBehind bool) {
-		isKept := slices.ContainsFunc(kept.entries, func(e shard.Entry) bool { return e.Place() == end })
+	judge := func(end shardlog.Place, ofLeftBehind bool) {
+		isKept := slices.ContainsFunc(kept.entries, func(e shardlog.Entry) bool { return e.Place() == end })
 		must = must || !isKept && end.Epoch == w.newest.epoch
 		may = may || !isKept && ofLeftBehind
 	}
@@ -319,7 +319,7 @@ func TestAllThatTheSourcesCanSupplyIsKeptOrTheCommandIsRefused(t *testing.T) {
 		command := restore
 		if seed%2 == 1 {
 			onDisk = w.IntN(len(w.newest.entries) + 1)
-			command = func(stores []*store, givenUp ...string) ([]shard.Entry, error) {
+			command = func(stores []*store, givenUp ...string) ([]shardlog.Entry, error) {
 				return salvage(w.newest, onDisk, stores, givenUp...)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -31,13 +31,13 @@ type salvage struct {
 	logs map[topology.ShardID]*Log // The last of each.
 }
 
-func (s *salvage) Follow(id topology.ShardID, base generation.Base, visit func(shard.Entry) error) (generation.Tail, error) {
+func (s *salvage) Follow(id topology.ShardID, base generation.Base, visit func(shardlog.Entry) error) (generation.Tail, error) {
 	l, err := s.set.follow(s.ctx, id, base, visit)
 	if err != nil {
 		return generation.Tail{}, err
 	}
 	s.logs[id] = l
-	entries := func(first, last uint64) ([]shard.Entry, error) {
+	entries := func(first, last uint64) ([]shardlog.Entry, error) {
 		from := l.legAt(first)
 		return l.entries(s.ctx, []*link{from.link}, first, min(last, from.last))
 	}

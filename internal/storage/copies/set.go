@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Set is some sources, taken together. It is for one goroutine.
@@ -27,8 +27,8 @@ type Set struct {
 	epoch   topology.Epoch // Some epoch of that generation.
 	// pinned means that a log ends where any later generation begins. Otherwise it goes on into one that has lost its claims.
 	pinned      bool
-	inherited   map[topology.ShardID]shard.Place // Where the generation began, if its plan or a claim says.
-	doubts      []Doubt                          // Those that are of no one shard.
+	inherited   map[topology.ShardID]shardlog.Place // Where the generation began, if its plan or a claim says.
+	doubts      []Doubt                             // Those that are of no one shard.
 	inventories map[topology.ShardID]*inventory
 }
 
@@ -52,7 +52,7 @@ func Join(sources []*Source, givenUp []string) (*Set, error) {
 		return nil, errors.New("no file that can be read says whose ledger this is: add the other region's store, or a backup")
 	}
 	for _, c := range claims {
-		if s.isKept(c) && c.Inherited != (shard.Place{}) {
+		if s.isKept(c) && c.Inherited != (shardlog.Place{}) {
 			s.inherited[c.Shard] = c.Inherited
 		}
 	}
@@ -80,7 +80,7 @@ func JoinTo(current *generation.Plan, shardsPerHome int, sources []*Source, give
 }
 
 func newSet(sources []*Source, givenUp []string) *Set {
-	return &Set{sources: sources, givenUp: givenUp, inherited: map[topology.ShardID]shard.Place{}, inventories: map[topology.ShardID]*inventory{}}
+	return &Set{sources: sources, givenUp: givenUp, inherited: map[topology.ShardID]shardlog.Place{}, inventories: map[topology.ShardID]*inventory{}}
 }
 
 // admit sets each source against the generation that is kept.
@@ -146,11 +146,11 @@ func (s *Set) isLater(c Claim) bool { return !s.isKept(c) && includes(c.Lineage,
 
 // EachEntry visits all that is kept of every shard, with one file in memory, of which visit must keep nothing.
 // It then returns a Refusal if any doubt is not given up. A later call visits the same entries, or fails.
-func (s *Set) EachEntry(ctx context.Context, visit func(slot int, e shard.Entry) error) error {
+func (s *Set) EachEntry(ctx context.Context, visit func(slot int, e shardlog.Entry) error) error {
 	var logs []*Log
 	for slot, id := range topology.Shards(s.ShardsPerHome) {
 		s.inventoryOf(id).thorough = true
-		l, err := s.follow(ctx, id, generation.Base{End: shard.Root}, func(e shard.Entry) error { return visit(slot, e) })
+		l, err := s.follow(ctx, id, generation.Base{End: shardlog.Root}, func(e shardlog.Entry) error { return visit(slot, e) })
 		if err != nil {
 			return err
 		}
@@ -178,7 +178,7 @@ func (s *Set) refusal(logs []*Log) error {
 // Lend reads only the entries of some holes, even if they lie beyond a gap. One that cannot be read does not keep it from the others.
 // It has no doubts, since a node takes only what fits its own chain.
 func (s *Set) Lend(ctx context.Context) generation.Copy {
-	return func(holes []generation.Hole, visit func(topology.ShardID, shard.Entry)) (failure error) {
+	return func(holes []generation.Hole, visit func(topology.ShardID, shardlog.Entry)) (failure error) {
 		for _, h := range holes {
 			if err := s.lend(ctx, h, visit); failure == nil {
 				failure = err
@@ -188,8 +188,8 @@ func (s *Set) Lend(ctx context.Context) generation.Copy {
 	}
 }
 
-func (s *Set) lend(ctx context.Context, h generation.Hole, visit func(topology.ShardID, shard.Entry)) error {
-	l := s.newLog(ctx, h.Shard, generation.Base{End: shard.Root})
+func (s *Set) lend(ctx context.Context, h generation.Hole, visit func(topology.ShardID, shardlog.Entry)) error {
+	l := s.newLog(ctx, h.Shard, generation.Base{End: shardlog.Root})
 	for next := h.First; next <= h.Last; {
 		failures := l.failures
 		l.choose(ctx)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Source is one copy of a ledger, or of some of it. It holds only committed entries.
@@ -36,10 +36,10 @@ type Source struct {
 // Claim is a receipt's or a manifest's word that a log reaches End, and has every record that was acknowledged before Through.
 type Claim struct {
 	Shard   topology.ShardID
-	End     shard.Place
+	End     shardlog.Place
 	Through time.Time
 	// Inherited is where the generation began, and is zero if the claim does not say.
-	Inherited shard.Place
+	Inherited shardlog.Place
 	// Lineage is the log's generation, after those that it comes down from.
 	Lineage []generation.Summary
 }
@@ -53,7 +53,7 @@ type Head struct {
 }
 
 // HeadOf returns the head at a place.
-func HeadOf(p shard.Place) Head { return Head{p.Index, [16]byte(p.Hash[:])} }
+func HeadOf(p shardlog.Place) Head { return Head{p.Index, [16]byte(p.Hash[:])} }
 
 // File holds the entries after Prev, through End.
 type File struct {
@@ -65,7 +65,7 @@ type File struct {
 // Content reads a file. Its errors name the file.
 type Content interface {
 	// Each checks all of the file, and only then visits its entries. visit must keep none of their memory.
-	Each(ctx context.Context, visit func(shard.Entry) error) error
+	Each(ctx context.Context, visit func(shardlog.Entry) error) error
 	// Entries returns at least the first of a range, and about generation.MaxReadBytes at most.
-	Entries(ctx context.Context, first, last uint64) ([]shard.Entry, error)
+	Entries(ctx context.Context, first, last uint64) ([]shardlog.Entry, error)
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // outlasts reports whether a claim is newer than all that its source has of the generations which come down from its own.
@@ -42,11 +42,11 @@ func (l *Log) doubtSuccession(source *Source, c Claim) {
 type trust struct {
 	sure, most uint64 // The cut is between these entries.
 	// through is a time that the kept log has reached, or zero. So the first entry with a record that is as late is before the cut.
-	through ledger.Micros
+	through schema.Micros
 }
 
 // covers is also given the time of the newest record before the entry.
-func (t trust) covers(e shard.Entry, reached ledger.Micros) bool {
+func (t trust) covers(e shardlog.Entry, reached schema.Micros) bool {
 	return e.Index <= t.most && (e.Index <= t.sure || reached < t.through)
 }
 
@@ -62,7 +62,7 @@ func (l *Log) trustRoute(ctx context.Context) trust {
 		return t
 	}
 	for _, c := range l.claims(func(c Claim) bool { return includes(l.set.Lineage, c.generation()) }) {
-		if c.Inherited != (shard.Place{}) && generation.Leaps(end.Epoch, c.End.Epoch) {
+		if c.Inherited != (shardlog.Place{}) && generation.Leaps(end.Epoch, c.End.Epoch) {
 			t.most, isExact = min(t.most, c.Inherited.Index), isExact || !generation.Leaps(end.Epoch, c.Inherited.Epoch)
 		}
 	}
@@ -94,13 +94,13 @@ func (l *Log) lastByOperator() uint64 {
 
 // keptThrough returns a time that each salvage since some place kept every shard's records up to, or zero.
 // A restore's time, which a salvage may inherit, is that of no record. And a salvage's says nothing of a shard that kept none.
-func (l *Log) keptThrough(end shard.Place) ledger.Micros {
+func (l *Log) keptThrough(end shardlog.Place) schema.Micros {
 	isItsGeneration := func(g generation.Summary) bool {
 		return len(l.claims(func(c Claim) bool {
 			return c.generation() == g.Generation.String() && isSameGeneration(c.End.Epoch, end.Epoch)
 		})) > 0
 	}
-	var times []ledger.Micros
+	var times []schema.Micros
 	own := max(0, slices.IndexFunc(l.set.Lineage, isItsGeneration))
 	for _, g := range l.set.Lineage[min(own+1, len(l.set.Lineage)):] {
 		tookItFrom := func(r generation.Summary) bool { return r.Kind == generation.KindRestored && r.Through == g.Through }
@@ -116,7 +116,7 @@ func (l *Log) keptThrough(end shard.Place) ledger.Micros {
 }
 
 // noteTime keeps Log.reached, for as long as it could matter.
-func (l *Log) noteTime(e shard.Entry) {
+func (l *Log) noteTime(e shardlog.Entry) {
 	if !slices.ContainsFunc(l.set.Lineage, func(g generation.Summary) bool { return g.Kind == generation.KindSalvaged && l.reached < g.Through }) {
 		return
 	}
@@ -139,7 +139,7 @@ func isSameGeneration(a, b topology.Epoch) bool {
 }
 
 // lastShared finds where the kept history was last on the route, which even the name of a damaged file shows.
-func (l *Log) lastShared(ctx context.Context, end shard.Place) (last uint64, meets bool) {
+func (l *Log) lastShared(ctx context.Context, end shardlog.Place) (last uint64, meets bool) {
 	heads, links := l.keptByName(ctx)
 	for _, h := range heads {
 		if l.holds(ctx, l.route, h) {

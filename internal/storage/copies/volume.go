@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -57,7 +57,7 @@ func (c volumeContent) named(err error) error {
 	return fmt.Errorf("%v: %w", c.bytes, err)
 }
 
-func (c volumeContent) Each(ctx context.Context, visit func(shard.Entry) error) error {
+func (c volumeContent) Each(ctx context.Context, visit func(shardlog.Entry) error) error {
 	content, err := c.bytes.All(ctx)
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func (c volumeContent) Each(ctx context.Context, visit func(shard.Entry) error) 
 	return c.named(err)
 }
 
-func (c volumeContent) Entries(ctx context.Context, first, last uint64) ([]shard.Entry, error) {
+func (c volumeContent) Entries(ctx context.Context, first, last uint64) ([]shardlog.Entry, error) {
 	r, err := c.open(c.bytes.Open(ctx), c.bytes.Size())
 	if err != nil {
 		return nil, c.named(err)

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // checkpoint is the content of a run of tier 0.
@@ -25,7 +25,7 @@ func (c *checkpoint) begin() (footer, error) {
 	c.links = x.store.sorter.sort(c.links)
 	slices.SortFunc(c.Rows, func(a, b ledger.Row) int { return cmp.Or(cmp.Compare(a.Hash, b.Hash), cmp.Compare(a.ID, b.ID)) })
 	fingerprint, err := x.source.fingerprint(c.span.last)
-	if shard.Rotted(err) || errors.Is(err, shard.ErrArchived) || errors.Is(err, shard.ErrForgotten) { // The run is good all the same.
+	if shardlog.Rotted(err) || errors.Is(err, shardlog.ErrArchived) || errors.Is(err, shardlog.ErrForgotten) { // The run is good all the same.
 		fingerprint, err = noFingerprint, nil
 	}
 	return footer{shard: x.id, salt: x.salt, span: c.span, fingerprint: fingerprint, epoch: c.Epoch, anchor: x.source.anchor(c.span.last, c.Epoch)}, err

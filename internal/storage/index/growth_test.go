@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -29,7 +29,7 @@ func (e *exchange) live(days int) int64 {
 	for range days {
 		for range marketsADay {
 			e.markets++
-			requests := []ledger.Request{opening(fmt.Sprint(e.markets)), closing(fmt.Sprint(e.markets - open))}
+			requests := []schema.Request{opening(fmt.Sprint(e.markets)), closing(fmt.Sprint(e.markets - open))}
 			for i := range betsToAMarket {
 				requests = append(requests, betOn(fmt.Sprint(e.markets-3*i), i))
 			}

@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -48,19 +48,19 @@ type disk struct {
 // are those of another history.
 type fakeLog struct {
 	last, fork uint64
-	other      shard.Entry
+	other      shardlog.Entry
 	err        error
 }
 
-func (l fakeLog) Entries(lo, _ uint64, _ int) ([]shard.Entry, error) {
+func (l fakeLog) Entries(lo, _ uint64, _ int) ([]shardlog.Entry, error) {
 	if l.fork != 0 && lo >= l.fork {
-		return []shard.Entry{l.other}, l.err
+		return []shardlog.Entry{l.other}, l.err
 	}
-	return []shard.Entry{entryAt(lo)}, l.err
+	return []shardlog.Entry{entryAt(lo)}, l.err
 }
 
-func entryAt(index uint64) shard.Entry {
-	return shard.Entry{Point: shard.Point{Index: index, Epoch: 1}, Data: wire.Uint(nil, index)}
+func entryAt(index uint64) shardlog.Entry {
+	return shardlog.Entry{Point: shardlog.Point{Index: index, Epoch: 1}, Data: wire.Uint(nil, index)}
 }
 
 const mergeWidth = 4
@@ -87,7 +87,7 @@ func (d *disk) open() *shardIndex {
 	var err error
 	d.store, err = Open("index", Options{FS: d.fs, Runner: d.tasks, Random: d.luck.Uint64, Seed: uint64(d.boots) << 32, Tuning: d.tuning})
 	must(d.t, err)
-	index, err := d.store.Shard(topology.Shard(topology.North, 1), shard.Stored{Last: d.log.last}, d.log)
+	index, err := d.store.Shard(topology.Shard(topology.North, 1), shardlog.Stored{Last: d.log.last}, d.log)
 	must(d.t, err)
 	return index.(*shardIndex)
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -51,7 +52,7 @@ func (o *owner) boot() {
 	var err error
 	o.store, err = index.Open(o.dir, o.options)
 	o.must(err)
-	x, err := o.store.Shard(topology.Shard(topology.North, 0), shard.Stored{Last: uint64(len(o.log))}, o)
+	x, err := o.store.Shard(topology.Shard(topology.North, 0), shardlog.Stored{Last: uint64(len(o.log))}, o)
 	o.must(err)
 	o.ledger, err = ledger.Load(x, o)
 	o.must(err)
@@ -61,8 +62,8 @@ func (o *owner) boot() {
 	o.draft = o.ledger.BeginDraft(2)
 }
 
-func (o *owner) Entries(lo, _ uint64, _ int) ([]shard.Entry, error) {
-	return []shard.Entry{{Point: shard.Point{Index: lo, Epoch: 1}}}, nil
+func (o *owner) Entries(lo, _ uint64, _ int) ([]shardlog.Entry, error) {
+	return []shardlog.Entry{{Point: shardlog.Point{Index: lo, Epoch: 1}}}, nil
 }
 
 func (o *owner) Cached(entry uint64) (topology.Epoch, []byte, bool) {
@@ -77,7 +78,7 @@ func (o *owner) Read(entry uint64) (topology.Epoch, []byte, error) {
 }
 
 // submit decides a request unless its key has a record, and reports whether it had.
-func (o *owner) submit(req ledger.Request) (found bool) {
+func (o *owner) submit(req schema.Request) (found bool) {
 	_, _, p, err := o.ledger.Find(req.Key)
 	if found = p == ledger.Present; err == nil && !found && (p == ledger.Unknown || !o.ledger.CanDecide(&req)) {
 		found, err = ledgertest.Prepare(o.ledger, &req)
@@ -107,17 +108,17 @@ func (o *owner) commit() {
 
 func marketID(n int) string { return "north.m" + strconv.Itoa(n) }
 
-func create(market int) ledger.Request {
-	return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: marketID(market)}, Rules: ledger.Rules{Selections: 1}}
+func create(market int) schema.Request {
+	return schema.Request{Op: schema.Create, Key: schema.Key{Market: marketID(market)}, Rules: schema.Rules{Selections: 1}}
 }
 
-func closeMarket(market int) ledger.Request {
-	return ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: marketID(market), RequestID: "close"}, Status: ledger.Closed}
+func closeMarket(market int) schema.Request {
+	return schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: marketID(market), RequestID: "close"}, Status: schema.Closed}
 }
 
-func bet(market, id int) ledger.Request {
-	key := ledger.Key{Market: marketID(market), Account: "ana", RequestID: strconv.Itoa(id)}
-	return ledger.Request{Op: ledger.Place, Key: key, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 1}}
+func bet(market, id int) schema.Request {
+	key := schema.Key{Market: marketID(market), Account: "ana", RequestID: strconv.Itoa(id)}
+	return schema.Request{Op: schema.Place, Key: key, Bet: schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 1}}
 }
 
 func liveHeap() int {
@@ -171,7 +172,7 @@ func TestCappedMarketsKeepTheirAccountsOnDisk(t *testing.T) {
 		req.Rules.MaxLiability = 2
 		o.submit(req)
 	}
-	betOf := func(account, id int) ledger.Request {
+	betOf := func(account, id int) schema.Request {
 		req := bet(account%markets, id)
 		req.Account = strconv.Itoa(account)
 		return req
@@ -271,19 +272,19 @@ func BenchmarkLedger(b *testing.B) {
 		o.submit(bet(id%open, id))
 	}
 	o.commit()
-	retry := func(newest, among int) ledger.Request {
+	retry := func(newest, among int) schema.Request {
 		id := newest - rand.N(among)
 		return bet(id%open, id)
 	}
 	for _, c := range []struct {
 		name    string
-		request func() ledger.Request
+		request func() schema.Request
 	}{
-		{"retry in the log's tail", func() ledger.Request { return retry(bets-1, 10_000) }},
-		{"retry just before it", func() ledger.Request { return retry(bets-20_000, 40_000) }},
-		{"old retry", func() ledger.Request { return retry(100_000, 100_000) }},
-		{"retry on a closed market", func() ledger.Request { return bet(open+rand.N(closed), 0) }},
-		{"unknown market", func() ledger.Request { return bet(-1-rand.N(1<<40), 0) }},
+		{"retry in the log's tail", func() schema.Request { return retry(bets-1, 10_000) }},
+		{"retry just before it", func() schema.Request { return retry(bets-20_000, 40_000) }},
+		{"old retry", func() schema.Request { return retry(100_000, 100_000) }},
+		{"retry on a closed market", func() schema.Request { return bet(open+rand.N(closed), 0) }},
+		{"unknown market", func() schema.Request { return bet(-1-rand.N(1<<40), 0) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 func TestRowsOfEveryLengthSurviveAMerge(t *testing.T) {
@@ -44,9 +45,9 @@ func TestRowsOfEveryLengthSurviveAMerge(t *testing.T) {
 }
 
 func TestAClosedMarketWithManyRemovedSelectionsHidesNoOther(t *testing.T) {
-	for _, removed := range []uint32{45, 135, ledger.MaxRemoved} {
+	for _, removed := range []uint32{45, 135, schema.MaxRemoved} {
 		o := newThinOwner(t, func(t *Tuning) { t.PageBytes, t.CheckpointWork = pageSize, 1000 })
-		firsts := map[ledger.Request]ledger.Record{}
+		firsts := map[schema.Request]schema.Record{}
 		for i := range 40 {
 			market := fmt.Sprint("m", i)
 			create := opening(market)
@@ -66,14 +67,14 @@ func TestAClosedMarketWithManyRemovedSelectionsHidesNoOther(t *testing.T) {
 }
 
 // removing takes away the selections with the longest numbers.
-func removing(market string, count uint32) ledger.Request {
+func removing(market string, count uint32) schema.Request {
 	var list []uint32
 	for i := range count {
 		list = append(list, math.MaxUint32-i)
 	}
-	return ledger.Request{
-		Op: ledger.Amend, Key: ledger.Key{Market: "north." + market, RequestID: "amend"}, MarketVersion: 1,
-		Amends: ledger.RuleRemoved, Rules: ledger.Rules{Removed: ledger.SelectionsOf(list...)},
+	return schema.Request{
+		Op: schema.Amend, Key: schema.Key{Market: "north." + market, RequestID: "amend"}, MarketVersion: 1,
+		Amends: schema.RuleRemoved, Rules: schema.Rules{Removed: schema.SelectionsOf(list...)},
 	}
 }
 

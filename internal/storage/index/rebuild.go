@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
@@ -90,7 +90,7 @@ func (b *rebuild) replay() error {
 	if b.old.isThin() { // Its links might never fit on the disk.
 		b.scratch.startThinning(b.old.last)
 	}
-	entries, err := shard.WithStores(b.index.source.log).Entries(b.ledger.Applied()+1, b.old.last+1, replayStepBytes)
+	entries, err := shardlog.WithStores(b.index.source.log).Entries(b.ledger.Applied()+1, b.old.last+1, replayStepBytes)
 	if errors.Is(err, ledger.ErrMending) {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
@@ -115,7 +115,7 @@ func (x *shardIndex) checkNext(r *run, s span) error {
 		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
 	}
 	made, err := x.source.produced(r)
-	if errors.Is(err, shard.ErrArchived) || err == errNoLinks { // dropUnproved has the last word.
+	if errors.Is(err, shardlog.ErrArchived) || err == errNoLinks { // dropUnproved has the last word.
 		made, err = r.epoch == 0 || r.epoch == x.source.epochOf(r.last), nil
 	}
 	if made || err != nil {
@@ -130,14 +130,14 @@ func (x *shardIndex) checkNext(r *run, s span) error {
 //
 // A run that is kept for an entry which nothing else has must do with the log's epochs: it has outlived those that vouched for it.
 func (x *shardIndex) dropUnproved(keptFor uint64) error {
-	withStores := source{shard.WithStores(x.source.log), x.source.atBoot}
+	withStores := source{shardlog.WithStores(x.source.log), x.source.atBoot}
 	for _, r := range slices.Backward(x.runs) {
 		if r.after < keptFor {
 			return nil
 		}
 		if made, err := withStores.produced(r); made && err == nil {
 			return nil
-		} else if err != nil && err != errNoLinks && !errors.Is(err, shard.ErrNoStore) {
+		} else if err != nil && err != errNoLinks && !errors.Is(err, shardlog.ErrNoStore) {
 			return err
 		}
 		x.store.Log.Warn("dropping an index run that cannot be checked against the archive, to rebuild it from the log", "file", r.path)

@@ -11,7 +11,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -25,13 +27,13 @@ type replica struct {
 	index  *shardIndex
 	ledger *ledger.Ledger
 
-	entries []shard.Entry
+	entries []shardlog.Entry
 	logErr  error
 	hole    uint64 // An entry that cannot be read. If there is one, the whole log is known to be committed.
 	tuning  Tuning
 	oldRuns bool // Its runs have no epoch, as before format 5.
 	rng     *rand.Rand
-	records map[ledger.Key]ledger.Record
+	records map[schema.Key]schema.Record
 
 	epoch     topology.Epoch // Of the entries that it grows.
 	holeAfter uint64         // Unless it is zero, the hole begins after this entry.
@@ -44,7 +46,7 @@ var scrubTuning = Tuning{CheckpointWork: 1500, PageBytes: pageSize, ChunkBytes: 
 
 func newReplica(t *testing.T) *replica {
 	rng := rand.New(rand.NewPCG(1, 2))
-	r := &replica{t: t, fs: memfs.New(rng), rng: rng, tuning: scrubTuning, epoch: 1, records: map[ledger.Key]ledger.Record{}}
+	r := &replica{t: t, fs: memfs.New(rng), rng: rng, tuning: scrubTuning, epoch: 1, records: map[schema.Key]schema.Record{}}
 	r.boot()
 	t.Cleanup(func() { must(t, r.store.Close()) })
 	return r
@@ -57,7 +59,7 @@ func (r *replica) boot() {
 	var err error
 	r.store, err = Open("/index", Options{FS: r.fs, Runner: &r.tasks, Random: r.rng.Uint64, Tuning: r.tuning})
 	must(r.t, err)
-	stored := shard.Stored{Last: uint64(len(r.entries))}
+	stored := shardlog.Stored{Last: uint64(len(r.entries))}
 	for i, e := range r.entries {
 		if i == 0 || e.Epoch != r.entries[i-1].Epoch {
 			stored.Epochs = append(stored.Epochs, e.Point)
@@ -86,7 +88,7 @@ func (x ofFormat) Checkpoint(c ledger.Checkpoint) error {
 	return x.shardIndex.Checkpoint(c)
 }
 
-func (r *replica) Entries(lo, hi uint64, _ int) ([]shard.Entry, error) {
+func (r *replica) Entries(lo, hi uint64, _ int) ([]shardlog.Entry, error) {
 	if r.logErr != nil {
 		return nil, r.logErr
 	}
@@ -121,9 +123,9 @@ func (r *replica) grow(entries int) {
 				draft.Decide(&req, 1e15)
 			}
 		}
-		e := shard.Unchained(shard.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}, draft.Seal(nil))
+		e := shardlog.Unchained(shardlog.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}, draft.Seal(nil))
 		r.entries = append(r.entries, e)
-		must(r.t, r.ledger.Apply(e.Index, e.Epoch, e.Batch(), func(records []*ledger.Record, _ []uint64) {
+		must(r.t, r.ledger.Apply(e.Index, e.Epoch, e.Batch(), func(records []*schema.Record, _ []uint64) {
 			for _, rec := range records {
 				r.records[rec.Key] = *rec
 			}
@@ -283,7 +285,7 @@ func TestWhileARunWaitsToBeRebuiltOnlyItsBadPagesFail(t *testing.T) {
 // A shard may leave its node while a checkpoint waits to be written. That must not stop the node.
 func TestACheckpointOutlivesTheEntriesThatItsReplicaForgets(t *testing.T) {
 	r := newReplica(t)
-	r.logErr = shard.ErrForgotten
+	r.logErr = shardlog.ErrForgotten
 	c := &checkpoint{index: r.index, span: span{last: 1}}
 	if f, err := c.begin(); err != nil || f.fingerprint != noFingerprint {
 		t.Errorf("it begins with %+v, and %v", f, err)
@@ -307,11 +309,11 @@ func TestDamageThatIsMetAtBootCostsNoRunAndNoFilter(t *testing.T) {
 		t.Fatal("no key met the damage")
 	}
 	r.scrubFor(10 * time.Second)
-	if _, _, p, err := r.ledger.Find(ledger.Key{Market: "north.m0", Account: "new"}); p != ledger.Unknown || err != nil {
+	if _, _, p, err := r.ledger.Find(schema.Key{Market: "north.m0", Account: "new"}); p != ledger.Unknown || err != nil {
 		t.Fatalf("without its filter, a market gave presence %d and error %v", p, err)
 	}
 	undecided := r.findAll()
-	if _, _, p, err := r.ledger.Find(ledger.Key{Market: "north.m0", Account: "new"}); undecided > 0 || p != ledger.Absent || err != nil {
+	if _, _, p, err := r.ledger.Find(schema.Key{Market: "north.m0", Account: "new"}); undecided > 0 || p != ledger.Absent || err != nil {
 		t.Fatalf("after the rebuild, %d keys are undecided, and a new one has presence %d and error %v", undecided, p, err)
 	}
 }
@@ -467,7 +469,7 @@ func TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole(t *testing.T) {
 	last := r.index.runs[len(r.index.runs)-1].span
 	r.hole = last.last
 	r.entries = r.entries[:r.hole]
-	r.entries[r.hole-1] = shard.Entry{Point: shard.Point{Index: r.hole, Epoch: 2}}
+	r.entries[r.hole-1] = shardlog.Entry{Point: shardlog.Point{Index: r.hole, Epoch: 2}}
 	if r.boot(); r.ledger.Applied() != last.after {
 		t.Errorf("it restored %d entries, and only %d are of this log", r.ledger.Applied(), last.after)
 	}
@@ -497,12 +499,12 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 			r := newReplica(t)
 			r.oldRuns = c.oldRuns
 			if c.restored {
-				r.entries = []shard.Entry{{Point: shard.Point{Index: 1, Epoch: 1}, Data: []byte("\x05a backup")}}
+				r.entries = []shardlog.Entry{{Point: shardlog.Point{Index: 1, Epoch: 1}, Data: []byte("\x05a backup")}}
 				must(t, r.ledger.Apply(1, 1, nil, nil))
 			}
 			if c.elected {
 				r.epoch++
-				r.entries = append(r.entries, shard.Entry{Point: shard.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}})
+				r.entries = append(r.entries, shardlog.Entry{Point: shardlog.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}})
 				must(t, r.ledger.Apply(uint64(len(r.entries)), r.epoch, nil, nil))
 			}
 			r.grow(1)
@@ -518,7 +520,7 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 					if kind == 'e' || kind == 'R' {
 						epoch++
 					}
-					r.entries = append(r.entries, shard.Entry{Point: shard.Point{Index: uint64(len(r.entries) + 1), Epoch: epoch}})
+					r.entries = append(r.entries, shardlog.Entry{Point: shardlog.Point{Index: uint64(len(r.entries) + 1), Epoch: epoch}})
 				}
 			}
 			for _, kind := range c.index.tail {
@@ -529,7 +531,7 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 					r.grow(1)
 					continue
 				}
-				r.entries = append(r.entries, shard.Entry{Point: shard.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}})
+				r.entries = append(r.entries, shardlog.Entry{Point: shardlog.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}})
 				must(t, r.ledger.Apply(uint64(len(r.entries)), r.epoch, nil, nil))
 			}
 			must(t, r.ledger.CheckpointPast(r.ledger.Applied()))
@@ -547,9 +549,9 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 
 func TestAnAnchorTellsTwoOwnersOfOneEpochApart(t *testing.T) {
 	anchor := func(opening string, hole uint64) uint64 {
-		r, place := &replica{hole: hole}, shard.Root
+		r, place := &replica{hole: hole}, shardlog.Root
 		for i, body := range []string{"record", opening, "grant", "record"} {
-			r.entries = append(r.entries, shard.Link(place, topology.Epoch(min(i+1, 2)), []byte(body)))
+			r.entries = append(r.entries, shardlog.Link(place, topology.Epoch(min(i+1, 2)), []byte(body)))
 			place = r.entries[i].Place()
 		}
 		return source{log: r}.anchor(4, 2)
@@ -618,7 +620,7 @@ func TestARunIsKeptIfItsHoleFollowsEntriesWithNoRecords(t *testing.T) {
 	r := newReplica(t)
 	r.grow(1)
 	for range 3 {
-		entry := shard.Entry{Point: shard.Point{Index: uint64(len(r.entries) + 1), Epoch: 1}}
+		entry := shardlog.Entry{Point: shardlog.Point{Index: uint64(len(r.entries) + 1), Epoch: 1}}
 		r.entries = append(r.entries, entry)
 		must(t, r.ledger.Apply(entry.Index, 1, nil, nil))
 	}
@@ -636,15 +638,15 @@ func TestARebuiltRunKeepsTheRowOfAMarketThatWasCreatedLate(t *testing.T) {
 	owner, follower := newReplica(t), newReplica(t)
 	follower.tuning.CheckpointWork = 1
 	follower.boot()
-	early := ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.late", Account: "ana", RequestID: "early"}}
-	create := func(market string) ledger.Request {
-		return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}
+	early := schema.Request{Op: schema.Resolve, Key: schema.Key{Market: "north.late", Account: "ana", RequestID: "early"}}
+	create := func(market string) schema.Request {
+		return schema.Request{Op: schema.Create, Key: schema.Key{Market: market}, Rules: schema.Rules{Selections: 2}}
 	}
 	draft := owner.ledger.BeginDraft(2)
-	for i, req := range []ledger.Request{early, create("north.a"), create("north.b"), create("north.late")} {
+	for i, req := range []schema.Request{early, create("north.a"), create("north.b"), create("north.late")} {
 		owner.ledger.CanDecide(&req)
 		draft.Decide(&req, 1e15)
-		e := shard.Unchained(shard.Point{Index: uint64(i + 1), Epoch: 1}, draft.Seal(nil))
+		e := shardlog.Unchained(shardlog.Point{Index: uint64(i + 1), Epoch: 1}, draft.Seal(nil))
 		for _, r := range []*replica{owner, follower} {
 			r.entries = append(r.entries, e)
 			must(t, r.ledger.Apply(e.Index, 1, e.Batch(), nil))

@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -22,8 +22,8 @@ const (
 
 // source is the log that an index is derived from.
 type source struct {
-	log    shard.Log
-	atBoot shard.Stored
+	log    shardlog.Log
+	atBoot shardlog.Stored
 }
 
 // fingerprint stands for the whole log up to an entry. Within one history, logs
@@ -62,7 +62,7 @@ func (s source) produced(r *run) (bool, error) {
 		return false, nil
 	}
 	fingerprint, err := s.fingerprint(r.last)
-	if shard.Rotted(err) || r.fingerprint == noFingerprint {
+	if shardlog.Rotted(err) || r.fingerprint == noFingerprint {
 		return s.matchesNearHole(r)
 	}
 	return fingerprint == r.fingerprint, err
@@ -91,7 +91,7 @@ func (s source) matchesNearHole(r *run) (bool, error) {
 			return false, nil
 		}
 		entries, err := s.log.Entries(index, index+1, 0)
-		if shard.Rotted(err) {
+		if shardlog.Rotted(err) {
 			continue
 		} else if err != nil {
 			return false, err
@@ -122,7 +122,7 @@ func (s source) mayBeOfABackup(index uint64) bool {
 	if first, err := s.log.Entries(1, 2, 0); err == nil && first[0].Origin() == nil {
 		return false
 	}
-	return !slices.ContainsFunc(s.atBoot.Epochs, func(opens shard.Point) bool {
+	return !slices.ContainsFunc(s.atBoot.Epochs, func(opens shardlog.Point) bool {
 		if opens.Epoch != s.epochOf(index) {
 			return false
 		}

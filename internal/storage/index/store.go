@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
@@ -69,7 +69,7 @@ func Open(dir string, o Options) (*Store, error) {
 
 // Shard returns the index of a replica's log, once, or again after Select. Its files are read by Restore.
 // The log is read in the background too, and must stay open until Close.
-func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (ledger.Index, error) {
+func (s *Store) Shard(id topology.ShardID, stored shardlog.Stored, log shardlog.Log) (ledger.Index, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slices.ContainsFunc(s.shards, func(x *shardIndex) bool { return x.id == id }) {

@@ -6,10 +6,11 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // decideBlindly adds to the log what an owner decides whose index has hidden every market from it.
-func (o *thinOwner) decideBlindly(between func(), requests ...ledger.Request) (records []ledger.Record) {
+func (o *thinOwner) decideBlindly(between func(), requests ...schema.Request) (records []schema.Record) {
 	blind := newThinOwner(o.t, nil)
 	for i, req := range requests {
 		records = append(records, blind.send(req))
@@ -38,16 +39,16 @@ func TestALogWithStraysGivesTheOriginalRecords(t *testing.T) {
 			for _, strays := range []int{2, 6} { // The market has four records of its own.
 				t.Run(fmt.Sprint(first, "-", second, "-", strays), func(t *testing.T) {
 					o := newThinOwner(t, func(t *Tuning) { t.MarketCacheBytes = 1 << 20 })
-					want := []ledger.Record{o.send(opening("m"), betOn("m", 0)), o.send(betOn("m", 1))}
+					want := []schema.Record{o.send(opening("m"), betOn("m", 0)), o.send(betOn("m", 1))}
 					o.send(closing("m"))
 					before(o)
-					var requests []ledger.Request
+					var requests []schema.Request
 					for i := range strays {
 						requests = append(requests, betOn("m", 1+i))
 					}
 					want = append(want, o.decideBlindly(func() { after(o) }, requests...)[1:]...)
 					o.retry(betOn("m", 0), want[0])
-					if rec := o.send(releaseOf(betOn("m", 0), "r", 4)); rec.Outcome != ledger.Accepted || int(rec.Position) != max(4, strays)+1 {
+					if rec := o.send(releaseOf(betOn("m", 0), "r", 4)); rec.Outcome != schema.Accepted || int(rec.Position) != max(4, strays)+1 {
 						t.Errorf("a release got %+v", rec)
 					}
 					o.forget()
@@ -60,7 +61,7 @@ func TestALogWithStraysGivesTheOriginalRecords(t *testing.T) {
 							replica.retry(betOn("m", i), rec)
 						}
 						view, err := ledgertest.Read(replica.ledger, "north.m", 0, 100)
-						if err != nil || view.Status != ledger.Closed || view.Escrow != 16 {
+						if err != nil || view.Status != schema.Closed || view.Escrow != 16 {
 							t.Errorf("the market has status %d and escrow %d, with error %v", view.Status, view.Escrow, err)
 						}
 					}
@@ -78,7 +79,7 @@ func TestAMarketThatWasOpenedAgainGivesItsFirstRecords(t *testing.T) {
 					t.Run(fmt.Sprint(first, "-", second, "-", bets, "-", asked), func(t *testing.T) {
 						o := newThinOwner(t, func(t *Tuning) { t.MarketCacheBytes = 1 << 20 })
 						o.send(opening("m"))
-						want := map[int]ledger.Record{}
+						want := map[int]schema.Record{}
 						for i := range bets {
 							want[i] = o.send(betOn("m", i))
 						}
@@ -95,7 +96,7 @@ func TestAMarketThatWasOpenedAgainGivesItsFirstRecords(t *testing.T) {
 							if left--; left > 1 {
 								return
 							}
-							must(t, ledger.Scan(ledgertest.Epoch, o.Log[len(o.Log)-1], func(rec *ledger.Record) {
+							must(t, ledger.Scan(ledgertest.Epoch, o.Log[len(o.Log)-1], func(rec *schema.Record) {
 								if rec.Account != "" {
 									want[-1] = *rec
 								}

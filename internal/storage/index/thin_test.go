@@ -11,7 +11,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -51,7 +52,7 @@ type thinOwner struct {
 	ledgertest.Log
 	ledger *ledger.Ledger
 	draft  *ledger.Draft
-	now    ledger.Micros
+	now    schema.Micros
 
 	bootedAt uint64 // The last restart replayed the entries after this one.
 
@@ -86,11 +87,11 @@ func (o *thinOwner) restart() {
 	o.draft = o.ledger.BeginDraft(2)
 }
 
-func (o *thinOwner) Entries(lo, _ uint64, _ int) ([]shard.Entry, error) {
+func (o *thinOwner) Entries(lo, _ uint64, _ int) ([]shardlog.Entry, error) {
 	if lo == o.rotted {
 		return nil, ledger.ErrMending
 	}
-	return []shard.Entry{shard.Unchained(shard.Point{Index: lo, Epoch: ledgertest.Epoch}, o.Log[lo-1])}, nil
+	return []shardlog.Entry{shardlog.Unchained(shardlog.Point{Index: lo, Epoch: ledgertest.Epoch}, o.Log[lo-1])}, nil
 }
 
 func (o *thinOwner) Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span, error) {
@@ -117,7 +118,7 @@ func (o *thinOwner) commit() {
 }
 
 // try returns a request's record, and decides it first if it has none.
-func (o *thinOwner) try(req ledger.Request) (rec ledger.Record, isNew bool, err error) {
+func (o *thinOwner) try(req schema.Request) (rec schema.Record, isNew bool, err error) {
 	found, err := ledgertest.Prepare(o.ledger, &req)
 	if err != nil {
 		return rec, false, err
@@ -129,7 +130,7 @@ func (o *thinOwner) try(req ledger.Request) (rec ledger.Record, isNew bool, err 
 	return rec, !found, err
 }
 
-func (o *thinOwner) send(requests ...ledger.Request) (last ledger.Record) {
+func (o *thinOwner) send(requests ...schema.Request) (last schema.Record) {
 	o.t.Helper()
 	for _, req := range requests {
 		rec, isNew, err := o.try(req)
@@ -140,14 +141,14 @@ func (o *thinOwner) send(requests ...ledger.Request) (last ledger.Record) {
 	return last
 }
 
-func (o *thinOwner) retry(req ledger.Request, first ledger.Record) {
+func (o *thinOwner) retry(req schema.Request, first schema.Record) {
 	o.t.Helper()
 	if rec, isNew, err := o.try(req); err != nil || isNew || rec != first {
 		o.t.Fatalf("a retry got error %v, and %+v\nand the first record was %+v", err, rec, first)
 	}
 }
 
-func (o *thinOwner) undecided(req ledger.Request) {
+func (o *thinOwner) undecided(req schema.Request) {
 	o.t.Helper()
 	if rec, _, err := o.try(req); !errors.Is(err, errDown) {
 		o.t.Fatalf("with the store down, got %+v and error %v", rec, err)
@@ -173,33 +174,33 @@ func (o *thinOwner) age() {
 	o.restart()
 }
 
-func opening(market string) ledger.Request {
-	return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north." + market}, Rules: ledger.Rules{Selections: 1}}
+func opening(market string) schema.Request {
+	return schema.Request{Op: schema.Create, Key: schema.Key{Market: "north." + market}, Rules: schema.Rules{Selections: 1}}
 }
 
-func closing(market string) ledger.Request {
-	return ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north." + market, RequestID: "close"}, Status: ledger.Closed}
+func closing(market string) schema.Request {
+	return schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north." + market, RequestID: "close"}, Status: schema.Closed}
 }
 
-func betOn(market string, id int) ledger.Request {
-	key := ledger.Key{Market: "north." + market, Account: "ana", RequestID: fmt.Sprint("bet", id)}
-	return ledger.Request{Op: ledger.Place, Key: key, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 10}}
+func betOn(market string, id int) schema.Request {
+	key := schema.Key{Market: "north." + market, Account: "ana", RequestID: fmt.Sprint("bet", id)}
+	return schema.Request{Op: schema.Place, Key: key, Bet: schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 10}}
 }
 
-func releaseOf(bet ledger.Request, id string, amount int64) ledger.Request {
-	req := ledger.Request{Op: ledger.Release, Key: bet.As(ledger.KindRelease), BetRequestID: bet.RequestID, Amount: amount}
-	req.RequestID, req.ReleaseCause = id, ledger.Lapsed
+func releaseOf(bet schema.Request, id string, amount int64) schema.Request {
+	req := schema.Request{Op: schema.Release, Key: bet.As(schema.KindRelease), BetRequestID: bet.RequestID, Amount: amount}
+	req.RequestID, req.ReleaseCause = id, schema.Lapsed
 	return req
 }
 
-func deposit(id int) ledger.Request {
-	key := ledger.Key{Tagged: ledger.KindCashier, Account: "north.ana", RequestID: fmt.Sprint(id)}
-	return ledger.Request{Op: ledger.Deposit, Key: key, Amount: 1}
+func deposit(id int) schema.Request {
+	key := schema.Key{Tagged: schema.KindCashier, Account: "north.ana", RequestID: fmt.Sprint(id)}
+	return schema.Request{Op: schema.Deposit, Key: key, Amount: 1}
 }
 
-func credit(serial uint64) ledger.Request {
-	key := ledger.Key{Tagged: ledger.KindPayoutCredit, Market: "south.m", Account: "north.ana", RequestID: fmt.Sprint(serial)}
-	return ledger.Request{Op: ledger.Credit, Key: key, Amount: 1, Heard: ledger.Verdict{Stamp: ledger.Stamp{Shard: 1, Epoch: 1, Serial: serial}}}
+func credit(serial uint64) schema.Request {
+	key := schema.Key{Tagged: schema.KindPayoutCredit, Market: "south.m", Account: "north.ana", RequestID: fmt.Sprint(serial)}
+	return schema.Request{Op: schema.Credit, Key: key, Amount: 1, Heard: schema.Verdict{Stamp: schema.Stamp{Shard: 1, Epoch: 1, Serial: serial}}}
 }
 
 func TestWhatIsNewNeedsNoVolume(t *testing.T) {
@@ -222,12 +223,12 @@ func TestWhatIsNewNeedsNoVolume(t *testing.T) {
 func TestAFailedReadNeverMeansAbsent(t *testing.T) {
 	for _, bets := range []int{1, 60} { // Only the larger market keeps its row.
 		o := newThinOwner(t, nil)
-		requests := []ledger.Request{opening("m"), credit(5)}
+		requests := []schema.Request{opening("m"), credit(5)}
 		for i := range bets {
 			requests = append(requests, betOn("m", i))
 		}
 		requests = append(requests, closing("m"), releaseOf(betOn("m", 0), "r", 1))
-		var records []ledger.Record
+		var records []schema.Record
 		for _, req := range requests {
 			records = append(records, o.send(req))
 		}
@@ -242,7 +243,7 @@ func TestAFailedReadNeverMeansAbsent(t *testing.T) {
 				t.Errorf("two searches for one key read %d blocks", o.reads)
 			}
 		}
-		if late := o.send(betOn("m", -1)); late.Reason != ledger.MarketClosed || late.Position != uint64(bets+4) {
+		if late := o.send(betOn("m", -1)); late.Reason != schema.MarketClosed || late.Position != uint64(bets+4) {
 			t.Errorf("a late bet got %+v", late)
 		}
 	}
@@ -250,15 +251,15 @@ func TestAFailedReadNeverMeansAbsent(t *testing.T) {
 
 func TestAHalfThatWasLostIsSoughtInNoVolume(t *testing.T) {
 	o := newThinOwner(t, nil)
-	at := func(serial uint64) ledger.Stamp { return ledger.Stamp{Shard: 1, Epoch: 1, Serial: serial} }
-	debit := func(id int) ledger.Request {
+	at := func(serial uint64) schema.Stamp { return schema.Stamp{Shard: 1, Epoch: 1, Serial: serial} }
+	debit := func(id int) schema.Request {
 		bet := betOn("m", id)
 		bet.Account, bet.Bet.Stake = "north.ana", 1
 		return bet.DebitRequest(at(0))
 	}
-	agree := func(id int, after uint64) ledger.Request {
+	agree := func(id int, after uint64) schema.Request {
 		req := debit(id)
-		req.Op, req.After = ledger.Agree, after
+		req.Op, req.After = schema.Agree, after
 		return req
 	}
 	settled, open := o.send(deposit(0), deposit(1), debit(0)), o.send(debit(1))
@@ -284,7 +285,7 @@ func TestAReleaseMeetsEveryEarlierOne(t *testing.T) {
 	o.down = ledger.Span{First: second, Last: second}
 	o.undecided(releaseOf(bet, "third", 4))
 	o.down = ledger.Span{}
-	if third := o.send(releaseOf(bet, "third", 4)); third.Reason != ledger.OverRelease || third.Remaining != 2 {
+	if third := o.send(releaseOf(bet, "third", 4)); third.Reason != schema.OverRelease || third.Remaining != 2 {
 		t.Errorf("got %+v", third)
 	}
 }
@@ -337,7 +338,7 @@ func TestASearchOutlivesItsMarketsLinks(t *testing.T) {
 func TestAStatementsPageSearchesNoDayBetweenItsEntries(t *testing.T) {
 	const days = 6
 	o := newThinOwner(t, nil)
-	var want []ledger.Record
+	var want []schema.Record
 	for day := range uint64(days) {
 		want = append(want, o.send(credit(1+day)))
 		o.now += 86_400e6
@@ -356,8 +357,8 @@ func TestAPowerCutAtAnyStepOfAThinningCostsNoKeyAndNoReplay(t *testing.T) {
 	const endsOfACut = 24 // Each keeps other unsynced changes.
 	for try, finished := 0, false; !finished; try++ {
 		o := newThinOwner(t, nil)
-		firsts := map[ledger.Request]ledger.Record{}
-		send := func(requests ...ledger.Request) {
+		firsts := map[schema.Request]schema.Record{}
+		send := func(requests ...schema.Request) {
 			for _, req := range requests {
 				firsts[req] = o.send(req)
 			}
@@ -390,7 +391,7 @@ func TestAPowerCutAtAnyStepOfAThinningCostsNoKeyAndNoReplay(t *testing.T) {
 
 func TestADamagedThinRunIsRebuiltThin(t *testing.T) {
 	o := newThinOwner(t, nil)
-	var records []ledger.Record
+	var records []schema.Record
 	for i := range 100 {
 		market := fmt.Sprint("m", i)
 		records = append(records, o.send(opening(market), betOn(market, 0)))

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 )
 
@@ -66,9 +66,9 @@ func (f *foundIndex) lastUnreadable() (rotted uint64, _ error) {
 		switch entries, err := f.source.log.Entries(next, f.saved+1, replayStepBytes); {
 		case err == nil:
 			next += uint64(len(entries))
-		case errors.Is(err, shard.ErrArchived): // It was evicted a moment ago, so the stores are asked for it below.
+		case errors.Is(err, shardlog.ErrArchived): // It was evicted a moment ago, so the stores are asked for it below.
 			next++
-		case shard.Rotted(err):
+		case shardlog.Rotted(err):
 			rotted, next = next, next+1
 		default:
 			return 0, err
@@ -81,7 +81,7 @@ func (f *foundIndex) lastUnreadable() (rotted uint64, _ error) {
 }
 
 func (s source) canRead(entry uint64) bool {
-	_, err := shard.WithStores(s.log).Entries(entry, entry+1, 0)
+	_, err := shardlog.WithStores(s.log).Entries(entry, entry+1, 0)
 	return err == nil
 }
 

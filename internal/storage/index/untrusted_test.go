@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // newOldOwner has three runs of format 6, of ten entries each.
@@ -34,21 +34,21 @@ type oldStores struct {
 	lacking []uint64
 }
 
-func (s *oldStores) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (s *oldStores) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	if slices.Contains(s.lacking, lo) {
-		return nil, shard.ErrArchived
+		return nil, shardlog.ErrArchived
 	}
 	return s.thinOwner.Entries(lo, hi, maxBytes)
 }
 
-func (s *oldStores) WithStores() shard.Log { return storedLog{s} }
+func (s *oldStores) WithStores() shardlog.Log { return storedLog{s} }
 
 type storedLog struct{ stores *oldStores }
 
-func (l storedLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (l storedLog) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	entries, err := l.stores.Entries(lo, hi, maxBytes)
-	if err == shard.ErrArchived {
-		err = shard.ErrNoStore
+	if err == shardlog.ErrArchived {
+		err = shardlog.ErrNoStore
 	}
 	return entries, err
 }
@@ -58,7 +58,7 @@ func (s *oldStores) upgrade(saved uint64) *shardIndex {
 	s.t.Helper()
 	x := s.open()
 	x.source.log, x.source.atBoot.Last = s, uint64(len(s.Log))
-	x.source.atBoot.Epochs = []shard.Point{{Index: 1, Epoch: ledgertest.Epoch}}
+	x.source.atBoot.Epochs = []shardlog.Point{{Index: 1, Epoch: ledgertest.Epoch}}
 	s.store.LastUnreadable = func(_ topology.ShardID, through uint64) (last uint64) {
 		for _, entry := range s.lacking {
 			if entry <= through {

@@ -4,17 +4,17 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // The targets go in behind the checksums, which a fuzzer could never satisfy.
 
 func seedRecords() (b []byte) {
 	for _, r := range []record{
-		{kind: resetBase, point: shard.Point{Index: 4, Epoch: 1}},
+		{kind: resetBase, point: shardlog.Point{Index: 4, Epoch: 1}},
 		{kind: nextEntry, data: []byte("bet")},
-		{kind: placedEntry, point: shard.Point{Index: 6, Epoch: 2}},
-		{kind: newBase, point: shard.Point{Index: 5, Epoch: 1}},
+		{kind: placedEntry, point: shardlog.Point{Index: 6, Epoch: 2}},
+		{kind: newBase, point: shardlog.Point{Index: 5, Epoch: 1}},
 		{kind: newState, data: []byte("vote")},
 	} {
 		r.shard = busy
@@ -73,7 +73,7 @@ func FuzzFrames(f *testing.F) {
 }
 
 func FuzzEntry(f *testing.F) {
-	point := shard.Point{Index: 1, Epoch: 1}
+	point := shardlog.Point{Index: 1, Epoch: 1}
 	for _, data := range [][]byte{nil, make([]byte, firstReadBytes)} {
 		f.Add(appendRecord(nil, &record{checksum: entryChecksum(0, point, data), data: data}), uint16(0))
 	}

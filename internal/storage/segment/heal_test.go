@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -57,7 +57,7 @@ func TestACopyIsUsedAndKeptThoughAnotherNeverComes(t *testing.T) {
 		f.must(f.reopen())
 		time.Sleep(time.Minute)
 
-		f.Fill(busy, []shard.Entry{testEntry(20)})
+		f.Fill(busy, []shardlog.Entry{testEntry(20)})
 		if _, err := f.Entries(busy, 20, 21, math.MaxInt); err != nil {
 			t.Errorf("an entry whose copy has come gives: %v", err)
 		}

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
@@ -21,22 +21,22 @@ type Contents struct {
 	Damage error
 	// Saw, unless nil, is told of each entry that Refresh reads, even one that a later
 	// record of the same append replaces or forgets.
-	Saw func(topology.ShardID, shard.Entry)
+	Saw func(topology.ShardID, shardlog.Entry)
 
 	dir     directory
 	log     *replayed
-	entries map[topology.ShardID][]shard.Entry
+	entries map[topology.ShardID][]shardlog.Entry
 	holes   map[topology.ShardID][]uint64
 }
 
 // Image is what a log holds for one replica. It stays as it is when the Contents
 // are refreshed, and must not be changed.
 type Image struct {
-	shard.Stored
+	shardlog.Stored
 	// Packed is the entry through which volumes hold the log. See SetPacked.
 	Packed uint64
 	// Entries runs from just after Base to Last.
-	Entries []shard.Entry
+	Entries []shardlog.Entry
 	// Unreadable lists, in order, the indexes of the entries that are damaged. They have no Data.
 	Unreadable []uint64
 }
@@ -44,7 +44,7 @@ type Image struct {
 // Inspect reads a log without changing it. It uses only FS, Dir and NodeHash. A log
 // that is missing, or is another node's, is empty and damaged.
 func Inspect(o Options) *Contents {
-	c := &Contents{dir: directory{o}, entries: make(map[topology.ShardID][]shard.Entry), holes: make(map[topology.ShardID][]uint64)}
+	c := &Contents{dir: directory{o}, entries: make(map[topology.ShardID][]shardlog.Entry), holes: make(map[topology.ShardID][]uint64)}
 	numbers, _, err := c.dir.list()
 	if err == nil {
 		c.log, err = c.dir.replayNewest(numbers)
@@ -67,7 +67,7 @@ func Inspect(o Options) *Contents {
 
 // Outline returns what each replica's storage would hold at boot. It reads only the newest segment,
 // changes nothing, and may run beside the log's writer. It uses what Inspect does.
-func Outline(o Options) (map[topology.ShardID]shard.Stored, error) {
+func Outline(o Options) (map[topology.ShardID]shardlog.Stored, error) {
 	dir := directory{o}
 	numbers, _, err := dir.list()
 	if err != nil {
@@ -77,7 +77,7 @@ func Outline(o Options) (map[topology.ShardID]shard.Stored, error) {
 	if err != nil {
 		return nil, err
 	}
-	outline := make(map[topology.ShardID]shard.Stored)
+	outline := make(map[topology.ShardID]shardlog.Stored)
 	for id, r := range log.replicas {
 		outline[id] = r.Stored
 	}
@@ -111,7 +111,7 @@ func (d directory) inspectExtents(s *segment) (extents []extent) {
 // readEntries reads a replica's entries one by one, so that a bad one hides no other.
 func (c *Contents) readEntries(id topology.ShardID) {
 	r := c.log.replicas[id]
-	entries := make([]shard.Entry, r.Last-r.Base.Index)
+	entries := make([]shardlog.Entry, r.Last-r.Base.Index)
 	sound := make([]bool, len(entries))
 	for _, s := range r.spans {
 		_ = c.dir.read(s.segment.number, func(f files.File) error { // A missing file leaves holes.
@@ -127,7 +127,7 @@ func (c *Contents) readEntries(id topology.ShardID) {
 	}
 	for i := range entries {
 		if index := r.Base.Index + 1 + uint64(i); !sound[i] {
-			entries[i].Point = shard.Point{Index: index, Epoch: r.epochAt(index)}
+			entries[i].Point = shardlog.Point{Index: index, Epoch: r.epochAt(index)}
 			c.holes[id] = append(c.holes[id], index)
 			if index > r.Packed {
 				c.Damage = cmp.Or(c.Damage, Damaged("entry %d of shard %v cannot be read", index, id))
@@ -160,7 +160,7 @@ func (c *Contents) Replica(id topology.ShardID) Image {
 }
 
 // SetPacked replaces a replica's packed entries with those that find has read from volumes. The rest count as unreadable.
-func (c *Contents) SetPacked(id topology.ShardID, find func(index uint64) (shard.Entry, bool)) {
+func (c *Contents) SetPacked(id topology.ShardID, find func(index uint64) (shardlog.Entry, bool)) {
 	r, entries := c.log.replicas[id], slices.Clone(c.entries[id])
 	var holes []uint64
 	for i, e := range entries[:r.start()-r.Base.Index] {
@@ -243,7 +243,7 @@ func (c *Contents) followAppends(change Change) bool {
 func (c *Contents) apply(rec record, r *replica) {
 	entries, held := c.entries[rec.shard], int(r.Last-r.Base.Index)
 	if rec.kind == grafted { // SetPacked fills them in.
-		earlier := make([]shard.Entry, rec.point.Index)
+		earlier := make([]shardlog.Entry, rec.point.Index)
 		for i := range earlier {
 			earlier[i].Point = r.Point(uint64(i + 1))
 		}
@@ -256,7 +256,7 @@ func (c *Contents) apply(rec record, r *replica) {
 	if held <= len(entries) {
 		entries = slices.Clip(entries[:held-1]) // Earlier images keep the entries that are replaced.
 	}
-	e := shard.Entry{Point: shard.Point{Index: r.Last, Epoch: r.epochAt(r.Last)}, Data: bytes.Clone(rec.data)}
+	e := shardlog.Entry{Point: shardlog.Point{Index: r.Last, Epoch: r.epochAt(r.Last)}, Data: bytes.Clone(rec.data)}
 	if c.entries[rec.shard] = append(entries, e); c.Saw != nil {
 		c.Saw(rec.shard, e)
 	}

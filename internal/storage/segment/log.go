@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 )
 
@@ -50,7 +50,7 @@ type Log struct {
 
 // Append stores the writes, advances the mark by one, and syncs. A crash keeps
 // all of that or none. After one error, every later call gets the same.
-func (l *Log) Append(ws []shard.Write) error {
+func (l *Log) Append(ws []shardlog.Write) error {
 	l.appendMu.Lock()
 	defer l.appendMu.Unlock()
 	if l.err == nil {
@@ -59,7 +59,7 @@ func (l *Log) Append(ws []shard.Write) error {
 	return l.err
 }
 
-func (l *Log) append(ws []shard.Write) error {
+func (l *Log) append(ws []shardlog.Write) error {
 	packs, err := l.encode(ws)
 	if err != nil {
 		return err
@@ -82,10 +82,10 @@ func (l *Log) append(ws []shard.Write) error {
 	return nil
 }
 
-func trimsLog(w shard.Write) bool { return w.Reset || w.Base != shard.Point{} }
+func trimsLog(w shardlog.Write) bool { return w.Reset || w.Base != shardlog.Point{} }
 
 // encode turns writes into the next frame, and applies them to the replicas.
-func (l *Log) encode(ws []shard.Write) (packs bool, _ error) {
+func (l *Log) encode(ws []shardlog.Write) (packs bool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.frame = beginFrame(l.frame)
@@ -101,7 +101,7 @@ func (l *Log) encode(ws []shard.Write) (packs bool, _ error) {
 	return packs, nil
 }
 
-func (l *Log) encodeWrite(w *shard.Write) (err error) {
+func (l *Log) encodeWrite(w *shardlog.Write) (err error) {
 	r := l.replicas.of(w.Shard)
 	add := func(rec record) {
 		if rec.shard = w.Shard; err == nil {
@@ -111,7 +111,7 @@ func (l *Log) encodeWrite(w *shard.Write) (err error) {
 	}
 	if w.Reset {
 		add(record{kind: resetBase, point: w.Base})
-	} else if w.Base != (shard.Point{}) {
+	} else if w.Base != (shardlog.Point{}) {
 		add(record{kind: newBase, point: w.Base})
 	}
 	for i, e := range w.Entries {
@@ -141,13 +141,13 @@ func (l *Log) Shards() []topology.ShardID {
 }
 
 // Stored describes one replica as of the last append.
-func (l *Log) Stored(id topology.ShardID) shard.Stored {
+func (l *Log) Stored(id topology.ShardID) shardlog.Stored {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if r := l.replicas[id]; r != nil {
 		return r.stored()
 	}
-	return shard.Stored{}
+	return shardlog.Stored{}
 }
 
 // Bytes estimates the size of the entries that are still kept. Beyond two segments it

@@ -8,14 +8,14 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // metadata describes a replica's log without its entries: its state, its first and last
 // index, and where each epoch starts. Copies are safe to keep, because applyWrite never
 // modifies memory that a copy shares.
 type metadata struct {
-	shard.Stored
+	shardlog.Stored
 	// Packed is the entry through which volumes hold the log, in place of segments. It is committed. See packed.go.
 	Packed uint64
 	// Bytes estimates the size of the entries in segments. Removed entries are
@@ -28,7 +28,7 @@ func (o *metadata) start() uint64 { return max(o.Base.Index, o.Packed) }
 
 // applyWrite makes the change that w describes, or refuses a write that would leave
 // a gap in the log. It keeps none of w's memory.
-func (o *metadata) applyWrite(w *shard.Write) error {
+func (o *metadata) applyWrite(w *shardlog.Write) error {
 	if w.Reset {
 		o.cutAfter(o.Base.Index)
 	}
@@ -61,14 +61,14 @@ func (o *metadata) cutAfter(last uint64) {
 	o.Last = last
 }
 
-func (o *metadata) forgetThrough(base shard.Point) {
+func (o *metadata) forgetThrough(base shardlog.Point) {
 	if base.Index >= o.Last || o.Last == o.Base.Index {
 		o.Base, o.Last, o.Epochs, o.Packed, o.Bytes = base, base.Index, nil, 0, 0
 		return
 	}
-	first := shard.Point{Index: base.Index + 1, Epoch: o.epochAt(base.Index + 1)}
+	first := shardlog.Point{Index: base.Index + 1, Epoch: o.epochAt(base.Index + 1)}
 	o.scaleBytes(o.Last - base.Index)
-	o.Epochs = append([]shard.Point{first}, o.Epochs[o.epochsThrough(first.Index):]...)
+	o.Epochs = append([]shardlog.Point{first}, o.Epochs[o.epochsThrough(first.Index):]...)
 	o.Base, o.Packed = base, 0 // A replica in a region forgets all that it has committed, and so all that is packed.
 }
 
@@ -91,7 +91,7 @@ func (o *metadata) epochAt(index uint64) topology.Epoch {
 // covers returns an error unless segments hold the entries from lo up to hi.
 func (o *metadata) covers(id topology.ShardID, lo, hi uint64) error {
 	if lo <= o.Base.Index {
-		return fmt.Errorf("shard %v, entry %d: %w", id, lo, shard.ErrForgotten)
+		return fmt.Errorf("shard %v, entry %d: %w", id, lo, shardlog.ErrForgotten)
 	}
 	if lo <= o.start() || lo >= hi || hi-1 > o.Last {
 		return fmt.Errorf("shard %v: asked for entries [%d, %d) of a log that starts after %d and ends at %d", id, lo, hi, o.start(), o.Last)
@@ -100,8 +100,8 @@ func (o *metadata) covers(id topology.ShardID, lo, hi uint64) error {
 }
 
 // stored returns a deep copy of the replica's description.
-func (o *metadata) stored() shard.Stored {
-	return shard.Stored{State: bytes.Clone(o.State), Base: o.Base, Last: o.Last, Epochs: append([]shard.Point(nil), o.Epochs...), CutBack: o.CutBack}
+func (o *metadata) stored() shardlog.Stored {
+	return shardlog.Stored{State: bytes.Clone(o.State), Base: o.Base, Last: o.Last, Epochs: append([]shardlog.Point(nil), o.Epochs...), CutBack: o.CutBack}
 }
 
 // The flags in encoded metadata.
@@ -172,9 +172,9 @@ func (o *metadata) consistent() bool {
 }
 
 // appendPoint encodes p.
-func appendPoint(b []byte, p shard.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
+func appendPoint(b []byte, p shardlog.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
 
 // readPoint is the inverse of appendPoint.
-func readPoint(r *wire.Reader) shard.Point {
-	return shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
+func readPoint(r *wire.Reader) shardlog.Point {
+	return shardlog.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
@@ -95,7 +95,7 @@ func (l *Log) Base(id topology.ShardID) uint64 {
 }
 
 // Holds reports whether a point lies on a replica's log, packed or not.
-func (l *Log) Holds(id topology.ShardID, p shard.Point) bool {
+func (l *Log) Holds(id topology.ShardID, p shardlog.Point) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := l.replicas[id]
@@ -104,7 +104,7 @@ func (l *Log) Holds(id topology.ShardID, p shard.Point) bool {
 
 // Pack has the next append record that durable volumes hold a replica's entries through one.
 // That append ignores it if the replica has been emptied meanwhile.
-func (l *Log) Pack(id topology.ShardID, through shard.Point) {
+func (l *Log) Pack(id topology.ShardID, through shardlog.Point) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.packs = append(l.packs, record{shard: id, kind: packedThrough, point: through})
@@ -121,14 +121,14 @@ func (l *Log) encodePacks() (added bool) {
 	return added
 }
 
-func (o *metadata) holds(p shard.Point) bool {
+func (o *metadata) holds(p shardlog.Point) bool {
 	return o.Base.Index < p.Index && p.Index <= o.Last && o.epochAt(p.Index) == p.Epoch
 }
 
 // packable returns the last entry that the saved state knows to be committed.
 func (o *metadata) packable() uint64 { return min(o.Committed(), o.Last) }
 
-func (o *metadata) mayPack(through shard.Point) bool {
+func (o *metadata) mayPack(through shardlog.Point) bool {
 	return o.holds(through) && through.Index <= o.packable()
 }
 

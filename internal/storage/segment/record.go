@@ -6,7 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // record is one part of a write. It is stored as its shard in two bytes; a
@@ -15,7 +15,7 @@ import (
 type record struct {
 	shard    topology.ShardID
 	kind     kind
-	point    shard.Point
+	point    shardlog.Point
 	checksum uint32
 	data     []byte
 }
@@ -83,7 +83,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // entryChecksum also covers the entry's shard, index and epoch, so that reading an
 // intact entry in place of another fails too. The factors are arbitrary odd numbers.
-func entryChecksum(id topology.ShardID, p shard.Point, data []byte) uint32 {
+func entryChecksum(id topology.ShardID, p shardlog.Point, data []byte) uint32 {
 	place := p.Index*0x9e3779b97f4a7c15 + uint64(p.Epoch)*0xc2b2ae3d27d4eb4f + uint64(id)*0x165667b19e3779f9
 	return crc32.Update(uint32(place>>32), castagnoli, data)
 }

@@ -8,7 +8,7 @@ import (
 	"sort"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // slotBytes is the size of one offset in a table.
@@ -54,12 +54,12 @@ func (s span) tableBytes() int64 { return int64(s.last-s.first+1) * slotBytes }
 // apply updates the replica for a record at an offset of a segment. Appends and replays
 // both go through it, so they cannot disagree.
 func (r *replica) apply(rec *record, in *segment, offset int64) error {
-	w := shard.Write{Shard: rec.shard}
+	w := shardlog.Write{Shard: rec.shard}
 	switch rec.kind {
 	case nextEntry:
-		w.Entries = []shard.Entry{{Point: r.nextPoint(), Data: rec.data}}
+		w.Entries = []shardlog.Entry{{Point: r.nextPoint(), Data: rec.data}}
 	case placedEntry:
-		w.Entries = []shard.Entry{{Point: rec.point, Data: rec.data}}
+		w.Entries = []shardlog.Entry{{Point: rec.point, Data: rec.data}}
 	case newState:
 		w.State = rec.data
 	case newBase, resetBase:
@@ -85,8 +85,8 @@ func (r *replica) apply(rec *record, in *segment, offset int64) error {
 	return nil
 }
 
-func (r *replica) nextPoint() shard.Point {
-	next := shard.Point{Index: r.Last + 1, Epoch: r.Base.Epoch}
+func (r *replica) nextPoint() shardlog.Point {
+	next := shardlog.Point{Index: r.Last + 1, Epoch: r.Base.Epoch}
 	if n := len(r.Epochs); n > 0 {
 		next.Epoch = r.Epochs[n-1].Epoch
 	}

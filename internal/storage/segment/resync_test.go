@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -55,7 +55,7 @@ func (f *fixture) fillHoles() {
 	time.Sleep(time.Minute)
 	for _, hole := range f.Holes() {
 		for index := hole.First; index <= hole.Last; index++ {
-			f.Fill(hole.Shard, []shard.Entry{testEntry(index)})
+			f.Fill(hole.Shard, []shardlog.Entry{testEntry(index)})
 		}
 	}
 	time.Sleep(time.Second)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -31,7 +31,7 @@ func TestNothingIsAppendedAfterANewHeadFails(t *testing.T) {
 			if err := f.RollFailure(); !errors.Is(err, syscall.EIO) {
 				t.Fatalf("a node that appends nothing is told %v", err)
 			}
-			if err := f.Append([]shard.Write{{Shard: busy, Entries: []shard.Entry{testEntry(11)}}}); !errors.Is(err, syscall.EIO) {
+			if err := f.Append([]shardlog.Write{{Shard: busy, Entries: []shardlog.Entry{testEntry(11)}}}); !errors.Is(err, syscall.EIO) {
 				t.Fatalf("the next append gave %v", err)
 			}
 			f.must(f.reopen())
@@ -77,7 +77,7 @@ func TestAFailedSyncInARollForARepairStopsTheLog(t *testing.T) {
 					if err := f.RollFailure(); !errors.Is(err, syscall.EIO) {
 						t.Errorf("a node that appends nothing is told %v", err)
 					}
-					if err := f.Append([]shard.Write{{Shard: idle, Entries: []shard.Entry{testEntry(1)}}}); !errors.Is(err, syscall.EIO) {
+					if err := f.Append([]shardlog.Write{{Shard: idle, Entries: []shardlog.Entry{testEntry(1)}}}); !errors.Is(err, syscall.EIO) {
 						t.Errorf("the next append gave %v", err)
 					}
 				})

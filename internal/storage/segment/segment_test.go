@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -80,24 +80,24 @@ func (f *fixture) expectDamageThenRepair() {
 	f.must(f.reopen())
 }
 
-func testEntry(index uint64) shard.Entry {
-	return shard.Entry{Point: shard.Point{Index: index, Epoch: 1}, Data: bytes.Repeat([]byte{byte(index)}, 200)}
+func testEntry(index uint64) shardlog.Entry {
+	return shardlog.Entry{Point: shardlog.Point{Index: index, Epoch: 1}, Data: bytes.Repeat([]byte{byte(index)}, 200)}
 }
 
 // add makes appends of ten entries each, and lets the background keep up.
 func (f *fixture) add(id topology.ShardID, appends int) {
 	for range appends {
-		w := shard.Write{Shard: id}
+		w := shardlog.Write{Shard: id}
 		for i := range uint64(10) {
 			w.Entries = append(w.Entries, testEntry(f.Stored(id).Last+1+i))
 		}
-		f.must(f.Append([]shard.Write{w}))
+		f.must(f.Append([]shardlog.Write{w}))
 		synctest.Wait()
 	}
 }
 
 func (f *fixture) forget(id topology.ShardID, keep uint64) {
-	f.must(f.Append([]shard.Write{{Shard: id, Base: testEntry(f.Stored(id).Last - keep).Point}}))
+	f.must(f.Append([]shardlog.Write{{Shard: id, Base: testEntry(f.Stored(id).Last - keep).Point}}))
 	time.Sleep(time.Second)
 }
 
@@ -368,12 +368,12 @@ func TestRepairNeverUncoversReplacedEntries(t *testing.T) {
 		f.add(idle, 1)
 		f.add(busy, 1)
 		f.must(f.reopen())
-		replacement := shard.Entry{Point: shard.Point{Index: 10, Epoch: 2}}
-		f.must(f.Append([]shard.Write{{Shard: busy, Entries: []shard.Entry{replacement}}}))
+		replacement := shardlog.Entry{Point: shardlog.Point{Index: 10, Epoch: 2}}
+		f.must(f.Append([]shardlog.Write{{Shard: busy, Entries: []shardlog.Entry{replacement}}}))
 		f.must(f.reopen())
 		f.add(third, 1)
 		cut, offset := f.tail.number, f.tail.end
-		f.must(f.Append([]shard.Write{{Shard: busy, Base: replacement.Point}}))
+		f.must(f.Append([]shardlog.Write{{Shard: busy, Base: replacement.Point}}))
 		f.must(f.reopen())
 		time.Sleep(time.Second)
 

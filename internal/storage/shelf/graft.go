@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -134,8 +134,8 @@ func (s *Shelf) checkCopy(f *file, handle files.File, check *volume.Check) error
 
 // Trace follows the hashes of the copied files from the start of the log to a place, and returns the first
 // entry of each epoch on the way. If they do not lead there, it also returns how far the files may be sound.
-func (s *Shelf) Trace(id topology.ShardID, to shard.Place) (epochs []shard.Point, sound uint64, err error) {
-	at := shard.Root
+func (s *Shelf) Trace(id topology.ShardID, to shardlog.Place) (epochs []shardlog.Point, sound uint64, err error) {
+	at := shardlog.Root
 	for _, f := range s.chain(id) {
 		if at.Index == to.Index {
 			break
@@ -160,11 +160,11 @@ func (s *Shelf) Trace(id topology.ShardID, to shard.Place) (epochs []shard.Point
 
 // stretch is the part of one file that Trace needs.
 type stretch struct {
-	prev, end shard.Place
-	epochs    []shard.Point
+	prev, end shardlog.Place
+	epochs    []shardlog.Point
 }
 
-func (s *Shelf) traceFile(f *file, to shard.Place) (part stretch, err error) {
+func (s *Shelf) traceFile(f *file, to shardlog.Place) (part stretch, err error) {
 	err = s.use(f, func(r *volume.Reader) (err error) {
 		if part.prev, part.end = r.Prev, r.End; f.Last > to.Index {
 			part.end, err = r.Place(to.Index)
@@ -178,7 +178,7 @@ func (s *Shelf) traceFile(f *file, to shard.Place) (part stretch, err error) {
 }
 
 // traceStub needs no store. If the log goes on from within the volume and has the same last entry, they agree on all before it.
-func (s *Shelf) traceStub(f *file, to shard.Place) (stretch, error) {
+func (s *Shelf) traceStub(f *file, to shardlog.Place) (stretch, error) {
 	stub, err := s.stub(f)
 	switch {
 	case err != nil:
@@ -188,10 +188,10 @@ func (s *Shelf) traceStub(f *file, to shard.Place) (stretch, error) {
 	case !s.inSegments(f.shard, stub.End):
 		return stretch{}, fmt.Errorf("the log has yet to reach the end of %s", s.path(f))
 	}
-	return stretch{stub.Prev, to, slices.DeleteFunc(slices.Clone(stub.Epochs), func(first shard.Point) bool { return first.Index > to.Index })}, nil
+	return stretch{stub.Prev, to, slices.DeleteFunc(slices.Clone(stub.Epochs), func(first shardlog.Point) bool { return first.Index > to.Index })}, nil
 }
 
-func (s *Shelf) inSegments(id topology.ShardID, p shard.Place) bool {
+func (s *Shelf) inSegments(id topology.ShardID, p shardlog.Place) bool {
 	entries, err := s.log.Entries(id, p.Index, p.Index+1, 0)
 	return err == nil && entries[0].Place() == p
 }

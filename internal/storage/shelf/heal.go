@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -31,7 +31,7 @@ const (
 type damage struct {
 	examined bool           // All of the file has been read since the damage was found.
 	holes    []volume.Range // In order. The entries that can be read neither from it nor from copies.
-	copies   map[uint64]shard.Entry
+	copies   map[uint64]shardlog.Entry
 	bytes    int64 // Of the copies.
 	quiet    int   // Rounds since the last one came.
 }
@@ -84,20 +84,20 @@ func (d *damage) soundUpTo(lo, hi uint64) uint64 {
 	return hi
 }
 
-func (d *damage) copiesFrom(lo, hi uint64, maxBytes int) (entries []shard.Entry) {
+func (d *damage) copiesFrom(lo, hi uint64, maxBytes int) (entries []shardlog.Entry) {
 	for index := lo; index < hi; index++ {
 		e, ok := d.copies[index]
 		if maxBytes -= len(e.Data); !ok || maxBytes < 0 && index > lo {
 			break
 		}
-		entries = append(entries, shard.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
+		entries = append(entries, shardlog.Entry{Point: e.Point, Data: bytes.Clone(e.Data)})
 	}
 	return entries
 }
 
 // after returns the damage to the entries after one.
 func (d *damage) after(index uint64) *damage {
-	rest := &damage{examined: true, holes: slices.Clone(d.holes), copies: map[uint64]shard.Entry{}}
+	rest := &damage{examined: true, holes: slices.Clone(d.holes), copies: map[uint64]shardlog.Entry{}}
 	for _, e := range d.copies {
 		if e.Index > index {
 			rest.copies[e.Index], rest.bytes = e, rest.bytes+int64(len(e.Data))
@@ -161,7 +161,7 @@ func (s *Shelf) Holes() (holes []segment.Hole) {
 
 // Fill takes a peer's copies of some entries, and keeps their data. It ignores any
 // that fill no hole, such as one of the right index from another epoch, or for which it has no room yet.
-func (s *Shelf) Fill(id topology.ShardID, copies []shard.Entry) {
+func (s *Shelf) Fill(id topology.ShardID, copies []shardlog.Entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range s.withRoomForCopies() {
@@ -172,7 +172,7 @@ func (s *Shelf) Fill(id topology.ShardID, copies []shard.Entry) {
 				continue
 			}
 			if d.copies == nil {
-				d.copies = map[uint64]shard.Entry{}
+				d.copies = map[uint64]shardlog.Entry{}
 			}
 			d.copies[c.Index], d.bytes, d.quiet = c, d.bytes+int64(len(c.Data)), 0
 			d.fill(volume.Range{First: c.Index, Last: c.Index})

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
@@ -44,7 +44,7 @@ func (s *Shelf) lastUnreadable(id topology.ShardID, first, last uint64) (uint64,
 func (s *Shelf) firstUnreadable(id topology.ShardID, first, last uint64) (uint64, error) {
 	const stepBytes = 4 << 20
 	for v := s.View(id); first <= last; {
-		var entries []shard.Entry
+		var entries []shardlog.Entry
 		err := s.Stores.Use(id, first, v.ownPlace, func(r *volume.Reader) (err error) {
 			entries, err = v.decode(r, first, min(last, r.End.Index)+1, stepBytes)
 			return err

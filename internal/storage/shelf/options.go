@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
@@ -29,7 +29,7 @@ type Options struct {
 	// Packs is false at a witness, which trims its log instead.
 	Packs bool
 	// Record has the log take note that a replica is packed through an entry, and calls done once that is synced or has failed.
-	Record func(id topology.ShardID, through shard.Point, done func(error))
+	Record func(id topology.ShardID, through shardlog.Point, done func(error))
 	// Stores is nil if the node's site has no store.
 	Stores Stores
 	// NewAside makes a folder for files that may be last copies, and that the log has no place for.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -27,20 +27,20 @@ func (s *Shelf) View(id topology.ShardID) View { return View{Shelf: s, id: id} }
 func (v View) WithStores() View { return View{Shelf: v.Shelf, id: v.id, waits: true} }
 
 // Entries reads only the disk.
-func (s *Shelf) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (s *Shelf) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	return s.View(id).Entries(lo, hi, maxBytes)
 }
 
 // Entries implements shard.Log. It stops short of a
 // damaged entry. If that is the first, the error wraps segment.ErrDamaged and ledger.ErrMending.
-func (v View) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (v View) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	all, goesOn, err := v.readOnePlace(lo, hi, maxBytes)
 	for counted := 0; goesOn && lo+uint64(len(all)) < hi; {
 		for _, e := range all[counted:] {
 			maxBytes -= len(e.Data)
 		}
 		counted = len(all)
-		var more []shard.Entry
+		var more []shardlog.Entry
 		if more, goesOn, _ = v.readOnePlace(lo+uint64(counted), hi, maxBytes); len(more) == 0 || len(more[0].Data) > maxBytes {
 			break // A failure is for the call that starts there.
 		}
@@ -50,16 +50,16 @@ func (v View) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
 }
 
 // Pick is volume.Reader's method, wherever the entry is. It fails as Entries does.
-func (v View) Pick(index uint64, key []byte) (shard.Entry, error) {
+func (v View) Pick(index uint64, key []byte) (shardlog.Entry, error) {
 	v.only = key
 	entries, err := v.Entries(index, index+1, 0)
 	if err != nil {
-		return shard.Entry{}, err
+		return shardlog.Entry{}, err
 	}
 	return entries[0], nil
 }
 
-func (v View) decode(r *volume.Reader, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (v View) decode(r *volume.Reader, lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	if v.only == nil {
 		return r.EntriesBy(v.Tuning.Compute, lo, hi, maxBytes)
 	}
@@ -67,12 +67,12 @@ func (v View) decode(r *volume.Reader, lo, hi uint64, maxBytes int) ([]shard.Ent
 	if err != nil {
 		return nil, err
 	}
-	return []shard.Entry{e}, nil
+	return []shardlog.Entry{e}, nil
 }
 
 // readOnePlace reads from the segments, or from one file. goesOn means that it stopped at that file's end.
 // Entries may move at any moment, so after a failure it looks whether they have.
-func (v View) readOnePlace(lo, hi uint64, maxBytes int) (_ []shard.Entry, goesOn bool, _ error) {
+func (v View) readOnePlace(lo, hi uint64, maxBytes int) (_ []shardlog.Entry, goesOn bool, _ error) {
 	s, id := v.Shelf, v.id
 	for {
 		packed := s.log.Packed(id)
@@ -99,7 +99,7 @@ func (v View) readOnePlace(lo, hi uint64, maxBytes int) (_ []shard.Entry, goesOn
 
 var errAwaitsCopy = errors.New("the entry waits for a copy from a peer")
 
-func (v View) readFile(f *file, lo, hi uint64, maxBytes int) (entries []shard.Entry, err error) {
+func (v View) readFile(f *file, lo, hi uint64, maxBytes int) (entries []shardlog.Entry, err error) {
 	sound := hi
 	if d := f.damage.Load(); d != nil {
 		v.mu.Lock()
@@ -163,10 +163,10 @@ func (s *Shelf) checkSummary(f *file, r *volume.Summary) error {
 func (s *Shelf) explain(f *file, cause error) error {
 	err := segment.Classify(fmt.Errorf("%s: %w", s.path(f), cause))
 	switch {
-	case errors.Is(cause, shard.ErrReadLater):
+	case errors.Is(cause, shardlog.ErrReadLater):
 		return cause
 	case files.OutOfDescriptors(err):
-		return fmt.Errorf("%w: %w", shard.ErrReadLater, err)
+		return fmt.Errorf("%w: %w", shardlog.ErrReadLater, err)
 	case !errors.Is(err, segment.ErrDamaged):
 		return err
 	case !errors.Is(cause, errAwaitsCopy):
@@ -180,19 +180,19 @@ func (s *Shelf) explain(f *file, cause error) error {
 }
 
 // place reads the place of an entry.
-func (s *Shelf) place(id topology.ShardID, index uint64) (shard.Place, error) {
+func (s *Shelf) place(id topology.ShardID, index uint64) (shardlog.Place, error) {
 	if index == 0 {
-		return shard.Root, nil
+		return shardlog.Root, nil
 	} else if f := s.find(id, index); f != nil && f.Stub && f.Last == index {
 		stub, err := s.stub(f)
 		if err != nil {
-			return shard.Place{}, s.explain(f, err)
+			return shardlog.Place{}, s.explain(f, err)
 		}
 		return stub.End, nil
 	}
 	entries, err := s.Entries(id, index, index+1, 0)
 	if err != nil {
-		return shard.Place{}, err
+		return shardlog.Place{}, err
 	}
 	return entries[0].Place(), nil
 }

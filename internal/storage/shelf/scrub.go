@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
@@ -30,7 +30,7 @@ type scrubber struct {
 
 	file   *file // The one being read, if any.
 	handle files.File
-	end    shard.Place
+	end    shardlog.Place
 	check  *volume.Check // Nil for a stub, which is checked as it is opened.
 
 	// The shelf's mutex guards these.

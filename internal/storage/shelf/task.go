@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
@@ -66,7 +66,7 @@ func (s *Shelf) newScout(after uint64, pieces []*volume.Summary, notBefore uint6
 }
 
 // findsBoundaryBefore takes each entry in turn. A nil scout finds none.
-func (sc *scout) findsBoundaryBefore(e shard.Entry) bool {
+func (sc *scout) findsBoundaryBefore(e shardlog.Entry) bool {
 	if sc == nil {
 		return false
 	}
@@ -204,7 +204,7 @@ func (t *task) joinNext() error {
 }
 
 // becomeVolume gives up a piece that has met a boundary before an entry, and starts again from the boundary before that.
-func (t *task) becomeVolume(next shard.Entry) error {
+func (t *task) becomeVolume(next shardlog.Entry) error {
 	sc := t.scout
 	t.discard()
 	*t = *t.shelf.newTask(t.subject, volume.Name{After: sc.start, Last: next.Index - 1, Whole: true})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
@@ -161,7 +161,7 @@ func (w *worker) finish(t *task) {
 	}
 }
 
-func (w *worker) record(id topology.ShardID, through shard.Point) {
+func (w *worker) record(id topology.ShardID, through shardlog.Point) {
 	w.recording.Store(true)
 	w.Record(id, through, func(err error) {
 		pause := time.Duration(0)

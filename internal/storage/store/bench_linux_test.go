@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // traffic draws entries of 80 to 300 bytes over 48 shards. The data is random,
@@ -31,12 +31,12 @@ var noise = func() []byte {
 }()
 
 // draw makes n small entries, and one more of hotBytes unless that is zero.
-func (tr *traffic) draw(n, hotBytes int) (ws []shard.Write) {
+func (tr *traffic) draw(n, hotBytes int) (ws []shardlog.Write) {
 	add := func(id, size int) {
 		tr.last[id]++
 		tr.bytes += size
-		e := shard.Entry{Point: shard.Point{Index: tr.last[id], Epoch: 1}, Data: noise[rand.IntN(len(noise)-size):][:size]}
-		ws = append(ws, shard.Write{Shard: topology.ShardID(id), Entries: []shard.Entry{e}})
+		e := shardlog.Entry{Point: shardlog.Point{Index: tr.last[id], Epoch: 1}, Data: noise[rand.IntN(len(noise)-size):][:size]}
+		ws = append(ws, shardlog.Write{Shard: topology.ShardID(id), Entries: []shardlog.Entry{e}})
 	}
 	for range n {
 		add(1+rand.IntN(len(tr.last)-1), 80+rand.IntN(221))

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -133,7 +133,7 @@ func TestPowerLossJustAfterAKillIsNotDamage(t *testing.T) {
 	fresh := formatted(t)
 	for trial := range 240 {
 		dir, m := crashed(fresh, 0), newModel(uint64(trial), false)
-		d, w := mustOpen(t, dir), shard.Write{Shard: shards[0]}
+		d, w := mustOpen(t, dir), shardlog.Write{Shard: shards[0]}
 		for index := range uint64(1500) {
 			w.Entries = append(w.Entries, entry(index+1, 0)...)
 		}
@@ -159,7 +159,7 @@ func TestPowerLossJustAfterAKillIsNotDamage(t *testing.T) {
 // Open finalizes the last segment, with a table of many sectors. The power goes before
 // every one of its operations, and tears what is unsynced in many ways.
 func TestPowerLossAtEveryStepOfOpenIsNotDamage(t *testing.T) {
-	dir, m, w := formatted(t), newModel(1, false), shard.Write{Shard: shards[0]}
+	dir, m, w := formatted(t), newModel(1, false), shardlog.Write{Shard: shards[0]}
 	for index := range uint64(600) {
 		w.Entries = append(w.Entries, entry(index+1, 0)...)
 	}

@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // rotEntry flips a bit in an entry of a closed directory, and has a boot find it.
 // It reports false if the entry is too short to be told from others.
-func rotEntry(t *testing.T, dir directory, e shard.Entry) bool {
+func rotEntry(t *testing.T, dir directory, e shardlog.Entry) bool {
 	if len(e.Data) < 16 {
 		return false
 	}
@@ -58,7 +58,7 @@ func TestABadEntryCostsOnlyItsOwnReplica(t *testing.T) {
 }
 
 func expectCutBackUntilStateIsWritten(t *testing.T, dir directory, m *model, id topology.ShardID) {
-	w := shard.Write{Shard: id, State: []byte("amnesiac")}
+	w := shardlog.Write{Shard: id, State: []byte("amnesiac")}
 	m.history[id] = append(m.history[id], m.now(id).after(w))
 	for _, want := range []bool{true, false} {
 		d := mustOpen(t, dir)
@@ -73,14 +73,14 @@ func expectCutBackUntilStateIsWritten(t *testing.T, dir directory, m *model, id 
 func TestACutBackReplicaKeepsWhatCameBeforeAndTheRestIsSetAside(t *testing.T) {
 	dir := formatted(t)
 	d, m := mustOpen(t, dir), newModel(1, false)
-	var entries []shard.Entry
+	var entries []shardlog.Entry
 	for index := uint64(1); index <= 100; index++ {
 		e := entry(index, 500)
 		for i := range e[0].Data {
 			e[0].Data[i] = byte(m.rng.Uint32())
 		}
 		entries = append(entries, e...)
-		must(t, write(d, shard.Write{Shard: shards[0], Entries: e, State: []byte{byte(index)}}))
+		must(t, write(d, shardlog.Write{Shard: shards[0], Entries: e, State: []byte{byte(index)}}))
 	}
 	must(t, d.Close())
 	rotEntry(t, dir, entries[49])

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
@@ -79,7 +79,7 @@ func (c Condition) String() string {
 }
 
 // Replica returns what is stored for a shard, and a reader of its entries.
-func (d *Disk) Replica(id topology.ShardID) (shard.Stored, shard.Log) {
+func (d *Disk) Replica(id topology.ShardID) (shardlog.Stored, shardlog.Log) {
 	return d.log.Stored(id), replicaLog{d, d.shelf.View(id)}
 }
 
@@ -87,7 +87,7 @@ func (d *Disk) Replica(id topology.ShardID) (shard.Stored, shard.Log) {
 // or never will be, a background task (or Close) calls done, in the order of the
 // calls to Write. done holds up the next sync, so it must be quick. After one error,
 // every later write gets the same.
-func (d *Disk) Write(ws []shard.Write, done func(error)) { d.queue.add(ws, done) }
+func (d *Disk) Write(ws []shardlog.Write, done func(error)) { d.queue.add(ws, done) }
 
 // QueuedBytes returns the size of the writes that wait for the next sync.
 func (d *Disk) QueuedBytes() int {
@@ -97,9 +97,9 @@ func (d *Disk) QueuedBytes() int {
 }
 
 // append stores one group of writes. Only the queue calls it.
-func (d *Disk) append(ws []shard.Write) error {
+func (d *Disk) append(ws []shardlog.Write) error {
 	defer d.markFile.schedule()
-	if slices.ContainsFunc(ws, func(w shard.Write) bool { return w.State != nil }) {
+	if slices.ContainsFunc(ws, func(w shardlog.Write) bool { return w.State != nil }) {
 		defer d.shelf.Wake() // More entries may be committed.
 	}
 	if err := d.keepReplaced(ws); err != nil {
@@ -237,9 +237,9 @@ type replicaLog struct {
 }
 
 // WithStores is for shard.WithStores.
-func (r replicaLog) WithStores() shard.Log { return replicaLog{r.disk, r.view.WithStores()} }
+func (r replicaLog) WithStores() shardlog.Log { return replicaLog{r.disk, r.view.WithStores()} }
 
-func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	d := r.disk
 	d.closeMu.RLock()
 	defer d.closeMu.RUnlock()
@@ -250,12 +250,12 @@ func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) 
 }
 
 // Pick implements shard.Picker.
-func (r replicaLog) Pick(index uint64, key []byte) (shard.Entry, error) {
+func (r replicaLog) Pick(index uint64, key []byte) (shardlog.Entry, error) {
 	d := r.disk
 	d.closeMu.RLock()
 	defer d.closeMu.RUnlock()
 	if d.closed {
-		return shard.Entry{}, ErrClosed
+		return shardlog.Entry{}, ErrClosed
 	}
 	return r.view.Pick(index, key)
 }

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
-func entry(index uint64, size int) []shard.Entry {
-	return []shard.Entry{{Point: shard.Point{Index: index, Epoch: 1}, Data: make([]byte, size)}}
+func entry(index uint64, size int) []shardlog.Entry {
+	return []shardlog.Entry{{Point: shardlog.Point{Index: index, Epoch: 1}, Data: make([]byte, size)}}
 }
 
 func TestDiskMatchesTheModelAcrossRestarts(t *testing.T) {
@@ -68,7 +68,7 @@ func TestWritersAndReadersRunTogether(t *testing.T) {
 		synced := make(chan uint64, 500)
 		wg.Go(func() {
 			for index := uint64(1); index <= 500; index++ {
-				d.Write([]shard.Write{{Shard: id, Entries: entry(index, int(index))}}, func(err error) {
+				d.Write([]shardlog.Write{{Shard: id, Entries: entry(index, int(index))}}, func(err error) {
 					if err != nil {
 						t.Error(err)
 					}
@@ -107,7 +107,7 @@ func TestWritesDuringASyncShareTheNext(t *testing.T) {
 	stall.Store(true)
 	var results []error
 	for i := range 100 {
-		d.Write([]shard.Write{{Shard: shards[i%4], Entries: entry(uint64(i/4+1), 10)}}, func(err error) { results = append(results, err) })
+		d.Write([]shardlog.Write{{Shard: shards[i%4], Entries: entry(uint64(i/4+1), 10)}}, func(err error) { results = append(results, err) })
 		select {
 		case <-stalled:
 		case <-time.After(time.Minute):
@@ -131,7 +131,7 @@ func TestAWriteThatWouldLeaveAGapIsRefused(t *testing.T) {
 	dir := formatted(t)
 	d, m := mustOpen(t, dir), newModel(3, false)
 	m.run(t, d, 10)
-	if write(d, shard.Write{Shard: shards[0], Entries: entry(m.now(shards[0]).last()+2, 1)}) == nil {
+	if write(d, shardlog.Write{Shard: shards[0], Entries: entry(m.now(shards[0]).last()+2, 1)}) == nil {
 		t.Fatal("the write succeeded")
 	}
 	must(t, d.Close())
@@ -139,8 +139,8 @@ func TestAWriteThatWouldLeaveAGapIsRefused(t *testing.T) {
 }
 
 func TestAQueueThatIsTooFarBehindFails(t *testing.T) {
-	q := newQueue(new(background.Manual), func([]shard.Write) error { return nil })
-	ws := []shard.Write{{Entries: slices.Repeat(entry(1, 1<<20), maxQueuedBytes>>20)}}
+	q := newQueue(new(background.Manual), func([]shardlog.Write) error { return nil })
+	ws := []shardlog.Write{{Entries: slices.Repeat(entry(1, 1<<20), maxQueuedBytes>>20)}}
 	var results []error
 	for range 2 {
 		q.add(ws, func(err error) { results = append(results, err) })
@@ -152,8 +152,8 @@ func TestAQueueThatIsTooFarBehindFails(t *testing.T) {
 }
 
 func TestSmallWritesAddUpToAQueueThatIsTooFarBehind(t *testing.T) {
-	q := newQueue(new(background.Manual), func([]shard.Write) error { return nil })
-	ws := []shard.Write{{Entries: entry(1, 1<<20)}}
+	q := newQueue(new(background.Manual), func([]shardlog.Write) error { return nil })
+	ws := []shardlog.Write{{Entries: entry(1, 1<<20)}}
 	var last error
 	for range maxQueuedBytes>>20 + 1 {
 		q.add(ws, func(err error) { last = err })
@@ -165,8 +165,8 @@ func TestSmallWritesAddUpToAQueueThatIsTooFarBehind(t *testing.T) {
 
 func TestAQueueThatKeepsUpNeverFails(t *testing.T) {
 	runner := new(background.Manual)
-	q := newQueue(runner, func([]shard.Write) error { return nil })
-	ws := []shard.Write{{Entries: slices.Repeat(entry(1, 1<<20), maxQueuedBytes>>20)}}
+	q := newQueue(runner, func([]shardlog.Write) error { return nil })
+	ws := []shardlog.Write{{Entries: slices.Repeat(entry(1, 1<<20), maxQueuedBytes>>20)}}
 	var results []error
 	for range 5 {
 		q.add(ws, func(err error) { results = append(results, err) })
@@ -187,13 +187,13 @@ func TestLogBytesFollowsWhatIsKept(t *testing.T) {
 		}
 	}
 	for index := range uint64(100) {
-		must(t, write(d, shard.Write{Shard: shards[0], Entries: entry(index+1, 200)}))
+		must(t, write(d, shardlog.Write{Shard: shards[0], Entries: entry(index+1, 200)}))
 	}
 	expect(20000)
-	must(t, write(d, shard.Write{Shard: shards[0], Base: shard.Point{Index: 75, Epoch: 1}}))
+	must(t, write(d, shardlog.Write{Shard: shards[0], Base: shardlog.Point{Index: 75, Epoch: 1}}))
 	must(t, d.Close())
 	d = mustOpen(t, dir)
 	expect(5000)
-	must(t, write(d, shard.Write{Shard: shards[0], Reset: true}))
+	must(t, write(d, shardlog.Write{Shard: shards[0], Reset: true}))
 	expect(0)
 }

@@ -13,7 +13,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
@@ -21,7 +22,7 @@ import (
 // storedVolumes implements shelf.Stores, with the result of packer.volumes.
 type storedVolumes map[string]string
 
-func (s storedVolumes) Use(id topology.ShardID, entry uint64, _ func(uint64) (shard.Place, bool), read func(*volume.Reader) error) error {
+func (s storedVolumes) Use(id topology.ShardID, entry uint64, _ func(uint64) (shardlog.Place, bool), read func(*volume.Reader) error) error {
 	for _, content := range s {
 		if r, err := volume.Open(strings.NewReader(content), int64(len(content))); err == nil && r.Shard == id && r.Name().Range().Contains(entry) {
 			return read(r)
@@ -71,8 +72,8 @@ func TestAnEvictedVolumeIsSearchedOnlyByThoseWhoMayWait(t *testing.T) {
 	must(t, p.shelf.Evict(shards[0], names[0]))
 	view, all, e := p.shelf.View(shards[0]), names[0].Range(), p.logs[0].Entries[5]
 	var key volume.Key
-	must(t, ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { key = volume.RequestKey(&r.Key) }))
-	if _, err := view.Find(all, key); !errors.Is(err, shard.ErrArchived) {
+	must(t, ledger.Scan(e.Epoch, e.Batch(), func(r *schema.Record) { key = volume.RequestKey(&r.Key) }))
+	if _, err := view.Find(all, key); !errors.Is(err, shardlog.ErrArchived) {
 		t.Errorf("without the stores it gives %v", err)
 	}
 	found, err := view.WithStores().Find(all, key)
@@ -82,7 +83,7 @@ func TestAnEvictedVolumeIsSearchedOnlyByThoseWhoMayWait(t *testing.T) {
 	clear(stored)
 	_, findErr := view.WithStores().Find(all, key)
 	_, readErr := view.WithStores().Entries(e.Index, e.Index+1, math.MaxInt)
-	if !errors.Is(findErr, shard.ErrNoStore) || !errors.Is(readErr, shard.ErrNoStore) || shard.Rotted(readErr) || len(p.Holes()) > 0 {
+	if !errors.Is(findErr, shardlog.ErrNoStore) || !errors.Is(readErr, shardlog.ErrNoStore) || shardlog.Rotted(readErr) || len(p.Holes()) > 0 {
 		t.Errorf("with no store it gives %v and %v, and has the holes %v", findErr, readErr, p.Holes())
 	}
 }
@@ -93,7 +94,7 @@ type meetingStore struct {
 	expected *sync.WaitGroup
 }
 
-func (s meetingStore) Use(id topology.ShardID, entry uint64, own func(uint64) (shard.Place, bool), read func(*volume.Reader) error) error {
+func (s meetingStore) Use(id topology.ShardID, entry uint64, own func(uint64) (shardlog.Place, bool), read func(*volume.Reader) error) error {
 	s.expected.Done()
 	s.expected.Wait()
 	return s.storedVolumes.Use(id, entry, own, read)
@@ -111,7 +112,7 @@ func TestEvictedVolumesAreSearchedSideBySide(t *testing.T) {
 	}
 	view, all, e := p.shelf.View(shards[0]).WithStores(), volume.Range{First: 1, Last: names[len(names)-1].Last}, p.logs[0].Entries[5]
 	var key volume.Key
-	must(t, ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { key = volume.MarketKey(r.Market) }))
+	must(t, ledger.Scan(e.Epoch, e.Batch(), func(r *schema.Record) { key = volume.MarketKey(r.Market) }))
 	want, err := view.Find(all, key)
 	must(t, err)
 	for _, name := range names {
@@ -123,7 +124,7 @@ func TestEvictedVolumesAreSearchedSideBySide(t *testing.T) {
 	}
 	maps.DeleteFunc(store.storedVolumes, func(path, _ string) bool { return strings.HasSuffix(path, names[1].String()) })
 	store.expected.Add(len(names))
-	if _, err := view.Find(all, key); !errors.Is(err, shard.ErrNoStore) {
+	if _, err := view.Find(all, key); !errors.Is(err, shardlog.ErrNoStore) {
 		t.Errorf("with one volume lost it gives %v", err)
 	}
 }
@@ -136,7 +137,7 @@ func TestPiecesBeforeAVolumeAreJoined(t *testing.T) {
 	must(t, errors.Join(p.Close(), p.dir.fs.Remove(path)))
 	piece, err := p.dir.fs.Create(strings.TrimSuffix(path, "volume") + "piece")
 	must(t, err)
-	w := volume.NewWriter(piece, log.Shard, shard.Root, false)
+	w := volume.NewWriter(piece, log.Shard, shardlog.Root, false)
 	for _, e := range log.Entries[:first.Last] {
 		must(t, w.Add(e))
 	}

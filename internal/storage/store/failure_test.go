@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -85,7 +85,7 @@ func mayFailQuietly(ops []memfs.Op) bool {
 
 func TestAClosedDiskRefusesEverything(t *testing.T) {
 	d := mustOpen(t, formatted(t))
-	must(t, write(d, shard.Write{Shard: shards[0], Entries: entry(1, 1)}))
+	must(t, write(d, shardlog.Write{Shard: shards[0], Entries: entry(1, 1)}))
 	must(t, d.Close())
 	_, log := d.Replica(shards[0])
 	if _, err := log.Entries(1, 2, 0); err != ErrClosed || d.Renew() != ErrClosed || write(d) != ErrClosed {

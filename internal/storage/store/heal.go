@@ -2,7 +2,7 @@ package store
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
@@ -13,7 +13,7 @@ type Hole = segment.Hole
 func (d *Disk) Holes() []Hole { return append(d.log.Holes(), d.shelf.Holes()...) }
 
 // Fill takes a peer's copies of some entries, which it now owns.
-func (d *Disk) Fill(id topology.ShardID, copies []shard.Entry) {
+func (d *Disk) Fill(id topology.ShardID, copies []shardlog.Entry) {
 	d.log.Fill(id, copies)
 	d.shelf.Fill(id, copies)
 }

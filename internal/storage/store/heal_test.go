@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -66,9 +66,9 @@ func (p *patient) expectWhole() {
 }
 
 // locate returns a long entry from the first half of a shard's log, and where it is stored.
-func (p *patient) locate() (e shard.Entry, path string, offset int64) {
+func (p *patient) locate() (e shardlog.Entry, path string, offset int64) {
 	entries := p.m.now(shards[0]).entries
-	e = entries[slices.IndexFunc(entries, func(e shard.Entry) bool { return len(e.Data) > 100 })]
+	e = entries[slices.IndexFunc(entries, func(e shardlog.Entry) bool { return len(e.Data) > 100 })]
 	contents := contentsOf(p.t, p.dir.fs, p.dir.path)
 	for _, path := range p.segments() {
 		if at := strings.Index(contents[path], string(e.Data)); at >= 0 {
@@ -125,7 +125,7 @@ func TestReadsMoveToTheFileThatReplacesADamagedOne(t *testing.T) {
 		t.Fatalf("reading the bad entry gave %v", err)
 	}
 	p.fetch()
-	if got, err := log.Entries(e.Index, e.Index+1, 0); err != nil || !sameEntries(got, []shard.Entry{e}) {
+	if got, err := log.Entries(e.Index, e.Index+1, 0); err != nil || !sameEntries(got, []shardlog.Entry{e}) {
 		t.Fatalf("reading the healed entry gave %v", err)
 	}
 	p.expectWhole()
@@ -159,7 +159,7 @@ func TestWithNoCopyToBeHadNothingIsGivenUp(t *testing.T) {
 	bad, path, offset := p.locate()
 	must(t, p.dir.mem().FlipBit(path, offset, 0))
 	p.open()
-	p.Fill(shards[0], []shard.Entry{{Point: shard.Point{Index: bad.Index, Epoch: bad.Epoch + 1}, Data: []byte("another history")}})
+	p.Fill(shards[0], []shardlog.Entry{{Point: shardlog.Point{Index: bad.Index, Epoch: bad.Epoch + 1}, Data: []byte("another history")}})
 	p.clock.Advance(time.Minute)
 	p.open()
 
@@ -231,7 +231,7 @@ func TestARepairKeepsWhatComesBeforeABadSector(t *testing.T) {
 	p.dir.tuning.SegmentBytes = 1 << 20
 	p.open()
 	for index := range uint64(100) {
-		p.Write([]shard.Write{{Shard: shards[0], Entries: entry(index+1, 4000)}}, func(err error) { must(t, err) })
+		p.Write([]shardlog.Write{{Shard: shards[0], Entries: entry(index+1, 4000)}}, func(err error) { must(t, err) })
 		p.clock.Advance(0)
 	}
 	must(t, errors.Join(p.Close(), p.dir.mem().FailReads(slices.Max(p.segments()), 50*4000, 1)))
@@ -333,7 +333,7 @@ func TestARepairNeedsNoRoomForASecondLog(t *testing.T) {
 		for index := stored.Last + 1; index <= entries; index++ {
 			_, err := p.Reclaim()
 			must(t, err)
-			p.Write([]shard.Write{{Shard: shards[0], Entries: entry(index, 4000)}}, func(err error) { must(t, err) })
+			p.Write([]shardlog.Write{{Shard: shards[0], Entries: entry(index, 4000)}}, func(err error) { must(t, err) })
 			p.clock.Advance(time.Millisecond)
 		}
 	}
@@ -403,7 +403,7 @@ func TestRotInTheIdentityOrTheMarkFileIsHealed(t *testing.T) {
 func TestABadSectorAheadOfTheTailIsFound(t *testing.T) {
 	p := newPatient(t, 1)
 	p.open()
-	p.Write([]shard.Write{{Shard: topology.Shard(topology.South, 99), State: []byte("a few bytes")}}, func(err error) { must(t, err) })
+	p.Write([]shardlog.Write{{Shard: topology.Shard(topology.South, 99), State: []byte("a few bytes")}}, func(err error) { must(t, err) })
 	p.clock.Advance(0)
 	tail := p.segments()[len(p.segments())-1]
 	info, err := p.dir.fs.Stat(tail)
@@ -423,11 +423,11 @@ func TestABadSectorAheadOfTheTailIsFound(t *testing.T) {
 func TestAnEntryBesideABadSectorCanBeRead(t *testing.T) {
 	p, id := newPatient(t, 1), topology.Shard(topology.South, 99)
 	p.open()
-	w := shard.Write{Shard: id}
+	w := shardlog.Write{Shard: id}
 	for i, data := range []string{"the first entry", strings.Repeat("the second entry", 100)} {
-		w.Entries = append(w.Entries, shard.Entry{Point: shard.Point{Index: uint64(i + 1), Epoch: 1}, Data: []byte(data)})
+		w.Entries = append(w.Entries, shardlog.Entry{Point: shardlog.Point{Index: uint64(i + 1), Epoch: 1}, Data: []byte(data)})
 	}
-	p.Write([]shard.Write{w}, func(err error) { must(t, err) })
+	p.Write([]shardlog.Write{w}, func(err error) { must(t, err) })
 	p.clock.Advance(0)
 	for path, data := range contentsOf(t, p.dir.fs, p.dir.join(logName)) {
 		if at := strings.Index(data, "the second entry"); at >= 0 {
@@ -446,10 +446,10 @@ func TestARepairLeavesNoUncommittedEntryInABadBlock(t *testing.T) {
 	p, beside, hit := newPatient(t, 1), topology.Shard(topology.South, 98), topology.Shard(topology.South, 99)
 	p.dir.tuning.SegmentBytes = 1 << 20
 	p.open()
-	first := shard.Point{Index: 1, Epoch: 1}
-	p.Write([]shard.Write{
-		{Shard: beside, Entries: []shard.Entry{{Point: first, Data: []byte("an entry beside it")}}},
-		{Shard: hit, Entries: []shard.Entry{{Point: first, Data: []byte(strings.Repeat("the bad entry", 2000))}}},
+	first := shardlog.Point{Index: 1, Epoch: 1}
+	p.Write([]shardlog.Write{
+		{Shard: beside, Entries: []shardlog.Entry{{Point: first, Data: []byte("an entry beside it")}}},
+		{Shard: hit, Entries: []shardlog.Entry{{Point: first, Data: []byte(strings.Repeat("the bad entry", 2000))}}},
 	}, func(err error) { must(t, err) })
 	p.clock.Advance(0)
 	p.open() // This finalizes the segment.

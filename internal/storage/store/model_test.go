@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
@@ -48,7 +48,7 @@ func mustOpen(t testing.TB, dir directory) *Disk {
 	return d
 }
 
-func write(d *Disk, ws ...shard.Write) error {
+func write(d *Disk, ws ...shardlog.Write) error {
 	done := make(chan error)
 	d.Write(ws, func(err error) { done <- err })
 	return <-done
@@ -72,15 +72,15 @@ func (dir directory) mem() *memfs.FS { return dir.fs.(*memfs.FS) }
 // image is a replica's storage, kept in the most obvious way.
 type image struct {
 	state   []byte
-	base    shard.Point
-	entries []shard.Entry
+	base    shardlog.Point
+	entries []shardlog.Entry
 }
 
 func (im image) last() uint64 { return im.base.Index + uint64(len(im.entries)) }
 
-func (im image) after(w shard.Write) image {
-	if w.Base != (shard.Point{}) {
-		im.entries = slices.DeleteFunc(slices.Clone(im.entries), func(e shard.Entry) bool { return e.Index <= w.Base.Index })
+func (im image) after(w shardlog.Write) image {
+	if w.Base != (shardlog.Point{}) {
+		im.entries = slices.DeleteFunc(slices.Clone(im.entries), func(e shardlog.Entry) bool { return e.Index <= w.Base.Index })
 		im.base = w.Base
 	}
 	if w.Reset {
@@ -99,8 +99,8 @@ func (im image) equal(other image) bool {
 	return bytes.Equal(im.state, other.state) && im.base == other.base && sameEntries(im.entries, other.entries)
 }
 
-func sameEntries(a, b []shard.Entry) bool {
-	return slices.EqualFunc(a, b, func(a, b shard.Entry) bool { return a.Point == b.Point && bytes.Equal(a.Data, b.Data) })
+func sameEntries(a, b []shardlog.Entry) bool {
+	return slices.EqualFunc(a, b, func(a, b shardlog.Entry) bool { return a.Point == b.Point && bytes.Equal(a.Data, b.Data) })
 }
 
 // readImage reads a whole replica, and holds its entries against its description.
@@ -112,7 +112,7 @@ func readImage(d *Disk, id topology.ShardID) (im image, err error) {
 			return im, err
 		}
 	}
-	var epochs []shard.Point
+	var epochs []shardlog.Point
 	for i, e := range im.entries {
 		if i == 0 || e.Epoch != im.entries[i-1].Epoch {
 			epochs = append(epochs, e.Point)
@@ -150,14 +150,14 @@ func (m *model) data() []byte {
 	return b
 }
 
-func (m *model) draw() shard.Write {
-	w := shard.Write{Shard: shards[m.rng.IntN(len(shards))]}
+func (m *model) draw() shardlog.Write {
+	w := shardlog.Write{Shard: shards[m.rng.IntN(len(shards))]}
 	im := m.now(w.Shard)
 	switch n := m.rng.IntN(20); {
 	case !m.forgets:
 	case n == 0:
 		m.epoch++
-		w.Reset, w.Base = true, shard.Point{Index: m.rng.Uint64N(im.last() + 5), Epoch: m.epoch}
+		w.Reset, w.Base = true, shardlog.Point{Index: m.rng.Uint64N(im.last() + 5), Epoch: m.epoch}
 	case n == 1:
 		m.epoch++
 		w.Reset = true
@@ -174,7 +174,7 @@ func (m *model) draw() shard.Write {
 		if m.rng.IntN(30) == 0 {
 			m.epoch++
 		}
-		w.Entries = append(w.Entries, shard.Entry{Point: shard.Point{Index: next + i, Epoch: m.epoch}, Data: m.data()})
+		w.Entries = append(w.Entries, shardlog.Entry{Point: shardlog.Point{Index: next + i, Epoch: m.epoch}, Data: m.data()})
 	}
 	if m.rng.IntN(3) == 0 {
 		w.State = fmt.Append(nil, m.rng.Uint64())
@@ -183,7 +183,7 @@ func (m *model) draw() shard.Write {
 	return w
 }
 
-func (m *model) drawGroup() (ws []shard.Write) {
+func (m *model) drawGroup() (ws []shardlog.Write) {
 	for range m.rng.IntN(4) {
 		ws = append(ws, m.draw())
 	}

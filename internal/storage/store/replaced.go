@@ -11,7 +11,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 )
 
@@ -30,13 +31,13 @@ const (
 type replacedRecord struct {
 	Shard string
 	Entry uint64
-	*ledger.Record
+	*schema.Record
 	Unreadable string `json:",omitempty"` // In place of a record: why the entry's, or the rest of them, are missing.
 }
 
 // keepReplaced must succeed before ws is stored. The records are nearly always a
 // deposed owner's, but the node cannot tell, so it stops rather than destroy them.
-func (d *Disk) keepReplaced(ws []shard.Write) error {
+func (d *Disk) keepReplaced(ws []shardlog.Write) error {
 	var lines bytes.Buffer
 	for _, w := range ws {
 		if len(w.Entries) == 0 {
@@ -68,7 +69,7 @@ func (d *Disk) describe(lines *bytes.Buffer, id topology.ShardID, first, last ui
 	for index := first; index <= last; index++ {
 		entries, err := d.log.Entries(id, index, index+1, 0)
 		if err == nil && entries[0].Batch() != nil {
-			err = ledger.Scan(entries[0].Epoch, entries[0].Batch(), func(r *ledger.Record) {
+			err = ledger.Scan(entries[0].Epoch, entries[0].Batch(), func(r *schema.Record) {
 				_ = encoder.Encode(replacedRecord{Shard: id.String(), Entry: index, Record: r})
 			})
 		}

@@ -11,16 +11,17 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
 // logOf returns entries of the epoch after a place, each with one record.
-func logOf(last shard.Place, keys ...string) shard.Write {
-	w, epoch := shard.Write{Shard: shards[0]}, last.Epoch+1
+func logOf(last shardlog.Place, keys ...string) shardlog.Write {
+	w, epoch := shardlog.Write{Shard: shards[0]}, last.Epoch+1
 	for _, key := range keys {
-		e := shard.Link(last, epoch, ledger.Opening(w.Shard, ledger.HaltID(key), 0, 1))
+		e := shardlog.Link(last, epoch, ledger.Opening(w.Shard, schema.HaltID(key), 0, 1))
 		w.Entries, last = append(w.Entries, e), e.Place()
 	}
 	return w
@@ -28,8 +29,8 @@ func logOf(last shard.Place, keys ...string) shard.Write {
 
 var (
 	answeredKeys = []string{"first", "second", "third"}
-	answeredLog  = logOf(shard.Root, answeredKeys...)
-	rivalLog     = logOf(shard.Place{Point: shard.Point{Epoch: 1}}, "rival")
+	answeredLog  = logOf(shardlog.Root, answeredKeys...)
+	rivalLog     = logOf(shardlog.Place{Point: shardlog.Point{Epoch: 1}}, "rival")
 )
 
 // withAnsweredLog returns a directory whose last boot stored that log.
@@ -70,7 +71,7 @@ func TestPowerLossWhileATailIsReplacedLeavesItInPlaceOrCopied(t *testing.T) {
 		}
 		return nil
 	})
-	d.Write([]shard.Write{rivalLog}, func(err error) { must(t, err) })
+	d.Write([]shardlog.Write{rivalLog}, func(err error) { must(t, err) })
 	must(t, d.Close())
 	for i, dir := range append(remains, crashed(dir, 0)) {
 		dir.runner = runner

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
 
@@ -14,7 +14,9 @@ import (
 type slowOtherStore struct{ storedVolumes }
 
 func (slowOtherStore) Listings([]topology.ShardID) iter.Seq2[shelf.Listing, error] {
-	nothing := func(topology.ShardID, uint64, int64, func(uint64) (shard.Place, bool)) (uint64, error) { return 0, nil }
+	nothing := func(topology.ShardID, uint64, int64, func(uint64) (shardlog.Place, bool)) (uint64, error) {
+		return 0, nil
+	}
 	return func(yield func(shelf.Listing, error) bool) {
 		if yield(nothing, nil) {
 			yield(nothing, context.DeadlineExceeded)

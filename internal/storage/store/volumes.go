@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
 )
@@ -35,7 +35,7 @@ func (d *Disk) Preserve(asItIs bool) { d.preserved.Store(asItIs) }
 func (d *Disk) Preserved() bool { return d.preserved.Load() }
 
 // recordPacked shares the sync of whatever else is being written.
-func (d *Disk) recordPacked(id topology.ShardID, through shard.Point, done func(error)) {
+func (d *Disk) recordPacked(id topology.ShardID, through shardlog.Point, done func(error)) {
 	if err := d.allowVolumes(); err != nil {
 		done(err)
 		return
@@ -59,7 +59,7 @@ func (d *Disk) allowVolumes() error {
 func (d *Disk) Shelf() *shelf.Shelf { return d.shelf }
 
 // Graft is segment.Log's. It waits for a sync.
-func (d *Disk) Graft(id topology.ShardID, base shard.Point, epochs []shard.Point) error {
+func (d *Disk) Graft(id topology.ShardID, base shardlog.Point, epochs []shardlog.Point) error {
 	if err := d.allowVolumes(); err != nil {
 		return err
 	}

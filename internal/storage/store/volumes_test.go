@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/shelf"
@@ -64,7 +65,7 @@ func (p *packer) store(i int) {
 	stored, _ := p.Replica(log.Shard)
 	w, last := shard.Restored(log.Shard, log.End()), log.End().Index
 	w.Entries = log.Entries[stored.Last:]
-	p.Write([]shard.Write{w}, func(err error) {
+	p.Write([]shardlog.Write{w}, func(err error) {
 		if err == nil {
 			p.synced[i] = last
 		}
@@ -185,12 +186,12 @@ func TestADayEndsAVolumeOnANodeThatFillsNoSegment(t *testing.T) {
 func TestOnlyWhatIsSavedAsCommittedIsPacked(t *testing.T) {
 	p := newPacker(t)
 	quiet := volumetest.NewLog(shards[2], 1)
-	p.Write([]shard.Write{{Shard: quiet.Shard, Entries: quiet.Grow(3)}}, func(error) {})
+	p.Write([]shardlog.Write{{Shard: quiet.Shard, Entries: quiet.Grow(3)}}, func(error) {})
 	p.grow(30)
 	if stale := p.StaleCommits(); p.log.Packed(quiet.Shard) != 0 || !slices.Equal(stale, []Hole{{Shard: quiet.Shard, First: 1, Last: 3}}) {
 		t.Fatalf("it is packed through %d, and stale are %v", p.log.Packed(quiet.Shard), stale)
 	}
-	p.Write([]shard.Write{shard.Restored(quiet.Shard, quiet.End())}, func(error) {})
+	p.Write([]shardlog.Write{shard.Restored(quiet.Shard, quiet.End())}, func(error) {})
 	if p.settle(); p.log.Packed(quiet.Shard) != 3 || p.StaleCommits() != nil {
 		t.Errorf("it is packed through %d, and stale are %v", p.log.Packed(quiet.Shard), p.StaleCommits())
 	}

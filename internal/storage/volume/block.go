@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // A block holds some consecutive entries. Their bytes are dealt out into columns, so that
@@ -49,14 +49,14 @@ var (
 // blockBuilder gathers the entries of one block.
 type blockBuilder struct {
 	splitter
-	prev    shard.Place
+	prev    shardlog.Place
 	epoch   topology.Epoch
 	bytes   int // Of the entries, counting at least one for each.
 	scratch []byte
 }
 
 // add takes the entry that comes after prev.
-func (b *blockBuilder) add(prev shard.Place, e shard.Entry) {
+func (b *blockBuilder) add(prev shardlog.Place, e shardlog.Entry) {
 	if b.bytes == 0 {
 		b.prev, b.epoch = prev, prev.Epoch
 	}
@@ -114,13 +114,13 @@ type decoder struct {
 	plain             [columnCount][]byte
 
 	block   []byte // The last that was opened, or empty.
-	prev    shard.Place
-	entries []shard.Entry // Those of it that have been decoded.
-	data    []byte        // Theirs.
+	prev    shardlog.Place
+	entries []shardlog.Entry // Those of it that have been decoded.
+	data    []byte           // Theirs.
 }
 
 // each visits the entries of a block that must hold a range, until visit returns false. Their data is good until the next call.
-func (d *decoder) each(block []byte, holds Range, visit func(shard.Entry) bool) error {
+func (d *decoder) each(block []byte, holds Range, visit func(shardlog.Entry) bool) error {
 	var err error
 	if len(block) == 0 || !bytes.Equal(block, d.block) {
 		d.block, d.entries, d.data = append(d.block[:0], block...), d.entries[:0], d.data[:0]
@@ -142,7 +142,7 @@ func (d *decoder) each(block []byte, holds Range, visit func(shard.Entry) bool) 
 	return nil
 }
 
-func (d *decoder) open(block []byte) (prev shard.Place, err error) {
+func (d *decoder) open(block []byte) (prev shardlog.Place, err error) {
 	r := wire.NewReader(block)
 	prev = readPlace(&r)
 	d.reset()
@@ -165,14 +165,14 @@ func (d *decoder) decodeNext() (ok bool) {
 	if n := len(d.entries); n > 0 {
 		prev = d.entries[n-1].Place()
 	}
-	at := shard.Point{Index: prev.Index + 1, Epoch: prev.Epoch + topology.Epoch(head.Uint())}
+	at := shardlog.Point{Index: prev.Index + 1, Epoch: prev.Epoch + topology.Epoch(head.Uint())}
 	switch head.UintUpTo(chainedEntry) {
 	case chainedEntry:
-		d.data = shard.AppendChained(d.data, prev, at.Epoch, byte(head.Uint()), d.join())
+		d.data = shardlog.AppendLink(d.data, prev, at.Epoch, byte(head.Uint()), d.join())
 	case unchainedEntry:
 		d.data = append(d.data, byte(head.Uint()))
 		d.data = append(d.data, d.join()...)
 	}
-	d.entries = append(d.entries, shard.Entry{Point: at, Data: d.data[start:]})
+	d.entries = append(d.entries, shardlog.Entry{Point: at, Data: d.data[start:]})
 	return !d.failed() && len(d.data) <= maxBlockBytes
 }

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -27,18 +28,18 @@ type Cutter struct {
 	Limit int64
 
 	bytes  int64 // Since the last boundary.
-	newest ledger.Micros
+	newest schema.Micros
 }
 
 // Pass counts a piece as Add would count each of its entries.
 func (c *Cutter) Pass(piece Summary) { c.count(piece.Bytes, piece.Newest) }
 
 // Add counts the next entry.
-func (c *Cutter) Add(e shard.Entry) {
+func (c *Cutter) Add(e shardlog.Entry) {
 	c.count(int64(len(e.Data)), ledger.DecidedAt(e.Epoch, e.Batch()))
 }
 
-func (c *Cutter) count(bytes int64, newest ledger.Micros) {
+func (c *Cutter) count(bytes int64, newest schema.Micros) {
 	if c.bytes += bytes; newest != 0 {
 		c.newest = newest
 	}
@@ -48,7 +49,7 @@ func (c *Cutter) count(bytes int64, newest ledger.Micros) {
 func (c *Cutter) Bytes() int64 { return c.bytes }
 
 // CutsBefore reports whether a boundary lies just before the next entry.
-func (c *Cutter) CutsBefore(next shard.Entry) bool {
+func (c *Cutter) CutsBefore(next shardlog.Entry) bool {
 	if c.bytes < min(c.Limit, DailyBytes) {
 		return false
 	}
@@ -57,4 +58,4 @@ func (c *Cutter) CutsBefore(next shard.Entry) bool {
 	return c.bytes >= c.Limit || anotherDay
 }
 
-func dayOf(t ledger.Micros) time.Duration { return t.SinceUnixEpoch().Truncate(24 * time.Hour) }
+func dayOf(t schema.Micros) time.Duration { return t.SinceUnixEpoch().Truncate(24 * time.Hour) }

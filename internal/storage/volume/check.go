@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Check reads every byte of a file, a step at a time. It goes on past damage, so that it finds all of it.
@@ -27,7 +27,7 @@ type Check struct {
 // proof is what the entries say that the rest of the file must be.
 type proof struct {
 	summary Summary
-	visit   func(shard.Entry) error
+	visit   func(shardlog.Entry) error
 
 	keys    blockKeys
 	balance uint64 // The sum of the records' numbers, mixed, less that of the key pages'. It needs no memory, and no sort.
@@ -39,7 +39,7 @@ func (r *Reader) Scrub() *Check { return &Check{r: r} }
 
 // Prove begins a check that trusts no checksum. It computes the hash chain from Prev to End, and shows that Find finds
 // every record. Unless visit is nil, it is shown each entry before the first failure, and must keep none of its memory.
-func (r *Reader) Prove(visit func(shard.Entry) error) *Check {
+func (r *Reader) Prove(visit func(shardlog.Entry) error) *Check {
 	return &Check{r: r, proof: &proof{summary: Summary{Shard: r.Shard, Prev: r.Prev, End: r.Prev, Whole: r.Whole}, visit: visit}}
 }
 
@@ -112,7 +112,7 @@ func (c *Check) lose(entries Range, why error) {
 
 func (c *Check) proveBlock(d *decoder, block []byte, holds Range, place int) (flaw error) {
 	p := c.proof
-	err := d.each(block, holds, func(e shard.Entry) bool {
+	err := d.each(block, holds, func(e shardlog.Entry) bool {
 		if flaw = p.summary.add(e); flaw == nil && p.visit != nil {
 			flaw = p.visit(e)
 		}

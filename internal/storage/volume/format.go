@@ -12,7 +12,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // A file is a sequence of parts, with nothing between them:
@@ -59,18 +60,18 @@ func corrupt(format string, args ...any) error {
 type Summary struct {
 	Shard topology.ShardID
 	// The file holds the entries after Prev, through End.
-	Prev, End shard.Place
+	Prev, End shardlog.Place
 	// Whole means that it is a volume, and not a piece.
 	Whole bool
 	Bytes int64 // Of the entries' data.
 	// Oldest and Newest are when its first and last batches were decided. They are zero if it has none.
-	Oldest, Newest ledger.Micros
+	Oldest, Newest schema.Micros
 }
 
 // add takes the next entry, unless that would break the chain.
-func (s *Summary) add(e shard.Entry) error {
+func (s *Summary) add(e shardlog.Entry) error {
 	// An entry from before the chain follows anything, so only this keeps one from replacing a chained entry.
-	leavesChain := !e.Chained() && s.End.Hash != shard.UnchainedHash(s.End.Point)
+	leavesChain := !e.Chained() && s.End.Hash != shardlog.UnchainedHash(s.End.Point)
 	if e.Index != s.End.Index+1 || e.Epoch < s.End.Epoch || leavesChain || !e.Follows(s.End.Hash) {
 		return corrupt("the chain of shard %v is broken at or shortly before entry %d", s.Shard, s.End.Index+1)
 	}
@@ -132,22 +133,22 @@ func appendSummary(b []byte, s *Summary) []byte {
 func readSummary(r *wire.Reader) Summary {
 	return Summary{
 		Shard: topology.ShardID(r.UintUpTo(1<<16 - 1)), Prev: readPlace(r), End: readPlace(r), Whole: r.Bool(),
-		Bytes: int64(r.Uint()), Oldest: ledger.Micros(r.Uint()), Newest: ledger.Micros(r.Uint()),
+		Bytes: int64(r.Uint()), Oldest: schema.Micros(r.Uint()), Newest: schema.Micros(r.Uint()),
 	}
 }
 
-func appendPoint(b []byte, p shard.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
+func appendPoint(b []byte, p shardlog.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
 
-func readPoint(r *wire.Reader) shard.Point {
-	return shard.Point{Index: r.UintUpTo(1 << 62), Epoch: topology.Epoch(r.Uint())}
+func readPoint(r *wire.Reader) shardlog.Point {
+	return shardlog.Point{Index: r.UintUpTo(1 << 62), Epoch: topology.Epoch(r.Uint())}
 }
 
-func appendPlace(b []byte, p shard.Place) []byte {
+func appendPlace(b []byte, p shardlog.Place) []byte {
 	return wire.Bytes(appendPoint(b, p.Point), p.Hash[:])
 }
 
-func readPlace(r *wire.Reader) shard.Place {
-	p := shard.Place{Point: readPoint(r)}
+func readPlace(r *wire.Reader) shardlog.Place {
+	p := shardlog.Place{Point: readPoint(r)}
 	if copy(p.Hash[:], r.Bytes()) != len(p.Hash) {
 		r.Fail()
 	}

@@ -3,7 +3,7 @@ package volume
 import (
 	"errors"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // A file has no way to say that an entry is lost. But each block can be read by itself, so one that fails its checksum
@@ -17,11 +17,11 @@ func (w *Writer) Skip(through uint64) {
 	lost := w.writePart([]byte("lost"), through)
 	lost.checksum++
 	w.blockRefs, w.buckets = w.blockRefs.with(lost), nil
-	w.End, w.skipped = shard.Place{Point: shard.Point{Index: through, Epoch: w.End.Epoch}}, true
+	w.End, w.skipped = shardlog.Place{Point: shardlog.Point{Index: through, Epoch: w.End.Epoch}}, true
 }
 
 // afterSkip takes the entry whose parent is lost. No reader could compute its hash, so that is stored with its body.
-func (w *Writer) afterSkip(e shard.Entry) error {
+func (w *Writer) afterSkip(e shardlog.Entry) error {
 	if e.Index != w.End.Index+1 || e.Epoch < w.End.Epoch {
 		return corrupt("entry %d of shard %v does not follow those that were skipped", e.Index, w.Shard)
 	}
@@ -31,8 +31,8 @@ func (w *Writer) afterSkip(e shard.Entry) error {
 }
 
 // pointsAround returns the nearest entries on each side of one that can be read, or that entry twice. It goes no further than two known ones.
-func (r *Reader) pointsAround(index uint64, first, last shard.Point) (before, after shard.Point, _ error) {
-	nearest := func(limit shard.Point, beyond func(Range) uint64) (shard.Point, error) {
+func (r *Reader) pointsAround(index uint64, first, last shardlog.Point) (before, after shardlog.Point, _ error) {
+	nearest := func(limit shardlog.Point, beyond func(Range) uint64) (shardlog.Point, error) {
 		for at := index; first.Index < at && at < last.Index; {
 			place, err := r.Place(at)
 			damage, ok := errors.AsType[*ReadError](err)

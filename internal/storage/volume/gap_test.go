@@ -6,13 +6,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 func TestASkippedEntryCostsNoOther(t *testing.T) {
 	const every = 5
 	log, file := upgradedLog(1003), new(bytes.Buffer)
-	w := NewWriter(file, testShard, shard.Root, false)
+	w := NewWriter(file, testShard, shardlog.Root, false)
 	for _, e := range log.Entries {
 		if e.Index%every == 0 {
 			w.Skip(e.Index)
@@ -37,17 +37,17 @@ func TestASkippedEntryCostsNoOther(t *testing.T) {
 }
 
 func TestEpochsAreFoundAroundAHoleOrNotAtAll(t *testing.T) {
-	var entries []shard.Entry
-	for at := shard.Root; at.Index < 40; at = entries[at.Index].Place() {
-		entries = append(entries, shard.Link(at, at.Epoch, nil))
+	var entries []shardlog.Entry
+	for at := shardlog.Root; at.Index < 40; at = entries[at.Index].Place() {
+		entries = append(entries, shardlog.Link(at, at.Epoch, nil))
 		if at.Index%10 == 0 {
-			entries[at.Index] = shard.Link(at, at.Epoch+1, nil)
+			entries[at.Index] = shardlog.Link(at, at.Epoch+1, nil)
 		}
 	}
-	want := []shard.Point{entries[0].Point, entries[10].Point, entries[20].Point, entries[30].Point}
+	want := []shardlog.Point{entries[0].Point, entries[10].Point, entries[20].Point, entries[30].Point}
 	for lost := uint64(1); lost < 40; lost++ {
 		file := new(bytes.Buffer)
-		w := NewWriter(file, testShard, shard.Root, false)
+		w := NewWriter(file, testShard, shardlog.Root, false)
 		for _, e := range entries {
 			if e.Index == lost {
 				w.Skip(lost)

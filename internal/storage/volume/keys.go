@@ -9,7 +9,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // A volume says which of its blocks may hold a request's record, and which hold any of a market's. Each such fact is
@@ -32,7 +33,7 @@ type Key uint64
 func MarketKey(market string) Key { return Key(xxh3.HashString(market)) }
 
 // RequestKey finds a request's record, of any kind, and a bet's releases.
-func RequestKey(k *ledger.Key) Key { return MarketKey(k.Market).with(k.Account).with(k.RequestID) }
+func RequestKey(k *schema.Key) Key { return MarketKey(k.Market).with(k.Account).with(k.RequestID) }
 
 // KeyOf returns one of those two.
 func KeyOf(what ledger.Sought) Key {
@@ -66,14 +67,14 @@ type blockKeys struct {
 	incomplete bool // A batch of this block, or of an earlier one, could not be decoded.
 }
 
-func (b *blockKeys) add(e shard.Entry, w keyWidths, block int) {
+func (b *blockKeys) add(e shardlog.Entry, w keyWidths, block int) {
 	if len(e.Batch()) == 0 {
 		return
 	}
-	err := ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) {
+	err := ledger.Scan(e.Epoch, e.Batch(), func(r *schema.Record) {
 		b.numbers = append(b.numbers, w.pack(MarketKey(r.Book()), block), w.pack(RequestKey(&r.Key), block))
-		if r.Tagged == ledger.KindRelease { // It says what is left of its bet.
-			bet := ledger.Key{Market: r.Market, Account: r.Account, RequestID: r.BetRequestID}
+		if r.Tagged == schema.KindRelease { // It says what is left of its bet.
+			bet := schema.Key{Market: r.Market, Account: r.Account, RequestID: r.BetRequestID}
 			b.numbers = append(b.numbers, w.pack(RequestKey(&bet), block))
 		}
 	})

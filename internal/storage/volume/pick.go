@@ -6,14 +6,14 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Pick returns an entry for one who wants only the first of its records that starts with a key, as a retry does. The entry may
 // lack any other record, and has no hash. A busy shard's entry has hundreds of records, which cost far more to join than to pass over.
 //
 // A failure is a *ReadError, and compute is as in EntriesBy.
-func (r *Reader) Pick(compute func(decode func()), index uint64, key []byte) (e shard.Entry, _ error) {
+func (r *Reader) Pick(compute func(decode func()), index uint64, key []byte) (e shardlog.Entry, _ error) {
 	if index <= r.Prev.Index || index > r.End.Index {
 		return e, fmt.Errorf("asked for entry %d of %v", index, r.Name())
 	}
@@ -26,7 +26,7 @@ func (r *Reader) Pick(compute func(decode func()), index uint64, key []byte) (e 
 	return e, err
 }
 
-func (d *decoder) pick(block []byte, holds Range, index uint64, key []byte) (e shard.Entry, _ error) {
+func (d *decoder) pick(block []byte, holds Range, index uint64, key []byte) (e shardlog.Entry, _ error) {
 	d.block = d.block[:0] // The columns will no longer be where each left them.
 	prev, err := d.open(block)
 	if err != nil || prev.Index+1 != holds.First {
@@ -34,7 +34,7 @@ func (d *decoder) pick(block []byte, holds Range, index uint64, key []byte) (e s
 	}
 	head := &d.columns[heads]
 	for e.Point = prev.Point; e.Index < index && !d.failed(); {
-		e.Point = shard.Point{Index: e.Index + 1, Epoch: e.Epoch + topology.Epoch(head.Uint())}
+		e.Point = shardlog.Point{Index: e.Index + 1, Epoch: e.Epoch + topology.Epoch(head.Uint())}
 		if head.UintUpTo(chainedEntry) == emptyEntry {
 			continue
 		}
@@ -47,7 +47,7 @@ func (d *decoder) pick(block []byte, holds Range, index uint64, key []byte) (e s
 		}
 	}
 	if d.failed() {
-		return shard.Entry{}, errMalformed
+		return shardlog.Entry{}, errMalformed
 	}
 	return e, nil
 }

@@ -8,15 +8,15 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
 )
 
 func atOnce(decode func()) { decode() }
 
 // recordsOf returns a batch's version and time, and its records as far as they can be told apart.
-func recordsOf(e shard.Entry) (head [2]uint64, records [][]byte) {
+func recordsOf(e shardlog.Entry) (head [2]uint64, records [][]byte) {
 	r := wire.NewReader(e.Batch())
 	for head = [2]uint64{r.Uint(), r.Uint()}; r.Len() > 0; {
 		records = append(records, r.Bytes())
@@ -25,7 +25,7 @@ func recordsOf(e shard.Entry) (head [2]uint64, records [][]byte) {
 }
 
 // firstWith describes what a search for a key finds in an entry.
-func firstWith(e shard.Entry, key []byte) string {
+func firstWith(e shardlog.Entry, key []byte) string {
 	head, records := recordsOf(e)
 	for _, record := range records {
 		if bytes.HasPrefix(record, key) {
@@ -36,11 +36,11 @@ func firstWith(e shard.Entry, key []byte) string {
 }
 
 // wantPicks seeks the keys of an entry's first few records, parts of those, and keys that it lacks.
-func wantPicks(t *testing.T, r *Reader, e shard.Entry) {
+func wantPicks(t *testing.T, r *Reader, e shardlog.Entry) {
 	_, records := recordsOf(e)
 	for _, record := range records[:min(len(records), 8)] {
 		rest := wire.NewReader(record)
-		ledger.ReadKey(&rest)
+		schema.ReadKey(&rest)
 		own := record[:len(record)-rest.Len()]
 		for _, key := range [][]byte{own, own[:len(own)/2], bytes.ToUpper(own)} {
 			got, err := r.Pick(atOnce, e.Index, key)
@@ -54,8 +54,8 @@ func wantPicks(t *testing.T, r *Reader, e shard.Entry) {
 func TestAPickFindsWhatTheWholeEntryHas(t *testing.T) {
 	log := upgradedLog(200)
 	market := testShard.Pin("$m")
-	log.Abort(ledger.Key{Market: market, Account: "a", RequestID: "same"}, ledger.Key{Market: market, Account: "b", RequestID: "same"},
-		ledger.Key{Market: market, Account: "b", RequestID: "same", Tagged: ledger.KindRelease}, ledger.Key{Market: market, Account: "b", RequestID: "same-stem"})
+	log.Abort(schema.Key{Market: market, Account: "a", RequestID: "same"}, schema.Key{Market: market, Account: "b", RequestID: "same"},
+		schema.Key{Market: market, Account: "b", RequestID: "same", Tagged: schema.KindRelease}, schema.Key{Market: market, Account: "b", RequestID: "same-stem"})
 	r := open(t, pack(t, log.Entries, 1000))
 	for i, e := range log.Entries {
 		wantPicks(t, r, e)
@@ -68,13 +68,13 @@ func TestAPickFindsWhatTheWholeEntryHas(t *testing.T) {
 
 // BenchmarkRetry reads one bet of an entry of 32 KiB.
 func BenchmarkRetry(b *testing.B) {
-	rng, end := rand.New(rand.NewPCG(1, 2)), shard.Root
-	var entries []shard.Entry
+	rng, end := rand.New(rand.NewPCG(1, 2)), shardlog.Root
+	var entries []shardlog.Entry
 	var keys [100][][]byte
 	for i := range keys {
 		batch := []byte{2, 1}
 		for len(batch) < 32<<10 {
-			key := ledger.AppendKey(nil, &ledger.Key{
+			key := schema.AppendKey(nil, &schema.Key{
 				Market: fmt.Sprint("north.season-", rng.IntN(1+rng.IntN(300))), Account: fmt.Sprint("a", rng.IntN(3e6)),
 				RequestID: base64.RawURLEncoding.EncodeToString(wire.Word(wire.Word(nil, rng.Uint64()), rng.Uint64())),
 			})
@@ -84,7 +84,7 @@ func BenchmarkRetry(b *testing.B) {
 			}
 			keys[i], batch = append(keys[i], key), wire.Bytes(batch, record)
 		}
-		entries = append(entries, shard.Link(end, 1, batch))
+		entries = append(entries, shardlog.Link(end, 1, batch))
 		end = entries[i].Place()
 	}
 	r := open(b, pack(b, entries, DefaultBlockBytes))

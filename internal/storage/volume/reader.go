@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -172,12 +172,12 @@ func (r *Reader) eachPart(d *decoder, directory refs, from int, through uint64, 
 
 // Entries is shard.Log's method, for entries that the file holds. It stops short of
 // one that cannot be read. If that is the first, the error is a *ReadError.
-func (r *Reader) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (r *Reader) Entries(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	return r.EntriesBy(func(decode func()) { decode() }, lo, hi, maxBytes)
 }
 
 // EntriesBy is Entries, and has compute run the decoding of each block, which waits for no file.
-func (r *Reader) EntriesBy(compute func(decode func()), lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+func (r *Reader) EntriesBy(compute func(decode func()), lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	if lo <= r.Prev.Index || lo >= hi || hi-1 > r.End.Index {
 		return nil, fmt.Errorf("asked for entries [%d, %d) of %v", lo, hi, r.Name())
 	}
@@ -201,7 +201,7 @@ func (r *Reader) EntriesBy(compute func(decode func()), lo, hi uint64, maxBytes 
 
 // gathering is a call of Entries in progress.
 type gathering struct {
-	entries  []shard.Entry
+	entries  []shardlog.Entry
 	next, hi uint64
 	room     int // Negative once an entry has not fitted.
 }
@@ -210,7 +210,7 @@ func (g *gathering) wantsMore() bool {
 	return g.next < g.hi && (g.room >= 0 || len(g.entries) == 0)
 }
 
-func (g *gathering) add(e shard.Entry) (more bool) {
+func (g *gathering) add(e shardlog.Entry) (more bool) {
 	if e.Index == g.next {
 		if g.room -= len(e.Data); g.room >= 0 || len(g.entries) == 0 {
 			e.Data = bytes.Clone(e.Data)

@@ -11,7 +11,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 // Stub is what a disk keeps of a volume that it has left to a store. It is all that a node needs of that volume to
@@ -19,10 +20,10 @@ import (
 // whichever file leads by its hashes to its End holds the rest.
 type Stub struct {
 	Summary
-	Size   int64         // Of the volume's file.
-	Epochs []shard.Point // The first entry of each epoch that begins in it.
+	Size   int64            // Of the volume's file.
+	Epochs []shardlog.Point // The first entry of each epoch that begins in it.
 	// Kept has, in order, the entries of the registry and of halts, and a log's first, where a restore may have left a note.
-	Kept []shard.Entry
+	Kept []shardlog.Entry
 }
 
 // stubMagic begins a stub's file. Its fields follow in order, and then the XXH3 of all that.
@@ -34,7 +35,7 @@ func (r *Reader) Stub(size int64) (_ *Stub, err error) {
 	if s.Epochs, err = r.Epochs(r.End.Point); err != nil {
 		return nil, err
 	}
-	all, markets := r.Name().Range(), []string{ledger.NotesMarket, ledger.HaltsMarket(r.Shard)}
+	all, markets := r.Name().Range(), []string{schema.NotesMarket, schema.HaltsMarket(r.Shard)}
 	var ranges []Range
 	if all.First == 1 {
 		ranges = []Range{{1, 1}}
@@ -61,14 +62,14 @@ func (r *Reader) Stub(size int64) (_ *Stub, err error) {
 			}
 		}
 	}
-	slices.SortFunc(s.Kept, func(a, b shard.Entry) int { return cmp.Compare(a.Index, b.Index) })
-	s.Kept = slices.CompactFunc(s.Kept, func(a, b shard.Entry) bool { return a.Index == b.Index })
+	slices.SortFunc(s.Kept, func(a, b shardlog.Entry) int { return cmp.Compare(a.Index, b.Index) })
+	s.Kept = slices.CompactFunc(s.Kept, func(a, b shardlog.Entry) bool { return a.Index == b.Index })
 	return s, nil
 }
 
-func hasRecordOf(e shard.Entry, markets []string) (has bool) {
+func hasRecordOf(e shardlog.Entry, markets []string) (has bool) {
 	if len(e.Batch()) > 0 { // A batch that cannot be decoded is of no use to a read.
-		_ = ledger.Scan(e.Epoch, e.Batch(), func(r *ledger.Record) { has = has || slices.Contains(markets, r.Market) })
+		_ = ledger.Scan(e.Epoch, e.Batch(), func(r *schema.Record) { has = has || slices.Contains(markets, r.Market) })
 	}
 	return has
 }
@@ -77,12 +78,12 @@ func hasRecordOf(e shard.Entry, markets []string) (has bool) {
 func (s *Stub) Name() Name { return s.Summary.Name().AsStub(true) }
 
 // Entry returns a copy of an entry, if it is kept.
-func (s *Stub) Entry(index uint64) (shard.Entry, bool) {
-	i, ok := slices.BinarySearchFunc(s.Kept, index, func(e shard.Entry, index uint64) int { return cmp.Compare(e.Index, index) })
+func (s *Stub) Entry(index uint64) (shardlog.Entry, bool) {
+	i, ok := slices.BinarySearchFunc(s.Kept, index, func(e shardlog.Entry, index uint64) int { return cmp.Compare(e.Index, index) })
 	if !ok {
-		return shard.Entry{}, false
+		return shardlog.Entry{}, false
 	}
-	return shard.Entry{Point: s.Kept[i].Point, Data: bytes.Clone(s.Kept[i].Data)}, true
+	return shardlog.Entry{Point: s.Kept[i].Point, Data: bytes.Clone(s.Kept[i].Data)}, true
 }
 
 // Encode returns the content of the stub's file.
@@ -110,7 +111,7 @@ func DecodeStub(b []byte) (*Stub, error) {
 		s.Epochs = append(s.Epochs, readPoint(&r))
 	}
 	for range r.Count() {
-		s.Kept = append(s.Kept, shard.Entry{Point: readPoint(&r), Data: r.Bytes()})
+		s.Kept = append(s.Kept, shardlog.Entry{Point: readPoint(&r), Data: r.Bytes()})
 	}
 	if r.Close() != nil || !bytes.HasPrefix(b, []byte(stubMagic)) {
 		return nil, corrupt("its stub is malformed")
@@ -119,21 +120,21 @@ func DecodeStub(b []byte) (*Stub, error) {
 }
 
 // Place reads the place of an entry.
-func (r *Reader) Place(index uint64) (shard.Place, error) {
+func (r *Reader) Place(index uint64) (shardlog.Place, error) {
 	entries, err := r.Entries(index, index+1, 0)
 	if err != nil {
-		return shard.Place{}, err
+		return shardlog.Place{}, err
 	}
 	return entries[0].Place(), nil
 }
 
 // Epochs returns the first entry of each epoch that begins in the file, no later than one of its entries.
-func (r *Reader) Epochs(last shard.Point) ([]shard.Point, error) {
+func (r *Reader) Epochs(last shardlog.Point) ([]shardlog.Point, error) {
 	return r.appendEpochs(nil, r.Prev.Point, last)
 }
 
 // appendEpochs finds, by bisection, the epochs that begin after one entry and no later than another.
-func (r *Reader) appendEpochs(epochs []shard.Point, after, last shard.Point) ([]shard.Point, error) {
+func (r *Reader) appendEpochs(epochs []shardlog.Point, after, last shardlog.Point) ([]shardlog.Point, error) {
 	switch {
 	case after.Epoch == last.Epoch:
 		return epochs, nil

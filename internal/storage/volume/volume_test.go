@@ -15,7 +15,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/volume/volumetest"
 )
 
@@ -39,10 +40,10 @@ func upgradedLog(entries int) *volumetest.Log {
 }
 
 // pack lets forge change the writer before it finishes the file, whose checksums are then all good.
-func pack(t testing.TB, entries []shard.Entry, blockBytes int, forge ...func(*Writer)) []byte {
+func pack(t testing.TB, entries []shardlog.Entry, blockBytes int, forge ...func(*Writer)) []byte {
 	t.Helper()
 	var file bytes.Buffer
-	w := NewWriter(&file, testShard, shard.Root, true)
+	w := NewWriter(&file, testShard, shardlog.Root, true)
 	w.BlockBytes = blockBytes
 	for _, e := range entries {
 		must(t, w.Add(e))
@@ -94,9 +95,9 @@ func FuzzAnyBody(f *testing.F) {
 	f.Add([]byte{}, []byte{2, 0x81, 0, 1, 5})
 	f.Add([]byte("\x04\x01\x18\x01m\x46\x01a\x01r\x01\x02\x80\x80\x01\x02\x03\x04\x05\x06\x07\x08\x09\x0a\x0b\x0c\x80"), []byte("\x02\x01\x09\x01m\x01a\x01r\x01\x81\x00"))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		entries := []shard.Entry{shard.Unchained(shard.Point{Index: 1, Epoch: 1}, first)}
+		entries := []shardlog.Entry{shardlog.Unchained(shardlog.Point{Index: 1, Epoch: 1}, first)}
 		for _, body := range [][]byte{second, first} {
-			entries = append(entries, shard.Link(entries[len(entries)-1].Place(), 2, body))
+			entries = append(entries, shardlog.Link(entries[len(entries)-1].Place(), 2, body))
 		}
 		r := open(t, pack(t, entries, DefaultBlockBytes))
 		got, err := r.Entries(1, 4, math.MaxInt)
@@ -113,7 +114,7 @@ func FuzzAnyBody(f *testing.F) {
 func FuzzAnyBlock(f *testing.F) {
 	var b blockBuilder
 	log := volumetest.NewLog(testShard, 1)
-	b.add(shard.Root, log.Grow(1)[0])
+	b.add(shardlog.Root, log.Grow(1)[0])
 	block := b.finish(nil)
 	for i := range block {
 		f.Add(slices.Replace(slices.Clone(block), i, i+1, block[i]+1))
@@ -121,7 +122,7 @@ func FuzzAnyBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, block []byte) {
 		d := decoders.Get().(*decoder)
 		defer decoders.Put(d)
-		if err := d.each(block, Range{1, 1}, func(shard.Entry) bool { return true }); err != nil && !errors.Is(err, ErrCorrupt) {
+		if err := d.each(block, Range{1, 1}, func(shardlog.Entry) bool { return true }); err != nil && !errors.Is(err, ErrCorrupt) {
 			t.Error(err)
 		}
 		if _, err := d.pick(block, Range{1, 1}, 1, []byte("\x01m\x01a\x01r")); err != nil && !errors.Is(err, ErrCorrupt) {
@@ -179,10 +180,10 @@ func TestProveTrustsNoChecksum(t *testing.T) {
 
 func TestAWriterRefusesToBreakTheChain(t *testing.T) {
 	entries := volumetest.NewLog(testShard, 1).Grow(3)
-	for name, e := range map[string]shard.Entry{
+	for name, e := range map[string]shardlog.Entry{
 		"a gap":            entries[2],
 		"another ledger's": volumetest.NewLog(testShard, 2).Grow(2)[1],
-		"an unchained one": shard.Unchained(entries[1].Point, entries[1].Batch()),
+		"an unchained one": shardlog.Unchained(entries[1].Point, entries[1].Batch()),
 	} {
 		if err := NewWriter(io.Discard, testShard, entries[0].Place(), true).Add(e); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("%s: %v", name, err)
@@ -215,7 +216,7 @@ func TestEveryRecordIsFoundInFewReads(t *testing.T) {
 	ofMarket, inVain := map[string][]Range{}, 0
 	for _, e := range log.Entries {
 		holds := func(r Range) bool { return r.Contains(e.Index) }
-		must(t, ledger.Scan(e.Epoch, e.Batch(), func(rec *ledger.Record) {
+		must(t, ledger.Scan(e.Epoch, e.Batch(), func(rec *schema.Record) {
 			store.reads = 0
 			found, err := r.Find(RequestKey(&rec.Key))
 			if must(t, err); !slices.ContainsFunc(found, holds) || len(found) == 1 && store.reads > 5 {
@@ -240,16 +241,16 @@ func TestEveryRecordIsFoundInFewReads(t *testing.T) {
 // A thin index relies on this. If it missed the release, the bet's stake would be given back twice.
 func TestABetsKeyFindsItsReleases(t *testing.T) {
 	books := ledgertest.NewShards(t, 1)
-	bet := ledger.Key{Market: "north.m", Account: "ana", RequestID: "bet"}
-	release := ledger.Request{Op: ledger.Release, Key: bet.As(ledger.KindRelease), BetRequestID: bet.RequestID, Amount: 4}
-	release.RequestID, release.ReleaseCause = "release", ledger.Lapsed
+	bet := schema.Key{Market: "north.m", Account: "ana", RequestID: "bet"}
+	release := schema.Request{Op: schema.Release, Key: bet.As(schema.KindRelease), BetRequestID: bet.RequestID, Amount: 4}
+	release.RequestID, release.ReleaseCause = "release", schema.Lapsed
 	books.Create(bet.Market)
-	books.Decide(ledger.Request{Op: ledger.Place, Key: bet, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 10}})
+	books.Decide(schema.Request{Op: schema.Place, Key: bet, Bet: schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 10}})
 	books.Decide(release)
 	batches, _ := books.Log(testShard)
 	var log volumetest.Log
 	for _, b := range batches {
-		log.Entries = append(log.Entries, shard.Link(log.End(), b.Epoch, b.Records))
+		log.Entries = append(log.Entries, shardlog.Link(log.End(), b.Epoch, b.Records))
 	}
 	found, err := open(t, pack(t, log.Entries, 1)).Find(RequestKey(&bet))
 	if last := log.End().Index; err != nil || !slices.Equal(found, []Range{{last - 1, last - 1}, {last, last}}) {
@@ -277,7 +278,7 @@ func TestAFailedReadIsNeitherAbsenceNorCorruption(t *testing.T) {
 		t.Errorf("after %d entries, got %v", len(got), err)
 	}
 
-	undecodable := []shard.Entry{shard.Link(shard.Root, 1, []byte{99})}
+	undecodable := []shardlog.Entry{shardlog.Link(shardlog.Root, 1, []byte{99})}
 	if _, err := open(t, pack(t, undecodable, 1000)).Find(0); !errors.Is(err, ErrNoKeys) {
 		t.Errorf("beside a batch that cannot be decoded, Find gives %v", err)
 	}
@@ -300,7 +301,7 @@ func TestBoundaries(t *testing.T) {
 	} {
 		log.Now = log.Now.Truncate(day) + day/2
 		cutter := Cutter{Limit: DefaultBytes}
-		cutter.Pass(Summary{Bytes: c.bytes - 1, Newest: ledger.Micros(log.Now.Microseconds())})
+		cutter.Pass(Summary{Bytes: c.bytes - 1, Newest: schema.Micros(log.Now.Microseconds())})
 		cutter.Pass(Summary{Bytes: 1})
 		if log.Now += c.later; cutter.CutsBefore(log.Grow(1)[0]) != c.cuts {
 			t.Errorf("%s: it should cut: %v", c.name, c.cuts)

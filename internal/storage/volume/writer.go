@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
 const (
@@ -47,7 +47,7 @@ type Writer struct {
 }
 
 // NewWriter begins a piece, or a whole volume, of the entries after prev.
-func NewWriter(out io.Writer, id topology.ShardID, prev shard.Place, whole bool) *Writer {
+func NewWriter(out io.Writer, id topology.ShardID, prev shardlog.Place, whole bool) *Writer {
 	w := &Writer{BlockBytes: DefaultBlockBytes, out: out}
 	if w.Summary = (Summary{Shard: id, Prev: prev, End: prev, Whole: whole}); whole {
 		w.buckets = make([][]uint64, 1<<bucketBits)
@@ -56,7 +56,7 @@ func NewWriter(out io.Writer, id topology.ShardID, prev shard.Place, whole bool)
 }
 
 // Add takes the next entry, and keeps none of its memory. It refuses one that breaks the chain.
-func (w *Writer) Add(e shard.Entry) error {
+func (w *Writer) Add(e shardlog.Entry) error {
 	if w.skipped && w.err == nil {
 		w.err = w.afterSkip(e)
 		return w.err

@@ -3,8 +3,8 @@ package peer
 import (
 	"crypto/x509"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
 
@@ -26,7 +26,7 @@ func (m *Mesh) introduction() (in registry.Introduction) {
 }
 
 func (m *Mesh) meet(in registry.Introduction, theirs *x509.Certificate) {
-	in.Certified = ledger.Micros(credentials.IssuedAt(theirs).UnixMicro())
+	in.Certified = schema.Micros(credentials.IssuedAt(theirs).UnixMicro())
 	if node := m.opts.Introductions; node.Registry != nil && node.Registry().IsNews(in) {
 		node.Meet(in)
 	}

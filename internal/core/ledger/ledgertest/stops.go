@@ -4,14 +4,14 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // This file is the model's part in suspensions, exclusions and freezes.
 
 // modelStop is a stop in force.
 type modelStop struct {
-	ledger.Stop
+	schema.Stop
 	era   uint64 // Of its book when it began.
 	leaps uint64 // Likewise.
 	count int    // More than one once it has been merged.
@@ -29,11 +29,11 @@ type stopBook struct {
 var endOfID = regexp.MustCompile(`[^:]*$`)
 
 // take takes in an accepted change of status.
-func (b *stopBook) take(rec ledger.Record, era uint64) {
-	begun := modelStop{ledger.Stop{Version: rec.Version, Status: rec.Status, Blanket: rec.Blanket}, era, b.leaps, 1}
+func (b *stopBook) take(rec schema.Record, era uint64) {
+	begun := modelStop{schema.Stop{Version: rec.Version, Status: rec.Status, Blanket: rec.Blanket}, era, b.leaps, 1}
 	if b.listed = rec.Begins || rec.Ends != 0; !b.listed {
 		b.stops = nil
-		if rec.Status == ledger.Suspended || rec.OnStatement() && rec.Status != ledger.Open {
+		if rec.Status == schema.Suspended || rec.OnStatement() && rec.Status != schema.Open {
 			b.stops = []modelStop{begun}
 		}
 		return
@@ -44,7 +44,7 @@ func (b *stopBook) take(rec ledger.Record, era uint64) {
 	}
 	begun.RequestID, begun.AskedBy, begun.Since = rec.RequestID, rec.AskedBy, rec.DecidedAt
 	b.stops = append(b.stops, begun)
-	for i := 1; len(b.stops) > ledger.MaxStops; i++ {
+	for i := 1; len(b.stops) > schema.MaxStops; i++ {
 		if older, newer := &b.stops[i-1], b.stops[i]; older.Status == newer.Status {
 			series := endOfID.ReplaceAllString(older.RequestID, "*")
 			if older.AskedBy != newer.AskedBy || series != endOfID.ReplaceAllString(newer.RequestID, "*") {
@@ -83,26 +83,26 @@ func (b *stopBook) names(i int) (versions []uint64) {
 	return versions
 }
 
-func (b *stopBook) view() ledger.Stops {
+func (b *stopBook) view() schema.Stops {
 	if !b.listed {
 		return ""
 	}
-	var shown []ledger.Stop
+	var shown []schema.Stop
 	for i, s := range b.stops {
 		s.Version = append(b.names(i), 0)[0]
 		shown = append(shown, s.Stop)
 	}
-	return ledger.StopsOf(shown)
+	return schema.StopsOf(shown)
 }
 
 // reopen fills in what a reopen does, and reports whether it names a stop.
-func (b *stopBook) reopen(rec *ledger.Record) bool {
+func (b *stopBook) reopen(rec *schema.Record) bool {
 	for i, s := range b.stops {
 		if !slices.Contains(b.names(i), rec.MarketVersion) {
 			continue
 		}
 		for j, other := range b.stops {
-			if j != i && rec.Status != ledger.Frozen {
+			if j != i && rec.Status != schema.Frozen {
 				rec.Status, rec.Ends = other.Status, s.Version
 			}
 		}
@@ -111,15 +111,15 @@ func (b *stopBook) reopen(rec *ledger.Record) bool {
 	return false
 }
 
-func (b *stopBook) with(status ledger.Status) []modelStop {
+func (b *stopBook) with(status schema.Status) []modelStop {
 	return slices.DeleteFunc(slices.Clone(b.stops), func(s modelStop) bool { return s.Status != status })
 }
 
 // stopsOf returns the stops of the account that has these entries after so many halts.
-func (m *model) stopsOf(entries []ledger.Record, halts int) (b stopBook) {
+func (m *model) stopsOf(entries []schema.Record, halts int) (b stopBook) {
 	b.version = 1
 	for _, e := range entries {
-		if e.Op == ledger.SetAccountStatus && e.Outcome == ledger.Accepted {
+		if e.Op == schema.SetAccountStatus && e.Outcome == schema.Accepted {
 			b.version++
 			b.leaps = e.Version - b.version
 			b.take(e, b.leaps)

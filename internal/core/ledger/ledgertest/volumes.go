@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // catalog says which entries of a Log hold each key and each book. It reads each entry only once.
@@ -22,11 +23,11 @@ func newCatalog(after uint64) *catalog {
 
 func (c *catalog) add(entry uint64, epoch topology.Epoch, batch []byte) error {
 	c.through = entry
-	return ledger.Scan(epoch, batch, func(r *ledger.Record) {
+	return ledger.Scan(epoch, batch, func(r *schema.Record) {
 		c.byBook[r.Book()] = append(c.byBook[r.Book()], entry)
 		key := catalogKey{r.Market, r.Account, r.RequestID}
 		c.byKey[key] = append(c.byKey[key], entry)
-		if r.Tagged == ledger.KindRelease { // It is also found by its bet's key.
+		if r.Tagged == schema.KindRelease { // It is also found by its bet's key.
 			key.requestID = r.BetRequestID
 			c.byKey[key] = append(c.byKey[key], entry)
 		}

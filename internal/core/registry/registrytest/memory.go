@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // Memory keeps a registry by the real rules, on no disk. Its zero value is that
@@ -90,7 +90,7 @@ func (m *Memory) Amend(_ context.Context, c registry.Change) error {
 	if err := r.Check(c, m.Shape); err != nil {
 		return err
 	}
-	e := registry.Entry{Stamp: registry.Stamp{Position: r.Position + 1}, At: ledger.Micros(time.Now().UnixMicro()), Changes: []registry.Change{c}}
+	e := registry.Entry{Stamp: registry.Stamp{Position: r.Position + 1}, At: schema.Micros(time.Now().UnixMicro()), Changes: []registry.Change{c}}
 	m.entries = append(m.entries, e)
 	m.newest.Store(r.After(e))
 	return nil

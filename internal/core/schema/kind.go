@@ -1,4 +1,4 @@
-package ledger
+package schema
 
 // Kind says what a record is. The numbers are stored, and are the API's.
 //
@@ -44,10 +44,10 @@ func (k *Key) Kind() Kind {
 	return KindBet
 }
 
-func (k *Key) isChange() bool { return k.Kind() == KindChange }
+func (k *Key) IsChange() bool { return k.Kind() == KindChange }
 
 // IsCreation reports whether the key names its market's creation.
-func (k *Key) IsCreation() bool { return k.isChange() && k.RequestID == "" }
+func (k *Key) IsCreation() bool { return k.IsChange() && k.RequestID == "" }
 
 // IsOfHalt reports whether the key names a halt or a resume. Those are the shard's records, and no market's.
 func (k *Key) IsOfHalt() bool { return k.Tagged == KindHalt || k.Tagged == KindResume }

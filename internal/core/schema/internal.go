@@ -1,4 +1,4 @@
-package ledger
+package schema
 
 import (
 	"strings"
@@ -18,7 +18,7 @@ const (
 // HaltsMarket returns the market in the keys of a shard's halts and resumes.
 func HaltsMarket(shard topology.ShardID) string { return shard.Pin(haltsName) }
 
-func isHaltsMarket(market string) bool {
+func IsHaltsMarket(market string) bool {
 	return IsInternal(market) && strings.HasPrefix(market[nameStart:], haltsName)
 }
 

@@ -1,18 +1,18 @@
-package gateway
+package convert
 
 import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-// entryMessage is recordMessage for an entry of a statement.
+// entryMessage is RecordMessage for an entry of a statement.
 type entryMessage struct {
 	entry pb.Entry
 	innerMessages
 }
 
-func (m *entryMessage) encode(r *ledger.Record) *pb.Entry {
+func (m *entryMessage) encode(r *schema.Record) *pb.Entry {
 	m.entry = pb.Entry{
 		Account:      r.Account,
 		Position:     r.Position,
@@ -36,7 +36,7 @@ func (m *entryMessage) encode(r *ledger.Record) *pb.Entry {
 	}
 	e := &m.entry
 	e.Bet, e.DecidedAt, e.NotAfter = m.fill(r)
-	if r.Tagged == ledger.KindCashier {
+	if r.Tagged == schema.KindCashier {
 		e.Kind, e.AccountVersion = cashierKinds[r.Op], r.MarketVersion
 	} else {
 		atMarket := r.Mirror()
@@ -48,28 +48,28 @@ func (m *entryMessage) encode(r *ledger.Record) *pb.Entry {
 // The ledger tells entries apart by their keys' kinds, and those that share keys by what was asked for.
 var (
 	cashierKinds = [...]pb.EntryKind{
-		ledger.Deposit:          pb.EntryKind_ENTRY_KIND_DEPOSIT,
-		ledger.Withdraw:         pb.EntryKind_ENTRY_KIND_WITHDRAWAL,
-		ledger.SetAccountStatus: pb.EntryKind_ENTRY_KIND_STATUS_CHANGE,
-		ledger.Resolve:          pb.EntryKind_ENTRY_KIND_RESOLVE,
+		schema.Deposit:          pb.EntryKind_ENTRY_KIND_DEPOSIT,
+		schema.Withdraw:         pb.EntryKind_ENTRY_KIND_WITHDRAWAL,
+		schema.SetAccountStatus: pb.EntryKind_ENTRY_KIND_STATUS_CHANGE,
+		schema.Resolve:          pb.EntryKind_ENTRY_KIND_RESOLVE,
 	}
 	transferKinds = [...]pb.EntryKind{
-		ledger.KindDebit:           pb.EntryKind_ENTRY_KIND_DEBIT,
-		ledger.KindRefund:          pb.EntryKind_ENTRY_KIND_REFUND,
-		ledger.KindReleaseCredit:   pb.EntryKind_ENTRY_KIND_CREDIT,
-		ledger.KindPayoutCredit:    pb.EntryKind_ENTRY_KIND_CREDIT,
-		ledger.KindReleaseReversal: pb.EntryKind_ENTRY_KIND_REVERSAL,
-		ledger.KindPayoutReversal:  pb.EntryKind_ENTRY_KIND_REVERSAL,
+		schema.KindDebit:           pb.EntryKind_ENTRY_KIND_DEBIT,
+		schema.KindRefund:          pb.EntryKind_ENTRY_KIND_REFUND,
+		schema.KindReleaseCredit:   pb.EntryKind_ENTRY_KIND_CREDIT,
+		schema.KindPayoutCredit:    pb.EntryKind_ENTRY_KIND_CREDIT,
+		schema.KindReleaseReversal: pb.EntryKind_ENTRY_KIND_REVERSAL,
+		schema.KindPayoutReversal:  pb.EntryKind_ENTRY_KIND_REVERSAL,
 	}
 )
 
-func encodeEntry(r *ledger.Record) *pb.Entry { return new(entryMessage).encode(r) }
+func EncodeEntry(r *schema.Record) *pb.Entry { return new(entryMessage).encode(r) }
 
-func encodeEntryReceipt(a *shard.Answer) *pb.EntryReceipt {
-	return &pb.EntryReceipt{Entry: encodeEntry(&a.Record), DurableIn: siteNames[a.DurableIn]}
+func EncodeEntryReceipt(a *call.Answer) *pb.EntryReceipt {
+	return &pb.EntryReceipt{Entry: EncodeEntry(&a.Record), DurableIn: SiteNames[a.DurableIn]}
 }
 
-func encodeAccount(r *shard.Reading) *pb.ReadAccountResponse {
+func EncodeAccount(r *call.Reading) *pb.ReadAccountResponse {
 	messages := make([]entryMessage, len(r.Records))
 	entries := make([]*pb.Entry, len(r.Records))
 	for i := range r.Records {

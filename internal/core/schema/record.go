@@ -1,6 +1,7 @@
-package ledger
+package schema
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -139,8 +140,8 @@ const (
 	TooMuchMoney   // A deposit would pass the bound on all the money there is: see Draft.roomFor.
 	UnknownAccount // A payout names a funded account that has had no deposit.
 
-	// lastReason is the highest that a decoder accepts. It follows the list above by itself.
-	lastReason = Reason(iota)
+	// LastReason is the highest that a decoder accepts. It follows the list above by itself.
+	LastReason = Reason(iota)
 )
 
 // Status says whether a market takes bets, or an account may place them. Zero means that it was never created.
@@ -195,3 +196,59 @@ type View struct {
 	Debt    int64 // While it has one, it is Frozen.
 	Opened  bool  // It has had a deposit.
 }
+
+// ChangesStatus reports whether an entry is an accepted change of status.
+func (r *Record) ChangesStatus() bool { return r.Op == SetAccountStatus && r.Outcome == Accepted }
+
+// TakeTerms gives a debit or a credit all from which its other half could be rebuilt.
+func (r *Record) TakeTerms(req *Request) {
+	if r.Tagged == KindDebit {
+		r.Bet, r.Ref, r.MarketVersion, r.NotAfter = req.Bet, req.Ref, req.MarketVersion, req.NotAfter
+	} else {
+		r.BetRequestID, r.ReleaseTerms, r.AllLeft = req.BetRequestID, req.ReleaseTerms, req.AllLeft
+	}
+}
+
+// Deposited returns how much money an entry brought into Homeward. It is negative for a withdrawal.
+func (r *Record) Deposited() int64 {
+	switch {
+	case r.Outcome != Accepted:
+		return 0
+	case r.Op == Deposit:
+		return r.Amount
+	case r.Op == Withdraw:
+		return -r.Amount
+	}
+	return 0
+}
+
+func (r *Record) HasCause() bool { return r.Cause != Cause{} }
+
+func (r *Record) HasEffect() bool { return r.Effect != Effect{} }
+
+// Locate says which record an error is about.
+func (r *Record) Locate(err error) error {
+	book := "market"
+	if r.OnStatement() {
+		book = "account"
+	}
+	return fmt.Errorf("%s %s, position %d: %w", book, r.Book(), r.Position, err)
+}
+
+// Listed is a live market in a list.
+type Listed struct {
+	ID      string
+	Status  Status
+	Halted  bool  // It would be open, but for a halt.
+	Blanket bool  // Its only suspension is a blanket one.
+	Stops   Stops // Empty if the status says all.
+	Version uint64
+	Rules   Rules
+}
+
+// Draws reports whether the record takes money from the escrow.
+func (r *Record) Draws() bool {
+	return (r.Tagged == KindRelease || r.Tagged == KindPayout) && r.Outcome == Accepted
+}
+
+func (r *Record) StatesRemainder() bool { return r.Tagged == KindRelease && r.Outcome == Accepted }

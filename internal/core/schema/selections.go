@@ -1,4 +1,4 @@
-package ledger
+package schema
 
 import (
 	"encoding/binary"
@@ -55,7 +55,7 @@ func (s Selections) List() (list []uint32) {
 //
 //	selections = count selection*
 
-func appendSelections(b []byte, s Selections) []byte {
+func AppendSelections(b []byte, s Selections) []byte {
 	b = wire.Uint(b, s.Len())
 	for i := range s.Len() {
 		b = wire.Uint(b, s.at(i))
@@ -63,7 +63,7 @@ func appendSelections(b []byte, s Selections) []byte {
 	return b
 }
 
-func readSelections(r *wire.Reader) Selections {
+func ReadSelections(r *wire.Reader) Selections {
 	list := make([]uint32, r.UintUpTo(MaxRemoved))
 	if len(list) == 0 {
 		return ""

@@ -1,4 +1,4 @@
-package ledger
+package schema
 
 import "github.com/kestrel-odds/homeward/internal/base/wire"
 
@@ -26,7 +26,7 @@ const (
 	knownFlags = 1<<iota - 1
 )
 
-func appendCause(b []byte, c *Cause) []byte {
+func AppendCause(b []byte, c *Cause) []byte {
 	var flags uint8
 	if c.Blanket {
 		flags |= blanketFlag
@@ -40,12 +40,12 @@ func appendCause(b []byte, c *Cause) []byte {
 	return wire.Bytes(wire.Uint(b, flags|askedByFlag), c.AskedBy)
 }
 
-func readCause(r *wire.Reader) (c Cause) {
+func ReadCause(r *wire.Reader) (c Cause) {
 	flags := r.UintUpTo(knownFlags)
 	c.Blanket = flags&blanketFlag != 0
 	c.Leaps = flags&leapsFlag != 0
 	if flags&askedByFlag != 0 {
-		c.AskedBy = readID(r)
+		c.AskedBy = ReadID(r)
 	}
 	return c
 }

@@ -1,4 +1,4 @@
-package gateway
+package convert
 
 import (
 	"bytes"
@@ -18,8 +18,8 @@ import (
 // that has only what names it, and so is invalid. What was wrong goes with that, as a field that the API does not have.
 const unreadableField = protowire.MaxValidNumber
 
-// readItemByItem is for a stream's message that could not be read whole. It reports false for any other.
-func readItemByItem(b []byte, message any) (ok bool) {
+// ReadItemByItem is for a stream's message that could not be read whole. It reports false for any other.
+func ReadItemByItem(b []byte, message any) (ok bool) {
 	switch batch := message.(type) {
 	case *pb.PlaceBetsRequest:
 		batch.Items, ok = readItems[pb.Item](b, &batch.WantsCredits, "tag", "market", "account", "requestId", "request_id", "kind", "entryKind", "entry_kind")
@@ -41,14 +41,14 @@ func readItems[T any, Item interface {
 	}
 	for in.More() {
 		var text json.RawMessage
-		if len(items) == maxBatch || in.Decode(&text) != nil {
+		if len(items) == MaxBatch || in.Decode(&text) != nil {
 			return nil, false
 		}
 		item := Item(new(T))
 		if err := codec.ReadJSON(text, item); err != nil {
 			keepOnly(names, text, item)
 			why := protowire.AppendTag(nil, unreadableField, protowire.BytesType)
-			item.ProtoReflect().SetUnknown(protowire.AppendString(why, truncate(err.Error(), maxDetailBytes)))
+			item.ProtoReflect().SetUnknown(protowire.AppendString(why, Truncate(err.Error(), MaxDetailBytes)))
 		}
 		items = append(items, item)
 	}
@@ -95,15 +95,15 @@ func keepOnly(names []string, object []byte, item proto.Message) {
 	}
 }
 
-// whyInvalid returns err, unless the item is invalid because it could not be read.
-func whyInvalid(item proto.Message, err error) error {
+// WhyInvalid returns err, unless the item is invalid because it could not be read.
+func WhyInvalid(item proto.Message, err error) error {
 	if err == nil {
 		return nil
 	}
 	unknown := item.ProtoReflect().GetUnknown()
 	if number, _, n := protowire.ConsumeTag(unknown); number == unreadableField {
 		why, _ := protowire.ConsumeString(unknown[n:])
-		return errors.New("the item does not fit its type: " + truncate(why, maxDetailBytes))
+		return errors.New("the item does not fit its type: " + Truncate(why, MaxDetailBytes))
 	}
 	return err
 }

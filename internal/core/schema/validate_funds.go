@@ -1,4 +1,4 @@
-package ledger
+package schema
 
 import (
 	"cmp"
@@ -97,7 +97,7 @@ func (r *Request) validateBetweenShards() error {
 func (r *Request) validateOffer() error {
 	kind, accepted := r.Kind(), r.Heard.Outcome == Accepted
 	switch {
-	case r.Op == Agree && undoneBy[kind] != 0 && r.Heard.Outcome != 0:
+	case r.Op == Agree && UndoneBy[kind] != 0 && r.Heard.Outcome != 0:
 		if kind = mirrors[kind]; !accepted {
 			return nil // Its terms are not used.
 		}

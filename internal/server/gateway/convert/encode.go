@@ -1,17 +1,17 @@
-package gateway
+package convert
 
 import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-// recordMessage holds a record and the messages that it points to, so that they
+// RecordMessage holds a record and the messages that it points to, so that they
 // cost one allocation, or none when it is reused.
-type recordMessage struct {
+type RecordMessage struct {
 	record pb.Record
 	innerMessages
 }
@@ -24,8 +24,8 @@ type innerMessages struct {
 }
 
 // fill returns nil for each that r lacks.
-func (m *innerMessages) fill(r *ledger.Record) (bet *pb.Bet, decidedAt, notAfter *timestamppb.Timestamp) {
-	if r.Bet != (ledger.Bet{}) {
+func (m *innerMessages) fill(r *schema.Record) (bet *pb.Bet, decidedAt, notAfter *timestamppb.Timestamp) {
+	if r.Bet != (schema.Bet{}) {
 		m.bet = pb.Bet{Selection: r.Bet.Selection, Side: pb.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake}
 		bet = &m.bet
 	}
@@ -35,8 +35,8 @@ func (m *innerMessages) fill(r *ledger.Record) (bet *pb.Bet, decidedAt, notAfter
 	return bet, setTime(&m.decidedAt, r.DecidedAt), notAfter
 }
 
-// encode relies on the API's enums having the ledger's numbers. A test checks that.
-func (m *recordMessage) encode(r *ledger.Record) *pb.Record {
+// Encode relies on the API's enums having the ledger's numbers. A test checks that.
+func (m *RecordMessage) Encode(r *schema.Record) *pb.Record {
 	m.record = pb.Record{
 		Market:        r.Market,
 		Position:      r.Position,
@@ -71,15 +71,15 @@ func (m *recordMessage) encode(r *ledger.Record) *pb.Record {
 	return &m.record
 }
 
-func setTime(into *timestamppb.Timestamp, t ledger.Micros) *timestamppb.Timestamp {
+func setTime(into *timestamppb.Timestamp, t schema.Micros) *timestamppb.Timestamp {
 	*into = timestamppb.Timestamp{Seconds: int64(t / 1e6), Nanos: int32(t%1e6) * 1e3}
 	return into
 }
 
-func encodeRecord(r *ledger.Record) *pb.Record { return new(recordMessage).encode(r) }
+func EncodeRecord(r *schema.Record) *pb.Record { return new(RecordMessage).Encode(r) }
 
-func encodeRules(r ledger.Rules) *pb.Rules {
-	if r == (ledger.Rules{}) {
+func encodeRules(r schema.Rules) *pb.Rules {
+	if r == (schema.Rules{}) {
 		return nil
 	}
 	return &pb.Rules{
@@ -88,7 +88,7 @@ func encodeRules(r ledger.Rules) *pb.Rules {
 	}
 }
 
-func encodeMarket(m *ledger.Listed) *pb.Market {
+func EncodeMarket(m *schema.Listed) *pb.Market {
 	return &pb.Market{
 		Id:           m.ID,
 		Selections:   m.Rules.Selections,
@@ -106,11 +106,11 @@ func encodeMarket(m *ledger.Listed) *pb.Market {
 	}
 }
 
-func encodeReading(r *shard.Reading) *pb.ReadMarketResponse {
-	messages := make([]recordMessage, len(r.Records))
+func EncodeReading(r *call.Reading) *pb.ReadMarketResponse {
+	messages := make([]RecordMessage, len(r.Records))
 	records := make([]*pb.Record, len(r.Records))
 	for i := range r.Records {
-		records[i] = messages[i].encode(&r.Records[i])
+		records[i] = messages[i].Encode(&r.Records[i])
 	}
 	return &pb.ReadMarketResponse{
 		Status:        pb.MarketStatus(r.Status),
@@ -129,10 +129,15 @@ func encodeReading(r *shard.Reading) *pb.ReadMarketResponse {
 	}
 }
 
-// siteNames has the names for every set of sites, so that answers need not allocate them.
-var siteNames = func() (names [1 << (topology.Witness + 1)][]string) {
+// SiteNames has the names for every set of sites, so that answers need not allocate them.
+var SiteNames = func() (names [1 << (topology.Witness + 1)][]string) {
 	for set := range names {
 		names[set] = topology.Sites(set).Names()
 	}
 	return names
 }()
+
+// EncodeTime returns a time as the API shows it.
+func EncodeTime(t schema.Micros) *timestamppb.Timestamp {
+	return setTime(new(timestamppb.Timestamp), t)
+}

@@ -1,4 +1,4 @@
-package shard
+package shardlog
 
 import (
 	"crypto/sha256"
@@ -48,28 +48,28 @@ var Root = Place{Hash: UnchainedHash(Point{})}
 
 // The kinds of entry. The numbers are stored.
 const (
-	entryBatch    byte = iota + 1 // Records, in the ledger's format.
-	entryGrant                    // The epoch's Grant.
-	entryVouch                    // A node and its boot.
-	entryMembers                  // The members from here on.
-	entryOrigin                   // The backup that a release before protocol 12 restored the log from. Only ever the first.
-	entryLandmark                 // A random number, written by such a release. It means nothing now.
-	entryEpoch                    // Opens an epoch, and names the generation and the owner's boot. Such a release left that entry empty.
+	EntryBatch    byte = iota + 1 // Records, in the ledger's format.
+	EntryGrant                    // The epoch's Grant.
+	EntryVouch                    // A node and its boot.
+	EntryMembers                  // The members from here on.
+	EntryOrigin                   // The backup that a release before protocol 12 restored the log from. Only ever the first.
+	EntryLandmark                 // A random number, written by such a release. It means nothing now.
+	EntryEpoch                    // Opens an epoch, and names the generation and the owner's boot. Such a release left that entry empty.
 
 	chained byte = 0x80
 )
 
-// chainedHeader is how many bytes of a chained entry come before its body.
-const chainedHeader = 1 + sha256.Size
+// ChainedHeader is how many bytes of a chained entry come before its body.
+const ChainedHeader = 1 + sha256.Size
 
 // Chained reports whether the entry holds its hash, as all do from protocol 12 on.
-func (e Entry) Chained() bool { return len(e.Data) >= chainedHeader && e.Data[0]&chained != 0 }
+func (e Entry) Chained() bool { return len(e.Data) >= ChainedHeader && e.Data[0]&chained != 0 }
 
-// content returns a kind of zero for an entry with no data.
-func (e Entry) content() (kind byte, body []byte) {
+// Content returns a kind of zero for an entry with no data.
+func (e Entry) Content() (kind byte, body []byte) {
 	switch {
 	case e.Chained():
-		return e.Data[0] &^ chained, e.Data[chainedHeader:]
+		return e.Data[0] &^ chained, e.Data[ChainedHeader:]
 	case len(e.Data) == 0:
 		return 0, nil
 	}
@@ -77,22 +77,22 @@ func (e Entry) content() (kind byte, body []byte) {
 }
 
 func (e Entry) bodyIf(wanted byte) []byte {
-	if kind, body := e.content(); kind == wanted {
+	if kind, body := e.Content(); kind == wanted {
 		return body
 	}
 	return nil
 }
 
 // Batch returns the entry's records, in the ledger's format, if it has any.
-func (e Entry) Batch() []byte { return e.bodyIf(entryBatch) }
+func (e Entry) Batch() []byte { return e.bodyIf(EntryBatch) }
 
 // Origin returns the note that a restore by a release before protocol 12 left, if this is the entry that holds it.
-func (e Entry) Origin() []byte { return e.bodyIf(entryOrigin) }
+func (e Entry) Origin() []byte { return e.bodyIf(EntryOrigin) }
 
 // Place returns the hash that the entry claims. Follows checks it.
 func (e Entry) Place() Place {
 	if e.Chained() {
-		return Place{e.Point, Hash(e.Data[1:chainedHeader])}
+		return Place{e.Point, Hash(e.Data[1:ChainedHeader])}
 	}
 	return Place{e.Point, UnchainedHash(e.Point)}
 }
@@ -100,13 +100,13 @@ func (e Entry) Place() Place {
 // Follows reports whether the entry was made after one with the hash parent, and is unchanged.
 // An entry that is not chained makes no such claim, and follows anything.
 func (e Entry) Follows(parent Hash) bool {
-	kind, body := e.content()
+	kind, body := e.Content()
 	return !e.Chained() || linkHash(parent, e.Point, kind, body) == e.Place().Hash
 }
 
 // Link returns the entry that holds a batch of records, and comes after parent.
 func Link(parent Place, epoch topology.Epoch, batch []byte) Entry {
-	return Entry{Point{parent.Index + 1, epoch}, appendLink(nil, parent, epoch, entryBatch, batch)}
+	return Entry{Point{parent.Index + 1, epoch}, AppendLink(nil, parent, epoch, EntryBatch, batch)}
 }
 
 // Unchained returns the entry that a release before protocol 12 wrote for a batch of records, or for none.
@@ -114,11 +114,11 @@ func Unchained(at Point, batch []byte) Entry {
 	if len(batch) == 0 {
 		return Entry{Point: at}
 	}
-	return Entry{at, append([]byte{entryBatch}, batch...)}
+	return Entry{at, append([]byte{EntryBatch}, batch...)}
 }
 
-// appendLink appends the data of the entry that comes after parent.
-func appendLink(b []byte, parent Place, epoch topology.Epoch, kind byte, body []byte) []byte {
+// AppendLink appends the data of the entry that comes after parent.
+func AppendLink(b []byte, parent Place, epoch topology.Epoch, kind byte, body []byte) []byte {
 	hash := linkHash(parent.Hash, Point{parent.Index + 1, epoch}, kind, body)
 	return append(append(append(b, kind|chained), hash[:]...), body...)
 }

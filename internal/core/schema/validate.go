@@ -1,4 +1,4 @@
-package ledger
+package schema
 
 import (
 	"cmp"
@@ -16,7 +16,7 @@ const (
 
 	MaxNote = 1024
 
-	maxMarketLength = nameStart + MaxNameLength
+	MaxMarketLength = nameStart + MaxNameLength
 )
 
 // Validate says what is wrong with a request, in words meant for whoever sent
@@ -37,19 +37,19 @@ func (r *Request) Validate() error {
 // ValidateFromNode also allows what only a node may ask: the use of NotesMarket, a halt, the record of a change, and the steps of a transfer.
 func (r *Request) ValidateFromNode() error {
 	switch {
-	case r.Op == Compare && isHaltsMarket(r.Market):
+	case r.Op == Compare && IsHaltsMarket(r.Market):
 		return nil
 	case r.Heard.Outcome != 0, r.Tagged > KindCashier, r.Rebuilt:
 		return r.validateBetweenShards()
-	case r.Op == Get && r.isChange():
+	case r.Op == Get && r.IsChange():
 		return cmp.Or(validateMarket(r.Market), r.validateKeyOfChange())
 	case r.Market == NotesMarket && !Funded(r.Account) && len(r.Note) <= MaxNote:
 		return r.validateOp()
 	case r.Note != "":
 		return errors.New("the note is too long, or on the wrong market")
-	case r.Op == Get && r.IsOfHalt() && isHaltsMarket(r.Market):
+	case r.Op == Get && r.IsOfHalt() && IsHaltsMarket(r.Market):
 		return cmp.Or(absent("account", r.Account), validateID("the halt's id", r.RequestID))
-	case r.IsOfHalt() && isHaltsMarket(r.Market):
+	case r.IsOfHalt() && IsHaltsMarket(r.Market):
 		return r.validateOp()
 	}
 	return r.Validate()
@@ -103,7 +103,7 @@ func (r *Request) validatePage() error {
 
 func (r *Request) keyFitsOp() bool {
 	switch {
-	case r.Op >= Ops || r.IsOfHalt() != isHaltsMarket(r.Market):
+	case r.Op >= Ops || r.IsOfHalt() != IsHaltsMarket(r.Market):
 		return false
 	case r.Tagged == r.Op.Tag():
 		return true
@@ -217,11 +217,11 @@ func absent(field, value string) error {
 }
 
 func (b Bet) validate() error {
-	_, err := b.checkedLiability()
+	_, err := b.CheckedLiability()
 	return err
 }
 
-func (b Bet) checkedLiability() (int64, error) {
+func (b Bet) CheckedLiability() (int64, error) {
 	switch {
 	case b.Selection == 0:
 		return 0, errors.New("bet has no selection: selections are numbered from 1")

@@ -1,7 +1,10 @@
-package shard
+package shardlog
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"sort"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -38,7 +41,7 @@ type Stored struct {
 }
 
 // Point returns the point of an entry that the log has, without reading it.
-func (s Stored) Point(index uint64) Point { return pointAt(s.Base, s.Epochs, index) }
+func (s Stored) Point(index uint64) Point { return PointAt(s.Base, s.Epochs, index) }
 
 // Log reads back a replica's entries.
 type Log interface {
@@ -84,4 +87,29 @@ type Picker interface {
 // Locator is what a Log must also be, if its ledger's index is ever thinned. See ledger.Volumes.
 type Locator interface {
 	Locate(what ledger.Sought, within ledger.Span) ([]ledger.Span, error)
+}
+
+func PointAt(base Point, epochs []Point, index uint64) Point {
+	if index == base.Index {
+		return base
+	}
+	i := len(epochs) - 1
+	if epochs[i].Index > index {
+		i = sort.Search(i, func(i int) bool { return epochs[i].Index > index }) - 1
+	}
+	return Point{index, epochs[i].Epoch}
+}
+
+// ErrReadLater is wrapped by the error of a read that the system could not make just now. It is waited
+// out as damage is, but says nothing against the entry.
+var ErrReadLater = fmt.Errorf("the disk cannot be read just now: %w", ledger.ErrMending)
+
+// Rotted reports whether a read met an entry that is damaged, and waits for a peer's copy.
+func Rotted(err error) bool {
+	return errors.Is(err, ledger.ErrMending) && !errors.Is(err, ErrReadLater)
+}
+
+// JoinEpochs takes the first entry of each epoch in two consecutive parts of a log, and returns those of the whole.
+func JoinEpochs(earlier, later []Point) []Point {
+	return slices.CompactFunc(slices.Concat(earlier, later), func(a, b Point) bool { return a.Epoch == b.Epoch })
 }

@@ -1,4 +1,4 @@
-package shard
+package shardlog
 
 import (
 	"fmt"
@@ -16,8 +16,8 @@ func (f Failure) Error() string { return fmt.Sprintf("shard %v: %v", f.Shard, f.
 
 func (f Failure) Unwrap() error { return f.Cause }
 
-// blame names the shard in an error from its ledger.
-func blame(id topology.ShardID, err error) error {
+// Blame names the shard in an error from its ledger.
+func Blame(id topology.ShardID, err error) error {
 	if err == nil {
 		return nil
 	}

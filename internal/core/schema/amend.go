@@ -1,4 +1,4 @@
-package ledger
+package schema
 
 import (
 	"errors"
@@ -20,14 +20,14 @@ const (
 	RuleMaxStake
 	RuleMaxLiability // Only on a market that was created with one, and never to zero.
 
-	everyRule = RuleSet(1<<iota - 1)
+	EveryRule = RuleSet(1<<iota - 1)
 )
 
 // Has reports whether the set includes a rule.
 func (s RuleSet) Has(rule RuleSet) bool { return s&rule != 0 }
 
-// amended returns the rules as an amendment would leave them.
-func (r Rules) amended(set RuleSet, to Rules) Rules {
+// Amended returns the rules as an amendment would leave them.
+func (r Rules) Amended(set RuleSet, to Rules) Rules {
 	if set.Has(RuleSelections) {
 		r.Selections = to.Selections
 	}
@@ -46,9 +46,9 @@ func (r Rules) amended(set RuleSet, to Rules) Rules {
 	return r
 }
 
-// rejectAmendment returns why the rules cannot be amended as asked, or zero.
-func (r Rules) rejectAmendment(req *Request) Reason {
-	after := r.amended(req.Amends, req.Rules)
+// RejectAmendment returns why the rules cannot be amended as asked, or zero.
+func (r Rules) RejectAmendment(req *Request) Reason {
+	after := r.Amended(req.Amends, req.Rules)
 	switch removed := after.Removed.List(); {
 	case after.Selections < r.Selections, len(removed) > MaxRemoved, after.stakesCross():
 		return InvalidAmendment
@@ -66,9 +66,9 @@ func (r *Request) validateAmendment() error {
 	switch {
 	case r.MarketVersion == 0:
 		return errors.New("an amendment has no marketVersion: give the version of the market that it should amend")
-	case set == 0 || set > everyRule:
+	case set == 0 || set > EveryRule:
 		return errors.New("an amendment changes nothing: give selections, removedSelections, minStake, maxStake or maxLiability")
-	case to != (Rules{}).amended(set, to):
+	case to != (Rules{}).Amended(set, to):
 		return errors.New("an amendment gives a value for a rule that it does not set")
 	case set.Has(RuleSelections) && to.Selections == 0:
 		return errors.New("selections is 0: a market's selections can only be added to")

@@ -1,4 +1,4 @@
-package ledger
+package schema
 
 // Request is anything that a client, or another shard, can ask about one market, account or shard.
 type Request struct {
@@ -83,16 +83,16 @@ const (
 	Ops
 )
 
-// ops says what each operation is to the ledger. How it meets load is the shard's affair.
-var ops = [Ops]struct {
+// OpTable says what each operation is to the ledger. How it meets load is the shard's affair.
+var OpTable = [Ops]struct {
 	name   string
 	writes bool
 	views  bool
 	tagged Kind // Key.Tagged of its requests.
 	// The next two say which grounds its decision needs.
-	namesBet, changesTotal bool
+	NamesBet, ChangesTotal bool
 }{
-	Place:     {name: "place", writes: true, changesTotal: true},
+	Place:     {name: "place", writes: true, ChangesTotal: true},
 	Resolve:   {name: "resolve", writes: true},
 	Create:    {name: "create", writes: true},
 	SetStatus: {name: "set_status", writes: true},
@@ -102,8 +102,8 @@ var ops = [Ops]struct {
 	Halt:      {name: "halt", writes: true, tagged: KindHalt},
 	AbortHalt: {name: "abort_halt", writes: true, tagged: KindHalt},
 	Resume:    {name: "resume", writes: true, tagged: KindResume},
-	Cancel:    {name: "cancel", writes: true, tagged: KindCancel, namesBet: true},
-	Release:   {name: "release", writes: true, tagged: KindRelease, namesBet: true, changesTotal: true},
+	Cancel:    {name: "cancel", writes: true, tagged: KindCancel, NamesBet: true},
+	Release:   {name: "release", writes: true, tagged: KindRelease, NamesBet: true, ChangesTotal: true},
 	PayOut:    {name: "pay_out", writes: true, tagged: KindPayout},
 	Amend:     {name: "amend", writes: true},
 
@@ -119,13 +119,13 @@ var ops = [Ops]struct {
 }
 
 // Name returns the operation's label in metrics.
-func (op Op) Name() string { return ops[op].name }
+func (op Op) Name() string { return OpTable[op].name }
 
 // Writes reports whether the request ends in a record under its key.
-func (op Op) Writes() bool { return ops[op].writes }
+func (op Op) Writes() bool { return OpTable[op].writes }
 
 // Views reports whether the answer is a View. Otherwise it is a record.
-func (op Op) Views() bool { return ops[op].views }
+func (op Op) Views() bool { return OpTable[op].views }
 
 // Tag returns the Key.Tagged of the operation's requests. A Resolve or a Get of one has the same.
-func (op Op) Tag() Kind { return ops[op].tagged }
+func (op Op) Tag() Kind { return OpTable[op].tagged }

@@ -1,4 +1,4 @@
-package gateway
+package convert
 
 import (
 	"bytes"
@@ -16,15 +16,15 @@ import (
 )
 
 var (
-	errBatchTooLong = fmt.Errorf("the message holds more than %d items: split it", maxBatch)
-	errGroup        = errors.New("the message holds a protobuf group, and the API has none")
+	ErrBatchTooLong = fmt.Errorf("the message holds more than %d items: split it", MaxBatch)
+	ErrGroup        = errors.New("the message holds a protobuf group, and the API has none")
 )
 
-// binaryCodec is protobuf's wire format. It does not check that strings are UTF-8,
+// BinaryCodec is protobuf's wire format. It does not check that strings are UTF-8,
 // but no valid request holds anything but ASCII.
-type binaryCodec struct{ apicodec.Binary }
+type BinaryCodec struct{ apicodec.Binary }
 
-func (c binaryCodec) Unmarshal(b []byte, message any) error {
+func (c BinaryCodec) Unmarshal(b []byte, message any) error {
 	if err := checkShape(b, shapeOf(message.(proto.Message).ProtoReflect().Descriptor())); err != nil {
 		return err
 	}
@@ -77,15 +77,15 @@ func (s *shape) field(number protowire.Number) *shape {
 // and the protobuf library skips it by recursion, at a hundred bytes of stack.
 func checkShape(b []byte, schema *shape) error {
 	for count := 0; len(b) > 0; count++ {
-		if count == maxBatch+schema.fields-1 { // A full list, and each other field once.
-			return errBatchTooLong
+		if count == MaxBatch+schema.fields-1 { // A full list, and each other field once.
+			return ErrBatchTooLong
 		}
 		number, kind, n := protowire.ConsumeTag(b)
 		if n < 0 {
 			return protowire.ParseError(n)
 		}
 		if kind == protowire.StartGroupType {
-			return errGroup
+			return ErrGroup
 		}
 		b = b[n:]
 		if n = protowire.ConsumeFieldValue(number, kind, b); n < 0 {
@@ -102,30 +102,30 @@ func checkShape(b []byte, schema *shape) error {
 	return nil
 }
 
-// jsonCodec is protobuf's JSON. Unlike Connect's own, it refuses an unknown
+// JSONCodec is protobuf's JSON. Unlike Connect's own, it refuses an unknown
 // field: a misspelt "notAfter" must not place a bet with no deadline.
-type jsonCodec struct{}
+type JSONCodec struct{}
 
-func (jsonCodec) Name() string { return "json" }
+func (JSONCodec) Name() string { return "json" }
 
-func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+func (c JSONCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
 
 // MarshalAppend lets Connect reuse its pooled buffers.
-func (jsonCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
+func (JSONCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
 	return codec.AppendJSON(b, message.(proto.Message))
 }
 
-func (jsonCodec) Unmarshal(b []byte, message any) error {
+func (JSONCodec) Unmarshal(b []byte, message any) error {
 	// The largest valid batch has one JSON object for itself, and two for each item.
-	if bytes.Count(b, []byte("{")) > 1+2*maxBatch {
-		return errBatchTooLong
+	if bytes.Count(b, []byte("{")) > 1+2*MaxBatch {
+		return ErrBatchTooLong
 	}
 	if len(b) == 0 {
 		return nil // As in the binary format, an empty body is an empty message.
 	}
-	if err := codec.ReadJSON(b, message.(proto.Message)); err != nil && !readItemByItem(b, message) {
+	if err := codec.ReadJSON(b, message.(proto.Message)); err != nil && !ReadItemByItem(b, message) {
 		// The error quotes the token that was wrong, which may be most of the body.
-		return fmt.Errorf("the body is not JSON for a %s: %s", proto.MessageName(message.(proto.Message)), truncate(err.Error(), maxDetailBytes))
+		return fmt.Errorf("the body is not JSON for a %s: %s", proto.MessageName(message.(proto.Message)), Truncate(err.Error(), MaxDetailBytes))
 	}
 	return nil
 }

@@ -1,29 +1,29 @@
-package gateway
+package convert
 
 import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-func encodeSuspensions(stops ledger.Stops) (all []*pb.Suspension) {
+func encodeSuspensions(stops schema.Stops) (all []*pb.Suspension) {
 	for _, s := range stops.List() {
 		all = append(all, &pb.Suspension{Version: s.Version, Blanket: s.Blanket, RequestId: s.RequestID, AskedBy: s.AskedBy, Since: encodeSince(s)})
 	}
 	return all
 }
 
-func encodeRestrictions(stops ledger.Stops) (all []*pb.Restriction) {
+func encodeRestrictions(stops schema.Stops) (all []*pb.Restriction) {
 	for _, s := range stops.List() {
 		all = append(all, &pb.Restriction{Version: s.Version, Status: pb.AccountStatus(s.Status), RequestId: s.RequestID, AskedBy: s.AskedBy, Since: encodeSince(s)})
 	}
 	return all
 }
 
-func encodeSince(s ledger.Stop) *timestamppb.Timestamp {
+func encodeSince(s schema.Stop) *timestamppb.Timestamp {
 	if s.Since == 0 {
 		return nil
 	}
-	return encodeTime(s.Since)
+	return EncodeTime(s.Since)
 }

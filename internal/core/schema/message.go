@@ -1,0 +1,250 @@
+package schema
+
+import (
+	"math"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+// These are flags on a request's kind.
+const hasBearer, isOffer, isResent Op = 1 << 6, 1 << 5, 1 << 7
+
+// AppendRequest appends the fields that matter to req's kind.
+func AppendRequest(b []byte, req *Request) []byte {
+	if op := req.Op | Op(wire.Flag(req.Rebuilt, uint8(isOffer))|wire.Flag(req.Resent, uint8(isResent))); req.Bearer == 0 {
+		b = wire.Uint(b, op)
+	} else {
+		b = wire.Word(wire.Uint(b, op|hasBearer), req.Bearer)
+	}
+	b = AppendKey(b, &req.Key)
+	if Funded(req.Account) || req.Op == Compare {
+		b = AppendVerdict(b, req.Heard)
+	}
+	switch req.Op {
+	case Place, Debit:
+		b = appendBetTerms(b, req)
+	case Agree:
+		b = wire.Uint(appendDrawTerms(appendBetTerms(b, req), req), req.After)
+	case Cancel:
+		b = wire.Bytes(b, req.BetRequestID)
+	case Release, Credit:
+		b = appendDrawTerms(b, req)
+	case Deposit, Withdraw:
+		b = AppendCause(wire.Uint(b, req.Amount), &req.Cause)
+	case SetAccountStatus:
+		b = AppendCause(wire.Uint(wire.Uint(b, req.Status), req.MarketVersion), &req.Cause)
+	case PayOut:
+		b = wire.Uint(b, req.Amount)
+	case Create:
+		b = AppendCause(AppendRules(wire.Uint(b, req.Status), req.Rules), &req.Cause)
+	case Amend:
+		b = AppendAllRules(wire.Uint(wire.Uint(b, req.MarketVersion), req.Amends), req.Rules)
+		b = AppendCause(b, &req.Cause)
+	case SetStatus:
+		b = wire.Bytes(wire.Uint(wire.Uint(b, req.Status), req.MarketVersion), req.Note)
+		b = AppendCause(b, &req.Cause)
+	case Halt, AbortHalt, Resume, ResumeFunds:
+		b = AppendCause(b, &req.Cause)
+	case Resolve:
+		b = wire.Bool(b, req.OfChange)
+	case Get:
+		b = wire.Bool(wire.Bool(b, req.Local), req.OfChange)
+	case Read:
+		b = wire.Bool(wire.Uint(wire.Uint(b, req.After), req.Limit), req.Local)
+		b = wire.Bool(b, req.BetsOnly)
+	case List:
+		b = wire.Uint(wire.Bytes(b, req.From), req.Limit)
+	}
+	return b
+}
+
+// ReadRequest reads what AppendRequest wrote. It fails on a request that is not
+// valid, because whatever reaches a draft goes into the log for ever.
+func ReadRequest(r *wire.Reader, req *Request) {
+	*req = Request{Op: Op(ReadUint8(r))}
+	req.Op, req.Rebuilt, req.Resent = req.Op&^(isOffer|isResent), req.Op&isOffer != 0, req.Op&isResent != 0
+	if req.Op&hasBearer != 0 {
+		req.Op &^= hasBearer
+		if req.Bearer = r.Word(); req.Bearer == 0 {
+			r.Fail()
+		}
+	}
+	if req.Key = ReadKey(r); Funded(req.Account) || req.Op == Compare {
+		req.Heard = ReadVerdict(r)
+	}
+	switch req.Op {
+	case Place, Debit:
+		readBetTerms(r, req)
+	case Agree:
+		readBetTerms(r, req)
+		readDrawTerms(r, req)
+		req.After = r.Uint()
+	case Resolve:
+		req.OfChange = r.Bool()
+	case Cancel:
+		req.BetRequestID = r.String()
+	case Release, Credit:
+		readDrawTerms(r, req)
+	case Deposit, Withdraw:
+		req.Amount, req.Cause = ReadAmount(r), ReadCause(r)
+	case SetAccountStatus:
+		req.Status, req.MarketVersion, req.Cause = Status(ReadUint8(r)), r.Uint(), ReadCause(r)
+	case PayOut:
+		req.Amount = ReadAmount(r)
+	case Amend:
+		req.MarketVersion, req.Amends, req.Rules = r.Uint(), RuleSet(ReadUint8(r)), ReadAllRules(r)
+		req.Cause = ReadCause(r)
+	case Create:
+		req.Status, req.Rules = Status(ReadUint8(r)), ReadRules(r)
+		req.Cause = ReadCause(r)
+	case SetStatus:
+		req.Status, req.MarketVersion, req.Note = Status(ReadUint8(r)), r.Uint(), r.String()
+		req.Cause = ReadCause(r)
+	case Halt, AbortHalt, Resume, ResumeFunds:
+		req.Cause = ReadCause(r)
+	case Get:
+		req.Local, req.OfChange = r.Bool(), r.Bool()
+	case Read:
+		req.After, req.Limit, req.Local = r.Uint(), ReadUint32(r), r.Bool()
+		req.BetsOnly = r.Bool()
+	case List:
+		req.From = r.String()
+		req.Limit = ReadUint32(r)
+	}
+	if req.ValidateFromNode() != nil {
+		r.Fail()
+	}
+}
+
+func appendBetTerms(b []byte, req *Request) []byte {
+	b = wire.Uint(wire.Uint(AppendBet(b, req.Bet), req.MarketVersion), req.NotAfter)
+	return wire.Bytes(wire.Uint(b, 0), req.Ref) // Protocol 13 has the sender's time here.
+}
+
+func readBetTerms(r *wire.Reader, req *Request) {
+	req.Bet, req.MarketVersion, req.NotAfter = ReadBet(r), r.Uint(), Micros(r.Uint())
+	r.Uint()
+	req.Ref = r.String()
+}
+
+func appendDrawTerms(b []byte, req *Request) []byte {
+	b = wire.Uint(wire.Bytes(b, req.BetRequestID), req.Amount)
+	b = wire.Bool(wire.Uint(b, req.ReleaseCause), req.WholeMarket)
+	if req.Op == Credit || req.Rebuilt {
+		b = wire.Bool(b, req.AllLeft)
+	}
+	if req.Rebuilt {
+		b = wire.Bool(b, false) // Protocol 12 has a flag here.
+	}
+	return b
+}
+
+func readDrawTerms(r *wire.Reader, req *Request) {
+	req.BetRequestID, req.Amount = r.String(), ReadAmount(r)
+	req.ReleaseCause, req.WholeMarket = ReleaseCause(ReadUint8(r)), r.Bool()
+	req.AllLeft = (req.Op == Credit || req.Rebuilt) && r.Bool()
+	if req.Rebuilt {
+		r.Bool()
+	}
+}
+
+// AppendVerdict appends v.
+func AppendVerdict(b []byte, v Verdict) []byte {
+	return AppendStamp(wire.Uint(b, uint8(v.Reason)<<2|uint8(v.Outcome)), v.Stamp)
+}
+
+// ReadVerdict reads what AppendVerdict wrote.
+func ReadVerdict(r *wire.Reader) Verdict {
+	both := r.UintUpTo(uint64(LastReason)<<2 | 3)
+	return Verdict{Outcome(both & 3), Reason(both >> 2), ReadStamp(r)}
+}
+
+func AppendBet(b []byte, bet Bet) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, bet.Selection), bet.Side), bet.Price), bet.Stake)
+}
+
+func ReadBet(r *wire.Reader) Bet {
+	return Bet{Selection: ReadUint32(r), Side: Side(r.UintUpTo(uint64(Lay))), Price: ReadUint32(r), Stake: ReadAmount(r)}
+}
+
+// MaxKeySize is the most that a valid key takes.
+const MaxKeySize = 4 + MaxMarketLength + 2*MaxIDLength
+
+// AppendKey appends k.
+func AppendKey(b []byte, k *Key) []byte {
+	if k.OnStatement() {
+		b = wire.Uint(wire.Bytes(b, k.Account), MaxIDLength+k.Tagged)
+		return wire.Bytes(wire.Bytes(b, k.Market), k.RequestID)
+	}
+	if k.Tagged != 0 {
+		b = wire.Uint(wire.Bytes(b, k.Market), MaxIDLength+k.Tagged)
+		return wire.Bytes(wire.Bytes(b, k.Account), k.RequestID)
+	}
+	if len(k.Market)|len(k.Account)|len(k.RequestID) < 0x80 { // As in every valid key. Each length is then one byte.
+		b = append(append(b, byte(len(k.Market))), k.Market...)
+		b = append(append(b, byte(len(k.Account))), k.Account...)
+		return append(append(b, byte(len(k.RequestID))), k.RequestID...)
+	}
+	return wire.Bytes(wire.Bytes(wire.Bytes(b, k.Market), k.Account), k.RequestID)
+}
+
+// ReadKey reads what AppendKey wrote.
+func ReadKey(r *wire.Reader) Key {
+	k := Key{Market: r.String()}
+	ahead := *r
+	if n := ahead.Uint(); n > MaxIDLength+uint64(KindChange) && n <= MaxIDLength+uint64(lastKind) {
+		*r, k.Tagged = ahead, Kind(n-MaxIDLength)
+	}
+	k.Account, k.RequestID = r.String(), r.String()
+	if k.OnStatement() {
+		k.Market, k.Account = k.Account, k.Market
+	}
+	if len(k.Market) > MaxMarketLength || len(k.Account) > MaxIDLength || len(k.RequestID) > MaxIDLength {
+		r.Fail()
+	}
+	return k
+}
+
+// fundedOnlyBit is a flag above the number of selections.
+const fundedOnlyBit = 1 << 32
+
+func AppendRules(b []byte, rules Rules) []byte {
+	selections := uint64(rules.Selections)
+	if rules.FundedOnly {
+		selections |= fundedOnlyBit
+	}
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, selections), rules.MinStake), rules.MaxStake), rules.MaxLiability)
+}
+
+func ReadRules(r *wire.Reader) Rules {
+	selections := r.UintUpTo(fundedOnlyBit | math.MaxUint32)
+	return Rules{
+		Selections: uint32(selections), FundedOnly: selections&fundedOnlyBit != 0,
+		MinStake: ReadAmount(r), MaxStake: ReadAmount(r), MaxLiability: ReadAmount(r),
+	}
+}
+
+// AppendAllRules adds the removed selections, which no creation has.
+func AppendAllRules(b []byte, rules Rules) []byte {
+	return AppendSelections(AppendRules(b, rules), rules.Removed)
+}
+
+func ReadAllRules(r *wire.Reader) Rules {
+	rules := ReadRules(r)
+	rules.Removed = ReadSelections(r)
+	return rules
+}
+
+func ReadUint8(r *wire.Reader) uint8 { return uint8(r.UintUpTo(math.MaxUint8)) }
+
+func ReadUint32(r *wire.Reader) uint32 { return uint32(r.UintUpTo(math.MaxUint32)) }
+
+func ReadAmount(r *wire.Reader) int64 { return int64(r.UintUpTo(math.MaxInt64)) }
+
+func ReadID(r *wire.Reader) string {
+	id := r.String()
+	if id == "" || len(id) > MaxIDLength {
+		r.Fail()
+	}
+	return id
+}
