@@ -11,8 +11,10 @@ An independent test cut a file of payouts inside its last amount. Another paid a
 ## Fix
 [The total is required, and payments that the file does not explain stop it](../repeats-in-files.md).
 
+A second test then deposited `mei-2027` again as `mei-27`, and `1.234` again as `1234`, in this build and in `f1015449`. A word with a year, and a number with a point before three digits, now count as their saved forms.
+
 ## Test
-`TestAFileIsPaidOnlyUnderItsMakersTotal`, `TestAFileThatASpreadsheetHasSavedPaysNothingTwice` and `TestAMarketsUnlistedPayoutsMustBeVouchedForWhateverTheirNames`.
+`TestAPaidLineIsRefusedAsAnotherLanguageSavesIt`, `TestAFileIsPaidOnlyUnderItsMakersTotal`, `TestAFileThatASpreadsheetHasSavedPaysNothingTwice` and `TestAMarketsUnlistedPayoutsMustBeVouchedForWhateverTheirNames`.
 
 ## Cost
 Every script that pays from a file must give `--total`, and some must give `--others`.

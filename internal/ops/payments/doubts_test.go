@@ -134,6 +134,26 @@ func TestAPaidLineIsRefusedAlthoughOnlyAnotherLanguageReadsItsIdAsADate(t *testi
 	}
 }
 
+// A month with its year is saved as okt-27, and where points group thousands, 1.234 is saved as 1234.
+func TestAPaidLineIsRefusedAsAnotherLanguageSavesIt(t *testing.T) {
+	for was, now := range map[string]string{
+		"mei-2027": "mei-27", "okt27": "okt-27", "Mrt-27": "mrt-27", "maart.2027": "mrt-27", "janvier-2027": "janv.-27", "2027-okt": "okt-27",
+		"1.234": "1234", "2027.001": "2027001",
+	} {
+		for _, amount := range []int{500, 550} {
+			f := fileOf(t, toAna(amount, now)...)
+			if f.asDeposits(paid500(was)) == nil || f.asResent(paid500(was)) == nil {
+				t.Errorf("%s is paid again, as %d under %s", was, amount, now)
+			}
+		}
+	}
+	for was, now := range map[string]string{"fee-27": "win-27", "win-127": "win-27", "win-26": "win-27", "cash-27": "card-27", "mei-2026": "mei-27", "1.23": "123"} {
+		if err := refusal(t, paid500(was), 500, now); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestAMarketsUnlistedPayoutsMustBeVouchedForWhateverTheirNames(t *testing.T) {
 	ledger := paid{{"ana", "okt-1"}: 500, {"bo", "win-1"}: 70}
 	f := fileOf(t, "ana,okt-27,550", "bo,win-1,70")

@@ -22,6 +22,7 @@ const (
 	anyValue            // The file's name is a value, which any name but a number may have become.
 	otherValue          // The file's name is a value but no number, which a number may have become too.
 	ofYear              // The file's name is like okt-27. Only its year tells that from text such as win-27.
+	ofWord              // The same, with the word that it has or begins with. The ledger's name may be a month that we cannot read.
 )
 
 // offers returns the clues of a name in a file, the most telling first.
@@ -33,7 +34,8 @@ func offers(name string) []clue {
 	case isValue(name):
 		return append(clues, clue{kind: anyValue}, clue{kind: otherValue})
 	case monthAndYear.MatchString(name):
-		return append(clues, yearClue(name))
+		word := letters.FindString(strings.ToLower(name))
+		return append(clues, wordClue(word, name), wordClue(word[:1], name), yearClue(name))
 	}
 	return clues
 }
@@ -45,10 +47,14 @@ func seeks(name string) []clue {
 	case numbered:
 		clues = append(appendRoundings(clues, isExactly, n), clue{kind: roundsTo, number: n}, clue{kind: otherValue})
 		clues = append(clues, clue{kind: sameText, text: thousands.ReplaceAllString(name, "$1.$2")}) // 12.001 for 12001.
+		if groupedByPoint.MatchString(name) {
+			whole, _ := parseNumber(strings.Replace(name, ".", "", 1))
+			clues = append(clues, clue{kind: isExactly, number: whole})
+		}
 	case isValue(name):
 		clues = append(clues, clue{kind: anyValue})
 	default:
-		return clues
+		return appendAsMonth(clues, strings.ToLower(name))
 	}
 	if parts := numerals.FindAllString(name, -1); len(parts) > 1 || letters.MatchString(strings.ToLower(name)) {
 		for _, part := range parts {
@@ -60,6 +66,22 @@ func seeks(name string) []clue {
 
 func yearClue(endsInYear string) clue {
 	return clue{kind: ofYear, text: endsInYear[len(endsInYear)-2:]}
+}
+
+func wordClue(word, endsInYear string) clue {
+	return clue{kind: ofWord, text: word + yearClue(endsInYear).text}
+}
+
+// appendAsMonth takes text that may be a month and a year in another language, such as maart-2027, which is saved as mrt-27.
+func appendAsMonth(clues []clue, name string) []clue {
+	if !wordAndYear.MatchString(name) {
+		return clues
+	}
+	word := letters.FindString(name)
+	if !monthAndYear.MatchString(name) { // One that has the saved form can change only its case. Of any other, only the initial is sure to stay.
+		word = word[:1]
+	}
+	return append(clues, wordClue(word, numerals.FindString(name)))
 }
 
 func appendRoundings(clues []clue, kind clueKind, n number) []clue {

@@ -22,6 +22,10 @@ var (
 	// These are dates with a month in any language, such as 12-mrt and okt-27.
 	dayAndMonth  = regexp.MustCompile(`^\d\d?[-.][a-z]{3,5}\.?(?:[-.]\d+)?$`)
 	monthAndYear = regexp.MustCompile(`^[A-Za-z]{3,5}\.?-\d\d$`)
+	// wordAndYear is what a spreadsheet may read as a month in its own language.
+	wordAndYear = regexp.MustCompile(`^(?:[a-z]{3,}[-.]{0,2}(?:20)?\d\d|20\d\d[-.]?[a-z]{3,})$`)
+	// groupedByPoint is a fraction in English, and a whole number where points group thousands.
+	groupedByPoint = regexp.MustCompile(`^-?\d+\.\d{3}$`)
 	// spreadsheetsOwn is the forms that a spreadsheet writes by default, and that a program hardly chooses as a name.
 	spreadsheetsOwn = regexp.MustCompile(`^(?:TRUE|FALSE|\d\d?-` + shortMonth + `(?:-\d\d)?|` + shortMonth + `-\d\d)$`)
 )
