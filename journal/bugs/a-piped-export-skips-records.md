@@ -15,8 +15,10 @@ No cursor leaves the export ahead of its lines. With `--cursors` it is the last 
 
 `--from-now --follow` first saves or prints the cursor of the present, for a file too.
 
+A second test ran `export 2>&1` into a slow reader, and all five cursors landed inside a record's line, which spoilt both. Each write is now of whole lines, and small enough for a pipe to take at once.
+
 ## Test
-`TestAPublisherThatKeepsDyingPublishesEachLineOnce`, `TestNoCursorIsToldThatCouldBeAheadOfAReader`, `TestAReaderThatDiesAtAnyLineGoesOnWithNoGapOrRepeat`, `TestTheCursorOfALineThatWasGivenUpIsRefused` and `TestAReaderFromNowHasACursorBeforeItsFirstLine`.
+`TestAPublisherThatKeepsDyingPublishesEachLineOnce`, `TestNoCursorIsToldThatCouldBeAheadOfAReader`, `TestAReaderThatDiesAtAnyLineGoesOnWithNoGapOrRepeat`, `TestTheCursorOfALineThatWasGivenUpIsRefused`, `TestNothingThatSharesAPipeLandsInsideALine` and `TestAReaderFromNowHasACursorBeforeItsFirstLine`.
 
 ## Cost
 A script that piped an export and took the cursor from standard error must change.

@@ -202,10 +202,7 @@ var errPipeBlocked = errors.New("stopped while the output was not being read: it
 // put leaves a blocked write behind, since nothing can interrupt one to standard output.
 func (p *Pipe) put(text []byte) error {
 	written := make(chan error, 1)
-	go func() {
-		_, err := p.w.Write(text)
-		written <- err
-	}()
+	go func() { written <- writeWholeLines(p.w, text) }()
 	select {
 	case err := <-written:
 		return err
@@ -217,4 +214,23 @@ func (p *Pipe) put(text []byte) error {
 	case <-time.After(pipeGrace):
 		return errPipeBlocked
 	}
+}
+
+// atomicWrite is Linux's PIPE_BUF: the most that a pipe takes with no other writer's bytes in between.
+const atomicWrite = 4096
+
+// writeWholeLines keeps what else goes to a pipe, such as standard error, from landing inside a line.
+func writeWholeLines(w io.Writer, text []byte) error {
+	for len(text) > 0 {
+		end := bytes.LastIndexByte(text[:min(len(text), atomicWrite)], '\n') + 1
+		if end == 0 { // The line is too long for that.
+			line, _, _ := bytes.Cut(text, []byte("\n"))
+			end = min(len(line)+1, len(text))
+		}
+		if _, err := w.Write(text[:end]); err != nil {
+			return err
+		}
+		text = text[end:]
+	}
+	return nil
 }

@@ -117,6 +117,31 @@ func TestNoCursorIsToldThatCouldBeAheadOfAReader(t *testing.T) {
 	}
 }
 
+// crowdedPipe is a full pipe that has standard error too, as with 2>&1. That gets in wherever POSIX allows.
+type crowdedPipe struct{ strings.Builder }
+
+const otherLine = "Carry on with --after 1\n"
+
+func (p *crowdedPipe) Write(text []byte) (int, error) {
+	for piece := range slices.Chunk(text, 4096) {
+		p.WriteString(string(piece) + otherLine)
+	}
+	return len(text), nil
+}
+
+func TestNothingThatSharesAPipeLandsInsideALine(t *testing.T) {
+	var alone strings.Builder
+	var crowded crowdedPipe
+	for _, out := range []io.Writer{&alone, &crowded} {
+		sink := toPipe(t, t.Context(), out, PipeOptions{Format: JSON, Tell: func(string) {}})
+		must(t, errors.Join(sink.Write(t.Context(), &client.FeedPage{Records: slices.Repeat(records, 50), Cursor: "1"}), sink.Close()))
+	}
+	lines := slices.DeleteFunc(slices.Collect(strings.Lines(crowded.String())), func(line string) bool { return line == otherLine })
+	if strings.Join(lines, "") != alone.String() {
+		t.Error("a reader that passes over the cursors does not get every line whole")
+	}
+}
+
 // shuffledFeed has four shards. Each read cuts their logs into other pages, and mixes the shards in another order.
 type shuffledFeed struct {
 	logs   [4][]*client.FeedPage // Each is one entry of a log.
