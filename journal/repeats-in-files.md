@@ -39,7 +39,7 @@ In each of these cases an ordinary file has the same bytes and flags, and meets 
 
 - A total that was taken from the damaged file. The rules for a file's shape caught some such joins, and refused ordinary files for it.
 - A file that was changed before its first run, except as above. A request that a salvage lost is a first run too.
-- A file and its saved copy that are run at the same moment.
+- A file and its saved copy that are [run at the same moment](bugs/two-files-at-once-pay-twice.md).
 - For deposits, an original that is a value only in another language, if it has no year and its amount was corrected too, or if it has a day and was saved as `okt-27`. `okt-1` and `okt-27` are just like `win-1` and `win-27`.
 - For deposits, `TRUE` that was saved in another language, as `WAAR`.
 
