@@ -136,11 +136,13 @@ func TestTheSearchForRefusalsEndsAtABetThatSurvived(t *testing.T) {
 	r.owners[0].want("the old entry is unread", disk.times, 1)
 }
 
-// The walk gives up, so the retry is decided afresh. It must then pay anew, and not ride on the debit that was refunded.
-func TestAfterALossARefusalThatCannotBeReadHoldsUpNoMoneyAndMakesNone(t *testing.T) {
+// loseARefusalUnseen loses a bet's rejection, and makes the walk give up before it has met the refund.
+// It returns how long the account's log was with the debit, and without the refund.
+func loseARefusalUnseen(t *testing.T, bet schema.Request) (r *lossesRig, debited int) {
 	r, sound := newLosingRig(t)
-	bet := onSouth(fundedBet("refunded", 7))
 	r.settle(goal)
+	r.debit(bet)
+	debited = len(r.owners[0].kept)
 	r.decide(bet)
 	r.cutSouthTo(sound)
 	account := r.owners[0]
@@ -148,6 +150,22 @@ func TestAfterALossARefusalThatCannotBeReadHoldsUpNoMoneyAndMakesNone(t *testing
 	r.comeToRest()
 	r.reopen()
 	r.comeToRest()
+	return r, debited
+}
+
+// The retry is decided afresh. It must then pay anew, and not ride on the debit that was refunded.
+func TestAfterALossARefusalThatCannotBeReadHoldsUpNoMoneyAndMakesNone(t *testing.T) {
+	bet := onSouth(fundedBet("refunded", 7))
+	r, _ := loseARefusalUnseen(t, bet)
 	r.owners[1].want("its retry", r.decide(bet), schema.Accepted)
 	r.wantBalance(1000 - 50 - 7)
+}
+
+// A second loss leaves the account with the first debit, and the market with the retry.
+func TestALossMakesADebitMatchARetryWithAnotherStake(t *testing.T) {
+	r, debited := loseARefusalUnseen(t, onSouth(fundedBet("b", 7)))
+	r.owners[1].want("its retry", r.decide(onSouth(fundedBet("b", 9))), schema.Accepted)
+	r.lose([2]int{len(r.owners[0].kept) - debited, 0})
+	r.comeToRest()
+	r.wantBalance(1000 - 50 - 9)
 }
