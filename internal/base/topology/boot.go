@@ -3,7 +3,7 @@ package topology
 import "time"
 
 // Boot tells one run of a node from every other, and orders them. From the top, it has a count, random bits, and a zero.
-// The count alone would repeat after a disk was rolled back. Protocol 12 drew odd numbers at random, and those have no order.
+// The count alone would repeat after a disk was rolled back. Stored marks may name odd boots, which old releases drew at random. Those have no order.
 type Boot uint64
 
 const (
@@ -18,17 +18,13 @@ const (
 // Next returns a boot that comes after this one, whatever the clock says. It is never zero.
 func (b Boot) Next(sinceUnixEpoch time.Duration, random uint64) Boot {
 	count := Boot(min(max(sinceUnixEpoch/bootTick-bootClockZero/bootTick, 1), maxBootTicks))
-	if b.Ordered() {
+	if b.ordered() {
 		count = max(count, b>>bootCountShift+1)
 	}
 	return count<<bootCountShift | Boot(random)%(1<<bootCountShift)&^1
 }
 
 // Before reports whether both boots have an order, and this is the earlier. Zero is before all that have one.
-func (b Boot) Before(other Boot) bool { return b < other && b.Ordered() && other.Ordered() }
+func (b Boot) Before(other Boot) bool { return b < other && b.ordered() && other.ordered() }
 
-// Ordered reports whether the boot's number says where it comes.
-func (b Boot) Ordered() bool { return b&1 == 0 }
-
-// JustAfter returns the first place in the order after an ordered boot. No result of Next is before it.
-func (b Boot) JustAfter() Boot { return b + 2 }
+func (b Boot) ordered() bool { return b&1 == 0 }

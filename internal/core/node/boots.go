@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -32,8 +31,6 @@ func (Superseded) Error() string {
 }
 
 const (
-	// passesOnBoots is the first protocol in which every node can read itemNewestBoot. Any whose boot has an order can.
-	passesOnBoots protocol.Version = 13
 	// standAsideFor is how long no peer must have called the later boot in touch. One that can hear it only by a relay needs time to find that path.
 	standAsideFor = 3 * time.Second
 	// beyondAnyMark is told to a disk whose node has since been vouched for on another. It is old however far it had come.
@@ -62,13 +59,7 @@ type bootReport struct {
 }
 
 // refuses reports whether a sender's boot has been superseded.
-func (ns *neighbors) refuses(from Sender) bool {
-	nb := ns.get(from.Node)
-	if from.Boot.Ordered() {
-		return from.Boot.Before(nb.newest)
-	}
-	return !nb.isNewest(from.Boot) && !nb.unordered.canPlace(from.Boot)
-}
+func (ns *neighbors) refuses(from Sender) bool { return from.Boot.Before(ns.get(from.Node).newest) }
 
 // isStray reports whether a sender looks like a replaced machine that has been started again: its node is in touch as another
 // boot, on another disk or a later state of this one. Such a boot is ignored until it hears somebody. One that has no address can
@@ -105,9 +96,6 @@ func (w *bootWatch) dismiss(f *Frame) {
 	if nb.dismissals.due(n.now.Mono, warnEvery) {
 		n.out.log(Warn, "refusing frames from an earlier process of a peer; if this goes on, two machines run under its name", "peer", nb.id)
 	}
-	if !f.From.Boot.Ordered() {
-		return // See passesOnBoots.
-	}
 	// A machine that has lost its address to another can still be heard, but hears nobody.
 	newest := n.view.Of(nb.id)
 	n.out.Outbox.addNewestBoot(nb.id, newestBoot{node: nb.id, boot: nb.newest, gone: !newest.Alive || len(newest.Hears) == 0})
@@ -119,12 +107,8 @@ func (w *bootWatch) follow(f *Frame) {
 	nb := ns.get(f.From.Node)
 	if !w.node.lineage.empty() {
 		ns.noteBoot(nb.id, f.From.Boot)
-		// A dead boot's late heartbeat must not displace a living one, which in protocol 12 would not start again by itself.
-		if f.From.Boot == ns.view.Peer(nb.id).NewestBoot {
-			ns.placeBoot(nb, f.From.Boot)
-		}
 	}
-	if nb.isNewest(f.From.Boot) && f.heartbeat.vouched() {
+	if f.From.Boot == nb.newest && f.heartbeat.vouched() {
 		nb.outdateOtherLineages(f.From.Incarnation)
 	}
 }
@@ -133,9 +117,6 @@ func (w *bootWatch) follow(f *Frame) {
 // have lost its disk since. So each of its boots is told of every other node's newest, until it has said that it knows.
 func (w *bootWatch) remind() {
 	n := w.node
-	if n.roster.InForce() < passesOnBoots {
-		return
-	}
 	for _, to := range n.roster.contacts {
 		peer := n.neighbors.get(to)
 		if !peer.alive || peer.generation == 0 {

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -106,10 +108,15 @@ func TestASupersededProcessTakesNoPartUntilItsSuccessorIsGone(t *testing.T) {
 	r.hearOfBoot(newestBoot{node: n1, boot: 20, gone: true})
 }
 
-func TestANodeMayGoBackToProtocol12AndOnAgain(t *testing.T) {
-	r := newNodeRig(t, n1)
-	for _, boot := range []topology.Boot{1<<63 + 1, 20, 5, 22} {
-		r.want("it is taken", r.exchange(Sender{Node: w1, Boot: boot}, 3), true)
+func TestMarksWithBootsOfNoOrderAreRecalled(t *testing.T) {
+	var saved, ns neighbors
+	saved.get(w1).noteMark(diskMark{boot: 91, incarnation: 1, mark: 5})
+	saved.noteBoot(w1, newMachine.Boot)
+	saved.plan = []byte("plan")
+	const metBootRecord = planRecord + 1<<16 // f1015449 ended its marks with these.
+	ns.recallMarks(wire.Word(wire.Uint(saved.encodeMarks(), metBootRecord|uint64(w1)), uint64(91)))
+	if !bytes.Equal(ns.encodeMarks(), saved.encodeMarks()) || !ns.refuses(oldMachine) || ns.refuses(newMachine) {
+		t.Errorf("it recalls %+v", ns.get(w1))
 	}
 }
 

@@ -38,8 +38,8 @@ type Time struct {
 type Peer struct {
 	ID topology.NodeID
 	Facts
-	// NewestBoot is the last of its boots that is known to have run. Those of protocol 12 have no order, and frames
-	// may come late, so it goes by which has confirmed the newest frame of this node's.
+	// NewestBoot is the last of its boots that is known to have run. A frame may come long after
+	// its boot has ended, so it goes by which has confirmed the newest frame of this node's.
 	NewestBoot topology.Boot
 
 	boot       topology.Boot
