@@ -17,7 +17,14 @@ A refused process is told so at each heartbeat, and takes no part. Silence would
 It starts again once no peer has called the later boot in touch for 3 s. So the machine that has the address ends up running the node.
 
 Below the count are 27 random bits, where there were 63. They matter only when a count repeats, which takes a disk that has gone back and a clock that is behind the count.
-Boots of `2920495c` are odd, and new ones even. An odd one [takes its place when a node first meets it](bugs/a-replaced-machine-of-the-last-release.md), so a node can go back to that release during an upgrade.
+Boots of `2920495c` are odd and have no order. Only stored marks still name any.
+
+Four rules keep the order known, whatever the timing. Each mended [a fork](bugs/a-replaced-machine-outruns-the-news.md) or [a stall](bugs/a-deaf-machine-stops-every-shard.md):
+
+- Every frame carries the newest boots that its receiver has not confirmed.
+- News of a boot goes into the log ahead of the node's next write.
+- A frame with an entry that may vouch names its receiver's newest boot. A log has no gaps, so an earlier boot cannot follow it any further without learning that.
+- A boot sends only probes until some packet has reached it.
 
 ## The options
 
@@ -27,25 +34,29 @@ Boots of `2920495c` are odd, and new ones even. An odd one [takes its place when
 | A count with no clock | No | Every empty or old disk would start twice |
 | A mark on the disk that keeps a refused machine down | No | If the old machine starts last, it is the replacement that stays down |
 | Only a boot that hears somebody supersedes | Yes | Dropped. A later boot with no address was taken beside the replacement, which was then never vouched for |
-| Any boot supersedes at its first heartbeat | Yes | Kept, but [a deaf one on an old disk is ignored](bugs/a-stray-start-stops-every-shard.md) while its node is in touch |
+| Any boot supersedes at its first heartbeat | Yes | Replaced. It needed [a guess from disks](bugs/a-stray-start-stops-every-shard.md) at which boots to ignore, and that missed some |
 | Never refuse an odd boot | Yes | Dropped. A replaced witness of `2920495c` forked the ledger |
 | Tell every peer of the newest boots every 5 s | Yes | Dropped. With it, a script over a thin link had 55 of 1,000 bets refused |
-| Tell each boot of a peer at every heartbeat, until it answers | Yes | Kept. It sends nothing while no node restarts |
+| Tell each boot of a peer at every heartbeat, until it answers | Yes | Replaced. A vouching entry could outrun the heartbeat |
+| Put that news in every frame, until it is answered | Yes | Kept. It sends nothing while no node restarts, and `f1015449` reads it |
+| Let the vouching entry carry the order | No | An election by everyone vouches with no such entry, and a witness skips and trims entries |
+| Hold acknowledgements until the marks are saved | No | Each restart would cost every peer two more syncs, and a disk that cannot save them its vote |
+| Name the receiver's boot in every frame to the other region | Yes | Dropped. It put 13 bytes on every frame of bets, and so did naming it beside each offer to release |
+| Receivers ignore a new boot until it hears somebody, and the sender stays as it was | Yes | Dropped. Nodes that restart together then need a further sign, or they ignore each other for ever |
 
 ## What checks it
 
-[twice.pml](../model/twice.pml) has a node's whole memory, and loses it with the disk. The earlier model had one bit for each list, and took it on trust that nothing overflowed.
-It holds in 285 states of 1+1+1 and 22,417 of 2+2+1, and breaks without any one of five guards.
+[twice.pml](../model/twice.pml) has a node's whole memory, and the copy on its disk. It used to assume that those who vouch for a boot have heard of it, and that assumption was the bug.
+It now lets a node learn only from the frames that a step cannot do without. It holds in 1,672 states of 1+1+1 and 1,256,224 of 2+2+1, and breaks without any one of seven guards.
 
-The simulator draws boots as a node does, with wrong clocks and old disks, and its referee fails a node that takes a superseded one. It has one machine for each name,
-so `server/host/twins_test.go` plays the two machines, on whole nodes in simulated time.
+The simulator draws boots as a node does, with wrong clocks and old disks, and its referee fails a node that takes a superseded one, or keeps news of one from a peer. It has one machine for each name,
+so `twins_test.go` and `twins_cut_test.go` in `server/host` play the two machines, on whole nodes in simulated time.
 
 ## What should make us decide again
 
-It is still assumed that those who vouch for a boot have heard of it, and that a node on an old disk has had its peers' reminders before it votes.
-If a fork is ever seen through either gap, the vouching entry must carry the order.
+A copy of a running machine, with its memory, has the same boot as the original. Nothing in a frame can tell the two apart. If such copies must be survived, a process needs a sign from its host that it was copied.
 
-## Only a boot that hears somebody: built, and not kept
+## Only a boot that hears somebody, as its peers judge: built, and not kept
 We let a boot become the newest only once it heard somebody, and gave replicas only the newest boot's messages. Upgraded nodes also told each other which boots of protocol 12 had ended.
 
 | On real processes, one run each | Before | With it |

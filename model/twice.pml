@@ -1,119 +1,106 @@
 /*
- * A machine is replaced while it still runs, and comes back. It mirrors internal/core/node/boots.go.
+ * A machine is replaced while it still runs, and comes back. It mirrors internal/core/node/boots.go and boots_told.go.
  *
  * One voter has several boots, and none of them ever stops. They begin in any order, since disks and clocks may be behind. The other
  * models take each voter to be one process, which holds as long as any two majorities share a process. So this asks whether majorities
  * with two different boots could have no other voter in common. All voters count alike here, so the last stands for any.
  *
- * A node's whole memory is in the model: one number, which it loses with its disk.
- *
- * UNORDERED is a set of boots, as bits, that are of protocol 12: see boots_unordered.go. A node then also keeps those that it has met.
- * Nothing is passed on in that protocol. So no disk goes back here, and those that vouch for a boot have met the earlier ones first.
+ * A node's whole memory is in the model: one number, and the copy of it on its disk. A node learns of a boot only from a frame, and no
+ * frame is assumed to arrive but those that a step cannot do without: an entry, its acknowledgement, or a vote.
  */
 
 #include "sites.pml"
 
-#define TWIN  (VOTERS - 1)
-#define BOOTS 3
+#define TWIN   (VOTERS - 1)
+#define OTHERS (ONE(TWIN) - 1)
+#define BOOTS  3
 
-byte newest[VOTERS];
+byte newest[VOTERS], saved[VOTERS];
 byte vouched; /* The twin's boots, as bits. */
-byte suspect; /* The others whose disks have gone back, and that have yet to be vouched for. */
+byte suspect; /* The others that have restarted, and have yet to be vouched for. */
+byte bad;     /* Those of them whose disks have gone back. */
 
-#ifdef UNORDERED
-byte met[VOTERS];    /* As bits. The Go keeps only those with no order. */
-byte placed[VOTERS]; /* The boot with no order that is just after newest, or 0. */
-#endif
-
-hidden byte i, a, b, side, knowing, takeA, takeB, majorities_meet;
+hidden byte i, a, b, side, takeA, takeB, majorities_meet;
 
 #ifdef NO_HIGHEST
-inline note(boot) { newest[me] = boot }
+inline note(voter, boot) { newest[voter] = boot }
 #else
-inline note(boot) { newest[me] = (boot > newest[me] -> boot : newest[me]) }
+inline note(voter, boot) { newest[voter] = (boot > newest[voter] -> boot : newest[voter]) }
 #endif
 
-#ifdef UNORDERED
-#define ORDERED(boot) (!HAS(UNORDERED, (boot) - 1))
-#ifdef NO_MET
-#define IS_NEW(voter, boot) (ORDERED(boot) -> newest[voter] < boot : true)
-#else
-#define IS_NEW(voter, boot) (ORDERED(boot) -> newest[voter] < boot : !HAS(met[voter], (boot) - 1))
+/* Some voters answer an owner or a candidate, which is me, and then take an entry from it. Each of those frames tells of the newest boot. */
+inline share(voters) {
+#ifndef NO_TELLING
+	for (i : 0 .. TWIN - 1) { if :: HAS(voters, i) -> note(me, newest[i]) :: else fi }
+	for (i : 0 .. TWIN - 1) { if :: HAS(voters, i) -> note(i, newest[me]) :: else fi }
 #endif
-#ifdef NO_PLACE
-#define IS_NEWEST(voter, boot) (placed[voter] == boot || newest[voter] == boot)
-#else
-#define IS_NEWEST(voter, boot) (placed[voter] == boot || placed[voter] == 0 && newest[voter] == boot)
+#ifndef NO_LOGGED_BOOTS
+	for (i : 0 .. TWIN - 1) { if :: HAS(voters, i) -> saved[i] = newest[i] :: else fi }
 #endif
-
-inline meet(n) {
-	me != TWIN && IS_NEW(me, n + 1) -> printf("%d meets boot %d\n", me, n + 1);
-	met[me] = met[me] | ONE(n);
-	if
-	:: ORDERED(n + 1) -> note(n + 1); placed[me] = 0
-	:: else -> placed[me] = n + 1
-	fi
 }
+
+#ifdef NO_REFUSING
+#define HEARS(voter, boot) true
 #else
-inline meet(n) { me != TWIN -> printf("%d hears boot %d\n", me, n + 1); note(n + 1) }
+#define HEARS(voter, boot) (newest[voter] <= boot)
 #endif
 
-inline hear(from) { me != TWIN && from != TWIN -> printf("%d is told what %d knows\n", me, from); note(newest[from]) }
-
-/* The Go does not check that the voters which commit the entry have heard of the boot. */
-#ifdef NO_MEETING
-#define KNOWS(voter, boot) true
-#elif defined(NO_MEETING_FIRST)
-#define KNOWS(voter, boot) IS_NEWEST(voter, boot)
-#elif defined(UNORDERED)
-#define KNOWS(voter, boot) (IS_NEWEST(voter, boot) && WITHIN(vouched >> 1, met[voter]))
+/* A boot that nobody hears may still count its own copy of what a voter sends to its name, unless it is told of a later boot on the way. */
+#ifdef NO_NAMED_RECEIVER
+#define IS_HEARD(voter, boot) true
 #else
-#define KNOWS(voter, boot) (newest[voter] >= boot)
+#define IS_HEARD(voter, boot) (newest[voter] <= boot)
 #endif
 
-inline vouch(n) {
-	me == TWIN ->
-	knowing = 0;
-	for (i : 0 .. TWIN - 1) { knowing = knowing | KNOWS(i, n + 1) << i }
-	if
-	:: MAJORITY(knowing & ~suspect) -> printf("boot %d is vouched for\n", n + 1); vouched = vouched | ONE(n + 1)
-	:: else
-	fi
+#define TAKES(voter, boot) (HEARS(voter, boot) || IS_HEARD(voter, boot))
+
+inline meet(n) { me != TWIN -> printf("%d hears boot %d\n", me, n + 1); note(me, n + 1) }
+
+inline hear(from) { me != TWIN && from != TWIN -> printf("%d is told what %d knows\n", me, from); note(me, newest[from]) }
+
+inline save() { me != TWIN -> printf("%d saves its marks\n", me); saved[me] = newest[me] }
+
+/* An owner commits the entry that names a boot, without the twin and perhaps one more. Only the owner need have heard that boot. */
+#define WITHOUT(absent) (OTHERS & ~suspect & ~ONE(absent))
+
+inline vouch(absent) {
+	newest[me] != 0 && HAS(WITHOUT(absent), me) && MAJORITY(WITHOUT(absent)) ->
+	printf("%d vouches for boot %d, without %d\n", me, newest[me], absent);
+	vouched = vouched | ONE(newest[me]);
+	share(WITHOUT(absent))
 }
 
 inline restart() {
 	me != TWIN -> printf("%d restarts\n", me);
 #ifdef NO_SAVED_BOOTS
-	newest[me] = 0
+	saved[me] = 0;
 #endif
+	newest[me] = saved[me]; join(suspect)
 }
 
-inline goBack(to) { me != TWIN && to < newest[me] -> printf("%d's disk goes back to %d\n", me, to); newest[me] = to; join(suspect) }
+inline goBack(to) {
+	me != TWIN && to < saved[me] && WITHIN(bad, SITE(me)) -> printf("%d's disk goes back to %d\n", me, to);
+	newest[me] = to; saved[me] = to; join(suspect); join(bad)
+}
 
-/* It is vouched for by a majority of the others, and is assumed to have had their reminders by then. */
-#define VOUCHERS(absent) (EVERYONE & ~suspect & ~ONE(absent))
-
+/* A majority of the others vouches for me. Any boot of the twin may be among them, and tells nothing. The rest pass on all that they know. */
 inline rejoin(absent) {
-	HAS(suspect, me) && MAJORITY(VOUCHERS(absent)) ->
+	HAS(suspect, me) && MAJORITY(EVERYONE & ~suspect & ~ONE(absent)) ->
 	printf("%d is vouched for, without %d\n", me, absent);
-#ifndef NO_REMINDERS
-	for (i : 0 .. TWIN - 1) {
-		if
-		:: HAS(VOUCHERS(absent), i) -> note(newest[i])
-		:: else
-		fi
-	}
+#ifndef NO_TELLING_AGAIN
+	for (i : 0 .. TWIN - 1) { if :: HAS(WITHOUT(absent), i) -> note(me, newest[i]) :: else fi }
 #endif
-	leave(suspect)
+	share(ONE(me));
+	leave(suspect); leave(bad)
 }
 
-#ifdef NO_REFUSING
-#define TAKES(voter, boot) true
-#elif defined(UNORDERED)
-#define TAKES(voter, boot) (IS_NEWEST(voter, boot) || IS_NEW(voter, boot))
-#else
-#define TAKES(voter, boot) (newest[voter] <= boot)
-#endif
+/* An election by everyone, with the boot that the candidate takes for the newest. Its grant vouches for them all. */
+inline elect() {
+	me != TWIN && newest[me] != 0 -> printf("%d is elected by everyone, with boot %d\n", me, newest[me]);
+	vouched = vouched | ONE(newest[me]);
+	share(OTHERS);
+	suspect = 0; bad = 0
+}
 
 inline split() {
 	me == TWIN ->
@@ -121,7 +108,7 @@ inline split() {
 		for (b : a + 1 .. BOOTS) {
 			takeA = 0; takeB = 0;
 			for (i : 0 .. TWIN - 1) { takeA = takeA | TAKES(i, a) << i; takeB = takeB | TAKES(i, b) << i }
-			for (side : 0 .. ONE(TWIN) - 1) {
+			for (side : 0 .. OTHERS) {
 				check(majorities_meet, !(HAS(vouched, a) && HAS(vouched, b) &&
 					MAJORITY(takeA & side & ~suspect | ONE(TWIN)) && MAJORITY(takeB & ~side & ~suspect | ONE(TWIN))))
 			}
@@ -134,12 +121,12 @@ end:
 	do
 	either(split())
 	either(restart())
+	either(save())
+	either(elect())
 	of_three(meet)
-	of_three(vouch)
-#ifndef UNORDERED
 	of_three(goBack)
 	any_voter(hear)
+	any_voter(vouch)
 	any_voter(rejoin)
-#endif
 	od
 }

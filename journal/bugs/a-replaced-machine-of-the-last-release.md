@@ -1,6 +1,6 @@
 # A replaced machine that ran the last release was never refused
 
-**Mended.** A boot with no order takes its place when a node first meets it.
+**Mended.** A boot with no order takes its place when a node first meets it. That code and its tests went with protocol 12.
 
 ## How it showed
 An independent test of replacements upgraded both regions, and left the witness on `2920495c`. It cut the witness off and replaced it.
@@ -21,4 +21,4 @@ We did not build the rule that needs no list, which takes a new boot only if it 
 
 ## Cost
 A refused process of `2920495c` cannot be told so. If an old machine has superseded it, an operator must restart it.
-[A node that never met the old machine](an-unmet-boot-of-the-last-release.md) still takes it.
+[A node that never met the old machine](an-unmet-boot-of-the-last-release.md) still took it.

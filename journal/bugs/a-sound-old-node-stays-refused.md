@@ -1,6 +1,6 @@
-# A node of the last release stays refused after a spare has run
+# A node of the last release stayed refused after a spare has run
 
-**Open.** No answer is wrong. It is possible only until every node is upgraded, and a cluster that is all `2920495c` goes on taking bets.
+**Mended.** No answer was wrong. It took a node of `2920495c` beside upgraded ones.
 
 ## How it showed
 An independent test of upgrades left the witness of 2+2+1 on `2920495c`. A spare witness ran for 2 s, with the new release, an empty disk and no address. Every node still refused the sound witness 20 s later.
@@ -11,10 +11,10 @@ An independent test of upgrades left the witness of 2+2+1 on `2920495c`. A spare
 Protocol 12 cannot tell it to start again, and `status` knows nothing of refusals.
 
 ## Fix
-None yet. To try: let no boot become the newest until it hears somebody, as for [its sibling](a-deaf-machine-stops-every-shard.md). `status` should also name a refused node, and advise its restart.
+No node of protocol 12 runs in a cluster any more, and [a deaf spare supersedes nobody](a-deaf-machine-stops-every-shard.md).
 
 ## Test
-`TestANodeOfProtocol12IsTakenAgainOnceADeafSpareHasGone`, which is expected to fail.
+`TestNoDeafMachineStopsAShardInAnOutage`. This bug's own test went with the boots that have no order.
 
 ## Cost
-The cluster lacks a voter until that node is restarted.
+The upgrade from `2920495c` takes a stop.

@@ -18,10 +18,13 @@ import (
 // So boots have an order. A node keeps the newest that it knows of each peer, passes that on, and takes nothing from an earlier one.
 // That one number only grows, so neither restarts nor old news can make it forget. A new boot is vouched for by a majority without it. Any
 // majority with an earlier boot in it needs one of those nodes, so the earlier boot counts for nothing. model/twice.pml checks this.
-// It assumes that those nodes have heard of the new boot by then, from itself or from another, which takes a heartbeat or two.
+// boots_told.go sees to it that those nodes know of the new boot.
 //
 // Safety does not need the order to be that of time. A boot that is too low, because both its disk and its clock are behind, is refused like
 // a replaced machine. Either takes no part while the newest boot is in touch, and starts again above it once that has fallen silent.
+//
+// Any frame makes its boot the newest. So a boot sends only probes until some packet has reached it. A spare machine with no address can
+// never be vouched for. It would only make the sound one start again, perhaps with no majority left to vouch for that.
 
 // Superseded ends a boot that its peers refuse, in favour of one which they no longer hear. The node must start again, with Config.After.
 type Superseded struct{ By topology.Boot }
@@ -40,42 +43,23 @@ const (
 // NextBoot returns the boot as which a node should start on a disk.
 func NextBoot(cfg *Config, disk Disk, now shard.Time) topology.Boot {
 	var saved neighbors
-	saved.recallMarks(disk.PeerMarks())
+	saved.recall(disk)
 	return max(saved.get(cfg.Self).newest, cfg.After).Next(now.Wall.SinceUnixEpoch(), cfg.Seed)
-}
-
-// newestBoot is the newest of a node's boots that the sender knows.
-type newestBoot struct {
-	node topology.NodeID
-	boot topology.Boot
-	gone bool // Only told to an earlier boot of that node, which may then take its place.
-	asks bool // The receiver should say what it knows of that node.
-}
-
-// bootReport is what a peer has said, in its present boot, of another node's newest.
-type bootReport struct {
-	boot  topology.Boot
-	asked bool // It waits for an answer.
 }
 
 // refuses reports whether a sender's boot has been superseded.
 func (ns *neighbors) refuses(from Sender) bool { return from.Boot.Before(ns.get(from.Node).newest) }
 
-// isStray reports whether a sender looks like a replaced machine that has been started again: its node is in touch as another
-// boot, on another disk or a later state of this one. Such a boot is ignored until it hears somebody. One that has no address can
-// never be vouched for, and would only make its replacement start again, perhaps with no majority left to vouch for that.
-func (ns *neighbors) isStray(from Sender, generation topology.Generation) bool {
-	running := ns.get(from.Node).spoke
-	if from.Boot == running.Boot || generation == 0 || !ns.view.Of(from.Node).InTouch {
-		return false
-	}
-	return !from.Incarnation.SameLineage(running.Incarnation) || from.Mark < running.Mark
+// measuresLink reports whether to take a sender's probe. One from a second machine would spoil what is known of the link to the first.
+func (ns *neighbors) measuresLink(from Sender) bool {
+	runsAsAnother := from.Boot != ns.get(from.Node).spoke.Boot && ns.view.Of(from.Node).InTouch
+	return !runsAsAnother && !ns.refuses(from)
 }
 
 func (ns *neighbors) noteBoot(id topology.NodeID, boot topology.Boot) {
 	if nb := ns.get(id); nb.newest.Before(boot) {
 		nb.newest = boot
-		ns.saveSoon = true
+		ns.saveSoon, ns.bootsUnlogged = true, true
 	}
 }
 
@@ -96,53 +80,20 @@ func (w *bootWatch) dismiss(f *Frame) {
 	if nb.dismissals.due(n.now.Mono, warnEvery) {
 		n.out.log(Warn, "refusing frames from an earlier process of a peer; if this goes on, two machines run under its name", "peer", nb.id)
 	}
+	n.out.Outbox.addNewestBoot(nb.id, w.successorOf(nb))
+}
+
+// successorOf returns what any earlier boot of a peer should be told.
+func (w *bootWatch) successorOf(nb *neighbor) newestBoot {
 	// A machine that has lost its address to another can still be heard, but hears nobody.
-	newest := n.view.Of(nb.id)
-	n.out.Outbox.addNewestBoot(nb.id, newestBoot{node: nb.id, boot: nb.newest, gone: !newest.Alive || len(newest.Hears) == 0})
+	newest := w.node.view.Of(nb.id)
+	return newestBoot{node: nb.id, boot: nb.newest, gone: !newest.Alive || len(newest.Hears) == 0}
 }
 
-// follow takes in what a heartbeat shows of its sender's boot and disk. An empty node hears every generation, and so keeps no boots.
+// follow takes in what a heartbeat shows of its sender's disk.
 func (w *bootWatch) follow(f *Frame) {
-	ns := &w.node.neighbors
-	nb := ns.get(f.From.Node)
-	if !w.node.lineage.empty() {
-		ns.noteBoot(nb.id, f.From.Boot)
-	}
-	if f.From.Boot == nb.newest && f.heartbeat.vouched() {
+	if nb := w.node.neighbors.get(f.From.Node); f.From.Boot == nb.newest && f.heartbeat.vouched() {
 		nb.outdateOtherLineages(f.From.Incarnation)
-	}
-}
-
-// remind goes with a heartbeat. A peer may have been cut off while a machine was replaced, or
-// have lost its disk since. So each of its boots is told of every other node's newest, until it has said that it knows.
-func (w *bootWatch) remind() {
-	n := w.node
-	for _, to := range n.roster.contacts {
-		peer := n.neighbors.get(to)
-		if !peer.alive || peer.generation == 0 {
-			continue
-		}
-		for _, nb := range n.neighbors.all {
-			said := peer.reports[nb.id]
-			if lacks := said.boot < nb.newest && nb != peer && nb.id != n.cfg.Self; lacks || said.asked {
-				n.out.Outbox.addNewestBoot(to, newestBoot{node: nb.id, boot: nb.newest, asks: lacks})
-				peer.reports[nb.id] = bootReport{boot: said.boot}
-			}
-		}
-	}
-}
-
-// hear takes in what a frame says of other boots than its sender's.
-func (w *bootWatch) hear(f *Frame) {
-	n := w.node
-	for _, b := range f.boots {
-		switch own := b.node == n.cfg.Self; {
-		case own && n.cfg.Boot.Before(b.boot):
-			w.standAside(b, f.From.Node)
-		case !own && !n.lineage.empty():
-			n.neighbors.noteBoot(b.node, b.boot)
-			n.neighbors.get(f.From.Node).reports[b.node] = bootReport{b.boot, b.asks}
-		}
 	}
 }
 

@@ -143,6 +143,15 @@ func TestNothingMakesANodeForgetAReplacedMachine(t *testing.T) {
 	}
 }
 
+func TestABootSendsOnlyProbesUntilAPacketHasReachedIt(t *testing.T) {
+	r := quiet(bootNodeRig(t, n1, 1))
+	r.run(time.Second)
+	r.want("it sends probes", slices.ContainsFunc(r.sent[s1], func(p *Packet) bool { return p.probe != nil }), true)
+	r.want("who is sent a frame", r.gotOne(func(*Frame) bool { return true }), "[]")
+	r.events.Packets = append(r.events.Packets, &Packet{From: Sender{Node: w1}, probe: new(peers.Probe)})
+	r.want("it sends a heartbeat, after one probe from another", r.told(s1) != nil, true)
+}
+
 func TestEachBootOfAPeerIsToldOfTheNewestUntilItKnows(t *testing.T) {
 	r := newNodeRig(t, n1)
 	r.exchange(newMachine, 2)

@@ -161,6 +161,9 @@ type Outbox struct {
 	now             lease.Instant
 	beat            time.Duration
 	frames, packets payloads
+
+	tell func(frame *payload) // See bootWatch.tell.
+	deaf bool                 // No packet has reached this boot, so its frames are dropped. See boots.go.
 }
 
 // payloads keeps its memory from turn to turn.
@@ -173,6 +176,8 @@ type payload struct {
 
 	heldUntil lease.Instant      // Zero unless a frame has only spare messages.
 	registry  *registry.Registry // The last that a frame has been given.
+
+	mayVouch bool // Some entry in a frame may vouch for a boot.
 }
 
 // begin starts an item, and returns the bytes to append it to.
@@ -208,12 +213,12 @@ func (ps *payloads) find(to topology.NodeID, channel Channel) *payload {
 	return found
 }
 
-func (ps payloads) drain(channel Channel, now lease.Instant, take func(to topology.NodeID, payload []byte)) {
+func (ps payloads) drain(channel Channel, now lease.Instant, take func(*payload)) {
 	for i := range ps {
 		if p := &ps[i]; p.channel == channel && len(p.bytes) > 0 && now >= p.heldUntil {
-			take(p.to, p.bytes)
+			take(p)
 			p.bytes = p.bytes[:0]
-			p.registry = nil
+			p.registry, p.mayVouch = nil, false
 		}
 	}
 }
@@ -222,10 +227,13 @@ func (ps payloads) drain(channel Channel, now lease.Instant, take func(to topolo
 // frames of Live. send must not keep the payload. It may drop any packet: every sender repeats
 // what matters.
 func (o *Outbox) Drain(channel Channel, send func(to topology.NodeID, payload []byte)) {
-	o.frames.drain(channel, o.now, func(to topology.NodeID, frame []byte) {
-		o.view.Send(o.view.Peer(to), channel, frame, o.addFrame)
+	o.frames.drain(channel, o.now, func(frame *payload) {
+		if !o.deaf {
+			o.tell(frame)
+			o.view.Send(o.view.Peer(frame.to), channel, frame.bytes, o.addFrame)
+		}
 	})
-	o.packets.drain(channel, o.now, send)
+	o.packets.drain(channel, o.now, func(packet *payload) { send(packet.to, packet.bytes) })
 }
 
 // beginPart starts a part, and returns the bytes to append it to.

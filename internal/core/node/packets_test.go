@@ -29,13 +29,14 @@ func TestARelayPassesOnOnlyWhatIsBetweenItsPeers(t *testing.T) {
 		from := Sender{Node: n1, Boot: 7, Incarnation: 8, Mark: 9}
 		sent := peers.Envelope{Via: w1, Channel: c.channel, Stamp: 5}
 		o.addFrame(c.to, sent, wire.Bytes([]byte{itemRegistry}, "text"))
-		o.packets.drain(c.channel.Relayed(), 0, func(_ topology.NodeID, payload []byte) {
-			p, _ := DecodePacket(from, w1, payload)
+		o.packets.drain(c.channel.Relayed(), 0, func(packet *payload) {
+			p, _ := DecodePacket(from, w1, packet.bytes)
 			r.receivePacket(p)
 		})
 		var passed []string
 		for channel := range Bulk + 1 {
-			r.effects.Outbox.packets.drain(channel, 0, func(to topology.NodeID, payload []byte) {
+			r.effects.Outbox.packets.drain(channel, 0, func(packet *payload) {
+				to, payload := packet.to, packet.bytes
 				p, _ := DecodePacket(Sender{Node: w1}, to, payload)
 				f := p.Frames[0]
 				r.want(name+": it arrives as", []any{f.From, f.Envelope, string(f.registry)}, []any{from, sent, "text"})

@@ -65,6 +65,12 @@ const ChainedHeader = 1 + sha256.Size
 // Chained reports whether the entry holds its hash, as all do from protocol 12 on.
 func (e Entry) Chained() bool { return len(e.Data) >= ChainedHeader && e.Data[0]&chained != 0 }
 
+// MayVouch reports whether the entry is of a kind that can vouch for a boot.
+func (e Entry) MayVouch() bool {
+	kind, _ := e.Content()
+	return kind == EntryVouch || kind == EntryGrant
+}
+
 // Content returns a kind of zero for an entry with no data.
 func (e Entry) Content() (kind byte, body []byte) {
 	switch {

@@ -46,6 +46,12 @@ var caughtBy = map[string]tests{
 	"Keep an old disk's new incarnation from the replicas": script("an-old-disk-is-made-whole"),
 	"Go on appending after a new manifest has failed":      {"storage/segment", "TestNothingIsAppendedAfter"},
 
+	"Boots: tell of no third node's":                         {"server/host", "TestNoCutJustAfterAReplacement"},
+	"Boots: trust what a peer confirmed before it restarted": {"core/node", "TestEachBootOfAPeerIsTold"},
+	"Boots: save them only with the marks":                   {"server/host", "TestAPowerCutDoesNotMakeTheRegionsForget"},
+	"Boots: do not name a grant's receiver":                  {"server/host", "TestAReplacedMachineThatNobodyHears"},
+	"Boots: do not name a frame's receiver":                  {"server/host", "TestAReplacedMachineThatNobodyHears"},
+
 	"Lead by one majority during a swap":               {"lab/sim", "TestAForgottenVote"},
 	"Make a newcomer a voter while the witness trims":  {"lab/sim", "TestASwapOntoASilentNewcomer"},
 	"Judge a deadline by readings from before the bet": {"lab/sim", "TestAnOwnerThatWasFrozen"},
@@ -111,7 +117,7 @@ var caughtBy = map[string]tests{
 	"Evict nothing while a stub is lost":       {"lab/sim", "TestANodeThatHasLostItsStubs"},
 }
 
-var bugs = slices.Concat(plainBugs, rebuildBugs, fundsBugs, repairBugs)
+var bugs = slices.Concat(plainBugs, rebuildBugs, fundsBugs, repairBugs, bootsBugs)
 
 var plainBugs = []bug{
 	{

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -15,9 +14,6 @@ func TestNoDeafMachineStopsAShardInAnOutage(t *testing.T) {
 	}
 	for name, erased := range map[string]bool{"its disk is empty": true, "the sound one is briefly out of touch": false} {
 		t.Run(name, func(t *testing.T) {
-			if knownissue.StillFails(t, "a-deaf-machine-stops-every-shard", "after the extra machine has gone, a bet is undecided") {
-				return
-			}
 			c := newDiskCluster(t, 1, index.Tuning{})
 			north, south, extra := c.nodes[0], c.nodes[1], c.nodes[2]
 			sound := c.replace(extra, memfs.New(c.random))
