@@ -31,9 +31,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
 - [A node forgets at a restart that a salvage gave it up](a-given-up-node-forgets-at-a-restart.md)
-- [A replaced machine of the last release is believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
-- [A short start of a second machine in an outage stops every shard](a-deaf-machine-stops-every-shard.md)
-- [A node of the last release stays refused after a spare has run](a-sound-old-node-stays-refused.md)
 
 ## Limits
 These lie [beyond the fault model](../../docs/promises.md#the-limits-of-the-fault-model), and each page argues why.
@@ -58,6 +55,8 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A sender that was frozen with its owner got a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 These, and all below, are mended.
 
+- [A replaced machine that still ran could fork the ledger, or answer for a bet that was then lost](a-replaced-machine-outruns-the-news.md)
+- [A replaced machine of the last release was believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
 - [An index that was kept for a lost entry could lack that entry's keys](a-kept-index-may-lack-a-lost-key.md)
 - [A piped export skipped records when its reader died](a-piped-export-skips-records.md)
 - [The export's `statement` view gave a funded account a wrong balance](the-exported-statement-ignores-funds.md)
@@ -219,6 +218,8 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [A short start of a second machine in an outage stopped every shard](a-deaf-machine-stops-every-shard.md)
+- [A node of the last release stayed refused after a spare had run](a-sound-old-node-stays-refused.md)
 - [An owner withholds entries from the region that it waits for](a-shard-has-not-settled-after-its-faults.md)
 - [A replaced machine that its supervisor starts again stops its replacement](a-supervised-old-machine-stops-its-replacement.md)
 - [Two added nodes that never ran stopped shards after a power cut](adds-that-never-ran-block-a-start.md)
