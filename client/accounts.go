@@ -168,7 +168,7 @@ func (c *Client) Statement(ctx context.Context, account string, after uint64) it
 				yield(nil, r.Err)
 				return
 			}
-			if window = window.after(time.Since(began)); first {
+			if window = window.after(time.Since(began) - c.distance().nearest); first {
 				first, end = false, r.Account.Position
 			}
 			for _, entry := range r.Account.Entries {

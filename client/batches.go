@@ -23,7 +23,6 @@ type betBatches struct {
 	items   []*v1.Item // Reused from one message to the next, as are terms.
 	terms   []*betTerms
 	message v1.PlaceBetsRequest
-	sentAt  timestamppb.Timestamp
 }
 
 // betTerms is what an item points to.
@@ -37,11 +36,10 @@ func (b *betBatches) encode(batch []taggedAttempt) *v1.PlaceBetsRequest {
 	for len(b.items) < len(batch) {
 		b.items, b.terms = append(b.items, new(v1.Item)), append(b.terms, new(betTerms))
 	}
-	timestamp(&b.sentAt, time.Now())
 	for i, p := range batch {
 		key, item := p.call.Request.key(), b.items[i]
 		*item = v1.Item{Market: key.Market, Account: key.Account, RequestId: key.RequestID, Kind: key.Kind, Tag: p.tag}
-		b.terms[i].fill(item, p.call.Request, &b.sentAt)
+		b.terms[i].fill(item, p.call.Request)
 	}
 	b.message.Items = b.items[:len(batch)]
 	b.message.WantsCredits = true
@@ -49,13 +47,13 @@ func (b *betBatches) encode(batch []taggedAttempt) *v1.PlaceBetsRequest {
 }
 
 // fill gives an item all of a request but its key.
-func (t *betTerms) fill(item *v1.Item, request Request, sentAt *timestamppb.Timestamp) {
+func (t *betTerms) fill(item *v1.Item, request Request) {
 	switch r := request.(type) {
 	case Bet:
 		t.bet = v1.Bet{Selection: r.Selection, Side: r.Side, Price: r.Price, Stake: r.Stake}
 		item.Bet, item.Ref, item.MarketVersion = &t.bet, r.Ref, r.MarketVersion
 		if !r.NotAfter.IsZero() {
-			item.NotAfter, item.SentAt = timestamp(&t.notAfter, r.NotAfter), sentAt
+			item.NotAfter = timestamp(&t.notAfter, r.NotAfter)
 		}
 	case Cancel:
 		item.BetRequestId = r.BetRequestID

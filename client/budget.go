@@ -61,14 +61,14 @@ func (c *Client) shardSlot(request Request) int {
 	return (shard.number*len(regions) + int(shard.home)) % shardSlots
 }
 
-// mayRetry pays for a retry, or reports that it must wait. A change of status is free: it may be the
-// suspension that ends a flood.
+// mayRetry pays for a retry, or reports that it must wait. A stop is free: it may be the
+// suspension that ends a flood. So is the reopen that follows it.
 func (c *Client) mayRetry(request Request) bool {
 	switch request.(type) {
 	case StatusChange, statusChanges:
 		return true
 	}
-	return c.reserveFor(request).withdraw() || c.budget.withdraw()
+	return isStop(request) || c.reserveFor(request).withdraw() || c.budget.withdraw()
 }
 
 // earnRetries pays for the answer to an attempt. An answer to a retry suggests that an outage has ended, so it

@@ -17,10 +17,9 @@ const (
 	healthTick = 10 * time.Millisecond
 	// probeAfter is how many silent ticks pass before the node is probed.
 	probeAfter = 2
-	// A failed node is dialled every reconnectEvery ticks, and each try lasts up to
-	// reconnectTimeout. So at most ten are open at once.
-	reconnectEvery   = 10
-	reconnectTimeout = time.Second
+	// A failed node is dialled again after an eighth of the time for which it has failed, within these bounds.
+	// Each try may last for dialTimeout, since a far node's handshakes take seconds. So at most 25 are open at once.
+	minRedial, maxRedial, redialShare = 100 * time.Millisecond, 500 * time.Millisecond, 8
 	// A node that was only stalled answers on its old session within oldSessionGrace of
 	// answering on a new one. The old one is then kept, for the answers still due on it.
 	oldSessionGrace = 50 * time.Millisecond
@@ -33,12 +32,15 @@ const (
 //
 // To one request, a slow shard and a dead node look alike. The health check tells them
 // apart: a node has failed only if it sends no answer at all, and leaves a probe
-// unanswered for HedgeAfter.
+// unanswered for HedgeAfter beyond its round trip.
 type endpoint struct {
 	client  *Client
 	url     string
+	close   context.CancelFunc
+	listed  bool // A status has had its URL. The router's lock guards this.
 	session atomic.Pointer[session]
 	failure atomic.Pointer[error] // Nil while the node answers.
+	mute    atomic.Bool           // It did not give the last status that it was asked for.
 	unready atomic.Bool           // Its last status said that it could not get a bet answered.
 	doubts  atomic.Int32          // How many good statuses it must yet give to be settled.
 	asked   atomic.Bool           // It has given a status.
@@ -46,13 +48,16 @@ type endpoint struct {
 }
 
 func openEndpoint(c *Client, url string) *endpoint {
-	e := &endpoint{client: c, url: spell(url)}
-	e.session.Store(openSession(c, e.url))
+	ctx, cancel := context.WithCancel(c.ctx)
+	e := &endpoint{client: c, url: spell(url), close: cancel}
+	e.session.Store(openSession(ctx, c, e.url))
 	c.background.Go(func() {
-		for c.ctx.Err() == nil {
-			e.fail(e.awaitFailure(c.ctx))
-			e.awaitRecovery(c.ctx)
-			e.failure.Store(nil)
+		for ctx.Err() == nil {
+			e.fail(e.awaitFailure(ctx))
+			e.awaitRecovery(ctx)
+		}
+		if c.ctx.Err() == nil { // It has been forgotten.
+			e.session.Load().close()
 		}
 	})
 	return e
@@ -86,14 +91,14 @@ func (e *endpoint) noteStatus(status *Status) {
 // awaitFailure watches a healthy node, and returns why it has failed.
 // It probes only while the client has requests in flight.
 func (e *endpoint) awaitFailure(ctx context.Context) error {
-	s, patience := e.session.Load(), e.client.options.HedgeAfter
+	s := e.session.Load()
 	ticker := time.NewTicker(healthTick)
 	defer ticker.Stop()
 	quiet := 0
 	for {
 		select {
 		case <-ctx.Done():
-			return ErrClosed
+			return fmt.Errorf("%s is not one of the cluster's nodes", e.url) // Nobody hears of this if the Client was closed.
 		case err := <-s.probeFailed:
 			return err
 		case <-ticker.C:
@@ -103,7 +108,7 @@ func (e *endpoint) awaitFailure(ctx context.Context) error {
 		} else if s.probing.Load() || e.client.inFlight.Load() > 0 {
 			quiet++
 		}
-		if quiet >= probeAfter+int(patience/healthTick) {
+		if patience := e.client.options.HedgeAfter + s.roundTrip.get(); quiet >= probeAfter+int(patience/healthTick) {
 			return fmt.Errorf("%s has been silent for %v", e.url, patience)
 		}
 		if quiet >= probeAfter {
@@ -123,15 +128,16 @@ func (e *endpoint) fail(err error) {
 // awaitRecovery returns when the node answers again. It tries new connections, because
 // a machine that lost power may never answer or reset the old ones.
 func (e *endpoint) awaitRecovery(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	trying, stop := context.WithCancel(ctx)
+	defer stop()
 	old, opened := e.session.Load(), make(chan *session)
 	old.heard.Store(false)
 	ticker := time.NewTicker(healthTick)
 	defer ticker.Stop()
-	for ticks := 0; !old.heard.Load(); ticks++ {
-		if ticks%reconnectEvery == 0 {
-			e.client.background.Go(func() { e.reconnect(ctx, opened) })
+	for failedFor, dialAt := time.Duration(0), time.Duration(0); !old.heard.Load(); failedFor += healthTick {
+		if failedFor >= dialAt && ctx.Err() == nil {
+			dialAt = failedFor + min(max(failedFor/redialShare, minRedial), maxRedial)
+			e.client.background.Go(func() { reconnect(trying, openSession(ctx, e.client, e.url), opened) })
 		}
 		select {
 		case <-ctx.Done():
@@ -144,14 +150,14 @@ func (e *endpoint) awaitRecovery(ctx context.Context) {
 			return
 		}
 	}
+	e.failure.Store(nil)
 }
 
-// reconnect opens a new session, and sends it to opened if the node answers on it.
-func (e *endpoint) reconnect(ctx context.Context, opened chan<- *session) {
-	s := openSession(e.client, e.url)
-	probeCtx, cancel := context.WithTimeout(ctx, reconnectTimeout)
+// reconnect sends a new session to opened if the node answers on it, and otherwise closes it.
+func reconnect(ctx context.Context, s *session, opened chan<- *session) {
+	probeCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	if s.probe(probeCtx) == nil && sleep(ctx, oldSessionGrace) == nil {
+	if s.probe(probeCtx, s.forWrites) == nil && sleep(ctx, oldSessionGrace) == nil {
 		select {
 		case opened <- s:
 			return

@@ -18,6 +18,8 @@ const (
 	maxIdle = 30 * time.Second
 	// maxFrameBytes lets a batch of answers be one frame, and so one write.
 	maxFrameBytes = 256 << 10
+	// windowBytes is what a node may send on a stream in one round trip. At 600 ms, that is some 200,000 records a second.
+	windowBytes = 16 << 20
 )
 
 var dialTCP = lookup.System.Through(&net.Dialer{Timeout: dialTimeout, Control: tune})
@@ -34,7 +36,7 @@ func newHTTP2Client(ctx context.Context, c *Client) *http2Client {
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
 	// Pings find a dead connection that no health probe uses, such as that of unary calls.
-	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, MaxReadFrameSize: maxFrameBytes}
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: windowBytes}
 	t.TLSClientConfig, t.TLSHandshakeTimeout = c.options.TLS.Clone(), dialTimeout
 	t.DisableCompression = true
 	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {

@@ -39,14 +39,14 @@ type Options struct {
 	MaxBatch int
 
 	// HedgeAfter is how long a region may be silent before the other is tried
-	// too. It should be well above the round trip to any node. Default 120 ms.
+	// too, beyond the round trip to the nearest node, which the Client measures. Default 120 ms.
 	// A bet whose shard is answering, but late, waits longer, unless only the other region is ready.
 	HedgeAfter time.Duration
 	// Patience is how long a request is tried if it has no deadline of its own.
 	// Default 30 s.
 	Patience time.Duration
 	// MaxInFlight bounds the requests that have no result yet. Beyond it, a
-	// request fails at once with ErrBusy. Default one million.
+	// request fails at once with ErrBusy, but for 10,000 suspensions and other stops. Default one million.
 	MaxInFlight int
 	// NoResend gives a request up once every node that got it has refused it,
 	// instead of sending it again. A bet that the Client would hold back fails at once

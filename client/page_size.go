@@ -47,7 +47,7 @@ func (c *Client) awaitPage(ctx context.Context, window readWindow, read Request)
 	if window == narrowestWindow {
 		return c.await(ctx, read)
 	}
-	brief, cancel := context.WithTimeout(ctx, min(pageTime, c.options.Patience))
+	brief, cancel := context.WithTimeout(ctx, min(pageTime+c.distance().nearest, c.options.Patience))
 	defer cancel()
 	r := c.await(brief, read)
 	if unanswered := errors.Is(r.Err, context.DeadlineExceeded) || errors.Is(r.Err, errRefused); unanswered && ctx.Err() == nil {

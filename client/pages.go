@@ -128,11 +128,13 @@ func (t *tour[M]) next() (*M, error) {
 // await waits for the current node. If a following reader hears nothing for a moment it asks
 // the other region too, from the same cursor, and stays with whichever sends first.
 func (t *tour[M]) await() (*M, error) {
-	began, silence, ticks := time.Now(), time.NewTicker(feedSilence/silentTicks), 0
+	distance := t.client.distance()
+	longest := distance.orFirstPage(feedSilence)
+	began, silence, ticks := time.Now(), time.NewTicker(longest/silentTicks), 0
 	defer silence.Stop()
 	var hedgeDue <-chan time.Time
 	if t.feed.Follow {
-		hedgeDue = time.After(max(t.client.options.HedgeAfter+feedBeat+2*t.feed.Linger, t.slack))
+		hedgeDue = time.After(max(distance.nearest+t.client.options.HedgeAfter+feedBeat+2*t.feed.Linger, t.slack))
 	}
 	rival := &visit[M]{leave: func() {}}
 	defer func() {
@@ -148,11 +150,11 @@ func (t *tour[M]) await() (*M, error) {
 			return m, nil
 		case <-silence.C:
 			if ticks++; ticks == silentTicks {
-				return nil, silentFor(feedSilence)
+				return nil, silentFor(longest)
 			}
 		case <-hedgeDue:
 			rival.leave()
-			rival, hedgeDue = t.visit(t.hedgeNode()), time.After(hedgeLasts)
+			rival, hedgeDue = t.visit(t.hedgeNode()), time.After(distance.orFirstPage(hedgeLasts))
 		case m, ok := <-rival.pages:
 			if !ok {
 				rival = &visit[M]{leave: rival.leave}

@@ -21,7 +21,7 @@ func TestAReaderThatWasPausedDoesNotCallItsNodeSilent(t *testing.T) {
 		time.Sleep(feedPause) // The connection's reader needs a moment too.
 		pages <- new(int)
 	}()
-	reader := tour[int]{current: &visit[int]{pages: pages}}
+	reader := tour[int]{client: new(Client), current: &visit[int]{pages: pages}}
 	if _, err := reader.await(); err != nil {
 		t.Error(err)
 	}

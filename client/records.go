@@ -64,7 +64,7 @@ func (c *Client) askForPage(ctx context.Context, window readWindow, read Read) *
 		defer cancel()
 		began := time.Now()
 		p.records, p.err = c.wholePage(ctx, window, read)
-		p.took = time.Since(began)
+		p.took = time.Since(began) - c.distance().nearest
 	}()
 	return p
 }

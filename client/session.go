@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,33 +18,30 @@ import (
 // maxResponseBytes is far above the largest page or batch that a node sends.
 const maxResponseBytes = 64 << 20
 
-// session is a set of connections to one node, which are opened and closed together.
-// One HTTP/2 connection carries the streams and the health probes. Another carries
-// unary calls, so that a suspension never queues behind bets.
+// session is a set of HTTP/2 connections to one node, which are opened and closed together. There are three, since
+// whatever shares a connection waits for the bytes ahead of it: a bet must not wait for pages, nor a stop for either.
 type session struct {
 	client *Client
 	url    string
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	streams  *http2Client
-	bets     homewardv1connect.BetServiceClient
-	markets  homewardv1connect.MarketServiceClient
-	accounts homewardv1connect.AccountServiceClient
-	cluster  homewardv1connect.ClusterServiceClient
+	forWrites *http2Client // It carries the streams of writes, and the health probes.
+	forCalls  *caller      // It carries the streams of reads too.
+	forStops  *caller      // It carries the requests for routes too, which keep it open.
 
-	// There is an outbox for each way to the node: the four streams, and unary calls.
-	writes, funds, reads, statements, unary outbox
+	// There is an outbox for each of the four streams. Each caller has its own.
+	writes, funds, reads, statements outbox
 
+	roundTrip   roundTrip
 	heard       atomic.Bool // Set by every answer, and cleared by the health check.
 	probing     atomic.Bool
 	probeFailed chan error
 }
 
-func openSession(c *Client, url string) *session {
+func openSession(ctx context.Context, c *Client, url string) *session {
 	s := &session{client: c, url: url, probeFailed: make(chan error, 1)}
-	s.ctx, s.cancel = context.WithCancel(c.ctx)
-	s.streams = newHTTP2Client(s.ctx, c)
+	s.ctx, s.cancel = context.WithCancel(ctx)
 
 	common := connect.WithClientOptions(
 		connect.WithCodec(codec.Binary{}),
@@ -51,30 +49,27 @@ func openSession(c *Client, url string) *session {
 		// Offering gzip would have the node spend its CPU on compression.
 		connect.WithAcceptCompression("gzip", nil, nil),
 	)
-	calls := newHTTP2Client(s.ctx, c)
-	s.bets = homewardv1connect.NewBetServiceClient(calls, url, common)
-	s.markets = homewardv1connect.NewMarketServiceClient(calls, url, common)
-	s.accounts = homewardv1connect.NewAccountServiceClient(calls, url, common)
-	s.cluster = homewardv1connect.NewClusterServiceClient(calls, url, common)
+	s.forWrites, s.forCalls, s.forStops = newHTTP2Client(s.ctx, c), newCaller(s, common), newCaller(s, common)
 
 	for _, o := range s.outboxes() {
 		o.wake = make(chan struct{}, 1)
 	}
 	s.writes.needsCredits, s.funds.needsCredits = true, true
-	place := homewardv1connect.NewBetServiceClient(s.streams, url, common, connect.WithGRPC()).PlaceBets
-	move := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).MoveFunds
-	read := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).ReadMarkets
-	readAccounts := homewardv1connect.NewAccountServiceClient(s.streams, url, common, connect.WithGRPC()).ReadAccounts
+	place := homewardv1connect.NewBetServiceClient(s.forWrites, url, common, connect.WithGRPC()).PlaceBets
+	move := homewardv1connect.NewMarketServiceClient(s.forWrites, url, common, connect.WithGRPC()).MoveFunds
+	read := homewardv1connect.NewMarketServiceClient(s.forCalls.transport, url, common, connect.WithGRPC()).ReadMarkets
+	readAccounts := homewardv1connect.NewAccountServiceClient(s.forCalls.transport, url, common, connect.WithGRPC()).ReadAccounts
 	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.writes, place, new(betBatches)}).run)
 	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.funds, move, new(betBatches)}).run)
 	c.background.Go((&stream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]{s, &s.reads, read, new(readBatches)}).run)
 	c.background.Go((&stream[v1.ReadAccountsRequest, v1.ReadAccountsResponse]{s, &s.statements, readAccounts, new(accountBatches)}).run)
-	c.background.Go(s.runUnary)
+	c.background.Go(s.forCalls.run)
+	c.background.Go(s.forStops.run)
 	return s
 }
 
 func (s *session) outboxes() []*outbox {
-	return []*outbox{&s.writes, &s.funds, &s.reads, &s.statements, &s.unary}
+	return []*outbox{&s.writes, &s.funds, &s.reads, &s.statements, &s.forCalls.outbox, &s.forStops.outbox}
 }
 
 // outboxFor says which way a request goes to the node.
@@ -87,7 +82,10 @@ func (s *session) outboxFor(request Request) *outbox {
 	case AccountRead:
 		return &s.statements
 	}
-	return &s.unary
+	if isStop(request) {
+		return &s.forStops.outbox
+	}
+	return &s.forCalls.outbox
 }
 
 // outboxOf returns the way that the writes of a kind take, and their resolves.
@@ -96,7 +94,7 @@ func (s *session) outboxOf(kind Kind) *outbox {
 	case KindRelease, KindPayout, KindEntry:
 		return &s.funds
 	case KindChange:
-		return &s.unary
+		return &s.forCalls.outbox
 	}
 	return &s.writes
 }
@@ -119,14 +117,14 @@ func (s *session) close() {
 	s.cancel()
 }
 
-// startProbe probes the node in the background, unless a probe is still out.
+// startProbe probes the path that bets take, in the background, unless a probe is still out.
 func (s *session) startProbe() {
 	if s.probing.Swap(true) {
 		return
 	}
 	s.client.background.Go(func() {
 		defer s.probing.Store(false)
-		if err := s.probe(s.ctx); err != nil {
+		if err := s.probe(s.ctx, s.forWrites); err != nil {
 			select {
 			case s.probeFailed <- err:
 			default:
@@ -135,13 +133,14 @@ func (s *session) startProbe() {
 	})
 }
 
-// probe uses the streams' connection, so that it tests the path that bets take.
-func (s *session) probe(ctx context.Context) error {
+// probe tests one of the connections, and opens it if need be.
+func (s *session) probe(ctx context.Context, connection *http2Client) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/healthz", nil)
 	if err != nil {
 		return err
 	}
-	response, err := s.streams.Do(request)
+	began := time.Now()
+	response, err := connection.Do(request)
 	if err != nil {
 		return fmt.Errorf("cannot reach %s: %w", s.url, err)
 	}
@@ -150,6 +149,7 @@ func (s *session) probe(ctx context.Context) error {
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s/healthz says %s", s.url, response.Status)
 	}
+	s.roundTrip.note(began)
 	s.heard.Store(true)
 	return nil
 }

@@ -3,20 +3,45 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 )
 
-// maxUnaryCalls bounds the unary calls that are open to one node. More wait in the outbox.
+// maxUnaryCalls bounds the calls that one caller has open. More wait in its outbox.
 const maxUnaryCalls = 1024
 
-// runUnary makes one call for each attempt that is not sent on a stream, until the session ends.
-func (s *session) runUnary() {
+// caller makes unary calls to one node, on one connection.
+type caller struct {
+	*session
+	transport *http2Client
+	outbox    outbox
+
+	bets     homewardv1connect.BetServiceClient
+	markets  homewardv1connect.MarketServiceClient
+	accounts homewardv1connect.AccountServiceClient
+	cluster  homewardv1connect.ClusterServiceClient
+}
+
+func newCaller(s *session, options connect.ClientOption) *caller {
+	t := newHTTP2Client(s.ctx, s.client)
+	return &caller{
+		session: s, transport: t,
+		bets:     homewardv1connect.NewBetServiceClient(t, s.url, options),
+		markets:  homewardv1connect.NewMarketServiceClient(t, s.url, options),
+		accounts: homewardv1connect.NewAccountServiceClient(t, s.url, options),
+		cluster:  homewardv1connect.NewClusterServiceClient(t, s.url, options),
+	}
+}
+
+// run makes one call for each attempt in the outbox, until the session ends.
+func (s *caller) run() {
 	slots := make(chan struct{}, maxUnaryCalls)
-	for batch := make([]taggedAttempt, 0, 64); await(s.ctx, s.unary.wake); {
-		for _, a := range s.unary.take(batch) {
+	for batch := make([]taggedAttempt, 0, 64); await(s.ctx, s.outbox.wake); {
+		for _, a := range s.outbox.take(batch) {
 			slots <- struct{}{}
 			s.client.background.Go(func() {
 				defer func() { <-slots }()
@@ -27,7 +52,7 @@ func (s *session) runUnary() {
 }
 
 // call makes one attempt, and ends it. Only an error that came from the node can be final.
-func (s *session) call(a taggedAttempt) {
+func (s *caller) call(a taggedAttempt) {
 	ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout)
 	defer cancel()
 	r := s.invoke(ctx, a.call.Request)
@@ -39,11 +64,11 @@ func (s *session) call(a taggedAttempt) {
 	} else if r.Receipt.Record == nil && r.Entry.Entry == nil && !isAdministrative(a.call.Request) {
 		r = Result{Err: errEmptyAnswer}
 	}
-	s.unary.remove(a.tag)
+	s.outbox.remove(a.tag)
 	a.end(r)
 }
 
-func (s *session) invoke(ctx context.Context, request Request) Result {
+func (s *caller) invoke(ctx context.Context, request Request) Result {
 	switch r := request.(type) {
 	case AccountChange:
 		m, err := unary(ctx, s.accounts.SetAccountStatus, &v1.SetAccountStatusRequest{
@@ -115,7 +140,12 @@ func consistency(local bool) v1.Consistency {
 }
 
 func (s *session) routes(ctx context.Context) (*Status, error) {
-	return unary(ctx, s.cluster.GetStatus, &v1.GetStatusRequest{RoutesOnly: true})
+	began := time.Now()
+	status, err := unary(ctx, s.forStops.cluster.GetStatus, &v1.GetStatusRequest{RoutesOnly: true})
+	if err == nil {
+		s.roundTrip.note(began)
+	}
+	return status, err
 }
 
 func unary[Req, Res any](

@@ -26,7 +26,10 @@ func (c *Client) Warm(ctx context.Context) error {
 	wg.Wait()
 	for _, region := range regions {
 		for _, e := range c.router.endpoints(region) {
-			wg.Go(func() { _ = e.session.Load().probe(ctx) }) // The endpoint's health check deals with a failed node.
+			s := e.session.Load()
+			for _, connection := range []*http2Client{s.forWrites, s.forCalls.transport, s.forStops.transport} {
+				wg.Go(func() { _ = s.probe(ctx, connection) }) // The endpoint's health check deals with a failed node.
+			}
 		}
 	}
 	wg.Wait()

@@ -1,4 +1,3 @@
-import com.google.protobuf.Timestamp;
 import com.kestrelodds.homeward.Cluster;
 import com.kestrelodds.homeward.FeedReader;
 import com.kestrelodds.homeward.Homeward;
@@ -10,14 +9,17 @@ import com.kestrelodds.homeward.Region;
 import com.kestrelodds.homeward.v1.AccountStatus;
 import com.kestrelodds.homeward.v1.AmendMarketRequest;
 import com.kestrelodds.homeward.v1.Bet;
+import com.kestrelodds.homeward.v1.BetServiceGrpc;
 import com.kestrelodds.homeward.v1.CancelBetRequest;
 import com.kestrelodds.homeward.v1.CreateMarketsRequest;
 import com.kestrelodds.homeward.v1.DepositRequest;
 import com.kestrelodds.homeward.v1.Entry;
 import com.kestrelodds.homeward.v1.EntryReceipt;
+import com.kestrelodds.homeward.v1.GetBetRequest;
 import com.kestrelodds.homeward.v1.HaltRequest;
 import com.kestrelodds.homeward.v1.Market;
 import com.kestrelodds.homeward.v1.MarketServiceGrpc;
+import com.kestrelodds.homeward.v1.MarketStatus;
 import com.kestrelodds.homeward.v1.PayOutRequest;
 import com.kestrelodds.homeward.v1.PlaceBetRequest;
 import com.kestrelodds.homeward.v1.ReadAccountRequest;
@@ -29,6 +31,8 @@ import com.kestrelodds.homeward.v1.Record;
 import com.kestrelodds.homeward.v1.ReleaseBetRequest;
 import com.kestrelodds.homeward.v1.ReleaseCause;
 import com.kestrelodds.homeward.v1.SetAccountStatusRequest;
+import com.kestrelodds.homeward.v1.SetMarketStatusRequest;
+import com.kestrelodds.homeward.v1.SetMarketStatusesRequest;
 import com.kestrelodds.homeward.v1.Side;
 import com.kestrelodds.homeward.v1.WithdrawRequest;
 import java.io.BufferedReader;
@@ -42,12 +46,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Lets the scenarios in test/integration/sdks, which describe its commands, drive this SDK. */
 public final class Driver {
   private static final Map<String, Key> DOUBTS = new ConcurrentHashMap<>();
+  private static final CountDownLatch GO_ON = new CountDownLatch(1);
 
   private final Homeward homeward;
 
@@ -57,6 +63,9 @@ public final class Driver {
 
   public static void main(String[] args) throws IOException {
     Options options = Options.DEFAULTS.withRegion(args.length > 1 ? Region.valueOf(args[1].toUpperCase(Locale.ROOT)) : null);
+    if (System.getenv("MAX_IN_FLIGHT") != null) {
+      options = options.withMaxInFlight(Integer.parseInt(System.getenv("MAX_IN_FLIGHT")));
+    }
     ExecutorService threads = Executors.newCachedThreadPool();
     try (Homeward homeward = new Homeward(Cluster.load(Path.of(args[0])), options)) {
       Driver driver = new Driver(homeward);
@@ -71,32 +80,54 @@ public final class Driver {
     CompletableFuture<String> answer;
     switch (words[1]) {
       case "place":
-      case "timed":
         Key key = key(words);
         PlaceBetRequest bet = PlaceBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId())
             .setBet(Bet.newBuilder().setSelection(1).setSide(Side.SIDE_BACK).setPrice(250).setStake(Long.parseLong(words[6]))).build();
-        if (words[1].equals("timed")) {
-          bet = bet.toBuilder().setNotAfter(Timestamp.newBuilder().setSeconds(4_000_000_000L)).build();
-        }
         answer = patient(words).placeBetAsync(bet).thenApply(placed -> describe(placed.getRecord()));
         break;
       case "resolve":
         answer = patient(words).resolveBetAsync(key(words)).thenApply(resolved -> describe(resolved.getRecord()));
+        break;
+      case "get":
+        GetBetRequest lookup = GetBetRequest.newBuilder().setMarket(words[3]).setAccount(words[4]).setRequestId(words[5]).build();
+        boolean ofAFlood = System.getenv("MAX_IN_FLIGHT") != null;
+        answer = ofAFlood ? patient(words).readAsync(BetServiceGrpc.getGetBetMethod(), lookup).thenApply(got -> describe(got.getRecord()))
+            : obeyInThread(words, threads);
         break;
       case "escrow":
         ReadMarketRequest read = ReadMarketRequest.newBuilder().setMarket(key(words).market()).build();
         answer = patient(words).readAsync(MarketServiceGrpc.getReadMarketMethod(), read).thenApply(got -> "escrow " + got.getEscrow());
         break;
       default:
-        answer = CompletableFuture.supplyAsync(() -> {
-          try {
-            return obey(words);
-          } catch (InDoubtException | HomewardException | InterruptedException e) {
-            return describeError(e);
-          }
-        }, threads);
+        answer = obeyInThread(words, threads);
     }
     answer.exceptionally(error -> describeError(error.getCause())).thenAccept(text -> say(words[0], text));
+  }
+
+  private CompletableFuture<String> obeyInThread(String[] words, ExecutorService threads) {
+    return CompletableFuture.supplyAsync(() -> {
+      try {
+        return obey(words);
+      } catch (InDoubtException | HomewardException | InterruptedException e) {
+        return describeError(e);
+      }
+    }, threads);
+  }
+
+  private static SetMarketStatusRequest suspension(String[] words) {
+    return SetMarketStatusRequest.newBuilder().setMarket(words[3]).setRequestId(words[5]).setStatus(MarketStatus.MARKET_STATUS_SUSPENDED)
+        .build();
+  }
+
+  /** The SDK has threads of its own, so this only competes with them. */
+  private static void beBusy() {
+    Thread work = new Thread(() -> {
+      while (true) {
+        Thread.onSpinWait();
+      }
+    });
+    work.setDaemon(true);
+    work.start();
   }
 
   private static CreateMarketsRequest creation(String[] words) {
@@ -128,6 +159,18 @@ public final class Driver {
       case "create":
         patient(words).write(MarketServiceGrpc.getCreateMarketsMethod(), creation(words));
         return "created";
+      case "suspend":
+        return describe(patient(words).write(MarketServiceGrpc.getSetMarketStatusMethod(), suspension(words)).getRecord());
+      case "suspend-many":
+        SetMarketStatusesRequest changes = SetMarketStatusesRequest.newBuilder().addChanges(suspension(words)).build();
+        patient(words).write(MarketServiceGrpc.getSetMarketStatusesMethod(), changes);
+        return "suspended";
+      case "be-busy":
+        beBusy();
+        return "busy";
+      case "go-on":
+        GO_ON.countDown();
+        return "going";
       case "halt":
         patient(words).write(MarketServiceGrpc.getHaltMethod(), HaltRequest.newBuilder().setHalt("storm").build());
         return "halted";
@@ -135,6 +178,7 @@ public final class Driver {
         patient(words).read(MarketServiceGrpc.getCreateMarketsMethod(), creation(words));
         return "created";
       case "read":
+      case "read-pausing":
       case "follow":
       case "follow-all":
         return readFeed(words);
@@ -191,13 +235,16 @@ public final class Driver {
   private String readFeed(String[] words) throws HomewardException, InterruptedException {
     boolean all = words[1].equals("follow-all");
     ReadFeedRequest request =
-        ReadFeedRequest.newBuilder().setAfter(words[2]).setFollow(!words[1].equals("read")).setAllKinds(all).setEntries(all).build();
+        ReadFeedRequest.newBuilder().setAfter(words[2]).setFollow(words[1].startsWith("follow")).setAllKinds(all).setEntries(all).build();
     try (FeedReader feed = homeward.readFeed(request)) {
       for (Optional<ReadFeedResponse> page = feed.next(); page.isPresent(); page = feed.next()) {
         page.get().getRecordsList().forEach(record -> say(words[0], describe(record)));
         page.get().getEntriesList().forEach(entry -> say(words[0], describe(entry)));
         page.get().getBooksList().forEach(books -> say(words[0], "books " + books.getShard()));
         say(words[0], "cursor " + page.get().getCursor());
+        if (words[1].equals("read-pausing")) {
+          GO_ON.await();
+        }
       }
     }
     return "end";

@@ -1,6 +1,5 @@
-import { PassThrough } from "node:stream";
 import { create } from "@bufbuild/protobuf";
-import { durationMs, timestampNow } from "@bufbuild/protobuf/wkt";
+import { durationMs } from "@bufbuild/protobuf/wkt";
 import { ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { finalError, pushbackHeader, statusHeader } from "./errors.js";
 import { type Answer, BetService, type Item, ItemSchema } from "./gen/homeward/v1/bet_pb.js";
@@ -9,8 +8,10 @@ import { RecordKind } from "./gen/homeward/v1/record_pb.js";
 import type { Write } from "./kinds.js";
 import { tearDown } from "./session.js";
 
-/** Far beyond any that is valid. With the pacer's bound on a batch, it keeps every message small. */
-const maxTextLength = 256;
+/** Far beyond all the text of any valid request. */
+const maxTextLength = 1024;
+/** These keep a message under the 4 MiB that a node accepts, at three bytes a character, and its encoding to tens of milliseconds. */
+const maxBatch = { items: 4096, textLength: 1 << 20 };
 
 interface Waiter {
   resolve(answer: Answer): void;
@@ -19,21 +20,20 @@ interface Waiter {
 }
 
 /**
- * One PlaceBets or MoveFunds stream, which carries a node's writes until it ends. A batch is whatever came in one turn of the
- * event loop, so a busier client pays less for each bet. A call for each bet costs it several times the CPU.
+ * One PlaceBets or MoveFunds stream, which carries a node's writes until it ends. A batch is whatever came while the last
+ * was being written, so a busier client pays less for each bet. A call for each bet costs it several times the CPU.
  */
 export class BetStream {
   ended = false;
-  private readonly batches = new PassThrough({ objectMode: true });
   private readonly hangUp = new AbortController();
   private readonly waiters = new Map<bigint, Waiter>();
-  private batch: Item[] = [];
+  private readonly unsent: Item[] = [];
+  private wake?: () => void;
   private lastTag = 0n;
 
   /** A request that is too large could break a whole message, and other people's bets with it. */
   static carries({ kind }: Write, request: object): boolean {
-    const isSmall = Object.values(request).every((value) => typeof value !== "string" || value.length <= maxTextLength);
-    return kind !== RecordKind.CHANGE && kind !== RecordKind.ENTRY && isSmall;
+    return kind !== RecordKind.CHANGE && kind !== RecordKind.ENTRY && textLengthOf(request) <= maxTextLength;
   }
 
   constructor(
@@ -46,10 +46,8 @@ export class BetStream {
   /** Fails as a call of its own would. If no answer comes in time, the whole stream is taken to be lost. */
   send(write: Write, { $typeName: _, ...fields }: { $typeName?: string }, timeoutMs: number): Promise<Answer> {
     const tag = ++this.lastTag;
-    if (this.batch.length === 0) setImmediate(() => this.flush());
-    const item = create(ItemSchema, { ...fields, ...write, tag });
-    if (item.notAfter !== undefined) item.sentAt = timestampNow();
-    this.batch.push(item);
+    this.unsent.push(create(ItemSchema, { ...fields, ...write, tag }));
+    this.wakeSoon();
     return new Promise((resolve, reject) => {
       const timer = setTimeout(() => this.end(new Error(`a bet had no answer for ${timeoutMs} ms`)), timeoutMs);
       this.waiters.set(tag, { resolve, reject, timer });
@@ -59,20 +57,42 @@ export class BetStream {
   end(error: Error): void {
     this.ended = true;
     for (const tag of this.waiters.keys()) this.take(tag)?.reject(error);
-    this.batches.end();
+    this.wakeSoon();
     tearDown(() => this.hangUp.abort());
   }
 
-  private flush(): void {
-    if (!this.ended) this.batches.write({ items: this.batch });
-    this.batch = [];
+  /** It waits for the end of the turn, so that the turn's other bets go too. */
+  private wakeSoon(): void {
+    if (this.wake !== undefined) setImmediate(this.wake);
+    this.wake = undefined;
+  }
+
+  private async *batches(): AsyncGenerator<{ items: Item[] }> {
+    while (!this.ended) {
+      if (this.unsent.length > 0) {
+        yield { items: this.takeBatch() };
+      } else {
+        await new Promise<void>((resolve) => {
+          this.wake = resolve;
+        });
+      }
+    }
+  }
+
+  private takeBatch(): Item[] {
+    let textLength = 0;
+    const firstLeft = this.unsent.findIndex((item, count) => {
+      textLength += textLengthOf(item);
+      return count === maxBatch.items || textLength > maxBatch.textLength;
+    });
+    return this.unsent.splice(0, firstLeft < 0 ? this.unsent.length : firstLeft);
   }
 
   private async receive(transport: Transport): Promise<void> {
     let answered = false;
     try {
       const open = this.movesFunds ? createClient(MarketService, transport).moveFunds : createClient(BetService, transport).placeBets;
-      for await (const { answers } of open(this.batches, { signal: this.hangUp.signal })) {
+      for await (const { answers } of open(this.batches(), { signal: this.hangUp.signal })) {
         answered = true;
         for (const answer of answers) this.deliver(answer);
       }
@@ -102,4 +122,8 @@ export class BetStream {
     clearTimeout(waiter?.timer);
     return waiter;
   }
+}
+
+function textLengthOf(message: object): number {
+  return Object.values(message).reduce((sum, value) => sum + (typeof value === "string" ? value.length : 0), 0);
 }

@@ -1,7 +1,8 @@
 import { otherRegion, type Region } from "./cluster.js";
+import type { Surroundings } from "./connection.js";
 import { type Endpoint, Health } from "./endpoint.js";
 import { finalError, HomewardError, InDoubtError, type Key, pushbackMs } from "./errors.js";
-import type { Pacer } from "./pacer.js";
+import type { Lane } from "./lanes.js";
 import type { Router } from "./router.js";
 
 // A failed attempt is repeated after the node's pushback and a random wait, whose range doubles between these bounds.
@@ -34,6 +35,7 @@ export class HedgeBudget {
 
 export interface Plan<Response> {
   attempt(endpoint: Endpoint, timeoutMs: number): Promise<Response>;
+  lane: Lane;
   /** Only a write has one. */
   key?: Key;
   /** An attempt can do part of it, and then meet a conflict. */
@@ -60,23 +62,26 @@ export class Call<Response> {
   private lastFailure?: string;
   private lastSentAt = 0;
   private pushedBackUntil = 0;
-  private timer?: NodeJS.Timeout;
+  private cancelTimer?: () => void;
+  private readonly surroundings: Surroundings;
   private readonly deadline: NodeJS.Timeout;
 
   constructor(
     private readonly router: Router,
     private readonly hedges: HedgeBudget,
-    private readonly pacer: Pacer,
     private readonly plan: Plan<Response>,
   ) {
     this.result = new Promise((resolve, reject) => {
       this.resolve = resolve;
       this.reject = reject;
     });
+    this.surroundings = router.surroundings;
     this.next = plan.first;
     this.deadline = setTimeout(() => this.giveUp("unanswered", `no final answer in ${plan.patienceMs} ms`), plan.patienceMs);
     hedges.earn();
-    pacer.run(this.advance);
+    // To send a bet costs about as much as it cost the program to place it, so the program's own pace is enough.
+    if (plan.lane === "calls") this.surroundings.pacer.begin(this.advance);
+    else this.advance();
   }
 
   /** Ends the call with no final answer. Attempts that are open run on, so a write is in doubt. */
@@ -108,15 +113,21 @@ export class Call<Response> {
   }
 
   private mayHedge(waitsAt: Endpoint): boolean {
-    const overdue = performance.now() - this.lastSentAt >= unpaidHedgeDelay * this.plan.hedgeAfterMs;
-    return overdue || !waitsAt.isAnsweringCalls() || this.hedges.spend();
+    const overdue = this.surroundings.clock.now() - this.lastSentAt >= unpaidHedgeDelay * this.hedgeAfterMs();
+    return overdue || this.plan.lane === "stops" || !waitsAt.isAnsweringCalls() || this.hedges.spend();
+  }
+
+  /** It allows for the way to the nearest node. From farther than that, the other region may well be quicker. */
+  private hedgeAfterMs(): number {
+    return this.plan.hedgeAfterMs + this.router.distance.nearestMs;
   }
 
   private send(region: Region, endpoint: Endpoint): void {
     this.open.set(region, endpoint);
     this.attempts++;
-    this.lastSentAt = performance.now();
-    this.advanceAfter(this.plan.hedgeAfterMs);
+    this.lastSentAt = this.surroundings.clock.now();
+    this.cancelAdvance();
+    this.cancelTimer = this.surroundings.clock.after(this.hedgeAfterMs(), this.advanceInTurn);
     this.plan.attempt(endpoint, attemptTimeoutMs).then(
       (response) => {
         this.finish();
@@ -156,12 +167,19 @@ export class Call<Response> {
 
   private advanceAfter(ms: number): void {
     this.cancelAdvance();
-    this.timer = setTimeout(() => this.pacer.run(this.advance), ms);
+    const timer = setTimeout(this.advanceInTurn, ms);
+    this.cancelTimer = () => clearTimeout(timer);
   }
 
+  private readonly advanceInTurn = (): void => {
+    if (this.plan.lane === "stops") this.advance();
+    else if (this.plan.lane === "streams") this.surroundings.pacer.goOn(this.advance);
+    else this.surroundings.pacer.begin(this.advance);
+  };
+
   private cancelAdvance(): void {
-    clearTimeout(this.timer);
-    this.pacer.cancel(this.advance);
+    this.cancelTimer?.();
+    this.surroundings.pacer.cancel(this.advance);
   }
 
   private fail(error: Error): void {

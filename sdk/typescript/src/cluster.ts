@@ -1,5 +1,6 @@
 import { X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
+import { addressOf } from "./address.js";
 
 export type Region = "north" | "south";
 
@@ -36,7 +37,7 @@ export function validated(cluster: Cluster): Cluster {
     throw new TypeError("no nodes are listed: give the URL of at least one");
   }
   for (const node of cluster.nodes) {
-    if (!URL.canParse(node?.url) || !/^https?:\/\/[^/]+\/?$/i.test(node.url)) {
+    if (addressOf(node?.url) === undefined) {
       throw new TypeError(`"${node?.url}" is not a node's URL: use the form http://HOST:PORT or https://HOST:PORT`);
     }
     if (node.site && !["north", "south", "witness"].includes(node.site)) {

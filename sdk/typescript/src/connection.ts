@@ -1,30 +1,69 @@
-import { create, type DescMessage, type DescMethodUnary, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+import {
+  create,
+  type DescMessage,
+  type DescMethodUnary,
+  fromBinary,
+  type MessageInitShape,
+  type MessageShape,
+  toBinary,
+} from "@bufbuild/protobuf";
+import { EmptySchema } from "@bufbuild/protobuf/wkt";
 import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
+import type { Address } from "./address.js";
 import { BetStream } from "./bets.js";
+import type { Clock } from "./clock.js";
 import type { Cluster } from "./cluster.js";
+import { finalError } from "./errors.js";
+import { ClusterService, type GetStatusResponse } from "./gen/homeward/v1/cluster_pb.js";
 import { RecordKind } from "./gen/homeward/v1/record_pb.js";
 import { writeOf } from "./kinds.js";
+import type { Lane } from "./lanes.js";
+import type { Pacer } from "./pacer.js";
 import { Session } from "./session.js";
 
 /** Far above the largest page that a node sends. */
 const maxResponseBytes = 64 << 20;
+/** A connection that is not yet open needs up to four round trips for a status, and each may take 600 ms. */
+const statusTimeoutMs = { open: 2000, opening: 5000 };
+
+/** What all of a client's connections share. */
+export interface Surroundings {
+  cluster: Cluster;
+  clock: Clock;
+  pacer: Pacer;
+}
+
+/** It has neither if the node is there, but gave no status. */
+interface Check {
+  status?: GetStatusResponse;
+  failure?: string;
+}
 
 /** One HTTP/2 connection to a node. It is dialled by the first call, and by the first after each `drop`. */
 export class Connection {
+  /** Whether the node was there at the last check. */
+  isOpen = false;
   readonly transport: Transport;
   private readonly session: Session;
   /** By whether they move funds, which needs a role of its own. */
   private readonly streams = new Map<boolean, BetStream>();
+  private answers = 0;
+  private checking?: Promise<Check>;
 
-  constructor(cluster: Cluster, url: string) {
+  constructor(
+    private readonly surroundings: Surroundings,
+    address: Address,
+    private readonly lane: Lane,
+  ) {
+    const { token, ca } = surroundings.cluster;
     const authorize: Interceptor = (next) => (request) => {
-      request.header.set("authorization", `Bearer ${cluster.token}`);
+      request.header.set("authorization", `Bearer ${token}`);
       return next(request);
     };
-    this.session = new Session(url, {}, { ca: cluster.ca || undefined });
+    this.session = new Session(address, ca);
     this.transport = createGrpcTransport({
-      baseUrl: url,
+      baseUrl: address.baseUrl,
       sessionManager: this.session,
       interceptors: [authorize],
       acceptCompression: [], // Or the node would spend its CPU on gzip.
@@ -38,17 +77,50 @@ export class Connection {
     timeoutMs: number,
   ): Promise<MessageShape<O>> {
     const write = writeOf(method);
-    if (write === undefined || !BetStream.carries(write, request)) {
-      return (await this.transport.unary(method, undefined, timeoutMs, undefined, request)).message;
+    if (this.lane === "streams" && write !== undefined) {
+      const { record, durableIn } = await this.streamFor(write.kind).send(write, request, timeoutMs);
+      this.answers++;
+      return create(method.output as DescMessage, { record, durableIn }) as MessageShape<O>;
     }
-    const { record, durableIn } = await this.streamFor(write.kind).send(write, request, timeoutMs);
-    return create(method.output as DescMessage, { record, durableIn }) as MessageShape<O>;
+    // Taken for an Empty, the answer keeps its bytes. Many pages may come in one turn, and to decode them all would hold the event loop.
+    const { message } = await this.transport.unary({ ...method, output: EmptySchema }, undefined, timeoutMs, undefined, request);
+    this.answers++;
+    if (this.lane === "calls") await this.surroundings.pacer.turn();
+    return fromBinary(method.output, toBinary(EmptySchema, message));
+  }
+
+  /** Asks for the node's status, unless that is under way. */
+  check(): Promise<Check> {
+    this.checking ??= this.askStatus().finally(() => {
+      this.checking = undefined;
+    });
+    return this.checking;
   }
 
   /** Fails the calls that are open. */
   drop(): void {
     for (const stream of this.streams.values()) stream.end(new Error("the connection was dropped"));
     this.session.abort();
+  }
+
+  private async askStatus(): Promise<Check> {
+    const [answersBefore, late] = [this.answers, new AbortController()];
+    const timeoutMs = this.isOpen ? statusTimeoutMs.open : statusTimeoutMs.opening;
+    const cancel = this.surroundings.clock.after(timeoutMs, () => late.abort(new Error(`no status in ${timeoutMs} ms`)));
+    try {
+      const { message } = await this.transport.unary(ClusterService.method.getStatus, late.signal, undefined, undefined, {
+        routesOnly: true,
+      });
+      this.isOpen = true;
+      return { status: message };
+    } catch (error) {
+      this.isOpen = finalError(error) !== undefined || this.answers > answersBefore;
+      if (this.isOpen) return {};
+      this.drop(); // A machine that lost power never resets its connections. This also frees the calls that wait on it.
+      return { failure: (error as Error).message || "it gave no status" };
+    } finally {
+      cancel();
+    }
   }
 
   private streamFor(kind: RecordKind): BetStream {

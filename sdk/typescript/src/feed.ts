@@ -2,7 +2,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { toBinary } from "@bufbuild/protobuf";
 import { durationFromMs, durationMs } from "@bufbuild/protobuf/wkt";
 import { Code, ConnectError } from "@connectrpc/connect";
-import { type Cluster, otherRegion, type Region } from "./cluster.js";
+import type { Address } from "./address.js";
+import { otherRegion, type Region } from "./cluster.js";
 import { type Endpoint, Health } from "./endpoint.js";
 import { finalError, HomewardError, pushbackMs } from "./errors.js";
 import { type ReadFeedRequest, ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
@@ -25,7 +26,6 @@ const emptyPageEveryMs = 400;
 const maxRequestBytes = 63 << 10;
 
 export interface FeedPlan {
-  cluster: Cluster;
   router: Router;
   region?: Region;
   patienceMs: number;
@@ -104,8 +104,10 @@ class Tour {
 
   /** A following reader that hears nothing for a moment asks the other region too, and stays with whichever sends first. */
   private async awaitPage(): Promise<ReadFeedResponse | undefined> {
-    const began = performance.now();
-    let hedgeAt = this.request.follow ? Math.max(this.hedgeAfterMs, this.slackMs) : silenceMs;
+    const { distance, surroundings } = this.plan.router;
+    const began = surroundings.clock.now();
+    const longestMs = distance.orFirstPage(silenceMs);
+    let hedgeAt = this.request.follow ? Math.max(this.hedgeAfterMs + distance.nearestMs, this.slackMs) : longestMs;
     let rival: Visit | undefined;
     try {
       for (;;) {
@@ -120,18 +122,18 @@ class Tour {
           this.returnAt = performance.now() + awayMs.afterSilence;
           return rivals;
         }
-        const waited = performance.now() - began;
-        if (waited >= silenceMs) throw new ConnectError(`silent for ${silenceMs} ms`, Code.Unavailable);
+        const waited = surroundings.clock.now() - began;
+        if (waited >= longestMs) throw new ConnectError(`silent for ${Math.round(longestMs)} ms`, Code.Unavailable);
         if (waited >= hedgeAt) {
           rival?.leave();
           rival = this.visit(this.nodeIn(this.isHome() ? otherRegion(this.home) : this.home, this.hedges++));
-          hedgeAt = waited + hedgeLastsMs;
+          hedgeAt = waited + distance.orFirstPage(hedgeLastsMs);
         }
-        await this.awaitChange(Math.min(hedgeAt, silenceMs) - waited);
+        await this.awaitChange(Math.min(hedgeAt, longestMs) - waited);
       }
     } finally {
       rival?.leave();
-      this.slackMs = Math.max(2 * (performance.now() - began), (this.slackMs * 7) / 8);
+      this.slackMs = Math.max(2 * (surroundings.clock.now() - began), (this.slackMs * 7) / 8);
     }
   }
 
@@ -165,31 +167,31 @@ class Tour {
     const node = this.plan.router.pick(this.home);
     if (node?.health() !== Health.Ready) return;
     this.current.leave();
-    this.current = this.visit(node.url);
+    this.current = this.visit(node.address);
   }
 
   private isHome(): boolean {
     return this.plan.router.at(this.home).some((node) => node.url === this.current.url);
   }
 
-  private visit(url: string): Visit {
+  private visit(address: Address): Visit {
     if (toBinary(ReadFeedRequestSchema, this.request).length > maxRequestBytes) this.request.end = "";
-    return new Visit(this.plan.cluster, url, this.request, () => this.wake());
+    return new Visit(this.plan.router.surroundings, address, this.request, () => this.wake());
   }
 
   /**
    * Alternates between the regions, so that a dead one costs one time-out. After both it tries a
    * witness, which stores no feed but can reach every owner while the regions are cut apart.
    */
-  private nextNode(): string {
+  private nextNode(): Address {
     const sites = ([this.home, otherRegion(this.home), "witness"] as const).filter((site) => this.plan.router.at(site).length > 0);
     const turn = this.turns++;
-    // The nodes that the caller gave are never forgotten, so there is a site.
+    // A node is forgotten only on the word of another, so there is a site.
     return this.nodeIn(sites[turn % sites.length] as Region | "witness", Math.floor(turn / sites.length));
   }
 
-  private nodeIn(site: Region | "witness", round: number): string {
+  private nodeIn(site: Region | "witness", round: number): Address {
     const there = this.plan.router.at(site);
-    return there.length > 0 ? (there[round % there.length] as Endpoint).url : this.nextNode();
+    return there.length > 0 ? (there[round % there.length] as Endpoint).address : this.nextNode();
   }
 }

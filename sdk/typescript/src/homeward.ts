@@ -1,8 +1,8 @@
 import { randomUUID } from "node:crypto";
-import { setMaxListeners } from "node:events";
 import { type DescMessage, type DescMethodUnary, isMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
 import { Call, HedgeBudget } from "./call.js";
+import { Clock } from "./clock.js";
 import { type Cluster, type Region, validated } from "./cluster.js";
 import { HomewardError, InDoubtError, type Key } from "./errors.js";
 import { readFeed } from "./feed.js";
@@ -26,21 +26,26 @@ import {
 } from "./gen/homeward/v1/market_pb.js";
 import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
 import { onlyReads, resolvers, writeOf } from "./kinds.js";
+import { laneOf } from "./lanes.js";
 import { Pacer } from "./pacer.js";
 import { Router } from "./router.js";
+import { onAbort } from "./signals.js";
 import { fieldsOf, requireExact, requireKnownFields, snapshot } from "./snapshot.js";
+
+/** How many suspensions and other stops may be in flight beyond `maxInFlight`. */
+const stopsBeyondBusy = 10_000;
 
 interface Timing {
   /** How long a request is tried. Default 30 s. */
   patienceMs?: number;
-  /** How long a region may be silent before the other is tried too. Keep it well above the round trip to any node. Default 120 ms. */
+  /** How long a region may be silent before the other is tried too, beyond the round trip to the nearest node. Default 120 ms. */
   hedgeAfterMs?: number;
 }
 
 export interface Options extends Timing {
   /** Where this program runs, and so where its requests enter. By default each enters at its market's or its funded account's home. */
   region?: Region;
-  /** Bounds the calls that have no result yet. Beyond it a call fails at once, as `busy`. Default 50,000. */
+  /** Bounds the calls that have no result yet. Beyond it a call fails at once, as `busy`, but for 10,000 stops. Default 50,000. */
   maxInFlight?: number;
 }
 
@@ -64,10 +69,8 @@ export interface EntryReceipt {
 /** Talks to one cluster. It is meant to live as long as the program, and keeps the program alive until `close`. */
 export class Homeward {
   private readonly options: Required<Omit<Options, "region">> & Pick<Options, "region">;
-  private readonly cluster: Cluster;
   private readonly router: Router;
   private readonly hedges = new HedgeBudget();
-  private readonly pacer = new Pacer();
   private readonly calls = new Set<Pick<Call<unknown>, "giveUp">>();
   private readonly closing = new AbortController();
 
@@ -77,9 +80,7 @@ export class Homeward {
       throw new TypeError(`unknown region "${region}": use north or south`);
     requireInRange({ patienceMs, hedgeAfterMs, maxInFlight });
     this.options = { region, patienceMs, hedgeAfterMs, maxInFlight };
-    this.cluster = validated(cluster);
-    this.router = new Router(this.cluster, hedgeAfterMs);
-    setMaxListeners(0, this.closing.signal); // One for each reader of the feed.
+    this.router = new Router({ cluster: validated(cluster), clock: new Clock(), pacer: new Pacer() }, hedgeAfterMs);
   }
 
   /**
@@ -204,7 +205,7 @@ export class Homeward {
     ];
     try {
       const { region, hedgeAfterMs } = this.options;
-      const plan = { cluster: this.cluster, router: this.router, region, patienceMs, hedgeAfterMs, stop: stop.signal };
+      const plan = { router: this.router, region, patienceMs, hedgeAfterMs, stop: stop.signal };
       yield* readFeed(plan, snapshot(ReadFeedRequestSchema, request));
     } finally {
       for (const end of unlisten) end();
@@ -216,6 +217,7 @@ export class Homeward {
     this.closing.abort();
     for (const call of this.calls) call.giveUp("closed", reasons.closed);
     this.router.close();
+    this.router.surroundings.clock.stop();
   }
 
   private async call<I extends DescMessage, O extends DescMessage>(
@@ -229,12 +231,16 @@ export class Homeward {
       throw new HomewardError("invalid", `${method.name} is not safe to repeat: call it at one node, with a stock client`);
     }
     this.requireOpen(signal);
-    if (this.calls.size >= this.options.maxInFlight) throw new HomewardError("busy", "too many calls in flight: wait for some to finish");
-
     if (key !== undefined) requireExact(method.input, init, key.kind ?? RecordKind.BET);
     const request = snapshot(method.input, init);
-    const call = new Call(this.router, this.hedges, this.pacer, {
-      attempt: (endpoint, timeoutMs) => endpoint.call(method, request, timeoutMs),
+    const lane = laneOf(method, request);
+    if (this.calls.size >= this.options.maxInFlight + (lane === "stops" ? stopsBeyondBusy : 0)) {
+      throw new HomewardError("busy", "too many calls in flight: wait for some to finish");
+    }
+
+    const call = new Call(this.router, this.hedges, {
+      attempt: (endpoint, timeoutMs) => endpoint.call(lane, method, request, timeoutMs),
+      lane,
       key,
       mayBeHalfMade:
         isMessage(request, HaltRequestSchema) || (isMessage(request, CreateMarketsRequestSchema) && request.markets.length > 1),
@@ -262,12 +268,6 @@ const reasons = { closed: "the client was closed", canceled: "the call's signal 
 
 function stopped(failure: keyof typeof reasons): HomewardError {
   return new HomewardError(failure, reasons[failure]);
-}
-
-/** Returns what ends the listening. */
-function onAbort(signal: AbortSignal | undefined, listener: () => void): () => void {
-  signal?.addEventListener("abort", listener);
-  return () => signal?.removeEventListener("abort", listener);
 }
 
 /** A null is an id that went missing, and is left to be refused. */

@@ -1,35 +1,63 @@
-const stepsPerTurn = 32;
+import { setImmediate as nextTurn } from "node:timers/promises";
+
+const shortestSliceMs = 4;
+/** A slice may last this share of what the rest of the last turn took. So a program with long turns gets as much done in a second. */
+const shareOfTurn = 1 / 2;
 
 /**
- * Lets calls take only a few steps in each turn of the event loop, so that answers are read between them.
+ * Gives the client's bulk work a slice of each turn of the event loop: single calls, pages to decode, and bets to send again.
  *
- * Otherwise a backlog is sent in one turn, which lasts for seconds. Every timer then takes the client's own delay for
- * the nodes' silence: each call is hedged, each connection dropped, and the backlog sent again, with nothing ever read.
+ * A backlog would otherwise be done in one turn that lasts for seconds, and a suspension needs several turns for its answer.
  */
 export class Pacer {
-  private readonly waiting = new Set<() => void>();
-  private stepsLeft = stepsPerTurn;
+  /** Work that is under way comes before calls that would add to it. */
+  private readonly underWay = new Set<() => void>();
+  private readonly fresh = new Set<() => void>();
+  private running = false;
 
-  /** Takes the step now if this turn has room, and otherwise after those that are waiting. */
-  run(step: () => void): void {
-    if (this.stepsLeft === 0) {
-      this.waiting.add(step);
-      return;
-    }
-    if (this.stepsLeft-- === stepsPerTurn) setImmediate(() => this.nextTurn());
-    step();
+  /** Takes the step now if none is waiting, and otherwise in its turn. */
+  begin(step: () => void): void {
+    this.fresh.add(step);
+    void this.run();
+  }
+
+  /** The same, but ahead of all that `begin` was given. */
+  goOn(step: () => void): void {
+    this.underWay.add(step);
+    void this.run();
+  }
+
+  /** What follows an await of this is a step. */
+  turn(): Promise<void> {
+    return new Promise((resolve) => this.goOn(resolve));
   }
 
   cancel(step: () => void): void {
-    this.waiting.delete(step);
+    this.underWay.delete(step);
+    this.fresh.delete(step);
   }
 
-  private nextTurn(): void {
-    this.stepsLeft = stepsPerTurn;
-    for (const step of this.waiting) {
-      if (this.stepsLeft === 0) return;
-      this.waiting.delete(step);
-      this.run(step);
+  private async run(): Promise<void> {
+    if (this.running) return;
+    this.running = true;
+    for (let sliceMs = shortestSliceMs; this.underWay.size + this.fresh.size > 0;) {
+      await this.work(performance.now() + sliceMs);
+      const pausedAt = performance.now();
+      await nextTurn();
+      sliceMs = Math.max(shareOfTurn * (performance.now() - pausedAt), shortestSliceMs);
+    }
+    this.running = false;
+  }
+
+  /** Fresh calls get one step even in a slice that the others fill, so that none waits for ever. */
+  private async work(until: number): Promise<void> {
+    for (const line of [this.underWay, this.fresh]) {
+      for (const step of line) {
+        line.delete(step);
+        step();
+        await new Promise((resolve) => process.nextTick(resolve)); // Most of a step's work is in promises, which all run before this.
+        if (performance.now() >= until) break;
+      }
     }
   }
 }

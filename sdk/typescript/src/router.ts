@@ -1,18 +1,22 @@
-import type { Cluster, Region } from "./cluster.js";
+import { type Address, addressOf } from "./address.js";
+import type { ClusterNode, Region } from "./cluster.js";
+import type { Surroundings } from "./connection.js";
+import { Distance } from "./distance.js";
 import { Endpoint, Health } from "./endpoint.js";
 import type { GetStatusResponse } from "./gen/homeward/v1/cluster_pb.js";
 
 /** Knows the nodes, and chooses one for each attempt. Any node takes any request, so a poor choice costs only time. */
 export class Router {
+  distance = new Distance([]);
   /** By URL: those that the caller gave, those that the cluster lists, and former ones that still answer. */
   private readonly endpoints = new Map<string, Endpoint>();
   private readonly given: ReadonlySet<string>;
 
   constructor(
-    private readonly cluster: Cluster,
+    readonly surroundings: Surroundings,
     private readonly silentAfterMs: number,
   ) {
-    for (const node of cluster.nodes) this.add(node.url, node.site || undefined);
+    for (const { address, site } of located(surroundings.cluster.nodes)) this.add(address, site);
     this.given = new Set(this.endpoints.keys());
   }
 
@@ -33,27 +37,32 @@ export class Router {
     for (const endpoint of this.endpoints.values()) endpoint.close();
   }
 
-  private add(url: string, site: string | undefined): void {
-    const known = this.endpoints.get(origin(url));
-    if (known !== undefined) {
-      known.site = site ?? known.site;
-      return;
+  private add(address: Address, site: string | undefined): Endpoint {
+    let endpoint = this.endpoints.get(address.origin);
+    if (endpoint === undefined) {
+      endpoint = new Endpoint(this.surroundings, address, site, this.silentAfterMs);
+      this.endpoints.set(endpoint.url, endpoint);
+      void endpoint.watch((status) => this.learn(status));
     }
-    const endpoint = new Endpoint(this.cluster, origin(url), site, this.silentAfterMs);
-    this.endpoints.set(endpoint.url, endpoint);
-    void endpoint.watch((status) => this.learn(status));
+    endpoint.site = site ?? endpoint.site;
+    return endpoint;
   }
 
   private learn(status: GetStatusResponse): void {
-    const members = status.nodes.filter((node) => URL.canParse(node.url));
-    for (const node of members) {
+    const members = located(status.nodes);
+    for (const { address, site } of members) {
       // URLs without TLS are on the cluster's loopback. From behind a tunnel, they would take the token to whatever listens on ours.
-      if (node.url.startsWith("https://") || this.given.has(origin(node.url))) this.add(node.url, node.site);
+      if (address.origin.startsWith("https://") || this.given.has(address.origin)) this.add(address, site).wasListed = true;
     }
-    const listed = new Set(members.map((node) => origin(node.url)));
+    this.forgetFormerNodes(new Set(members.map(({ address }) => address.origin)));
+    const answering = [...this.endpoints.values()].filter((e) => e.site !== "witness" && e.health() !== Health.Down);
+    this.distance = new Distance(answering.flatMap(({ roundTrip }) => roundTrip.ms ?? []));
+  }
+
+  /** Their addresses may soon be other machines'. One that was never listed may be a proxy's or a tunnel's, and is kept. */
+  private forgetFormerNodes(listed: ReadonlySet<string>): void {
     for (const [url, endpoint] of this.endpoints) {
-      const hasLeft = !listed.has(url) && endpoint.health() === Health.Down;
-      if (hasLeft && !this.given.has(url)) {
+      if (endpoint.wasListed && !listed.has(url) && endpoint.health() === Health.Down) {
         endpoint.close();
         this.endpoints.delete(url);
       }
@@ -61,6 +70,9 @@ export class Router {
   }
 }
 
-function origin(url: string): string {
-  return new URL(url).origin;
+function located(nodes: ClusterNode[]): { address: Address; site?: string }[] {
+  return nodes.flatMap(({ url, site }) => {
+    const address = addressOf(url);
+    return address === undefined ? [] : [{ address, site: site || undefined }];
+  });
 }

@@ -1,6 +1,6 @@
 import { createClient } from "@connectrpc/connect";
-import type { Cluster } from "./cluster.js";
-import { Connection } from "./connection.js";
+import type { Address } from "./address.js";
+import { Connection, type Surroundings } from "./connection.js";
 import { FeedService, type ReadFeedRequest, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
 import { tearDown } from "./session.js";
 
@@ -11,6 +11,7 @@ const maxJoinedRecords = 32 << 10;
 export class Visit {
   /** Set once the stream has ended, though a page may still wait. */
   end?: { error?: unknown };
+  readonly url: string;
   private readonly connection: Connection;
   private readonly left = new AbortController();
   private readonly hangUp = new AbortController();
@@ -18,12 +19,13 @@ export class Visit {
   private onRoom = () => {};
 
   constructor(
-    cluster: Cluster,
-    readonly url: string,
+    private readonly surroundings: Surroundings,
+    address: Address,
     request: ReadFeedRequest,
     private readonly onChange: () => void,
   ) {
-    this.connection = new Connection(cluster, url);
+    this.url = address.origin;
+    this.connection = new Connection(surroundings, address, "calls");
     void this.receive({ ...request });
   }
 
@@ -45,22 +47,28 @@ export class Visit {
     const { signal } = this.left;
     try {
       for await (const page of createClient(FeedService, this.connection.transport).readFeed(request, { signal: this.hangUp.signal })) {
-        signal.throwIfAborted();
-        if (request.follow && this.waiting !== undefined && join(this.waiting, page)) continue;
-        while (this.waiting !== undefined) {
-          signal.throwIfAborted();
-          await new Promise<void>((resolve) => {
-            this.onRoom = resolve;
-          });
-        }
-        this.waiting = page;
-        this.onChange();
+        await this.hand(page, request.follow);
+        await this.surroundings.pacer.turn(); // Many more may have come, and the next is decoded as soon as it is asked for.
       }
       signal.throwIfAborted(); // A stream that we cut short must not pass for one that has ended.
       this.end = {};
     } catch (error) {
       this.end = { error };
     }
+    this.onChange();
+  }
+
+  private async hand(page: ReadFeedResponse, mayJoin: boolean): Promise<void> {
+    const { signal } = this.left;
+    signal.throwIfAborted();
+    if (mayJoin && this.waiting !== undefined && join(this.waiting, page)) return;
+    while (this.waiting !== undefined) {
+      signal.throwIfAborted();
+      await new Promise<void>((resolve) => {
+        this.onRoom = resolve;
+      });
+    }
+    this.waiting = page;
     this.onChange();
   }
 }

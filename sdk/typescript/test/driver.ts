@@ -1,4 +1,5 @@
 // Lets the scenarios in test/integration/sdks, which describe its commands, drive this SDK.
+import dns from "node:dns";
 import { createInterface } from "node:readline";
 import {
   AccountStatus,
@@ -8,6 +9,7 @@ import {
   InDoubtError,
   type Key,
   loadCluster,
+  MarketStatus,
   Outcome,
   type Record,
   type Region,
@@ -17,8 +19,19 @@ import {
 import { MarketService } from "@kestrel-odds/homeward/v1/market";
 
 const [clusterFile = "", region] = process.argv.slice(2);
-const homeward = new Homeward(loadCluster(clusterFile), { region: region as Region | undefined });
+if (process.env.ALL_ON_LOOPBACK) {
+  const { lookup } = dns;
+  Object.assign(dns, { lookup: (_: string, ...rest: unknown[]) => Reflect.apply(lookup, dns, ["127.0.0.1", ...rest]) });
+}
+const maxInFlight = Number(process.env.MAX_IN_FLIGHT) || undefined;
+const homeward = new Homeward(loadCluster(clusterFile), { region: region as Region | undefined, maxInFlight });
+/** All calls share it, as they may the signal of a program's shutdown. */
+const { signal } = new AbortController();
 
+let goOn = () => {};
+const toldToGoOn = new Promise<void>((resolve) => {
+  goOn = resolve;
+});
 const doubts = new Map<string, Key>();
 
 createInterface({ input: process.stdin })
@@ -32,16 +45,25 @@ createInterface({ input: process.stdin })
 async function obey([verb, ...words]: string[], say: (text: string) => void): Promise<string> {
   const [patience, market = "", account = "", requestId = "", stake = "0"] = words;
   const key = { market, account, requestId };
-  const options = { patienceMs: Number(patience) };
+  const options = { patienceMs: Number(patience), signal };
+  const suspension = { market, requestId, status: MarketStatus.SUSPENDED };
   const all = verb === "follow-all";
   switch (verb) {
-    case "place":
-    case "timed": {
+    case "place": {
       const bet = { selection: 1, side: Side.BACK, price: 250, stake: BigInt(stake) };
-      return describe(
-        (await homeward.placeBet({ ...key, bet, notAfter: verb === "timed" ? { seconds: 4_000_000_000n } : undefined }, options)).record,
-      );
+      return describe((await homeward.placeBet({ ...key, bet }, options)).record);
     }
+    case "suspend":
+      return describe((await homeward.write(MarketService.method.setMarketStatus, suspension, options)).record as Record);
+    case "suspend-many":
+      await homeward.write(MarketService.method.setMarketStatuses, { changes: [suspension] }, options);
+      return "suspended";
+    case "be-busy":
+      setInterval(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, Number(words[0]))).unref();
+      return "busy";
+    case "go-on":
+      goOn();
+      return "going";
     case "resolve":
       return describe((await homeward.resolveBet(key, options)).record);
     case "cancel":
@@ -79,13 +101,15 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
     case "escrow":
       return `escrow ${(await homeward.read(MarketService.method.readMarket, { market }, options)).escrow}`;
     case "read":
+    case "read-pausing":
     case "follow":
     case "follow-all":
-      for await (const page of homeward.readFeed({ after: words[0], follow: verb !== "read", allKinds: all, entries: all })) {
+      for await (const page of homeward.readFeed({ after: words[0], follow: verb.startsWith("follow"), allKinds: all, entries: all })) {
         for (const record of page.records) say(describe(record));
         for (const entry of page.entries) say(describeEntry(entry));
         for (const { shard } of page.books) say(`books ${shard}`);
         say(`cursor ${page.cursor}`);
+        if (verb === "read-pausing") await toldToGoOn;
       }
       return "end";
     case "close":

@@ -1,7 +1,7 @@
 // A node that stops sends GOAWAY, and may cut an answer short. These tests do that at the worst moments,
 // and make the mistakes that only a program without types can.
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { getEventListeners, once } from "node:events";
 import { constants, createServer, type ServerHttp2Session, type ServerHttp2Stream } from "node:http2";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
@@ -110,6 +110,21 @@ test("a field that is inherited, as a getter is, is sent, and is checked", async
   await assert.rejects(homeward.placeBet(inheriting({ notAfter: new Date() })), { failure: "invalid" });
   await assert.rejects(homeward.placeBet(inheriting({ ref: "slip-7" })), InDoubtError);
   assert(sent.includes("slip-7"));
+});
+
+test("calls that share a signal give it one listener, since each more would cost as much as all before", async (t) => {
+  const { homeward } = await startNode(t, () => {});
+  const stop = new AbortController();
+  const listeners = () => getEventListeners(stop.signal, "abort").length;
+  const place = (patienceMs: number) => assert.rejects(homeward.placeBet(key, { signal: stop.signal, patienceMs }), InDoubtError);
+  await place(1);
+  assert.equal(listeners(), 0);
+  const patient = Array.from({ length: 100 }, () => place(3_600_000));
+  await place(1);
+  assert.equal(listeners(), 1);
+  stop.abort();
+  await Promise.all(patient);
+  assert.equal(listeners(), 0);
 });
 
 function answerNotFound(stream: ServerHttp2Stream): void {

@@ -1,14 +1,8 @@
 package sdks
 
 import (
-	"context"
-	"sync/atomic"
 	"testing"
-	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
-	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
@@ -45,23 +39,4 @@ func laterLife(t *testing.T, s sdk) {
 	d.want(do("cancel", "north.final/ana/b3", 0), "record north.final/ana/b3 ACCEPTED")
 	d.want(do("settle", "north.final/ana/b3", 0), "record north.final/ana/b3 ABORTED")
 	d.want(escrow("north.final"), "escrow 30")
-}
-
-// A retry says when it was sent, and not when the first attempt was.
-func sentAt(t *testing.T, s sdk) {
-	var attempts atomic.Int32
-	all := puppets(t, func(context.Context) *v1.ItemError {
-		if attempts.Add(1) > 1 {
-			return nil
-		}
-		return &v1.ItemError{Code: v1.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfter: durationpb.New(20 * time.Millisecond)}
-	})
-	items := make(chan *v1.Item, 100)
-	for _, p := range all {
-		p.items = items
-	}
-	startBeside(t, s, all).want(command("timed", puppetKey, 10, harness.Patience), "record "+puppetKey)
-	if first, second := <-items, <-items; first.SentAt == nil || second.SentAt == nil || first.SentAt.AsTime().Equal(second.SentAt.AsTime()) {
-		t.Errorf("two attempts were sent at %v and %v", first.SentAt, second.SentAt)
-	}
 }

@@ -28,6 +28,9 @@ type driver struct {
 	listeners []func(line string) // By the id of the command.
 }
 
+// with adds to the driver's environment.
+func (s sdk) with(variables ...string) sdk { return slices.Concat([]string{"env"}, variables, s) }
+
 // start takes at most one region. The test fails unless the driver exits by itself once its client is closed.
 func (s sdk) start(t *testing.T, cluster client.Cluster, region ...string) *driver {
 	file := filepath.Join(t.TempDir(), "cluster.json")

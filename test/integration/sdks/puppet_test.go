@@ -82,7 +82,7 @@ func deniedRetry(t *testing.T, s sdk) {
 // Through a tunnel, the plain URLs that a node names belong to whatever listens on the client's own host.
 func noTokenForAStranger(t *testing.T, s sdk) {
 	stranger := serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("a stranger was sent %s", r.URL) }))
-	p := &puppet{name: "north-1", decide: func(context.Context) *v1.ItemError { return nil }}
+	p := &puppet{name: "north-1", decide: acceptAll}
 	url := serve(t, p.handler())
 	p.nodes = []*v1.Node{{Name: "north-1", Site: "north", Url: url}, {Name: "south-1", Site: "south", Url: stranger}}
 	d := s.start(t, client.Cluster{Token: "secret", Nodes: []client.Node{{URL: url}}}, "south")
@@ -92,17 +92,15 @@ func noTokenForAStranger(t *testing.T, s sdk) {
 
 // A node must have a certificate from the cluster's authority, and for the name by which it was dialled.
 func noTokenWithoutProof(t *testing.T, s sdk) {
-	p := &puppet{name: "north-1", decide: func(context.Context) *v1.ItemError { return nil }}
+	p := &puppet{name: "north-1", decide: acceptAll}
 	var hangUps atomic.Int32
 	server := newServer(t, p.handler())
-	server.EnableHTTP2 = true
 	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateClosed {
 			hangUps.Add(1)
 		}
 	}
-	server.StartTLS() // Its certificate is for 127.0.0.1, and not for localhost.
-	ca := string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
+	ca := startTLS(server)
 	at := func(url, ca string) client.Cluster {
 		return client.Cluster{Token: "secret", CA: ca, Nodes: []client.Node{{URL: url}}}
 	}
@@ -128,10 +126,13 @@ type puppet struct {
 	homewardv1connect.UnimplementedClusterServiceHandler
 	name     string
 	nodes    []*v1.Node
+	removed  atomic.Int32 // So many of the last nodes are no longer listed.
 	decide   func(context.Context) *v1.ItemError
-	items    chan *v1.Item // If set, gets each item while it has room.
 	statuses atomic.Int32
+	feed     puppetFeed
 }
+
+func acceptAll(context.Context) *v1.ItemError { return nil }
 
 // puppets returns one for each region.
 func puppets(t *testing.T, decide func(context.Context) *v1.ItemError) (all []*puppet) {
@@ -159,8 +160,9 @@ func startBeside(t *testing.T, s sdk, all []*puppet) *driver {
 	return d
 }
 
+// awaitStatuses returns once the client has dealt with one. Each of its three connections may ask for a first.
 func (p *puppet) awaitStatuses(t *testing.T) {
-	harness.Await(t, "the client to ask again", func() error { return harness.Expect(p.statuses.Load() > 1, "it has not") })
+	harness.Await(t, "the client to ask again", func() error { return harness.Expect(p.statuses.Load() > 3, "it has not") })
 }
 
 func serve(t *testing.T, handler http.Handler) (url string) {
@@ -169,6 +171,13 @@ func serve(t *testing.T, handler http.Handler) (url string) {
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
 	return server.URL
+}
+
+// startTLS gives every server the same certificate, unless it has one. That is for 127.0.0.1, and not for localhost.
+func startTLS(server *httptest.Server) (ca string) {
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
 }
 
 func newServer(t *testing.T, handler http.Handler) *httptest.Server {
@@ -182,6 +191,9 @@ func (p *puppet) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(homewardv1connect.NewBetServiceHandler(p))
 	mux.Handle(homewardv1connect.NewClusterServiceHandler(p))
+	mux.Handle(homewardv1connect.NewMarketServiceHandler(puppetMarkets{}))
+	mux.Handle(homewardv1connect.NewAccountServiceHandler(puppetAccounts{}))
+	mux.Handle(homewardv1connect.NewFeedServiceHandler(&p.feed))
 	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
 	return mux
 }
@@ -189,7 +201,8 @@ func (p *puppet) handler() http.Handler {
 func (p *puppet) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	p.statuses.Add(1)
 	routes := []*v1.Route{{Shard: "north/0", Owner: "north-1"}, {Shard: "south/0", Owner: "south-1"}}
-	return connect.NewResponse(&v1.GetStatusResponse{Node: p.name, Ready: true, ShardsPerHome: 1, Nodes: p.nodes, Routes: routes}), nil
+	nodes := p.nodes[:len(p.nodes)-int(p.removed.Load())]
+	return connect.NewResponse(&v1.GetStatusResponse{Node: p.name, Ready: true, ShardsPerHome: 1, Nodes: nodes, Routes: routes}), nil
 }
 
 func (p *puppet) PlaceBet(ctx context.Context, request *connect.Request[v1.PlaceBetRequest]) (*connect.Response[v1.PlaceBetResponse], error) {
@@ -207,10 +220,6 @@ func (p *puppet) PlaceBets(ctx context.Context, stream *connect.BidiStream[v1.Pl
 			return err
 		}
 		for _, item := range batch.Items {
-			select {
-			case p.items <- item:
-			default:
-			}
 			answer := &v1.Answer{Tag: item.Tag, Error: p.decide(ctx)}
 			if answer.Error == nil {
 				answer.Record = &v1.Record{Market: item.Market, Account: item.Account, RequestId: item.RequestId}

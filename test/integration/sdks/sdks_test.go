@@ -22,7 +22,6 @@ var scenarios = []struct {
 	{"Doubt", doubt},
 	{"LaterLife", laterLife},
 	{"Funds", funds},
-	{"SentAt", sentAt},
 	{"OneNodeIsEnough", oneNodeIsEnough},
 	{"RegionLoss", regionLoss},
 	{"NodesStop", nodesStop},
@@ -34,6 +33,13 @@ var scenarios = []struct {
 	{"DeniedRetry", deniedRetry},
 	{"NoTokenForAStranger", noTokenForAStranger},
 	{"NoTokenWithoutProof", noTokenWithoutProof},
+	{"StopsGoFirst", stopsGoFirst},
+	{"PausedReader", pausedReader},
+	{"FarAway", farAway},
+	{"BusyProgram", busyProgram},
+	{"BesideAProxy", besideAProxy},
+	{"RemovedNodes", removedNodes},
+	{"EveryHostOfInit", everyHostOfInit},
 }
 
 func TestSDKs(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -20,6 +21,10 @@ func main() {
 	var options client.Options
 	if len(os.Args) > 2 {
 		options.Region = os.Args[2]
+	}
+	options.MaxInFlight, _ = strconv.Atoi(os.Getenv("MAX_IN_FLIGHT")) // Without it, zero is the default.
+	if os.Getenv("ALL_ON_LOOPBACK") != "" {
+		options.Dial = dialLoopback
 	}
 	sdk := must(client.New(must(client.LoadCluster(os.Args[1])), options))
 	defer sdk.Close()
@@ -36,14 +41,32 @@ func main() {
 	}
 }
 
+func dialLoopback(ctx context.Context, network, address string) (net.Conn, error) {
+	_, port, _ := net.SplitHostPort(address)
+	return new(net.Dialer).DialContext(ctx, network, net.JoinHostPort("127.0.0.1", port))
+}
+
+var goOn = make(chan struct{})
+
 func obey(sdk *client.Client, verb string, words []string, say func(string)) (string, error) {
 	switch verb {
 	case "close":
 		sdk.Close()
 		return "closed", nil
-	case "read", "follow", "follow-all":
+	case "go-on":
+		close(goOn)
+		return "going", nil
+	case "be-busy": // The SDK's goroutines have threads of their own.
+		go func() {
+			for {
+				time.Now()
+			}
+		}()
+		return "busy", nil
+	case "read", "read-pausing", "follow", "follow-all":
 		all := verb == "follow-all"
-		return "end", readFeed(sdk, client.Feed{After: words[0], Follow: verb != "read", AllKinds: all, Entries: all}, say)
+		feed := client.Feed{After: words[0], Follow: strings.HasPrefix(verb, "follow"), AllKinds: all, Entries: all}
+		return "end", readFeed(sdk, feed, verb == "read-pausing", say)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), must(time.ParseDuration(words[0]+"ms")))
 	defer cancel()
@@ -64,6 +87,9 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 			markets = append(markets, &client.Market{Id: id, Selections: 2})
 		}
 		return "created", sdk.CreateMarkets(ctx, markets...)
+	case "suspend-many":
+		_, err := sdk.SetStatusByPrefix(ctx, key.Market, client.Suspended)
+		return "suspended", err
 	case "halt":
 		_, err := sdk.Halt(ctx, "storm", nil)
 		return "halted", err
@@ -82,12 +108,10 @@ func write(ctx context.Context, sdk *client.Client, verb string, key client.Key,
 	market, account, id := key.Market, key.Account, key.RequestID
 	betID, _, _ := strings.Cut(id, ":")
 	switch verb {
-	case "place", "timed":
-		bet := client.Bet{Market: market, Account: account, RequestID: id, Selection: 1, Side: client.Back, Price: 250, Stake: amount}
-		if verb == "timed" {
-			bet.NotAfter = time.Unix(4_000_000_000, 0)
-		}
-		return sdk.PlaceBet(ctx, bet)
+	case "place":
+		return sdk.PlaceBet(ctx, client.Bet{Market: market, Account: account, RequestID: id, Selection: 1, Side: client.Back, Price: 250, Stake: amount})
+	case "suspend":
+		return sdk.SetMarketStatus(ctx, client.StatusChange{Market: market, RequestID: id, Status: client.Suspended})
 	case "cancel":
 		return sdk.CancelBet(ctx, client.Cancel{Market: market, Account: account, RequestID: id, BetRequestID: betID})
 	case "release":
@@ -120,7 +144,7 @@ func writeEntry(ctx context.Context, sdk *client.Client, verb string, key client
 	return sdk.ResolveEntry(ctx, doubted.(client.Key))
 }
 
-func readFeed(sdk *client.Client, feed client.Feed, say func(string)) error {
+func readFeed(sdk *client.Client, feed client.Feed, pauses bool, say func(string)) error {
 	for page, err := range sdk.ReadFeed(context.Background(), feed) {
 		if err != nil {
 			return err
@@ -135,6 +159,9 @@ func readFeed(sdk *client.Client, feed client.Feed, say func(string)) error {
 			say("books " + books.Shard)
 		}
 		say("cursor " + page.Cursor)
+		if pauses {
+			<-goOn
+		}
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package com.kestrelodds.homeward;
 
 import com.google.protobuf.Message;
-import com.google.protobuf.Timestamp;
 import com.kestrelodds.homeward.HomewardException.Failure;
 import com.kestrelodds.homeward.v1.Answer;
 import com.kestrelodds.homeward.v1.BetServiceGrpc;
@@ -23,7 +22,6 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,11 +73,7 @@ final class BetStream extends ClientCall.Listener<PlaceBetsResponse> {
     boolean resolves = request instanceof ResolveBetRequest || request instanceof ResolveRequest;
     Item.Builder item = Item.newBuilder().setTag(++lastTag).setKind(kind).setResolve(resolves);
     request.getAllFields().forEach((field, value) -> item.setField(Item.getDescriptor().findFieldByName(field.getName()), value));
-    if (item.hasNotAfter()) {
-      Instant now = Instant.now();
-      item.setSentAt(Timestamp.newBuilder().setSeconds(now.getEpochSecond()).setNanos(now.getNano()));
-    }
-    Future<?> timer = loop.after(timeout.toNanos(),
+    Future<?> timer = loop.after(Lane.STREAMS, timeout.toNanos(),
         () -> end(Status.UNAVAILABLE.withDescription("a bet had no answer for " + timeout.toMillis() + " ms"), new Metadata()));
     waiters.put(lastTag, reply -> {
       timer.cancel(false);

@@ -33,6 +33,7 @@ final class Call<Q extends Message, R> {
   }
 
   final CompletableFuture<R> result = new CompletableFuture<>();
+  final Lane lane;
 
   private final Loop loop;
   private final Router router;
@@ -60,15 +61,17 @@ final class Call<Q extends Message, R> {
     this.method = method;
     this.request = request;
     this.effect = effect;
+    lane = Lane.of(method, request);
     patience = options.patience;
-    hedgeAfter = options.hedgeAfter.toNanos();
+    // It allows for the way to the nearest node. From farther than that, the other region may well be quicker.
+    hedgeAfter = options.hedgeAfter.toNanos() + router.distance.nearest;
     deadline = loop.now() + patience.toNanos();
     next = options.firstFor(Key.of(method, request).startsAt());
   }
 
   void start() {
     Runnable expire = () -> giveUp(Failure.UNANSWERED, "no final answer in " + patience.toMillis() + " ms");
-    Future<?> expiry = loop.after(deadline - loop.now(), expire);
+    Future<?> expiry = loop.after(lane, deadline - loop.now(), expire);
     result.whenComplete((response, error) -> {
       expiry.cancel(false);
       timer.cancel(false);
@@ -115,7 +118,7 @@ final class Call<Q extends Message, R> {
 
   private boolean mayHedge(Endpoint waitsAt) {
     boolean overdue = loop.now() - lastSentAt >= UNPAID_HEDGE_DELAY * hedgeAfter;
-    return overdue || !waitsAt.isAnsweringCalls() || hedges.spend();
+    return overdue || lane == Lane.STOPS || !waitsAt.isAnsweringCalls() || hedges.spend();
   }
 
   private void send(Region region, Endpoint endpoint) {
@@ -123,7 +126,7 @@ final class Call<Q extends Message, R> {
     attempts++;
     lastSentAt = loop.now();
     advanceAfter(hedgeAfter);
-    endpoint.call(method, request, ATTEMPT_TIMEOUT, reply -> {
+    endpoint.call(lane, method, request, ATTEMPT_TIMEOUT, reply -> {
       if (reply.status.isOk()) {
         result.complete(reply.message);
       } else if (!result.isDone()) {
@@ -162,6 +165,6 @@ final class Call<Q extends Message, R> {
 
   private void advanceAfter(long nanos) {
     timer.cancel(false);
-    timer = loop.after(nanos, this::advance);
+    timer = loop.after(lane, nanos, this::advance);
   }
 }

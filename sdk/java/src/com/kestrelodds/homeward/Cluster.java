@@ -3,15 +3,11 @@ package com.kestrelodds.homeward;
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 
 /** How to reach a cluster. It is the format of cluster.json. */
 public final class Cluster {
@@ -44,7 +40,7 @@ public final class Cluster {
     }
     for (Node node : nodes) {
       String url = node == null ? "" : Objects.toString(node.url, "");
-      if (origin(url).isEmpty()) {
+      if (Address.of(url).isEmpty()) {
         throw new IllegalArgumentException("\"" + url + "\" is not a node's URL: use the form http://HOST:PORT or https://HOST:PORT");
       }
       if (!SITES.contains(Objects.toString(node.site, ""))) {
@@ -71,21 +67,6 @@ public final class Cluster {
       return new Cluster(unchecked.token, unchecked.ca, unchecked.nodes);
     } catch (JsonParseException | IllegalArgumentException e) {
       throw new IOException("cluster file " + path + ": " + e.getMessage(), e);
-    }
-  }
-
-  /** Returns the scheme, host and port by which a node is known, or nothing if this is no node's URL. */
-  static Optional<URI> origin(String url) {
-    try {
-      URI uri = new URI(url.strip().toLowerCase(Locale.ROOT));
-      boolean tls = "https".equals(uri.getScheme());
-      if (uri.getHost() == null || uri.getPath().length() > 1 || !(tls || "http".equals(uri.getScheme()))) {
-        return Optional.empty();
-      }
-      int defaultPort = tls ? 443 : 80;
-      return Optional.of(new URI(uri.getScheme(), null, uri.getHost(), uri.getPort() < 0 ? defaultPort : uri.getPort(), null, null, null));
-    } catch (URISyntaxException e) {
-      return Optional.empty();
     }
   }
 }

@@ -1,6 +1,9 @@
 package com.kestrelodds.homeward;
 
 import com.google.protobuf.Message;
+import com.kestrelodds.homeward.v1.ClusterServiceGrpc;
+import com.kestrelodds.homeward.v1.GetStatusRequest;
+import com.kestrelodds.homeward.v1.GetStatusResponse;
 import com.kestrelodds.homeward.v1.RecordKind;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -13,25 +16,76 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** One channel to a node, which carries accounts' writes on streams and everything else as calls. It belongs to the {@link Loop}. */
+/** One lane's channel to a node, which is replaced whenever it is found to be broken. It belongs to the {@link Loop}. */
 final class Connection {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  /** A connection that is not yet open needs up to four round trips for a status, and each may take 600 ms. */
+  private static final Duration FIRST_STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Whether the node was there at the last check. */
+  boolean open;
+  boolean checking;
+
   private final Loop loop;
-  private final ManagedChannel channel;
+  private final Lane lane;
+  private final Supplier<ManagedChannel> dial;
   /** By whether they move funds, which needs a role of its own. */
   private final Map<Boolean, BetStream> streams = new HashMap<>();
+  private ManagedChannel channel;
+  private long answers;
+  private boolean closed;
 
-  Connection(Loop loop, ManagedChannel channel) {
+  Connection(Loop loop, Lane lane, Supplier<ManagedChannel> dial) {
     this.loop = loop;
-    this.channel = channel;
+    this.lane = lane;
+    this.dial = dial;
+    channel = dial.get();
+  }
+
+  <Q extends Message, R> void call(MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {
+    Consumer<Reply<R>> counted = reply -> {
+      answers += reply.status.isOk() ? 1 : 0;
+      done.accept(reply);
+    };
+    if (lane == Lane.STREAMS) {
+      callOnStream(method, request, timeout, counted);
+    } else {
+      callAlone(method, request, timeout, counted);
+    }
+  }
+
+  /** Asks for the node's status. Nothing is heard of it once the connection has been closed. */
+  void check(Consumer<Reply<GetStatusResponse>> done) {
+    long answersBefore = answers;
+    checking = true;
+    GetStatusRequest request = GetStatusRequest.newBuilder().setRoutesOnly(true).build();
+    callAlone(ClusterServiceGrpc.getGetStatusMethod(), request, open ? STATUS_TIMEOUT : FIRST_STATUS_TIMEOUT, reply -> {
+      if (closed) {
+        return;
+      }
+      checking = false;
+      open = reply.status.isOk() || HomewardException.ifFinal(reply.status).isPresent() || answers > answersBefore;
+      if (!open) {
+        // A machine that lost power never resets its connections. To drop ours frees the calls that wait on it,
+        // and a new channel has none of the back-off that would keep us from a node that has returned.
+        channel.shutdownNow();
+        streams.clear();
+        channel = dial.get();
+      }
+      done.accept(reply);
+    });
+  }
+
+  /** Fails the calls that are open, and any that come later. */
+  void close() {
+    closed = true;
+    channel.shutdownNow();
   }
 
   @SuppressWarnings("unchecked") // The stream replies with the response of the request's own method.
-  <Q extends Message, R> void call(MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {
-    if (!BetStream.carries(method, request)) {
-      callAlone(method, request, timeout, done);
-      return;
-    }
+  private <Q extends Message, R> void callOnStream(MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {
     RecordKind kind = Key.of(method, request).kind();
     boolean movesFunds = kind == RecordKind.RECORD_KIND_RELEASE || kind == RecordKind.RECORD_KIND_PAYOUT;
     BetStream stream = streams.get(movesFunds);
@@ -40,11 +94,6 @@ final class Connection {
       streams.put(movesFunds, stream);
     }
     stream.send(kind, request, timeout, reply -> done.accept((Reply<R>) reply));
-  }
-
-  /** Fails the calls that are open, and any that come later. */
-  void drop() {
-    channel.shutdownNow();
   }
 
   private <Q, R> void callAlone(MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {
@@ -61,7 +110,7 @@ final class Connection {
       public void onClose(Status status, Metadata trailers) {
         boolean empty = status.isOk() && response == null;
         Reply<R> reply = new Reply<>(response, empty ? Status.INTERNAL.withDescription("the answer is empty") : status, trailers);
-        loop.run(() -> done.accept(reply));
+        loop.run(lane, () -> done.accept(reply));
       }
     }, new Metadata());
     call.request(1);

@@ -4,7 +4,6 @@ import com.kestrelodds.homeward.HomewardException.Failure;
 import com.kestrelodds.homeward.v1.ReadFeedRequest;
 import com.kestrelodds.homeward.v1.ReadFeedResponse;
 import io.grpc.Status;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -109,7 +108,9 @@ public final class FeedReader implements AutoCloseable {
   /** A following reader that hears nothing for a moment asks the other region too, and stays with whichever sends first. */
   private Reply<ReadFeedResponse> await() throws InterruptedException {
     long began = session.loop.now();
-    long hedgeAt = request.getFollow() ? Math.max(hedgeAfter, slack) : Long.MAX_VALUE;
+    Distance distance = session.router.distance;
+    long longest = distance.orFirstPage(SILENCE);
+    long hedgeAt = request.getFollow() ? Math.max(hedgeAfter + distance.nearest, slack) : Long.MAX_VALUE;
     Optional<Visit> rival = Optional.empty();
     try {
       while (true) {
@@ -127,15 +128,16 @@ public final class FeedReader implements AutoCloseable {
           return reply;
         }
         long waited = session.loop.now() - began;
-        if (waited >= SILENCE.toNanos()) {
-          return new Reply<>(null, Status.UNAVAILABLE.withDescription("silent for " + SILENCE.toMillis() + " ms"), Duration.ZERO);
+        if (waited >= longest) {
+          String why = "silent for " + TimeUnit.NANOSECONDS.toMillis(longest) + " ms";
+          return new Reply<>(null, Status.UNAVAILABLE.withDescription(why), Duration.ZERO);
         }
         if (waited >= hedgeAt) {
           rival.ifPresent(Visit::leave);
           rival = Optional.of(open(hedgeNode()));
-          hedgeAt = waited + HEDGE_LASTS.toNanos();
+          hedgeAt = waited + distance.orFirstPage(HEDGE_LASTS);
         }
-        changes.tryAcquire(Math.min(hedgeAt, SILENCE.toNanos()) - waited, TimeUnit.NANOSECONDS);
+        changes.tryAcquire(Math.min(hedgeAt, longest) - waited, TimeUnit.NANOSECONDS);
       }
     } finally {
       rival.ifPresent(Visit::leave);
@@ -177,7 +179,7 @@ public final class FeedReader implements AutoCloseable {
     }
   }
 
-  private void requireWorthAnotherTry(URI url, Reply<?> reply, long stuck) throws HomewardException {
+  private void requireWorthAnotherTry(Address url, Reply<?> reply, long stuck) throws HomewardException {
     requireOpen();
     if (reply.status.getCode() == Status.Code.FAILED_PRECONDITION) {
       throw new HomewardException(Failure.CURSOR_REFUSED, reply.status.getDescription());
@@ -196,21 +198,22 @@ public final class FeedReader implements AutoCloseable {
    * Alternates between the regions, so that a dead one costs one time-out. After both it tries a
    * witness, which stores no feed but can reach every owner while the regions are cut apart.
    */
-  private URI nodeFor(int number) {
+  private Address nodeFor(int number) {
     Region first = options.firstFor("");
     List<List<Endpoint>> sites = Stream.of(first.site(), first.other().site(), Router.WITNESS)
         .map(session.router::at).filter(nodes -> !nodes.isEmpty()).collect(Collectors.toList());
+    // A node is forgotten only on the word of another, so there is a site.
     List<Endpoint> nodes = sites.get(number % sites.size());
     return nodes.get(number / sites.size() % nodes.size()).url;
   }
 
-  private URI hedgeNode() {
+  private Address hedgeNode() {
     Region home = options.firstFor("");
     List<Endpoint> nodes = session.router.at((isHome() ? home.other() : home).site());
     return nodes.isEmpty() ? nodeFor(turn++) : nodes.get(hedges++ % nodes.size()).url;
   }
 
-  private Visit open(URI url) {
+  private Visit open(Address url) {
     if (request.build().getSerializedSize() > MAX_REQUEST_BYTES) {
       request.clearEnd();
     }

@@ -33,12 +33,12 @@ public final class Options {
     return new Options(region, patience, hedgeAfter, maxInFlight);
   }
 
-  /** How long a region may be silent before the other is tried too. Keep it well above the round trip to any node. Default 120 ms. */
+  /** How long a region may be silent before the other is tried too, beyond the round trip to the nearest node. Default 120 ms. */
   public Options withHedgeAfter(Duration hedgeAfter) {
     return new Options(region, patience, hedgeAfter, maxInFlight);
   }
 
-  /** Bounds the calls that have no result yet. Beyond it a call fails at once, as {@code BUSY}. Default 50,000. */
+  /** Bounds the calls that have no result yet. Beyond it a call fails at once, as {@code BUSY}, but for 10,000 stops. Default 50,000. */
   public Options withMaxInFlight(int maxInFlight) {
     return new Options(region, patience, hedgeAfter, maxInFlight);
   }

@@ -2,7 +2,6 @@ package com.kestrelodds.homeward;
 
 import com.kestrelodds.homeward.v1.GetStatusResponse;
 import com.kestrelodds.homeward.v1.Node;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,27 +13,30 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * Knows the nodes, and chooses one for each attempt. Any node takes any request, so a poor choice costs only time.
- * But for {@link #at}, it belongs to the {@link Loop}.
+ * But for {@link #at} and {@link #distance}, it belongs to the {@link Loop}.
  */
 final class Router {
   static final String WITNESS = "witness";
+
+  volatile Distance distance = new Distance(LongStream.empty());
 
   private final Loop loop;
   private final Dialer dialer;
   private final Duration silentAfter;
   /** Those that the caller gave, those that the cluster lists, and former ones that still answer. */
-  private final Map<URI, Endpoint> endpoints = new ConcurrentSkipListMap<>();
-  private final Set<URI> given;
+  private final Map<Address, Endpoint> endpoints = new ConcurrentSkipListMap<>();
+  private final Set<Address> given;
 
   Router(Loop loop, Dialer dialer, Cluster cluster, Duration silentAfter) {
     this.loop = loop;
     this.dialer = dialer;
     this.silentAfter = silentAfter;
     for (Cluster.Node node : cluster.nodes) {
-      Endpoint endpoint = endpoints.computeIfAbsent(Cluster.origin(node.url).orElseThrow(), this::open);
+      Endpoint endpoint = endpoints.computeIfAbsent(Address.of(node.url).orElseThrow(), this::open);
       endpoint.site = Objects.toString(node.site, "");
     }
     given = Set.copyOf(endpoints.keySet());
@@ -61,7 +63,7 @@ final class Router {
     endpoints.values().forEach(Endpoint::close);
   }
 
-  private Endpoint open(URI url) {
+  private Endpoint open(Address url) {
     return new Endpoint(loop, dialer, url, silentAfter);
   }
 
@@ -70,28 +72,35 @@ final class Router {
   }
 
   private void learn(GetStatusResponse status) {
-    Map<URI, Node> listed = new HashMap<>();
+    Map<Address, Node> listed = new HashMap<>();
     for (Node node : status.getNodesList()) {
-      Cluster.origin(node.getUrl()).ifPresent(url -> listed.put(url, node));
+      Address.of(node.getUrl()).ifPresent(url -> listed.put(url, node));
     }
     listed.forEach((url, node) -> {
       // URLs without TLS are on the cluster's loopback. From behind a tunnel, they would take the token to whatever listens on ours.
-      if ("https".equals(url.getScheme()) || given.contains(url)) {
+      if (url.tls || given.contains(url)) {
         add(url, node.getSite());
       }
     });
+    forgetFormerNodes(listed.keySet());
+    distance = new Distance(endpoints.values().stream()
+        .filter(e -> !e.site.equals(WITNESS) && e.health() != Endpoint.Health.DOWN).mapToLong(e -> e.roundTrip.nanos));
+  }
+
+  /** Their addresses may soon be other machines'. One that was never listed may be a proxy's or a tunnel's, and is kept. */
+  private void forgetFormerNodes(Set<Address> listed) {
     for (Endpoint endpoint : endpoints.values()) {
-      boolean hasLeft = !listed.containsKey(endpoint.url) && endpoint.health() == Endpoint.Health.DOWN;
-      if (hasLeft && !given.contains(endpoint.url)) {
+      if (endpoint.wasListed && !listed.contains(endpoint.url) && endpoint.health() == Endpoint.Health.DOWN) {
         endpoints.remove(endpoint.url).close();
       }
     }
   }
 
-  private void add(URI url, String site) {
+  private void add(Address url, String site) {
     boolean isNew = !endpoints.containsKey(url);
     Endpoint endpoint = endpoints.computeIfAbsent(url, this::open);
     endpoint.site = site;
+    endpoint.wasListed = true;
     if (isNew) {
       watch(endpoint);
     }

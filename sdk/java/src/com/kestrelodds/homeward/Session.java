@@ -5,14 +5,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 
 /** What a client shares with its views: the connections, and the calls and readers that closing it must end. */
 final class Session {
   private static final String CLOSED = "the client was closed";
-  /** Runs callers' continuations. A pool that grew with its backlog would bury a starved machine in threads. */
-  private static final Executor CALLBACKS = Executors.newWorkStealingPool(Math.max(Runtime.getRuntime().availableProcessors(), 2));
+  /** How many suspensions and other stops may be in flight beyond maxInFlight. */
+  private static final int STOPS_BEYOND_BUSY = 10_000;
 
   final Loop loop = new Loop();
   final HedgeBudget hedges = new HedgeBudget();
@@ -35,16 +33,16 @@ final class Session {
     if (closed) {
       return CompletableFuture.failedFuture(new HomewardException(Failure.CLOSED, CLOSED));
     }
-    if (calls.size() >= maxInFlight) {
+    if (calls.size() - maxInFlight >= (call.lane == Lane.STOPS ? STOPS_BEYOND_BUSY : 0)) {
       return CompletableFuture.failedFuture(new HomewardException(Failure.BUSY, "too many calls in flight: wait for some to finish"));
     }
     calls.add(call);
     CompletableFuture<R> delivered = new CompletableFuture<>();
     call.result.whenComplete((response, error) -> {
       forget(call);
-      CALLBACKS.execute(error == null ? () -> delivered.complete(response) : () -> delivered.completeExceptionally(error));
+      call.lane.callbacks.execute(error == null ? () -> delivered.complete(response) : () -> delivered.completeExceptionally(error));
     });
-    loop.run(call::start);
+    loop.run(call.lane, call::start);
     return delivered;
   }
 

@@ -11,7 +11,6 @@ import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import java.net.URI;
 
 /** One stream of the feed, at one node. It has a connection of its own, so that bets never queue behind a page. */
 final class Visit extends ClientCall.Listener<ReadFeedResponse> {
@@ -20,7 +19,7 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
   /** Says that a FAILED_PRECONDITION is the request's fault, and not the cursor's. */
   private static final Metadata.Key<String> NEEDS = Metadata.Key.of("homeward-needs", Metadata.ASCII_STRING_MARSHALLER);
 
-  final URI url;
+  final Address url;
   private final boolean follows;
   private final Runnable onChange;
   private final ManagedChannel channel;
@@ -31,11 +30,11 @@ final class Visit extends ClientCall.Listener<ReadFeedResponse> {
   private boolean full;
   private Reply<ReadFeedResponse> end;
 
-  Visit(Dialer dialer, URI url, ReadFeedRequest request, Runnable onChange) {
+  Visit(Dialer dialer, Address url, ReadFeedRequest request, Runnable onChange) {
     this.url = url;
     this.onChange = onChange;
     follows = request.getFollow();
-    channel = dialer.dial(url);
+    channel = dialer.dial(url, Lane.CALLS);
     // In the caller's context, the end of whatever gRPC call it is serving would fail every visit.
     Context callers = Context.ROOT.attach();
     try {
