@@ -75,18 +75,23 @@ const passPause = 50 * time.Millisecond
 //
 // A region that is cut off may answer at once that it reaches no shard. That is neither an
 // error nor silence, so no call would try the other region. The passes therefore take them in turn.
+// It may also answer a hedge before the sound region has answered the pass itself, every time. So the slower answer counts too.
 func (c *Client) tellEveryShard(ctx context.Context, request haltRequest, report func(Progress), answered func(Result)) (Progress, error) {
-	p := Progress{Halt: request.id}
+	p, heard := Progress{Halt: request.id}, make(everyAnswer, 16)
+	finishes := func(r Result) bool {
+		answered(r)
+		p.Unreachable = stillLeft(p.Unreachable, r.undecided)
+		return len(p.Unreachable) == 0
+	}
 	for via := c.firstRegion(); ; via = via.other() {
-		r := c.awaitVia(ctx, via.String(), request)
+		r := c.awaitCall(ctx, Call{Request: request, Via: via.String(), Observer: heard})
 		if r.Err != nil && len(p.Unreachable) > 0 {
 			// An earlier pass may have been recorded, whatever became of this one.
 			return p, fmt.Errorf("%w; these shards gave no answer: %v", inDoubt(request.key(), r.Err), p.Unreachable)
 		} else if r.Err != nil {
 			return p, r.Err
 		}
-		answered(r)
-		if p.Unreachable = stillLeft(p.Unreachable, r.undecided); len(p.Unreachable) == 0 {
+		if finishes(r) {
 			return p, nil
 		}
 		if len(stillLeft(p.Unreachable, r.full)) == len(p.Unreachable) {
@@ -96,6 +101,23 @@ func (c *Client) tellEveryShard(ctx context.Context, request haltRequest, report
 			report(p)
 		}
 		sleep(ctx, passPause)
+		for len(heard) > 0 {
+			if r := <-heard; r.Err == nil && finishes(r) {
+				return p, nil
+			}
+		}
+	}
+}
+
+// everyAnswer is an Observer that keeps the answers for which it has room. One that it drops only costs another pass.
+type everyAnswer chan Result
+
+func (everyAnswer) Sent() {}
+
+func (kept everyAnswer) Answered(r Result) {
+	select {
+	case kept <- r:
+	default:
 	}
 }
 
@@ -104,7 +126,7 @@ func stillLeft(before, now []string) []string {
 	if len(before) == 0 {
 		return now
 	}
-	return slices.DeleteFunc(now, func(shard string) bool { return !slices.Contains(before, shard) })
+	return slices.DeleteFunc(slices.Clone(now), func(shard string) bool { return !slices.Contains(before, shard) })
 }
 
 // inDoubt is for a call of several steps, which fails after one of them may have been recorded.

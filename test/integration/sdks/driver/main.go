@@ -9,6 +9,7 @@ import (
 	"log"
 	"net"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -59,7 +60,7 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 	case "be-busy": // The SDK's goroutines have threads of their own.
 		go func() {
 			for {
-				time.Now()
+				runtime.Gosched()
 			}
 		}()
 		return "busy", nil
