@@ -263,7 +263,15 @@ func TestAHaltBeyondTheBoundIsToldWhy(t *testing.T) {
 func TestAHaltThatMeetsItsEndAfterHaltingAShardIsInDoubt(t *testing.T) {
 	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
 		x.answer(new(schema.HaltRequest(schema.AbortHalt, topology.Shard(topology.North, 0), "h")))
-		time.AfterFunc(time.Second, func() { c.ReopenAll(t.Context(), "h", nil) })
+		// Until the halt is ended everywhere, the replicas that a node glances at lag behind that.
+		endsAt := time.Now().Add(time.Second)
+		x.meddle("", func(r *schema.Request) (*call.Answer, time.Duration) {
+			if r.Local && time.Now().Before(endsAt) {
+				return &call.Answer{Code: call.NotFound}, commit
+			}
+			return x.answer(r), commit
+		})
+		time.AfterFunc(time.Until(endsAt), func() { c.ReopenAll(t.Context(), "h", nil) })
 		_, err := c.Halt(t.Context(), "h", nil)
 		wantDoubt(t, err, client.ErrConflict)
 	})
