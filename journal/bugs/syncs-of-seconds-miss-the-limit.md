@@ -14,6 +14,9 @@ A slow voter that is behind adds more, and that part was our own doing: it is se
 We traced that in the simulator, at 1,000 bets a second. One such sync leaves a voter over 64 entries behind, which begins a catch-up from a single entry. Its appends held 1, 22 and 183 entries, and each took a sync.
 A neighbour with a slow disk is now spared that slow start, since no link between sites leads to it. In 2+2+1 the stall fell from 15 to 22 s to 11.9 s, which is under four syncs. A voter in another site still starts slowly.
 
+That neighbour still started slowly in 5 of 64 timings. While it synced, each probe sent it the same 210 entries again, ten times over. Its throttle then came on, as for a narrow path.
+A slow disk is now probed with an empty append, as a throttled follower is. None of 40 timings then missed.
+
 ## Fix
 None. Each of those syncs must end before the next begins, so no rule could meet the 10 s at 4 s a sync. The limit of 4.8 s could be raised, but a shard would then wait as long for a disk that has really hung.
 
