@@ -52,6 +52,20 @@ It now lets a node learn only from the frames that a step cannot do without. It 
 The simulator draws boots as a node does, with wrong clocks and old disks, and its referee fails a node that takes a superseded one, or keeps news of one from a peer. It has one machine for each name,
 so `twins_test.go` and `twins_cut_test.go` in `server/host` play the two machines, on whole nodes in simulated time.
 
+## What it did to the matrix
+
+A boot that waits for a packet shifts every cell's first second, and so deals each of them new dice. Five of the 434 cells of class `slow` then missed `stall` in the timing that CI plays, and so did
+`TestANarrowPathThatEveryMajorityNeedsIsNotFlooded`. None of them restarts a node after its first second. We traced that test's cell: a starved North was sent 27 entries before its path was known to be narrow, and took 7 s over them.
+That is [a known issue](bugs/pairs-miss-the-limits.md). With other timings, these cells miss about as often as before:
+
+| Cell | Before | After |
+| --- | --- | --- |
+| `2+2+3/dead@witness/starved@north`, over that test's 5 s | 10 of 80 | 12 of 80 |
+| `2+2+1/dead@witness-1/starved@north` | 4 of 20 | 4 of 20 |
+| Four cells of `1+1+1/uplink-thin@north-1` with a bad link between South and the witness | 5 of 24 | 4 of 24, with an earlier form of the change |
+
+The other two are `2+2+1/uplink-cut@witness-1/starved@north` and `2+2+1/thin@north:south/uplink-cut@witness-1`. The rule for receivers left the first second alone, and one cell missed even so.
+
 ## What should make us decide again
 
 A copy of a running machine, with its memory, has the same boot as the original. Nothing in a frame can tell the two apart. If such copies must be survived, a process needs a sign from its host that it was copied.

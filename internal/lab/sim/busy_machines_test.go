@@ -131,7 +131,13 @@ func TestKeysInDoubtGetTheirTurnOnAThinLink(t *testing.T) {
 	if knownissue.StillFails(t, "pairs-miss-the-limits", "a key was in doubt for") {
 		return
 	}
-	s := &story{T: t, lease: 200 * ms}
+	for seed := uint64(1); seed <= 4 && !t.Failed(); seed++ {
+		resolveOverAThinLink(t, seed)
+	}
+}
+
+func resolveOverAThinLink(t *testing.T, seed uint64) {
+	s := &story{T: t, lease: 200 * ms, seed: seed}
 	s.play("cluster 2+2+1\ncrash witness\nrun 1s")
 	s.c.network.queueBytes = 16 << 20
 	s.narrow("north", "south", 5e6/8)

@@ -11,11 +11,13 @@ import (
 // Run lets only one store go bad at a time. Here both lose an evicted volume, or hang, while nodes restart and lose their disks.
 func TestTheStatusIsTrueWhileBothStoresFail(t *testing.T) {
 	t.Parallel()
-	seeds, losses := uint64(24), 0
+	const allSeeds = 24
+	seeds, losses := uint64(allSeeds), 0
 	if testing.Short() {
 		seeds = 3
 	}
-	for seed := uint64(1); seed <= seeds; seed++ {
+	// Three seeds may lose no bet by chance, and would then show little. So a short run goes on until one has.
+	for seed := uint64(1); seed <= seeds || losses == 0 && seed <= allSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := failBothStores(seed)
 			if c.violation != nil {

@@ -19,7 +19,7 @@ func TestManyShardsTakeBetsOverAThinLink(t *testing.T) {
 	for layout, bitsPerSecond := range map[string]int64{"2+2+3": 3e6, "2+2+1": 1e6} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
-			loseNorthAndThinTheWitness(t, layout, bitsPerSecond)
+			loseNorthAndThinTheWitness(t, layout, bitsPerSecond, 0)
 		})
 	}
 }
@@ -33,11 +33,13 @@ func TestManyShardsTakeBetsOverAVeryThinLink(t *testing.T) {
 	if knownissue.StillFails(t, "pairs-miss-the-limits", "took no bet for") {
 		return
 	}
-	loseNorthAndThinTheWitness(t, "2+2+3", 700e3)
+	for seed := uint64(1); seed <= 4 && !t.Failed(); seed++ {
+		loseNorthAndThinTheWitness(t, "2+2+3", 700e3, seed)
+	}
 }
 
-func loseNorthAndThinTheWitness(t *testing.T, layout string, bitsPerSecond int64) {
-	s := &story{T: t, lease: 200 * ms, shards: 24}
+func loseNorthAndThinTheWitness(t *testing.T, layout string, bitsPerSecond int64, seed uint64) {
+	s := &story{T: t, lease: 200 * ms, shards: 24, seed: seed}
 	s.play("cluster " + layout)
 	s.c.network.queueBytes = 16 << 20
 	load := s.betOnEveryShard()
