@@ -41,7 +41,11 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	t.Log("Until the last node is upgraded, the way back is open.")
 	c.operate("node restart north-1")
 	c.install(newer)
-	c.operate("node restart north-1 south witness")
+	// The cluster has both kinds of account, so the changelog has it say so. The older program refuses that setting.
+	olderConfig, err := os.ReadFile(c.configFile())
+	harness.Must(t, err)
+	harness.Must(t, os.WriteFile(c.configFile(), append([]byte("plain_accounts = \"always\"\n"), olderConfig...), 0o600))
+	c.operate("node restart --all")
 	harness.Await(t, "the new protocol", func() error {
 		said, _ := c.run(newer, "status --json")
 		return harness.Mentions(said, fmt.Sprint(`"protocol": `, protocol.Newest))
@@ -57,10 +61,9 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderAFundedLoad(t *testing.T) {
 	readers.mustCarryOn(c, newer)
 	c.mustHoldTheLedger(c.saveHeads(), north, south)
 
-	if protocol.Newest > 13 { // Within a protocol, the way back stays open.
-		c.install(older)
-		c.refuse(newer, "node restart --all", "no node was touched")
-	}
+	harness.Must(t, os.WriteFile(c.configFile(), olderConfig, 0o600))
+	c.install(older)
+	c.refuse(newer, "node restart --all", "no node was touched", "install a newer release")
 }
 
 func (c *cluster) rebuild(nodes string) {
