@@ -3189,8 +3189,8 @@ definitions:
           type: object
           $ref: '#/definitions/Suspension'
         description: |-
-          The suspensions in force, oldest first. Empty if the only one is from the market's
-          creation, or from before protocol 13: version ends that.
+          The suspensions in force, oldest first. Empty if the only one is from before protocol 13,
+          or from a creation by an earlier release: version ends that.
   ReadMarketsRequest:
     type: object
     properties:
@@ -3383,7 +3383,7 @@ definitions:
       beginsStop:
         type: boolean
         description: |-
-          For an accepted suspension: it stands beside any others, until a reopen names its version.
+          For an accepted suspension, or a suspended creation: it stands beside any others, until a reopen names its version.
           Before protocol 13 it took their place, and this is not set.
       endsStop:
         type: string
@@ -4034,7 +4034,8 @@ definitions:
       requestId:
         type: string
         description: This and the next two are from its record. A merged one may lack
-          them, as does one from the market's creation or from before protocol 13.
+          them, as may one that an earlier release made. A creation has no request
+          id.
       askedBy:
         type: string
       since:

@@ -27,7 +27,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
 - [After a loss, one stopped shard keeps every funded request undecided](a-stopped-shard-holds-up-all-funds.md)
-- [An amendment changes the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
 - [nginx sends calls to a node that has fallen silent](nginx-waits-for-a-silent-node.md)
 - [A flood from a node's own address delays its return](a-flood-from-a-nodes-address.md)
 - [Nothing bounds a token's CPU or bandwidth](a-tokens-cpu-has-no-bound.md)
@@ -446,6 +445,7 @@ These, and all below, are mended.
 - [`token revoke` denied a token that only a silent node listed](a-revocation-overlooks-a-silent-node.md)
 
 ## Commands and repairs
+- [An amendment changed the version that reopens a market which was created suspended](an-amendment-renames-a-suspension.md)
 - [A salvage takes a read that failed for a sign of another history](a-failed-read-passes-for-another-history.md)
 - [A node that a repair emptied forgets the plan that it has saved since](a-stale-copy-undoes-a-saved-plan.md)
 - [A salvage called entries gone that its backup had](a-salvage-calls-gone-what-its-backup-has.md)

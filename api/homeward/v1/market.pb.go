@@ -397,7 +397,7 @@ type Suspension struct {
 	// What a reopen names to end it. Zero for a merged one, until the others have ended.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Blanket bool   `protobuf:"varint,2,opt,name=blanket,proto3" json:"blanket,omitempty"`
-	// This and the next two are from its record. A merged one may lack them, as does one from the market's creation or from before protocol 13.
+	// This and the next two are from its record. A merged one may lack them, as may one that an earlier release made. A creation has no request id.
 	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	AskedBy       string                 `protobuf:"bytes,4,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
 	Since         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
@@ -1222,8 +1222,8 @@ type ReadMarketResponse struct {
 	PaidOut int64 `protobuf:"varint,11,opt,name=paid_out,json=paidOut,proto3" json:"paid_out,omitempty"`
 	// The part of escrow that came from funded accounts, and can go only to them.
 	FundedEscrow int64 `protobuf:"varint,12,opt,name=funded_escrow,json=fundedEscrow,proto3" json:"funded_escrow,omitempty"`
-	// The suspensions in force, oldest first. Empty if the only one is from the market's
-	// creation, or from before protocol 13: version ends that.
+	// The suspensions in force, oldest first. Empty if the only one is from before protocol 13,
+	// or from a creation by an earlier release: version ends that.
 	Suspensions   []*Suspension `protobuf:"bytes,13,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -14,7 +14,7 @@ import (
 //	payout    = amount [escrow paid-out] stamp? extras?
 //	extras    = flags ref? market-version? not-after? total?
 //
-//	creation  = status version rules cause?
+//	creation  = status version rules (cause effect?)?
 //	change    = status version note? (market-version (cause effect?)?)?    The note is only on the market of notes.
 //	amendment = 4|status version market-version amends rules selections cause
 //	effect    = begins ends

@@ -50,17 +50,22 @@ func remove(id string, version uint64, selections ...uint32) schema.Request {
 
 // laterKinds returns a batch with each shape of record that format 5 added.
 func laterKinds() []byte {
-	bet, suspended := place("a", 60), create
-	bet.Ref, bet.MarketVersion, bet.NotAfter = "slip:7", 2, 1_800_000_000_500_000
+	suspended := create
 	suspended.Status = schema.Suspended
-	return seal(newReplica().BeginDraft(2), suspended, reopen("o", 1), bet, cancel("a", "a"), cancel("c", "none"), release("a", "a", 10),
+	return laterKindsAfter(suspended)
+}
+
+func laterKindsAfter(creation schema.Request) []byte {
+	bet := place("a", 60)
+	bet.Ref, bet.MarketVersion, bet.NotAfter = "slip:7", 2, 1_800_000_000_500_000
+	return seal(newReplica().BeginDraft(2), creation, reopen("o", 1), bet, cancel("a", "a"), cancel("c", "none"), release("a", "a", 10),
 		release("r", "a", 51), payout("a", 5), payout("p", 99), void("v", "a"), remove("x", 2, 3, 2),
 		schema.Request{Op: schema.Resolve, Key: schema.Key{Market: final, RequestID: "y"}, OfChange: true})
 }
 
 func TestBatchFormat5IsFixed(t *testing.T) {
-	const want = "058080e2c4f2a29903170b6e6f7274682e66696e616c0000010100020103000064150b6e6f7274682e66696e616c00016f010202010201270b6e6f7274682e66696e616c03616e61016101030401f4033c3c0f06736c69703a3702bc843d3c180b6e6f7274682e66696e616c4503616e6101610104060161180b6e6f7274682e66696e616c03616e61046e6f6e650305081b0b6e6f7274682e66696e616c4503616e6101632e0608046e6f6e651e0b6e6f7274682e66696e616c4603616e61016101070a01610c0a323208321b0b6e6f7274682e66696e616c4603616e61017232080c01610c3332190b6e6f7274682e66696e616c4703616e61016101090e052d05170b6e6f7274682e66696e616c4703616e610170360a10631b0b6e6f7274682e66696e616c4603616e610176420b1201610f00321e0b6e6f7274682e66696e616c000178010c14050302020000000002020300120b6e6f7274682e66696e616c000179030d16"
-	if got := hex.EncodeToString(laterKinds()); got != want {
+	const want = "058080e2c4f2a29903170b6e6f7274682e66696e616c0000010100010103000064150b6e6f7274682e66696e616c00016f010202010201270b6e6f7274682e66696e616c03616e61016101030401f4033c3c0f06736c69703a3702bc843d3c180b6e6f7274682e66696e616c4503616e6101610104060161180b6e6f7274682e66696e616c03616e61046e6f6e650305081b0b6e6f7274682e66696e616c4503616e6101632e0608046e6f6e651e0b6e6f7274682e66696e616c4603616e61016101070a01610c0a323208321b0b6e6f7274682e66696e616c4603616e61017232080c01610c3332190b6e6f7274682e66696e616c4703616e61016101090e052d05170b6e6f7274682e66696e616c4703616e610170360a10631b0b6e6f7274682e66696e616c4603616e610176420b1201610f00321e0b6e6f7274682e66696e616c000178010c14050302020000000002020300120b6e6f7274682e66696e616c000179030d16"
+	if got := hex.EncodeToString(laterKindsAfter(create)); got != want { // A suspended creation takes format 7.
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }
