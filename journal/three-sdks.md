@@ -1,6 +1,6 @@
 # Three SDKs, and one set of scenarios
 
-2027-01-08. This stands.
+2027-01-08. This stands, but for TypeScript's 32 steps in a turn: see [what replaced them](steady-sdks.md).
 
 - **Decision:** TypeScript and Java get SDKs of their own, on Connect and grpc-java. They hedge, retry and batch, and leave Go's routing by shard and its windows out.
   One Go test drives all three through a small program each.

@@ -6,12 +6,15 @@ import { type Answer, BetService, type Item, ItemSchema } from "./gen/homeward/v
 import { MarketService } from "./gen/homeward/v1/market_pb.js";
 import { RecordKind } from "./gen/homeward/v1/record_pb.js";
 import type { Write } from "./kinds.js";
+import type { Pacer } from "./pacer.js";
 import { tearDown } from "./session.js";
 
 /** Far beyond all the text of any valid request. */
 const maxTextLength = 1024;
 /** These keep a message under the 4 MiB that a node accepts, at three bytes a character, and its encoding to tens of milliseconds. */
-const maxBatch = { items: 4096, textLength: 1 << 20 };
+const maxBatch = { items: 2048, textLength: 1 << 20 };
+/** A message with so many suggests a backlog, and takes milliseconds. */
+const manyAnswers = 128;
 
 interface Waiter {
   resolve(answer: Answer): void;
@@ -38,6 +41,7 @@ export class BetStream {
 
   constructor(
     transport: Transport,
+    private readonly pacer: Pacer,
     private readonly movesFunds: boolean,
   ) {
     void this.receive(transport);
@@ -95,6 +99,7 @@ export class BetStream {
       for await (const { answers } of open(this.batches(), { signal: this.hangUp.signal })) {
         answered = true;
         for (const answer of answers) this.deliver(answer);
+        if (answers.length >= manyAnswers) await this.pacer.turn(); // The next message is decoded as soon as it is asked for.
       }
       this.end(new Error("the node ended the stream"));
     } catch (error) {

@@ -127,7 +127,7 @@ export class Connection {
     const movesFunds = kind === RecordKind.RELEASE || kind === RecordKind.PAYOUT;
     let stream = this.streams.get(movesFunds);
     if (stream === undefined || stream.ended) {
-      stream = new BetStream(this.transport, movesFunds);
+      stream = new BetStream(this.transport, this.surroundings.pacer, movesFunds);
       this.streams.set(movesFunds, stream);
     }
     return stream;

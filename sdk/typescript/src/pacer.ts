@@ -2,7 +2,7 @@ import { setImmediate as nextTurn } from "node:timers/promises";
 
 const shortestSliceMs = 4;
 /** A slice may last this share of what the rest of the last turn took. So a program with long turns gets as much done in a second. */
-const shareOfTurn = 1 / 2;
+const shareOfTurn = 1 / 4;
 
 /**
  * Gives the client's bulk work a slice of each turn of the event loop: single calls, pages to decode, and bets to send again.
