@@ -47,9 +47,10 @@ func stopsGoFirst(t *testing.T, s sdk) {
 	}))}}
 	d := startBeside(t, s.with(fmt.Sprint("MAX_IN_FLIGHT=", maxInFlight)), []*puppet{p})
 
+	answers := make(chan string, 2*maxInFlight)
 	flood := func(verb string, count int) {
 		for i := range count {
-			d.begin(command(verb, fmt.Sprint("north.final/ana/b", i), 1, time.Hour))
+			d.send(command(verb, fmt.Sprint("north.final/ana/b", i), 1, time.Hour), func(answer string) { answers <- answer })
 		}
 	}
 	for _, verb := range []string{"place", "escrow", "get"} {
@@ -61,9 +62,12 @@ func stopsGoFirst(t *testing.T, s sdk) {
 		}
 	}
 	flood("get", maxInFlight)
-	harness.Await(t, "the client to be full", func() error {
-		return harness.Mentions(d.ask(command("get", puppetKey, 0, time.Millisecond)), "error busy")
-	})
+	select { // No call that was taken ever ends, so the client stays full from its first refusal on.
+	case answer := <-answers:
+		harness.Must(t, harness.Mentions(answer, "error busy"))
+	case <-time.After(harness.Patience):
+		t.Fatal("the client has refused no call")
+	}
 	d.wantEveryStop()
 }
 
