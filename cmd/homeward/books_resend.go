@@ -31,7 +31,7 @@ Take --lines from whatever made the file. A count of the file itself proves noth
 	}
 	target := addClusterFlags(cmd)
 	nothing := cmd.Flags().Bool("nothing", false, "say that no such request was lost")
-	others := addOthersFlag(cmd)
+	others, queueing := addOthersFlag(cmd), addStoppedFlag(cmd)
 	lines := cmd.Flags().Int("lines", 0, "how many requests the file's maker put in it, without the header (required with a file)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *nothing == (len(args) > 0) {
@@ -46,7 +46,7 @@ Take --lines from whatever made the file. A count of the file itself proves noth
 		if err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		file.Others = others()
+		file.Others, file.Queueing = others(), *queueing
 		sdk, err := target.connect("")
 		if err != nil {
 			return err

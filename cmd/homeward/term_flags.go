@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -60,8 +61,8 @@ func addPaymentsFile(cmd *cobra.Command, plural string, before int, payAll func(
 	path := cmd.Flags().String("file", "", "a CSV `file` of "+plural+", or - for standard input")
 	var total *int64
 	addAmountFlag(cmd, &total, "total", "what the file's maker says its amounts add up to, in minor `units`; --file needs it")
-	others := addOthersFlag(cmd)
-	for _, flag := range []string{"file", "total", "others"} {
+	others, queueing := addOthersFlag(cmd), addStoppedFlag(cmd)
+	for _, flag := range []string{"file", "total", "others", "stopped"} {
 		cmd.MarkFlagsMutuallyExclusive(flag, "request-id")
 	}
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
@@ -78,7 +79,7 @@ func addPaymentsFile(cmd *cobra.Command, plural string, before int, payAll func(
 			return errors.New("nothing was sent: give --total, with the sum of the amounts as the file's maker has it. " +
 				"Do not add up the file itself: only that figure can show that it is cut off, or has a line twice")
 		}
-		options := payments.Options{Total: *total, Others: others()}
+		options := payments.Options{Total: *total, Others: others(), Queueing: *queueing}
 		if *path == "-" {
 			return payAll(cmd, args, *path, cmd.InOrStdin(), options)
 		}
@@ -97,6 +98,16 @@ func addOthersFlag(cmd *cobra.Command) func() int64 {
 	others := new(int64)
 	addAmountFlag(cmd, &others, "others", "the sum, in minor `units`, of the payments that the file does not explain, which a refusal lists (default 0)")
 	return func() int64 { return *others }
+}
+
+// waitForTurn is enough for another file of several hundred thousand lines.
+const waitForTurn = 15 * time.Second
+
+// addStoppedFlag takes the ids of runs and is not a switch, so that no script can leave it on.
+func addStoppedFlag(cmd *cobra.Command) *payments.Queueing {
+	q := &payments.Queueing{Wait: waitForTurn}
+	cmd.Flags().StringSliceVar(&q.Stopped, "stopped", nil, "the `runs` of another file that have stopped for good, which a refusal names")
+	return q
 }
 
 // addAmountFlag leaves *amount as it is unless the flag is given. The usual flag for a number would read 0100 as 64.

@@ -32,6 +32,22 @@ func ReadDeposits(from io.Reader, options Options) (*Deposits, error) {
 // Make sends every deposit, since one that an earlier run made is only answered again. It stops at
 // the first that is not accepted. It calls report very often, on the caller's goroutine.
 func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progress)) (d Deposited, err error) {
+	// The check passes any line whose request id is plain text, whatever has been paid. So only the others need a turn.
+	keys := func(yield func(client.Key) bool) {
+		for _, r := range f.savedRows() {
+			if !yield(client.Key{Account: r.account, RequestID: r.requestID, Kind: client.KindEntry}) {
+				return
+			}
+		}
+	}
+	err = InTurn(ctx, c, keys, f.Queueing, func(turn *Turn) (err error) {
+		d, err = f.checkAndMake(ctx, c, turn, report)
+		return err
+	})
+	return d, err
+}
+
+func (f *Deposits) checkAndMake(ctx context.Context, c *client.Client, turn *Turn, report func(Progress)) (d Deposited, err error) {
 	accounts, err := f.check(ctx, c, report)
 	if err != nil {
 		return d, fmt.Errorf("nothing was sent: %w", err)
@@ -45,6 +61,7 @@ func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progr
 	}
 	opened := map[string]bool{}
 	err = c.SendAll(ctx, all, func(request client.Request, result client.Result) error {
+		turn.Note(result.Err)
 		deposit := request.(client.Deposit)
 		if err := f.whyNotPaid(key{deposit.Account, deposit.RequestID}, result.Entry, result.Err); err != nil {
 			return err

@@ -26,6 +26,7 @@ type Options struct {
 	Total int64
 	// Others is the sum of the payments that the file does not explain, and that the user vouches for: see [Doubts].
 	Others int64
+	Queueing
 }
 
 // file is the valid lines of a file, no two of which have the same key.

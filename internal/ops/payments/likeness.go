@@ -23,6 +23,7 @@ const (
 	otherValue          // The file's name is a value but no number, which a number may have become too.
 	ofYear              // The file's name is like okt-27. Only its year tells that from text such as win-27.
 	ofWord              // The same, with the word that it has or begins with. The ledger's name may be a month that we cannot read.
+	anyTruth            // The file's name is a word in capitals, which may be TRUE or FALSE in any language.
 )
 
 // offers returns the clues of a name in a file, the most telling first.
@@ -36,6 +37,8 @@ func offers(name string) []clue {
 	case monthAndYear.MatchString(name):
 		word := letters.FindString(strings.ToLower(name))
 		return append(clues, wordClue(word, name), wordClue(word[:1], name), yearClue(name))
+	case capitalWord.MatchString(name):
+		return append(clues, clue{kind: anyTruth})
 	}
 	return clues
 }
@@ -51,8 +54,12 @@ func seeks(name string) []clue {
 			whole, _ := parseNumber(strings.Replace(name, ".", "", 1))
 			clues = append(clues, clue{kind: isExactly, number: whole})
 		}
+	case isTruth(name):
+		return append(clues, clue{kind: anyValue}, clue{kind: anyTruth})
 	case isValue(name):
 		clues = append(clues, clue{kind: anyValue})
+	case capitalWord.MatchString(strings.ToUpper(name)): // As waar is saved as WAAR.
+		return append(clues, clue{kind: sameText, text: strings.ToUpper(name)})
 	default:
 		return appendAsMonth(clues, strings.ToLower(name))
 	}

@@ -26,6 +26,8 @@ var (
 	wordAndYear = regexp.MustCompile(`^(?:[a-z]{3,}[-.]{0,2}(?:20)?\d\d|20\d\d[-.]?[a-z]{3,})$`)
 	// groupedByPoint is a fraction in English, and a whole number where points group thousands.
 	groupedByPoint = regexp.MustCompile(`^-?\d+\.\d{3}$`)
+	// capitalWord is how a spreadsheet writes a truth value in its own language, such as WAAR or FALSCH.
+	capitalWord = regexp.MustCompile(`^[A-Z]{3,12}$`)
 	// spreadsheetsOwn is the forms that a spreadsheet writes by default, and that a program hardly chooses as a name.
 	spreadsheetsOwn = regexp.MustCompile(`^(?:TRUE|FALSE|\d\d?-` + shortMonth + `(?:-\d\d)?|` + shortMonth + `-\d\d)$`)
 )
@@ -35,7 +37,7 @@ const shortMonth = `(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
 // isValue reports whether a name could be read as a number, a date, a time or a truth value.
 func isValue(name string) bool {
 	name = strings.ToLower(name)
-	if name == "true" || name == "false" || isNumber(name) || dayAndMonth.MatchString(name) {
+	if isTruth(name) || isNumber(name) || dayAndMonth.MatchString(name) {
 		return true
 	}
 	isText := func(word string) bool {
@@ -43,6 +45,10 @@ func isValue(name string) bool {
 		return !marksTime && !isMonth(word)
 	}
 	return numerals.MatchString(name) && !slices.ContainsFunc(letters.FindAllString(name, -1), isText)
+}
+
+func isTruth(name string) bool {
+	return strings.EqualFold(name, "true") || strings.EqualFold(name, "false")
 }
 
 // isMonth reports whether a word begins the English name of a month.
@@ -56,7 +62,9 @@ func isMonth(word string) bool {
 }
 
 // MayBeSaved reports whether a name could be what a spreadsheet has made of another.
-func MayBeSaved(name string) bool { return isValue(name) || monthAndYear.MatchString(name) }
+func MayBeSaved(name string) bool {
+	return isValue(name) || monthAndYear.MatchString(name) || capitalWord.MatchString(name)
+}
 
 // number is the value 0.digits × 10^point. Its digits neither begin nor end with 0, so equal values are equal numbers.
 type number struct {

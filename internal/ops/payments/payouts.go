@@ -50,6 +50,21 @@ type Progress struct {
 // Pay makes the payouts that no earlier run has made. It stops at the first that is not accepted.
 // It calls report very often, on the caller's goroutine.
 func (f *Payouts) Pay(ctx context.Context, c *client.Client, report func(Progress)) (t Tally, err error) {
+	keys := func(yield func(client.Key) bool) {
+		for _, r := range f.rows {
+			if !yield(client.Key{Market: f.market, Account: r.account, RequestID: r.requestID, Kind: client.KindPayout}) {
+				return
+			}
+		}
+	}
+	err = InTurn(ctx, c, keys, f.Queueing, func(turn *Turn) (err error) {
+		t, err = f.checkAndPay(ctx, c, turn, report)
+		return err
+	})
+	return t, err
+}
+
+func (f *Payouts) checkAndPay(ctx context.Context, c *client.Client, turn *Turn, report func(Progress)) (t Tally, err error) {
 	if err := f.check(ctx, c, report); err != nil {
 		return t, fmt.Errorf("nothing was sent: %w", err)
 	}
@@ -65,6 +80,7 @@ func (f *Payouts) Pay(ctx context.Context, c *client.Client, report func(Progres
 		}
 	}
 	err = c.SendAll(ctx, due, func(request client.Request, result client.Result) error {
+		turn.Note(result.Err)
 		payout := request.(client.Payout)
 		k := key{payout.Account, payout.RequestID}
 		if err := f.whyNotPaid(k, result.Receipt, result.Err); err != nil {

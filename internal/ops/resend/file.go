@@ -38,6 +38,7 @@ const prefixSuspension = "prefix:"
 type File struct {
 	// Others is the sum of the requests that the file does not explain, and that the operator vouches for: see [payments.Doubts].
 	Others int64
+	payments.Queueing
 
 	byKind  map[string][]client.Request
 	lines   map[client.Key]int

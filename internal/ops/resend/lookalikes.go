@@ -25,14 +25,22 @@ func bookOf(key client.Key) book {
 	return book{market: key.Market}
 }
 
+// keysInDoubt yields those that have a name which a spreadsheet may have written.
+func (f *File) keysInDoubt(yield func(client.Key) bool) {
+	for key := range f.lines {
+		inDoubt := payments.MayBeSaved(key.RequestID) || payments.MayBeSaved(key.Account)
+		if inDoubt && !yield(key) {
+			return
+		}
+	}
+}
+
 // findLookalikes refuses a line whose names a spreadsheet may have changed, as it saves 007 as 7. If its request survived, it would
 // pass for a lost one and be made again. If that was lost, it would go to another account, or be made again when its sender retries.
 func (s *sender) findLookalikes(ctx context.Context) error {
 	inDoubt := map[book][]client.Key{}
-	for key := range s.lines {
-		if payments.MayBeSaved(key.RequestID) || payments.MayBeSaved(key.Account) {
-			inDoubt[bookOf(key)] = append(inDoubt[bookOf(key)], key)
-		}
+	for key := range s.keysInDoubt {
+		inDoubt[bookOf(key)] = append(inDoubt[bookOf(key)], key)
 	}
 	var mu sync.Mutex
 	var doubts payments.Doubts

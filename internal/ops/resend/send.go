@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/ops/books"
+	"github.com/kestrel-odds/homeward/internal/ops/payments"
 )
 
 // withdrawalsAtOnce is low because each is a call of its own.
@@ -25,7 +26,13 @@ func (f *File) Lines() int { return len(f.lines) }
 // Send puts every line in the ledger, and ends the halt and the hold that the loss began. The shards
 // must have reconciled. After an error funds may still be on hold, and it is safe to call again.
 func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool) error {
-	s := &sender{File: f, client: c, onHold: everyShardOnHold, faults: map[int]error{}}
+	return payments.InTurn(ctx, c, f.keysInDoubt, f.Queueing, func(turn *payments.Turn) error {
+		s := &sender{File: f, client: c, turn: turn, onHold: everyShardOnHold, faults: map[int]error{}}
+		return s.run(ctx)
+	})
+}
+
+func (s *sender) run(ctx context.Context) error {
 	send := func(kinds ...string) func(context.Context) error {
 		return func(ctx context.Context) error { return s.send(ctx, s.requests(kinds...)) }
 	}
@@ -44,7 +51,7 @@ func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool
 		s.withdraw,     // It may need all the money above.
 		send("freeze"), // It would have had a withdrawal rejected for good.
 		s.awaitDebits,
-		c.ResumeFunds,
+		s.client.ResumeFunds,
 	} {
 		if err := errors.Join(step(ctx), s.err()); err != nil {
 			return err
@@ -56,6 +63,7 @@ func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool
 type sender struct {
 	*File
 	client *client.Client
+	turn   *payments.Turn
 	onHold bool
 	faults map[int]error // By line. A step goes on after one, so that the operator can mend them all at once.
 }
@@ -134,6 +142,7 @@ func (s *sender) void(ctx context.Context) error {
 
 func (s *sender) send(ctx context.Context, requests []client.Request) error {
 	return s.client.SendAll(ctx, slices.Values(requests), func(request client.Request, r client.Result) error {
+		s.turn.Note(r.Err)
 		switch key := keyOf(request); {
 		case errors.Is(r.Err, client.ErrConflict):
 			s.fault(key, s.judgeConflict(ctx, request, r.Err))
@@ -242,6 +251,7 @@ func (s *sender) withdraw(ctx context.Context) error {
 		for _, w := range withdrawals {
 			group.Go(func() error {
 				receipt, err := s.client.ResendWithdrawal(ctx, w)
+				s.turn.Note(err)
 				if err == nil {
 					err = whyNotAccepted(receipt.Outcome, receipt.Reason)
 				}

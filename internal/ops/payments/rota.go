@@ -1,0 +1,122 @@
+package payments
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// rota says whose turn it is. The ledger keeps it as the records of a market that is never created: each is a resolve of a payout,
+// which moves no money, and whose request id is a mark. The ledger puts them in one order, so all who replay them agree.
+type rota struct {
+	name  string
+	asked bool // This run has sent a request for the turn, which may have arrived.
+	holder
+}
+
+// holder is what a replay of a rota's marks comes to.
+type holder struct {
+	file   string
+	runs   []string // Those of the file that may still send a payment. With none, it is nobody's turn.
+	began  time.Time
+	freeAt uint64 // The last position at which it was nobody's turn.
+}
+
+// rotaFor gives each market a rota. All accounts, whose keys have no market, share one: a rota for each would treble a file's writes.
+func rotaFor(market string) string {
+	if market == "" {
+		return "north.files-of-deposits"
+	}
+	home, _, _ := strings.Cut(market, ".")
+	sum := sha256.Sum256([]byte(market))
+	return fmt.Sprintf("%s.files-of-%x", home, sum[:12])
+}
+
+type step string
+
+const (
+	asked    step = "ask"  // It is void if it is another file's turn, so a run that is killed as it waits holds up nobody.
+	left     step = "left" // This run sends no more, and all that it sent is decided.
+	finished step = "done" // Every key of the file is decided, so no run of it can pay anything more.
+)
+
+type mark struct {
+	step      step
+	file, run string
+	freeAt    uint64 // As its writer last saw it. A replay can start there, so it does not grow with the rota.
+	position  uint64
+	at        time.Time
+}
+
+func markOf(r *client.Record) (_ mark, ok bool) {
+	parts := strings.Split(r.RequestId, ":")
+	if len(parts) != 4 {
+		return mark{}, false
+	}
+	freeAt, err := strconv.ParseUint(parts[3], 10, 64)
+	return mark{step(parts[0]), parts[1], parts[2], freeAt, r.Position, r.DecidedAt.AsTime()}, err == nil
+}
+
+func (h *holder) admits(file string) bool { return len(h.runs) == 0 || h.file == file }
+
+func (h *holder) apply(m mark) {
+	switch {
+	case !h.admits(m.file):
+	case m.step == asked:
+		if len(h.runs) == 0 {
+			h.file, h.began = m.file, m.at
+		}
+		h.runs = append(h.runs, m.run)
+	case m.step == left:
+		h.runs = slices.DeleteFunc(h.runs, func(run string) bool { return run == m.run })
+	case m.step == finished:
+		h.runs = nil
+	}
+	if len(h.runs) == 0 {
+		h.freeAt = m.position
+	}
+}
+
+func (r *rota) write(ctx context.Context, c *client.Client, s step, file, run string) error {
+	id := fmt.Sprintf("%s:%s:%s:%d", s, file, run, r.freeAt)
+	_, err := c.ResolveBet(ctx, client.Key{Market: r.name, Account: "homeward", RequestID: id, Kind: client.KindPayout})
+	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok { // Its advice is for the sender of a payment.
+		return fmt.Errorf("the file's turn could not be recorded: %w", doubt.Cause)
+	}
+	return err
+}
+
+func (r *rota) read(ctx context.Context, c *client.Client) error {
+	head, err := c.ReadMarket(ctx, client.Read{Market: r.name})
+	if errors.Is(err, client.ErrNotFound) {
+		r.holder = holder{}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var marks []mark // The newest first.
+	var start uint64
+	for record, err := range c.RecordsBackward(ctx, r.name, head.Position) {
+		if err != nil {
+			return err
+		} else if record.Position <= start {
+			break
+		}
+		if m, ok := markOf(record); ok {
+			marks = append(marks, m)
+			start = max(start, min(m.freeAt, m.position-1)) // A salvage may have cut the rota since its writer read it.
+		}
+	}
+	r.holder = holder{freeAt: start}
+	for _, m := range slices.Backward(marks) {
+		r.apply(m)
+	}
+	return nil
+}
