@@ -26,7 +26,7 @@ A spreadsheet saves `007` as `7` and `3-12` as `12-Mar`. Each is a new key, so a
 **Payouts.** A market is paid from few files, so every accepted payout that the file does not list counts. No spelling matters.
 
 **Deposits and `books resend`.** An account has many payments that no file lists, so only those count that are like one of its lines. The line's id must be a value, and either the amounts are equal or the payment's id is a value too.
-Two numbers that differ beyond rounding are the one exception. An id like `okt-27` is a value only beside a date that has 27 in it, or beside a word with its initial and its year, such as `oktober-2027`. Otherwise `win-27` would be one. `books resend` holds plain accounts to the same rule, and counts a request with no amount as 1.
+Two numbers that differ beyond rounding are the one exception. An id like `okt-27` is a value only beside a date that has 27 in it, or beside a word with its initial and its year, such as `oktober-2027`. Otherwise `win-27` would be one. A word in capitals, such as `WAAR`, is a value only beside `TRUE`, `FALSE` or itself in small letters. `books resend` holds plain accounts to the same rule, and counts a request with no amount as 1.
 
 **On a first run** the ledger has nothing to compare. A line then counts if its account has no bet but is like a bettor's, or if all long ids are rounded. These need an override too, since times in nanoseconds truly end in zeros, and one override is enough.
 
@@ -39,9 +39,8 @@ In each of these cases an ordinary file has the same bytes and flags, and meets 
 
 - A total that was taken from the damaged file. The rules for a file's shape caught some such joins, and refused ordinary files for it.
 - A file that was changed before its first run, except as above. A request that a salvage lost is a first run too.
-- A file and its saved copy that are [run at the same moment](bugs/two-files-at-once-pay-twice.md).
+- For deposits and `books resend`, an original with ids of plain text, such as `okt-1`, that runs after its saved copy or beside it. [Other files take turns](turns-of-files.md).
 - For deposits, an original that is a value only in another language, if it has no year and its amount was corrected too, or if it has a day and was saved as `okt-27`. `okt-1` and `okt-27` are just like `win-1` and `win-27`.
-- For deposits, `TRUE` that was saved in another language, as `WAAR`.
 
 ## When to decide again
 

@@ -2,7 +2,6 @@ package payments
 
 import (
 	"context"
-	"fmt"
 	"io"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -40,18 +39,19 @@ func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progr
 			}
 		}
 	}
-	err = InTurn(ctx, c, keys, f.Queueing, func(turn *Turn) (err error) {
-		d, err = f.checkAndMake(ctx, c, turn, report)
+	var accounts map[string]standing
+	check := func() (err error) {
+		accounts, err = f.check(ctx, c, report)
+		return err
+	}
+	err = InTurn(ctx, c, keys, f.Queueing, check, func(turn *Turn) (err error) {
+		d, err = f.send(ctx, c, turn, accounts, report)
 		return err
 	})
 	return d, err
 }
 
-func (f *Deposits) checkAndMake(ctx context.Context, c *client.Client, turn *Turn, report func(Progress)) (d Deposited, err error) {
-	accounts, err := f.check(ctx, c, report)
-	if err != nil {
-		return d, fmt.Errorf("nothing was sent: %w", err)
-	}
+func (f *Deposits) send(ctx context.Context, c *client.Client, turn *Turn, accounts map[string]standing, report func(Progress)) (d Deposited, err error) {
 	all := func(yield func(client.Request) bool) {
 		for _, r := range f.rows {
 			if !yield(client.Deposit{Account: r.account, RequestID: r.requestID, Amount: r.amount}) {

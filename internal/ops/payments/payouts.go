@@ -57,17 +57,15 @@ func (f *Payouts) Pay(ctx context.Context, c *client.Client, report func(Progres
 			}
 		}
 	}
-	err = InTurn(ctx, c, keys, f.Queueing, func(turn *Turn) (err error) {
-		t, err = f.checkAndPay(ctx, c, turn, report)
+	check := func() error { return f.check(ctx, c, report) }
+	err = InTurn(ctx, c, keys, f.Queueing, check, func(turn *Turn) (err error) {
+		t, err = f.send(ctx, c, turn, report)
 		return err
 	})
 	return t, err
 }
 
-func (f *Payouts) checkAndPay(ctx context.Context, c *client.Client, turn *Turn, report func(Progress)) (t Tally, err error) {
-	if err := f.check(ctx, c, report); err != nil {
-		return t, fmt.Errorf("nothing was sent: %w", err)
-	}
+func (f *Payouts) send(ctx context.Context, c *client.Client, turn *Turn, report func(Progress)) (t Tally, err error) {
 	report(Progress{Total: len(f.rows)})
 	due := func(yield func(client.Request) bool) {
 		for _, r := range f.rows {

@@ -16,8 +16,9 @@ import (
 // rota says whose turn it is. The ledger keeps it as the records of a market that is never created: each is a resolve of a payout,
 // which moves no money, and whose request id is a mark. The ledger puts them in one order, so all who replay them agree.
 type rota struct {
-	name  string
-	asked bool // This run has sent a request for the turn, which may have arrived.
+	name   string
+	asked  bool   // This run has sent a request for the turn, which may have arrived.
+	length uint64 // At the last read.
 	holder
 }
 
@@ -96,7 +97,7 @@ func (r *rota) write(ctx context.Context, c *client.Client, s step, file, run st
 func (r *rota) read(ctx context.Context, c *client.Client) error {
 	head, err := c.ReadMarket(ctx, client.Read{Market: r.name})
 	if errors.Is(err, client.ErrNotFound) {
-		r.holder = holder{}
+		r.holder, r.length = holder{}, 0
 		return nil
 	} else if err != nil {
 		return err
@@ -114,7 +115,7 @@ func (r *rota) read(ctx context.Context, c *client.Client) error {
 			start = max(start, min(m.freeAt, m.position-1)) // A salvage may have cut the rota since its writer read it.
 		}
 	}
-	r.holder = holder{freeAt: start}
+	r.holder, r.length = holder{freeAt: start}, head.Position
 	for _, m := range slices.Backward(marks) {
 		r.apply(m)
 	}

@@ -33,22 +33,24 @@ type Queueing struct {
 	Stopped []string
 }
 
-// Turn is one run's right to check a file against the ledger, and then to pay it.
+// Turn is one run's right to pay a file, which was checked after every other file's last payment.
 //
 // A check sees only what has been paid, so a file and its respelt copy would both pass if they were checked at once. Files
 // therefore take turns, and a turn lasts until none of its payments can still arrive. It never expires, since a paused run
 // would go on paying when it woke. Runs of one file share a turn: they have the same keys, so a killed run's successor just goes on.
 type Turn struct {
+	Queueing
 	client    *client.Client
 	file, run string
 	rotas     []*rota
 	inDoubt   atomic.Bool
 }
 
-// InTurn calls pay in a file's turn. keys are those of the file's lines that another file could repeat under other names.
-func InTurn(ctx context.Context, c *client.Client, keys iter.Seq[client.Key], q Queueing, pay func(*Turn) error) error {
-	t := newTurn(c, keys)
-	err := t.take(ctx, q)
+// InTurn calls check, which must send nothing and may be called twice, and then pay. No other file pays from the start of the
+// last check to the end of pay. keys are those of the file's lines that another file could repeat under other names.
+func InTurn(ctx context.Context, c *client.Client, keys iter.Seq[client.Key], q Queueing, check func() error, pay func(*Turn) error) error {
+	t := newTurn(c, keys, q)
+	err := t.checkAndTake(ctx, check)
 	if err != nil {
 		err = fmt.Errorf("nothing was sent: %w", err)
 	} else {
@@ -75,7 +77,7 @@ func (t *Turn) Note(err error) {
 }
 
 // newTurn names a file by its keys, in any order. Amounts do not matter, since a key is paid only once.
-func newTurn(c *client.Client, keys iter.Seq[client.Key]) *Turn {
+func newTurn(c *client.Client, keys iter.Seq[client.Key], q Queueing) *Turn {
 	var digest [10]byte
 	markets := map[string]bool{}
 	for k := range keys {
@@ -83,7 +85,7 @@ func newTurn(c *client.Client, keys iter.Seq[client.Key]) *Turn {
 		subtle.XORBytes(digest[:], digest[:], sum[:])
 		markets[k.Market] = true
 	}
-	t := &Turn{client: c, file: fmt.Sprintf("%x", digest), run: strings.ToLower(rand.Text()[:12])}
+	t := &Turn{Queueing: q, client: c, file: fmt.Sprintf("%x", digest), run: strings.ToLower(rand.Text()[:12])}
 	for market := range markets {
 		t.rotas = append(t.rotas, &rota{name: rotaFor(market)})
 	}
@@ -91,33 +93,60 @@ func newTurn(c *client.Client, keys iter.Seq[client.Key]) *Turn {
 	return t
 }
 
-// take begins with one rota alone. Otherwise a file and its copy could each get some, and both be refused.
-func (t *Turn) take(ctx context.Context, q Queueing) error {
-	if len(t.rotas) == 0 {
-		return nil
-	}
-	until := time.Now().Add(q.Wait)
-	takeOne := func(ctx context.Context, r *rota) error { return t.takeIn(ctx, r, q.Stopped, until) }
-	if err := takeOne(ctx, t.rotas[0]); err != nil {
+// checkAndTake checks first, so that a run which is refused, or is killed during its check, holds up no other file.
+func (t *Turn) checkAndTake(ctx context.Context, check func() error) error {
+	if err := eachRota(ctx, t.rotas, t.await); err != nil {
 		return err
 	}
-	return eachRota(ctx, t.rotas[1:], takeOne)
+	if err := check(); err != nil || len(t.rotas) == 0 {
+		return err
+	}
+	var checkIsStale atomic.Bool
+	take := func(ctx context.Context, r *rota) error {
+		checkedAt := r.length
+		err := t.take(ctx, r)
+		if othersWrote := r.length != checkedAt+1; othersWrote {
+			checkIsStale.Store(true)
+		}
+		return err
+	}
+	// One rota is taken alone. Otherwise a file and its copy could each get some, and both be refused.
+	if err := take(ctx, t.rotas[0]); err != nil {
+		return err
+	}
+	if err := eachRota(ctx, t.rotas[1:], take); err != nil || !checkIsStale.Load() {
+		return err
+	}
+	return check()
 }
 
-func (t *Turn) takeIn(ctx context.Context, r *rota, stopped []string, until time.Time) error {
-	for {
+// take follows await, and returns once the rota shows this run.
+func (t *Turn) take(ctx context.Context, r *rota) error {
+	for !slices.Contains(r.runs, t.run) {
+		r.asked = true
+		if err := r.write(ctx, t.client, asked, t.file, t.run); err != nil {
+			return err
+		}
+		if err := t.await(ctx, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// await returns once it has read that it is no other file's turn.
+func (t *Turn) await(ctx context.Context, r *rota) error {
+	for until := time.Now().Add(t.Wait); ; {
 		if err := r.read(ctx, t.client); err != nil {
 			return err
 		}
-		var err error
-		switch gone := slices.IndexFunc(r.runs, func(run string) bool { return slices.Contains(stopped, run) }); {
-		case slices.Contains(r.runs, t.run):
-			return nil
+		switch gone := slices.IndexFunc(r.runs, func(run string) bool { return slices.Contains(t.Stopped, run) }); {
 		case gone >= 0:
-			err = r.write(ctx, t.client, left, r.file, r.runs[gone])
+			if err := r.write(ctx, t.client, left, r.file, r.runs[gone]); err != nil {
+				return err
+			}
 		case r.admits(t.file):
-			r.asked = true
-			err = r.write(ctx, t.client, asked, t.file, t.run)
+			return nil
 		case time.Now().After(until):
 			return fmt.Errorf("another file has been in payment since %s, and this one cannot be checked until that has ended.\n"+
 				"If its command is running, wait for it. If it has stopped, run it again with the file that it had. "+
@@ -125,9 +154,6 @@ func (t *Turn) takeIn(ctx context.Context, r *rota, stopped []string, until time
 				r.began.Format(time.RFC3339), strings.Join(r.runs, ","))
 		default:
 			time.Sleep(pollInterval)
-		}
-		if err != nil {
-			return err
 		}
 	}
 }

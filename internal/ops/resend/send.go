@@ -26,22 +26,21 @@ func (f *File) Lines() int { return len(f.lines) }
 // Send puts every line in the ledger, and ends the halt and the hold that the loss began. The shards
 // must have reconciled. After an error funds may still be on hold, and it is safe to call again.
 func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool) error {
-	return payments.InTurn(ctx, c, f.keysInDoubt, f.Queueing, func(turn *payments.Turn) error {
-		s := &sender{File: f, client: c, turn: turn, onHold: everyShardOnHold, faults: map[int]error{}}
-		return s.run(ctx)
+	s := &sender{File: f, client: c, onHold: everyShardOnHold, faults: map[int]error{}}
+	check := func() error {
+		return s.do(ctx, s.checkVoids, s.checkHold, s.findLookalikes, s.checkMarkets, s.checkExclusions)
+	}
+	return payments.InTurn(ctx, c, f.keysInDoubt, f.Queueing, check, func(turn *payments.Turn) error {
+		s.turn = turn
+		return s.sendInOrder(ctx)
 	})
 }
 
-func (s *sender) run(ctx context.Context) error {
+func (s *sender) sendInOrder(ctx context.Context) error {
 	send := func(kinds ...string) func(context.Context) error {
 		return func(ctx context.Context) error { return s.send(ctx, s.requests(kinds...)) }
 	}
-	for _, step := range []func(context.Context) error{
-		s.checkVoids,
-		s.checkHold,
-		s.findLookalikes,
-		s.checkMarkets,
-		s.checkExclusions,
+	return s.do(ctx,
 		send("close", "void", "suspend", "exclude", "deposit"), // Plain accounts can bet as soon as the halt ends.
 		s.endHalts, // No money leaves a market or an account until then.
 		s.release,  // A payout could take the escrow that one of these needs.
@@ -52,7 +51,11 @@ func (s *sender) run(ctx context.Context) error {
 		send("freeze"), // It would have had a withdrawal rejected for good.
 		s.awaitDebits,
 		s.client.ResumeFunds,
-	} {
+	)
+}
+
+func (s *sender) do(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
 		if err := errors.Join(step(ctx), s.err()); err != nil {
 			return err
 		}
@@ -96,7 +99,7 @@ func (s *sender) checkHold(ctx context.Context) error {
 	}
 	halts, err := s.haltsOfLosses(ctx)
 	if err == nil && len(halts) > 0 {
-		err = errors.New("nothing was sent: an earlier release reconciled this loss, so funds are not on hold, and a new withdrawal could overtake a lost one. Follow the steps in that release's docs/funds.md")
+		err = errors.New("an earlier release reconciled this loss, so funds are not on hold, and a new withdrawal could overtake a lost one. Follow the steps in that release's docs/funds.md")
 	}
 	return err
 }

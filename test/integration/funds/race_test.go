@@ -38,6 +38,18 @@ func TestAFileAndItsSavedCopyThatRunAtOncePayOnce(t *testing.T) {
 	}
 }
 
+func TestAFileIsCheckedAgainIfAnotherWasPaidDuringItsCheck(t *testing.T) {
+	b := open(t, oneOfEach)
+	b.stake("north.a")
+	pay := b.payers("north.a", "north.a")["payouts"]
+	payCopy := sync.OnceFunc(func() { harness.Must(t, pay(t.Context(), []string{"7"}, payments.Queueing{}, quietly)) })
+	if err := pay(t.Context(), []string{"007"}, payments.Queueing{}, func(payments.Progress) { payCopy() }); !strings.Contains(fmt.Sprint(err), "does not explain") {
+		t.Errorf("the file that was overtaken ended with %v", err)
+	}
+	harness.Must(t, pay(t.Context(), []string{"7", "8"}, payments.Queueing{}, quietly))
+	b.awaitBalance("north.a", 200)
+}
+
 // payer makes a file of payments of 100 to one account, in one of the four ways.
 type payer func(ctx context.Context, ids []string, q payments.Queueing, report func(payments.Progress)) error
 
