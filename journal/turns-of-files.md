@@ -1,0 +1,42 @@
+# Files of payments take turns
+
+This stands. A run checks its file, takes a turn with a record that moves no money, and checks again if another run wrote such a record meanwhile.
+It needs no new format, and adds about 0.3 s to the 3 s of 100,000 lines. Its price is that a run which is killed as it pays holds up other files until it is run again.
+
+## The problem
+
+A file and its respelt copy that ran at once [both paid](bugs/two-files-at-once-pay-twice.md), since each was [checked](repeats-in-files.md) before the other had paid anything.
+
+## Options
+
+| Option | Built | Verdict |
+| --- | --- | --- |
+| Pay one line, and check again | No | That line is still paid twice, and two files of deposits need not begin with one account |
+| A turn that expires | No | A paused run wakes and goes on paying |
+| A turn for each account | No | It trebles the writes of a file of deposits, and puts marks on customers' statements |
+| A queue of claims | No | A killed holder and a killed waiter block each other's next runs. So a claim that is made out of turn is void |
+| Take the turn, then check once | Yes | A run that died in its check held up every file of deposits, although it had sent nothing and could only be refused. A closed pipe showed that in the first trial |
+| A payment that the ledger refuses once the turn has passed | No | It alone could end a killed run's turn safely. It needs a new protocol, a new field in the API, and a turn for each account |
+| Check, take the turn, and check again if need be | Yes | Chosen |
+
+## The rules
+
+Each market has a rota, and all accounts share one. A rota is the records of a market that is never created, so it does not open the books of a cluster with only plain accounts. A replay starts where the rota was last free.
+
+A file is named by its keys. Its runs share a turn, since a key is paid once. A run ends its own share once all that it sent is decided, and ends every share once all the file's keys are.
+A file of deposits or of `books resend` takes turns only for lines that a spreadsheet may have written. No check could refuse the others.
+
+Nothing in the ledger tells a killed run from a paused one. So by default other files wait, and `--stopped` names the runs that the user knows to be dead. If that is untrue, both may pay.
+
+## Numbers
+
+Seconds for 100,000 lines with numbers for ids, on one node a region with 35 ms between them. The runs were alternated, on a busy machine.
+
+| | Before | After |
+| --- | --- | --- |
+| Deposits | 2.69, 2.75, 2.93 | 3.09, 3.33, 2.96 |
+| Payouts | 3.24, 3.23, 3.56 | 3.42, 3.65, 3.51 |
+
+## When to decide again
+
+If killed runs often hold up unrelated deposits, or if files of deposits must be paid side by side. The ledger must then refuse a payment whose turn has passed.
