@@ -5,7 +5,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [A replaced machine that still runs votes in an election by everyone](a-replaced-machine-votes-again.md)
-- [A file and its saved copy that run at once both pay](two-files-at-once-pay-twice.md)
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
@@ -55,6 +54,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A sender that was frozen with its owner got a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 These, and all below, are mended.
 
+- [A file and its saved copy that ran at once both paid](two-files-at-once-pay-twice.md)
 - [A replaced machine that still ran could fork the ledger, or answer for a bet that was then lost](a-replaced-machine-outruns-the-news.md)
 - [A replaced machine of the last release was believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
 - [An index that was kept for a lost entry could lack that entry's keys](a-kept-index-may-lack-a-lost-key.md)
