@@ -36,6 +36,7 @@ func newDrill() *cobra.Command {
 		Example: `  homeward drill region-loss --scale 0.1
   homeward drill peak --funded --not-after 5s --scale 0.1
   homeward drill chaos --scale 0.5 --duration 10m --seed 7
+  homeward drill one-market --rate 400000 --capped --program path/to/homeward
   homeward drill --trace trace.csv --faults faults.csv --report report.json
   homeward drill big-day --cluster cluster.json --start 2030-06-01T12:00:00Z --faults faults.csv`,
 		Args: cobra.MaximumNArgs(1),
@@ -53,7 +54,7 @@ print a verdict that names every limit on time that was missed.
 The drill exits 1, and keeps its data, for a wrong answer, a wait of over 10 s while a safe
 majority existed, or a node that exited by itself or never caught up. With --strict it also
 does so if p99.9 of the steady bets is over 400 ms, or if after a fault the markets that did
-not move have a p99 of 250 ms, or if big-day or payout misses one of its own limits.
+not move have a p99 of 250 ms, or if big-day, one-market or payout misses one of its own limits.
 At --scale 1 it needs a large machine.
 
 With --cluster, big-day is played on your own machines, and the faults are yours to make.
@@ -82,9 +83,10 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of a scenario")
 	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`; with --cluster: expect them")
 
-	flags.DurationVar(&f.plan.Duration, "duration", 0, "how long the load lasts (default 1m, 45s with one fault, or 2m for big-day)")
+	flags.DurationVar(&f.plan.Duration, "duration", 0, "how long the load lasts (default 1m, 45s with one fault, 2m for big-day, or 10s for one-market)")
 	flags.Float64Var(&f.rate, "rate", 60_000, "bets a second, the hot market's included")
 	flags.Float64Var(&f.hotRate, "hot-rate", 25_000, "bets a second on the hot market; unless set, at most 5/12 of --rate")
+	flags.BoolVar(&f.plan.Capped, "capped", false, "give the market of one-market a maxLiability")
 	flags.IntVar(&f.markets, "markets", 200_000, "how many markets there are, half in each home")
 	flags.IntVar(&f.accounts, "accounts", 3_000_000, "how many accounts bet")
 	flags.BoolVar(&f.plan.Funded, "funded", false, fundedUsage)
@@ -100,7 +102,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.plan.From, "from", "", "the older `program` that rolling-upgrade starts from")
 	flags.Float64Var(&f.plan.Times, "times", 0, "make a surge this many times the capacity that is measured first (default by --rate)")
 	flags.IntVar(&f.cores, "cores", 0, "make the nodes share this many cores, and the load keep to the rest if those are as many (default all)")
-	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "accounts", "at-home", "reads", "not-after", "cancels", "seed", "region", "fault-at", "outage", "times", "from"} {
+	for _, name := range []string{"history", "duration", "capped", "rate", "hot-rate", "markets", "accounts", "at-home", "reads", "not-after", "cancels", "seed", "region", "fault-at", "outage", "times", "from"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 
@@ -110,6 +112,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 
 	// A drill must not meet the data or the ports of a cluster that is running, so not even HOMEWARD_DIR applies.
 	addRigFlags(cmd, &f.rig)
+	flags.StringVar(&f.rig.Binary, "program", "", "run the nodes from this other homeward `program`, to time two builds under one load (default this one)")
 	f.rig.Dir, flags.Lookup("dir").DefValue = "", ""
 	f.rig.Port, flags.Lookup("port").DefValue = 0, "0"
 	flags.Lookup("dir").Usage += " (default a temporary one)"

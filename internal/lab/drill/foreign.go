@@ -2,7 +2,6 @@ package drill
 
 import (
 	"context"
-	"net"
 	"sync"
 	"time"
 
@@ -21,9 +20,6 @@ type target interface {
 	Exits() ([]rig.Exit, error)
 	Close() error
 }
-
-// dialer opens the load's busy connections. Nil leaves that to the load.
-type dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
 // sampleEvery bounds the CPU time that is lost with a node which dies.
 const sampleEvery = 2 * time.Second

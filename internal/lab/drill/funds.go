@@ -87,7 +87,8 @@ func (m *payoutMeter) report() *PayoutReport {
 
 // mayMixAccounts reports whether the scenario may have plain accounts bet beside funded ones. A trace can do anything.
 func (s *Scenario) mayMixAccounts() bool {
-	w, generated := s.Source.(load.Workload)
+	w, _ := s.Source.(load.Workload)
+	_, traced := s.Source.(*load.Trace)
 	_, sprees := s.Beside.(load.Sprees)
-	return !generated || sprees || w.Poor > 0
+	return traced || sprees || w.Poor > 0
 }

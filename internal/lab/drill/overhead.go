@@ -21,12 +21,19 @@ type Overhead struct {
 	LateShare  float64 `json:"late_share"`
 	// HeldShare were late because a client had all the calls in flight that it may. That is the cluster's doing.
 	HeldShare float64 `json:"held_share"`
+	// StolenShare is of the CPU time that this machine wanted during the load: its host ran something else.
+	StolenShare float64 `json:"stolen_share"`
+	// Void says that the run's times describe this machine, and not the cluster: the load fell behind, or the host stole. Its audit stands.
+	Void bool `json:"void"`
 
 	during time.Duration
 }
 
 // tailShare is the share of requests that lie beyond a p99.9.
 const tailShare = 0.001
+
+// mostStolen is the share of a machine's CPU time that its host may take from a run which counts.
+const mostStolen = 0.01
 
 func overheadOf(before, after rig.Usage, p load.Punctuality, during time.Duration) *Overhead {
 	rows := float64(max(p.Rows, 1))
@@ -37,6 +44,18 @@ func overheadOf(before, after rig.Usage, p load.Punctuality, during time.Duratio
 		FellBehind: late > tailShare, LateShare: late, HeldShare: float64(p.Held) / rows,
 		during: during,
 	}
+}
+
+func (o *Overhead) noteStolen(share float64) {
+	o.StolenShare, o.Void = share, o.FellBehind || share > mostStolen
+}
+
+// whyVoid completes a sentence about a run that is void.
+func (o *Overhead) whyVoid() string {
+	if o.FellBehind {
+		return fmt.Sprintf("the load was late with %.2f%% of its requests", 100*o.LateShare)
+	}
+	return fmt.Sprintf("the host stole %.1f%% of the CPU time", 100*o.StolenShare)
 }
 
 func hundredths(x float64) float64 { return math.Round(x*100) / 100 }

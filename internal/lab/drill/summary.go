@@ -65,6 +65,9 @@ func (r *Report) Print(out io.Writer) {
 	if o := r.Overhead; o != nil {
 		row("Overhead", "%s", o.cost(r.ServerCPU))
 		row("", "%s", o.punctuality())
+		if o.Void {
+			row("VOID", "compare this run's times with no other's, since %s; its audit stands", o.whyVoid())
+		}
 	}
 	for _, missed := range r.Missed {
 		row("MISSED", "%s", missed)

@@ -47,6 +47,9 @@ func (r *Report) misses() (misses []miss) {
 	if r.settles && r.Payouts != nil && r.Payouts.Took > payoutsLimit.Seconds() {
 		misses = append(misses, miss{fmt.Sprintf("20 s: paying the winners took %.1f s", r.Payouts.Took), r.Strict})
 	}
+	if r.oneMarket && r.All != nil && r.All.P999 > milliseconds(oneMarketLimit) {
+		misses = append(misses, miss{fmt.Sprintf("%s: p99.9 on the one market was %.0f ms", spell(oneMarketLimit), r.All.P999), r.Strict})
+	}
 	if r.Day != nil {
 		for _, text := range r.Day.misses(r.Faults) {
 			misses = append(misses, miss{text, r.Strict})

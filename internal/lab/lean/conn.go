@@ -5,13 +5,12 @@ import (
 	"context"
 	"errors"
 	"math"
-	"net"
-	"sync"
+	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
 )
@@ -25,107 +24,159 @@ const (
 )
 
 var (
-	errUsedUp   = errors.New("the connection has used all of its streams")
-	errSilent   = errors.New("the connection was silent for as long as a call lasts")
-	errTooLarge = errors.New("the request does not fit in one frame")
+	errRetired = errors.New("the connection takes no more calls")
+	errSilent  = errors.New("the connection was silent for as long as a call lasts")
 )
 
-// conn is one HTTP/2 connection. Whoever starts a call writes its frames, whole and together,
-// and one goroutine reads the answers and ends their calls. So a call costs one write at most,
-// and wakes no goroutine but that one.
-//
-// Its methods need the lock unless they take it.
+// conn is one HTTP/2 connection. It has no goroutine, and its sender's lock guards it.
 type conn struct {
-	stub  *stub
-	close context.CancelFunc
+	sender  *Sender
+	node    *node
+	headers []hpack.HeaderField // Those that say how its calls are spelt.
 
-	mu       sync.Mutex
-	waiting  fifo.Queue[*call] // For room. Their time-outs bound them.
-	streams  map[uint32]*call
-	finished []*call // To be told by unlock.
-	nextID   uint32
-	retired  bool   // It takes no more calls, and closes when its last has ended.
-	frames   uint64 // How many have been read.
+	wire    *wire // Nil until it is made, and once it has failed.
+	hangUp  context.CancelFunc
+	hushed  error // A failure that it hides until the node's machine is switched on again.
+	retired bool  // It takes no more exchanges, and closes when its last has ended.
+	heardAt time.Duration
+
+	waiting fifo.Queue[*exchange] // For room. Their time-outs bound them.
+	open    map[uint32]*exchange
+	blocked []*exchange // Open, and with bytes that wait for a window.
+	nextID  uint32
 
 	// What the node allows, which is no stream until its settings have come.
 	maxStreams   uint32
 	window       int // Bytes of requests, for the whole connection,
-	streamWindow int // and for each stream.
+	streamWindow int // and for each stream at its start.
 
-	socket  net.Conn
-	framer  *http2.Framer // Writes to pending, and so cannot fail.
-	pending bytes.Buffer
-	writing bool // A goroutine will write all that is pending.
+	framer  *http2.Framer // Writes to out, and so cannot fail. It reads from reader.frame.
+	out     bytes.Buffer
+	flushes bool // It is in its sender's list of those with something to write.
 
 	encoder *hpack.Encoder // Writes to block.
 	block   bytes.Buffer
 	blockOf string // The path whose headers block holds, if they may be sent again as they are.
+
+	reader
 }
 
-// call is a request, and as much of its answer as has come.
-type call struct {
-	path     string
-	request  []byte        // Nil if it has no body,
-	response proto.Message // and then the answer's is not read.
-	deadline time.Time
-	done     func(error)
+// exchange is one stream of HTTP/2: a request, and as much of its answer as has come.
+type exchange struct {
+	owner  owner
+	path   string
+	unsent []byte
+	whole  bool // Unsent is all of the request.
+	// It is given up once it has waited for patience since then, which may be never.
+	since, patience time.Duration
 
-	framesBefore uint64 // Those that its connection had read when it began.
+	id     uint32 // Zero while it waits for room.
+	window int
+	used   uint32 // Of its window for answers.
 	answer
-	err error
 }
 
-// newConn returns at once. Calls wait until the connection is made.
-func newConn(s *stub) *conn {
-	ctx, cancel := context.WithCancel(s.open)
-	c := &conn{stub: s, close: cancel, streams: map[uint32]*call{}, nextID: 1, window: firstWindow, streamWindow: firstWindow}
-	c.framer, c.encoder = http2.NewFramer(&c.pending, nil), hpack.NewEncoder(&c.block)
-	go func() { c.fail(c.serve(ctx)) }()
-	go c.timeCalls(ctx)
+// owner hears what becomes of an exchange. It must start no other meanwhile.
+type owner interface {
+	// received follows each addition to the answer's body. An error ends the connection.
+	received() error
+	// ended comes once. The error is nil if the node ended the answer.
+	ended(error)
+}
+
+// dial returns at once. Exchanges wait until the connection is made.
+func (s *Sender) dial(n *node, headers []hpack.HeaderField) *conn {
+	c := &conn{sender: s, node: n, headers: headers, open: map[uint32]*exchange{}, nextID: 1, window: firstWindow, streamWindow: firstWindow}
+	c.framer, c.encoder = http2.NewFramer(&c.out, &c.frame), hpack.NewEncoder(&c.block)
+	c.greet()
+	s.conns.add(c)
+	var ctx context.Context
+	ctx, c.hangUp = context.WithCancel(s.open)
+	go func() {
+		w, err := dialWire(ctx, n, s.cluster.given)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if err == nil {
+			err = c.attach(ctx, w)
+		}
+		if s.readClock(); err != nil {
+			c.fail(err)
+		}
+	}()
 	return c
 }
 
-// start takes the lock. It returns false if the connection has retired.
-func (c *conn) start(call *call) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.retired {
-		return false
+func (c *conn) attach(ctx context.Context, w *wire) error {
+	c.wire = w
+	if err := ctx.Err(); err != nil {
+		return err
 	}
-	call.framesBefore = c.frames
-	c.waiting.Push(call)
-	c.admit()
-	return true
+	if err := c.sender.conns.poller.add(c); err != nil {
+		return err
+	}
+	c.read() // TLS may have read past its handshake.
+	c.wrote()
+	return nil
 }
 
-// admit sends the waiting calls that the node has room for. It ends none.
+func (c *conn) start(x *exchange) {
+	c.waiting.Push(x)
+	c.admit()
+}
+
+// admit sends what the node has room for. It ends no exchange.
 func (c *conn) admit() {
-	for c.waiting.Len() > 0 && uint32(len(c.streams)) < c.maxStreams {
-		if next := *c.waiting.At(0); len(next.request) > min(c.window, c.streamWindow) {
-			break
+	for len(c.blocked) > 0 {
+		x := c.blocked[0]
+		if !c.writeData(x) {
+			return
 		}
-		if c.nextID > lastStreamID {
-			go c.fail(errUsedUp)
-			break
-		}
-		id, call := c.nextID, c.waiting.Pop()
-		c.nextID += 2
-		c.streams[id] = call
-		c.window -= len(call.request)
-		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.headerBlock(call.path), EndHeaders: true, EndStream: call.request == nil})
-		if call.request != nil {
-			_ = c.framer.WriteData(id, true, call.request)
-		}
-		call.body = call.request[:0] // The answer takes its place.
+		c.blocked = c.blocked[1:]
 	}
-	c.flush()
+	for c.waiting.Len() > 0 && uint32(len(c.open)) < c.maxStreams && c.nextID <= lastStreamID && len(c.blocked) == 0 {
+		x := c.waiting.Pop()
+		x.id, x.window = c.nextID, c.streamWindow
+		c.nextID += 2
+		c.open[x.id] = x
+		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: x.id, BlockFragment: c.headerBlock(x.path), EndHeaders: true})
+		c.wrote()
+		c.write(x)
+	}
+}
+
+// write sends what the windows allow of an exchange's bytes, and the rest later.
+func (c *conn) write(x *exchange) {
+	admitted, queued := x.id != 0, len(c.blocked) > 0 && c.blocked[len(c.blocked)-1] == x
+	if admitted && !queued && !c.writeData(x) {
+		c.blocked = append(c.blocked, x)
+	}
+}
+
+func (c *conn) writeData(x *exchange) (all bool) {
+	rest := x.unsent
+	for len(rest) > 0 {
+		n := min(len(rest), maxFrameBytes, c.window, x.window)
+		if n <= 0 {
+			x.unsent = rest
+			return false
+		}
+		_ = c.framer.WriteData(x.id, x.whole && n == len(rest), rest[:n])
+		c.wrote()
+		rest, c.window, x.window = rest[n:], c.window-n, x.window-n
+	}
+	x.unsent = x.unsent[:0]
+	return true
 }
 
 // headerBlock encodes a request's headers. Once each has come down to a byte, it is an index
 // into the table of headers and changes nothing there. So the block is good until another is encoded.
 func (c *conn) headerBlock(path string) []byte {
 	if c.blockOf != path {
-		fields := c.stub.headers(path)
+		target := c.node.url
+		fields := append([]hpack.HeaderField{
+			{Name: ":method", Value: http.MethodPost}, {Name: ":scheme", Value: target.Scheme}, {Name: ":authority", Value: target.Host},
+			{Name: ":path", Value: target.Path + path}, {Name: "authorization", Value: "Bearer " + c.sender.options.Token},
+		}, c.headers...)
 		c.block.Reset()
 		for _, field := range fields {
 			_ = c.encoder.WriteField(field)
@@ -137,122 +188,90 @@ func (c *conn) headerBlock(path string) []byte {
 	return c.block.Bytes()
 }
 
-// tryWriter is a socket that can write what it has room for without waiting. Any other is written by a goroutine.
-type tryWriter interface{ TryWrite([]byte) int }
-
-// flush sees to it that what is pending gets written. It never blocks: a node
-// that has stopped reading must hold up neither the schedule nor its own answers.
-func (c *conn) flush() {
-	if c.writing || c.pending.Len() == 0 {
-		return
-	}
-	if socket, ok := c.socket.(tryWriter); ok && c.stub.Gather == 0 {
-		c.pending.Next(socket.TryWrite(c.pending.Bytes()))
-	}
-	if c.writing = c.pending.Len() > 0; c.writing {
-		time.AfterFunc(c.stub.Gather, c.drain)
+// wrote sees to it that the frames in out leave by the end of the turn.
+func (c *conn) wrote() {
+	if !c.flushes {
+		c.flushes = true
+		c.sender.conns.unflushed = append(c.sender.conns.unflushed, c)
 	}
 }
 
-// drain takes the lock, but does not hold it while it writes.
-func (c *conn) drain() {
-	c.mu.Lock()
-	out := bytes.Clone(c.pending.Bytes())
-	c.pending.Reset()
-	c.mu.Unlock()
-	if _, err := c.socket.Write(out); err != nil {
-		c.fail(err)
-		return
+// flush never blocks: a node that has stopped reading must hold up neither the schedule nor the
+// others' answers. It ends no exchange, and so leaves a failure for the socket's next read to find.
+func (c *conn) flush() (done bool) {
+	if c.wire == nil {
+		return true
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.writing = false
-	c.flush()
+	return c.wire.flush(&c.out)
 }
 
-// end finishes a stream's call, unless that has been given up.
-func (c *conn) end(id uint32, err error) {
-	if call := c.streams[id]; call != nil {
-		delete(c.streams, id)
-		c.finish(call, err)
-	}
+func (c *conn) end(x *exchange, err error) {
+	delete(c.open, x.id)
+	c.blocked = slices.DeleteFunc(c.blocked, func(other *exchange) bool { return other == x })
+	x.owner.ended(err)
 }
 
-func (c *conn) finish(call *call, err error) {
-	call.err = err
-	c.finished = append(c.finished, call)
-}
-
-// unlock is for whoever may have finished a call. A caller is told without the lock, since it may start another.
-func (c *conn) unlock() {
-	finished, over := c.finished, c.retired && len(c.streams) == 0
-	c.finished = nil
-	c.mu.Unlock()
-	if over {
-		c.close()
-	}
-	for _, call := range finished {
-		call.done(c.stub.outcome(call))
-	}
-}
-
-// retire ends with an error all the calls but those that the node may yet answer.
+// retire ends with an error all the exchanges but those that the node may yet answer.
 func (c *conn) retire(lastServed uint32, err error) {
 	c.retired = true
 	for c.waiting.Len() > 0 {
-		c.finish(c.waiting.Pop(), err)
+		c.waiting.Pop().owner.ended(err)
 	}
-	for id := range c.streams {
+	for id, x := range c.open {
 		if id > lastServed {
-			c.end(id, err)
+			c.end(x, err)
 		}
 	}
 }
 
-// fail takes the lock, and ends the connection and every call on it.
+// fail ends the connection and every exchange on it, unless the node's machine is off.
 func (c *conn) fail(err error) {
-	c.mu.Lock()
-	defer c.unlock()
+	c.disconnect()
+	if c.node.off.Load() && c.sender.open.Err() == nil {
+		c.hushed = err
+		return
+	}
+	c.hushed = nil
 	c.retire(0, err)
 }
 
-// sweepEvery is the precision of a time-out. A timer for each call would cost more than its frames do.
-const sweepEvery = 500 * time.Millisecond
-
-// timeCalls gives up the calls whose time is up, until the connection is closed.
-func (c *conn) timeCalls(ctx context.Context) {
-	for sweeps := time.Tick(sweepEvery); ; {
-		select {
-		case now := <-sweeps:
-			c.mu.Lock()
-			c.expire(now)
-			c.unlock()
-		case <-ctx.Done():
-			return
-		}
+func (c *conn) disconnect() {
+	if c.hangUp(); c.wire != nil {
+		c.sender.conns.poller.remove(c)
+		c.wire.close()
+		c.wire = nil
 	}
 }
 
-func (c *conn) expire(now time.Time) {
+// sweep gives up the exchanges whose time is up, and reports whether the connection is over.
+func (c *conn) sweep(now time.Duration) (over bool) {
+	if c.hushed != nil {
+		c.fail(c.hushed)
+	}
 	silent := false
-	overdue := func(call *call) bool {
-		if !now.After(call.deadline) {
-			return false
-		}
-		silent = silent || call.framesBefore == c.frames
-		return true
+	overdue := func(x *exchange) bool {
+		late := x.since != never && now-x.since > x.patience
+		silent = silent || late && c.heardAt <= x.since
+		return late
 	}
 	for c.waiting.Len() > 0 && overdue(*c.waiting.At(0)) {
-		c.finish(c.waiting.Pop(), context.DeadlineExceeded)
+		c.waiting.Pop().owner.ended(context.DeadlineExceeded)
 	}
-	for id, call := range c.streams {
-		if overdue(call) {
+	for id, x := range c.open {
+		if overdue(x) {
 			_ = c.framer.WriteRSTStream(id, http2.ErrCodeCancel)
-			c.end(id, context.DeadlineExceeded)
+			c.wrote()
+			c.end(x, context.DeadlineExceeded)
 		}
 	}
 	if silent {
 		c.retire(0, errSilent) // A machine that has lost power may never reset it.
+	} else if c.nextID > lastStreamID {
+		c.retire(lastStreamID, errRetired)
 	}
 	c.admit()
+	if over = c.retired && len(c.open) == 0; over {
+		c.disconnect()
+	}
+	return over
 }

@@ -13,25 +13,23 @@ import (
 
 	"github.com/kestrel-odds/homeward/api/codec"
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/lab/stock"
 )
 
-// Format is how a call is spelt: GRPC or JSON.
-type Format struct {
+// format is how a call is spelt.
+type format struct {
 	headers []hpack.HeaderField
-	encode  func(request proto.Message) ([]byte, error)
+	encode  func(b []byte, request proto.Message) []byte
 	// decode returns a *connect.Error only if the node sent one. Any other error leaves the call undecided.
 	decode func(a *answer, response proto.Message) error
 }
 
-// The formats.
 var (
-	GRPC = Format{
+	grpcFormat = format{
 		headers: []hpack.HeaderField{{Name: "content-type", Value: "application/grpc"}, {Name: "te", Value: "trailers"}},
 		encode:  encodeGRPC,
 		decode:  decodeGRPC,
 	}
-	JSON = Format{
+	jsonFormat = format{
 		headers: []hpack.HeaderField{{Name: "content-type", Value: "application/json"}},
 		encode:  encodeJSON,
 		decode:  decodeJSON,
@@ -49,17 +47,18 @@ const (
 	statusOK = "200"
 	// A gRPC message follows a byte that says whether it is compressed, and its length.
 	grpcPrefix = 5
-	// A request's buffer has room for a bet, and then for its answer.
-	grpcRoom, jsonRoom = 160, 448
 )
 
-func encodeGRPC(request proto.Message) ([]byte, error) {
-	body, err := codec.Binary{}.MarshalAppend(make([]byte, grpcPrefix, grpcRoom), request)
+// encodeGRPC and encodeJSON append to an empty buffer. Only a name that is not UTF-8 can fail, and
+// its request then goes with no message, which the node refuses as it would have the name.
+func encodeGRPC(b []byte, request proto.Message) []byte {
+	b = append(b, make([]byte, grpcPrefix)...)
+	body, err := codec.Binary{}.MarshalAppend(b, request)
 	if err != nil {
-		return nil, err
+		return b
 	}
 	binary.BigEndian.PutUint32(body[1:], uint32(len(body)-grpcPrefix))
-	return body, nil
+	return body
 }
 
 func decodeGRPC(a *answer, response proto.Message) error {
@@ -77,13 +76,17 @@ func decodeGRPC(a *answer, response proto.Message) error {
 	return codec.Binary{}.Unmarshal(a.body[grpcPrefix:], response)
 }
 
-func encodeJSON(request proto.Message) ([]byte, error) {
+func encodeJSON(b []byte, request proto.Message) []byte {
 	if bet, ok := request.(*v1.PlaceBetRequest); ok {
-		if body, ok := appendBet(make([]byte, 0, jsonRoom), bet); ok {
-			return body, nil
+		if body, ok := appendBet(b, bet); ok {
+			return body
 		}
 	}
-	return stock.EncodeJSON(request)
+	body, err := marshalJSON(request)
+	if err != nil {
+		return append(b, "{}"...)
+	}
+	return body
 }
 
 func decodeJSON(a *answer, response proto.Message) error {
@@ -97,7 +100,7 @@ func decodeJSON(a *answer, response proto.Message) error {
 	if err != nil {
 		return fmt.Errorf("the answer's status is %q", a.status)
 	}
-	if err = stock.DecodeJSON(status, a.body, response); a.status != statusOK {
+	if err = unmarshalAnswer(status, a.body, response); a.status != statusOK {
 		lastRefusal.Store(&refusal{a.status, string(a.body), err})
 	}
 	return err

@@ -1,166 +1,196 @@
 package lean
 
 import (
-	"bufio"
-	"context"
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
-	"net"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-
-	"github.com/kestrel-odds/homeward/internal/lab/stock"
 )
 
 const (
-	// maxAnswerBytes is each stream's window, which is never topped up. It is far above the largest page.
-	maxAnswerBytes = 16 << 20
-	// receiveWindow is the connection's. It is topped up whenever half has been used.
+	// receiveWindow is the connection's, and each stream's. It is topped up whenever half has been used.
 	receiveWindow = 64 << 20
-	readBuffer    = 32 << 10
+	// maxAnswerBytes is far above the largest page or batch.
+	maxAnswerBytes = 16 << 20
+	frameHeader    = 9
+	// maxReads bounds what one socket gives in one turn, so that the schedule goes on.
+	maxReads = 16
 )
 
-// reader is the state of the goroutine that reads a connection.
+// reader is the part of a conn that reads.
 type reader struct {
-	*conn
+	partial []byte       // The start of a frame.
+	frame   bytes.Reader // The whole one that the framer is to read.
 	decoder *hpack.Decoder
-	filling *answer // Gets the headers that are being decoded. Nil if their call has gone.
-	ending  bool    // Those headers end their stream.
-	used    uint32  // Of receiveWindow.
+	filling *exchange // Gets the headers that are being decoded. Nil if it has gone.
+	ending  bool      // Those headers end their stream.
+	used    uint32    // Of the connection's window.
+	settled bool      // The node's settings have come.
 }
 
-// serve makes the connection, and reads it until it fails or ctx ends.
-func (c *conn) serve(ctx context.Context) error {
-	socket, err := c.stub.connect(ctx)
-	if err != nil {
-		return err
+func (c *conn) greet() {
+	c.decoder = hpack.NewDecoder(firstTableBytes, c.takeField)
+	c.framer.SetMaxReadFrameSize(maxFrameBytes)
+	c.framer.SetReuseFrames()
+	c.out.WriteString(http2.ClientPreface)
+	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow})
+	_ = c.framer.WriteWindowUpdate(0, receiveWindow-firstWindow)
+}
+
+// read takes what has arrived.
+func (c *conn) read() {
+	buffer := c.sender.conns.buffer
+	for reads, more := 0, true; more && c.wire != nil && (reads < maxReads || c.wire.tls != nil); reads++ {
+		kept := copy(buffer, c.partial)
+		n, err := c.wire.read(buffer[kept:])
+		if more = n == len(buffer)-kept || n > 0 && c.wire.tls != nil; n > 0 {
+			// The clock is read after the bytes, since an answer may be timed late, and never early.
+			c.node.heard(c.sender.readClock())
+			c.heardAt = c.sender.now
+			err = errors.Join(c.takeFrames(buffer[:kept+n]), err)
+		}
+		if err != nil {
+			c.fail(err)
+		}
 	}
-	context.AfterFunc(ctx, func() { socket.Close() })
-	c.greet(socket)
-	r := &reader{conn: c}
-	r.decoder = hpack.NewDecoder(firstTableBytes, r.takeField)
-	framer := http2.NewFramer(nil, bufio.NewReaderSize(socket, readBuffer))
-	framer.SetMaxReadFrameSize(maxFrameBytes)
-	framer.SetReuseFrames()
-	for {
-		frame, err := framer.ReadFrame()
+	c.admit() // A frame may have made room.
+}
+
+func (c *conn) takeFrames(b []byte) error {
+	for len(b) >= frameHeader {
+		length := int(b[0])<<16 | int(b[1])<<8 | int(b[2])
+		if length > maxFrameBytes {
+			return http2.ErrFrameTooLarge
+		}
+		if len(b) < frameHeader+length {
+			break
+		}
+		c.frame.Reset(b[:frameHeader+length])
+		frame, err := c.framer.ReadFrame()
 		if err == nil {
-			err = r.take(frame)
+			err = c.take(frame)
 		}
 		if err != nil {
 			return err
 		}
+		b = b[frameHeader+length:]
 	}
+	c.partial = append(c.partial[:0], b...)
+	return nil
 }
 
-func (c *conn) greet(socket net.Conn) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.socket = socket
-	c.pending.WriteString(http2.ClientPreface)
-	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxAnswerBytes})
-	_ = c.framer.WriteWindowUpdate(0, receiveWindow-firstWindow)
-	c.flush()
-}
-
-func (r *reader) take(frame http2.Frame) error {
-	r.mu.Lock()
-	defer r.unlock()
-	defer r.admit() // The frame may make room, or call for a reply.
-	r.frames++
+func (c *conn) take(frame http2.Frame) error {
+	x := c.open[frame.Header().StreamID] // Nil if it has been given up.
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
-		r.ending = f.StreamEnded()
-		return r.takeHeaders(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
+		c.ending = f.StreamEnded()
+		return c.takeHeaders(x, f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.ContinuationFrame:
-		return r.takeHeaders(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
+		return c.takeHeaders(x, f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.DataFrame:
-		return r.takeData(f)
+		return c.takeData(x, f)
 	case *http2.RSTStreamFrame:
-		r.end(f.StreamID, http2.StreamError{StreamID: f.StreamID, Code: f.ErrCode})
+		if x != nil {
+			c.end(x, http2.StreamError{StreamID: f.StreamID, Code: f.ErrCode})
+		}
 	case *http2.WindowUpdateFrame:
-		if f.StreamID == 0 { // A stream has sent all that it will.
-			r.window += int(f.Increment)
+		if f.StreamID == 0 {
+			c.window += int(f.Increment)
+		} else if x != nil {
+			x.window += int(f.Increment)
 		}
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
-			return r.takeSettings(f)
+			return c.takeSettings(f)
 		}
 	case *http2.PingFrame:
 		if !f.IsAck() {
-			_ = r.framer.WritePing(true, f.Data)
+			_ = c.framer.WritePing(true, f.Data)
+			c.wrote()
 		}
 	case *http2.GoAwayFrame:
-		r.retire(f.LastStreamID, fmt.Errorf("the node is closing the connection: %v", f.ErrCode))
+		c.retire(f.LastStreamID, fmt.Errorf("the node is closing the connection: %v", f.ErrCode))
 	}
 	return nil
 }
 
-func (r *reader) takeHeaders(id uint32, fragment []byte, last bool) error {
-	r.filling = nil
-	if s := r.streams[id]; s != nil {
-		r.filling = &s.answer
-	}
-	if _, err := r.decoder.Write(fragment); err != nil || !last {
+func (c *conn) takeHeaders(x *exchange, fragment []byte, last bool) error {
+	c.filling = x
+	if _, err := c.decoder.Write(fragment); err != nil || !last {
 		return err
 	}
-	if err := r.decoder.Close(); err != nil {
+	if err := c.decoder.Close(); err != nil {
 		return err
 	}
-	if r.ending {
-		r.end(id, nil)
+	if c.ending && x != nil {
+		c.end(x, nil)
 	}
 	return nil
 }
 
-func (r *reader) takeField(field hpack.HeaderField) {
-	if r.filling == nil {
+func (c *conn) takeField(field hpack.HeaderField) {
+	if c.filling == nil {
 		return
 	}
 	switch field.Name {
 	case ":status":
-		r.filling.status = field.Value
+		c.filling.status = field.Value
 	case "grpc-status":
-		r.filling.grpcStatus = field.Value
-	case stock.PushbackHeader:
-		r.filling.pushback = field.Value
+		c.filling.grpcStatus = field.Value
+	case pushbackHeader:
+		c.filling.pushback = field.Value
 	case "grpc-message":
-		r.filling.grpcMessage = field.Value
+		c.filling.grpcMessage = field.Value
 	}
 }
 
-func (r *reader) takeData(f *http2.DataFrame) error {
-	if r.used += f.Length; r.used >= receiveWindow/2 {
-		_ = r.framer.WriteWindowUpdate(0, r.used)
-		r.used = 0
+func (c *conn) takeData(x *exchange, f *http2.DataFrame) error {
+	c.topUp(0, &c.used, f.Length)
+	if x == nil {
+		return nil
 	}
-	if s := r.streams[f.StreamID]; s != nil {
-		if s.body = append(s.body, f.Data()...); len(s.body) > maxAnswerBytes {
-			return errors.New("the node sent more than a stream's window")
-		}
+	c.topUp(x.id, &x.used, f.Length)
+	if x.body = append(x.body, f.Data()...); len(x.body) > maxAnswerBytes {
+		return errors.New("the node sent an answer that is larger than any can be")
+	}
+	if err := x.owner.received(); err != nil {
+		return err
 	}
 	if f.StreamEnded() {
-		r.end(f.StreamID, nil)
+		c.end(x, nil)
 	}
 	return nil
 }
 
-func (r *reader) takeSettings(f *http2.SettingsFrame) error {
-	if first := r.frames == 1; first {
-		r.maxStreams = math.MaxUint32
+func (c *conn) topUp(id uint32, used *uint32, more uint32) {
+	if *used += more; *used >= receiveWindow/2 {
+		_ = c.framer.WriteWindowUpdate(id, *used)
+		c.wrote()
+		*used = 0
 	}
-	_ = r.framer.WriteSettingsAck()
+}
+
+func (c *conn) takeSettings(f *http2.SettingsFrame) error {
+	if !c.settled {
+		c.settled, c.maxStreams = true, math.MaxUint32
+	}
+	_ = c.framer.WriteSettingsAck()
+	c.wrote()
 	return f.ForeachSetting(func(s http2.Setting) error {
 		switch s.ID {
 		case http2.SettingMaxConcurrentStreams:
-			r.maxStreams = s.Val
+			c.maxStreams = s.Val
 		case http2.SettingInitialWindowSize:
-			r.streamWindow = int(s.Val)
+			for _, x := range c.open {
+				x.window += int(s.Val) - c.streamWindow
+			}
+			c.streamWindow = int(s.Val)
 		case http2.SettingHeaderTableSize:
-			r.encoder.SetMaxDynamicTableSizeLimit(s.Val)
-			r.blockOf = ""
+			c.encoder.SetMaxDynamicTableSizeLimit(s.Val)
+			c.blockOf = ""
 		}
 		return s.Valid()
 	})

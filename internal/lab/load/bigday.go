@@ -123,14 +123,33 @@ func (d *BigDay) validate() error { return d.burst.validate() }
 
 // lanes keeps each kind of traffic apart, as different programs would send it. So a
 // close never waits in this process behind bets, nor a bet behind reads.
+//
+// The SDK has a tenth of the bets, the reads and the old keys, and all of the trading.
 func (d *BigDay) lanes(batched Protocol) []lane {
-	rate := d.burst.Rate
+	others := leanBets
+	if !batched.usesSDK() {
+		others = batched
+	}
+	bets := func(s slots, p Protocol) lane {
+		return lane{rows: d.bets(s), rate: d.burst.Rate * s.share(), protocol: p, maxBatch: dayBatch, linger: dayLinger}
+	}
+	calls := func(s slots, p Protocol) lane {
+		l := bets(s, p)
+		l.connections = dayConnections / 2
+		return l
+	}
+	reads := func(s slots, p Protocol) lane {
+		return lane{rows: d.reads(s), rate: d.burst.Rate * readsPerBet * s.share(), protocol: p, linger: maxLinger}
+	}
+	oldKeys := func(share float64, p Protocol) lane {
+		rate := oldKeyRate * d.scale * share
+		return lane{rows: d.oldKeys(rate), rate: rate, protocol: p, maxBatch: dayBatch, linger: maxLinger}
+	}
 	return []lane{
-		{rows: d.bets(0, 2), rate: rate / 2, protocol: batched, maxBatch: dayBatch, linger: dayLinger, direct: true},
-		{rows: d.bets(1, 4), rate: rate / 4, protocol: GRPC, connections: dayConnections / 2},
-		{rows: d.bets(3, 4), rate: rate / 4, protocol: JSON, connections: dayConnections / 2},
-		{rows: d.reads, rate: rate * readsPerBet, linger: maxLinger, direct: true},
-		{rows: d.oldKeys, rate: oldKeyRate * d.scale, maxBatch: dayBatch, linger: maxLinger, direct: true},
+		bets(slots{10, []int64{0}}, batched), bets(slots{10, []int64{2, 4, 6, 8}}, others),
+		calls(slots{4, []int64{1}}, GRPC), calls(slots{4, []int64{3}}, JSON),
+		reads(slots{10, []int64{0}}, Stream), reads(slots{10, []int64{1, 2, 3, 4, 5, 6, 7, 8, 9}}, leanReads),
+		oldKeys(sdkShare, Stream), oldKeys(1-sdkShare, leanBets),
 		{rows: d.trading, rate: 2 * briefRate * d.scale},
 	}
 }

@@ -6,9 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
-	"github.com/kestrel-odds/homeward/internal/lab/lean"
 )
 
 func newDay(t *testing.T, length time.Duration, scale float64) *BigDay {
@@ -63,7 +61,9 @@ func TestTheBigDayHasItsRates(t *testing.T) {
 				counts[when+", hot"]++
 			}
 		case r.op.Reads():
-			counts["reads"]++
+			if counts["reads"]++; l.protocol == Stream {
+				counts["reads by the SDK"]++
+			}
 		case r.creates:
 			counts["creations"]++
 		default:
@@ -73,7 +73,7 @@ func TestTheBigDayHasItsRates(t *testing.T) {
 	const all = 100*100_000 + 20*250_000
 	for name, want := range map[string]float64{
 		"calm": 100 * 100_000, "calm, hot": 100 * 50_000, "burst": 20 * 250_000, "burst, hot": 20 * 150_000,
-		"stream": all / 2, "grpc": all / 4, "json": all / 4, "reads": 3 * all,
+		"stream": all / 10, "lean bets": all * 4 / 10, "reads by the SDK": 3 * all / 10, "grpc": all / 4, "json": all / 4, "reads": 3 * all,
 		"old keys": 119 * 30_000, "creations": 120 * 200, "close": 120*200 + 4/scale,
 	} {
 		if got := counts[name] / scale; math.Abs(got-want) > want/40 {
@@ -109,11 +109,11 @@ func TestTheBigDaysMarketsAreOpenWhenTheirRowsAreDue(t *testing.T) {
 }
 
 func TestTheBigDaysCallsUseAtLeast512Connections(t *testing.T) {
-	o := Options{Parts: 1, Cluster: client.Cluster{Nodes: slices.Repeat([]client.Node{{Site: "north"}, {Site: "south"}, {Site: "witness"}}, 3)}}
+	o := Options{Parts: 1}
 	for _, scale := range []float64{0.01, 0.3, 1} {
 		connections := 0
 		for _, l := range newDay(t, time.Minute, scale).lanes(Stream) {
-			connections += o.lean(l, lean.GRPC).Connections * 6 * o.senders(l)
+			connections += o.leanOptions(l, 6).Connections * 6 * o.senders(l)
 		}
 		if connections < 512 || connections > 600 {
 			t.Errorf("at scale %g there are %d", scale, connections)

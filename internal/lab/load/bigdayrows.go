@@ -2,6 +2,7 @@ package load
 
 import (
 	"iter"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -49,12 +50,23 @@ func (g *dayGenerator) enter(slot int64) (due time.Duration, hasBet bool) {
 	return due, g.random.Float64()*slotsPerBet*g.day.burst.Rate < g.Rate
 }
 
-// arrivals enters every step'th slot from the first, and yields the time of each that holds a bet.
-func (g *dayGenerator) arrivals(first, step int) iter.Seq[time.Duration] {
+// slots are some of a day's: out of every period, those with these numbers.
+type slots struct {
+	period  int64
+	numbers []int64
+}
+
+func (s slots) share() float64 { return float64(len(s.numbers)) / float64(s.period) }
+
+// arrivals enters one of several equal parts of some slots, and yields the time of each that holds a bet.
+func (g *dayGenerator) arrivals(s slots, part, parts int) iter.Seq[time.Duration] {
 	return func(yield func(time.Duration) bool) {
-		for slot, end := int64(first), int64(float64(g.Duration)/g.slot); slot < end; slot += int64(step) {
-			if due, hasBet := g.enter(slot); hasBet && !yield(due) {
-				return
+		end := int64(float64(g.Duration) / g.slot)
+		for start := int64(part) * s.period; start < end; start += int64(parts) * s.period {
+			for _, n := range s.numbers {
+				if due, hasBet := g.enter(start + n); hasBet && start+n < end && !yield(due) {
+					return
+				}
 			}
 		}
 	}
@@ -86,12 +98,11 @@ func (g *dayGenerator) slotsBet(due time.Duration) row {
 	return r
 }
 
-// bets returns the bets of every step'th slot from the first.
-func (d *BigDay) bets(first, step int) schedule {
+func (d *BigDay) bets(s slots) schedule {
 	return func(part, parts int) iter.Seq[row] {
 		return func(yield func(row) bool) {
 			g := d.newGenerator()
-			for due := range g.arrivals(first+part*step, parts*step) {
+			for due := range g.arrivals(s, part, parts) {
 				if !yield(g.slotsBet(due)) {
 					return
 				}
@@ -101,13 +112,15 @@ func (d *BigDay) bets(first, step int) schedule {
 }
 
 // reads draws its markets as the bets do.
-func (d *BigDay) reads(part, parts int) iter.Seq[row] {
-	return func(yield func(row) bool) {
-		g := d.newGenerator()
-		for due := range g.arrivals(part, parts) {
-			for range readsPerBet {
-				if !yield(g.read(string(g.drawMarket(due)), due)) {
-					return
+func (d *BigDay) reads(s slots) schedule {
+	return func(part, parts int) iter.Seq[row] {
+		return func(yield func(row) bool) {
+			g := d.newGenerator()
+			for due := range g.arrivals(s, part, parts) {
+				for range readsPerBet {
+					if !yield(g.read(string(g.drawMarket(due)), due)) {
+						return
+					}
 				}
 			}
 		}
@@ -115,21 +128,24 @@ func (d *BigDay) reads(part, parts int) iter.Seq[row] {
 }
 
 // oldKeys draws evenly from all the day's bets that are old by then. It sends half again, and resolves the rest.
-func (d *BigDay) oldKeys(part, parts int) iter.Seq[row] {
-	return func(yield func(row) bool) {
-		g, random := d.newGenerator(), rand.New(rand.NewPCG(^d.calm.Seed, uint64(part)))
-		gap := float64(time.Second) * float64(parts) / (oldKeyRate * d.scale)
-		for at := float64(oldAfter) + gap; at < float64(d.Length()); at += random.ExpFloat64() * gap {
-			r, found := g.betBefore(time.Duration(at)-oldAfter, random)
-			if !found {
-				continue
-			}
-			if random.IntN(2) == 0 {
-				r = row{Key: r.Key, op: history.Resolve}
-			}
-			r.due, r.retry, r.via = time.Duration(at), true, history.North<<random.IntN(2)
-			if !yield(r) {
-				return
+func (d *BigDay) oldKeys(rate float64) schedule {
+	return func(part, parts int) iter.Seq[row] {
+		return func(yield func(row) bool) {
+			seed := d.calm.Seed ^ math.Float64bits(rate) // So that lanes draw different keys.
+			g, random := d.newGenerator(), rand.New(rand.NewPCG(seed, uint64(part)))
+			gap := float64(time.Second) * float64(parts) / rate
+			for at := float64(oldAfter) + gap; at < float64(d.Length()); at += random.ExpFloat64() * gap {
+				r, found := g.betBefore(time.Duration(at)-oldAfter, random)
+				if !found {
+					continue
+				}
+				if random.IntN(2) == 0 {
+					r = row{Key: r.Key, op: history.Resolve}
+				}
+				r.due, r.retry, r.via = time.Duration(at), true, history.North<<random.IntN(2)
+				if !yield(r) {
+					return
+				}
 			}
 		}
 	}

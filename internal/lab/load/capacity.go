@@ -6,7 +6,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
@@ -21,7 +20,7 @@ const (
 // Capacity returns how many of a workload's bets a second are decided in a closed loop, on markets that exist.
 func Capacity(ctx context.Context, options Options, w Workload, h *history.History) (perSecond float64, _ error) {
 	source, window := &timedLoop{preload: preload{Workload: w}, rate: preloadRate}, preloadWindow
-	if options.Protocol != "" && options.Protocol != Stream {
+	if !options.Protocol.usesSDK() {
 		source.rate, window = singlesRate, singlesWindow
 	}
 	var best, last int
@@ -56,24 +55,4 @@ func (l *timedLoop) rows(part, _ int) iter.Seq[row] {
 			}
 		}
 	}
-}
-
-// windowed closes the loop for a client of single calls, as MaxInFlight does for the SDK.
-type windowed struct {
-	caller
-	open chan struct{}
-}
-
-func (w windowed) Send(call client.Call) error {
-	w.open <- struct{}{}
-	done := call.Done
-	call.Done = func(r client.Result) {
-		<-w.open
-		done(r)
-	}
-	err := w.caller.Send(call)
-	if err != nil {
-		<-w.open
-	}
-	return err
 }

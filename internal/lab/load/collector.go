@@ -14,8 +14,6 @@ const (
 	// The ballast is some seconds of garbage: this many bytes for each request a second.
 	ballastPerRate = 12 << 10
 	maxBallast     = 1 << 30
-	// A big day that reaches this needs a large machine anyway.
-	maxDayBallast = 4 << 30
 	// reviewEvery is a small part of the time between two collections.
 	reviewEvery = 50 * time.Millisecond
 )
@@ -29,8 +27,8 @@ type collector struct {
 
 // newCollector also fills and frees the room that the ballast makes. The first touch
 // of a page is slow, above all in a virtual machine, and should not count either.
-func newCollector(rate, mostBallast float64) *collector {
-	c := &collector{ballast: make([]byte, int(min(rate*ballastPerRate, mostBallast)))}
+func newCollector(rate float64) *collector {
+	c := &collector{ballast: make([]byte, int(min(rate*ballastPerRate, maxBallast)))}
 	room := make([]byte, len(c.ballast)*2/3)
 	preferHugePages(room)
 	for i := 0; i < len(room); i += os.Getpagesize() {

@@ -20,7 +20,7 @@ func (s *sender) create(ctx context.Context, market string) {
 		defer close(c.ended)
 		ctx, cancel := context.WithDeadline(ctx, s.deadline)
 		defer cancel()
-		c.acknowledged = s.client.(*client.Client).CreateMarkets(ctx, &client.Market{Id: market, Selections: selections}) == nil
+		c.acknowledged = s.sdk.CreateMarkets(ctx, &client.Market{Id: market, Selections: selections}) == nil
 	})
 }
 

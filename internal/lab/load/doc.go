@@ -7,6 +7,7 @@
 // last row was due. Every row that came due ends in one entry of the history, and
 // each further final answer to it in an echo.
 //
-// Rows come from a [Trace], a [Workload] or a [BigDay]. They travel through the
-// public SDK, so a load tests that too, or as a call each: see [Protocol].
+// Rows come from a [Trace], a [Workload], a [OneMarket] or a [BigDay]. They travel through the
+// public SDK, so a load tests that too, or as a call each: see [Protocol]. The last two sources are
+// too heavy for the SDK on one machine. They give it a tenth, and the rest to package lean.
 package load

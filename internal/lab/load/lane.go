@@ -4,28 +4,27 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/lean"
-	"github.com/kestrel-odds/homeward/internal/lab/stock"
 )
 
 const (
-	// One sender is given at most this many requests a second on streams, in lean
-	// calls, or in those of a stock library. That leaves it room to catch up after a stall.
-	batchedPerSender = 200_000
-	leanPerSender    = 25_000
-	stockPerSender   = 10_000
+	// One sender is given at most this many requests a second: through the SDK, on lean streams,
+	// in lean calls, or in those of a stock library. That leaves it room to catch up after a stall.
+	batchedPerSender  = 200_000
+	streamedPerSender = 250_000
+	callsPerSender    = 35_000
+	stockPerSender    = 10_000
 	// A heavy load lets its batches fill, for a millisecond at each lingerPerRate
 	// requests a second. The wait counts as latency.
 	lingerPerRate = 100_000
 	maxLinger     = 6 * time.Millisecond
-	// gatherCalls is how long single calls wait to share a write, unless their lane stands for many clients.
-	gatherCalls = time.Millisecond
 	// besideWindow bounds the requests in flight of Options.Beside.
 	besideWindow = 16_384
+	// sdkShare is the part of a lean load that still goes through the SDK, so that the load tests that too.
+	sdkShare = 0.1
 )
 
 // Protocol says how a load's requests travel.
@@ -34,23 +33,34 @@ type Protocol string
 const (
 	// Stream is the SDK's own way: batches on gRPC streams. It is the default.
 	Stream Protocol = "stream"
-	// GRPC makes one gRPC call for each request, through package lean.
+	// GRPC makes one gRPC call for each request.
 	GRPC Protocol = "grpc"
-	// JSON makes one JSON call for each request, through package lean.
+	// JSON makes one JSON call for each request.
 	JSON Protocol = "json"
 	// StockJSON is JSON through net/http, which costs the load several times the CPU.
 	StockJSON Protocol = "json-stock"
 	// JSONOverHTTP1 is StockJSON with a connection for each call that is open, as most languages' clients have.
 	JSONOverHTTP1 Protocol = "json-http1"
+
+	// These are streams without the SDK. A source chooses them for rows that they can carry.
+	leanBets  Protocol = "lean bets"
+	leanReads Protocol = "lean reads"
 )
+
+// leanWays has every protocol that does not use the SDK.
+var leanWays = map[Protocol]lean.Way{
+	GRPC: lean.GRPC, JSON: lean.JSON, StockJSON: lean.StockJSON, JSONOverHTTP1: lean.JSONOverHTTP1, leanBets: lean.PlaceBets, leanReads: lean.ReadMarkets,
+}
 
 // Validate accepts the empty protocol, which means Stream.
 func (p Protocol) Validate() error {
-	if !slices.Contains([]Protocol{"", Stream, GRPC, JSON, StockJSON, JSONOverHTTP1}, p) {
-		return fmt.Errorf("--protocol is %q: use %s, %s, %s, %s or %s", p, Stream, GRPC, JSON, StockJSON, JSONOverHTTP1)
+	if way, isLean := leanWays[p]; p.usesSDK() || isLean && !way.Streams() {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("--protocol is %q: use %s, %s, %s, %s or %s", p, Stream, GRPC, JSON, StockJSON, JSONOverHTTP1)
 }
+
+func (p Protocol) usesSDK() bool { return p == "" || p == Stream }
 
 // schedule yields one of several equal parts of some rows, in order of time.
 type schedule func(part, parts int) iter.Seq[row]
@@ -62,8 +72,7 @@ type lane struct {
 	protocol Protocol
 	token    string        // If set, it takes the place of the cluster's.
 	maxBatch int           // If set, it bounds a message of a stream.
-	linger   time.Duration // The least time between two such messages, however low the rate.
-	direct   bool          // Its streams use Options.Connect, as single calls do.
+	linger   time.Duration // If set, the least time between two such messages, whatever the rate.
 	// connections, if set, spreads the calls of GRPC or JSON over at least so many,
 	// each call in a write of its own, as if from that many clients.
 	connections int
@@ -71,11 +80,15 @@ type lane struct {
 }
 
 func (o *Options) lanes() []lane {
-	if day, ok := o.Source.(*BigDay); ok {
-		return day.lanes(o.Protocol)
-	}
-	if w, ok := o.Source.(Workload); ok && w.Surge.ByToken {
-		return w.floodLanes(o)
+	switch source := o.Source.(type) {
+	case *BigDay:
+		return source.lanes(o.Protocol)
+	case OneMarket:
+		return source.lanes(o.Protocol)
+	case Workload:
+		if source.Surge.ByToken {
+			return source.floodLanes(o)
+		}
 	}
 	source := o.Source.(oneLane)
 	writes, reads := source.rates()
@@ -89,33 +102,28 @@ func (o *Options) lanes() []lane {
 // senders returns how many this process needs for a lane.
 func (o *Options) senders(l lane) int {
 	perSender := float64(batchedPerSender)
-	switch {
-	case o.Dial != nil, l.protocol == StockJSON, l.protocol == JSONOverHTTP1:
+	switch l.protocol {
+	case leanBets, leanReads:
+		perSender = streamedPerSender
+	case GRPC, JSON:
+		perSender = callsPerSender
+	case StockJSON, JSONOverHTTP1:
 		perSender = stockPerSender
-	case l.protocol == GRPC, l.protocol == JSON:
-		perSender = leanPerSender
 	}
 	return 1 + int(l.rate/perSender/float64(o.Parts))
 }
 
-// connect returns the client of one of a lane's senders.
-func (o *Options) connect(l lane) (caller, error) {
+func (l lane) lingerTime() time.Duration {
+	return cmp.Or(l.linger, min(time.Duration(l.rate/lingerPerRate)*time.Millisecond, maxLinger))
+}
+
+// connectSDK returns the client of one of a lane's senders.
+func (o *Options) connectSDK(l lane) (*client.Client, error) {
 	cluster := o.Cluster
 	cluster.Token = cmp.Or(l.token, cluster.Token)
-	if dial := o.stubs(l); dial != nil {
-		c, err := stock.New(cluster, dial, o.NoResend)
-		if o.window > 0 {
-			return windowed{c, make(chan struct{}, o.window)}, err
-		}
-		return c, err
-	}
-	options := client.Options{NoResend: o.NoResend, MaxBatch: l.maxBatch}
-	options.Linger = max(l.linger, min(time.Duration(l.rate/lingerPerRate)*time.Millisecond, maxLinger))
+	options := client.Options{NoResend: o.NoResend, MaxBatch: l.maxBatch, Linger: l.lingerTime()}
 	if l.beside {
 		options.MaxInFlight = besideWindow
-	}
-	if l.direct {
-		options.Dial = o.Connect
 	}
 	if o.window > 0 {
 		// A full window waits in queues on purpose, so a hedge would only add work.
@@ -125,32 +133,11 @@ func (o *Options) connect(l lane) (caller, error) {
 	return client.New(cluster, options)
 }
 
-// stubs returns the way to make a lane's single calls, or nil if it uses the SDK.
-func (o *Options) stubs(l lane) stock.Dial {
-	switch {
-	case o.Dial != nil:
-		return o.Dial
-	case l.protocol == GRPC:
-		return o.lean(l, lean.GRPC).Dial
-	case l.protocol == JSON:
-		return o.lean(l, lean.JSON).Dial
-	case l.protocol == StockJSON:
-		return stock.JSON
-	case l.protocol == JSONOverHTTP1:
-		return stock.JSONOverHTTP1(o.senders(l))
+// leanOptions describes one of a lane's senders, in a cluster where so many nodes take bets.
+func (o *Options) leanOptions(l lane, nodes int) lean.Options {
+	senders := o.senders(l)
+	return lean.Options{
+		Way: leanWays[l.protocol], Token: l.token, NoResend: o.NoResend, MaxOpen: o.window, MaxBatch: l.maxBatch, Linger: l.lingerTime(),
+		Connections: (l.connections + senders*nodes - 1) / (senders * nodes), Senders: senders,
 	}
-	return nil
-}
-
-func (o *Options) lean(l lane, format lean.Format) lean.Options {
-	if l.connections == 0 {
-		return lean.Options{Format: format, Connect: o.Connect, Gather: gatherCalls}
-	}
-	stubs := 0 // Each sender has one for each node that takes bets.
-	for _, n := range o.Cluster.Nodes {
-		if n.Site == "north" || n.Site == "south" {
-			stubs += o.senders(l)
-		}
-	}
-	return lean.Options{Format: format, Connect: o.Connect, Connections: (l.connections + stubs - 1) / max(stubs, 1)}
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -265,5 +266,80 @@ func TestADeadlineReachesTheClusterAndTheHistoryAlike(t *testing.T) {
 		if deadlines == 0 || deadlines == total.Bets {
 			t.Errorf("%s: %d of %d bets had a deadline", protocol, deadlines, total.Bets)
 		}
+	}
+}
+
+func oneMarket() OneMarket {
+	w := small()
+	w.Rate = 2000
+	return NewOneMarket(w, true)
+}
+
+func countByProtocol(m OneMarket) (all int, counts map[Protocol]int) {
+	counts = map[Protocol]int{}
+	for _, l := range m.lanes(Stream) {
+		for range l.rows(0, 1) {
+			counts[l.protocol]++
+			all++
+		}
+	}
+	return all, counts
+}
+
+func TestOneMarketHasItsRateAndATenthOnTheSDK(t *testing.T) {
+	w := Peak(time.Second)
+	w.Rate = 100_000
+	if all, counts := countByProtocol(NewOneMarket(w, false)); all < 98_000 || all > 102_000 || counts[Stream] < 9500 || counts[Stream] > 10_500 {
+		t.Errorf("%v", counts)
+	}
+}
+
+// Each key's first attempt is refused or held for ever, so only a retry or a hedge can end it.
+func TestALeanStreamTriesTheOtherRegionAfterAnErrorOrSilence(t *testing.T) {
+	for name, refuses := range map[string]bool{"an error": true, "silence": false} {
+		var seen sync.Map
+		answer := func(c shard.Call) {
+			if _, again := seen.LoadOrStore(strings.Clone(c.Request.RequestID), true); again {
+				accept(c)
+			} else if refuses {
+				c.Caller.Answer(c.Tag, &call.Answer{Code: call.Overloaded})
+			}
+		}
+		h, total := run(t, prepare(t, answer, Options{Source: oneMarket()}))
+		across := 0
+		for e := range h.All() {
+			tooSoon := !refuses && e.From != e.Via && e.Answered-e.Due < 120*time.Millisecond
+			if e.Result != history.OK || e.Record.Key != e.Key || e.Record.Bet != e.Bet || e.MarketVersion != 1 || e.Sent < e.Due || e.Answered < e.Sent || tooSoon {
+				t.Fatalf("after %s: %+v", name, e)
+			}
+			if !e.Echo && e.From != e.Via {
+				across++
+			}
+		}
+		if all, _ := countByProtocol(oneMarket()); total.Bets != all || total.InFlight != 0 || across < all/2 {
+			t.Errorf("after %s: %+v, and %d of %d bets were answered by the other region", name, total, across, all)
+		}
+	}
+}
+
+// The backend holds every bet until the load is interrupted.
+func TestALeanStreamKeepsToItsCreditsAndEveryRowStillHasAnEntry(t *testing.T) {
+	const firstGrant = 4096
+	w := small()
+	w.Rate, w.Away, w.Duration = 3*firstGrant/0.3, 0, 300*time.Millisecond
+	m := NewOneMarket(w, false)
+	var arrived atomic.Int64
+	ctx, cancel := context.WithCancel(t.Context())
+	h := history.New()
+	all, counts := countByProtocol(m)
+	interrupt := func(p Progress) {
+		if p.InFlight == all {
+			cancel()
+		}
+	}
+	total, _ := prepare(t, func(shard.Call) { arrived.Add(1) }, Options{Source: m, Progress: interrupt}).Run(ctx, h)
+	// The first region gets a whole grant, and the other the half that it has to spare. The SDK's bets may reach both.
+	if most := firstGrant*3/2 + 2*counts[Stream]; total.Unanswered != all || int(arrived.Load()) > most {
+		t.Errorf("%d attempts arrived, want at most %d; %+v of %d", arrived.Load(), most, total, all)
 	}
 }

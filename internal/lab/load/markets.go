@@ -16,6 +16,16 @@ const (
 	createParallel = 8
 )
 
+func isCapped(source Source, market string) bool {
+	switch source := source.(type) {
+	case *BigDay:
+		return slices.Contains(source.hot, market)
+	case OneMarket:
+		return source.capped
+	}
+	return false
+}
+
 // CreateMarkets creates the sources' markets, as Prepare does unless it is told
 // not to. It has a client of its own, which resends whatever the load's do.
 func CreateMarkets(ctx context.Context, o Options) error {
@@ -40,7 +50,7 @@ func CreateMarkets(ctx context.Context, o Options) error {
 			for i, id := range ids {
 				markets[i] = &client.Market{Id: id, Selections: selections}
 				w.limit(markets[i])
-				if day, ok := o.Source.(*BigDay); ok && slices.Contains(day.hot, id) {
+				if isCapped(o.Source, id) {
 					markets[i].MaxLiability = hotCap
 				}
 			}

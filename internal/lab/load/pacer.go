@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/lean"
 )
 
 const (
@@ -32,6 +33,9 @@ type pacer struct {
 	history *history.History
 	now     time.Duration
 	blocked atomic.Bool // A client has had no room, and the rows have not caught up since.
+
+	turn     func() // If set, it is called every lean.TurnEvery or so, whether the rows are early or late.
+	turnedAt time.Duration
 }
 
 // await returns false if ctx has ended.
@@ -39,8 +43,9 @@ func (p *pacer) await(ctx context.Context, due time.Duration) bool {
 	if p.Rows++; due > p.now || p.Rows%rowsPerReading == 0 {
 		if p.now = p.history.Now(); due > p.now {
 			p.blocked.Store(false)
-			_ = pause.For(ctx, max(due-p.now, minWait))
-			p.now = p.history.Now()
+			p.sleepUntil(ctx, due)
+		} else if p.turn != nil && p.now-p.turnedAt >= lean.TurnEvery {
+			p.takeTurn()
 		}
 		if ctx.Err() != nil {
 			return false
@@ -54,4 +59,24 @@ func (p *pacer) await(ctx context.Context, due time.Duration) bool {
 		p.Late++
 	}
 	return true
+}
+
+func (p *pacer) sleepUntil(ctx context.Context, due time.Duration) {
+	if p.turn == nil {
+		_ = pause.For(ctx, max(due-p.now, minWait))
+		p.now = p.history.Now()
+		return
+	}
+	for p.now < due && ctx.Err() == nil {
+		p.takeTurn()
+		time.Sleep(lean.TurnEvery)
+		p.now = p.history.Now()
+	}
+	p.turnedAt = p.now // The next turn is best taken after the rows that are now due, so that it writes them.
+}
+
+func (p *pacer) takeTurn() {
+	p.turn()
+	p.now = p.history.Now()
+	p.turnedAt = p.now
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
-// request is a row on its way. It observes its own call, and turns what it sees
-// into entries of the history.
+// request is a row on its way. In the SDK it observes its own call, and turns what
+// it sees into entries of the history.
 type request struct {
 	row
 	sender  *sender
@@ -26,25 +26,14 @@ func (r *request) Sent() { r.sent.Store(int64(r.sender.history.Now())) }
 func (r *request) Answered(result client.Result) {
 	e := r.entry(result)
 	e.Echo = r.entered.Swap(true)
-	r.enter(&e)
+	r.sender.ended(&e, r)
 }
 
 // done makes the entry of a request that got no answer to observe.
 func (r *request) done(result client.Result) {
 	if !r.entered.Swap(true) {
 		e := r.entry(result)
-		r.enter(&e)
-	}
-}
-
-func (r *request) enter(e *history.Entry) {
-	r.sender.history.Add(e)
-	if !e.Echo {
-		if r.change != nil {
-			r.change.answered <- e.Record.Version
-		}
-		r.sender.meter.end(e)
-		r.sender.open.Done()
+		r.sender.ended(&e, r)
 	}
 }
 
@@ -52,10 +41,7 @@ func (r *request) entry(result client.Result) history.Entry {
 	e := history.Entry{
 		Op: r.op, Key: r.Key, Bet: r.bet, Details: r.details, MarketVersion: r.marketVersion(), Row: r.number, Via: r.via, Retry: r.retry,
 		Due: r.due, Sent: time.Duration(r.sent.Load()), Answered: r.sender.history.Now(),
-		Result: resultOf(result.Err), From: history.SiteOf(result.Region),
-	}
-	if deadline := r.deadline(); !deadline.IsZero() {
-		e.NotAfter = deadline.UnixMicro()
+		Result: resultOf(result.Err), From: history.SiteOf(result.Region), NotAfter: r.deadlineInMicros(r.sender.history),
 	}
 	if e.Sent == 0 {
 		e.Sent = e.Answered // It never found a node, so it was in doubt for no time.
@@ -73,11 +59,19 @@ func (r *request) entry(result client.Result) history.Entry {
 func (r *request) marketVersion() uint64 { return max(r.version, r.change.version()) }
 
 // deadline returns a bet's notAfter, or the zero time if it has none.
-func (r *request) deadline() time.Time {
+func (r *row) deadline(h *history.History) time.Time {
 	if r.notAfter == 0 {
 		return time.Time{}
 	}
-	return r.sender.history.Start().Add(r.notAfter).Truncate(time.Microsecond)
+	return time.UnixMicro(r.deadlineInMicros(h))
+}
+
+// deadlineInMicros counts from 1970, and returns zero for none.
+func (r *row) deadlineInMicros(h *history.History) int64 {
+	if r.notAfter == 0 {
+		return 0
+	}
+	return h.Start().Add(r.notAfter).UnixMicro()
 }
 
 func resultOf(err error) history.Result {

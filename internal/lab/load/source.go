@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
-// Source is a schedule of requests: a *Trace, a Workload or a *BigDay, or beside a Workload, Sprees or a Settlement.
+// Source is a schedule of requests: a *Trace, a Workload, a OneMarket or a *BigDay, or beside a Workload, Sprees or a Settlement.
 type Source interface {
 	// MarketIDs lists the markets that must exist before the clock starts.
 	MarketIDs() []string
@@ -17,7 +17,7 @@ type Source interface {
 	validate() error
 }
 
-// oneLane is a source whose rows all travel in the same way, as those of any but a BigDay do.
+// oneLane is a source whose rows all travel in the same way, as those of any but a BigDay or a OneMarket do.
 type oneLane interface {
 	// rates returns the writes and reads a second that the senders must be ready for.
 	rates() (writes, reads float64)

@@ -1,70 +1,39 @@
 package rig
 
 import (
-	"context"
-	"fmt"
-	"net"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/kestrel-odds/homeward/internal/lab/relay"
-	"github.com/kestrel-odds/homeward/internal/transport/socket"
+	"sync/atomic"
 )
 
-// DialDirect connects to the node that has a client address, and spares the relay the work. The
-// caller meets what it would through the relay, provided that every fault is applied with r.Fault.
-func (r *Rig) DialDirect(ctx context.Context, _, address string) (net.Conn, error) {
-	poller, err := r.directPoller()
-	if err != nil {
-		return nil, err
-	}
+// Bypass returns where the node that has a client address really listens, so that a caller can spare the relay the work. It
+// also returns whether the node's machine is off. A caller that hides its failures meanwhile meets what it would through
+// the relay, provided that every fault is applied with r.Fault. Any other address leads to itself.
+func (r *Rig) Bypass(address string) (target string, off *atomic.Bool) {
 	for i, n := range r.machines {
 		if strings.HasSuffix(n.URL, "://"+address) {
-			return relay.DialDirect(ctx, poller, n.APIListen, &r.power[i])
+			return n.APIListen, &r.off[i]
 		}
 	}
-	return nil, fmt.Errorf("no node of this cluster is at %s", address)
-}
-
-// lookEvery is how long an answer may wait to be read on a direct connection, which counts
-// as latency. To wake a thread for each would cost more than all the rest of a call.
-const lookEvery = time.Millisecond
-
-// directPoller makes one when it is first needed, since it never rests.
-func (r *Rig) directPoller() (_ *socket.Poller, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.poller == nil {
-		r.poller, err = socket.NewPoller(func() time.Duration { return lookEvery })
-	}
-	return r.poller, err
-}
-
-func (r *Rig) closeDirect() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.poller != nil {
-		r.poller.Close()
-	}
+	return address, new(atomic.Bool)
 }
 
 // cutsPower lists the actions that kill a node.
 var cutsPower = []string{"kill", "wipe", "rollback", "damage"}
 
-// Fault is [Control.Fault], and also gives the callers of DialDirect silence from a node that is dead.
+// Fault is [Control.Fault], and also tells the callers of Bypass which machines are off.
 func (r *Rig) Fault(action, target string) error {
-	switchPower := func(to func(*relay.Gate)) {
+	switchOff := func(off bool) {
 		for i, n := range r.machines {
 			if names(target, n.ID) {
-				to(&r.power[i])
+				r.off[i].Store(off)
 			}
 		}
 	}
 	if slices.Contains(cutsPower, action) {
-		switchPower((*relay.Gate).Shut)
+		switchOff(true)
 	} else if action == "start" {
-		defer switchPower((*relay.Gate).Open)
+		defer switchOff(false)
 	}
 	return r.Control.Fault(action, target)
 }

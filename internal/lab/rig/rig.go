@@ -1,7 +1,7 @@
 // Package rig runs a whole cluster on one machine, and breaks it on request.
 //
 // Each node is a real process with its own disk. Every link between nodes, and
-// every client connection but those of [Rig.DialDirect], passes through a relay in the
+// every client connection but those of [Rig.Bypass], passes through a relay in the
 // supervisor, which is the process that `homeward dev` runs. The nodes cannot tell that they are
 // being tested. On Linux they die with the supervisor, however it dies.
 //
@@ -22,11 +22,9 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/lab/relay"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/server/config"
-	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 // What the rig keeps in its folder, beside the files that package devdir names.
@@ -46,13 +44,10 @@ type Rig struct {
 	dir        string
 	cluster    atomic.Pointer[client.Cluster]
 	machines   []config.Node
-	power      []relay.Gate // Of each machine, for DialDirect.
+	off        []atomic.Bool // Of each machine, for Bypass.
 	supervisor *child
 	log        string
 	close      func() error
-
-	mu     sync.Mutex
-	poller *socket.Poller // Nil until DialDirect needs it.
 }
 
 // Start runs a cluster, and returns once every shard has an owner and
@@ -105,7 +100,7 @@ func (r *Rig) attachIfReady(dir string) bool {
 		return false
 	}
 	r.Control, r.machines = control, c.Nodes
-	r.power = make([]relay.Gate, len(c.Nodes))
+	r.off = make([]atomic.Bool, len(c.Nodes))
 	return r.Reload() == nil
 }
 
@@ -137,7 +132,6 @@ func (r *Rig) WithSpares() client.Cluster {
 func (r *Rig) Close() error { return r.close() }
 
 func (r *Rig) stop() error {
-	r.closeDirect()
 	r.supervisor.signal(syscall.SIGTERM)
 	r.supervisor.awaitOrKill(time.Now().Add(3 * stopTimeout))
 	if state := r.supervisor.cmd.ProcessState; !state.Success() {

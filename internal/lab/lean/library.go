@@ -1,4 +1,4 @@
-package stock
+package lean
 
 import (
 	"bytes"
@@ -18,9 +18,21 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 )
 
-// JSON posts JSON through net/http, in HTTP/2. That is what net/http chooses for any
+// stub calls one node through a library.
+type stub interface {
+	// invoke makes one call. An error that the node sent is a *connect.Error.
+	invoke(context.Context, messages) error
+	// ready makes one health check. It returns an error if the node gave no answer.
+	ready(context.Context) (bool, error)
+	close()
+}
+
+// dial returns a stub for a node, without waiting for it.
+type dial func(cluster client.Cluster, url string) stub
+
+// overHTTP2 posts JSON through net/http, in HTTP/2. That is what net/http chooses for any
 // real cluster, whose URLs begin with https. On a plain port it has to be told.
-func JSON(cluster client.Cluster, url string) (Stub, error) {
+func overHTTP2(cluster client.Cluster, url string) stub {
 	pings := &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 2 * time.Second}
 	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: pings}
 	transport.Protocols.SetHTTP2(true)
@@ -28,18 +40,18 @@ func JSON(cluster client.Cluster, url string) (Stub, error) {
 	if strings.HasPrefix(url, "http://") {
 		transport.DialContext = dialGathering
 	}
-	return newJSONStub(cluster, url, transport), nil
+	return newJSONStub(cluster, url, transport)
 }
 
-// JSONOverHTTP1 is JSON with a connection for each call that is open. So many Clients share the process's files.
-func JSONOverHTTP1(clients int) Dial {
+// overHTTP1 is overHTTP2 with a connection for each call that is open. So many senders share the process's files.
+func overHTTP1(senders int) dial {
 	// Past the limit on open files every call would fail. A local cluster's relay has the
 	// same limit, and needs two files for each connection.
 	files := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // If it fails, the usual limit stands.
-	return func(cluster client.Cluster, url string) (Stub, error) {
-		most := max(int(min(files.Cur*9/20, 24_000))/len(cluster.Nodes)/clients, 1)
-		return newJSONStub(cluster, url, &http.Transport{MaxConnsPerHost: most, MaxIdleConnsPerHost: most}), nil
+	return func(cluster client.Cluster, url string) stub {
+		most := max(int(min(files.Cur*9/20, 24_000))/len(cluster.Nodes)/senders, 1)
+		return newJSONStub(cluster, url, &http.Transport{MaxConnsPerHost: most, MaxIdleConnsPerHost: most})
 	}
 }
 
@@ -53,13 +65,12 @@ func newJSONStub(cluster client.Cluster, url string, transport *http.Transport) 
 	return jsonStub{url: url, authorization: "Bearer " + cluster.Token, http: &http.Client{Transport: transport}}
 }
 
-// Invoke implements Stub.
-func (s jsonStub) Invoke(ctx context.Context, procedure string, request, response proto.Message) error {
-	body, err := EncodeJSON(request)
+func (s jsonStub) invoke(ctx context.Context, m messages) error {
+	body, err := marshalJSON(m.request)
 	if err != nil {
 		return err
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url+procedure, bytes.NewReader(body))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url+m.procedure, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -69,11 +80,11 @@ func (s jsonStub) Invoke(ctx context.Context, procedure string, request, respons
 	if err != nil {
 		return err
 	}
-	return Pushback(DecodeJSON(answer.StatusCode, body, response), answer.Header.Get(PushbackHeader))
+	return pushback(unmarshalAnswer(answer.StatusCode, body, m.response), answer.Header.Get(pushbackHeader))
 }
 
-// DecodeJSON reads an answer. An error that the node sent is a *connect.Error.
-func DecodeJSON(status int, body []byte, response proto.Message) error {
+// unmarshalAnswer reads an answer. An error that the node sent is a *connect.Error.
+func unmarshalAnswer(status int, body []byte, response proto.Message) error {
 	if status == http.StatusOK {
 		return unmarshal(body, response)
 	}
@@ -87,8 +98,7 @@ func DecodeJSON(status int, body []byte, response proto.Message) error {
 	return connect.NewError(refusal.Code, errors.New(refusal.Message))
 }
 
-// Ready implements Stub.
-func (s jsonStub) Ready(ctx context.Context) (bool, error) {
+func (s jsonStub) ready(ctx context.Context) (bool, error) {
 	get, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/readyz", nil)
 	if err != nil {
 		return false, err
@@ -107,5 +117,4 @@ func (s jsonStub) do(request *http.Request) (_ *http.Response, body []byte, err 
 	return response, body, err
 }
 
-// Close implements Stub.
-func (s jsonStub) Close() { s.http.CloseIdleConnections() }
+func (s jsonStub) close() { s.http.CloseIdleConnections() }

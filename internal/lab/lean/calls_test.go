@@ -1,4 +1,4 @@
-package stock
+package lean
 
 import (
 	"context"
@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
 const commit = 40 * time.Millisecond
@@ -33,7 +33,7 @@ func (n *fakeNode) set(change func()) {
 	change()
 }
 
-func (n *fakeNode) Invoke(ctx context.Context, _ string, _, _ proto.Message) (err error) {
+func (n *fakeNode) invoke(ctx context.Context, _ messages) (err error) {
 	var answer <-chan time.Time
 	n.set(func() {
 		n.calls++
@@ -41,7 +41,7 @@ func (n *fakeNode) Invoke(ctx context.Context, _ string, _, _ proto.Message) (er
 			answer = time.After(n.delay)
 		}
 		if n.calls <= n.refusals {
-			err = Pushback(connect.NewError(connect.CodeResourceExhausted, errors.New("busy")), n.pushback)
+			err = pushback(connect.NewError(connect.CodeResourceExhausted, errors.New("busy")), n.pushback)
 		}
 	})
 	select {
@@ -52,7 +52,7 @@ func (n *fakeNode) Invoke(ctx context.Context, _ string, _, _ proto.Message) (er
 	}
 }
 
-func (n *fakeNode) Ready(ctx context.Context) (ready bool, _ error) {
+func (n *fakeNode) ready(ctx context.Context) (ready bool, _ error) {
 	var dead bool
 	n.set(func() { dead, ready = n.dead, !n.notReady })
 	if dead {
@@ -61,44 +61,56 @@ func (n *fakeNode) Ready(ctx context.Context) (ready bool, _ error) {
 	return ready, ctx.Err()
 }
 
-func (n *fakeNode) Close() {}
-
-type unobserved struct{}
-
-func (unobserved) Sent()                  {}
-func (unobserved) Answered(client.Result) {}
+func (n *fakeNode) close() {}
 
 // simulate runs a test on a clock of its own, with one node in each region.
-func simulate(t *testing.T, noResend bool, test func(t *testing.T, north, south *fakeNode, send func() <-chan client.Result)) {
+func simulate(t *testing.T, noResend bool, test func(t *testing.T, north, south *fakeNode, send func() <-chan history.Entry)) {
 	synctest.Test(t, func(t *testing.T) {
-		nodes := map[string]*fakeNode{"north": {delay: commit}, "south": {delay: commit}}
-		cluster := client.Cluster{Nodes: []client.Node{{Site: "north", URL: "north"}, {Site: "south", URL: "south"}, {Site: "witness"}}}
-		c, err := New(cluster, func(_ client.Cluster, url string) (Stub, error) { return nodes[url], nil }, noResend)
+		nodes := map[string]*fakeNode{"http://127.0.0.1:1": {delay: commit}, "http://127.0.0.1:2": {delay: commit}}
+		dial := func(_ client.Cluster, url string) stub { return nodes[url] }
+		listed := []client.Node{{Site: "north", URL: "http://127.0.0.1:1"}, {Site: "south", URL: "http://127.0.0.1:2"}, {Site: "witness", URL: "http://127.0.0.1:3"}}
+		c, err := watch(client.Cluster{Nodes: listed}, nil, dial)
 		if err != nil || c.Warm(t.Context()) != nil {
 			t.Fatal(err)
 		}
 		defer c.Close()
-		test(t, nodes["north"], nodes["south"], func() <-chan client.Result {
-			result := make(chan client.Result, 1)
-			done := func(r client.Result) { result <- r }
-			if err := c.Send(client.Call{Request: client.Bet{}, Via: "north", Deadline: time.Now().Add(time.Minute), Observer: unobserved{}, Done: done}); err != nil {
-				t.Fatal(err)
-			}
-			return result
+		s := c.newSender(Options{Way: StockJSON, NoResend: noResend, Ended: tell})
+		s.way = newCalls(s, newLibraryCarrier(s, dial))
+		go s.keepTurning()
+		defer s.Close()
+		test(t, nodes[listed[0].URL], nodes[listed[1].URL], func() <-chan history.Entry {
+			return send(t, s, Request{Op: history.Place, Via: history.North, Call: client.Bet{}})
 		})
 	})
 }
 
-func want(t *testing.T, result <-chan client.Result, region string, after time.Duration) {
+// send is for a sender whose entries go to tell.
+func send(t *testing.T, s *Sender, r Request) <-chan history.Entry {
+	entries := make(chan history.Entry, 1)
+	if r.Note = entries; !s.Send(&r, time.Since(s.origin)) {
+		t.Error("the sender is full")
+	}
+	return entries
+}
+
+func tell(e *history.Entry, note any) {
+	if !e.Echo {
+		note.(chan history.Entry) <- *e
+	}
+}
+
+// want allows for the turns that an alarm and each answer wait for.
+func want(t *testing.T, result <-chan history.Entry, region string, after time.Duration) {
 	t.Helper()
 	began := time.Now()
-	if r := <-result; r.Err != nil || r.Region != region || time.Since(began) != after {
-		t.Errorf("got %v from %q after %v, want an answer from %s after %v", r.Err, r.Region, time.Since(began), region, after)
+	e := <-result
+	if took := time.Since(began); e.Result != history.OK || e.From.String() != region || took < after || took > after+3*TurnEvery {
+		t.Errorf("got %v from %q after %v, want an answer from %s after %v", e.Result, e.From, took, region, after)
 	}
 }
 
 func TestCallsLeaveASilentRegionAndReturnToIt(t *testing.T) {
-	simulate(t, false, func(t *testing.T, north, _ *fakeNode, send func() <-chan client.Result) {
+	simulate(t, false, func(t *testing.T, north, _ *fakeNode, send func() <-chan history.Entry) {
 		want(t, send(), "north", commit)
 		north.set(func() { north.dead = true })
 		want(t, send(), "south", silence+commit)
@@ -111,7 +123,7 @@ func TestCallsLeaveASilentRegionAndReturnToIt(t *testing.T) {
 }
 
 func TestANodeThatIsNotReadyIsTheLastResort(t *testing.T) {
-	simulate(t, false, func(t *testing.T, north, south *fakeNode, send func() <-chan client.Result) {
+	simulate(t, false, func(t *testing.T, north, south *fakeNode, send func() <-chan history.Entry) {
 		north.set(func() { north.notReady = true })
 		time.Sleep(2 * checkEvery)
 		want(t, send(), "south", commit)
@@ -124,7 +136,7 @@ func TestANodeThatIsNotReadyIsTheLastResort(t *testing.T) {
 func TestHedgesAreThrottledOnlyWhileTheFirstNodeAnswers(t *testing.T) {
 	const calls = 3 * hedgeBurst
 	for dead, hedges := range map[bool]int{false: hedgeBurst, true: calls} {
-		simulate(t, false, func(t *testing.T, north, south *fakeNode, send func() <-chan client.Result) {
+		simulate(t, false, func(t *testing.T, north, south *fakeNode, send func() <-chan history.Entry) {
 			north.set(func() { north.dead, north.delay = dead, time.Second })
 			for range calls {
 				send()
@@ -141,17 +153,17 @@ func TestHedgesAreThrottledOnlyWhileTheFirstNodeAnswers(t *testing.T) {
 
 func TestARefusalIsSentAgainUnlessThatIsForbidden(t *testing.T) {
 	for _, noResend := range []bool{false, true} {
-		simulate(t, noResend, func(t *testing.T, north, south *fakeNode, send func() <-chan client.Result) {
+		simulate(t, noResend, func(t *testing.T, north, south *fakeNode, send func() <-chan history.Entry) {
 			north.refusals, south.refusals = 2, 2
-			if r := <-send(); (r.Err != nil) != noResend {
-				t.Errorf("noResend is %v, and the call ended with %v", noResend, r.Err)
+			if e := <-send(); (e.Result != history.OK) != noResend || e.Shed != noResend {
+				t.Errorf("noResend is %v, and the call ended with %v", noResend, e.Result)
 			}
 		})
 	}
 }
 
 func TestARefusedCallStaysAwayAsLongAsItIsAsked(t *testing.T) {
-	simulate(t, false, func(t *testing.T, north, _ *fakeNode, send func() <-chan client.Result) {
+	simulate(t, false, func(t *testing.T, north, _ *fakeNode, send func() <-chan history.Entry) {
 		north.set(func() { north.refusals, north.pushback = 1, "900" })
 		want(t, send(), "south", 900*time.Millisecond+2*commit)
 	})

@@ -1,4 +1,4 @@
-package stock
+package lean
 
 import (
 	"encoding/json"
@@ -50,8 +50,8 @@ type jsonAnswer struct {
 	DurableIn []string `json:"durableIn"`
 }
 
-// EncodeJSON returns the body of a request.
-func EncodeJSON(request proto.Message) ([]byte, error) {
+// marshalJSON returns the body of a request.
+func marshalJSON(request proto.Message) ([]byte, error) {
 	m, isBet := request.(*v1.PlaceBetRequest)
 	if !isBet {
 		return protojson.Marshal(request)
