@@ -98,13 +98,6 @@ func (c *polledConn) Write(p []byte) (written int, err error) {
 	}
 }
 
-// TryWrite writes as much as the socket has room for, and never waits. It leaves an error
-// for the next Write to find. It must not be called during one, nor with nothing to write.
-func (c *polledConn) TryWrite(p []byte) int {
-	n, _, _ := c.transfer(unix.SYS_WRITE, p)
-	return n
-}
-
 // transfer reads or writes once, and reports whether all that it asked for was done.
 func (c *polledConn) transfer(call uintptr, p []byte) (n int, full bool, err error) {
 	p = p[:min(len(p), 128<<10)] // Nothing can pre-empt the call, so it is kept short.
