@@ -65,6 +65,7 @@ That is [a known issue](bugs/pairs-miss-the-limits.md). With other timings, thes
 | Four cells of `1+1+1/uplink-thin@north-1` with a bad link between South and the witness | 5 of 24 | 4 of 24, with an earlier form of the change |
 
 The other two are `2+2+1/uplink-cut@witness-1/starved@north` and `2+2+1/thin@north:south/uplink-cut@witness-1`. The rule for receivers left the first second alone, and one cell missed even so.
+We also tried counting every path to a starved node as narrow. The first two cells then missed in 9 and 0 of 20 timings, so we did not keep it.
 
 ## What should make us decide again
 

@@ -12,6 +12,8 @@ Otherwise one heartbeat made the extra boot the newest for good. The sound node 
 
 ## Fix
 A boot sends only probes until some packet has reached it. To its peers that is mere silence, so they need no rule of their own, and the guess from disks is gone.
+Its first frame may then have no heartbeat, so peers now greet a new boot on any frame. Without that, a witness was vouched for before it had heard that its disk was old, in 10 of 25 timings.
+The same race had been there before, whenever its peers were slow to reach it.
 On real processes, a spare ran for 4 s while North was dead. `f1015449` then decided no bet, and with the fix bets went on.
 
 ## Test

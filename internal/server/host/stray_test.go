@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -40,5 +41,31 @@ func TestNoDeafMachineStopsAShardInAnOutage(t *testing.T) {
 				t.Errorf("after the extra machine has gone, a bet is undecided: %+v", a)
 			}
 		})
+	}
+}
+
+// A node's own connections come up before those of its peers, so its first packet may be any.
+func TestAnOldDiskIsNoticedWheneverItsPeersFirstReachIt(t *testing.T) {
+	for deafFor := 2 * peers.Beat; deafFor < 3*peers.Beat; deafFor += 2 * clusterTick {
+		c := newDiskCluster(t, 1, index.Tuning{})
+		north, south, witness := c.nodes[0], c.nodes[1], c.nodes[2]
+		north.accept(creationOf("north.final"))
+		earlier := witness.fs.Clone()
+		south.kill()
+		north.accept(betOn("north.final", "stood-in"))
+		south.start()
+		c.run(6 * time.Second)
+		witness.kill()
+		c.run(time.Second)
+
+		witness.fs = earlier
+		c.linked = func(_, to *diskNode) bool { return to != witness }
+		witness.start()
+		c.run(deafFor)
+		c.linked = nil
+		north.accept(betOn("north.final", "after"))
+		if c.run(time.Second); witness.Status().Disk.Found != "old" {
+			t.Errorf("reached after %v, it finds its disk %s", deafFor, witness.Status().Disk.Found)
+		}
 	}
 }
