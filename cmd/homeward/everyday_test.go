@@ -104,7 +104,7 @@ func (c *tabletop) kill(name string) {
 	_ = c.servers[name].Shutdown(now) // It only says that it did not wait.
 }
 
-func (c *tabletop) Submit(calls []shard.Call) {
+func (c *tabletop) Submit(calls []call.Call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, call := range calls {

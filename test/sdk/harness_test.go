@@ -26,7 +26,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
@@ -156,7 +155,7 @@ func (f *fakeCluster) arrivals(prefix string) (times []time.Time) {
 	return times
 }
 
-func (n *fakeNode) Submit(calls []shard.Call) {
+func (n *fakeNode) Submit(calls []call.Call) {
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
 	for _, sent := range calls {

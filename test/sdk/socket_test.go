@@ -20,13 +20,12 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // eagerNode accepts everything at once, and remembers nothing.
 type eagerNode struct{ fakeNode }
 
-func (*eagerNode) Submit(calls []shard.Call) {
+func (*eagerNode) Submit(calls []call.Call) {
 	answer := &call.Answer{DurableIn: topology.BothRegions}
 	for i := range calls {
 		r := &calls[i].Request

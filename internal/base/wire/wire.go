@@ -125,6 +125,9 @@ func (r *Reader) take(n int) []byte {
 // Len returns the number of unread bytes.
 func (r *Reader) Len() int { return len(r.rest) }
 
+// Rest returns the bytes that have yet to be read.
+func (r *Reader) Rest() []byte { return r.rest }
+
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.rest, r.failed = nil, true }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // asker lets the node be its own client. Nothing in a node may block, so work that takes
@@ -17,7 +16,7 @@ import (
 type asker struct {
 	now     lease.Instant
 	timers  []timer
-	calls   []shard.Call // Yet to be routed.
+	calls   []call.Call // Yet to be routed.
 	open    map[uint64]func(*call.Answer)
 	lastTag uint64
 }
@@ -48,7 +47,7 @@ func (a *asker) ask(req schema.Request, deadline lease.Instant, then func(*call.
 		a.open = map[uint64]func(*call.Answer){}
 	}
 	a.lastTag++
-	a.calls = append(a.calls, shard.Call{Request: req, Ticket: call.Ticket{Caller: a, Tag: a.lastTag}})
+	a.calls = append(a.calls, call.Call{Request: req, Ticket: call.Ticket{Caller: a, Tag: a.lastTag}})
 	a.open[a.lastTag] = func(answer *call.Answer) {
 		switch {
 		case !answer.Code.Undecided():
@@ -82,7 +81,7 @@ func (a *asker) fireTimers() {
 	}
 }
 
-func (a *asker) takeCalls() []shard.Call {
+func (a *asker) takeCalls() []call.Call {
 	calls := a.calls
 	a.calls = nil
 	return calls

@@ -7,7 +7,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -25,8 +24,9 @@ type earlyDeposits struct {
 	recording bool
 }
 
+// earlyDeposit is a slab that has one. Its other calls come from the same token, and wait with it.
 type earlyDeposit struct {
-	shard.Call
+	*call.Slab
 	arrivedAt lease.Instant
 }
 
@@ -42,15 +42,15 @@ func (d *earlyDeposits) unrecorded() bool {
 }
 
 // mustDelay lets a doubted deposit pass, since it can only find a record that exists.
-func (d *earlyDeposits) mustDelay(c *shard.Call) bool {
-	if c.Request.Op != schema.Deposit || c.Doubted {
+func (d *earlyDeposits) mustDelay(slab *call.Slab) bool {
+	if !slab.HasDeposit() || slab.Doubted {
 		return false
 	}
 	return d.recording || d.unrecorded()
 }
 
-func (d *earlyDeposits) delay(c *shard.Call, arrivedAt lease.Instant) {
-	d.waiting = append(d.waiting, earlyDeposit{*c, arrivedAt})
+func (d *earlyDeposits) delay(slab *call.Slab, arrivedAt lease.Instant) {
+	d.waiting = append(d.waiting, earlyDeposit{slab, arrivedAt})
 	d.record()
 }
 
@@ -65,7 +65,7 @@ func (d *earlyDeposits) record() {
 		waiting := d.waiting
 		d.waiting, d.recording = nil, false
 		for i := range waiting {
-			n.routeOne(&waiting[i].Call, waiting[i].arrivedAt)
+			n.route(waiting[i].Slab, waiting[i].arrivedAt)
 		}
 	}
 	n.Amend(registry.Change{Kind: registry.FirstDeposit, By: n.cfg.Self.String()}, func(err error) {
@@ -82,8 +82,7 @@ func (d *earlyDeposits) tick() {
 	d.waiting = slices.DeleteFunc(d.waiting, func(c earlyDeposit) bool {
 		expired := n.now.Mono.Since(c.arrivedAt) > shard.MaxWait
 		if expired {
-			why := "the cluster's first deposit waits for the registry's shard, which has not answered: send it again"
-			n.reply(&call.Reply{Ticket: c.Ticket, Answer: unavailable(why)})
+			refuseAll(n, c.Slab, "the cluster's first deposit waits for the registry's shard, which has not answered: send it again")
 		}
 		return expired
 	})

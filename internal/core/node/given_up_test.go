@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -21,7 +20,7 @@ func TestNodesThatHearOfALaterGenerationTakeNoMoreBets(t *testing.T) {
 
 	mixed := rigs{north, old[1], south, old[4]}
 	mixed.run(time.Second)
-	north.events.Calls = append(north.events.Calls, shard.Call{Request: someBet})
+	north.send(call.Call{Request: someBet})
 	mixed.run(2 * time.Second)
 	north.want("the shards that North owns", north.owned()+old[1].owned(), 0)
 	north.want("its answer", north.replies[0].Answer.Code, call.Unavailable)

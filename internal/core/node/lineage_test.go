@@ -93,7 +93,7 @@ func TestAStoppedOwnerTakesNoPartUntilItIsFreed(t *testing.T) {
 	r := c[0]
 	reply, err := r.obey(generation.Request{Step: generation.Stop, Run: 1})
 	r.want("stopping", err, nil)
-	r.events.Calls = append(r.events.Calls, shard.Call{Request: someBet})
+	r.send(call.Call{Request: someBet})
 	c.run(2 * time.Second)
 	r.want("its answer", r.replies[0].Answer.Code, call.Unavailable)
 	r.want("its log", r.replicas[0].Upkeep().Holding().End, reply.Holdings[0].End)

@@ -44,7 +44,7 @@ func (s pacing) play() (turns int, seals []time.Duration) {
 		}
 		for range s.rate * int(next.Since(now)) / int(time.Second) {
 			if p.count(1); s.reads {
-				p.countHasty()
+				p.countHasty(1)
 			}
 		}
 		now = next

@@ -76,9 +76,9 @@ func TestACongestedPathIsLeftToTheLogAndToOperators(t *testing.T) {
 		add  func(*Outbox)
 		want []Channel
 	}{
-		"a forwarded bet":        {message(&shard.Forward{Requests: []schema.Request{bet}}), nil},
-		"a forwarded suspension": {message(&shard.Forward{Requests: []schema.Request{bet, suspension}}), []Channel{Live}},
-		"a relayed bet":          {func(o *Outbox) { o.addCall(s1, 1, &shard.Call{Request: bet}, false) }, nil},
+		"a forwarded bet":        {message(forward(bet)), nil},
+		"a forwarded suspension": {message(forward(bet, suspension)), []Channel{Live}},
+		"a relayed bet":          {func(o *Outbox) { o.addCall(s1, 1, shard.SlabOf(&call.Call{Request: bet}).At(0), false) }, nil},
 		"its answer":             {func(o *Outbox) { o.addAnswer(s1, 1, &call.Answer{Record: schema.Record{Key: bet.Key}}) }, nil},
 		"an append":              {message(&shard.Append{}), []Channel{Live}},
 		"an acknowledgement":     {message(&shard.Ack{}), []Channel{Control}},
@@ -108,4 +108,12 @@ func TestRenewalsFromAStalePeerAreIgnored(t *testing.T) {
 		r.receive(&Frame{From: from, Messages: []shard.Message{{From: n1, Boot: 5, Shard: replica.ID(), Body: new(shard.Renewal)}}})
 		r.want(fmt.Sprint("stale: ", stale, "; it is answered"), len(replica.effects.Sends) > 0, !stale)
 	}
+}
+
+func forward(requests ...schema.Request) *shard.Forward {
+	m := new(shard.Forward)
+	for _, req := range requests {
+		m.Slabs = append(m.Slabs, shard.SlabOf(&call.Call{Request: req}))
+	}
+	return m
 }

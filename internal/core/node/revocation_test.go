@@ -105,7 +105,7 @@ func TestADoubtedWriteGetsItsRecordAndMakesNone(t *testing.T) {
 		create := schema.Request{Op: schema.Create, Key: schema.Key{Market: "north.of-" + r.cfg.Self.String()}, Rules: schema.Rules{Selections: 1}}
 		ask := func(doubted bool) call.Code {
 			r.replies = nil
-			r.events.Calls = append(r.events.Calls, shard.Call{Request: create, Doubted: doubted})
+			r.send(call.Call{Request: create, Doubted: doubted})
 			c.run(200 * time.Millisecond)
 			return r.replies[0].Answer.Code
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -93,11 +94,11 @@ func TestASettleOfABusyNodeWaitsForTheNextFrame(t *testing.T) {
 		return packets
 	}
 	leave(shortBeat)
-	settle := &shard.Call{Request: schema.Request{Op: schema.Settle, Key: schema.Key{Account: "south.ben", Tagged: schema.KindDebit}}}
-	tellOwner(r.Node, settle)
+	settle := &call.Call{Request: schema.Request{Op: schema.Settle, Key: schema.Key{Account: "south.ben", Tagged: schema.KindDebit}}}
+	r.routeAll(r.sort([]call.Call{*settle}))
 	r.want("from a calm node", leave(0), 1)
 	r.pacer.busy = true
-	tellOwner(r.Node, settle)
+	r.routeAll(r.sort([]call.Call{*settle}))
 	r.want("from a busy one", leave(0), 0)
 	r.want("a beat later", leave(shortBeat), 1)
 }

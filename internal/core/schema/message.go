@@ -61,6 +61,13 @@ func AppendRequest(b []byte, req *Request) []byte {
 // ReadRequest reads what AppendRequest wrote. It fails on a request that is not
 // valid, because whatever reaches a draft goes into the log for ever.
 func ReadRequest(r *wire.Reader, req *Request) {
+	if ReadTrustedRequest(r, req); req.ValidateFromNode() != nil {
+		r.Fail()
+	}
+}
+
+// ReadTrustedRequest is ReadRequest for bytes that this process has written or checked.
+func ReadTrustedRequest(r *wire.Reader, req *Request) {
 	*req = Request{Op: Op(ReadUint8(r))}
 	req.Op, req.Rebuilt, req.Resent = req.Op&^(isOffer|isResent), req.Op&isOffer != 0, req.Op&isResent != 0
 	if req.Op&hasBearer != 0 {
@@ -111,10 +118,10 @@ func ReadRequest(r *wire.Reader, req *Request) {
 		req.From = r.String()
 		req.Limit = ReadUint32(r)
 	}
-	if req.ValidateFromNode() != nil {
-		r.Fail()
-	}
 }
+
+// OpOf returns the operation of an encoded request.
+func OpOf(request []byte) Op { return Op(request[0]) &^ (hasBearer | isOffer | isResent) }
 
 func appendBetTerms(b []byte, req *Request) []byte {
 	b = wire.Uint(wire.Uint(AppendBet(b, req.Bet), req.MarketVersion), req.NotAfter)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -84,7 +85,7 @@ type benchNode struct {
 	id       topology.NodeID
 	replicas []*shard.Shard
 	logs     []*memLog
-	calls    [][]shard.Call // By shard.
+	calls    []call.Sorter // By shard.
 	arriving [oneWay + 1][]shard.Message
 	out      shard.Effects
 	spent    time.Duration
@@ -98,7 +99,7 @@ func newBenchCluster(b *testing.B, shards int) *benchCluster {
 		indexes, err := index.Open(b.TempDir(), index.Options{Shards: shards})
 		c.must(err)
 		b.Cleanup(func() { c.must(indexes.Close()) })
-		n := &benchNode{benchCluster: c, id: id, calls: make([][]shard.Call, shards)}
+		n := &benchNode{benchCluster: c, id: id, calls: make([]call.Sorter, shards)}
 		for number := range shards {
 			cfg := shard.Config{Peers: allWell{}, Shard: topology.Shard(topology.North, number), Self: id, Boot: 1, Founders: founders, Lease: time.Second}
 			log := new(memLog)
@@ -142,7 +143,8 @@ func (c *benchCluster) turn() {
 }
 
 func (n *benchNode) call(number int, req schema.Request) {
-	n.calls[number] = append(n.calls[number], shard.Call{Request: req})
+	c := call.Call{Request: req}
+	n.calls[number].For(shard.LabelOf(&c)).Add(&c)
 	n.open++
 }
 
@@ -153,10 +155,9 @@ func (n *benchNode) work(now shard.Time) {
 	}
 	*messages = nil
 	for number, r := range n.replicas {
-		for i := range n.calls[number] {
-			r.Submit(now, &n.calls[number][i])
+		for _, slab := range n.calls[number].Take() {
+			r.Submit(now, slab)
 		}
-		n.calls[number] = n.calls[number][:0]
 	}
 	for _, r := range n.replicas {
 		r.Tick(now)

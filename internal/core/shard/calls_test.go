@@ -87,7 +87,7 @@ func as(op schema.Op, id string) schema.Request { return schema.Request{Op: op, 
 // ask submits requests, and works through the queue.
 func (r *callsRig) ask(reqs ...schema.Request) {
 	for _, req := range reqs {
-		r.submit(&Call{Request: req}, 0)
+		r.submit(&call.Call{Request: req}, 0)
 	}
 	for r.take() > 0 {
 	}
@@ -141,7 +141,7 @@ func TestRequestsWaitForTheBeatButNotForASecondOne(t *testing.T) {
 	r.want(len(r.sent), "0")
 	r.gathers = false
 	r.pass(time.Millisecond)
-	r.want(len(r.sent[0].(*Forward).Requests), "2")
+	r.want(r.sent[0].(*Forward).Len(), "2")
 	r.gathers = true
 	r.onNewOwner()
 	r.flush()
@@ -150,9 +150,9 @@ func TestRequestsWaitForTheBeatButNotForASecondOne(t *testing.T) {
 
 func TestCallsExpireInAQueueThatStandsStill(t *testing.T) {
 	r := newCallsRig(t)
-	r.submit(&Call{Request: bet("a")}, 0)
-	r.submit(&Call{Request: as(schema.Resolve, "b")}, 0)
-	r.submit(&Call{Request: bet("forwarded")}, south)
+	r.submit(&call.Call{Request: bet("a")}, 0)
+	r.submit(&call.Call{Request: as(schema.Resolve, "b")}, 0)
+	r.submit(&call.Call{Request: bet("forwarded")}, south)
 	r.pass(MaxWait)
 	r.want(r.answers(), "[]")
 	r.pass(time.Millisecond)
@@ -194,7 +194,7 @@ func TestAForwardedRetryIsNotDecidedAgain(t *testing.T) {
 	r.ask(bet("old"))
 	r.release()
 	r.answers()
-	r.submit(&Call{Request: bet("old")}, south)
+	r.submit(&call.Call{Request: bet("old")}, south)
 	r.ask()
 	finishReads(&r.effects)
 	r.want(r.decided, "[old]")
@@ -262,7 +262,7 @@ func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
 	r := newCallsRig(t)
 	r.owner = south
 	for i := range maxForward + 1 {
-		r.submit(&Call{Request: bet(fmt.Sprint(i))}, 0)
+		r.submit(&call.Call{Request: bet(fmt.Sprint(i))}, 0)
 		r.refuse(&queued{from: south}, call.Overloaded, "busy")
 	}
 	r.refuse(&queued{from: south}, call.Unavailable, "mending")
@@ -274,7 +274,7 @@ func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
 	for _, body := range r.sent {
 		switch m := body.(type) {
 		case *Forward:
-			sizes = append(sizes, len(m.Requests))
+			sizes = append(sizes, m.Len())
 		case *Refusal:
 			sizes = append(sizes, -len(m.Keys))
 		}
@@ -284,10 +284,10 @@ func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
 
 func TestKeysThatShareAHashDoNotShareAnAnswer(t *testing.T) {
 	var w waiting
-	w.add(&queued{Call: Call{Request: bet("a")}}, 7)
-	w.add(&queued{Call: Call{Request: bet("b")}}, 7)
+	w.add(queuedOf(call.Call{Request: bet("a")}, 0), 0, 7)
+	w.add(queuedOf(call.Call{Request: bet("b")}, 0), 0, 7)
 	var answered []string
-	w.take(new(bet("a").Key), 7, func(c *waiter) { answered = append(answered, c.Request.RequestID) })
+	w.take(new(bet("a").Key), 7, func(c *queued) { answered = append(answered, c.Request.RequestID) })
 	if fmt.Sprint(answered, w.open) != "[a] 1" {
 		t.Errorf("answered %v, and %d are open", answered, w.open)
 	}
@@ -300,7 +300,7 @@ func TestEachKindOfLookupHasBoundsOfItsOwn(t *testing.T) {
 		r := newCallsRig(t)
 		bounds, l := lookupBounds[kind], &r.lookups[kind]
 		for range bounds.waiting + 1 {
-			r.lookUp(&queued{Call: Call{Request: req}})
+			r.lookUp(&queued{Call: call.Call{Request: req}})
 		}
 		r.pass(MaxWait)
 		r.want(r.answers(), "[overloaded]")
@@ -318,7 +318,7 @@ func TestOwnerReadsAreBounded(t *testing.T) {
 
 func TestAKeyThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
 	r := newCallsRig(t)
-	r.proceed(&queued{Call: Call{Request: bet("a")}}, 0, &finding{presence: ledger.Absent, err: ledger.ErrMending})
+	r.proceed(&queued{Call: call.Call{Request: bet("a")}}, 0, &finding{presence: ledger.Absent, err: ledger.ErrMending})
 	r.want([]any{r.answers(), r.decided}, "[[unavailable] []]")
 }
 
@@ -380,7 +380,7 @@ func TestABetIsStillDecidedIfTheLeaseLapsedDuringItsRead(t *testing.T) {
 func TestReadersOfOldKeysCannotKeepACappedBetOut(t *testing.T) {
 	r := newCappedRig(t)
 	for range lookupBounds[ReadKey].waiting {
-		r.submit(&Call{Request: capped(schema.Request{Op: schema.Get, Key: bet("old").Key, Local: true})}, 0)
+		r.submit(&call.Call{Request: capped(schema.Request{Op: schema.Get, Key: bet("old").Key, Local: true})}, 0)
 	}
 	r.ask(capped(bet("new")))
 	finishReads(&r.effects)
@@ -430,7 +430,7 @@ func TestClientsPagesCannotKeepTheRegistryFromBeingRead(t *testing.T) {
 	r.release()
 	for range 2 { // The first time also starts the reads that may run at once. They do not finish.
 		for range lookupBounds[ReadPage].waiting {
-			r.submit(&Call{Request: schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: 1, Local: true}}, 0)
+			r.submit(&call.Call{Request: schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: 1, Local: true}}, 0)
 		}
 		r.ask()
 	}
@@ -450,14 +450,14 @@ func TestOneTokensPagesLeaveRoomForAnothers(t *testing.T) {
 	page := schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: 1, Local: true}
 	for range 2 { // The first time also starts the reads that may run at once. They do not finish.
 		for range lookupBounds[ReadPage].waiting {
-			r.submit(&Call{Request: page, Token: 1}, 0)
+			r.submit(&call.Call{Request: page, Token: 1}, 0)
 		}
 		r.ask()
 	}
 	r.answers()
 
 	const other = 2
-	r.submit(&Call{Request: page, Token: other, Ticket: call.Ticket{Tag: other}}, 0)
+	r.submit(&call.Call{Request: page, Token: other, Ticket: call.Ticket{Tag: other}}, 0)
 	r.ask()
 	isOthers := func(reply call.Reply) bool { return reply.Tag == other }
 	if slices.ContainsFunc(r.effects.Replies, isOthers) {
@@ -478,15 +478,17 @@ func TestOneTokensPagesLeaveRoomForAnothers(t *testing.T) {
 
 func TestTokensThatAllFloodShareAQueueEqually(t *testing.T) {
 	const bound, tokens = 12, 3
-	var f fairQueue
+	var f fairQueue[uint16]
 	for token := range uint16(tokens) {
 		for range 2 * bound {
-			f.push(&queued{Call: Call{Token: token}}, bound)
+			own := f.queueOf(0, token)
+			f.push(own, 0, 1, token)
+			f.trim(own, 1, bound, func(*uint16) {})
 		}
 	}
 	var served []uint16
 	for f.count > 0 {
-		served = append(served, f.pop().Token)
+		served = append(served, f.pop(f.next()))
 	}
 	if want := slices.Repeat([]uint16{1, 2, 0}, bound/tokens); !slices.Equal(served, want) {
 		t.Errorf("served %v, want %v", served, want)
@@ -501,7 +503,7 @@ func TestANewLedgerDropsTheCallsThatWait(t *testing.T) {
 	r.answers()
 	r.owner = south
 	r.ask(bet("waits"), bet("old"))
-	r.submit(&Call{Request: bet("queued")}, 0)
+	r.submit(&call.Call{Request: bet("queued")}, 0)
 	r.setLedger(r.ledger)
 	r.want(r.answers(), "[unavailable unavailable unavailable]")
 	r.owner, r.decided = 0, nil
@@ -513,4 +515,14 @@ func TestANewLedgerDropsTheCallsThatWait(t *testing.T) {
 	r.ask()
 	r.want(r.decided, "[]")
 	r.want(r.answers(), "[]")
+}
+
+// submit queues a slab of one call.
+func (r *callsRig) submit(c *call.Call, from topology.NodeID) { r.calls.submit(SlabOf(c), from) }
+
+// queuedOf returns a call as a replica would have it on its arrival at a time.
+func queuedOf(c call.Call, since lease.Instant) *queued {
+	q := new(queued)
+	q.read(SlabOf(&c).At(0), since)
+	return q
 }

@@ -30,7 +30,7 @@ var (
 		&Vote{7, lease.Vouched, lease.Lost, shardlog.Point{Index: 1, Epoch: 2}, shardlog.Point{Index: 3, Epoch: 4}},
 		&Append{Prev: shardlog.Point{Index: 1, Epoch: 2}, Entries: []shardlog.Entry{{Point: shardlog.Point{Index: 2, Epoch: 3}, Data: []byte("x")}}, Cursors: someCursors},
 		&Ack{2, shardlog.Point{Index: 1, Epoch: 1}, true, shardlog.Point{Index: 2, Epoch: 3}},
-		&Forward{[]schema.Request{{Op: schema.Resolve, Key: someKey}}, 5},
+		forwardOf(5, schema.Request{Op: schema.Resolve, Key: someKey}),
 		&Refusal{Code: call.Overloaded, Keys: []schema.Key{someKey}, Detail: "full"},
 		&Refusal{Code: call.Overloaded, Subcode: call.RetriesFirst, Keys: []schema.Key{someKey}, Detail: "later"},
 	}

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -24,41 +26,64 @@ func (sv *service) needsClockCheck(req *schema.Request) bool {
 	return sv.intakeNow().agreed || sv.group.clockAgreedLately()
 }
 
-// timedBet is a bet with a notAfter that waits at the owner for such readings.
-type timedBet struct {
-	queued
+// timedBets holds the bets with a notAfter that wait at the owner for such readings. Those that arrive together share a slab.
+type timedBets struct {
+	runs  fifo.Queue[timedRun]
+	count int
+}
+
+type timedRun struct {
+	run
 	arrived lease.Instant // By Time.Awake.
+}
+
+// newest returns nil if no bet waits.
+func (t *timedBets) newest() *timedRun {
+	if t.runs.Len() == 0 {
+		return nil
+	}
+	return t.runs.At(t.runs.Len() - 1)
 }
 
 // awaitClockCheck holds a bet that is ready to be decided.
 func (c *calls) awaitClockCheck(req *schema.Request, from topology.NodeID) {
-	q := queued{Call: Call{Request: *req}, since: c.now, from: from, clockChecked: true}
-	if c.timedBets.Len() >= maxHeld {
-		c.turnAway(&q)
+	t := &c.timedBets
+	if t.count >= maxHeld {
+		c.turnAway(&queued{Call: call.Call{Request: *req}, from: from})
 		return
 	}
-	c.timedBets.Push(timedBet{q, c.replica.awake()})
+	if last := t.newest(); last == nil || !last.takes(call.Label{}, from, c.now) {
+		t.runs.Push(timedRun{run{slab: new(call.Slab), own: true, since: c.now, from: from, clockChecked: true}, c.replica.awake()})
+	}
+	t.newest().slab.AddRequest(req)
+	t.count++
 }
 
 // decideTimedBets goes on with the bets for which the clock has been checked, and reports whether it left any
 // of those. Each is looked up again, since its key may have been decided meanwhile.
 func (c *calls) decideTimedBets() (more bool) {
-	if c.timedBets.Len() == 0 {
+	t := &c.timedBets
+	if t.count == 0 {
 		return false
 	}
 	checkedAfter, agreed := c.replica.clockCheckedAfter()
-	for n := 0; c.timedBets.Len() > 0; n++ {
-		switch bet := c.timedBets.At(0); {
-		case c.now.Since(bet.since) > MaxWait || !agreed && c.replica.deciding():
-			c.refuse(&bet.queued, noAgreedClock.Code, noAgreedClock.Detail)
-		case !c.replica.deciding() || bet.arrived >= checkedAfter:
+	for started := 0; t.count > 0; {
+		first := t.runs.At(0)
+		switch {
+		case c.now.Since(first.since) > MaxWait || !agreed && c.replica.deciding():
+			t.count -= first.left()
+			first.each(func(q *queued) { c.refuse(q, noAgreedClock.Code, noAgreedClock.Detail) })
+		case !c.replica.deciding() || first.arrived >= checkedAfter:
 			return false
-		case n >= backlogPerDispatch:
+		case started >= backlogPerDispatch:
 			return true
 		default:
-			c.start(&bet.queued)
+			t.count -= c.group.fill(&first.run)
 		}
-		c.timedBets.Pop()
+		if first.left() == 0 {
+			t.runs.Pop()
+		}
+		started += c.startGroup()
 	}
 	return false
 }

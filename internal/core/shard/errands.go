@@ -74,7 +74,7 @@ func (e *errands[T]) send(out *Effects, req *schema.Request, token uint16) *T {
 	e.sent++
 	slot := &e.slots[index]
 	slot.tag = (uint64(e.kind)<<32|uint64(e.sent))<<slotBits | uint64(index)
-	out.Calls = append(out.Calls, Call{Request: *req, Ticket: call.Ticket{Tag: slot.tag}, Token: token})
+	out.Calls = append(out.Calls, call.Call{Request: *req, Ticket: call.Ticket{Tag: slot.tag}, Token: token})
 	return &slot.item
 }
 

@@ -16,7 +16,7 @@ import (
 // It starts with the market north.m, and 100 in the account north.ana.
 type fundsRig struct {
 	*replicaRig
-	forSouth []Call
+	forSouth []call.Call
 	errands  []schema.Op // All that it has sent.
 	told     map[string]string
 	reported func(topology.NodeID, *said)
@@ -81,7 +81,7 @@ func (r *fundsRig) offer(req schema.Request) {
 	if req.Op != schema.Settle {
 		r.told[req.RequestID] = "waits"
 	}
-	r.Submit(r.now, &Call{Request: req, Ticket: call.Ticket{Caller: caller(req.RequestID)}})
+	r.Submit(r.now, &call.Call{Request: req, Ticket: call.Ticket{Caller: caller(req.RequestID)}})
 }
 
 func (r *fundsRig) work() {
@@ -174,7 +174,7 @@ func (r *fundsRig) wantMoney(balance, held int64) {
 }
 
 // take has any replica start on a call, and read what it needs for that.
-func (r *replicaRig) take(call *Call) {
+func (r *replicaRig) take(call *call.Call) {
 	r.Submit(r.now, call)
 	r.TakeCalls(r.now)
 	r.Flush(r.now)

@@ -92,24 +92,24 @@ func TestATokenThatIsRevokedWhileItsRequestIsParkedMovesNoMoney(t *testing.T) {
 
 func TestNoBetIsDebitedThatItsReplicaCouldNotPlace(t *testing.T) {
 	for name, c := range map[string]struct {
-		cause  func(*replicaRig, *Call)
+		cause  func(*replicaRig, *call.Call)
 		debits int
 	}{
-		"in health":            {func(*replicaRig, *Call) {}, 1},
-		"during a failover":    {func(r *replicaRig, _ *Call) { r.run(r.cfg.Lease + RenewEvery) }, 1},
-		"long without owner":   {func(r *replicaRig, _ *Call) { r.run(MaxWait) }, 0},
-		"with a doubted token": {func(_ *replicaRig, c *Call) { c.Doubted = true }, 0},
-		"cut off": {func(r *replicaRig, _ *Call) {
+		"in health":            {func(*replicaRig, *call.Call) {}, 1},
+		"during a failover":    {func(r *replicaRig, _ *call.Call) { r.run(r.cfg.Lease + RenewEvery) }, 1},
+		"long without owner":   {func(r *replicaRig, _ *call.Call) { r.run(MaxWait) }, 0},
+		"with a doubted token": {func(_ *replicaRig, c *call.Call) { c.Doubted = true }, 0},
+		"cut off": {func(r *replicaRig, _ *call.Call) {
 			r.reports(nil, r.others()...)
 			r.pass(downAfter)
 		}, 0},
-		"under a full owner": {func(r *replicaRig, _ *Call) {
+		"under a full owner": {func(r *replicaRig, _ *call.Call) {
 			renewal := r.renewal(Cursors{})
 			renewal.Full = true
 			r.hear(north, renewal)
 		}, 0},
 	} {
-		r, call := newSouthRig(t), &Call{Request: fundedBet("b", 1)}
+		r, call := newSouthRig(t), &call.Call{Request: fundedBet("b", 1)}
 		r.Tick(r.now)
 		c.cause(r, call)
 		r.take(call)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
@@ -63,7 +64,7 @@ func TestAHandOverWaitsUntilTheLogIsOnItsWayToTheHeir(t *testing.T) {
 		r := newOwnerRig(t)
 		r.Leave()
 		r.run(r.cfg.Settle)
-		r.Submit(r.now, &Call{Request: bet("a")})
+		r.Submit(r.now, &call.Call{Request: bet("a")})
 		r.TakeCalls(r.now)
 		r.HandOver(r.now)
 		return r

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
@@ -17,7 +18,7 @@ func (r *callsRig) admits(op schema.Op, market string, token uint16) bool {
 	req.Op = op
 	req.Market = market
 	before := r.waiting.open
-	r.proceed(&queued{Call: Call{Request: req, Token: token}, since: r.now}, r.ledger.Hash(&req.Key), &finding{presence: ledger.Absent})
+	r.proceed(queuedOf(call.Call{Request: req, Token: token}, r.now), r.ledger.Hash(&req.Key), &finding{presence: ledger.Absent})
 	r.effects.Replies = nil
 	return r.waiting.open > before
 }
@@ -33,11 +34,11 @@ func (r *callsRig) flood(op schema.Op) (n int) {
 func TestQueuedResolvesLeaveBetsAShareOfEachTake(t *testing.T) {
 	r := newCallsRig(t)
 	for i := range 2 * callsPerTake {
-		r.submit(&Call{Request: as(schema.Resolve, fmt.Sprint(i))}, 0)
+		r.submit(&call.Call{Request: as(schema.Resolve, fmt.Sprint(i))}, 0)
 	}
-	r.submit(&Call{Request: bet("a")}, 0)
+	r.submit(&call.Call{Request: bet("a")}, 0)
 	r.take()
-	r.want(r.ordinary.count, "0")
+	r.want(r.queues[call.Ordinary].count, "0")
 }
 
 func TestNeitherReadsNorBetsWaitInTheOthersQueue(t *testing.T) {
@@ -45,10 +46,10 @@ func TestNeitherReadsNorBetsWaitInTheOthersQueue(t *testing.T) {
 	behindFlood := func(flood, late schema.Request) *callsRig {
 		r := newCallsRig(t)
 		for range 2 * callsPerTake {
-			r.submit(&Call{Request: flood}, 0)
+			r.submit(&call.Call{Request: flood}, 0)
 		}
 		r.now = r.now.Add(maxQueueDelay + 1)
-		r.submit(&Call{Request: late}, 0)
+		r.submit(&call.Call{Request: late}, 0)
 		r.take()
 		return r
 	}
@@ -73,7 +74,7 @@ func TestCallsAreNotForwardedAgainToAnOwnerThatIsWorkingThroughThem(t *testing.T
 	r.ask(bet("a"), bet("b"))
 	r.flush()
 	r.pass(forwardAgainAfter - 1)
-	r.noteWait(r.waiting.oldest())
+	r.noteWait(&queued{since: r.waiting.oldest().since})
 	r.pass(2)
 	r.want(len(r.sent), "1")
 	r.pass(forwardAgainAfter)
@@ -93,10 +94,10 @@ func TestAQueueThatHasStoodForLongTakesOnlySuspensions(t *testing.T) {
 
 func requireOnlySuspensionsAfter(t *testing.T, stood time.Duration) {
 	r := newCallsRig(t)
-	r.submit(&Call{Request: bet("bet")}, 0)
-	r.submit(&Call{Request: as(schema.Resolve, "resolve")}, 0)
+	r.submit(&call.Call{Request: bet("bet")}, 0)
+	r.submit(&call.Call{Request: as(schema.Resolve, "resolve")}, 0)
 	r.now = r.now.Add(stood + 1)
-	r.submit(&Call{Request: bet("forwarded")}, south)
+	r.submit(&call.Call{Request: bet("forwarded")}, south)
 	suspension := schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north.m", RequestID: "suspension"}, Status: schema.Suspended}
 	r.ask(bet("late"), as(schema.Resolve, "late"), suspension)
 	r.want(r.answers(), "[overloaded overloaded]")
@@ -109,8 +110,8 @@ func requireOnlySuspensionsAfter(t *testing.T, stood time.Duration) {
 
 func TestOnlyAStopQueuesAheadOfAStop(t *testing.T) {
 	r := newCallsRig(t)
-	change := func(op schema.Op, id string, status schema.Status) *Call {
-		return &Call{Request: schema.Request{Op: op, Key: schema.Key{Market: "north.m", RequestID: id}, Status: status}}
+	change := func(op schema.Op, id string, status schema.Status) *call.Call {
+		return &call.Call{Request: schema.Request{Op: op, Key: schema.Key{Market: "north.m", RequestID: id}, Status: status}}
 	}
 	for _, op := range []schema.Op{schema.Place, schema.Resolve, schema.Create, schema.Amend, schema.SetStatus} {
 		r.submit(change(op, "other", schema.Open), 0)
@@ -126,7 +127,7 @@ func TestATokensStandingQueueNeitherDelaysNorRefusesAnothersBet(t *testing.T) {
 	forward := func(id string, bearer uint64) {
 		req := bet(id)
 		req.Bearer = bearer
-		r.submit(&Call{Request: req}, south)
+		r.submit(&call.Call{Request: req}, south)
 	}
 	for range 4 * callsPerTake {
 		forward("flood", 1)
@@ -143,12 +144,12 @@ func TestTheTokenThatHasWaitedLongerGetsMostOfATake(t *testing.T) {
 	r := newCallsRig(t)
 	for token := range uint16(2) {
 		for range callsPerTake {
-			r.submit(&Call{Request: bet("a"), Token: token}, south)
+			r.submit(&call.Call{Request: bet("a"), Token: token}, south)
 		}
 		r.now++
 	}
 	r.take()
-	r.want(r.ordinary.tokens[0].Len(), fmt.Sprint(callsPerTake/4))
+	r.want(r.queues[call.Ordinary].tokens[0].count, fmt.Sprint(callsPerTake/4))
 }
 
 func TestACallIsTakenForLostOnlyIfItsOwnTokensOvertakeIt(t *testing.T) {
@@ -156,11 +157,11 @@ func TestACallIsTakenForLostOnlyIfItsOwnTokensOvertakeIt(t *testing.T) {
 		var w waiting
 		oldest, later := bet("oldest"), bet("later")
 		oldest.Bearer, later.Bearer = 1, bearer
-		w.add(&queued{Call: Call{Request: oldest}}, 1)
+		w.add(queuedOf(call.Call{Request: oldest}, 0), 0, 1)
 		for range 3 {
-			w.add(&queued{Call: Call{Request: later}}, 2)
+			w.add(queuedOf(call.Call{Request: later}, 0), 0, 2)
 		}
-		w.take(&later.Key, 2, func(*waiter) {})
+		w.take(&later.Key, 2, func(*queued) {})
 		if w.overtaken() != lost {
 			t.Errorf("behind the answered calls of token %d, that of token 1 is taken for lost: %v", bearer, !lost)
 		}
@@ -171,7 +172,7 @@ func TestALateQueueWithNoOwnerIsNotCalledAnOverload(t *testing.T) {
 	r := newCallsRig(t)
 	r.owner = south
 	r.ownerless = true
-	r.submit(&Call{Request: bet("first")}, 0)
+	r.submit(&call.Call{Request: bet("first")}, 0)
 	r.now = r.now.Add(maxQueueDelay + 1)
 	r.ask(bet("second"))
 	r.want(r.answers(), "[unavailable]")
@@ -181,9 +182,9 @@ func TestALateQueueWithNoOwnerIsNotCalledAnOverload(t *testing.T) {
 func TestAFloodThatWaitsForTheDiskLeavesRoomForASuspension(t *testing.T) {
 	r := newCallsRig(t)
 	for range lookupBounds[ReadKey].waiting + 1 {
-		r.lookUp(&queued{Call: Call{Request: bet("a")}})
+		r.lookUp(&queued{Call: call.Call{Request: bet("a")}})
 	}
 	r.want(r.answers(), "[overloaded]")
-	r.lookUp(&queued{Call: Call{Request: schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north.m", RequestID: "s"}}}})
+	r.lookUp(&queued{Call: call.Call{Request: schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north.m", RequestID: "s"}}}})
 	r.want(r.answers(), "[]")
 }

@@ -60,7 +60,7 @@ func (d *busyDisk) run(length time.Duration, op schema.Op, perMS int) (answered 
 		for i := range perMS {
 			req := bet(fmt.Sprint((ms + i) % oldKeys))
 			req.Op = op
-			d.replicas[(ms*perMS+i)%len(d.replicas)].submit(&Call{Request: req}, 0)
+			d.replicas[(ms*perMS+i)%len(d.replicas)].submit(&call.Call{Request: req}, 0)
 		}
 		for _, r := range d.replicas {
 			answered += d.turn(r)
@@ -105,7 +105,7 @@ func TestAFloodThatWaitsForTheDiskHoldsUpNoResolveOrSuspension(t *testing.T) {
 		r := d.replicas[0]
 		r.decided = nil
 		d.run(time.Second, flood, 30)
-		r.lookUp(&queued{Call: Call{Request: req}, since: r.now})
+		r.lookUp(queuedOf(call.Call{Request: req}, r.now))
 		d.run(time.Second/2, flood, 30)
 		r.want(r.decided, "["+req.RequestID+"]")
 	}

@@ -91,7 +91,7 @@ func (r *lossesRig) ownerOf(key *schema.Key) *keptOwner {
 
 func (r *lossesRig) send(req schema.Request) {
 	o := r.ownerOf(&req.Key)
-	o.Submit(o.now, &Call{Request: req, Ticket: call.Ticket{Caller: caller("")}})
+	o.Submit(o.now, &call.Call{Request: req, Ticket: call.Ticket{Caller: caller("")}})
 }
 
 func (r *lossesRig) turn(o *keptOwner) { r.turnAfter(o, RenewEvery) }
@@ -133,7 +133,7 @@ func (r *lossesRig) step() {
 		} else if luck < 8 {
 			return false
 		}
-		call, reader := Call{Ticket: e.ticket}, wire.NewReader(e.request)
+		call, reader := call.Call{Ticket: e.ticket}, wire.NewReader(e.request)
 		if schema.ReadRequest(&reader, &call.Request); reader.Close() != nil {
 			r.Fatalf("no other node would take %+v", call.Request)
 		}

@@ -152,8 +152,30 @@ type Ack struct {
 
 // Forward passes requests to the owner. Their answers come back in the log.
 type Forward struct {
-	Requests []schema.Request
-	Applied  uint64 // The sender had applied this much, and found none of their keys.
+	Slabs   []*call.Slab // They hold at most maxForward requests between them. The wire has only the requests.
+	Applied uint64       // The sender had applied this much, and found none of their keys.
+}
+
+// Len returns the number of requests.
+func (m *Forward) Len() (n int) {
+	for _, slab := range m.Slabs {
+		n += slab.Len()
+	}
+	return n
+}
+
+// Drop takes out the requests for which unwanted returns true.
+func (m *Forward) Drop(unwanted func(*schema.Request) bool) {
+	var kept call.Sorter
+	var c call.Call
+	for _, slab := range m.Slabs {
+		for ref := range slab.All() {
+			if ref.Read(&c); !unwanted(&c.Request) {
+				kept.For(slab.Label).AddEncoded(ref.Encoded())
+			}
+		}
+	}
+	m.Slabs = kept.Take()
 }
 
 // Refusal says that the owner has left some forwarded requests undecided.

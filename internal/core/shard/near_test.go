@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
-	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
@@ -62,7 +62,7 @@ func TestTheNearSideIsOfferedNothingWhileTheMembersChange(t *testing.T) {
 
 func TestAWatchedReplicaHearsOnceOfAReleaseOnTheNextTick(t *testing.T) {
 	r := newOwnerRig(t)
-	r.Submit(r.now, &Call{Request: bet("a")})
+	r.Submit(r.now, &call.Call{Request: bet("a")})
 	r.TakeCalls(r.now)
 	r.Seal(r.now)
 	r.sync()
@@ -88,7 +88,7 @@ func TestAReplicaReportsThatItIsWatchedUntilItsFeedHasGone(t *testing.T) {
 
 func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T) {
 	r := newOwnerRig(t)
-	r.hear(south, &Forward{Requests: []schema.Request{bet("a")}})
+	r.hear(south, forwardOf(0, bet("a")))
 	r.TakeCalls(r.now)
 	r.Seal(r.now)
 	r.sync()

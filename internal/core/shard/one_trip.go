@@ -2,9 +2,9 @@ package shard
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -39,7 +39,7 @@ func (sv *service) debitAndDecide(bet *schema.Request, from topology.NodeID) *Re
 	var earlier schema.Record
 	_, presence, _ := sv.ledger.FindPosting(&debit, &earlier)
 	if isNew := presence == ledger.Absent && !draft.Has(&debit.Key); !isNew || draft.MustWait(&debit) {
-		sv.calls.payments.consult(&sv.calls, &queued{Call: Call{Request: *bet, deadline: sv.now.Mono.Add(MaxWait)}, from: from})
+		sv.calls.payments.consult(&sv.calls, &queued{Call: call.Call{Request: *bet, Progress: call.Progress{Deadline: sv.now.Mono.Add(MaxWait)}}, from: from})
 		return nil
 	}
 	// Only a copy gets the verdict. The call may outlive this epoch, and the debit may not.
@@ -60,9 +60,10 @@ func (p *payments) sendAhead(c *calls) {
 		if c.replica.gathering() {
 			return
 		}
-		for bets := range slices.Chunk(p.ahead, maxForward) {
-			c.replica.send(owner, &Forward{Requests: bets, Applied: c.ledger.Applied()})
+		for _, bet := range p.ahead {
+			c.forwarder.add(c, owner, bet)
 		}
+		c.forwarder.send(c, owner)
 	}
 	p.ahead = nil
 }

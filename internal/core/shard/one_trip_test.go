@@ -26,14 +26,16 @@ func TestAWaitingBetNeverKeepsTheVerdictOfAnUnreleasedDebit(t *testing.T) {
 	r.TakeCalls(r.now)
 	r.want("records in flight", r.service.inFlight(), 2)
 	r.service.calls.waiting.rewind(r.now.Mono)
-	r.want("it still needs a debit", r.service.calls.waiting.next().Request.NeedsDebit(), true)
+	var waits call.Call
+	r.service.calls.waiting.next().Read(&waits)
+	r.want("it still needs a debit", waits.Request.NeedsDebit(), true)
 }
 
 func TestABetIsSentAheadOnlyFromItsAccountsHome(t *testing.T) {
 	for account, want := range map[string][]topology.NodeID{"south.ben": {north}, ana: nil} {
 		r, req := newSouthRig(t), fundedBet("b", 1)
 		r.cfg.Shard, req.Account = topology.Shard(topology.North, 1), account
-		r.take(&Call{Request: req})
+		r.take(&call.Call{Request: req})
 		r.want(account+": debits", len(r.effects.Calls), 1)
 		r.want(account+": sent to", receivers[*Forward](r), want)
 	}
@@ -43,7 +45,7 @@ func TestAnOwnerPlacesABetThatWasSentAheadOnlyOnceItIsDebited(t *testing.T) {
 	for escrow, debit := range map[int]call.Answer{0: {Code: call.Unavailable}, 10: recorded(schema.Accepted)} {
 		r, req := newFundsRig(t), fundedBet("b", 10)
 		req.Account = "south.ben"
-		r.hear(south, &Forward{Requests: []schema.Request{req}})
+		r.hear(south, forwardOf(0, req))
 		r.work()
 		r.southSays(debit)
 		market, _ := r.service.ledger.Head("north.m")

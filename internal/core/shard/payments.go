@@ -25,10 +25,10 @@ import (
 // that, the account's owner sweeps it up. The market's owner sends every credit. See sweeper.go.
 type payments struct {
 	asking    errands[queued]
-	ahead     []schema.Request // Bets to send ahead with the next forward.
-	expireAt  lease.Instant    // No call in asking has an earlier deadline.
-	crediting waiting          // Calls that have their record. They are never dispatched.
-	ownedAt   lease.Instant    // When the shard was last known to have an owner.
+	ahead     []call.Ref    // Bets to send ahead with the next forward.
+	expireAt  lease.Instant // No call in asking has an earlier deadline.
+	crediting waiting       // Calls that have their record. They are never dispatched.
+	ownedAt   lease.Instant // When the shard was last known to have an owner.
 }
 
 // Trips returns how many entries must be released, one after the other, before a new write is answered.
@@ -65,8 +65,8 @@ func (p *payments) consult(c *calls, q *queued) {
 	default:
 		debit := req.DebitRequest(c.replica.stamp())
 		p.ask(c, q, &debit)
-		if q.from == 0 && c.replica.worthSendingAhead(req.Account) {
-			p.ahead = append(p.ahead, *req)
+		if !q.forwarded() && c.replica.worthSendingAhead(req.Account) {
+			p.ahead = append(p.ahead, q.ref)
 		}
 	}
 }
@@ -82,7 +82,7 @@ func (p *payments) whyNoDebit(c *calls) *Refusal {
 
 func (p *payments) ask(c *calls, call *queued, errand *schema.Request) {
 	*p.asking.send(c.out, errand, call.Token) = *call
-	p.expireAt = min(p.expireAt, call.deadline)
+	p.expireAt = min(p.expireAt, call.Deadline)
 }
 
 func (p *payments) readAccount(c *calls, call *queued, local bool) {
@@ -98,16 +98,16 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
 	defer p.asking.finish(tag)
 	switch req := &sent.Request; {
 	case req.Op == schema.Place && a.Code == call.OK:
-		sent.otherTerms = req.PaidBy(&a.Record, a.Stamp)
-	case sent.from != 0 && !c.replica.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
+		sent.OtherTerms = req.PaidBy(&a.Record, a.Stamp)
+	case sent.forwarded() && !c.replica.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
 		return
 	case req.Op == schema.Place:
 		c.refuse(sent, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
 		return
 	case a.Code == call.OK && a.Reading.Opened:
 		req.Heard = a.Reading.Verdict(a.Stamp)
-	case !sent.askedOwner: // The nearest replica may only have yet to apply the first deposit.
-		sent.askedOwner = true
+	case !sent.AskedOwner: // The nearest replica may only have yet to apply the first deposit.
+		sent.AskedOwner = true
 		p.readAccount(c, sent, false)
 		return
 	case a.Code.Undecided():
@@ -116,7 +116,7 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
 	default:
 		req.Heard = new(schema.View).Verdict(schema.Stamp{Shard: c.replica.shardOf(req.Account)})
 	}
-	c.submit(&sent.Call, sent.from)
+	c.submitOne(&sent.Call, sent.from)
 }
 
 // undecidedCode passes a failed errand on to a client. Only the bet's own record can make its answer final.
@@ -128,36 +128,36 @@ func undecidedCode(a *call.Answer) call.Code {
 }
 
 // answer is the end of calls.answer, for a record that moves funds.
-func (p *payments) answer(c *calls, call *Call, a *call.Answer) {
-	req, record := &call.Request, &a.Record
-	if draws := record.Tagged == schema.KindRelease || record.Tagged == schema.KindPayout; draws && !req.Local && !isCredited(c, call, record) {
-		p.awaitCredit(c, call)
+func (p *payments) answer(c *calls, q *queued, a *call.Answer) {
+	req, record := &q.Request, &a.Record
+	if draws := record.Tagged == schema.KindRelease || record.Tagged == schema.KindPayout; draws && !req.Local && !isCredited(c, q, record) {
+		p.awaitCredit(c, q)
 		return
 	}
 	a.Stamp = c.replica.stamp()
 	a.Stamp.Epoch = max(a.Stamp.Epoch, record.Epoch) // The record's entry may still be being applied.
-	c.reply(call.Ticket, *a)
+	c.reply(q.Ticket, *a)
 
 	// If this is lost, the debit's owner will ask. A sweep is that very question.
 	resolvesBet := req.Op == schema.Resolve && record.Tagged == 0 && !sweeps(req)
 	if req.Debited() || c.replica.staysHere(req) || resolvesBet {
-		c.out.Calls = append(c.out.Calls, Call{Request: schema.Request{Op: schema.Settle, Key: record.Mirror(), Heard: record.Verdict(a.Stamp)}})
+		c.out.Calls = append(c.out.Calls, call.Call{Request: schema.Request{Op: schema.Settle, Key: record.Mirror(), Heard: record.Verdict(a.Stamp)}})
 	}
 }
 
 // isCredited reports whether the credit of a release or a payout is known to be released, if it needs one.
-func isCredited(c *calls, call *Call, record *schema.Record) bool {
-	return call.credited || !c.ledger.Funds.IsOpen(&record.Key)
+func isCredited(c *calls, q *queued, record *schema.Record) bool {
+	return q.Credited || !c.ledger.Funds.IsOpen(&record.Key)
 }
 
 // awaitCredit holds the answer to a release or a payout until its account has the money.
 // Otherwise the account's next bet could be rejected for want of it.
-func (p *payments) awaitCredit(c *calls, sent *Call) {
+func (p *payments) awaitCredit(c *calls, sent *queued) {
 	if p.crediting.open >= maxHeld {
 		c.undecided(sent.Ticket, call.Overloaded, "too many releases and payouts are waiting to be credited")
 		return
 	}
-	p.crediting.add(&queued{Call: *sent, since: c.now}, c.ledger.Hash(&sent.Request.Key))
+	p.crediting.add(sent, c.now, c.ledger.Hash(&sent.Request.Key))
 }
 
 // answerCredited answers the calls that wait for some transfers, whose credits are released. The owner
@@ -167,9 +167,9 @@ func (p *payments) answerCredited(c *calls, transfers ...*ledger.Transfer) {
 		return
 	}
 	for _, t := range transfers {
-		p.crediting.take(&t.Key, c.ledger.Hash(&t.Key), func(w *waiter) {
-			w.credited = true
-			c.answer(&w.Call, &t.Record, t.Entry)
+		p.crediting.take(&t.Key, c.ledger.Hash(&t.Key), func(q *queued) {
+			q.Credited = true
+			c.answer(q, &t.Record, t.Entry)
 		})
 	}
 }
@@ -183,19 +183,19 @@ func (p *payments) tick(c *calls) {
 
 // expire gives up on the calls whose deadlines are before a time.
 func (p *payments) expire(c *calls, now lease.Instant) {
-	p.crediting.expire(now, func(w *waiter) {
-		c.undecided(w.Ticket, call.Unavailable, "the money has left the market, but its account's shard has yet to credit it: send this again")
+	p.crediting.expire(now, func(t call.Ticket) {
+		c.undecided(t, call.Unavailable, "the money has left the market, but its account's shard has yet to credit it: send this again")
 	})
 	if now <= p.expireAt {
 		return
 	}
 	p.expireAt = c.now.Add(MaxWait)
 	p.asking.giveUp(func(sent *queued) bool {
-		if sent.deadline >= now {
-			p.expireAt = min(p.expireAt, sent.deadline)
+		if sent.Deadline >= now {
+			p.expireAt = min(p.expireAt, sent.Deadline)
 			return false
 		}
-		if sent.from == 0 {
+		if !sent.forwarded() {
 			c.undecided(sent.Ticket, call.Unavailable, "the account's shard has not answered in time")
 		}
 		return true

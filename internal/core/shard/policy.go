@@ -116,6 +116,40 @@ func IsStop(req *schema.Request) bool {
 	return false
 }
 
+// LabelOf returns the label of a slab that may hold a call, but for its Slot.
+func LabelOf(c *call.Call) call.Label {
+	return call.Label{Bearer: c.Request.Bearer, Class: classOf(&c.Request), Token: c.Token, Doubted: c.Doubted}
+}
+
+// SlabOf returns a slab of one call.
+func SlabOf(c *call.Call) *call.Slab {
+	slab := &call.Slab{Label: LabelOf(c)}
+	slab.Add(c)
+	return slab
+}
+
+func classOf(req *schema.Request) call.Class {
+	p := policyOf(req)
+	class := call.Class{Priority: call.Ordinary, Reach: call.Owner, Vital: p.flow == vital, Paid: req.Debited()}
+	switch {
+	case p.urgent && IsStop(req):
+		class.Priority = call.Stop
+	case p.urgent:
+		class.Priority = call.Urgent
+	case req.Op == schema.Read:
+		class.Priority = call.Reads
+	}
+	switch {
+	case req.Op.Writes():
+		class.Reach = call.Nearest
+	case req.Op == schema.Settle:
+		class.Reach = call.TellOwner
+	case req.Local:
+		class.Reach = call.InRegion
+	}
+	return class
+}
+
 // KindOfChange is for a write that needs no credit. Each operation has places of its own, and so have its stops.
 func KindOfChange(req *schema.Request) credit.Kind {
 	kind := 1 + 2*credit.Kind(req.Op)

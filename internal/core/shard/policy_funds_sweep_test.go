@@ -12,6 +12,7 @@ import (
 // sweepTakes sends a sweep as its sweeper would, and returns how long it was refused. Bets are refused for as long as the crowd lasts.
 func (r *fundsRig) sweepTakes(id string, crowd time.Duration) (took time.Duration) {
 	sweep := as(schema.Resolve, id)
+	sweep.Account = ana // Only a funded bet is swept.
 	sweep.Heard = settle(sweep, schema.Accepted).Heard
 	for ; took < 10*sweepsYieldFor; took += sweepEvery {
 		if took < crowd {

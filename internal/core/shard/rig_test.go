@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
@@ -206,7 +207,7 @@ func (r *replicaRig) sync() {
 
 // place submits a bet, and seals whatever is decided.
 func (r *replicaRig) place(id string) {
-	r.Submit(r.now, &Call{Request: bet(id)})
+	r.Submit(r.now, &call.Call{Request: bet(id)})
 	r.TakeCalls(r.now)
 	r.Seal(r.now)
 	r.sync()
@@ -264,3 +265,14 @@ func full(m *said)      { m.Full = true }
 func restarted(m *said) { m.Trust = lease.Suspect }
 
 func newSouthRig(t *testing.T) *replicaRig { return newFollowerRig(t, south) }
+
+// Submit gives the replica a slab of one call.
+func (r *replicaRig) Submit(now Time, c *call.Call) { r.Shard.Submit(now, SlabOf(c)) }
+
+func forwardOf(applied uint64, requests ...schema.Request) *Forward {
+	var slabs call.Sorter
+	for _, req := range requests {
+		slabs.For(LabelOf(&call.Call{Request: req})).AddRequest(&req)
+	}
+	return &Forward{Slabs: slabs.Take(), Applied: applied}
+}

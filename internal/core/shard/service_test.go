@@ -18,7 +18,7 @@ func TestAnOwnerReadThatCannotBeConfirmedIsAnswered(t *testing.T) {
 		"the owner goes":    func(r *replicaRig) { r.part(stepDown("")) },
 	} {
 		r := newOwnerRig(t)
-		r.Submit(r.now, &Call{Request: as(schema.Get, "a")})
+		r.Submit(r.now, &call.Call{Request: as(schema.Get, "a")})
 		r.TakeCalls(r.now)
 		end(r)
 		r.want(name, len(r.effects.Replies) == 1 && r.effects.Replies[0].Answer.Code == call.Unavailable, true)
@@ -27,7 +27,7 @@ func TestAnOwnerReadThatCannotBeConfirmedIsAnswered(t *testing.T) {
 
 func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
-		r.hear(south, &Forward{Requests: []schema.Request{bet("forwarded")}})
+		r.hear(south, forwardOf(0, bet("forwarded")))
 		r.TakeCalls(r.now)
 		if r.Flush(r.now); len(receivers[*Refusal](r)) > 0 {
 			return "refused"
@@ -65,14 +65,14 @@ func (r *replicaRig) grow(entries int) {
 func TestALocalReadDoesNotWaitForALapsedLease(t *testing.T) {
 	r := newOwnerRig(t)
 	r.tenure.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
-	r.Submit(r.now, &Call{Request: schema.Request{Op: schema.Read, Local: true}})
+	r.Submit(r.now, &call.Call{Request: schema.Request{Op: schema.Read, Local: true}})
 	r.want("answers", len(r.service.calls.out.Replies), 1)
 }
 
 func TestALargeBatchIsSealedWithoutWaiting(t *testing.T) {
 	r, before := newOwnerRig(t), uint64(2)
 	for i := 0; r.log.last == before && i < maxBatchBytes; i++ {
-		r.Submit(r.now, &Call{Request: bet(fmt.Sprint(i))})
+		r.Submit(r.now, &call.Call{Request: bet(fmt.Sprint(i))})
 		r.TakeCalls(r.now)
 	}
 	if size := r.log.tailBytes; size < maxBatchBytes || size > 2*maxBatchBytes {
@@ -84,7 +84,7 @@ func TestANewOwnerSealsASmallBacklogAtOnceAndTakesALargeOneInSteps(t *testing.T)
 	aboutToServe := func(backlog int) *replicaRig {
 		r := newLeaderRig(t, north)
 		for i := range backlog {
-			r.Submit(r.now, &Call{Request: bet(fmt.Sprint(i))})
+			r.Submit(r.now, &call.Call{Request: bet(fmt.Sprint(i))})
 			r.TakeCalls(r.now)
 		}
 		for _, n := range r.others() {
@@ -111,7 +111,7 @@ func TestANewOwnerSealsASmallBacklogAtOnceAndTakesALargeOneInSteps(t *testing.T)
 
 func TestAnOwnerWithoutItsLeaseDecidesNothingThatWasWaiting(t *testing.T) {
 	r := newOwnerRig(t)
-	r.service.calls.waiting.add(&queued{Call: Call{Request: bet("a")}, since: r.now.Mono}, 0)
+	r.service.calls.waiting.add(queuedOf(call.Call{Request: bet("a")}, r.now.Mono), r.now.Mono, 0)
 	r.pass(r.tenure.lease.Left(r.now.Mono) - 1)
 	r.pass(1)
 	r.want("it sealed", r.Seal(r.now), false)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
@@ -40,7 +41,7 @@ func TestAReplicaRefusesToStartFromStorageThatMakesNoSense(t *testing.T) {
 func TestEveryEntryPointGoesByTheTimeThatItIsGiven(t *testing.T) {
 	for name, enter := range map[string]func(*Shard, Time){
 		"Receive":   func(s *Shard, now Time) { s.Receive(now, Message{From: south, Boot: 1, Body: new(Ack)}) },
-		"Submit":    func(s *Shard, now Time) { s.Submit(now, &Call{Request: bet("a")}) },
+		"Submit":    func(s *Shard, now Time) { s.Submit(now, SlabOf(&call.Call{Request: bet("a")})) },
 		"Synced":    func(s *Shard, now Time) { s.saver.began(0, 0); s.Synced(now) },
 		"Finish":    func(s *Shard, now Time) { s.Finish(now, &Read{then: func() {}}) },
 		"Recover":   func(s *Shard, now Time) { s.Recover(now, lease.Permission{}) },

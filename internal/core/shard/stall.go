@@ -33,7 +33,7 @@ func freeCallsIfHung(s *Shard) {
 		return
 	}
 	why := s.outlook.whyWaiting()
-	c.waiting.sweep(s.now.Mono, func(sent *waiter) { c.undecided(sent.Ticket, call.Unavailable, why) })
+	c.waiting.sweep(s.now.Mono, func(t call.Ticket) { c.undecided(t, call.Unavailable, why) })
 }
 
 // othersSyncWithin reports whether the other voters may have a majority whose writes take no longer than limit. In doubt they have.

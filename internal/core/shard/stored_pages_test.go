@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -38,7 +39,7 @@ func (m *sparseMarket) Read(entry uint64) (topology.Epoch, []byte, error) {
 // readPage returns once the replica has no more to ask of the store.
 func (m *sparseMarket) readPage(limit uint32, perRequest time.Duration) {
 	page := schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}, Limit: limit, Local: true}
-	m.lookUpBy(ReadStoredPage, &queued{Call: Call{Request: page}, since: m.now})
+	m.lookUpBy(ReadStoredPage, &queued{Call: call.Call{Request: page}, since: m.now})
 	for m.flush(); len(m.effects.Reads) > 0; m.flush() {
 		read, before := m.effects.Reads[0], m.requests
 		m.effects.Reads = m.effects.Reads[1:]

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
@@ -115,7 +116,7 @@ func TestAFollowerForwardsAsSoonAsTheNewOwnerDecides(t *testing.T) {
 	m := r.renewal(Cursors{})
 	m.Serving = false
 	r.hearIn(2, south2, m)
-	r.Submit(r.now, &Call{Request: as(schema.Resolve, "a")})
+	r.Submit(r.now, &call.Call{Request: as(schema.Resolve, "a")})
 	r.TakeCalls(r.now)
 	r.sync()
 	r.want("forwards", receivers[*Forward](r), "[south-2]")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -15,7 +16,7 @@ func TestAnOwnerRenewsOnTheBeatAndEarlyForReads(t *testing.T) {
 	rounds := func(after time.Duration, reads int) int {
 		r.pass(after)
 		for range reads {
-			r.Submit(r.now, &Call{Request: as(schema.Get, "a")})
+			r.Submit(r.now, &call.Call{Request: as(schema.Get, "a")})
 		}
 		r.TakeCalls(r.now)
 		r.Tick(r.now)

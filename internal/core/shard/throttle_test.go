@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -137,7 +138,7 @@ func TestACrowdIsSealedInSmallBatchesOnlyIfBetsDependOnACongestedPath(t *testing
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
 		before := r.log.last
 		for i := range 20 {
-			r.Submit(r.now, &Call{Request: bet(strconv.Itoa(i))})
+			r.Submit(r.now, &call.Call{Request: bet(strconv.Itoa(i))})
 		}
 		r.TakeCalls(r.now)
 		r.Seal(r.now)
@@ -182,7 +183,7 @@ func TestResolvesLeaveBetsATurnOnANarrowPath(t *testing.T) {
 	taken := func(req schema.Request) bool {
 		before := r.log.last
 		r.pass(time.Millisecond)
-		r.Submit(r.now, &Call{Request: req})
+		r.Submit(r.now, &call.Call{Request: req})
 		r.TakeCalls(r.now)
 		r.Seal(r.now)
 		r.sync()

@@ -23,7 +23,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
@@ -33,10 +32,10 @@ import (
 // leaves to bets the moment at which each bet or change of status is answered.
 type backend struct {
 	*registrytest.Memory
-	bets func(shard.Call)
+	bets func(call.Call)
 }
 
-func (b backend) Submit(calls []shard.Call) {
+func (b backend) Submit(calls []call.Call) {
 	for _, c := range calls {
 		if c.Request.Op == schema.Place || c.Request.Op == schema.SetStatus {
 			b.bets(c)
@@ -49,7 +48,7 @@ func (b backend) Submit(calls []shard.Call) {
 func (backend) Status() node.Status            { return node.Status{Ready: true} }
 func (backend) Recover(lease.Permission) error { return nil }
 
-func accept(c shard.Call) {
+func accept(c call.Call) {
 	r := &c.Request
 	answer := call.Answer{DurableIn: topology.BothRegions, Record: schema.Record{Key: r.Key, Position: 1, Outcome: schema.Accepted, Bet: r.Bet}}
 	if r.Op == schema.Read {
@@ -59,7 +58,7 @@ func accept(c shard.Call) {
 }
 
 // prepare readies a load against a node in each region.
-func prepare(t *testing.T, bets func(shard.Call), o Options) *Load {
+func prepare(t *testing.T, bets func(call.Call), o Options) *Load {
 	t.Helper()
 	o.Cluster.Token = "open-sesame"
 	hash := sha256.Sum256([]byte(o.Cluster.Token))
@@ -144,8 +143,8 @@ func testOpenLoop(t *testing.T, protocol Protocol) {
 	w := small()
 	bets := countRows(w)[history.Place]
 	var mu sync.Mutex
-	var held []shard.Call
-	hold := func(c shard.Call) {
+	var held []call.Call
+	hold := func(c call.Call) {
 		mu.Lock()
 		defer mu.Unlock()
 		if held = append(held, c); len(held) == 2*bets {
@@ -183,7 +182,7 @@ func TestAReopenWaitsForEarlierChangesAndNamesTheirNewestVersion(t *testing.T) {
 	versions := map[string]uint64{"r0": 2, "quick": 3, "slow": 4, "later": 5, "r1": 5, "r2": 6}
 	laterArrived := make(chan struct{})
 	arrive := sync.OnceFunc(func() { close(laterArrived) })
-	answer := func(c shard.Call) {
+	answer := func(c call.Call) {
 		go func() {
 			switch c.Request.RequestID {
 			case "slow":
@@ -212,7 +211,7 @@ func TestAReopenWaitsForEarlierChangesAndNamesTheirNewestVersion(t *testing.T) {
 }
 
 func TestWithNoResendARefusedBetIsUnanswered(t *testing.T) {
-	refuse := func(c shard.Call) { c.Caller.Answer(c.Tag, &call.Answer{Code: call.Overloaded}) }
+	refuse := func(c call.Call) { c.Caller.Answer(c.Tag, &call.Answer{Code: call.Overloaded}) }
 	_, total := run(t, prepare(t, refuse, Options{Source: small(), NoResend: true}))
 	if want := countRows(small())[history.Place]; total.Unanswered != want || total.Bets != 0 {
 		t.Errorf("%+v, want %d unanswered", total, want)
@@ -222,7 +221,7 @@ func TestWithNoResendARefusedBetIsUnanswered(t *testing.T) {
 func TestAnInterruptedLoadKeepsWhatItSent(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var arrived sync.Map
-	interrupt := func(c shard.Call) {
+	interrupt := func(c call.Call) {
 		arrived.Store(history.Key{Market: c.Request.Market, Account: c.Request.Account, RequestID: c.Request.RequestID}, true)
 		cancel()
 	}
@@ -250,7 +249,7 @@ func TestADeadlineReachesTheClusterAndTheHistoryAlike(t *testing.T) {
 		var got sync.Map
 		w := small()
 		w.Deadlines = 0.5
-		h, total := run(t, prepare(t, func(c shard.Call) {
+		h, total := run(t, prepare(t, func(c call.Call) {
 			got.Store(strings.Clone(c.Request.RequestID), int64(c.Request.NotAfter))
 			accept(c)
 		}, Options{Source: w, Protocol: protocol}))

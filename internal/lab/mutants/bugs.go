@@ -252,8 +252,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Decide a forwarded retry again", "core/shard/calls.go",
-		"case f.presence == ledger.Present && q.from != 0:",
-		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == schema.Place && c.ledger.CanDecide(req) { c.decide(req, q.from) }",
+		"case f.presence == ledger.Present && q.forwarded():",
+		"case f.presence == ledger.Present && q.forwarded(): if c.replica.deciding() && req.Op == schema.Place && c.ledger.CanDecide(req) { c.decide(req, q.from) }",
 	},
 	{
 		"Take a vote for a copy", "core/shard/rebuild.go",
@@ -471,8 +471,8 @@ var plainBugs = []bug{
 		"",
 	},
 	{
-		"Relay a call again for ever", "core/node/node.go",
-		"n.now.Mono.Since(c.arrivedAt) < shard.MaxWait",
+		"Relay a call again for ever", "core/node/calls.go",
+		"n.now.Mono.Since(back.arrivedAt) < shard.MaxWait",
 		"true",
 	},
 	{

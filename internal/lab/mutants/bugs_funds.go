@@ -57,8 +57,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: keep an earlier epoch's parked requests", "core/shard/calls.go",
-		"fifo.Queue[timedBet]{}, parked{}",
-		"fifo.Queue[timedBet]{}, c.parked",
+		"timedBets{}, parked{}",
+		"timedBets{}, c.parked",
 	},
 
 	// One round trip.
@@ -199,8 +199,8 @@ var fundsBugs = []bug{
 		"Since(c.since) >= sweepEvery/2",
 	},
 	{
-		"Funds: start a bet's two seconds again after its debit", "core/shard/calls.go",
-		"if q.deadline == 0 {",
+		"Funds: start a bet's two seconds again after its debit", "core/shard/queue.go",
+		"if q.Deadline == 0 {",
 		"if true {",
 	},
 	{
@@ -242,8 +242,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: believe any replica that an account is unknown", "core/shard/payments.go",
-		"case !sent.askedOwner:",
-		"case !call.askedOwner && a.Code.Undecided():",
+		"case !sent.AskedOwner:",
+		"case !sent.AskedOwner && a.Code.Undecided():",
 	},
 	{
 		"Funds: pay a funded account from plain escrow", "core/ledger/settle.go",

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // pageCounter is a caller that counts the records shown to it in each step.
@@ -32,9 +31,9 @@ func TestOwnerReadsAreServedALittleAtATime(t *testing.T) {
 	s.play("cluster 2+2+1\nbets 20 at north-1")
 
 	owner, caller := s.nodes("north-1")[0], &pageCounter{cluster: s.c, records: map[int]int{}}
-	call := shard.Call{Request: storyRequest("read", "owner"), Ticket: call.Ticket{Caller: caller}}
-	call.Request.Limit = page
-	owner.process.host.Submit(slices.Repeat([]shard.Call{call}, reads))
+	read := call.Call{Request: storyRequest("read", "owner"), Ticket: call.Ticket{Caller: caller}}
+	read.Request.Limit = page
+	owner.process.host.Submit(slices.Repeat([]call.Call{read}, reads))
 	s.wait(func() bool { return caller.pages == reads })
 	for _, records := range caller.records {
 		if records > schema.MaxPage+page {

@@ -52,7 +52,7 @@ func describe(body shard.Body) string {
 	case *shard.Append:
 		return fmt.Sprintf("Append %d entries after %v %+v", len(m.Entries), m.Prev, m.Cursors)
 	case *shard.Forward:
-		return fmt.Sprintf("Forward %d requests", len(m.Requests))
+		return fmt.Sprintf("Forward %d requests", m.Len())
 	case *shard.Renewal:
 		line := fmt.Sprintf("Renewal %d %+v serving %v vouch %v", m.Round, m.Cursors, m.Serving, m.Vouch.Index)
 		if m.Trim != nil {

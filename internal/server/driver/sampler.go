@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // picksPerStride is how many calls are picked before the gaps between picks
@@ -30,7 +30,7 @@ type sampler struct {
 	picks  []Pick
 }
 
-func (s *sampler) offer(calls []shard.Call) {
+func (s *sampler) offer(calls []call.Call) {
 	if s.skip.Add(-int64(len(calls))) >= 0 {
 		return
 	}

@@ -3,17 +3,17 @@ package driver
 import (
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // mixedCalls are half bets on one market, a quarter on another, and a quarter reads.
-func mixedCalls(n int) []shard.Call {
+func mixedCalls(n int) []call.Call {
 	kinds := []schema.Request{
 		{Op: schema.Place, Key: schema.Key{Market: "north.hot"}}, {Op: schema.Place, Key: schema.Key{Market: "north.warm"}},
 		{Op: schema.Place, Key: schema.Key{Market: "north.hot"}}, {Op: schema.Read, Key: schema.Key{Market: "north.read"}},
 	}
-	calls := make([]shard.Call, n)
+	calls := make([]call.Call, n)
 	for i := range calls {
 		calls[i].Request = kinds[i%len(kinds)]
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
@@ -16,7 +16,7 @@ func TestAJSONItemThatDoesNotFitItsTypeFailsAlone(t *testing.T) {
 	} {
 		var batch pb.PlaceBetsRequest
 		must(t, convert.JSONCodec{}.Unmarshal([]byte(`{"items":[{`+bad+`,"tag":7,`+key+`},{`+key+`,`+bet+`},3]}`), &batch))
-		var calls [3]shard.Call
+		var calls [3]call.Call
 		var errs [3]error
 		for i := range calls {
 			errs[i] = betBatches{}.decode(&calls[i], &batch, i)

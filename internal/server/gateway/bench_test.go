@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 	"github.com/kestrel-odds/homeward/internal/transport/h2"
 )
@@ -43,7 +42,7 @@ type instantBackend struct {
 	answer *call.Answer
 }
 
-func (b instantBackend) Submit(calls []shard.Call) {
+func (b instantBackend) Submit(calls []call.Call) {
 	for i := range calls {
 		calls[i].Caller.Answer(calls[i].Tag, b.answer)
 	}

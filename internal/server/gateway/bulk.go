@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -63,7 +64,7 @@ func (x *exchange) awaitLine(ctx context.Context, batch []schema.Request) (*weig
 
 // park takes the calls for shards with no owner out of their line, just before a batch is submitted. They
 // may wait for seconds, and use none of the places that the next batch needs. See credit.Pool.LendPlace.
-func (w *waiter) park(calls []shard.Call) {
+func (w *waiter) park(calls []call.Call) {
 	s := w.exchange.server
 	if w.room == nil || s.statement == nil {
 		return

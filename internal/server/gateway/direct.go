@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/transport/h2"
 )
 
@@ -91,7 +90,7 @@ func (d *directCall) Start(body []byte) bool {
 	return true
 }
 
-func (d *directCall) submit(calls []shard.Call, refusal failure) {
+func (d *directCall) submit(calls []call.Call, refusal failure) {
 	if refusal.failed() {
 		d.finish(refusal)
 	} else {

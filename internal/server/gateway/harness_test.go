@@ -34,7 +34,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
@@ -53,7 +52,7 @@ type fakeBackend struct {
 	registrytest.Memory
 	t      testing.TB
 	decide func(*schema.Request) *call.Answer
-	held   chan shard.Call
+	held   chan call.Call
 
 	mu         sync.Mutex
 	status     node.Status
@@ -61,7 +60,7 @@ type fakeBackend struct {
 	permission lease.Permission
 }
 
-func (b *fakeBackend) Submit(calls []shard.Call) {
+func (b *fakeBackend) Submit(calls []call.Call) {
 	for i := range calls {
 		c := &calls[i]
 		if err := c.Request.Validate(); err != nil && (c.Request.Op != schema.Get && !c.Request.IsOfHalt() || c.Request.ValidateFromNode() != nil) {
@@ -69,7 +68,7 @@ func (b *fakeBackend) Submit(calls []shard.Call) {
 		}
 		b.checkPeersCanRead(&c.Request)
 		if c.Doubted {
-			c.Caller.Answer(c.Tag, &call.Answer{Code: call.Unavailable, Detail: shard.WhyDoubted})
+			c.Caller.Answer(c.Tag, &call.Answer{Code: call.Unavailable, Detail: call.WhyDoubted})
 		} else if a := b.decide(&c.Request); a != nil {
 			c.Caller.Answer(c.Tag, a)
 		} else {
@@ -139,7 +138,7 @@ func accept(r *schema.Request) *call.Answer {
 
 func hold(*schema.Request) *call.Answer { return nil }
 
-func acceptHeld(calls ...shard.Call) {
+func acceptHeld(calls ...call.Call) {
 	for _, c := range calls {
 		c.Caller.Answer(c.Tag, accept(&c.Request))
 	}
@@ -184,7 +183,7 @@ func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*sche
 	t.Helper()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	h := &harness{fakeBackend: &fakeBackend{t: t, decide: decide, held: make(chan shard.Call, 1000)}, url: "http://" + l.Addr().String()}
+	h := &harness{fakeBackend: &fakeBackend{t: t, decide: decide, held: make(chan call.Call, 1000)}, url: "http://" + l.Addr().String()}
 	h.metrics = prometheus.NewRegistry()
 	h.server = newServerWith(h.fakeBackend, h.metrics)
 	handler := h.server.http.Handler
@@ -249,8 +248,8 @@ func newServerWith(backend Backend, metrics *prometheus.Registry) *Server {
 	})
 }
 
-func (h *harness) takeHeld(n int) []shard.Call {
-	calls := make([]shard.Call, n)
+func (h *harness) takeHeld(n int) []call.Call {
+	calls := make([]call.Call, n)
 	for i := range calls {
 		calls[i] = <-h.held
 	}

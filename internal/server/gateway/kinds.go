@@ -5,7 +5,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // kindGuard keeps cancels, releases and payouts from a reader of pages that did not set allKinds. Each has
@@ -16,7 +15,7 @@ import (
 type kindGuard struct{ Backend }
 
 // Submit implements Backend.
-func (g kindGuard) Submit(calls []shard.Call) {
+func (g kindGuard) Submit(calls []call.Call) {
 	for i := range calls {
 		if c := &calls[i]; c.Request.BetsOnly {
 			c.Caller = betsOnly{c.Caller}

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
-// senderOf returns the number by which the rule for load knows a token. See shard.Call.
+// senderOf returns the number by which the rule for load knows a token. See call.Call.
 // It is zero for one that has just been revoked.
 func (s *Server) senderOf(t *registry.Token) uint16 { return s.keyring.Load().senders[t.Hash] }
 

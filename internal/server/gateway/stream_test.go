@@ -17,7 +17,6 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
@@ -236,7 +235,7 @@ func TestAClientThatNeverReadsIsHeldBackAndCutOff(t *testing.T) {
 
 func TestAMessageOfTheLongestErrorsFitsStockClients(t *testing.T) {
 	long := strings.Repeat("x", 1000)
-	worst := refusal(&shard.Call{Request: schema.Request{Key: schema.Key{Market: long, Account: long, RequestID: long}}}, undecided(14, long, time.Hour))
+	worst := refusal(&call.Call{Request: schema.Request{Key: schema.Key{Market: long, Account: long, RequestID: long}}}, undecided(14, long, time.Hour))
 	worst.tag = 1 << 63
 	must(t, betBatches{}.send(slices.Repeat([]reply{worst}, recordsPerMessage), func(m *pb.PlaceBetsResponse) error {
 		if size := m.SizeVT(); size > 4<<20 {

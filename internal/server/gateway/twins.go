@@ -3,8 +3,8 @@ package gateway
 import (
 	"github.com/zeebo/xxh3"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // twins finds the reads of one message that ask the same thing, as most do while one market is hot.
@@ -15,7 +15,7 @@ import (
 type twins [256]uint16
 
 // find returns the one of calls that r repeats. If there is none, the caller must append r's call to them.
-func (t *twins) find(r *schema.Request, calls []shard.Call) *shard.Call {
+func (t *twins) find(r *schema.Request, calls []call.Call) *call.Call {
 	if readsOnlyTheHead := r.Op == schema.Read && r.Limit == 0; !readsOnlyTheHead {
 		return nil
 	}

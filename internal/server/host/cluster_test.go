@@ -198,14 +198,14 @@ func (n *diskNode) ask(reqs ...schema.Request) answerBook { return n.askWithToke
 
 // askWithTokens deals the requests out to so many tokens, since one alone may have only some thousands of changes open.
 func (n *diskNode) askWithTokens(tokens int, reqs []schema.Request) answerBook {
-	answers, calls := answerBook{}, make([]shard.Call, len(reqs))
+	answers, calls := answerBook{}, make([]call.Call, len(reqs))
 	for i, req := range reqs {
 		if req.IsOfHalt() {
 			n.c.must(req.ValidateFromNode())
 		} else {
 			n.c.must(req.Validate())
 		}
-		calls[i] = shard.Call{Request: req, Token: uint16(i % tokens), Ticket: call.Ticket{Caller: answers, Tag: uint64(i)}}
+		calls[i] = call.Call{Request: req, Token: uint16(i % tokens), Ticket: call.Ticket{Caller: answers, Tag: uint64(i)}}
 	}
 	n.Submit(calls)
 	for deadline := n.c.now + 10*time.Second; len(answers) < len(reqs); n.c.run(clusterTick) {

@@ -34,7 +34,7 @@ var noPlace = &call.Answer{
 }
 
 // admit answers the calls that it refuses. It returns the rest in the same slice, each with its loan.
-func (c *credits) admit(calls []shard.Call) []shard.Call {
+func (c *credits) admit(calls []call.Call) []call.Call {
 	admitted, refused := c.lend(calls)
 	for _, r := range refused {
 		r.Caller.Answer(r.Tag, r.why)
@@ -42,7 +42,7 @@ func (c *credits) admit(calls []shard.Call) []shard.Call {
 	return admitted
 }
 
-func (c *credits) lend(calls []shard.Call) (admitted []shard.Call, refused []refusal) {
+func (c *credits) lend(calls []call.Call) (admitted []call.Call, refused []refusal) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var why *call.Answer

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
 
@@ -15,9 +14,9 @@ func TestAFloodIsRefusedBeforeAnyTurnAndKeepsOutNothingElse(t *testing.T) {
 	north.accept(creationOf("north.derby"))
 	north.accept(creationOf("north.oaks"))
 
-	answers, calls := answerBook{}, make([]shard.Call, flood)
+	answers, calls := answerBook{}, make([]call.Call, flood)
 	for i := range calls {
-		calls[i] = shard.Call{Request: betOn("north.derby", i), Ticket: call.Ticket{Caller: answers, Tag: uint64(i)}}
+		calls[i] = call.Call{Request: betOn("north.derby", i), Ticket: call.Ticket{Caller: answers, Tag: uint64(i)}}
 	}
 	north.Submit(calls)
 	if held := north.Credits().Held; held < largestMessage || held == flood || held+len(answers) != flood {

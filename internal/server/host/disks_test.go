@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -340,12 +339,12 @@ func (c *diskCluster) suspendAfterAFloodOfResolves() {
 	north, south := c.nodes[0], c.nodes[1]
 	answers, sent := answerBook{}, uint64(0)
 	for range 500 * time.Millisecond / clusterTick {
-		calls := make([]shard.Call, 600)
+		calls := make([]call.Call, 600)
 		for i := range calls {
 			sent++
 			id := fmt.Sprintf("%0*d", schema.MaxIDLength, sent)
 			key := schema.Key{Market: fmt.Sprintf("north.%0*d", schema.MaxNameLength, sent), Account: id, RequestID: id}
-			calls[i] = shard.Call{Request: schema.Request{Op: schema.Resolve, Key: key}, Ticket: call.Ticket{Caller: answers, Tag: sent}}
+			calls[i] = call.Call{Request: schema.Request{Op: schema.Resolve, Key: key}, Ticket: call.Ticket{Caller: answers, Tag: sent}}
 		}
 		north.Submit(calls)
 		c.run(clusterTick)
@@ -586,7 +585,7 @@ func TestAReadWithoutAFileDescriptorStopsNoNode(t *testing.T) {
 		return nil
 	})
 	get := schema.Request{Op: schema.Get, Key: bet.Key}
-	north.Submit([]shard.Call{{Request: get, Ticket: call.Ticket{Caller: answerBook{}}}})
+	north.Submit([]call.Call{{Request: get, Ticket: call.Ticket{Caller: answerBook{}}}})
 	c.run(100 * time.Millisecond)
 	north.fs.Intercept(nil)
 	if north.Host == nil {

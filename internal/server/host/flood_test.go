@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
 
@@ -56,10 +55,10 @@ type sender struct {
 }
 
 func (s *sender) send(to *Host, count int, write func(id string) schema.Request) {
-	calls := make([]shard.Call, count)
+	calls := make([]call.Call, count)
 	for i := range calls {
 		s.sent++
-		calls[i] = shard.Call{Request: write(fmt.Sprint(s.token, "-", s.sent)), Token: s.token, Ticket: call.Ticket{Caller: s, Tag: uint64(*s.now)}}
+		calls[i] = call.Call{Request: write(fmt.Sprint(s.token, "-", s.sent)), Token: s.token, Ticket: call.Ticket{Caller: s, Tag: uint64(*s.now)}}
 		calls[i].Request.Bearer = uint64(s.token)
 	}
 	to.Submit(calls)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -86,14 +87,20 @@ func TestALaneRunsAFewJobsAtATimeInOrder(t *testing.T) {
 }
 
 func TestACrowdWaitsForTheNextTurn(t *testing.T) {
-	in := inbox{wake: func() {}}
-	if in.addCalls(make([]shard.Call, crowdedCalls-1)) != nil {
+	in := inbox{wake: func() {}, config: &node.Config{ShardsPerRegion: 1}}
+	read := aRead()
+	if in.addCalls(slices.Repeat(read, crowdedCalls-1)) != nil {
 		t.Error("a caller is held although there is room")
 	}
-	taken, events := in.addCalls(make([]shard.Call, 1)), new(node.Events)
+	taken, events := in.addCalls(read), new(node.Events)
 	in.swap(events)
-	if <-taken; len(events.Calls) != crowdedCalls {
-		t.Errorf("the turn got %d calls", len(events.Calls))
+	<-taken
+	got := 0
+	for _, slab := range events.Slabs {
+		got += slab.Len()
+	}
+	if got != crowdedCalls {
+		t.Errorf("the turn got %d calls", got)
 	}
 }
 

@@ -3,8 +3,8 @@ package host
 import (
 	"sync"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/node"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 const (
@@ -20,10 +20,13 @@ const (
 // inbox is where other goroutines leave events. It is a hand-off and not a queue: each
 // turn takes all of it, and it refuses no call.
 type inbox struct {
-	wake func()
+	wake   func()
+	config *node.Config
 
 	mu         sync.Mutex
 	events     node.Events
+	sorter     call.Sorter // The calls of all clients, in the slabs that the next turn gets.
+	calls      int
 	frameBytes int
 	gathering  bool          // See node.NextTurn.
 	taken      chan struct{} // Closed by the next swap. Nil unless somebody waits for that.
@@ -36,11 +39,14 @@ func (in *inbox) add(fill func(*node.Events)) {
 	in.wake()
 }
 
-func (in *inbox) addCalls(calls []shard.Call) (taken <-chan struct{}) {
+func (in *inbox) addCalls(calls []call.Call) (taken <-chan struct{}) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.events.Calls = append(in.events.Calls, calls...)
-	if len(in.events.Calls) >= crowdedCalls && in.taken == nil {
+	for i := range calls {
+		in.sorter.For(in.config.LabelOf(&calls[i])).Add(&calls[i])
+	}
+	in.calls += len(calls)
+	if in.calls >= crowdedCalls && in.taken == nil {
 		in.taken = make(chan struct{})
 	}
 	in.wakeForCalls()
@@ -57,7 +63,7 @@ func (in *inbox) setGathering(gathering bool) {
 
 // wakeForCalls is called with mu held.
 func (in *inbox) wakeForCalls() {
-	if crowded := in.taken != nil; crowded || len(in.events.Calls) > 0 && !in.gathering {
+	if crowded := in.taken != nil; crowded || in.calls > 0 && !in.gathering {
 		in.wake()
 	}
 }
@@ -76,6 +82,7 @@ func (in *inbox) swap(e *node.Events) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	*e, in.events, in.frameBytes = in.events, *e, 0
+	e.Slabs, in.calls = in.sorter.Take(), 0
 	if in.taken != nil {
 		close(in.taken)
 		in.taken = nil

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
@@ -89,11 +90,11 @@ func TestHeartbeatsLeaveBeforeTheHeavyHalfOfATurn(t *testing.T) {
 	}
 }
 
-func aRead() []shard.Call { return []shard.Call{{Request: schema.Request{Op: schema.Read}}} }
+func aRead() []call.Call { return []call.Call{{Request: schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}}}} }
 
 func TestCallsWakeANodeThatGathersOnlyIfTheyCrowdIt(t *testing.T) {
 	wakes := 0
-	in := inbox{wake: func() { wakes++ }}
+	in := inbox{wake: func() { wakes++ }, config: &node.Config{ShardsPerRegion: 1}}
 	in.setGathering(true)
 	if in.addCalls(aRead()); wakes != 0 {
 		t.Error("one call woke it")
@@ -102,7 +103,7 @@ func TestCallsWakeANodeThatGathersOnlyIfTheyCrowdIt(t *testing.T) {
 		t.Error("the call was forgotten when the node stopped gathering")
 	}
 	in.setGathering(true)
-	if in.addCalls(make([]shard.Call, crowdedCalls)); wakes != 2 {
+	if in.addCalls(make([]call.Call, crowdedCalls)); wakes != 2 {
 		t.Error("a crowd did not wake it")
 	}
 }
@@ -261,7 +262,7 @@ func TestARollThatFailsInTheBackgroundStopsAnIdleNode(t *testing.T) {
 func TestEveryCallerInACrowdIsLetGoByTheNextTurn(t *testing.T) {
 	in, events := inbox{wake: func() {}}, new(node.Events)
 	for range 2 {
-		first, second := in.addCalls(make([]shard.Call, crowdedCalls)), in.addCalls(nil)
+		first, second := in.addCalls(make([]call.Call, crowdedCalls)), in.addCalls(nil)
 		isClosed := func(c <-chan struct{}) bool {
 			select {
 			case <-c:

@@ -1,0 +1,60 @@
+package call
+
+import (
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+// Call is a validated request, with the ticket that says where its answer goes. It takes 400 bytes, so it is only
+// for the moment in which a call is looked at. Wherever many wait, they are in a [Slab].
+type Call struct {
+	Request schema.Request
+	Ticket
+	Progress
+	Token uint16 // A hash of the sender's token, so that one sender's flood is not held against another.
+	// Doubted marks a write whose token may have been revoked. It gets the record that its key
+	// already has at this node, if there is one. It makes none, and never leaves the node.
+	Doubted bool
+}
+
+// Progress is set by the replica that holds a call. One that moves funds goes through its queue several times.
+type Progress struct {
+	Deadline   lease.Instant // Zero until the replica first takes the call.
+	OtherTerms bool          // The request has its debit's terms, and the caller sent others.
+	AskedOwner bool          // A payout has gone on to ask its account's owner.
+	Credited   bool          // The credit of its release or payout is released.
+}
+
+// WhyDoubted explains the refusal of a doubted write.
+const WhyDoubted = "this node is out of touch, and may have missed the revocation of a token: send it again, in either region"
+
+// Class is all that routes and queues need to know of a request. Package shard assigns it.
+type Class struct {
+	Priority Priority
+	Reach    Reach
+	Vital    bool // It is the operator's means to stop a flood, so no flood keeps it out.
+	Paid     bool // It is a bet that has been debited. To turn it away would leave its money held.
+}
+
+// Priority names one of a replica's queues.
+type Priority uint8
+
+// The priorities, highest first.
+const (
+	Stop     Priority = iota // Suspensions, freezes, halts and the registry.
+	Urgent                   // Resolves, and other changes.
+	Ordinary                 // Bets, what follows from them, and lookups.
+	Reads
+	Priorities
+)
+
+// Reach says which replica can take a request.
+type Reach uint8
+
+// The reaches.
+const (
+	Nearest   Reach = iota // Any replica takes a write, and passes it to the owner.
+	InRegion               // A local read.
+	Owner                  // Any other read.
+	TellOwner              // A Settle, which gets no answer.
+)

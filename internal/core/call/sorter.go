@@ -1,0 +1,63 @@
+package call
+
+import "slices"
+
+// Sorter gathers calls into slabs by their labels, and keeps their order within each label. The zero value is empty.
+type Sorter struct {
+	slabs []*Slab // In the order in which they were begun.
+	last  *Slab
+	bins  map[Label]*bin
+}
+
+// bin outlasts its slabs, and starts each with the room that the last one needed. Traffic is much the same from
+// one turn to the next, so most slabs never grow.
+type bin struct {
+	open                *Slab
+	calls, stubs, bytes int
+}
+
+// maxBins bounds the labels that a sorter remembers between calls of Take.
+const maxBins = 4096
+
+// For returns a slab with that label and room for one more call.
+func (s *Sorter) For(label Label) *Slab {
+	if last := s.last; last != nil && last.Label == label && last.Len() < MaxSlab {
+		return last
+	}
+	b := s.bins[label]
+	if b == nil {
+		if b = new(bin); s.bins == nil {
+			s.bins = map[Label]*bin{}
+		}
+		s.bins[label] = b
+	}
+	if b.open != nil && b.open.Len() == MaxSlab {
+		b.close()
+	}
+	if b.open == nil {
+		b.open = &Slab{Label: label, data: make([]byte, 0, b.bytes), starts: make([]uint32, 0, b.calls), stubs: slices.Grow([]stub(nil), b.stubs)}
+		s.slabs = append(s.slabs, b.open)
+	}
+	s.last = b.open
+	return b.open
+}
+
+func (b *bin) close() {
+	withSlack := func(n int) int { return n + n/4 }
+	*b = bin{calls: withSlack(b.open.Len()), stubs: withSlack(len(b.open.stubs)), bytes: withSlack(len(b.open.data))}
+}
+
+// Take returns the slabs that have been filled, and adds to none of them again.
+func (s *Sorter) Take() []*Slab {
+	slabs := s.slabs
+	for _, slab := range slabs {
+		if b := s.bins[slab.Label]; b.open == slab {
+			b.close()
+		}
+	}
+	if len(s.bins) > maxBins {
+		clear(s.bins)
+	}
+	s.slabs, s.last = nil, nil
+	return slabs
+}
