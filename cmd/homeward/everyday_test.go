@@ -136,7 +136,7 @@ func (c *tabletop) answer(r *schema.Request) *call.Answer {
 	case found && r.Conflicts(&record):
 		return &call.Answer{Code: call.Conflict}
 	case found:
-		return &call.Answer{Record: record, DurableIn: topology.BothRegions}
+		return &call.Answer{Record: ledger.Pack(&record), DurableIn: topology.BothRegions}
 	case r.Op == schema.Get:
 		return &call.Answer{Code: call.NotFound}
 	}

@@ -81,7 +81,7 @@ func (x *exchange) answer(r *schema.Request) *call.Answer {
 		return &call.Answer{Code: call.Conflict}
 	}
 	if found {
-		return &call.Answer{Record: record, DurableIn: topology.BothRegions}
+		return &call.Answer{Record: ledger.Pack(&record), DurableIn: topology.BothRegions}
 	}
 	if r.Op == schema.Get {
 		return &call.Answer{Code: call.NotFound}
@@ -126,7 +126,7 @@ func TestAListHasEachMarketOnceAndInOrder(t *testing.T) {
 // change has a market's owner decide a change of status, as if another client had sent it.
 func (x *exchange) change(market string, status schema.Status, version uint64) schema.Record {
 	key := schema.Key{Market: market, RequestID: client.NewRequestID()}
-	return x.answer(&schema.Request{Op: schema.SetStatus, Key: key, Status: status, MarketVersion: version}).Record
+	return *x.answer(&schema.Request{Op: schema.SetStatus, Key: key, Status: status, MarketVersion: version}).Record.Unpack()
 }
 
 // reopenLate delivers a reopen that has been held up on its way.

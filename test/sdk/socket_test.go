@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -29,7 +30,7 @@ func (*eagerNode) Submit(calls []call.Call) {
 	answer := &call.Answer{DurableIn: topology.BothRegions}
 	for i := range calls {
 		r := &calls[i].Request
-		answer.Record = schema.Record{Key: r.Key, Position: 1e6, Epoch: 1, Outcome: schema.Accepted, Bet: r.Bet, Liability: r.Bet.Stake, DecidedAt: 1.8e15}
+		answer.Record = ledger.Pack(&schema.Record{Key: r.Key, Position: 1e6, Epoch: 1, Outcome: schema.Accepted, Bet: r.Bet, Liability: r.Bet.Stake, DecidedAt: 1.8e15})
 		calls[i].Caller.Answer(calls[i].Tag, answer)
 	}
 }

@@ -30,7 +30,7 @@ type Answer struct {
 	Subcode Subcode
 
 	// For OK, except to a Read or a List.
-	Record    schema.Record
+	Record    ledger.Packed
 	DurableIn topology.Sites
 
 	// For a record that moves funds, and a reading of an opened account: the log has it up to here.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -40,7 +41,7 @@ func TestAChangeIsMadeHoweverLongTheLogIs(t *testing.T) {
 			return call.Answer{Reading: &call.Reading{Epoch: 1, View: schema.View{Position: length, Version: length, Records: page}}}, time.Second
 		}
 		if req.MarketVersion == length {
-			a.Record = *add(req.Note)
+			a.Record = ledger.Pack(add(req.Note))
 		}
 		return a, 0
 	}

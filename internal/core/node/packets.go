@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -164,6 +165,8 @@ type Outbox struct {
 
 	tell func(frame *payload) // See bootWatch.tell.
 	deaf bool                 // No packet has reached this boot, so its frames are dropped. See boots.go.
+
+	records ledger.Unpacker
 }
 
 // payloads keeps its memory from turn to turn.

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -225,7 +226,7 @@ func TestAChangeThatKeepsLosingItsRaceIsGivenUp(t *testing.T) {
 	var outcome error
 	g.amending(nil, func(err error) { outcome = err }, registry.Change{Kind: registry.Noted}).write(g.founding(), 1)
 	for range 2 * amendTimeout / time.Second {
-		g.answer(call.Answer{Record: schema.Record{Outcome: schema.Rejected}, Reading: &call.Reading{View: schema.View{Version: 2}}}, time.Second)
+		g.answer(call.Answer{Record: ledger.Pack(&schema.Record{Outcome: schema.Rejected}), Reading: &call.Reading{View: schema.View{Version: 2}}}, time.Second)
 	}
 	if outcome == nil || len(g.asker.calls) > 0 {
 		t.Errorf("it is still trying after %v", g.asker.now.Since(0))
@@ -383,7 +384,7 @@ func TestAChangeIsNotWrittenUnlessItPassesItsCheck(t *testing.T) {
 func TestAChangeThatLosesOneRaceIsCheckedAndWrittenAgain(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
 	g.amending(nil, func(err error) { t.Errorf("it ended with %v", err) }, registry.Change{Kind: registry.Noted}).write(g.founding(), 1)
-	g.answer(call.Answer{Record: schema.Record{Outcome: schema.Rejected}}, 0)
+	g.answer(call.Answer{Record: ledger.Pack(&schema.Record{Outcome: schema.Rejected})}, 0)
 	g.answer(call.Answer{Reading: &call.Reading{View: schema.View{Version: 2}}}, 0)
 	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.MarketVersion != 2 {
 		t.Errorf("it went on with %+v", calls)
@@ -401,7 +402,7 @@ func TestQueuedChangesShareAReadUnlessTheyCameAfterIt(t *testing.T) {
 			t.Fatalf("at version %d it asks %+v", version, calls)
 		}
 		made := schema.Record{Position: version + 1, Version: version + 1, Outcome: schema.Accepted, Note: calls[0].Request.Note}
-		g.answer(call.Answer{Record: made}, 0)
+		g.answer(call.Answer{Record: ledger.Pack(&made)}, 0)
 	}
 	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.Op != schema.Read {
 		t.Errorf("for the latecomer it asks %+v", calls)
@@ -417,7 +418,7 @@ func TestAStaleAttemptSharesNoRecordWithTheChangeThatOutdatesIt(t *testing.T) {
 	var outcome error
 	g.amending(nil, func(err error) { outcome = cmp.Or(outcome, err) }, later, stale).write(r, 1)
 	made := schema.Record{Position: 2, Version: 2, Outcome: schema.Accepted, Note: g.asker.calls[0].Request.Note}
-	g.answer(call.Answer{Record: made}, 0)
+	g.answer(call.Answer{Record: ledger.Pack(&made)}, 0)
 	if !errors.Is(outcome, registry.ErrRefused) || g.newest.Emptied == topology.North {
 		t.Errorf("the stale attempt got %v, and the region that is emptied is %v", outcome, g.newest.Emptied)
 	}

@@ -194,7 +194,7 @@ func (n *benchNode) carryOut(now shard.Time) {
 		*due = append(*due, m)
 	}
 	for i := range n.out.Replies {
-		if a := &n.out.Replies[i].Answer; a.Record.Outcome != schema.Accepted {
+		if a := &n.out.Replies[i].Answer; a.Record.Unpack().Outcome != schema.Accepted {
 			n.b.Fatalf("%v answered %+v", n.id, *a)
 		}
 	}

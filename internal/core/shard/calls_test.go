@@ -118,7 +118,7 @@ func (r *callsRig) answers() (said []string) {
 		case a.Reading != nil:
 			said = append(said, fmt.Sprint("page-of-", len(a.Reading.Records)))
 		default:
-			said = append(said, fmt.Sprint(a.Record.RequestID, "@", a.Record.Position))
+			said = append(said, fmt.Sprint(a.Record.Unpack().RequestID, "@", a.Record.Unpack().Position))
 		}
 	}
 	r.effects.Replies = nil

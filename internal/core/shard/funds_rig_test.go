@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -130,12 +131,12 @@ func describeAnswer(a *call.Answer) string {
 		return "undecided"
 	case a.Code == call.Conflict:
 		return "conflict"
-	case a.Record.Outcome == schema.Accepted:
+	case a.Record.Unpack().Outcome == schema.Accepted:
 		return "accepted"
-	case a.Record.Outcome == schema.Aborted:
+	case a.Record.Unpack().Outcome == schema.Aborted:
 		return "aborted"
 	}
-	return reasons[a.Record.Reason]
+	return reasons[a.Record.Unpack().Reason]
 }
 
 // southSays answers the errands that have gathered.
@@ -143,14 +144,14 @@ func (r *fundsRig) southSays(a call.Answer) {
 	calls := r.forSouth
 	r.forSouth, a.Stamp = nil, schema.Stamp{Shard: southShard, Epoch: 1, Serial: 1}
 	for _, call := range calls {
-		a.Record.Bet = call.Request.Bet
+		a.Record.Unpack().Bet = call.Request.Bet
 		r.Answered(r.now, call.Tag, &a)
 	}
 	r.work()
 }
 
 func recorded(outcome schema.Outcome) call.Answer {
-	return call.Answer{Record: schema.Record{Outcome: outcome}}
+	return call.Answer{Record: ledger.Pack(&schema.Record{Outcome: outcome})}
 }
 
 func (r *fundsRig) wait(d time.Duration) {

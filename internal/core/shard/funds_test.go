@@ -135,7 +135,7 @@ func TestABetWhoseDebitWasSlowIsStillAnsweredWithinOneWait(t *testing.T) {
 		r.offer(bet("in front"))
 		if debited {
 			a := recorded(schema.Accepted)
-			a.Record.Bet = req.Bet
+			a.Record.Unpack().Bet = req.Bet
 			r.Answered(r.now, r.forSouth[0].Tag, &a)
 		}
 		r.TakeCalls(r.now)

@@ -28,6 +28,7 @@ type payments struct {
 	ahead     []call.Ref    // Bets to send ahead with the next forward.
 	expireAt  lease.Instant // No call in asking has an earlier deadline.
 	crediting waiting       // Calls that have their record. They are never dispatched.
+	debits    ledger.Unpacker
 	ownedAt   lease.Instant // When the shard was last known to have an owner.
 }
 
@@ -98,7 +99,7 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
 	defer p.asking.finish(tag)
 	switch req := &sent.Request; {
 	case req.Op == schema.Place && a.Code == call.OK:
-		sent.OtherTerms = req.PaidBy(&a.Record, a.Stamp)
+		sent.OtherTerms = req.PaidBy(p.debits.Unpack(a.Record), a.Stamp)
 	case sent.forwarded() && !c.replica.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
 		return
 	case req.Op == schema.Place:
@@ -128,15 +129,15 @@ func undecidedCode(a *call.Answer) call.Code {
 }
 
 // answer is the end of calls.answer, for a record that moves funds.
-func (p *payments) answer(c *calls, q *queued, a *call.Answer) {
-	req, record := &q.Request, &a.Record
+func (p *payments) answer(c *calls, q *queued, record *schema.Record, a call.Answer) {
+	req := &q.Request
 	if draws := record.Tagged == schema.KindRelease || record.Tagged == schema.KindPayout; draws && !req.Local && !isCredited(c, q, record) {
 		p.awaitCredit(c, q)
 		return
 	}
 	a.Stamp = c.replica.stamp()
 	a.Stamp.Epoch = max(a.Stamp.Epoch, record.Epoch) // The record's entry may still be being applied.
-	c.reply(q.Ticket, *a)
+	c.reply(q.Ticket, a)
 
 	// If this is lost, the debit's owner will ask. A sweep is that very question.
 	resolvesBet := req.Op == schema.Resolve && record.Tagged == 0 && !sweeps(req)
@@ -169,7 +170,7 @@ func (p *payments) answerCredited(c *calls, transfers ...*ledger.Transfer) {
 	for _, t := range transfers {
 		p.crediting.take(&t.Key, c.ledger.Hash(&t.Key), func(q *queued) {
 			q.Credited = true
-			c.answer(q, &t.Record, t.Entry)
+			c.answer(q, &t.Record, ledger.Pack(&t.Record), t.Entry)
 		})
 	}
 }

@@ -344,8 +344,9 @@ func (r *reconciler) offer(half *foundHalf, at schema.Stamp) {
 	req.After = half.after
 	r.owner.ask(req, func(a *call.Answer) {
 		r.offers--
-		if decided := a.Code == call.OK && req.Op != schema.Agree; decided && (a.Record.Outcome != schema.Accepted || schema.FlowOf(&a.Record) != flow) {
-			r.offer(&foundHalf{Record: a.Record}, a.Stamp)
+		theirs := a.Record.Unpack()
+		if decided := a.Code == call.OK && req.Op != schema.Agree; decided && (theirs.Outcome != schema.Accepted || schema.FlowOf(theirs) != flow) {
+			r.offer(&foundHalf{Record: *theirs}, a.Stamp)
 		}
 	})
 }

@@ -150,7 +150,8 @@ func (w *refusedWalk) resolve(bet schema.Key) {
 		w.asked--
 		with, now := sv.shardOf(bet.Market), sv.now.Mono
 		unreadable := a.Why() == call.LacksStore || a.Why() == call.Mending
-		switch survived := a.Record.Outcome == schema.Accepted && !a.Record.Rebuilt; {
+		found := a.Record.Unpack()
+		switch survived := found.Outcome == schema.Accepted && !found.Rebuilt; {
 		case a.Code == call.OK && survived && w.backTo[with] == 0:
 			w.backTo[with] = w.oldestSettled
 		case a.Code == call.OK, unreadable && now.Since(w.readAt) >= refusedUnreadFor:

@@ -84,7 +84,7 @@ func TestTheFirstBatchFollowsTheGrantAndNothingIsSentTwice(t *testing.T) {
 	var answers []string
 	for _, reply := range r.effects.Replies {
 		rec := reply.Answer.Record
-		answers = append(answers, fmt.Sprintf("%s at %d in epoch %d", rec.RequestID, rec.Position, rec.Epoch))
+		answers = append(answers, fmt.Sprintf("%s at %d in epoch %d", rec.Unpack().RequestID, rec.Unpack().Position, rec.Unpack().Epoch))
 	}
 	r.want("answers", answers, "[old at 1 in epoch 1 new at 2 in epoch 2]")
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -50,7 +51,7 @@ func (backend) Recover(lease.Permission) error { return nil }
 
 func accept(c call.Call) {
 	r := &c.Request
-	answer := call.Answer{DurableIn: topology.BothRegions, Record: schema.Record{Key: r.Key, Position: 1, Outcome: schema.Accepted, Bet: r.Bet}}
+	answer := call.Answer{DurableIn: topology.BothRegions, Record: ledger.Pack(&schema.Record{Key: r.Key, Position: 1, Outcome: schema.Accepted, Bet: r.Bet})}
 	if r.Op == schema.Read {
 		answer.Reading = &call.Reading{Authoritative: !r.Local}
 	}
@@ -191,7 +192,7 @@ func TestAReopenWaitsForEarlierChangesAndNamesTheirNewestVersion(t *testing.T) {
 				arrive()
 			}
 			record := schema.Record{Key: c.Request.Key, Outcome: schema.Accepted, Version: versions[c.Request.RequestID]}
-			c.Caller.Answer(c.Tag, &call.Answer{Record: record})
+			c.Caller.Answer(c.Tag, &call.Answer{Record: ledger.Pack(&record)})
 		}()
 	}
 	// Of two parts, the first must get all of the market's changes.

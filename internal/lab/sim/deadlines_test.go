@@ -40,7 +40,7 @@ func TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline(t *testing.T) {
 	if s.c.violation != nil {
 		t.Fatal(s.c.violation)
 	}
-	if final.Record.Outcome == schema.Accepted {
+	if final.Record.Unpack().Outcome == schema.Accepted {
 		t.Errorf("a bet that was first sent %v after its notAfter is %s", lateBy, outcome(final))
 	}
 }
@@ -79,7 +79,7 @@ func TestAnswersFromBeforeAFreezeVouchForNoLaterBet(t *testing.T) {
 		if s.c.violation != nil {
 			t.Fatal(s.c.violation)
 		}
-		if final.Record.Outcome == schema.Accepted {
+		if final.Record.Unpack().Outcome == schema.Accepted {
 			t.Errorf("phase %d: a bet that was first sent %v after its notAfter is %s", phase, lateBy, outcome(final))
 		}
 	}
@@ -94,7 +94,7 @@ func TestADeadlineCostsOneRoundTrip(t *testing.T) {
 		bet.NotAfter = notAfter
 		var final *call.Answer
 		s.c.client.call(s.nodes("north-1")[0], bet, func(a *call.Answer) { final = a })
-		if s.wait(func() bool { return final != nil }); final.Record.Outcome != schema.Accepted {
+		if s.wait(func() bool { return final != nil }); final.Record.Unpack().Outcome != schema.Accepted {
 			t.Errorf("the bet %s is %s", id, outcome(final))
 		}
 		return s.c.now - start

@@ -136,7 +136,7 @@ func (s *story) requireSuspensionOf(market, at string) {
 	var answer *call.Answer
 	suspend := schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: market, RequestID: "stop"}, Status: schema.Suspended}
 	s.c.client.call(s.nodes(at)[0], suspend, func(a *call.Answer) { answer = a })
-	if s.wait(func() bool { return answer != nil }); answer == nil || answer.Record.Outcome != schema.Accepted {
+	if s.wait(func() bool { return answer != nil }); answer == nil || answer.Record.Unpack().Outcome != schema.Accepted {
 		s.Fatalf("the suspension got %+v", answer)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // sawHalt checks the answer to a request about a halt.
 func (ref *referee) sawHalt(r *replica, c *clientCall, a *call.Answer) {
 	sentToEndIt := ref.keys[schema.HaltRequest(schema.AbortHalt, ref.shard, schema.HaltID(c.RequestID)).Key].has(schema.AbortHalt)
-	key, rec := ref.keys[c.Key], a.Record
+	key, rec := ref.keys[c.Key], *a.Record.Unpack()
 	switch {
 	case a.Code == call.Conflict && c.Op == schema.Halt && sentToEndIt:
 		ref.reach(HaltCameLate)

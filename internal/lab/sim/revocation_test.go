@@ -155,7 +155,7 @@ func (s *story) betWith(token registry.Token, id string, at *machine) (accepted 
 		if s.c.violation != nil {
 			s.Fatal(s.c.violation)
 		}
-		return answer.Record.Outcome == schema.Accepted
+		return answer.Record.Unpack().Outcome == schema.Accepted
 	}
 }
 

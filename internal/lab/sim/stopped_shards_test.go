@@ -75,7 +75,7 @@ func TestAResolveAnswersWithARecordWhoseCreditIsHeldUp(t *testing.T) {
 	}
 	var answer *call.Answer
 	s.c.client.call(s.nodes("north-1")[0], schema.Request{Op: schema.Resolve, Key: key}, func(a *call.Answer) { answer = a })
-	if s.wait(func() bool { return answer != nil }); answer.Record.Outcome != schema.Accepted {
+	if s.wait(func() bool { return answer != nil }); answer.Record.Unpack().Outcome != schema.Accepted {
 		t.Errorf("the payout has its record, and its resolve got %+v", answer)
 	}
 }

@@ -159,7 +159,7 @@ func (s *story) stakes(count int, amount int64, entrances []*machine) {
 		bet.Bet.Stake = amount
 		for _, n := range entrances {
 			s.c.client.call(n, bet, func(*call.Answer) {
-				s.c.client.insist(bet, func(a *call.Answer) { outcomes[bet.Key] = a.Record.Outcome })
+				s.c.client.insist(bet, func(a *call.Answer) { outcomes[bet.Key] = a.Record.Unpack().Outcome })
 			})
 		}
 	}

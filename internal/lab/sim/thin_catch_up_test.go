@@ -51,7 +51,7 @@ func leaveNorthBehind(t *testing.T, layout string) *story {
 		bet := storyRequest("bet", fmt.Sprintf("%064d", i))
 		bet.Account = strings.Repeat("a", 64)
 		s.c.client.call(s.nodes("south-1")[0], bet, func(a *call.Answer) {
-			if a.Record.Outcome == schema.Accepted {
+			if a.Record.Unpack().Outcome == schema.Accepted {
 				accepted++
 			}
 		})

@@ -78,7 +78,7 @@ func (s *story) betOnEveryShard() stalls {
 			bet := storyRequest("bet", fmt.Sprint("r", sent))
 			bet.Market = market
 			s.c.client.call(south[sent%len(south)], bet, func(a *call.Answer) {
-				if a.Record.Outcome == schema.Accepted {
+				if a.Record.Unpack().Outcome == schema.Accepted {
 					seen.longest[id] = max(seen.longest[id], s.c.now-seen.last[id])
 					seen.last[id] = s.c.now
 				}

@@ -100,7 +100,7 @@ func outcome(a *call.Answer) string {
 	case a.Reading != nil:
 		return fmt.Sprintf("position=%d escrow=%d", a.Reading.Position, a.Reading.Escrow)
 	}
-	return fmt.Sprintf("%s durable=%v", describeRecord(&a.Record), a.DurableIn)
+	return fmt.Sprintf("%s durable=%v", describeRecord(a.Record.Unpack()), a.DurableIn)
 }
 
 func describeRecord(rec *schema.Record) string {

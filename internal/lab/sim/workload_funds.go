@@ -151,7 +151,7 @@ func (cs *customers) restrict(account string) {
 		}
 		cs.write(cs.betFrom(account))
 		cs.withdraw(account, 1)
-		change.Status, change.MarketVersion = schema.Open, max(1, a.Record.Version)
+		change.Status, change.MarketVersion = schema.Open, max(1, a.Record.Unpack().Version)
 		cs.writeLater(500*ms, cs.cashier(change, account))
 		if cs.oneIn(4) {
 			cs.restrict(account)

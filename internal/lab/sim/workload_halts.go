@@ -31,7 +31,7 @@ func (w *workload) halt() {
 // endHalt does for one shard what the API's Resume does. Like that, it begins again if the resume is undecided.
 func (cl *client) endHalt(id topology.ShardID, halt schema.HaltID) {
 	cl.insist(schema.HaltRequest(schema.AbortHalt, id, halt), func(a *call.Answer) {
-		if a.Record.Outcome != schema.Accepted {
+		if a.Record.Unpack().Outcome != schema.Accepted {
 			return
 		}
 		resume := schema.HaltRequest(schema.Resume, id, halt)

@@ -127,7 +127,7 @@ func TestRequestsReachTheBackendWhole(t *testing.T) {
 func TestReadMarket(t *testing.T) {
 	h := start(t, func(r *schema.Request) *call.Answer {
 		created := accept(&schema.Request{Op: schema.Create, Key: r.Key, Status: schema.Open, Rules: schema.Rules{Selections: 2}}).Record
-		view := schema.View{Status: schema.Suspended, Rules: created.Rules, Version: 2, Escrow: 30, Position: 9, Records: []schema.Record{created}}
+		view := schema.View{Status: schema.Suspended, Rules: created.Unpack().Rules, Version: 2, Escrow: 30, Position: 9, Records: []schema.Record{*created.Unpack()}}
 		return &call.Answer{Reading: &call.Reading{View: view, Epoch: 4, ServedBy: south1, Authoritative: true}}
 	})
 	wantJSON(t, h.post("MarketService/ReadMarket", `{"market":"north.final","limit":1}`),

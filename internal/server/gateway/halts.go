@@ -112,7 +112,8 @@ func (c *haltCall) knownToHaveEnded(ctx context.Context, shards []topology.Shard
 	defer cancel()
 	answers, err := c.submit(ctx, slices.Concat(c.lookups(schema.Halt, shards, true), c.lookups(schema.Resume, shards, true))...)
 	return err == nil && slices.ContainsFunc(answers, func(a call.Answer) bool {
-		return a.Code == call.OK && (a.Record.Tagged == schema.KindResume || a.Record.Outcome == schema.Aborted)
+		record := a.Record.Unpack()
+		return a.Code == call.OK && (record.Tagged == schema.KindResume || record.Outcome == schema.Aborted)
 	})
 }
 
@@ -162,7 +163,7 @@ func (c *haltCall) tally(shards []topology.ShardID, answers []call.Answer) (acce
 		case a.Code == call.NotFound:
 		case a.Code != call.OK:
 			return nil, failureOf(a).err()
-		case a.Record.Outcome == schema.Accepted:
+		case a.Record.Unpack().Outcome == schema.Accepted:
 			accepted = append(accepted, shards[i])
 		}
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -133,7 +134,7 @@ func accept(r *schema.Request) *call.Answer {
 	case schema.List:
 		return &call.Answer{Reading: new(call.Reading)}
 	}
-	return &call.Answer{Record: rec, DurableIn: topology.BothRegions}
+	return &call.Answer{Record: ledger.Pack(&rec), DurableIn: topology.BothRegions}
 }
 
 func hold(*schema.Request) *call.Answer { return nil }

@@ -11,6 +11,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
@@ -40,7 +41,7 @@ func fullPage(r *schema.Request) *call.Answer {
 		return &call.Answer{Code: call.NotFound}
 	}
 	record := accept(&schema.Request{Op: schema.Place, Key: schema.Key{Market: r.Market, Account: "ana", RequestID: "0123456789012345678901"}}).Record
-	view := schema.View{Position: r.After, Records: slices.Repeat([]schema.Record{record}, int(r.Limit))}
+	view := schema.View{Position: r.After, Records: slices.Repeat([]schema.Record{*record.Unpack()}, int(r.Limit))}
 	return &call.Answer{Reading: &call.Reading{View: view, ServedBy: north1, Authoritative: !r.Local}}
 }
 
@@ -111,7 +112,7 @@ func TestReadsOfAMarketWithManyRemovedSelectionsFitStockClients(t *testing.T) {
 	for _, r := range []reply{
 		{reading: &call.Reading{View: schema.View{Rules: rules}}},
 		{reading: &call.Reading{View: schema.View{Records: slices.Repeat([]schema.Record{{Rules: rules}}, 9)}}},
-		{record: schema.Record{Rules: rules}},
+		{record: ledger.Pack(&schema.Record{Rules: rules})},
 	} {
 		const longestVarint = 5
 		sets := len(fillMessage(slices.Repeat([]reply{r}, convert.MaxBatch))) * max(1, int(r.records())-1)

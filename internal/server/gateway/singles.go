@@ -19,14 +19,14 @@ var singles = map[string]*single{
 	homewardv1connect.BetServicePlaceBetProcedure: singleOf(schema.Place,
 		func(r *schema.Request, m *pb.PlaceBetRequest) error { return convert.DecodePlace(r, m) },
 		func(a *call.Answer) *pb.PlaceBetResponse {
-			return &pb.PlaceBetResponse{Record: convert.EncodeRecord(&a.Record), DurableIn: convert.SiteNames[a.DurableIn]}
+			return &pb.PlaceBetResponse{Record: convert.EncodeRecord(a.Record.Unpack()), DurableIn: convert.SiteNames[a.DurableIn]}
 		}),
 	homewardv1connect.BetServiceResolveBetProcedure: singleOf(schema.Resolve,
 		func(r *schema.Request, m *pb.ResolveBetRequest) error {
 			return convert.DecodeLookup(r, schema.Resolve, schema.Place, m)
 		},
 		func(a *call.Answer) *pb.ResolveBetResponse {
-			return &pb.ResolveBetResponse{Record: convert.EncodeRecord(&a.Record), DurableIn: convert.SiteNames[a.DurableIn]}
+			return &pb.ResolveBetResponse{Record: convert.EncodeRecord(a.Record.Unpack()), DurableIn: convert.SiteNames[a.DurableIn]}
 		}),
 	homewardv1connect.BetServiceGetBetProcedure: singleOf(schema.Get,
 		func(r *schema.Request, m *pb.GetBetRequest) error {
@@ -36,7 +36,7 @@ var singles = map[string]*single{
 			return err
 		},
 		func(a *call.Answer) *pb.GetBetResponse {
-			return &pb.GetBetResponse{Record: convert.EncodeRecord(&a.Record)}
+			return &pb.GetBetResponse{Record: convert.EncodeRecord(a.Record.Unpack())}
 		}),
 	homewardv1connect.MarketServiceReadMarketProcedure: singleOf(schema.Read,
 		func(r *schema.Request, m *pb.ReadMarketRequest) error { return convert.DecodeRead(r, m) },
@@ -73,7 +73,7 @@ var singles = map[string]*single{
 			return convert.DecodeEntryLookup(r, schema.Get, m)
 		},
 		func(a *call.Answer) *pb.GetEntryResponse {
-			return &pb.GetEntryResponse{Entry: convert.EncodeEntry(&a.Record)}
+			return &pb.GetEntryResponse{Entry: convert.EncodeEntry(a.Record.Unpack())}
 		}),
 	homewardv1connect.AccountServiceReadAccountProcedure: singleOf(schema.Read,
 		func(r *schema.Request, m *pb.ReadAccountRequest) error { return convert.DecodeAccountRead(r, m) },

@@ -228,10 +228,10 @@ func (n *diskNode) insist(limit time.Duration, req schema.Request) (a call.Answe
 func (n *diskNode) accept(req schema.Request) schema.Record {
 	n.c.Helper()
 	a := n.insist(10*time.Second, req)
-	if a.Code != call.OK || a.Record.Outcome != schema.Accepted {
+	if a.Code != call.OK || a.Record.Unpack().Outcome != schema.Accepted {
 		n.c.Fatalf("%+v got %+v", req.Key, a)
 	}
-	return a.Record
+	return *a.Record.Unpack()
 }
 
 // rot flips a bit in the stored entry that holds some text.

@@ -301,7 +301,7 @@ func TestAKeyIsResolvedAlthoughBetsInFlightOverdrewASmallBudget(t *testing.T) {
 	if kept := c.nodes[2].Disk.Inspect().LogBytes; kept < budget+budget/resolveShare {
 		t.Fatalf("the bets took the witness only to %d bytes", kept)
 	}
-	if a := c.nodes[0].insist(10*time.Second, resolveOf(inDoubt.Market, inDoubt.RequestID)); a.Record.Outcome != schema.Aborted {
+	if a := c.nodes[0].insist(10*time.Second, resolveOf(inDoubt.Market, inDoubt.RequestID)); a.Record.Unpack().Outcome != schema.Aborted {
 		t.Errorf("the key stays in doubt: %s", a.Detail)
 	}
 }
@@ -350,7 +350,7 @@ func (c *diskCluster) suspendAfterAFloodOfResolves() {
 		c.run(clusterTick)
 	}
 	c.run(5 * time.Second)
-	if answers[1].Record.Outcome != schema.Aborted {
+	if answers[1].Record.Unpack().Outcome != schema.Aborted {
 		c.Errorf("the first resolve got %+v", answers[1])
 	}
 	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != call.OK {
@@ -389,7 +389,7 @@ func (n *diskNode) resolveUntilRefused(market string) (resolved int) {
 		for i := range batch {
 			flood = append(flood, resolveOf(market, fmt.Sprintf("%060d", resolved+i)))
 		}
-		if n.ask(flood...)[batch-1].Record.Outcome == schema.Aborted {
+		if n.ask(flood...)[batch-1].Record.Unpack().Outcome == schema.Aborted {
 			resolved += batch
 			abortedAt = n.c.now
 		}
@@ -431,7 +431,7 @@ func TestAnEntryIsHealedThoughItsNeighbourHasNoCopy(t *testing.T) {
 	south.rot("before-the-outage")
 	south.rot("during-the-outage")
 	c.run(time.Minute)
-	if a := south.insist(time.Minute, bet); a.Code != call.OK || a.Record != original {
+	if a := south.insist(time.Minute, bet); a.Code != call.OK || *a.Record.Unpack() != original {
 		t.Errorf("two minutes after it rotted, a bet that the witness holds gets %q; the holes are %v", a.Detail, south.Disk.Inspect().Holes)
 	}
 }
@@ -460,7 +460,7 @@ func TestAnIndexIsRebuiltThoughAnotherWaitsForAnEntry(t *testing.T) {
 		c.run(10 * time.Second)
 	}
 	c.run(time.Minute)
-	if a := south.insist(time.Minute, bet); a.Code != call.OK || a.Record != original {
+	if a := south.insist(time.Minute, bet); a.Code != call.OK || *a.Record.Unpack() != original {
 		t.Errorf("two minutes on, a retry on the shard with a sound log gets %q; %d runs are damaged", a.Detail, south.Disk.Inspect().DamagedRuns)
 	}
 }

@@ -51,7 +51,7 @@ func TestOnlyTheCallsThatNeedALostEntryAreUndecidedAfterRebuilds(t *testing.T) {
 				for _, first := range records {
 					if a := n.ask(betOn(first.Market, first.RequestID))[0]; a.Code.Undecided() {
 						count++
-					} else if a.Record != first {
+					} else if *a.Record.Unpack() != first {
 						t.Fatalf("at %v, %+v has become %+v", n.id, first, a)
 					}
 				}

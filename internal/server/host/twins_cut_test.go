@@ -36,7 +36,7 @@ func (c *diskCluster) contest() (winner string) {
 	a, b := north.insist(time.Second, betOn("north.final", "twice")), south.insist(time.Second, rivalBet())
 	switch {
 	case !a.Code.Undecided() && !b.Code.Undecided():
-		c.Errorf("both sides decide one key: North with a stake of %d, and South with %d", a.Record.Bet.Stake, b.Record.Bet.Stake)
+		c.Errorf("both sides decide one key: North with a stake of %d, and South with %d", a.Record.Unpack().Bet.Stake, b.Record.Unpack().Bet.Stake)
 	case !a.Code.Undecided():
 		return "the replacement"
 	case !b.Code.Undecided():
@@ -145,6 +145,6 @@ func replaceUnheard(t *testing.T, powerCut bool) {
 	north.kill()
 	old.kill()
 	if second := twin.accept(rivalBet()); !first.Code.Undecided() {
-		t.Errorf("the old machine answers with a stake of %d, and the ledger has %d", first.Record.Bet.Stake, second.Bet.Stake)
+		t.Errorf("the old machine answers with a stake of %d, and the ledger has %d", first.Record.Unpack().Bet.Stake, second.Bet.Stake)
 	}
 }

@@ -125,7 +125,7 @@ func (r *replica) grow(entries int) {
 		}
 		e := shardlog.Unchained(shardlog.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}, draft.Seal(nil))
 		r.entries = append(r.entries, e)
-		must(r.t, r.ledger.Apply(e.Index, e.Epoch, e.Batch(), func(records []*schema.Record, _ []uint64) {
+		must(r.t, r.ledger.Apply(e.Index, e.Epoch, e.Batch(), func(records []*schema.Record, _ []ledger.Packed, _ []uint64) {
 			for _, rec := range records {
 				r.records[rec.Key] = *rec
 			}

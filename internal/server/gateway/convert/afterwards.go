@@ -10,7 +10,7 @@ import (
 )
 
 func EncodeReceipt(a *call.Answer) *pb.Receipt {
-	return &pb.Receipt{Record: EncodeRecord(&a.Record), DurableIn: SiteNames[a.DurableIn]}
+	return &pb.Receipt{Record: EncodeRecord(a.Record.Unpack()), DurableIn: SiteNames[a.DurableIn]}
 }
 
 // OpOfKind returns the operation that makes an account's records of a kind.

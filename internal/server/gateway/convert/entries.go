@@ -66,7 +66,7 @@ var (
 func EncodeEntry(r *schema.Record) *pb.Entry { return new(entryMessage).encode(r) }
 
 func EncodeEntryReceipt(a *call.Answer) *pb.EntryReceipt {
-	return &pb.EntryReceipt{Entry: EncodeEntry(&a.Record), DurableIn: SiteNames[a.DurableIn]}
+	return &pb.EntryReceipt{Entry: EncodeEntry(a.Record.Unpack()), DurableIn: SiteNames[a.DurableIn]}
 }
 
 func EncodeAccount(r *call.Reading) *pb.ReadAccountResponse {
