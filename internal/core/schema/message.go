@@ -177,6 +177,9 @@ func ReadBet(r *wire.Reader) Bet {
 // MaxKeySize is the most that a valid key takes.
 const MaxKeySize = 4 + MaxMarketLength + 2*MaxIDLength
 
+// EncodedKeySize returns no less than AppendKey appends for a valid key.
+func (k *Key) EncodedKeySize() int { return 4 + len(k.Market) + len(k.Account) + len(k.RequestID) }
+
 // AppendKey appends k.
 func AppendKey(b []byte, k *Key) []byte {
 	if k.OnStatement() {

@@ -3,6 +3,9 @@ package gateway
 import (
 	"sync/atomic"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/credit"
 )
@@ -31,31 +34,30 @@ func (s *stream[Req, Res]) leaveCredits() {
 	}
 }
 
-// write sends one message of answers. If the client has asked, it also says how many writes that may now have unanswered.
-func (s *stream[Req, Res]) write(message *Res) error {
-	if m, ok := any(message).(*pb.PlaceBetsResponse); ok && s.grantee.wanted.Load() && s.statement != nil {
-		g, all := &s.grantee, &s.exchange.account.writeStreams
-		if !g.joined {
-			g.joined, g.answersSeen = true, all.answers.Load()
-			all.open.Add(1)
-		}
-		sent := countAnswers(m.Answers)
-		answers := all.answers.Add(int64(sent.Final))
-		sent.FinalToAll, g.answersSeen = int(answers-g.answersSeen), answers
-		sent.InNode, sent.Streams = s.outbox.inNode(), int(all.open.Load())
-		statement := s.statement(s.exchange.server.senderOf(s.exchange.token))
-		m.Credits = uint32(g.Grant(statement, sent))
-		m.SilentShards = statement.Silent
+// grant returns the rest of a message of answers: if the client has asked, how many writes it may now have unanswered.
+func (s *stream[Req, Res]) grant(replies []reply) proto.Message {
+	if !s.grantee.wanted.Load() || s.statement == nil {
+		return nil
 	}
-	return s.conn.Send(message)
+	g, all := &s.grantee, &s.exchange.account.writeStreams
+	if !g.joined {
+		g.joined, g.answersSeen = true, all.answers.Load()
+		all.open.Add(1)
+	}
+	sent := countAnswers(replies)
+	answers := all.answers.Add(int64(sent.Final))
+	sent.FinalToAll, g.answersSeen = int(answers-g.answersSeen), answers
+	sent.InNode, sent.Streams = s.outbox.inNode(), int(all.open.Load())
+	statement := s.statement(s.exchange.server.senderOf(s.exchange.token))
+	return &pb.PlaceBetsResponse{Credits: uint32(g.Grant(statement, sent)), SilentShards: statement.Silent}
 }
 
-func countAnswers(answers []*pb.Answer) (m credit.Message) {
-	for _, a := range answers {
-		switch failed := a.GetError(); {
-		case failed.GetRetryAfter() == nil:
+func countAnswers(replies []reply) (m credit.Message) {
+	for i := range replies {
+		switch r := &replies[i]; {
+		case r.retryAfter == 0:
 			m.Final++
-		case failed.Code == pb.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED:
+		case r.code == connect.CodeResourceExhausted:
 			m.Refused++
 		}
 	}

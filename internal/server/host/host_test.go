@@ -105,7 +105,7 @@ func TestACrowdWaitsForTheNextTurn(t *testing.T) {
 }
 
 func TestTheBoundOnFramesStartsAfreshWithEachTurn(t *testing.T) {
-	in, events := inbox{wake: func() {}}, new(node.Events)
+	in, events := inbox{wake: func() {}, config: &node.Config{ShardsPerRegion: 1}}, new(node.Events)
 	for turn := range 3 {
 		for range 5 {
 			in.addPacket(new(node.Packet), maxFrameBytes/4)

@@ -90,7 +90,9 @@ func TestHeartbeatsLeaveBeforeTheHeavyHalfOfATurn(t *testing.T) {
 	}
 }
 
-func aRead() []call.Call { return []call.Call{{Request: schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}}}} }
+func aRead() []call.Call {
+	return []call.Call{{Request: schema.Request{Op: schema.Read, Key: schema.Key{Market: "north.m"}}}}
+}
 
 func TestCallsWakeANodeThatGathersOnlyIfTheyCrowdIt(t *testing.T) {
 	wakes := 0
@@ -260,7 +262,7 @@ func TestARollThatFailsInTheBackgroundStopsAnIdleNode(t *testing.T) {
 }
 
 func TestEveryCallerInACrowdIsLetGoByTheNextTurn(t *testing.T) {
-	in, events := inbox{wake: func() {}}, new(node.Events)
+	in, events := inbox{wake: func() {}, config: &node.Config{ShardsPerRegion: 1}}, new(node.Events)
 	for range 2 {
 		first, second := in.addCalls(make([]call.Call, crowdedCalls)), in.addCalls(nil)
 		isClosed := func(c <-chan struct{}) bool {

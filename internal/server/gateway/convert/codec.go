@@ -24,7 +24,15 @@ var (
 // but no valid request holds anything but ASCII.
 type BinaryCodec struct{ apicodec.Binary }
 
+// Unmarshal implements connect.Codec.
 func (c BinaryCodec) Unmarshal(b []byte, message any) error {
+	if readStreamed(b, message) {
+		return nil
+	}
+	return c.unmarshalAny(b, message)
+}
+
+func (c BinaryCodec) unmarshalAny(b []byte, message any) error {
 	if err := checkShape(b, shapeOf(message.(proto.Message).ProtoReflect().Descriptor())); err != nil {
 		return err
 	}
@@ -112,6 +120,9 @@ func (c JSONCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend
 
 // MarshalAppend lets Connect reuse its pooled buffers.
 func (JSONCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
+	if list, ok := message.(*Answers); ok {
+		return list.appendJSON(b)
+	}
 	return codec.AppendJSON(b, message.(proto.Message))
 }
 

@@ -82,10 +82,15 @@ func encodeRules(r schema.Rules) *pb.Rules {
 	if r == (schema.Rules{}) {
 		return nil
 	}
-	return &pb.Rules{
+	return setRules(new(pb.Rules), r)
+}
+
+func setRules(into *pb.Rules, r schema.Rules) *pb.Rules {
+	*into = pb.Rules{
 		Selections: r.Selections, MinStake: r.MinStake, MaxStake: r.MaxStake, MaxLiability: r.MaxLiability,
 		RemovedSelections: r.Removed.List(), FundedOnly: r.FundedOnly,
 	}
+	return into
 }
 
 func EncodeMarket(m *schema.Listed) *pb.Market {
@@ -106,27 +111,45 @@ func EncodeMarket(m *schema.Listed) *pb.Market {
 	}
 }
 
-func EncodeReading(r *call.Reading) *pb.ReadMarketResponse {
+// ReadingMessage is to a reading what RecordMessage is to a record.
+type ReadingMessage struct {
+	reading  pb.ReadMarketResponse
+	rules    pb.Rules
+	servedBy topology.NodeID // That of reading, whose name costs an allocation.
+}
+
+// EncodeReading returns a market as the API shows it.
+func EncodeReading(r *call.Reading) *pb.ReadMarketResponse { return new(ReadingMessage).Encode(r) }
+
+// Encode is EncodeReading. The result is good until the next call.
+func (m *ReadingMessage) Encode(r *call.Reading) *pb.ReadMarketResponse {
+	servedBy := m.reading.ServedBy
+	if servedBy == "" || m.servedBy != r.ServedBy {
+		servedBy, m.servedBy = r.ServedBy.String(), r.ServedBy
+	}
 	messages := make([]RecordMessage, len(r.Records))
 	records := make([]*pb.Record, len(r.Records))
 	for i := range r.Records {
 		records[i] = messages[i].Encode(&r.Records[i])
 	}
-	return &pb.ReadMarketResponse{
+	m.reading = pb.ReadMarketResponse{
 		Status:        pb.MarketStatus(r.Status),
 		Version:       r.Version,
 		Escrow:        r.Escrow,
 		Epoch:         uint64(r.Epoch),
 		Position:      r.Position,
-		ServedBy:      r.ServedBy.String(),
+		ServedBy:      servedBy,
 		Authoritative: r.Authoritative,
 		Records:       records,
-		Rules:         encodeRules(r.Rules),
 		Halted:        r.Halted,
 		Suspensions:   encodeSuspensions(r.Stops),
 		PaidOut:       r.PaidOut,
 		FundedEscrow:  r.FundedEscrow,
 	}
+	if r.Rules != (schema.Rules{}) {
+		m.reading.Rules = setRules(&m.rules, r.Rules)
+	}
+	return &m.reading
 }
 
 // SiteNames has the names for every set of sites, so that answers need not allocate them.
