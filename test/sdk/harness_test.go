@@ -23,7 +23,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -193,7 +193,7 @@ func (n *fakeNode) decide(r *schema.Request) *call.Answer {
 		}
 		records[r.Key] = record
 	}
-	return &call.Answer{Record: ledger.Pack(&record), DurableIn: topology.BothRegions}
+	return &call.Answer{Record: ledgertest.Pack(record), DurableIn: topology.BothRegions}
 }
 
 func (n *fakeNode) Status() node.Status {

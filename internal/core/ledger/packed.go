@@ -14,7 +14,7 @@ import (
 //
 // It may point into a whole entry or packet, and so keep that in memory. Whoever holds one for long should copy it.
 type Packed struct {
-	_ [0]func() // One record can be packed in several ways, so == would mislead.
+	_     [0]func() // One record can be packed in several ways, so == would mislead.
 	raw   string
 	base  schema.Micros
 	epoch topology.Epoch

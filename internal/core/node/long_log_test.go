@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -21,7 +21,7 @@ func TestAChangeIsMadeHoweverLongTheLogIs(t *testing.T) {
 	var records []schema.Record
 	add := func(note string) *schema.Record {
 		position := uint64(len(records) + 1)
-		records = append(records, schema.Record{Position: position, Version: position, Epoch: 1, Outcome: schema.Accepted, Note: note})
+		records = append(records, schema.Record{Key: noteKey, Position: position, Version: position, Epoch: 1, Outcome: schema.Accepted, Note: note})
 		return &records[position-1]
 	}
 	lengthen := func() { // Other nodes make these changes, and pass their copy on.
@@ -41,7 +41,7 @@ func TestAChangeIsMadeHoweverLongTheLogIs(t *testing.T) {
 			return call.Answer{Reading: &call.Reading{Epoch: 1, View: schema.View{Position: length, Version: length, Records: page}}}, time.Second
 		}
 		if req.MarketVersion == length {
-			a.Record = ledger.Pack(add(req.Note))
+			a.Record = ledgertest.Pack(*add(req.Note))
 		}
 		return a, 0
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -80,9 +80,11 @@ func TestACongestedPathIsLeftToTheLogAndToOperators(t *testing.T) {
 		"a forwarded bet":        {message(forward(bet)), nil},
 		"a forwarded suspension": {message(forward(bet, suspension)), []Channel{Live}},
 		"a relayed bet":          {func(o *Outbox) { o.addCall(s1, 1, shard.SlabOf(&call.Call{Request: bet}).At(0), false) }, nil},
-		"its answer":             {func(o *Outbox) { o.addAnswer(s1, 1, &call.Answer{Record: ledger.Pack(&schema.Record{Key: bet.Key})}) }, nil},
-		"an append":              {message(&shard.Append{}), []Channel{Live}},
-		"an acknowledgement":     {message(&shard.Ack{}), []Channel{Control}},
+		"its answer": {func(o *Outbox) {
+			o.addAnswer(s1, 1, &call.Answer{Record: ledgertest.Pack(schema.Record{Key: bet.Key, Outcome: schema.Accepted})})
+		}, nil},
+		"an append":          {message(&shard.Append{}), []Channel{Live}},
+		"an acknowledgement": {message(&shard.Ack{}), []Channel{Control}},
 	} {
 		o := newOutbox()
 		o.view.Peer(s1).Congested = true

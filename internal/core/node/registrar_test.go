@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -220,13 +220,19 @@ func TestADiskIsOldOnlyIfAPeerSawThisIncarnationFurtherOn(t *testing.T) {
 	}
 }
 
+// noteKey is the key of some change to the registry, and lostRace its record if another change came first.
+var (
+	noteKey  = schema.Key{Market: schema.NotesMarket, RequestID: "change"}
+	lostRace = ledgertest.Pack(schema.Record{Key: noteKey, Outcome: schema.Rejected, Reason: schema.VersionChanged})
+)
+
 // Its operator has long since been told that it timed out, and may have done something else instead.
 func TestAChangeThatKeepsLosingItsRaceIsGivenUp(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
 	var outcome error
 	g.amending(nil, func(err error) { outcome = err }, registry.Change{Kind: registry.Noted}).write(g.founding(), 1)
 	for range 2 * amendTimeout / time.Second {
-		g.answer(call.Answer{Record: ledger.Pack(&schema.Record{Outcome: schema.Rejected}), Reading: &call.Reading{View: schema.View{Version: 2}}}, time.Second)
+		g.answer(call.Answer{Record: lostRace, Reading: &call.Reading{View: schema.View{Version: 2}}}, time.Second)
 	}
 	if outcome == nil || len(g.asker.calls) > 0 {
 		t.Errorf("it is still trying after %v", g.asker.now.Since(0))
@@ -384,7 +390,7 @@ func TestAChangeIsNotWrittenUnlessItPassesItsCheck(t *testing.T) {
 func TestAChangeThatLosesOneRaceIsCheckedAndWrittenAgain(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
 	g.amending(nil, func(err error) { t.Errorf("it ended with %v", err) }, registry.Change{Kind: registry.Noted}).write(g.founding(), 1)
-	g.answer(call.Answer{Record: ledger.Pack(&schema.Record{Outcome: schema.Rejected})}, 0)
+	g.answer(call.Answer{Record: lostRace}, 0)
 	g.answer(call.Answer{Reading: &call.Reading{View: schema.View{Version: 2}}}, 0)
 	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.MarketVersion != 2 {
 		t.Errorf("it went on with %+v", calls)
@@ -401,8 +407,8 @@ func TestQueuedChangesShareAReadUnlessTheyCameAfterIt(t *testing.T) {
 		if len(calls) != 1 || calls[0].Request.MarketVersion != version {
 			t.Fatalf("at version %d it asks %+v", version, calls)
 		}
-		made := schema.Record{Position: version + 1, Version: version + 1, Outcome: schema.Accepted, Note: calls[0].Request.Note}
-		g.answer(call.Answer{Record: ledger.Pack(&made)}, 0)
+		made := schema.Record{Key: noteKey, Position: version + 1, Version: version + 1, Outcome: schema.Accepted, Note: calls[0].Request.Note}
+		g.answer(call.Answer{Record: ledgertest.Pack(made)}, 0)
 	}
 	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.Op != schema.Read {
 		t.Errorf("for the latecomer it asks %+v", calls)
@@ -417,8 +423,8 @@ func TestAStaleAttemptSharesNoRecordWithTheChangeThatOutdatesIt(t *testing.T) {
 	r := g.founding()
 	var outcome error
 	g.amending(nil, func(err error) { outcome = cmp.Or(outcome, err) }, later, stale).write(r, 1)
-	made := schema.Record{Position: 2, Version: 2, Outcome: schema.Accepted, Note: g.asker.calls[0].Request.Note}
-	g.answer(call.Answer{Record: ledger.Pack(&made)}, 0)
+	made := schema.Record{Key: noteKey, Position: 2, Version: 2, Outcome: schema.Accepted, Note: g.asker.calls[0].Request.Note}
+	g.answer(call.Answer{Record: ledgertest.Pack(made)}, 0)
 	if !errors.Is(outcome, registry.ErrRefused) || g.newest.Emptied == topology.North {
 		t.Errorf("the stale attempt got %v, and the region that is emptied is %v", outcome, g.newest.Emptied)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
@@ -143,15 +143,23 @@ func describeAnswer(a *call.Answer) string {
 func (r *fundsRig) southSays(a call.Answer) {
 	calls := r.forSouth
 	r.forSouth, a.Stamp = nil, schema.Stamp{Shard: southShard, Epoch: 1, Serial: 1}
-	for _, call := range calls {
-		a.Record.Unpack().Bet = call.Request.Bet
-		r.Answered(r.now, call.Tag, &a)
+	for _, errand := range calls {
+		r.Answered(r.now, errand.Tag, about(&errand.Request, a))
 	}
 	r.work()
 }
 
 func recorded(outcome schema.Outcome) call.Answer {
-	return call.Answer{Record: ledger.Pack(&schema.Record{Outcome: outcome})}
+	return call.Answer{Record: ledgertest.Pack(schema.Record{Key: bet("any").Key, Outcome: outcome})}
+}
+
+// about gives an answer's record, if it has one, the key and the bet of a request.
+func about(req *schema.Request, a call.Answer) *call.Answer {
+	if rec := a.Record.Unpack(); rec.Outcome != 0 {
+		rec.Key, rec.Bet = req.Key, req.Bet
+		a.Record = ledgertest.Pack(*rec)
+	}
+	return &a
 }
 
 func (r *fundsRig) wait(d time.Duration) {

@@ -134,9 +134,7 @@ func TestABetWhoseDebitWasSlowIsStillAnsweredWithinOneWait(t *testing.T) {
 		r.wait(MaxWait / 2)
 		r.offer(bet("in front"))
 		if debited {
-			a := recorded(schema.Accepted)
-			a.Record.Unpack().Bet = req.Bet
-			r.Answered(r.now, r.forSouth[0].Tag, &a)
+			r.Answered(r.now, r.forSouth[0].Tag, about(&r.forSouth[0].Request, recorded(schema.Accepted)))
 		}
 		r.TakeCalls(r.now)
 		r.run(MaxWait/2 + RenewEvery) // Nothing is sealed.

@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -51,7 +51,10 @@ func (backend) Recover(lease.Permission) error { return nil }
 
 func accept(c call.Call) {
 	r := &c.Request
-	answer := call.Answer{DurableIn: topology.BothRegions, Record: ledger.Pack(&schema.Record{Key: r.Key, Position: 1, Outcome: schema.Accepted, Bet: r.Bet})}
+	answer := call.Answer{DurableIn: topology.BothRegions, Record: ledgertest.Pack(schema.Record{Key: r.Key, Position: 1, Outcome: schema.Accepted, Bet: r.Bet})}
+	if r.Op == schema.Resolve {
+		answer.Record = ledgertest.Pack(schema.Record{Key: r.Key, Position: 1, Outcome: schema.Aborted})
+	}
 	if r.Op == schema.Read {
 		answer.Reading = &call.Reading{Authoritative: !r.Local}
 	}
@@ -192,7 +195,7 @@ func TestAReopenWaitsForEarlierChangesAndNamesTheirNewestVersion(t *testing.T) {
 				arrive()
 			}
 			record := schema.Record{Key: c.Request.Key, Outcome: schema.Accepted, Version: versions[c.Request.RequestID]}
-			c.Caller.Answer(c.Tag, &call.Answer{Record: ledger.Pack(&record)})
+			c.Caller.Answer(c.Tag, &call.Answer{Record: ledgertest.Pack(record)})
 		}()
 	}
 	// Of two parts, the first must get all of the market's changes.
@@ -298,7 +301,7 @@ func TestOneMarketHasItsRateAndATenthOnTheSDK(t *testing.T) {
 func TestALeanStreamTriesTheOtherRegionAfterAnErrorOrSilence(t *testing.T) {
 	for name, refuses := range map[string]bool{"an error": true, "silence": false} {
 		var seen sync.Map
-		answer := func(c shard.Call) {
+		answer := func(c call.Call) {
 			if _, again := seen.LoadOrStore(strings.Clone(c.Request.RequestID), true); again {
 				accept(c)
 			} else if refuses {
@@ -337,7 +340,7 @@ func TestALeanStreamKeepsToItsCreditsAndEveryRowStillHasAnEntry(t *testing.T) {
 			cancel()
 		}
 	}
-	total, _ := prepare(t, func(shard.Call) { arrived.Add(1) }, Options{Source: m, Progress: interrupt}).Run(ctx, h)
+	total, _ := prepare(t, func(call.Call) { arrived.Add(1) }, Options{Source: m, Progress: interrupt}).Run(ctx, h)
 	// The first region gets a whole grant, and the other the half that it has to spare. The SDK's bets may reach both.
 	if most := firstGrant*3/2 + 2*counts[Stream]; total.Unanswered != all || int(arrived.Load()) > most {
 		t.Errorf("%d attempts arrived, want at most %d; %+v of %d", arrived.Load(), most, total, all)

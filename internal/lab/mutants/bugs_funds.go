@@ -232,8 +232,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: say where a payout's settlement is durable", "core/shard/payments.go",
-		"&t.Record, t.Entry)",
-		"&t.Record, c.ledger.Applied())",
+		"(&t.Record), t.Entry)",
+		"(&t.Record), c.ledger.Applied())",
 	},
 	{
 		"Funds: pay an account that has a statement and no deposit", "core/ledger/account.go",

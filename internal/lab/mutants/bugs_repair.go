@@ -69,7 +69,7 @@ var repairBugs = []bug{
 	},
 	{
 		"Repair: take a rebuilt bet for a survivor", "core/shard/refused.go",
-		" && !a.Record.Rebuilt",
+		" && !found.Rebuilt",
 		"",
 	},
 	{

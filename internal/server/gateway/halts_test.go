@@ -35,7 +35,7 @@ func TestAHaltOrAResumeSucceedsOnlyIfEveryShardHasIt(t *testing.T) {
 		if r.RequestID == "slow" && r.Market == stopped {
 			a.Code = call.Unavailable
 		} else if r.RequestID == "unknown" {
-			a.Record.Unpack().Outcome = schema.Aborted
+			a.Record = ledgertest.Pack(schema.Record{Key: r.Key, Outcome: schema.Aborted})
 		}
 		return a
 	})
@@ -84,7 +84,7 @@ func TestAHaltThatHasBeenEndedNeitherSucceedsNorHaltsAShard(t *testing.T) {
 		case id == "known" && r.Op == schema.Halt:
 			t.Error("a halt was sent, although one shard had its end")
 		case id == "known" && seeksEnd && r.Market == first, id == "lagging" && seeksEnd && !r.Local:
-			return &call.Answer{Record: ledger.Pack(&schema.Record{Key: r.Key, Outcome: schema.Accepted})}
+			return &call.Answer{Record: ledgertest.Pack(schema.Record{Key: r.Key, Outcome: schema.Accepted})}
 		case id == "cut-off" && seeksEnd && !r.Local:
 			return &call.Answer{Code: call.Unavailable}
 		case id == "racing" && r.Op == schema.Halt && r.Market == first:

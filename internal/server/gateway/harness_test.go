@@ -31,7 +31,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -125,6 +125,8 @@ func accept(r *schema.Request) *call.Answer {
 		rec.Outcome = schema.Aborted
 	case schema.Create, schema.SetStatus:
 		rec.Version = 1
+	case schema.Deposit, schema.Withdraw, schema.SetAccountStatus:
+		rec.Op = r.Op
 	case schema.Read:
 		return &call.Answer{Code: call.NotFound}
 	case schema.Get:
@@ -134,7 +136,7 @@ func accept(r *schema.Request) *call.Answer {
 	case schema.List:
 		return &call.Answer{Reading: new(call.Reading)}
 	}
-	return &call.Answer{Record: ledger.Pack(&rec), DurableIn: topology.BothRegions}
+	return &call.Answer{Record: ledgertest.Pack(rec), DurableIn: topology.BothRegions}
 }
 
 func hold(*schema.Request) *call.Answer { return nil }

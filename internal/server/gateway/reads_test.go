@@ -11,7 +11,6 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/core/call"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
@@ -112,7 +111,6 @@ func TestReadsOfAMarketWithManyRemovedSelectionsFitStockClients(t *testing.T) {
 	for _, r := range []reply{
 		{reading: &call.Reading{View: schema.View{Rules: rules}}},
 		{reading: &call.Reading{View: schema.View{Records: slices.Repeat([]schema.Record{{Rules: rules}}, 9)}}},
-		{record: ledger.Pack(&schema.Record{Rules: rules})},
 	} {
 		const longestVarint = 5
 		sets := len(fillMessage(slices.Repeat([]reply{r}, convert.MaxBatch))) * max(1, int(r.records())-1)

@@ -52,7 +52,7 @@ func splitBetweenOldAndNew(t *testing.T, copied, eraseSouth bool) {
 	c.run(10 * time.Second)
 	first := north.accept(betOn("north.final", "twice"))
 	if second := south.insist(10*time.Second, rivalBet()); !second.Code.Undecided() {
-		t.Errorf("both sides decide one key: the replacements with a stake of %d, and the old machines with %d", first.Bet.Stake, second.Record.Bet.Stake)
+		t.Errorf("both sides decide one key: the replacements with a stake of %d, and the old machines with %d", first.Bet.Stake, second.Record.Unpack().Bet.Stake)
 	}
 }
 
@@ -105,7 +105,7 @@ func rollBackBeside(t *testing.T, copied, oldRuns bool) {
 	}
 	c.run(10 * time.Second)
 	if second := south.insist(10*time.Second, rivalBet()); !second.Code.Undecided() {
-		t.Errorf("a key is decided twice: with a stake of %d, and then of %d", first.Bet.Stake, second.Record.Bet.Stake)
+		t.Errorf("a key is decided twice: with a stake of %d, and then of %d", first.Bet.Stake, second.Record.Unpack().Bet.Stake)
 	}
 }
 
