@@ -62,6 +62,9 @@ func (w widths) dependsOnFullPath() bool {
 
 // neededOnlyAsRelay reports whether a laggard's narrow path also carries the frames of a voter that completes a majority
 // without it. Bets can go on long before the laggard has caught up, unless its old entries fill that path.
+//
+// Only the view's verdict counts here. The throttle presumes a queue for a while after each append, so on
+// a path that has long been clear it would let one append through, and then withhold the next for that reason alone.
 func (w widths) neededOnlyAsRelay(p *progress) bool {
 	current := func(n topology.NodeID) bool {
 		other := w.followers.of(n)
@@ -69,7 +72,7 @@ func (w widths) neededOnlyAsRelay(p *progress) bool {
 		return other == w.followers.own || takesEntries && max(other.match, other.standing.End.Index)+lagEntries >= w.followers.log.last
 	}
 	relayed := func(n topology.NodeID) bool { return w.group.node(n).Via == p.node && current(n) }
-	if !w.narrow(p) || p.match+lagEntries >= w.followers.log.last {
+	if !w.group.node(p.node).Narrow() || p.match+lagEntries >= w.followers.log.last {
 		return false
 	}
 	if !w.releasesWith(current) {

@@ -29,3 +29,20 @@ func TestALaggardThatRelaysIsCaughtUpIfNobodyMayStandInForIt(t *testing.T) {
 		s.play("rest")
 	})
 }
+
+// The witness stands in, by way of South, whose link is held up once and is wide from then on.
+// The owner presumes it narrow for 5 s. After that, South's backlog must not be held back by its own first appends.
+func TestALaggardThatRelaysIsCaughtUpOnceItsPathIsClear(t *testing.T) {
+	withDice(t, func(s *story) {
+		s.play("cluster 1+1+1 \n cut north from witness \n run 2s \n drop Append from north to south \n bets 120 at north-1")
+		s.play("block north to south \n bet held at north-1 & \n run 2500ms \n unblock north to south \n stop holding \n run 2s")
+		north, south := s.nodes("north-1")[0], s.nodes("south-1")[0]
+		if statusOf(south).Last+100 > statusOf(north).Last {
+			s.Fatalf("south-1 has %d entries while its path counts as narrow", statusOf(south).Last)
+		}
+		if s.play("run 5s"); statusOf(south).Last < statusOf(north).Last {
+			s.Fatalf("south-1 still has only %d of the %d entries", statusOf(south).Last, statusOf(north).Last)
+		}
+		s.play("rest")
+	})
+}
