@@ -218,6 +218,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [A region that relays for the witness catches up by one append a second](a-relay-catches-up-one-append-a-second.md)
 - [A stop waited behind its program's other traffic, and a feed that paused was cut](a-stop-waits-behind-bulk-work.md)
 - [Go's `Halt` never returned while a region was cut off](a-halt-is-outrun-by-its-hedge.md)
 - [A short start of a second machine in an outage stopped every shard](a-deaf-machine-stops-every-shard.md)
