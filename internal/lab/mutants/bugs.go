@@ -393,7 +393,7 @@ var plainBugs = []bug{
 	{
 		"Release an earlier epoch's entry from the near side", "core/shard/near.go",
 		" || !f.log.holds(shardlog.Point{Index: index, Epoch: f.raft.epoch})",
-		"",
+		" || false && !f.log.holds(shardlog.Point{Index: index, Epoch: f.raft.epoch})",
 	},
 	{
 		"Release from the near side while the members change", "core/shard/near.go",
@@ -628,7 +628,7 @@ var plainBugs = []bug{
 	{
 		"Have an owner read wait only for what is committed", "core/shard/service.go",
 		"return sv.tenure.lease, sv.log.last",
-		"return sv.tenure.lease, sv.tenure.raft.Committed",
+		"return sv.tenure.lease, sv.tenure.raft.committed",
 	},
 	{
 		"Answer a lookup again after it has expired", "core/shard/lookups.go",
