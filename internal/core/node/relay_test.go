@@ -1,0 +1,86 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// slabWith returns a slab of one token's calls. Each has a request id and a deadline that go with its tag.
+func slabWith(token uint16, tags ...uint64) *call.Slab {
+	slab := &call.Slab{Label: call.Label{Slot: 1, Token: token}}
+	for _, tag := range tags {
+		c := call.Call{Request: someBet, Ticket: call.Ticket{Tag: tag}, Progress: call.Progress{Deadline: lease.Instant(tag)}}
+		c.Request.RequestID = fmt.Sprint("b", tag)
+		slab.Add(&c)
+	}
+	return slab
+}
+
+func callsIn(slab *call.Slab) []call.Call {
+	calls := make([]call.Call, slab.Len())
+	for i := range calls {
+		slab.At(i).Read(&calls[i])
+	}
+	return calls
+}
+
+// expiredAt returns the tags of the calls that the relay gives up on.
+func (r *relay) expiredAt(now lease.Instant) (tags []uint64) {
+	r.expire(now, func(reply *call.Reply) { tags = append(tags, reply.Tag) })
+	return tags
+}
+
+func TestOnlyTheUnansweredCallsOfAStrandedSlabAreTakenBack(t *testing.T) {
+	r := relay{firstID: 100, outbox: newOutbox()}
+	r.send(s1, slabWith(7, 1, 2, 3), 10, 10)
+	r.send(s2, slabWith(7, 4), 20, 20)
+	r.send(s1, slabWith(8, 5), 20, 20)
+	r.send(s1, slabWith(8, 6, 7), 5, 30)
+	r.answered(s1, &call.Ticket{Tag: 101})
+	r.answered(s1, &call.Ticket{Tag: 104})
+
+	toS1 := func(c *relayed) bool { return c.to == s1 }
+	back, want := r.takeBack(toS1), []takenBack{{slabWith(7, 1, 3), s1, 10}, {slabWith(8, 6, 7), s1, 5}}
+	if !slices.EqualFunc(back, want, func(a, b takenBack) bool {
+		return a.Label == b.Label && a.to == b.to && a.arrivedAt == b.arrivedAt && slices.Equal(callsIn(a.Slab), callsIn(b.Slab))
+	}) {
+		t.Errorf("took back %+v", back)
+	}
+
+	// Whoever has them now answers them, so the relay must not.
+	if r.answered(s1, &call.Ticket{Tag: 100}) || len(r.takeBack(toS1)) > 0 {
+		t.Error("it still waits for a call that was taken back")
+	}
+	if got := r.expiredAt(lease.Instant(2 * relayTimeout)); fmt.Sprint(got) != "[4]" || r.calls.Len() > 0 || len(r.resent) > 0 {
+		t.Errorf("calls %v expired, and %d are left", got, r.calls.Len())
+	}
+}
+
+func TestASupervisedCallIsAnsweredOnceAndByTheTimeThatItWouldHaveExpired(t *testing.T) {
+	r := relay{firstID: 100, outbox: newOutbox()}
+	const arrivedAt, now = 10, lease.Instant(relayTimeout / 2)
+	r.send(s1, slabWith(7, 9), now, now) // It is ahead in the relay, and expires later.
+	drain(t, r.outbox, Live)
+	original := slabWith(7, 1, 2)
+	supervised := r.supervise(n1, original, arrivedAt, now)
+
+	calls, want := callsIn(supervised), callsIn(original)
+	for i := range want {
+		want[i].Ticket = call.Ticket{Caller: remoteCaller(n1), Tag: 101 + uint64(i)}
+	}
+	if !slices.Equal(calls, want) || supervised.Label != original.Label || len(drain(t, r.outbox, Live)) > 0 {
+		t.Fatalf("the replica gets %+v, or a peer gets something", calls)
+	}
+
+	if first := calls[0].Ticket; !r.answered(n1, &first) || first != original.At(0).Ticket() || r.answered(n1, &calls[0].Ticket) {
+		t.Errorf("the first call's answer goes to %+v, or goes twice", first)
+	}
+	due := lease.Instant(arrivedAt).Add(relayTimeout)
+	if got := fmt.Sprint(r.expiredAt(due), r.expiredAt(due+1), r.answered(n1, &calls[1].Ticket)); got != "[] [2] false" {
+		t.Errorf("what expires when it is due, what just after, and whether a late answer counts: %s", got)
+	}
+}
