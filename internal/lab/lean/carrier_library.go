@@ -47,7 +47,7 @@ func (*libraryCarrier) warm(context.Context) error { return nil }
 func (*libraryCarrier) maxOpen() int               { return maxLibraryCalls }
 
 func (l *libraryCarrier) carry(a attempt, n *node) {
-	request := a.Call
+	request := a.call()
 	go func() {
 		ctx, cancel := context.WithTimeout(l.parents[rand.N(len(l.parents))], callTimeout)
 		defer cancel()

@@ -6,6 +6,7 @@ import (
 
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
 // maxOwnCalls bounds only memory.
@@ -30,7 +31,6 @@ type call struct {
 	exchange
 	carrier *ownCarrier
 	attempt attempt
-	messages
 	request []byte
 }
 
@@ -63,23 +63,45 @@ func (o *ownCarrier) carry(a attempt, n *node) {
 	} else {
 		c = &call{carrier: o}
 	}
-	c.attempt, c.messages = a, messagesOf(a.Call)
-	c.request = o.format.encode(c.request[:0], c.messages.request)
-	c.exchange = exchange{owner: c, path: c.procedure, unsent: c.request, whole: true, since: o.sender.now, patience: callTimeout, answer: answer{body: c.body[:0]}}
+	c.attempt = a
+	c.exchange = exchange{owner: c, whole: true, since: o.sender.now, patience: callTimeout, answer: answer{body: c.body[:0]}}
+	c.encode()
 	conn := o.connTo(n)
 	if conn.start(&c.exchange); o.sender.options.Connections > 0 {
 		conn.flush()
 	}
 }
 
+func (c *call) encode() {
+	f, usual := &c.carrier.format, false
+	if c.attempt.Op == history.Place {
+		c.path = homewardv1connect.BetServicePlaceBetProcedure
+		c.request, usual = f.appendBet(c.request[:0], &c.attempt.Request)
+	}
+	if !usual {
+		m := messagesOf(c.attempt.call())
+		c.path, c.request = m.procedure, f.encode(c.request[:0], m.request)
+	}
+	c.unsent = c.request
+}
+
 func (*call) received() error { return nil }
 
 func (c *call) ended(err error) {
-	if err == nil {
-		err = pushback(c.carrier.format.decode(&c.answer, c.response), c.pushback)
+	o := c.carrier
+	o.spare = append(o.spare, c) // No call starts before this returns.
+	if err != nil {
+		o.sender.failed(c.attempt, 0)
+		return
 	}
-	c.carrier.sender.endCall(c.attempt, c.messages, err)
-	c.carrier.spare = append(c.carrier.spare, c)
+	if c.attempt.Op == history.Place {
+		if e := o.sender.entryOf(c.attempt.pending); o.format.scanBet(&c.answer, e) {
+			o.sender.answered(c.attempt, e)
+			return
+		}
+	}
+	m := messagesOf(c.attempt.call())
+	o.sender.endCall(c.attempt, m, pushback(o.format.decode(&c.answer, m.response), c.pushback))
 }
 
 // warm shows the token on every connection, since a node soon closes an anonymous one.

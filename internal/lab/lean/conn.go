@@ -3,6 +3,7 @@ package lean
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"net/http"
@@ -41,9 +42,8 @@ type conn struct {
 	heardAt time.Duration
 
 	waiting fifo.Queue[*exchange] // For room. Their time-outs bound them.
-	open    map[uint32]*exchange
-	blocked []*exchange // Open, and with bytes that wait for a window.
-	nextID  uint32
+	open    numbered[*exchange]   // By half of their ids, which are odd.
+	blocked []*exchange           // Open, and with bytes that wait for a window.
 
 	// What the node allows, which is no stream until its settings have come.
 	maxStreams   uint32
@@ -86,7 +86,7 @@ type owner interface {
 
 // dial returns at once. Exchanges wait until the connection is made.
 func (s *Sender) dial(n *node, headers []hpack.HeaderField) *conn {
-	c := &conn{sender: s, node: n, headers: headers, open: map[uint32]*exchange{}, nextID: 1, window: firstWindow, streamWindow: firstWindow}
+	c := &conn{sender: s, node: n, headers: headers, window: firstWindow, streamWindow: firstWindow}
 	c.framer, c.encoder = http2.NewFramer(&c.out, &c.frame), hpack.NewEncoder(&c.block)
 	c.greet()
 	s.conns.add(c)
@@ -133,13 +133,11 @@ func (c *conn) admit() {
 		}
 		c.blocked = c.blocked[1:]
 	}
-	for c.waiting.Len() > 0 && uint32(len(c.open)) < c.maxStreams && c.nextID <= lastStreamID && len(c.blocked) == 0 {
+	for c.waiting.Len() > 0 && uint32(c.open.count) < c.maxStreams && !c.usedUp() && len(c.blocked) == 0 {
 		x := c.waiting.Pop()
-		x.id, x.window = c.nextID, c.streamWindow
-		c.nextID += 2
-		c.open[x.id] = x
-		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: x.id, BlockFragment: c.headerBlock(x.path), EndHeaders: true})
-		c.wrote()
+		x.id, x.window = uint32(2*c.open.next()+1), c.streamWindow
+		c.open.add(x)
+		c.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, x.id, c.headerBlock(x.path))
 		c.write(x)
 	}
 }
@@ -160,12 +158,35 @@ func (c *conn) writeData(x *exchange) (all bool) {
 			x.unsent = rest
 			return false
 		}
-		_ = c.framer.WriteData(x.id, x.whole && n == len(rest), rest[:n])
-		c.wrote()
+		var flags http2.Flags
+		if x.whole && n == len(rest) {
+			flags = http2.FlagDataEndStream
+		}
+		c.writeFrame(http2.FrameData, flags, x.id, rest[:n])
 		rest, c.window, x.window = rest[n:], c.window-n, x.window-n
 	}
 	x.unsent = x.unsent[:0]
 	return true
+}
+
+// writeFrame is for the two kinds that every call has. The framer would copy them through a buffer of its own.
+func (c *conn) writeFrame(kind http2.FrameType, flags http2.Flags, id uint32, payload []byte) {
+	n := len(payload)
+	c.out.Grow(frameHeader + n)
+	b := append(c.out.AvailableBuffer(), byte(n>>16), byte(n>>8), byte(n), byte(kind), byte(flags))
+	c.out.Write(append(binary.BigEndian.AppendUint32(b, id), payload...))
+	c.wrote()
+}
+
+func (c *conn) usedUp() bool { return 2*c.open.next() >= lastStreamID }
+
+// exchanges yields those that are open. The caller may end them meanwhile.
+func (c *conn) exchanges(yield func(*exchange) bool) {
+	for n := c.open.first; n < c.open.next(); n++ {
+		if x := c.open.get(n); x != nil && !yield(x) {
+			return
+		}
+	}
 }
 
 // headerBlock encodes a request's headers. Once each has come down to a byte, it is an index
@@ -206,7 +227,7 @@ func (c *conn) flush() (done bool) {
 }
 
 func (c *conn) end(x *exchange, err error) {
-	delete(c.open, x.id)
+	c.open.remove(uint64(x.id / 2))
 	c.blocked = slices.DeleteFunc(c.blocked, func(other *exchange) bool { return other == x })
 	x.owner.ended(err)
 }
@@ -217,8 +238,8 @@ func (c *conn) retire(lastServed uint32, err error) {
 	for c.waiting.Len() > 0 {
 		c.waiting.Pop().owner.ended(err)
 	}
-	for id, x := range c.open {
-		if id > lastServed {
+	for x := range c.exchanges {
+		if x.id > lastServed {
 			c.end(x, err)
 		}
 	}
@@ -243,7 +264,7 @@ func (c *conn) disconnect() {
 	}
 }
 
-// sweep gives up the exchanges whose time is up, and reports whether the connection is over.
+// sweep gives up the exchanges whose time is up, which are the oldest, and reports whether the connection is over.
 func (c *conn) sweep(now time.Duration) (over bool) {
 	if c.hushed != nil {
 		c.fail(c.hushed)
@@ -257,20 +278,19 @@ func (c *conn) sweep(now time.Duration) (over bool) {
 	for c.waiting.Len() > 0 && overdue(*c.waiting.At(0)) {
 		c.waiting.Pop().owner.ended(context.DeadlineExceeded)
 	}
-	for id, x := range c.open {
-		if overdue(x) {
-			_ = c.framer.WriteRSTStream(id, http2.ErrCodeCancel)
-			c.wrote()
-			c.end(x, context.DeadlineExceeded)
-		}
+	for c.open.count > 0 && overdue(c.open.get(c.open.first)) {
+		x := c.open.get(c.open.first)
+		_ = c.framer.WriteRSTStream(x.id, http2.ErrCodeCancel)
+		c.wrote()
+		c.end(x, context.DeadlineExceeded)
 	}
 	if silent {
 		c.retire(0, errSilent) // A machine that has lost power may never reset it.
-	} else if c.nextID > lastStreamID {
+	} else if c.usedUp() {
 		c.retire(lastStreamID, errRetired)
 	}
 	c.admit()
-	if over = c.retired && len(c.open) == 0; over {
+	if over = c.retired && c.open.count == 0; over {
 		c.disconnect()
 	}
 	return over

@@ -101,7 +101,7 @@ func (c *credits) join(p *pending, now time.Duration) {
 	} else if c.account.IsHeavy(flow.Market, c.allowance) {
 		line = 2
 	}
-	p.holders++
+	p.hold()
 	c.waiting++
 	c.lines[p.shard][line].Push(waiter{p, now})
 }

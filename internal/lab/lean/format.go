@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-odds/homeward/api/codec"
-	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
 // format is how a call is spelt.
@@ -21,18 +21,26 @@ type format struct {
 	encode  func(b []byte, request proto.Message) []byte
 	// decode returns a *connect.Error only if the node sent one. Any other error leaves the call undecided.
 	decode func(a *answer, response proto.Message) error
+
+	// These are short cuts for bets. They return false for any but the usual form, and scanBet may then have filled part of the entry.
+	appendBet func([]byte, *Request) (_ []byte, ok bool)
+	scanBet   func(*answer, *history.Entry) (ok bool)
 }
 
 var (
 	grpcFormat = format{
-		headers: []hpack.HeaderField{{Name: "content-type", Value: "application/grpc"}, {Name: "te", Value: "trailers"}},
-		encode:  encodeGRPC,
-		decode:  decodeGRPC,
+		headers:   []hpack.HeaderField{{Name: "content-type", Value: "application/grpc"}, {Name: "te", Value: "trailers"}},
+		encode:    encodeGRPC,
+		decode:    decodeGRPC,
+		appendBet: appendGRPCBet,
+		scanBet:   scanGRPCBet,
 	}
 	jsonFormat = format{
-		headers: []hpack.HeaderField{{Name: "content-type", Value: "application/json"}},
-		encode:  encodeJSON,
-		decode:  decodeJSON,
+		headers:   []hpack.HeaderField{{Name: "content-type", Value: "application/json"}},
+		encode:    encodeJSON,
+		decode:    decodeJSON,
+		appendBet: appendJSONBet,
+		scanBet:   scanJSONBet,
 	}
 )
 
@@ -69,19 +77,27 @@ func decodeGRPC(a *answer, response proto.Message) error {
 	if code != 0 {
 		return connect.NewError(connect.Code(code), errors.New(a.grpcMessage))
 	}
-	onePlainMessage := len(a.body) >= grpcPrefix && a.body[0] == 0 && int(binary.BigEndian.Uint32(a.body[1:])) == len(a.body)-grpcPrefix
-	if !onePlainMessage {
+	if !onePlainMessage(a.body) {
 		return errors.New("the answer is not one uncompressed gRPC message")
 	}
 	return codec.Binary{}.Unmarshal(a.body[grpcPrefix:], response)
 }
 
+func onePlainMessage(body []byte) bool {
+	return len(body) >= grpcPrefix && body[0] == 0 && int(binary.BigEndian.Uint32(body[1:])) == len(body)-grpcPrefix
+}
+
+func appendGRPCBet(b []byte, r *Request) (_ []byte, ok bool) {
+	b = appendBetFields(append(b, make([]byte, grpcPrefix)...), r)
+	binary.BigEndian.PutUint32(b[1:], uint32(len(b)-grpcPrefix))
+	return b, true
+}
+
+func scanGRPCBet(a *answer, e *history.Entry) bool {
+	return a.grpcStatus == "0" && onePlainMessage(a.body) && scanItemAnswer(a.body[grpcPrefix:], e)
+}
+
 func encodeJSON(b []byte, request proto.Message) []byte {
-	if bet, ok := request.(*v1.PlaceBetRequest); ok {
-		if body, ok := appendBet(b, bet); ok {
-			return body
-		}
-	}
 	body, err := marshalJSON(request)
 	if err != nil {
 		return append(b, "{}"...)
@@ -90,9 +106,6 @@ func encodeJSON(b []byte, request proto.Message) []byte {
 }
 
 func decodeJSON(a *answer, response proto.Message) error {
-	if receipt, ok := response.(*v1.PlaceBetResponse); ok && a.status == statusOK && scanAnswer(a.body, receipt) {
-		return nil
-	}
 	if last := lastRefusal.Load(); last != nil && last.status == a.status && last.body == string(a.body) {
 		return last.err
 	}

@@ -14,11 +14,21 @@ import (
 // appendItem adds a bet or its resolve to a PlaceBetsRequest.
 func appendItem(b []byte, r *Request, tag uint64) []byte {
 	b, item := beginMessage(b, 1)
-	b = appendText(appendText(appendText(b, 1, r.Market), 2, r.Account), 3, r.RequestID)
 	if r.Op == history.Resolve {
-		return endMessage(appendNumber(appendNumber(b, 7, tag), 8, 1), item)
+		b = appendNumber(appendKey(b, &r.Key), 8, 1)
+	} else {
+		b = appendBetFields(b, r)
 	}
-	b, bet := beginMessage(b, 4)
+	return endMessage(appendNumber(b, 7, tag), item)
+}
+
+func appendKey(b []byte, k *history.Key) []byte {
+	return appendText(appendText(appendText(b, 1, k.Market), 2, k.Account), 3, k.RequestID)
+}
+
+// appendBetFields writes those that an Item shares with a PlaceBetRequest.
+func appendBetFields(b []byte, r *Request) []byte {
+	b, bet := beginMessage(appendKey(b, &r.Key), 4)
 	b = appendNumber(appendNumber(b, 1, uint64(r.Bet.Selection)), 2, uint64(r.Bet.Side))
 	b = appendNumber(appendNumber(b, 3, uint64(r.Bet.Price)), 4, uint64(r.Bet.Stake))
 	b = appendNumber(endMessage(b, bet), 5, r.MarketVersion)
@@ -27,7 +37,7 @@ func appendItem(b []byte, r *Request, tag uint64) []byte {
 		b, start = beginMessage(b, 6)
 		b = endMessage(appendNumber(appendNumber(b, 1, uint64(at.Unix())), 2, uint64(at.Nanosecond())), start)
 	}
-	return endMessage(appendNumber(b, 7, tag), item)
+	return b
 }
 
 // appendRead adds a read with no page to a ReadMarketsRequest.
@@ -70,6 +80,7 @@ func readAnswer(b []byte, e *history.Entry) (refusal *v1.ItemError, ok bool) {
 	return a.Error, true
 }
 
+// scanItemAnswer also reads a PlaceBetResponse, which has the same fields. If it fails, it may have filled part of the entry.
 func scanItemAnswer(b []byte, e *history.Entry) bool {
 	f := fields{rest: b}
 	for f.next() {

@@ -1,45 +1,40 @@
 package lean
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"google.golang.org/protobuf/types/known/timestamppb"
+	"unsafe"
 
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
 // A bet and its answer are nearly all of a load's JSON, and encoding/json would cost more than
 // the rest of the call. This file knows only their usual form, and leaves any other to that library.
 
-// appendBet returns false for a bet that has a name which needs escaping.
-func appendBet(b []byte, m *v1.PlaceBetRequest) (_ []byte, ok bool) {
-	ok = true
-	text := func(key, value string) {
-		ok = ok && isPlain(value)
-		b = append(append(append(b, key...), value...), '"')
+// appendJSONBet returns false for a bet that has a name which needs escaping.
+func appendJSONBet(b []byte, r *Request) (_ []byte, ok bool) {
+	b = append(append(b, `{"market":"`...), r.Market...)
+	b = append(append(b, `","account":"`...), r.Account...)
+	b = append(append(b, `","requestId":"`...), r.RequestID...)
+	b = strconv.AppendUint(append(b, `","bet":{"selection":`...), uint64(r.Bet.Selection), 10)
+	if r.Bet.Side == history.Back {
+		b = append(b, `,"side":"SIDE_BACK"`...)
+	} else {
+		b = append(b, `,"side":"SIDE_LAY"`...)
 	}
-	moment := func(key string, t *timestamppb.Timestamp) {
-		if t != nil {
-			b = append(t.AsTime().AppendFormat(append(b, key...), time.RFC3339Nano), '"')
-		}
+	b = strconv.AppendUint(append(b, `,"price":`...), uint64(r.Bet.Price), 10)
+	b = append(strconv.AppendInt(append(b, `,"stake":"`...), r.Bet.Stake, 10), `"}`...)
+	if r.MarketVersion != 0 {
+		b = append(strconv.AppendUint(append(b, `,"marketVersion":"`...), r.MarketVersion, 10), '"')
 	}
-	text(`{"market":"`, m.Market)
-	text(`,"account":"`, m.Account)
-	text(`,"requestId":"`, m.RequestId)
-	b = strconv.AppendUint(append(b, `,"bet":{"selection":`...), uint64(m.Bet.Selection), 10)
-	text(`,"side":"`, v1.Side_name[int32(m.Bet.Side)])
-	b = strconv.AppendUint(append(b, `,"price":`...), uint64(m.Bet.Price), 10)
-	b = append(strconv.AppendInt(append(b, `,"stake":"`...), m.Bet.Stake, 10), `"}`...)
-	if m.MarketVersion != 0 {
-		b = append(strconv.AppendUint(append(b, `,"marketVersion":"`...), m.MarketVersion, 10), '"')
+	if r.NotAfter != 0 {
+		b = append(time.UnixMicro(r.NotAfter).UTC().AppendFormat(append(b, `,"notAfter":"`...), time.RFC3339Nano), '"')
 	}
-	if m.Ref != "" {
-		text(`,"ref":"`, m.Ref)
-	}
-	moment(`,"notAfter":"`, m.NotAfter)
-	return append(b, '}'), ok
+	hasSide := r.Bet.Side == history.Back || r.Bet.Side == history.Lay
+	return append(b, '}'), hasSide && isPlain(r.Market) && isPlain(r.Account) && isPlain(r.RequestID)
 }
 
 // isPlain reports whether JSON spells a string as it is.
@@ -52,23 +47,22 @@ func isPlain(s string) bool {
 	return true
 }
 
-// scanAnswer returns false for anything that it does not expect, and may then have filled part of m.
-func scanAnswer(text []byte, m *v1.PlaceBetResponse) bool {
-	s := scanner{rest: string(text)} // The names share this one allocation.
-	for more := s.open('{'); more; more = s.next('}') {
+func scanJSONBet(a *answer, e *history.Entry) bool {
+	s := scanner{rest: unsafe.String(unsafe.SliceData(a.body), len(a.body))} // No part of it outlives this call: see name.
+	for more := s.expect(a.status == statusOK) && s.open('{'); more; more = s.next('}') {
 		switch s.key() {
 		case "record":
-			m.Record = s.record()
+			s.record(&e.Record, &e.Key)
+			e.Result = history.OK
 		case "durableIn":
-			m.DurableIn = make([]string, 0, 3)
 			for more := s.open('['); more; more = s.next(']') {
-				m.DurableIn = append(m.DurableIn, s.string())
+				e.DurableIn |= history.SiteOf(s.string())
 			}
 		default:
 			s.expect(false)
 		}
 	}
-	return !s.failed && s.rest == ""
+	return !s.failed && s.rest == "" && e.Result == history.OK
 }
 
 // scanner reads JSON. Once it has failed, it finds nothing more.
@@ -77,62 +71,66 @@ type scanner struct {
 	failed bool
 }
 
-func (s *scanner) record() *v1.Record {
-	r := new(v1.Record)
+func (s *scanner) record(r *history.Record, asked *history.Key) {
 	for more := s.open('{'); more; more = s.next('}') {
 		switch s.key() {
 		case "market":
-			r.Market = s.string()
+			r.Market = s.name(asked.Market)
 		case "account":
-			r.Account = s.string()
+			r.Account = s.name(asked.Account)
 		case "requestId":
-			r.RequestId = s.string()
-		case "ref":
-			r.Ref = s.string()
+			r.RequestID = s.name(asked.RequestID)
 		case "position":
-			r.Position = s.parse(s.string(), 64)
+			r.Position = s.parse(s.quoted(), 64)
 		case "epoch":
-			r.Epoch = s.parse(s.string(), 64)
+			r.Epoch = s.parse(s.quoted(), 64)
 		case "marketVersion":
-			r.MarketVersion = s.parse(s.string(), 64)
+			r.MarketVersion = s.parse(s.quoted(), 64)
 		case "liability":
-			r.Liability = int64(s.parse(s.string(), 63))
+			r.Liability = int64(s.parse(s.quoted(), 63))
 		case "outcome":
-			r.Outcome = v1.Outcome(s.enum(v1.Outcome_value))
+			r.Outcome = history.Outcome(s.oneOf("OUTCOME_ACCEPTED", "OUTCOME_REJECTED"))
 		case "reason":
-			r.Reason = v1.Reason(s.enum(v1.Reason_value))
+			reason, known := v1.Reason_value[s.quoted()]
+			r.Reason = history.Reason(reason)
+			s.expect(known)
 		case "kind":
-			r.Kind = v1.RecordKind(s.enum(v1.RecordKind_value))
+			s.oneOf("RECORD_KIND_BET")
 		case "decidedAt":
 			r.DecidedAt = s.moment()
 		case "notAfter":
 			r.NotAfter = s.moment()
 		case "bet":
-			r.Bet = s.bet()
+			s.bet(&r.Bet)
 		default:
 			s.expect(false)
 		}
 	}
-	return r
 }
 
-func (s *scanner) bet() *v1.Bet {
-	b := new(v1.Bet)
+func (s *scanner) bet(b *history.Bet) {
 	for more := s.open('{'); more; more = s.next('}') {
 		switch s.key() {
 		case "selection":
 			b.Selection = s.number()
 		case "side":
-			b.Side = v1.Side(s.enum(v1.Side_value))
+			b.Side = history.Side(s.oneOf("SIDE_BACK", "SIDE_LAY"))
 		case "price":
 			b.Price = s.number()
 		case "stake":
-			b.Stake = int64(s.parse(s.string(), 63))
+			b.Stake = int64(s.parse(s.quoted(), 63))
 		default:
 			s.expect(false)
 		}
 	}
-	return b
+}
+
+// name returns the one that was asked for if it is the same, and otherwise a copy.
+func (s *scanner) name(asked string) string {
+	if text := s.string(); text != asked {
+		return strings.Clone(text)
+	}
+	return asked
 }
 
 func (s *scanner) expect(ok bool) bool {
@@ -193,14 +191,16 @@ func (s *scanner) parse(digits string, bits int) uint64 {
 	return n
 }
 
-func (s *scanner) enum(values map[string]int32) int32 {
-	value, known := values[s.quoted()]
-	s.expect(known)
+// oneOf reads the name of an enum's value, given those of its values from 1.
+func (s *scanner) oneOf(names ...string) int {
+	value := 1 + slices.Index(names, s.quoted())
+	s.expect(value > 0)
 	return value
 }
 
-func (s *scanner) moment() *timestamppb.Timestamp {
+// moment returns microseconds since 1970.
+func (s *scanner) moment() int64 {
 	t, err := time.Parse(time.RFC3339Nano, s.quoted())
 	s.expect(err == nil)
-	return timestamppb.New(t)
+	return t.UnixMicro()
 }

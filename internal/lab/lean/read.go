@@ -2,6 +2,7 @@ package lean
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -68,12 +69,7 @@ func (c *conn) takeFrames(b []byte) error {
 		if len(b) < frameHeader+length {
 			break
 		}
-		c.frame.Reset(b[:frameHeader+length])
-		frame, err := c.framer.ReadFrame()
-		if err == nil {
-			err = c.take(frame)
-		}
-		if err != nil {
+		if err := c.takeFrame(b[:frameHeader+length]); err != nil {
 			return err
 		}
 		b = b[frameHeader+length:]
@@ -82,8 +78,25 @@ func (c *conn) takeFrames(b []byte) error {
 	return nil
 }
 
-func (c *conn) take(frame http2.Frame) error {
-	x := c.open[frame.Header().StreamID] // Nil if it has been given up.
+// takeFrame reads the frames of a usual answer where they lie, and leaves any other to the framer.
+func (c *conn) takeFrame(b []byte) error {
+	kind, flags, id := http2.FrameType(b[3]), http2.Flags(b[4]), binary.BigEndian.Uint32(b[5:])
+	var x *exchange // Nil if it has been given up.
+	if id%2 == 1 {
+		x = c.open.get(uint64(id / 2))
+	}
+	switch ends := flags.Has(http2.FlagDataEndStream); {
+	case kind == http2.FrameData && flags&^http2.FlagDataEndStream == 0:
+		return c.takeData(x, b[frameHeader:], len(b)-frameHeader, ends)
+	case kind == http2.FrameHeaders && flags&^http2.FlagHeadersEndStream == http2.FlagHeadersEndHeaders:
+		c.ending = ends
+		return c.takeHeaders(x, b[frameHeader:], true)
+	}
+	c.frame.Reset(b)
+	frame, err := c.framer.ReadFrame()
+	if err != nil {
+		return err
+	}
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
 		c.ending = f.StreamEnded()
@@ -91,7 +104,7 @@ func (c *conn) take(frame http2.Frame) error {
 	case *http2.ContinuationFrame:
 		return c.takeHeaders(x, f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.DataFrame:
-		return c.takeData(x, f)
+		return c.takeData(x, f.Data(), int(f.Length), f.StreamEnded())
 	case *http2.RSTStreamFrame:
 		if x != nil {
 			c.end(x, http2.StreamError{StreamID: f.StreamID, Code: f.ErrCode})
@@ -147,19 +160,20 @@ func (c *conn) takeField(field hpack.HeaderField) {
 	}
 }
 
-func (c *conn) takeData(x *exchange, f *http2.DataFrame) error {
-	c.topUp(0, &c.used, f.Length)
+// takeData takes the length that counts against the windows, which includes any padding.
+func (c *conn) takeData(x *exchange, data []byte, length int, ends bool) error {
+	c.topUp(0, &c.used, uint32(length))
 	if x == nil {
 		return nil
 	}
-	c.topUp(x.id, &x.used, f.Length)
-	if x.body = append(x.body, f.Data()...); len(x.body) > maxAnswerBytes {
+	c.topUp(x.id, &x.used, uint32(length))
+	if x.body = append(x.body, data...); len(x.body) > maxAnswerBytes {
 		return errors.New("the node sent an answer that is larger than any can be")
 	}
 	if err := x.owner.received(); err != nil {
 		return err
 	}
-	if f.StreamEnded() {
+	if ends {
 		c.end(x, nil)
 	}
 	return nil
@@ -184,7 +198,7 @@ func (c *conn) takeSettings(f *http2.SettingsFrame) error {
 		case http2.SettingMaxConcurrentStreams:
 			c.maxStreams = s.Val
 		case http2.SettingInitialWindowSize:
-			for _, x := range c.open {
+			for x := range c.exchanges {
 				x.window += int(s.Val) - c.streamWindow
 			}
 			c.streamWindow = int(s.Val)

@@ -23,21 +23,33 @@ type Request struct {
 	Via           history.Sites
 	Retry         bool
 
-	Call client.Request // The same request, for a way that makes calls.
+	Call client.Request // The same request, for a way that makes calls. A bet needs none.
 	Note any            // Comes back with each of its entries.
+}
+
+func (r *Request) call() client.Request {
+	if r.Op != history.Place {
+		return r.Call
+	}
+	bet := client.Bet{
+		Market: r.Market, Account: r.Account, RequestID: r.RequestID, MarketVersion: r.MarketVersion,
+		Selection: r.Bet.Selection, Side: client.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake,
+	}
+	if r.NotAfter != 0 {
+		bet.NotAfter = time.UnixMicro(r.NotAfter)
+	}
+	return bet
 }
 
 // pending is a request in a sender's care. It has a leg in each region, and a leg carries at most one attempt.
 // So a slow shard gets at most two copies of it, however long it holds them.
 type pending struct {
 	Request
-	legs     [2]leg
-	sent     time.Duration // When its first attempt left.
-	alarm    tick          // Zero if it has none.
-	attempts uint32
-	// holders counts the attempts and the lines that point here. An attempt goes on
-	// after the request has ended, so the place is not used again while any is left.
-	holders      uint32
+	block        *block
+	legs         [2]leg
+	sent         time.Duration // When its first attempt left.
+	alarm        tick          // Zero if it has none.
+	attempts     uint32
 	shard        uint16 // Only streams need it.
 	failures     uint8
 	next         region // The leg to try first.
@@ -47,7 +59,6 @@ type pending struct {
 type leg struct {
 	node    *node // Nil if the leg is free.
 	attempt uint32
-	since   time.Duration
 }
 
 func (p *pending) idle() bool { return p.legs[north].node == nil && p.legs[south].node == nil }
@@ -59,32 +70,47 @@ type attempt struct {
 	number uint32
 }
 
-// requests keeps the places of requests that have ended for later ones, so that a request allocates nothing.
+// requests gives out the places of one block after another, and uses a block again once nothing points into it.
+// So a request allocates nothing, and lies next to the one before, where the processor expects it.
 type requests struct {
-	blocks [][]pending
-	free   []*pending
-	open   int
+	all, free []*block
+	filling   *block
+	open      int
+}
+
+// blockLength is small, since one slow request keeps a whole block.
+const blockLength = 32
+
+type block struct {
+	// holders counts the block's open requests, the places that it has yet to give out, and the attempts
+	// and lines that point into it. An attempt goes on after its request has ended, for the sake of its echo.
+	holders int
+	used    int
+	places  [blockLength]pending
 }
 
 func (rs *requests) add(r *Request) *pending {
-	const blockLength = 256
-	if len(rs.free) == 0 {
-		block := make([]pending, blockLength)
-		rs.blocks = append(rs.blocks, block)
-		for i := range block {
-			rs.free = append(rs.free, &block[i])
+	if rs.filling == nil || rs.filling.used == blockLength {
+		if last := len(rs.free) - 1; last >= 0 {
+			rs.filling, rs.free = rs.free[last], rs.free[:last]
+		} else {
+			rs.filling = new(block)
+			rs.all = append(rs.all, rs.filling)
 		}
+		rs.filling.used, rs.filling.holders = 0, blockLength
 	}
-	p := rs.free[len(rs.free)-1]
-	rs.free = rs.free[:len(rs.free)-1]
-	*p = pending{Request: *r, next: regionOf(r.Via), live: true, holders: 1} // It holds itself until it ends.
+	p := &rs.filling.places[rs.filling.used]
+	rs.filling.used++
+	*p = pending{Request: *r, block: rs.filling, next: regionOf(r.Via), live: true}
 	rs.open++
 	return p
 }
 
+func (p *pending) hold() { p.block.holders++ }
+
 func (rs *requests) release(p *pending) {
-	if p.holders--; p.holders == 0 {
-		rs.free = append(rs.free, p)
+	if p.block.holders--; p.block.holders == 0 {
+		rs.free = append(rs.free, p.block)
 	}
 }
 
@@ -94,8 +120,8 @@ func (s *Sender) attempt(p *pending, n *node) attempt {
 		p.sent = s.now
 	}
 	p.attempts++
-	p.holders++
-	p.legs[n.region] = leg{node: n, attempt: p.attempts, since: s.now}
+	p.hold()
+	p.legs[n.region] = leg{node: n, attempt: p.attempts}
 	p.next, p.resend = n.region.other(), false
 	return attempt{p, n.region, p.attempts}
 }
@@ -212,9 +238,9 @@ func (s *Sender) giveUp(p *pending) {
 }
 
 func (s *Sender) giveUpAll() {
-	for _, block := range s.requests.blocks {
-		for i := 0; i < len(block) && s.requests.open > 0; i++ {
-			s.giveUp(&block[i])
+	for i := 0; i < len(s.requests.all) && s.requests.open > 0; i++ {
+		for j := range blockLength {
+			s.giveUp(&s.requests.all[i].places[j])
 		}
 	}
 }

@@ -16,9 +16,8 @@ import (
 const (
 	// maxBatch is the SDK's bound on a message.
 	maxBatch = 1024
-	// A tag is the number of an item's place, plus tagPlaces for each time that the place was
-	// used before. So a repeated answer cannot be taken for another item's.
-	tagPlaces = 1 << 18
+	// readAhead is how many answers have their requests fetched from memory together. See takeAnswers.
+	readAhead = 32
 )
 
 var errMalformed = errors.New("the node sent a message that cannot be read")
@@ -37,15 +36,15 @@ type stream struct {
 	batched  int    // and how many they are.
 	sealedAt time.Duration
 
-	items    []item // By place.
-	free     []uint32
-	servedBy string // The last node that a read named, which saves an allocation for the next.
+	items    numbered[item] // By tag.
+	fetched  uint64         // Means nothing. See takeAnswers.
+	servedBy string         // The last node that a read named, which saves an allocation for the next.
 }
 
-// item is an attempt that the node has yet to answer, or a free place if it has no request.
+// item is an attempt that the node has yet to answer.
 type item struct {
 	attempt
-	tag    uint64
+	since  time.Duration
 	credit credit
 }
 
@@ -61,26 +60,21 @@ func openStream(ss *streams, n *node) *stream {
 	return st
 }
 
-func (st *stream) unanswered() int { return len(st.items) - len(st.free) }
-
-// send makes an attempt and sets the request's alarm, unless the stream has no room for it.
+// send makes an attempt and sets the request's alarm, unless there is no credit for it.
 func (st *stream) send(p *pending, hedging bool) bool {
-	if st.unanswered() == tagPlaces {
-		return false
-	}
 	credit, granted := st.credits.take(p, hedging)
 	if !granted {
 		return false
 	}
 	s := st.sender
-	it := st.place()
-	it.attempt, it.credit = s.attempt(p, st.conn.node), credit
+	tag := st.items.next()
+	st.items.add(item{s.attempt(p, st.conn.node), s.now, credit})
 	s.wake(p, silence)
 	st.since = min(st.since, s.now)
 	if st.reads {
-		st.batch = appendRead(st.batch, &p.Request, it.tag)
+		st.batch = appendRead(st.batch, &p.Request, tag)
 	} else {
-		st.batch = appendItem(st.batch, &p.Request, it.tag)
+		st.batch = appendItem(st.batch, &p.Request, tag)
 	}
 	if st.batched++; st.batched == cmp.Or(s.options.MaxBatch, maxBatch) {
 		st.seal()
@@ -88,21 +82,20 @@ func (st *stream) send(p *pending, hedging bool) bool {
 	return true
 }
 
-func (st *stream) place() *item {
-	last := len(st.free) - 1
-	if last < 0 {
-		st.items = append(st.items, item{tag: uint64(len(st.items))})
-		return &st.items[len(st.items)-1]
-	}
-	it := &st.items[st.free[last]]
-	st.free, it.tag = st.free[:last], it.tag+tagPlaces
-	return it
-}
-
 func (st *stream) turn() {
+	for st.items.count > 0 && st.sender.now-st.items.get(st.items.first).since > itemTimeout {
+		st.failOldest()
+	}
 	if st.batched > 0 && !st.over && st.sender.now-st.sealedAt >= st.sender.options.Linger {
 		st.seal()
 	}
+}
+
+func (st *stream) failOldest() {
+	it := st.items.get(st.items.first)
+	st.items.remove(st.items.first)
+	st.credits.giveBack(it.credit, false)
+	st.sender.failed(it.attempt, 0)
 }
 
 func (st *stream) seal() {
@@ -130,7 +123,7 @@ func (st *stream) received() error {
 	if len(rest) < len(st.body) {
 		st.body = st.body[:copy(st.body, rest)]
 	}
-	if st.since = st.sender.now; st.unanswered() == 0 {
+	if st.since = st.sender.now; st.items.count == 0 {
 		st.since = never
 	}
 	return nil
@@ -138,29 +131,49 @@ func (st *stream) received() error {
 
 func (st *stream) takeMessage(message []byte) (ok bool) {
 	var told grant
+	answers := make([][]byte, 0, readAhead)
 	f := fields{rest: message}
 	for f.next() {
 		if f.key != bytesKey(1) {
 			told.take(&f)
-		} else if !st.takeAnswer(f.bytes) {
-			return false
+		} else if answers = append(answers, f.bytes); len(answers) == readAhead {
+			f.expect(st.takeAnswers(answers))
+			answers = answers[:0]
 		}
 	}
 	if !st.reads {
 		st.credits.update(told, st.sender.now)
 	}
-	return !f.failed
+	return !f.failed && st.takeAnswers(answers)
+}
+
+// takeAnswers first touches every part of the answers' requests, which have left the cache while they waited.
+// The processor then fetches them all at once. One by one, that was a third of an answer's cost.
+func (st *stream) takeAnswers(answers [][]byte) (ok bool) {
+	var tags [readAhead]uint64
+	for i, b := range answers {
+		tags[i] = tagOf(b, st.reads)
+	}
+	for _, tag := range tags[:len(answers)] {
+		if p := st.items.get(tag).pending; p != nil {
+			st.fetched += uint64(len(p.Market)) + uint64(p.Bet.Stake) + uint64(p.Row) + uint64(p.attempts)
+		}
+	}
+	for i, b := range answers {
+		if !st.takeAnswer(tags[i], b) {
+			return false
+		}
+	}
+	return true
 }
 
 // takeAnswer leaves the item in place if it cannot read the answer, so that it fails with the stream.
-func (st *stream) takeAnswer(b []byte) (ok bool) {
-	s := st.sender
-	tag := tagOf(b, st.reads)
-	i := tag % tagPlaces
-	if i >= uint64(len(st.items)) || st.items[i].tag != tag || st.items[i].pending == nil {
+func (st *stream) takeAnswer(tag uint64, b []byte) (ok bool) {
+	s, it := st.sender, st.items.get(tag)
+	if it.pending == nil { // It has been given up for lost.
 		return true
 	}
-	e := s.entryOf(st.items[i].pending)
+	e := s.entryOf(it.pending)
 	var refusal *v1.ItemError
 	if st.reads {
 		e.View.ServedBy = st.servedBy
@@ -172,8 +185,7 @@ func (st *stream) takeAnswer(b []byte) (ok bool) {
 	if !ok {
 		return false
 	}
-	it := st.items[i]
-	st.items[i].pending, st.free = nil, append(st.free, uint32(i))
+	st.items.remove(tag)
 	st.credits.giveBack(it.credit, refusal.GetRetryAfter() == nil)
 	if e.Result != history.OK {
 		s.refused(it.attempt, connect.Code(refusal.GetCode()), refusal.GetRetryAfter().AsDuration())
@@ -188,11 +200,8 @@ func (st *stream) takeAnswer(b []byte) (ok bool) {
 func (st *stream) ended(error) {
 	st.over = true
 	st.conn.retire(0, errRetired)
-	for _, it := range st.items {
-		if it.pending != nil {
-			st.sender.failed(it.attempt, 0)
-		}
+	for st.items.count > 0 {
+		st.failOldest()
 	}
-	st.items, st.free = nil, nil
 	st.credits.dismiss(st.sender)
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// maxItems bounds only memory, at about 250 bytes each.
 	maxItems = 1 << 19
-	// A node answers every item within a few seconds, so an attempt that is older than itemTimeout has been lost.
+	// A node answers every item within a few seconds, so one that is older than itemTimeout has been lost.
 	itemTimeout = 10 * time.Second
 	// A hedge that would only add to an overload waits this long.
 	futileHedgeAfter = 4 * silence
@@ -89,7 +89,7 @@ func (ss *streams) begin(p *pending) {
 func (ss *streams) advance(p *pending) {
 	s := ss.sender
 	for r, l := range p.legs {
-		if l.node != nil && (l.node.silent() || s.now-l.since >= itemTimeout) {
+		if l.node != nil && l.node.silent() {
 			p.legs[r] = leg{} // If the node answers after all, that answer still counts.
 		}
 	}

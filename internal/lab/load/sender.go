@@ -132,7 +132,7 @@ func (s *sender) sendLean(r *row, marketVersion uint64, note any, now time.Durat
 		Op: r.op, Key: r.Key, Bet: r.bet, Details: r.details, MarketVersion: marketVersion, NotAfter: r.deadlineInMicros(s.history),
 		Row: r.number, Via: r.via, Retry: r.retry, Due: r.due, Note: note,
 	}
-	if s.makesCalls {
+	if s.makesCalls && r.op != history.Place {
 		request.Call = r.request(marketVersion, r.deadline(s.history))
 	}
 	for !s.lean.Send(&request, now) {
