@@ -9,8 +9,9 @@ import (
 const (
 	// sweepEvery is the precision of a time-out. A timer for each call would cost more than its frames do.
 	sweepEvery = 100 * time.Millisecond
-	// readBytes is how much is taken from the kernel at a time.
-	readBytes = 256 << 10
+	// readBytes bounds what one socket gives in one turn, to a millisecond or two of work. A node
+	// that has stalled answers all at once, and the schedule must go on while that is read.
+	readBytes = 192 << 10
 )
 
 // conns is all of a sender's own connections. The zero value has none, and does nothing.

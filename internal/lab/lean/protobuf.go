@@ -24,6 +24,17 @@ func (f *fields) next() bool {
 	if len(f.rest) == 0 {
 		return false
 	}
+	// Most fields have a key of one byte, and a value or a length of one more.
+	if b := f.rest; len(b) >= 2 && b[0]|b[1] < 0x80 {
+		switch end := 2 + int(b[1]); {
+		case protowire.Type(b[0]&7) == protowire.VarintType:
+			f.key, f.number, f.rest = uint64(b[0]), uint64(b[1]), b[2:]
+			return true
+		case protowire.Type(b[0]&7) == protowire.BytesType && end <= len(b):
+			f.key, f.bytes, f.rest = uint64(b[0]), b[2:end], b[end:]
+			return true
+		}
+	}
 	const highestKey = uint64(protowire.MaxValidNumber)<<3 | 7
 	f.key = f.varint()
 	switch kind := protowire.Type(f.key & 7); {

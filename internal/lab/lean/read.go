@@ -17,8 +17,6 @@ const (
 	// maxAnswerBytes is far above the largest page or batch.
 	maxAnswerBytes = 16 << 20
 	frameHeader    = 9
-	// maxReads bounds what one socket gives in one turn, so that the schedule goes on.
-	maxReads = 16
 )
 
 // reader is the part of a conn that reads.
@@ -41,13 +39,15 @@ func (c *conn) greet() {
 	_ = c.framer.WriteWindowUpdate(0, receiveWindow-firstWindow)
 }
 
-// read takes what has arrived.
+// read takes what has arrived, up to readBytes.
 func (c *conn) read() {
 	buffer := c.sender.conns.buffer
-	for reads, more := 0, true; more && c.wire != nil && (reads < maxReads || c.wire.tls != nil); reads++ {
+	c.wire.mayRead = readBytes
+	for more := true; more && c.wire != nil; {
 		kept := copy(buffer, c.partial)
 		n, err := c.wire.read(buffer[kept:])
-		if more = n == len(buffer)-kept || n > 0 && c.wire.tls != nil; n > 0 {
+		more = n > 0 && c.wire.tls != nil // TLS gives one record at a time, and may hold others that epoll cannot see.
+		if n > 0 {
 			// The clock is read after the bytes, since an answer may be timed late, and never early.
 			c.node.heard(c.sender.readClock())
 			c.heardAt = c.sender.now

@@ -30,6 +30,7 @@ type stream struct {
 	conn    *conn
 	reads   bool
 	over    bool
+	silent  bool // Its node was, at the last turn.
 	credits credits
 
 	batch    []byte // The items of the next message,
@@ -60,7 +61,7 @@ func openStream(ss *streams, n *node) *stream {
 	return st
 }
 
-// send makes an attempt and sets the request's alarm, unless there is no credit for it.
+// send makes an attempt and sets the alarm for its hedge, unless there is no credit for it.
 func (st *stream) send(p *pending, hedging bool) bool {
 	credit, granted := st.credits.take(p, hedging)
 	if !granted {
@@ -69,7 +70,9 @@ func (st *stream) send(p *pending, hedging bool) bool {
 	s := st.sender
 	tag := st.items.next()
 	st.items.add(item{s.attempt(p, st.conn.node), s.now, credit})
-	s.wake(p, silence)
+	if p.legs[p.next].node == nil {
+		s.wake(p, silence)
+	}
 	st.since = min(st.since, s.now)
 	if st.reads {
 		st.batch = appendRead(st.batch, &p.Request, tag)
@@ -83,11 +86,24 @@ func (st *stream) send(p *pending, hedging bool) bool {
 }
 
 func (st *stream) turn() {
+	wasSilent := st.silent
+	if st.silent = st.conn.node.silent(); st.silent && !wasSilent {
+		st.reroute()
+	}
 	for st.items.count > 0 && st.sender.now-st.items.get(st.items.first).since > itemTimeout {
 		st.failOldest()
 	}
 	if st.batched > 0 && !st.over && st.sender.now-st.sealedAt >= st.sender.options.Linger {
 		st.seal()
+	}
+}
+
+// reroute has every request that waits for this stream go elsewhere. It still listens for their answers.
+func (st *stream) reroute() {
+	for tag := st.items.first; tag < st.items.next(); tag++ {
+		if it := st.items.get(tag); it.pending != nil && it.freeLeg() && it.live {
+			st.sender.wake(it.pending, 0)
+		}
 	}
 }
 

@@ -88,11 +88,6 @@ func (ss *streams) begin(p *pending) {
 
 func (ss *streams) advance(p *pending) {
 	s := ss.sender
-	for r, l := range p.legs {
-		if l.node != nil && l.node.silent() {
-			p.legs[r] = leg{} // If the node answers after all, that answer still counts.
-		}
-	}
 	hedging := !p.idle() && !p.resend
 	if hedging && ss.hedgeIsFutile(p) {
 		s.wake(p, silence)
@@ -107,8 +102,8 @@ func (ss *streams) advance(p *pending) {
 		case st == nil:
 			continue
 		case st.send(p, hedging):
-		case !p.idle():
-			s.wake(p, silence/2)
+		case !p.idle(): // It asks ever less often, or in a long overload asking would take all of the CPU.
+			s.wake(p, max(silence, s.now-p.sent)/2)
 		case s.options.NoResend:
 			s.giveUp(p)
 		default:
@@ -116,10 +111,9 @@ func (ss *streams) advance(p *pending) {
 		}
 		return
 	}
-	if p.idle() {
+	// With an attempt in each region it needs no alarm. Each ends within itemTimeout, and its stream wakes it if the node goes silent.
+	if p.legs[north].node == nil || p.legs[south].node == nil {
 		s.backOff(p, 0)
-	} else {
-		s.wake(p, silence)
 	}
 }
 

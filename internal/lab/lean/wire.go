@@ -29,6 +29,7 @@ type wire struct {
 	net.Conn // As it was dialled. It is closed once fd has taken its place.
 	fd       int
 	owned    bool
+	mayRead  int // In this turn.
 
 	tls       *tls.Conn // Nil on a plain port. It reads and writes the wire itself.
 	encrypted bytes.Buffer
@@ -102,6 +103,9 @@ func (w *wire) Read(b []byte) (int, error) {
 	if !w.owned {
 		return w.Conn.Read(b)
 	}
+	if w.mayRead <= 0 {
+		return 0, poll.ErrDrained
+	}
 	switch n, err := readNow(w.fd, b); {
 	case wouldBlock(err):
 		return 0, poll.ErrDrained
@@ -110,6 +114,7 @@ func (w *wire) Read(b []byte) (int, error) {
 	case n == 0:
 		return 0, io.EOF
 	default:
+		w.mayRead -= n
 		return n, nil
 	}
 }
