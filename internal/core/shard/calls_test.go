@@ -61,7 +61,8 @@ func (r *callsRig) durableIn(uint64) topology.Sites               { return topol
 func (r *callsRig) reading() *call.Reading                        { return &call.Reading{Epoch: r.appliedEpoch} }
 func (r *callsRig) revoked(*schema.Request) bool                  { return false }
 func (r *callsRig) needsClockCheck(*schema.Request) bool          { return false }
-func (r *callsRig) clockCheckedAfter() (lease.Instant, bool)      { return 0, false }
+func (r *callsRig) mayCheckClock() bool                           { return false }
+func (r *callsRig) clockCheckedAfter() lease.Instant              { return 0 }
 func (r *callsRig) awake() lease.Instant                          { return r.now }
 func (r *callsRig) stamp() schema.Stamp                           { return schema.Stamp{} }
 func (r *callsRig) shardOf(string) topology.ShardID               { return 0 }

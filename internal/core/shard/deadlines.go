@@ -14,19 +14,26 @@ import (
 // Nothing on the machine can tell. So, like an owner read, a bet that looks timely waits for a round trip: a
 // majority must agree with the owner's clock by readings that were taken after the bet arrived.
 //
-// A bet that looks late does not wait, since a freeze cannot have made the clock fast. The sender's clock is no
-// substitute for the readings: the sender may have been frozen on the same host.
+// The sender's clock is no substitute for the readings: the sender may have been frozen on the same host.
 //
 // A debit only keeps its bet's notAfter. It is judged once, where the bet is placed.
+//
+// The wait is in front of the queue, so a slab of such bets is neither decoded nor looked up until it is over. That only saves
+// work. The rule itself is in calls.decide, which sends back any bet that has come by another way, as after a failover.
 
+func hasDeadline(req *schema.Request) bool { return req.Op == schema.Place && req.NotAfter != 0 }
+
+// needsClockCheck is false for a bet that looks late, since a freeze cannot have made the clock fast.
 func (sv *service) needsClockCheck(req *schema.Request) bool {
-	if req.NotAfter == 0 || req.Op != schema.Place || sv.now.Wall > req.NotAfter {
-		return false
-	}
-	return sv.intakeNow().agreed || sv.group.clockAgreedLately()
+	return hasDeadline(req) && sv.now.Wall <= req.NotAfter && sv.mayCheckClock()
 }
 
-// timedBets holds the bets with a notAfter that wait at the owner for such readings. Those that arrive together share a slab.
+// mayCheckClock reports whether this replica decides, and new readings are likely to agree with it. If not, clockIsAgreed refuses the bet.
+func (sv *service) mayCheckClock() bool {
+	return sv.deciding() && (sv.intakeNow().agreed || sv.group.clockAgreedLately())
+}
+
+// timedBets holds the bets that wait at the owner for such readings, oldest first.
 type timedBets struct {
 	runs  fifo.Queue[timedRun]
 	count int
@@ -45,54 +52,60 @@ func (t *timedBets) newest() *timedRun {
 	return t.runs.At(t.runs.Len() - 1)
 }
 
-// awaitClockCheck holds a bet that is ready to be decided.
-func (c *calls) awaitClockCheck(req *schema.Request, from topology.NodeID) {
-	t := &c.timedBets
+func (t *timedBets) add(c *calls, r run) {
 	if t.count >= maxHeld {
-		c.turnAway(&queued{Call: call.Call{Request: *req}, from: from})
+		c.turnAwayAll(&r)
 		return
 	}
-	if last := t.newest(); last == nil || !last.takes(call.Label{}, from, c.now) {
-		t.runs.Push(timedRun{run{slab: new(call.Slab), own: true, since: c.now, from: from, clockChecked: true}, c.replica.awake()})
-	}
-	t.newest().slab.AddRequest(req)
-	t.count++
+	t.runs.Push(timedRun{r, c.replica.awake()})
+	t.count += r.left()
 }
 
-// decideTimedBets goes on with the bets for which the clock has been checked, and reports whether it left any
-// of those. Each is looked up again, since its key may have been decided meanwhile.
-func (c *calls) decideTimedBets() (more bool) {
-	t := &c.timedBets
+// addOne takes a bet whose call is waiting already. Those of one token that come together share a new slab.
+func (t *timedBets) addOne(c *calls, req *schema.Request, from topology.NodeID) {
+	sent := &call.Call{Request: *req}
+	label := LabelOf(sent)
+	if last := t.newest(); last != nil && last.takes(label, from, c.now) && t.count < maxHeld {
+		last.slab.Add(sent)
+		t.count++
+		return
+	}
+	t.add(c, run{slab: SlabOf(sent), own: true, since: c.now, from: from})
+}
+
+func (t *timedBets) giveUp(refuse func(*queued)) {
+	for ; t.runs.Len() > 0; t.runs.Pop() {
+		t.runs.At(0).each(refuse)
+	}
+	t.count = 0
+}
+
+// release queues the bets for which the clock has been checked, and those for which it no longer can be.
+// Each is then looked up, since its key may have been decided meanwhile.
+func (t *timedBets) release(c *calls) {
 	if t.count == 0 {
-		return false
+		return
 	}
-	checkedAfter, agreed := c.replica.clockCheckedAfter()
-	for started := 0; t.count > 0; {
+	checkedAfter := c.replica.clockCheckedAfter()
+	for mayCheck := c.replica.mayCheckClock(); t.count > 0; t.runs.Pop() {
 		first := t.runs.At(0)
-		switch {
-		case c.now.Since(first.since) > MaxWait || !agreed && c.replica.deciding():
-			t.count -= first.left()
+		expired := c.now.Since(first.since) > MaxWait
+		if first.clockChecked = first.arrived < checkedAfter; !first.clockChecked && mayCheck && !expired {
+			return
+		}
+		if t.count -= first.left(); expired {
 			first.each(func(q *queued) { c.refuse(q, noAgreedClock.Code, noAgreedClock.Detail) })
-		case !c.replica.deciding() || first.arrived >= checkedAfter:
-			return false
-		case started >= backlogPerDispatch:
-			return true
-		default:
-			t.count -= c.group.fill(&first.run)
+		} else {
+			c.enqueue(first.run)
 		}
-		if first.left() == 0 {
-			t.runs.Pop()
-		}
-		started += c.startGroup()
 	}
-	return false
 }
 
 // clockCheckedAfter returns the latest moment, by Time.Awake, such that readings taken after it
-// make a majority that agrees with this node's wall clock. agreed is clockAgreedLately.
-func (g *group) clockCheckedAfter() (moment lease.Instant, agreed bool) {
+// make a majority that agrees with this node's wall clock.
+func (g *group) clockCheckedAfter() lease.Instant {
 	clocks := g.wallClocks(g.cfg.Lease)
-	moment = quorum.Agreed(g.members, func(n topology.NodeID) lease.Instant {
+	return quorum.Agreed(g.members, func(n topology.NodeID) lease.Instant {
 		switch {
 		case n == g.cfg.Self:
 			return g.now.Awake
@@ -101,7 +114,6 @@ func (g *group) clockCheckedAfter() (moment lease.Instant, agreed bool) {
 		}
 		return 0
 	})
-	return moment, g.clockAgreedLately()
 }
 
 // clockAgreedLately reports whether a bet should wait for new readings. It allows for older ones than a decision does,

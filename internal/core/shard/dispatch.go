@@ -47,7 +47,7 @@ func (c *calls) decideWaiting() {
 		}
 		group, _ := c.group.prefetch(c.ledger)
 		for i := range group {
-			c.decideOwn(&group[i].Call)
+			c.decideOwn(&group[i])
 		}
 		decided += len(group)
 	}

@@ -32,16 +32,20 @@ type payments struct {
 	ownedAt   lease.Instant // When the shard was last known to have an owner.
 }
 
-// Trips returns how many entries must be released, one after the other, before a new write is answered.
+// Trips returns how many round trips a new write takes, one after the other, before it is answered.
 func Trips(req *schema.Request) int {
+	trips := 1
 	switch {
 	case !req.MovesFunds():
 	case req.Op == schema.Place:
-		return 2
+		trips = 2
 	case req.Op == schema.Release, req.Op == schema.PayOut:
-		return 3 // Its record, its credit, and the settlement. At the owner it needs only the first two.
+		trips = 3 // Its record, its credit, and the settlement. At the owner it needs only the first two.
 	}
-	return 1
+	if hasDeadline(req) {
+		trips++
+	}
+	return trips
 }
 
 // needsAccount reports whether a request must hear from another shard before it can be decided.

@@ -131,6 +131,7 @@ func SlabOf(c *call.Call) *call.Slab {
 func classOf(req *schema.Request) call.Class {
 	p := policyOf(req)
 	class := call.Class{Priority: call.Ordinary, Reach: call.Owner, Vital: p.flow == vital, Paid: req.Debited()}
+	class.Timed = hasDeadline(req) && !req.NeedsDebit()
 	switch {
 	case p.urgent && IsStop(req):
 		class.Priority = call.Stop

@@ -43,7 +43,7 @@ func (r *run) left() int { return r.slab.Len() - r.next }
 
 // takes reports whether another call may join the run.
 func (r *run) takes(label call.Label, from topology.NodeID, now lease.Instant) bool {
-	return r.own && r.slab.Label == label && r.from == from && r.since == now && r.slab.Len() < call.MaxSlab
+	return r.own && r.slab.Label == label && r.from == from && r.since == now && !r.clockChecked && r.slab.Len() < call.MaxSlab
 }
 
 // read overwrites q with the run's next call.
@@ -126,16 +126,24 @@ func (c *calls) queued() (n int) {
 	return n
 }
 
-// submit queues a slab. from is as in queued.
+// submit takes a slab. from is as in queued.
 func (c *calls) submit(slab *call.Slab, from topology.NodeID) {
-	queue, r := &c.queues[slab.Priority], run{slab: slab, since: c.now, from: from}
-	own := queue.queueOf(slab.Bearer, slab.Token)
-	if c.stands(own, slab.Class) {
+	if r := (run{slab: slab, since: c.now, from: from}); slab.Timed && c.replica.mayCheckClock() {
+		c.timedBets.add(c, r)
+	} else {
+		c.enqueue(r)
+	}
+}
+
+func (c *calls) enqueue(r run) {
+	queue := &c.queues[r.slab.Priority]
+	own := queue.queueOf(r.slab.Bearer, r.slab.Token)
+	if c.stands(own, r.slab.Class) {
 		c.turnAwayAll(&r)
 		return
 	}
 	queue.push(own, c.now, r.left(), r)
-	queue.trim(own, r.left(), mostHeld(slab.Vital), c.turnAwayAll)
+	queue.trim(own, r.left(), mostHeld(r.slab.Vital), c.turnAwayAll)
 }
 
 // submitOne queues a call that is in no slab, or has changed since it was. Those that come together share a new one.
