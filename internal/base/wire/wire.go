@@ -33,29 +33,35 @@ func Bytes[T ~string | ~[]byte](b []byte, v T) []byte { return append(Uint(b, le
 // Reader takes values off the front of a buffer. After the first failure it
 // returns zeros, so a decoder checks Err once, at the end.
 type Reader struct {
-	rest   []byte
+	data   []byte
+	at     int // An offset costs less to move than a slice does.
 	failed bool
 }
 
 // NewReader reads b, which must never change afterwards: Bytes and String
 // return parts of it, not copies.
-func NewReader(b []byte) Reader { return Reader{rest: b} }
+func NewReader(b []byte) Reader { return Reader{data: b} }
 
 // Uint reads a varint. It refuses one that is longer than it need be, which nothing writes. Keys are hashed
 // and compared as they are encoded, so a key with a second encoding could be stored and then never be found.
 func (r *Reader) Uint() uint64 {
-	if len(r.rest) > 0 && r.rest[0] < 0x80 { // Most are lengths and small numbers.
-		v := r.rest[0]
-		r.rest = r.rest[1:]
-		return uint64(v)
+	if r.at < len(r.data) && r.data[r.at] < 0x80 { // Most are lengths and small numbers.
+		r.at++
+		return uint64(r.data[r.at-1])
 	}
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 || r.rest[n-1] == 0 { // A zero of one byte has been returned above.
-		r.Fail()
-		return 0
+	var v uint64
+	for i, b := range r.data[r.at:min(len(r.data), r.at+binary.MaxVarintLen64)] {
+		if v |= uint64(b&0x7f) << (7 * uint(i) % 64); b >= 0x80 {
+			continue
+		}
+		if overflows := i == binary.MaxVarintLen64-1 && b > 1; b == 0 || overflows { // A zero of one byte has been returned above.
+			break
+		}
+		r.at += i + 1
+		return v
 	}
-	r.rest = r.rest[n:]
-	return v
+	r.Fail()
+	return 0
 }
 
 // UintUpTo reads a varint, and fails if it is above limit.
@@ -72,7 +78,7 @@ func (r *Reader) UintUpTo(limit uint64) uint64 {
 // forged length cannot cause a huge allocation.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}
@@ -81,7 +87,7 @@ func (r *Reader) Count() int {
 
 // Word reads what Word wrote.
 func (r *Reader) Word() uint64 {
-	if len(r.rest) < 8 {
+	if r.Len() < 8 {
 		r.Fail()
 		return 0
 	}
@@ -93,10 +99,9 @@ func (r *Reader) Bool() bool { return r.UintUpTo(1) == 1 }
 
 // Bytes reads what Bytes wrote.
 func (r *Reader) Bytes() []byte {
-	if b := r.rest; len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
-		end := 1 + int(b[0])
-		r.rest = b[end:]
-		return b[1:end:end]
+	if at := r.at; at < len(r.data) && r.data[at] < 0x80 && int(r.data[at]) < len(r.data)-at {
+		r.at += 1 + int(r.data[at])
+		return r.data[at+1 : r.at : r.at]
 	}
 	return r.take(r.Count())
 }
@@ -109,7 +114,7 @@ func (r *Reader) String() string {
 
 // Take reads n bytes that have no length before them. It returns nil if there are fewer.
 func (r *Reader) Take(n uint64) []byte {
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return nil
 	}
@@ -117,19 +122,18 @@ func (r *Reader) Take(n uint64) []byte {
 }
 
 func (r *Reader) take(n int) []byte {
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	r.at += n
+	return r.data[r.at-n : r.at : r.at]
 }
 
 // Len returns the number of unread bytes.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.data) - r.at }
 
 // Rest returns the bytes that have yet to be read.
-func (r *Reader) Rest() []byte { return r.rest }
+func (r *Reader) Rest() []byte { return r.data[r.at:] }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { *r = Reader{failed: true} }
 
 // Err returns ErrMalformed if any read failed.
 func (r *Reader) Err() error {
@@ -141,7 +145,7 @@ func (r *Reader) Err() error {
 
 // Close is Err for a decoder that expects nothing more.
 func (r *Reader) Close() error {
-	if len(r.rest) > 0 {
+	if r.Len() > 0 {
 		r.Fail()
 	}
 	return r.Err()

@@ -60,7 +60,7 @@ func (d *Draft) grounds(b *book, req *schema.Request) (g grounds, ok bool) {
 
 func (d *Draft) total(b *book, t tally) (int64, bool) {
 	l := d.ledger
-	hash := l.hasher.hashTally(&t)
+	hash := l.group.hashTally(l.hasher, &t)
 	if r := d.newest(&t, hash); r.stated || b.applied.status == 0 { // The market's creation may be in flight too.
 		return r.value, true
 	}

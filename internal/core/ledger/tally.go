@@ -162,7 +162,7 @@ func (l *Ledger) applyTallies(b *book, rec *stored, entry uint64) {
 		return
 	}
 	total := totalOf(&rec.Key)
-	hash := l.hasher.hashTally(&total)
+	hash := l.group.hashTally(l.hasher, &total)
 	l.link(b, hash, entry)
 	r := total.in(rec)
 	if !r.stated {

@@ -152,7 +152,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Judge a deadline by readings from before the bet", "core/shard/calls.go",
-		"case c.replica.needsClockCheck(req):",
+		"case !q.clockChecked && c.replica.needsClockCheck(req):",
 		"case false:",
 	},
 	{

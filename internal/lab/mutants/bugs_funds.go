@@ -57,8 +57,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: keep an earlier epoch's parked requests", "core/shard/calls.go",
-		"timedBets{}, parked{}",
-		"timedBets{}, c.parked",
+		"c.parked = parked{}",
+		"_ = c.parked",
 	},
 
 	// One round trip.
