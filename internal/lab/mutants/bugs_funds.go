@@ -65,7 +65,14 @@ var fundsBugs = []bug{
 	{
 		"Funds: let a call keep the verdict of an unreleased debit", "core/shard/one_trip.go",
 		"return sv.decide(&paid, from)",
-		"*bet = paid\n\treturn sv.decide(bet, from)",
+		`if w := &sv.calls.waiting.calls; from == sv.cfg.Self && w.Len() > 0 && w.At(w.Newest()).Slab != nil {
+			var waits call.Call
+			if w.At(w.Newest()).Read(&waits); waits.Request.Key == paid.Key {
+				waits.Request = paid
+				w.At(w.Newest()).Ref = SlabOf(&waits).At(0)
+			}
+		}
+		return sv.decide(&paid, from)`,
 	},
 	{
 		"Funds: park no bet that shares its account's shard", "core/shard/one_trip.go",
