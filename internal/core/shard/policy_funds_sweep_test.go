@@ -9,11 +9,16 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-// sweepTakes sends a sweep as its sweeper would, and returns how long it was refused. Bets are refused for as long as the crowd lasts.
-func (r *fundsRig) sweepTakes(id string, crowd time.Duration) (took time.Duration) {
+func sweepOf(id string) schema.Request {
 	sweep := as(schema.Resolve, id)
 	sweep.Account = ana // Only a funded bet is swept.
 	sweep.Heard = settle(sweep, schema.Accepted).Heard
+	return sweep
+}
+
+// sweepTakes sends a sweep as its sweeper would, and returns how long it was refused. Bets are refused for as long as the crowd lasts.
+func (r *fundsRig) sweepTakes(id string, crowd time.Duration) (took time.Duration) {
+	sweep := sweepOf(id)
 	for ; took < 10*sweepsYieldFor; took += sweepEvery {
 		if took < crowd {
 			r.tenure.followers.noteCrowd()

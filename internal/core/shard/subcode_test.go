@@ -39,3 +39,13 @@ func TestASubcodeIsSentOnlyOnceEveryNodeCanReadIt(t *testing.T) {
 		r.want("what a sweeper makes of it", answer.Why(), call.LacksStore)
 	}
 }
+
+func TestAnOwnersRefusalKeepsItsSubcode(t *testing.T) {
+	r := newFundsRig(t)
+	r.wait(resolveAfter)
+	r.tenure.followers.noteCrowd()
+	r.offer(sweepOf("a"))
+	r.TakeCalls(r.now)
+	r.want("answers", len(r.effects.Replies), 1)
+	r.want("the subcode", r.effects.Replies[0].Answer.Subcode, call.RetriesFirst)
+}
