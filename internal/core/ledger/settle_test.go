@@ -70,6 +70,27 @@ func TestBatchFormat5IsFixed(t *testing.T) {
 	}
 }
 
+// These are the bytes that f1015449 wrote for laterKinds. Its suspended creation began no stop.
+func TestAFormat5BatchWithASuspendedCreationMeansWhatItDid(t *testing.T) {
+	stored, _ := hex.DecodeString("058080e2c4f2a29903170b6e6f7274682e66696e616c0000010100020103000064150b6e6f7274682e66696e616c00016f010202010201270b6e6f7274682e66696e616c03616e61016101030401f4033c3c0f06736c69703a3702bc843d3c180b6e6f7274682e66696e616c4503616e6101610104060161180b6e6f7274682e66696e616c03616e61046e6f6e650305081b0b6e6f7274682e66696e616c4503616e6101632e0608046e6f6e651e0b6e6f7274682e66696e616c4603616e61016101070a01610c0a323208321b0b6e6f7274682e66696e616c4603616e61017232080c01610c3332190b6e6f7274682e66696e616c4703616e61016101090e052d05170b6e6f7274682e66696e616c4703616e610170360a10631b0b6e6f7274682e66696e616c4603616e610176420b1201610f00321e0b6e6f7274682e66696e616c000178010c14050302020000000002020300120b6e6f7274682e66696e616c000179030d16")
+	recordsOf := func(batch []byte) []schema.Record {
+		r := newReplica()
+		if err := r.apply(batch); err != nil {
+			t.Fatal(err)
+		}
+		view, err := r.Read(final, 0, 20)
+		if err != nil || len(view.Records) != 13 {
+			t.Fatalf("got %d records, and the error %v", len(view.Records), err)
+		}
+		return view.Records
+	}
+	want := recordsOf(laterKindsAfter(create))
+	want[0].Status = schema.Suspended
+	if got := recordsOf(stored); !slices.Equal(got, want) {
+		t.Errorf("got  %+v\nwant %+v", got, want)
+	}
+}
+
 func TestTheRulesOfABetsLaterLife(t *testing.T) {
 	bet, closing := place("a", 60), setStatus("end", schema.Closed)
 	var tooMany []uint32
