@@ -106,3 +106,17 @@ func TestStatusDoesNotAdviseTheSameSalvageForEver(t *testing.T) {
 		}
 	})
 }
+
+// A replica that is rebuilt takes a damaged volume if no peer has a sound one. That is no harm done by a crash.
+func TestTheRefereeKnowsRotThatARebuiltReplicaHasCopied(t *testing.T) {
+	s := &story{T: t}
+	s.play("cluster 1+1+1 skipping \n bets 400 at north-1")
+	s.play("wipe south \n start south \n run 10s")                                        // North packs its log for that.
+	s.play("bets 2000 at north-1 \n crash north \n start north \n run 10s \n wipe south") // Now only the volumes have the first bets.
+	north, south := s.nodes("north-1")[0], s.nodes("south-1")[0]
+	north.rot(north.disk.fs.Files(volumesDir)[0], func(size int64) int64 { return size / 2 }, false)
+	s.play("start south \n run 40s")
+	if copied := south.replicas[0].unreadable; len(copied) == 0 || !south.hasBadDisk() || s.c.violation != nil {
+		t.Errorf("south-1 cannot read %v, its disk counts as bad: %t, and the violation is %v", copied, south.hasBadDisk(), s.c.violation)
+	}
+}

@@ -97,6 +97,25 @@ func (r *replica) sawVolumes(found segment.Image) {
 	r.rottenPacked = 0
 }
 
+// copiedRot reports whether a sound disk has taken a damaged volume, as a replica does that is rebuilt when no peer
+// has a sound one. Each entry that it cannot read must be packed, have rotted elsewhere, and be readable nowhere.
+func (r *replica) copiedRot(found segment.Image) bool {
+	isOwnDamage := func(index uint64) bool {
+		rottedElsewhere := false
+		for _, other := range r.referee.replicas {
+			switch {
+			case other == r:
+			case slices.Contains(other.unreadable, index):
+				rottedElsewhere = true
+			case other.id.Site().IsRegion() && other.synced.base.Index < index && index <= other.synced.last():
+				return true
+			}
+		}
+		return index > found.Packed || !rottedElsewhere
+	}
+	return !r.disk.harmed && len(found.Unreadable) > 0 && !slices.ContainsFunc(found.Unreadable, isOwnDamage)
+}
+
 func (r *replica) sawOnDisk(e shardlog.Entry) {
 	if first, ok := r.referee.entries[e.Point]; !ok || !bytes.Equal(first.data, e.Data) {
 		r.fail("disks hold only what was written", "%v has other bytes for entry %v", r, e.Point)
