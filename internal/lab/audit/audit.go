@@ -56,6 +56,7 @@ type Options struct {
 	// out the checks that need to know every request for a key.
 	Partial bool
 	// MayRefusePlain says that the cluster may have had a deposit, and so reject plain accounts' bets on any market.
+	// At the first such rejection the audit asks, and allows none if the cluster shows that it has had no deposit.
 	MayRefusePlain bool
 	// Resolve settles the key of every write for an account that got no answer, before the audit.
 	Resolve bool
@@ -95,6 +96,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		return nil, err
 	}
 	a := &auditor{Options: o, cluster: c, sent: sent, report: report, reported: time.Now()}
+	a.mayRefusePlain = sync.OnceValue(func() bool { return o.MayRefusePlain && c.mayHaveHadDeposit(ctx) })
 	if err := a.run(ctx); err != nil {
 		return nil, err
 	}
@@ -116,6 +118,8 @@ type auditor struct {
 	cluster *cluster
 	sent    *traffic
 	placed  placements
+
+	mayRefusePlain func() bool
 
 	mu       sync.Mutex
 	report   *Report
@@ -197,7 +201,7 @@ func (a *auditor) count(b *book) {
 }
 
 func (a *auditor) newBook(id history.Book, requests []ref) *book {
-	return &book{Book: id, sent: a.sent, requests: requests, skew: a.Skew, complete: !a.Partial, mayRefusePlain: a.MayRefusePlain}
+	return &book{Book: id, sent: a.sent, requests: requests, skew: a.Skew, complete: !a.Partial, mayRefusePlain: a.mayRefusePlain}
 }
 
 // book is the audit of one market's ledger, or of one account's statement.
@@ -225,5 +229,5 @@ type book struct {
 	bets                 int64
 	deposited, withdrawn int64
 
-	mayRefusePlain bool // As in Options.
+	mayRefusePlain func() bool // See Options.
 }

@@ -38,6 +38,9 @@ type world struct {
 	held           int64
 	heldFor        atomic.Int32 // The owner reads that show money held, before it is settled.
 
+	actions    []string // Their kinds. If it is nil, the token may not list them.
+	generation homewardv1.GenerationKind
+
 	southDown bool
 	southLags atomic.Int32 // The reads that South serves before it has caught up.
 	options   Options
@@ -153,6 +156,7 @@ func (w *world) serve(t *testing.T, name string) client.Node {
 	mux.Handle(homewardv1connect.NewBetServiceHandler(n))
 	mux.Handle(homewardv1connect.NewAccountServiceHandler(n))
 	mux.Handle(homewardv1connect.NewFeedServiceHandler(n))
+	mux.Handle(homewardv1connect.NewAccessServiceHandler(n))
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -165,6 +169,7 @@ func (w *world) serve(t *testing.T, name string) client.Node {
 }
 
 type fakeNode struct {
+	homewardv1connect.UnimplementedAccessServiceHandler
 	homewardv1connect.UnimplementedAccountServiceHandler
 	homewardv1connect.UnimplementedBetServiceHandler
 	homewardv1connect.UnimplementedMarketServiceHandler
@@ -174,7 +179,19 @@ type fakeNode struct {
 }
 
 func (n *fakeNode) GetStatus(context.Context, *connect.Request[homewardv1.GetStatusRequest]) (*connect.Response[homewardv1.GetStatusResponse], error) {
-	return connect.NewResponse(&homewardv1.GetStatusResponse{Node: n.name}), nil
+	return connect.NewResponse(&homewardv1.GetStatusResponse{Node: n.name, Generation: &homewardv1.Generation{Kind: n.generation}}), nil
+}
+
+// ListActions gives one on each page.
+func (n *fakeNode) ListActions(_ context.Context, req *connect.Request[homewardv1.ListActionsRequest]) (*connect.Response[homewardv1.ListActionsResponse], error) {
+	if n.actions == nil {
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("not an operator"))
+	}
+	page := new(homewardv1.ListActionsResponse)
+	if after := req.Msg.After; after < uint64(len(n.actions)) {
+		page.Actions = []*homewardv1.Action{{Position: after + 1, Kind: n.actions[after]}}
+	}
+	return connect.NewResponse(page), nil
 }
 
 func (n *fakeNode) ResolveBet(_ context.Context, req *connect.Request[homewardv1.ResolveBetRequest]) (*connect.Response[homewardv1.ResolveBetResponse], error) {

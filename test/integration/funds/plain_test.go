@@ -1,6 +1,7 @@
 package funds
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -40,4 +41,15 @@ func TestMoneyThatIsAlreadyThereEndsPlainBets(t *testing.T) {
 	})
 	b.Restart() // Every node has now heard.
 	b.want("FUNDED_ONLY", bet("south.m", "ana", "late", 10))
+}
+
+// The audit learns from the cluster's actions that these rejections are right.
+func TestTheAuditAllowsPlainBetsToBeRefusedAfterADeposit(t *testing.T) {
+	o := oneOfEach
+	o.PlainAccounts = config.PlainUntilFirstDeposit
+	b := open(t, o)
+	b.accept(client.Deposit{Account: "north.ana", RequestID: "d", Amount: 1000})
+	saved := filepath.Join(t.TempDir(), "load.history")
+	b.command(succeeds, "load --scale 0.001 --duration 1s --history "+saved)
+	b.command(succeeds, "audit "+saved)
 }
