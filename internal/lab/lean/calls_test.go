@@ -86,16 +86,18 @@ func simulate(t *testing.T, noResend bool, test func(t *testing.T, north, south 
 
 // send is for a sender whose entries go to tell.
 func send(t *testing.T, s *Sender, r Request) <-chan history.Entry {
-	entries := make(chan history.Entry, 1)
+	entries := make(chan history.Entry, 2)
 	if r.Note = entries; !s.Send(&r, time.Since(s.origin)) {
 		t.Error("the sender is full")
 	}
 	return entries
 }
 
+// tell has room for a request's entry and one echo.
 func tell(e *history.Entry, note any) {
-	if !e.Echo {
-		note.(chan history.Entry) <- *e
+	select {
+	case note.(chan history.Entry) <- *e:
+	default:
 	}
 }
 
@@ -166,5 +168,21 @@ func TestARefusedCallStaysAwayAsLongAsItIsAsked(t *testing.T) {
 	simulate(t, false, func(t *testing.T, north, _ *fakeNode, send func() <-chan history.Entry) {
 		north.set(func() { north.refusals, north.pushback = 1, "900" })
 		want(t, send(), "south", 900*time.Millisecond+2*commit)
+	})
+}
+
+// The audit must hear both regions, or it could not see them give one key two answers.
+func TestTheSlowerAnswerToAHedgedCallIsAnEcho(t *testing.T) {
+	simulate(t, false, func(t *testing.T, north, _ *fakeNode, send func() <-chan history.Entry) {
+		north.set(func() { north.delay = time.Second })
+		entries := send()
+		want(t, entries, "south", silence+commit)
+		time.Sleep(time.Second)
+		if len(entries) != 1 {
+			t.Fatal("North's answer has no entry")
+		}
+		if e := <-entries; !e.Echo || e.From != history.North || e.Result != history.OK {
+			t.Errorf("North's answer became %+v", e)
+		}
 	})
 }

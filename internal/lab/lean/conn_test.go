@@ -181,15 +181,20 @@ func TestAConnectionCarriesMoreThanItsFirstWindow(t *testing.T) {
 	}
 }
 
-// sendPast makes one call, once, to a listener of the test's own. The health checks go to a server that is well.
+// sendTo makes one call, once. The health checks go to a server that is well.
+func sendTo(t *testing.T, address string, off *atomic.Bool) <-chan history.Entry {
+	bypass := func(string) (string, *atomic.Bool) { return address, off }
+	return resolve(t, connectTo(t, newLibrary(t, false).cluster, bypass, Options{Way: JSON, NoResend: true}), "ana")
+}
+
+// sendPast makes that call to a listener of the test's own.
 func sendPast(t *testing.T, off *atomic.Bool) (accepted net.Conn, entries <-chan history.Entry) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	bypass := func(string) (string, *atomic.Bool) { return listener.Addr().String(), off }
-	entries = resolve(t, connectTo(t, newLibrary(t, false).cluster, bypass, Options{Way: JSON, NoResend: true}), "ana")
+	entries = sendTo(t, listener.Addr().String(), off)
 	if accepted, err = listener.Accept(); err != nil {
 		t.Fatal(err)
 	}
@@ -208,20 +213,44 @@ func TestAConnectionThatIsSilentForAWholeCallIsClosed(t *testing.T) {
 	}
 }
 
+// A call that ended early would go to the other region before its 120 ms, and so flatter a failover.
 func TestAMachineThatIsOffGivesSilenceAndNoReset(t *testing.T) {
-	off := new(atomic.Bool)
-	accepted, entries := sendPast(t, off)
-	off.Store(true)
-	accepted.Close()
-	select {
-	case e := <-entries:
-		if e.Answered-e.Sent < callTimeout {
-			t.Fatalf("a machine with no power ended a call as %+v", e)
-		}
-	case <-time.After(3 * sweepEvery):
-		off.Store(false)
-		if e := <-entries; e.Result != history.Unanswered {
-			t.Errorf("a connection outlived its machine: %+v", e)
-		}
+	for name, meetFailure := range map[string]func(*testing.T, *atomic.Bool) <-chan history.Entry{
+		"a reset": func(t *testing.T, off *atomic.Bool) <-chan history.Entry {
+			accepted, entries := sendPast(t, off)
+			off.Store(true)
+			_ = accepted.(*net.TCPConn).SetLinger(0)
+			accepted.Close()
+			return entries
+		},
+		"a refused dial": func(t *testing.T, off *atomic.Bool) <-chan history.Entry {
+			off.Store(true)
+			return sendTo(t, refusingAddress(t), off)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			off := new(atomic.Bool)
+			entries := meetFailure(t, off)
+			select {
+			case e := <-entries:
+				t.Fatalf("a machine with no power ended a call as %+v", e)
+			case <-time.After(3 * sweepEvery):
+			}
+			off.Store(false)
+			if e := <-entries; e.Result != history.Unanswered || e.Answered-e.Sent >= callTimeout {
+				t.Errorf("a connection outlived its machine: %+v", e)
+			}
+		})
 	}
+}
+
+// refusingAddress returns the near end of a connection. Nothing listens there, and no other program can until the test ends.
+func refusingAddress(t *testing.T) string {
+	conn, err := net.Dial("tcp", newLibrary(t, false).Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn.LocalAddr().String()
 }
