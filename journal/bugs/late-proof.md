@@ -1,6 +1,7 @@
 # A late frame made a sound disk old
 
 **Mended.** With every node up, shards waited for an operator, and the `recover` that `status` gave had no effect.
+The fix below [lost evidence, and has been replaced](a-mark-is-thrown-away.md).
 
 ## How it showed
 

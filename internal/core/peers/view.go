@@ -38,9 +38,6 @@ type Time struct {
 type Peer struct {
 	ID topology.NodeID
 	Facts
-	// NewestBoot is the last of its boots that is known to have run. A frame may come long after
-	// its boot has ended, so it goes by which has confirmed the newest frame of this node's.
-	NewestBoot topology.Boot
 
 	boot       topology.Boot
 	beatAt     lease.Instant // When its last heartbeat came.
@@ -329,10 +326,7 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	p.confirmed = sentAfter
 	p.out.confirm(m.Confirms)
 	v.noteConfirmed(p, m.Confirms)
-	if sentAfter > p.heardUpTo {
-		p.heardUpTo = sentAfter
-		p.NewestBoot = p.boot
-	}
+	p.heardUpTo = max(p.heardUpTo, sentAfter)
 }
 
 // HeardClock takes in a peer's answer to a question for the time, which this node asked at a moment of Time.Awake.

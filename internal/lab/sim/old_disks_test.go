@@ -133,6 +133,7 @@ func TestStatusSaysToRestoreABackupWhenNoLogIsLeft(t *testing.T) {
 }
 
 // As the script marks-outlast-a-power-cut, but the copy is made after North has died. No remaining disk has any sign of the bet.
+// The nodes start only once South's last frames are lost, since those would be one.
 func TestARecoveryKeepsABetOfWhichNoRemainingDiskHasASign(t *testing.T) {
 	if knownissue.BeyondFaultModel(t, "no-remaining-disk-has-a-sign", `run 3s: "(one owner per epoch|nothing acknowledged is lost)"`) {
 		return
@@ -145,8 +146,43 @@ func TestARecoveryKeepsABetOfWhichNoRemainingDiskHasASign(t *testing.T) {
 		bet b1 at south-1
 		wipe witness
 		restore south
+		run 200ms
 		start all
 		run 4s
 		recover without witness
 		run 3s`)
+}
+
+// As above, but the nodes start at once, so South's last frames may still reach North. The bet may be lost only if none shows anything.
+func TestARecoveryHeedsAMarkThatWasOnItsWayAtARestart(t *testing.T) {
+	withDice(t, func(s *story) {
+		s.play("cluster 1+1+1 \n crash north \n run 2s \n backup south \n bet b1 at south-1 \n wipe witness \n restore south \n start all \n run 4s")
+		if v := s.recoverAndJudge("witness"); v != nil && v.limit != RecoveredBlindly {
+			s.Fatalf("the violation is %#v", v)
+		}
+	})
+}
+
+// As above, but North has a sign: South's heartbeats show how far its disk had come. They are all that North gets from it,
+// and South never hears North. They come in time, or only once South has started again on the copy.
+func TestARecoveryHeedsAMarkHoweverItsFrameCame(t *testing.T) {
+	for name, c := range map[string]struct{ rule, afterTheBet string }{
+		"from a boot that never heard the receiver": {"", "run 1s \n wipe witness \n restore south \n start south"},
+		"just after its boot had ended":             {"hold everything from south to north", "run 1s \n wipe witness \n restore south \n deliver \n run 100ms"},
+		"behind the frames of a later boot":         {"hold everything from south to north", "run 1s \n wipe witness \n restore south \n stop holding \n start south \n run 1s \n deliver"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withDice(t, func(s *story) {
+				s.play("cluster 1+1+1 \n crash north \n run 2s \n backup south \n cut north from witness \n drop everything from north to all")
+				for _, kind := range []string{"Append", "Renewal", "Report", "VoteRequest"} {
+					s.play("drop " + kind + " from south to north \n drop south:" + kind + " from south to north")
+				}
+				s.play(c.rule + "\n start north \n run 1s \n bet b1 at south-1 \n" + c.afterTheBet)
+				if said := s.play("stop holding \n mend all \n start all \n run 4s \n disk south-1"); !strings.Contains(said, "found old") {
+					s.Error(said)
+				}
+				s.play("recover without witness \n run 3s")
+			})
+		})
+	}
 }
