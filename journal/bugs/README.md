@@ -95,6 +95,7 @@ These, and all below, are mended.
 - [Lines were paid under names that a spreadsheet or a cut had changed](resend-sends-changed-names.md)
 - [A freeze from before the upgrade hid an exclusion](an-old-freeze-hides-an-exclusion.md)
 - [`recover` lost bets over a copy from a quiet spell, and passed over the stores](an-idle-copy-passes-for-the-disk.md)
+- [`recover` lost a bet although a remaining node had been shown the proof](a-mark-is-thrown-away.md)
 - [Some writes still said that they had recorded nothing](more-writes-hide-their-doubt.md)
 - [The SDKs dropped a bet's conditions and some shards' books, and a command an empty id](sdks-drop-fields.md)
 - [A renewal ended a wider suspension](a-renewal-ends-a-wider-suspension.md)
