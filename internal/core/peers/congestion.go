@@ -57,7 +57,8 @@ func (v *View) noteConfirmed(p *Peer, stamps [Bulk]lease.Instant) {
 	case overtaken(c.waiting, stamps[Control]): // That may be one lost packet, and is soon forgotten.
 		c.last(2*troubleAfter, v.now.Awake)
 		c.queued = max(c.queued, c.waiting)
-		if stamps[Control].Since(c.waiting) > congestedFor {
+		// A peer that is short of CPU needs no lost packet to fall behind, and a crowd must not follow once it has caught up.
+		if stamps[Control].Since(c.waiting) > congestedFor || p.ShortOfCPU() {
 			c.foundNarrow(v.now.Awake)
 		}
 	}

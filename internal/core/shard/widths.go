@@ -18,7 +18,7 @@ func widthsOf(f *followers) widths { return widths{f, f.group} }
 // narrow goes by the throttle too, which outlasts the view's verdict, and sees queues on Bulk.
 func (w widths) narrow(p *progress) bool {
 	node := w.group.node(p.node)
-	if w.stillQueues(p) || node.Narrow() {
+	if w.stillQueues(p) || node.Narrow() || w.doubtedAtOpening(p) {
 		return true
 	}
 	if node.Via == 0 {
@@ -30,6 +30,20 @@ func (w widths) narrow(p *progress) bool {
 	return slices.ContainsFunc(w.followers.all(), func(other *progress) bool {
 		sharesLink := sameSites && other.node.Site() == p.node.Site() && w.group.node(other.node).InTouch
 		return (other.node == node.Via || sharesLink) && w.stillQueues(other)
+	})
+}
+
+// doubtedAtOpening reports whether a new owner must not believe that its path to a node that is short of CPU is wide.
+// It may look so only because it has been idle, while bets to such a node of that site already go in rounds.
+// The crowd that waited for the election would then go into one entry, which no throttle can split.
+func (w widths) doubtedAtOpening(p *progress) bool {
+	f := w.followers
+	if p == f.own || !w.group.node(p.node).ShortOfCPU() || f.now.Awake.Since(f.openedAt) >= crowdReturnsIn {
+		return false
+	}
+	return slices.ContainsFunc(f.all(), func(other *progress) bool {
+		node := w.group.node(other.node)
+		return other.node.Site() == p.node.Site() && node.ShortOfCPU() && node.Rationed()
 	})
 }
 

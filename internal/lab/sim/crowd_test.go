@@ -27,3 +27,23 @@ func TestANarrowPathThatEveryMajorityNeedsIsNotFlooded(t *testing.T) {
 		})
 	}
 }
+
+// A path to one of North's starved nodes looks wide while it is idle. In 2+2+1 a new owner would then put all the waiting
+// bets into one entry. In 2+2+3 an owner would refuse them all in one frame, ahead of the appends that every majority needs.
+func TestAnIdlePathToAStarvedRegionIsNotGivenACrowd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second or so")
+	}
+	for _, name := range []string{"2+2+1/dead@witness-1/starved@north", "2+2+3/dead@witness/starved@north"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(12) {
+				c := newTrial(mustFindCell(t, name), seed, nil)
+				c.playPhase(0)
+				if phase := c.playPhase(1); phase.Stall >= stallLimit || c.violation != nil {
+					t.Errorf("seed %d: a shard decided no bet for %v, with %v", seed, phase.Stall, c.violation)
+				}
+			}
+		})
+	}
+}
