@@ -369,6 +369,7 @@ These, and all below, are mended.
 - [A node that crashed hung if its log was not read](a-crash-waits-for-its-log.md)
 - [A region that is 900 ms away and a little behind needed over 10 s to take over](a-slow-start-over-a-long-path.md)
 - [A narrow path was given a whole crowd of bets, or the same ones twice](a-narrow-path-is-flooded.md)
+- [An idle path to a starved node passed for wide](an-idle-path-to-a-starved-node.md)
 - [A witness was elected again and again, since only slow nodes got its log](a-witness-is-elected-again-and-again.md)
 - [An owner that was restarted handed nothing over across a long path](a-restart-hands-nothing-over-a-long-path.md)
 - [Behind nginx, a stream stayed silent for two minutes after its node died](a-stream-hangs-behind-nginx.md)
