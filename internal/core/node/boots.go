@@ -18,7 +18,7 @@ import (
 // So boots have an order. A node keeps the newest that it knows of each peer, passes that on, and takes nothing from an earlier one.
 // That one number only grows, so neither restarts nor old news can make it forget. A new boot is vouched for by a majority without it. Any
 // majority with an earlier boot in it needs one of those nodes, so the earlier boot counts for nothing. model/twice.pml checks this.
-// boots_told.go sees to it that those nodes know of the new boot.
+// boots_told.go sees to it that those nodes know of the new boot, and replaced.go that the old machine gains nothing by starting again.
 //
 // Safety does not need the order to be that of time. A boot that is too low, because both its disk and its clock are behind, is refused like
 // a replaced machine. Either takes no part while the newest boot is in touch, and starts again above it once that has fallen silent.
@@ -68,6 +68,8 @@ type bootWatch struct {
 	node       *Node
 	superseded bool // A peer refuses this boot, so the node takes no part.
 	asideUntil lease.Instant
+
+	toldOfCatchUps bool // See tellCatchUps.
 }
 
 // dismiss answers the heartbeats of a superseded boot.
@@ -92,8 +94,12 @@ func (w *bootWatch) successorOf(nb *neighbor) newestBoot {
 
 // follow takes in what a heartbeat shows of its sender's disk.
 func (w *bootWatch) follow(f *Frame) {
-	if nb := w.node.neighbors.get(f.From.Node); f.From.Boot == nb.newest && f.heartbeat.vouched() {
+	ns := &w.node.neighbors
+	if nb := ns.get(f.From.Node); f.From.Boot == nb.newest && f.heartbeat.vouched() {
 		nb.outdateOtherLineages(f.From.Incarnation)
+		if !f.heartbeat.vitals.CatchingUp {
+			ns.noteCatchUp(catchUp{nb.id, f.From.Boot, f.From.Incarnation})
+		}
 	}
 }
 
@@ -108,7 +114,8 @@ func (w *bootWatch) standAside(later newestBoot, peer topology.NodeID) {
 	}
 	if !w.superseded { // It may still be sent entries, and would count its own copy towards their release.
 		n.out.log(Error, "a later process runs under this node's name, so this one takes no part: stop one of the two machines for good", "peer", peer)
-		w.superseded = true
+		w.superseded, n.neighbors.own.refused = true, true
+		n.neighbors.keepCatchUps(true)
 		n.fence.abdicate()
 	}
 }
@@ -125,7 +132,7 @@ func (w *bootWatch) saveMarks() {
 		return
 	}
 	ns.saveSoon = false
-	if marks := ns.encodeMarks(); !bytes.Equal(marks, ns.saved) {
+	if marks := ns.appendCatchUps(ns.encodeMarks(), n.lineage.Current.Name()); !bytes.Equal(marks, ns.saved) {
 		ns.saved = marks
 		n.disk.disk.KeepPeerMarks(marks)
 	}
@@ -137,6 +144,8 @@ func (w *bootWatch) noteCaughtUp() {
 	n := w.node
 	ns := &n.neighbors
 	if ns.caughtUpIn != n.cfg.Boot && !n.view.Of(n.cfg.Self).CatchingUp && !slices.ContainsFunc(n.replicas, (*replica).mayBeOld) {
-		ns.caughtUpIn, ns.saveSoon = n.cfg.Boot, true
+		ns.keepCatchUps(ns.caughtUpIn != 0)
+		ns.caughtUpIn = n.cfg.Boot
+		ns.own = ownDisk{since: catchUp{n.cfg.Self, n.cfg.Boot, n.disk.state.Incarnation}, refused: w.superseded}
 	}
 }

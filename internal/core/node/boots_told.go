@@ -55,6 +55,9 @@ func (w *bootWatch) tell(frame *payload) {
 	if frame.mayVouch {
 		frame.bytes = w.successorOf(receiver).appendItem(frame.bytes)
 	}
+	if frame.elects {
+		w.tellCatchUps(frame)
+	}
 }
 
 // hear takes in what a frame shows of boots, before anything else in it is acted on. An empty node hears every generation, and
@@ -64,6 +67,7 @@ func (w *bootWatch) hear(f *Frame) {
 	keeps := !n.lineage.empty()
 	if keeps {
 		n.neighbors.noteBoot(f.From.Node, f.From.Boot)
+		w.hearCatchUps(f)
 	}
 	for _, b := range f.boots {
 		switch own := b.node == n.cfg.Self; {
@@ -84,5 +88,9 @@ func (w *bootWatch) aheadOf(writes []shardlog.Write) []shardlog.Write {
 		return writes
 	}
 	ns.bootsUnlogged = false
-	return slices.Insert(writes, 0, shardlog.Write{Shard: BootsSlot, State: ns.appendBoots(nil)})
+	state := ns.appendBoots(nil)
+	if ns.logsCatchUps {
+		state = ns.appendCatchUps(state, w.node.lineage.Current.Name())
+	}
+	return slices.Insert(writes, 0, shardlog.Write{Shard: BootsSlot, State: state})
 }

@@ -236,6 +236,7 @@ func (n *Node) join(offered generation.Saved) {
 	n.out.log(Info, "this node's disk is empty, so it joins the generation of the owners that it hears", "generation", plan.Generation.String())
 	n.lineage.save(generation.Joining(offered, n.cfg.TokenHashes))
 	n.neighbors.forgetOtherThan(plan.Generation)
+	n.neighbors.keepCatchUps(true) // The cluster has run before, perhaps with other machines.
 	for _, r := range n.replicas {
 		n.wake(r).Upkeep().Join(n.lineage.Start(r.ID(), n.cfg.Self))
 	}

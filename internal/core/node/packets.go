@@ -181,6 +181,7 @@ type payload struct {
 	registry  *registry.Registry // The last that a frame has been given.
 
 	mayVouch bool // Some entry in a frame may vouch for a boot.
+	elects   bool // It has a vote, or a request for one.
 }
 
 // begin starts an item, and returns the bytes to append it to.
@@ -221,7 +222,7 @@ func (ps payloads) drain(channel Channel, now lease.Instant, take func(*payload)
 		if p := &ps[i]; p.channel == channel && len(p.bytes) > 0 && now >= p.heldUntil {
 			take(p)
 			p.bytes = p.bytes[:0]
-			p.registry, p.mayVouch = nil, false
+			p.registry, p.mayVouch, p.elects = nil, false, false
 		}
 	}
 }

@@ -55,6 +55,10 @@ func (u Upkeep) SaveCommit(entry uint64) bool {
 // intact. One that booted as having lost its data counts as only old.
 func (u Upkeep) Reincarnate(incarnation topology.Incarnation) { u.trust.reincarnate(incarnation) }
 
+// DistrustVotes says that the node has learnt something that its requests for votes did not carry, and by which a voter
+// might have found that it has lost its data. It abandons any campaign that counts voters which are not vouched for.
+func (u Upkeep) DistrustVotes() { u.election.onReboot() }
+
 // Retire says that the shard has finished moving, and that this replica is no longer a member.
 // Nobody will vouch for its boot, so if its disk was rolled back it will never catch up. It
 // therefore marks its data as lost. Otherwise former voters on rolled-back disks could add up,

@@ -52,6 +52,13 @@ var caughtBy = map[string]tests{
 	"Boots: do not name a grant's receiver":                  {"server/host", "TestAReplacedMachineThatNobodyHears"},
 	"Boots: do not name a frame's receiver":                  {"server/host", "TestAReplacedMachineThatNobodyHears"},
 
+	"Boots: count a replaced machine's vote":                    {"server/host", "TestARebuiltNodeStartsNoSecondLedger"},
+	"Boots: take a refusal for no sign of a replacement":        {"server/host", "TestAReplacedMachineDoesNotHelp"},
+	"Boots: take another lineage for no sign of a replacement":  {"server/host", "TestAReplacedMachineDoesNotHelp"},
+	"Boots: take any spare for a replacement":                   {"server/host", "TestASpareThatNeverCaughtUp"},
+	"Boots: go on with an election after news of a replacement": {"server/host", "TestACandidateLearnsFromAVote"},
+	"Boots: save catch-ups only with the marks":                 {"server/host", "TestAPowerCutDoesNotLetAReplaced"},
+
 	"Lead by one majority during a swap":               {"lab/sim", "TestAForgottenVote"},
 	"Make a newcomer a voter while the witness trims":  {"lab/sim", "TestASwapOntoASilentNewcomer"},
 	"Judge a deadline by readings from before the bet": {"lab/sim", "TestAnOwnerThatWasFrozen"},
@@ -727,7 +734,7 @@ var plainBugs = []bug{
 	},
 	{
 		"Never give an emptied replica a floor", "core/shard/vouch.go",
-		"if committed && t.voter().Memory == lease.Lost {",
+		"if committed && t.memory() == lease.Lost {",
 		"if false {",
 	},
 	{

@@ -33,6 +33,36 @@ var bootsBugs = []bug{
 		"kind == EntryVouch",
 	},
 	{
+		"Boots: count a replaced machine's vote", "core/shard/vouch.go",
+		"t.cfg.Replaced != nil && t.cfg.Replaced()",
+		"false",
+	},
+	{
+		"Boots: take a refusal for no sign of a replacement", "core/node/replaced.go",
+		"d.refused || !last.disk",
+		"!last.disk",
+	},
+	{
+		"Boots: take another lineage for no sign of a replacement", "core/node/replaced.go",
+		"d.refused || !last.disk.SameLineage(d.since.disk)",
+		"d.refused",
+	},
+	{
+		"Boots: take any spare for a replacement", "core/node/replaced.go",
+		"return onAnotherMachine && d.since.boot.Before(last.boot)",
+		"return d.refused || onAnotherMachine && d.since.boot.Before(last.boot)",
+	},
+	{
+		"Boots: go on with an election after news of a replacement", "core/node/replaced.go",
+		"s.Upkeep().DistrustVotes()",
+		"",
+	},
+	{
+		"Boots: save catch-ups only with the marks", "core/node/boots_told.go",
+		"if ns.logsCatchUps {",
+		"if false {",
+	},
+	{
 		"Boots: let a deaf one send frames", "core/node/packets.go",
 		"if !o.deaf {",
 		"if true {",

@@ -55,6 +55,23 @@ const (
 	lostForGood          // Wiped, damaged, new, or no longer a voter.
 )
 
+// replacementSigns counts what makes an old disk look just like a machine that was replaced: its node has since
+// started on a disk of another lineage, or has had a boot refused. Such a disk may not count in an election by everyone.
+type replacementSigns struct {
+	count   int
+	wholeAt int                  // The count when the disk that was last put back still lacked nothing.
+	disk    topology.Incarnation // At the last start.
+}
+
+func (s *replacementSigns) sawDisk(disk topology.Incarnation) {
+	if !disk.SameLineage(s.disk) {
+		s.count++
+	}
+	s.disk = disk
+}
+
+func (s *replacementSigns) looksReplaced() bool { return s.wholeAt < s.count }
+
 // commitView is how much a replica has shown, in this boot, that it knows to be committed.
 type commitView struct {
 	acked   shardlog.Point // Its furthest acknowledgement, and the epoch in which it gave it.
@@ -193,7 +210,7 @@ func (ref *referee) couldWinEveryone(candidate *replica) bool {
 		case !r.wouldVoteFor(candidate) && (votes || r.up()):
 			return false
 		case !votes || r.lossOnDisk() == noLoss || r.knowsItsVouch():
-		case r.loss == rolledBack:
+		case r.loss == rolledBack && !r.signs.looksReplaced():
 			old = old.With(r.id.Site())
 		default:
 			return false

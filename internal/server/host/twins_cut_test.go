@@ -87,28 +87,37 @@ func cutAfterReplacing(t *testing.T, copied bool, after time.Duration) (winner s
 	return c.contest()
 }
 
+const peerFile = "/data/homeward.peers"
+
+func (n *diskNode) peerMarks() []byte {
+	f, err := n.fs.Open(peerFile)
+	n.c.must(err)
+	data, err := io.ReadAll(f)
+	n.c.must(errors.Join(err, f.Close()))
+	return data
+}
+
+func (n *diskNode) setPeerMarks(data []byte) {
+	f, err := n.fs.Create(peerFile)
+	n.c.must(err)
+	_, err = f.WriteAt(data, 0)
+	n.c.must(errors.Join(err, f.Close()))
+}
+
 // Nothing waits for the file with the peers' marks, so a power cut may leave it as it was.
 func TestAPowerCutDoesNotMakeTheRegionsForgetAReplacement(t *testing.T) {
-	const peerFile = "/data/homeward.peers"
 	c := newDiskCluster(t, 1, index.Tuning{})
 	regions, old := c.nodes[:2:2], c.nodes[2]
 	regions[0].accept(creationOf("north.final"))
 	var before [][]byte
 	for _, n := range regions {
-		f, err := n.fs.Open(peerFile)
-		c.must(err)
-		data, err := io.ReadAll(f)
-		c.must(err)
-		before = append(before, data)
+		before = append(before, n.peerMarks())
 	}
 	twin := c.replace(old, old.fs.Clone())
 	c.linked = apart([2]*diskNode{twin})
 	for i, n := range regions {
 		n.kill()
-		f, err := n.fs.Create(peerFile)
-		c.must(err)
-		_, err = f.WriteAt(before[i], 0)
-		c.must(errors.Join(err, f.Close()))
+		n.setPeerMarks(before[i])
 		n.start()
 	}
 	c.run(10 * time.Second)
@@ -146,5 +155,24 @@ func replaceUnheard(t *testing.T, powerCut bool) {
 	old.kill()
 	if second := twin.accept(rivalBet()); !first.Code.Undecided() {
 		t.Errorf("the old machine answers with a stake of %d, and the ledger has %d", first.Record.Unpack().Bet.Stake, second.Bet.Stake)
+	}
+}
+
+// The same file also says that the replacement caught up.
+func TestAPowerCutDoesNotLetAReplacedMachineVote(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{})
+	north, south, old := c.nodes[0], c.nodes[1], c.nodes[2]
+	north.accept(creationOf("north.final"))
+	before := map[*diskNode][]byte{north: north.peerMarks(), south: south.peerMarks()}
+	c.strand(false, old)[0].kill()
+	north.accept(betOn("north.final", "before"))
+	for _, n := range []*diskNode{north, south} {
+		n.kill()
+		n.setPeerMarks(before[n])
+		n.start()
+	}
+	c.linked = nil
+	if a := north.insist(15*time.Second, betOn("north.final", "after")); !a.Code.Undecided() {
+		t.Errorf("the replaced machine helps to elect an owner: %+v", a)
 	}
 }
