@@ -31,8 +31,8 @@ The verdict is worked out whenever it is needed, and is not saved in the replica
 [replaced.pml](../model/replaced.pml) has two machines for each name of 1+1+1, three faults and two returns. It breaks without either sign, without asking again, and if any refusal counts.
 The tests of `server/host/twins_sites_test.go` catch six planted bugs.
 
-The random histories that came with the report had left 18 of 600 clusters stopped. Their end kept any machine of each name. Each of the 18 that we could read had kept one that was empty, or asked nobody to vouch for it, which needs `recover` by design.
-With this rule it was 41 of 100, since most machines in them have been replaced. The committed test keeps the machine that caught up last, and requires that the shards then go on by themselves.
+The tester's random histories had left 18 of 600 clusters stopped. Their end kept any one machine of each name, even an empty one, while too few were vouched for. That needs `recover` by design, and those whose message was specific said so.
+With this rule it was 41 of 100, since most machines in them have been replaced. The committed test keeps the machine that caught up last, and requires that the shards then go on by themselves. They did in 100 of 100.
 
 The simulator has one machine for each name. Its referee used to require an election by everyone with any old disk in one site. It now excepts those that look replaced, by its own count of lineages and refusals.
 
