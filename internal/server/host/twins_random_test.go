@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -200,7 +199,7 @@ func (h *twinHistory) load(d time.Duration) {
 			if h.IntN(4) == 0 {
 				req, h.atLeast[h.calls] = schema.Request{Op: schema.Read, Key: schema.Key{Market: market}}, h.newest[market]
 			}
-			n.Submit([]shard.Call{{Request: req, Ticket: call.Ticket{Caller: h, Tag: h.calls}}})
+			n.Submit([]call.Call{{Request: req, Ticket: call.Ticket{Caller: h, Tag: h.calls}}})
 		}
 		h.c.run(clusterTick)
 		h.noteHolders()
@@ -225,7 +224,7 @@ func (h *twinHistory) Answer(tag uint64, a *call.Answer) {
 		}
 		return
 	}
-	r := a.Record
+	r := *a.Record.Unpack()
 	if earlier, seen := h.records[r.Key]; seen && (earlier.Position != r.Position || earlier.Epoch != r.Epoch) {
 		h.c.Errorf("at %v a key is decided twice: %+v, and then %+v", h.c.now, earlier, r)
 	}
