@@ -25,6 +25,7 @@ The verdict is worked out whenever it is needed, and is not saved in the replica
 | Pass catch-ups on in every frame, as boots are | No | Only an election by everyone needs them |
 | Count a boot once any replica is vouched for | No | The old machine's own return, in one shard, would then wipe out the news for the others |
 | Log the catch-ups from a cluster's first second | Yes | Dropped. The few bytes moved every segment's end, and so dealt new dice to every cell of the matrix. They are now logged from the first sign of a restart |
+| Ask again after any news | Yes | Dropped. A node first hears of its own last catch-up from a vote, so a recovery took two epochs. A story of the simulator showed it. News of itself now counts only if it is replaced |
 | **Two signs, judged in the election** | Yes | Kept |
 
 ## What checks it

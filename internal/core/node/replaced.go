@@ -132,7 +132,9 @@ func (w *bootWatch) hearCatchUps(f *Frame) {
 	n := w.node
 	for _, c := range f.catchUps {
 		w.toldOfCatchUps = true
-		if n.neighbors.noteCatchUp(c) {
+		news := n.neighbors.noteCatchUp(c)
+		// No other voter needs news of this node's own disk. Most of that is of its last boot, and must not cost every power cut a second election.
+		if mayChangeAVote := c.node != n.cfg.Self || w.replaced(); news && mayChangeAVote {
 			n.eachShard(func(s *shard.Shard) { s.Upkeep().DistrustVotes() })
 		}
 	}
