@@ -19,6 +19,9 @@ var twinHistories = flag.Int("twin-histories", 8, "how many random histories of 
 // Up to three more machines start under the names of one site, amid cuts and restarts, while every machine is sent bets and reads.
 // In the end only the machine that last caught up is left of each name. It has lost nothing, so the shards must go on with no operator.
 func TestRandomHistoriesOfReplacedMachines(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs many clusters")
+	}
 	for seed := range uint64(*twinHistories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -36,6 +39,9 @@ func TestRandomHistoriesOfReplacedMachines(t *testing.T) {
 // Machines are replaced or erased in any sites, with every copy in between. The replaced ones stay out of reach until one more disk
 // has gone back, and then come and go. The shards may well wait for an operator after that, but must give no wrong answer.
 func TestRandomHistoriesOfMachinesReplacedInSeveralSites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs many clusters")
+	}
 	for seed := range uint64(*twinHistories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
