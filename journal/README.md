@@ -14,6 +14,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [A failover inside the 400 ms](failover.md): votes count as acknowledgements, and the first batch follows the grant.
 - [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
 - [An order of boots](an-order-of-boots.md): how a replaced machine is told from its replacement.
+- [A replaced disk has lost its data](a-replaced-disk.md): why that machine gains no vote by starting again.
 - [What a node remembers of its peers](remembering-peers.md): their marks, their boots, and the commits that they spoke of.
 - [One history under one name](one-history.md): generations, a hash chain and a floor, in place of eras, landmarks and rival registries.
 - [The operator's side of found and salvage](found-and-salvage.md): one typed next step, and a token that no crash can lose.

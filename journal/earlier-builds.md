@@ -11,6 +11,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | --- | --- |
 | A file and its saved copy [both paid if they ran at once](bugs/two-files-at-once-pay-twice.md). A deposit under `TRUE` was made again as `WAAR` | Compare what each market or batch paid with the total that its maker intended |
 | [A replaced machine that still ran](bugs/a-replaced-machine-outruns-the-news.md), [on either release](bugs/an-unmet-boot-of-the-last-release.md), let both regions take bets, or answered for one that was then lost | Only if two machines ran under one name. A node stopped with `homeward.hold` once a cut had healed. Resolve the keys that the old machine answered |
+| [One that started again](bugs/a-replaced-machine-votes-again.md) helped to elect an owner beside another site's bad disk, and a key was decided twice | Only if a replaced machine was heard again. Resolve the keys that were answered around that time |
 | `recover` [went ahead on an old disk whose only proof had come late](bugs/a-mark-is-thrown-away.md) | If you recovered after putting a disk back, compare the ledger with your own records |
 | A retry was decided again, since [an index that was kept for a lost entry lacked its key](bugs/a-kept-index-may-lack-a-lost-key.md). Such an index stays in use | At each start, the node logs `keeping an index of build 2920495c` with the entry. Mend that, restart the node, and run `backup --verify` on a new backup |
 | A client that was frozen with a node [got a bet in after its deadline](bugs/a-frozen-sender-vouches-for-a-frozen-owner.md) | Only if clients share a host with a node. Its `decidedAt` lies at the start of a freeze |

@@ -4,7 +4,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the [known issues](../../docs/known-issues.md) and the tests that are expected to fail in step.
 
 ## Open
-- [A replaced machine that still runs votes in an election by everyone](a-replaced-machine-votes-again.md)
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
@@ -36,6 +35,7 @@ These lie [beyond the fault model](../../docs/promises.md#the-limits-of-the-faul
 
 - [An entry that has rotted in every copy can stop its shard](rotted-in-every-copy.md)
 - [`recover` goes ahead on old disks that no remaining node can tell from sound ones](no-remaining-disk-has-a-sign.md)
+- [A machine that was replaced by a copy of itself passes for a snapshot, once it is restarted](a-copied-machine-passes-for-a-snapshot.md)
 - [Nodes that a salvage gave up go on if they never hear of it](given-up-nodes-never-hear.md)
 - [A salvage may cut off an answered entry that a remaining disk holds](a-salvage-cannot-tell-two-tails-apart.md)
 - [In two cases, a node cannot tell a second ledger from its own](a-second-ledger-can-pass-for-the-first.md)
@@ -55,6 +55,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 These, and all below, are mended.
 
 - [A file and its saved copy that ran at once both paid](two-files-at-once-pay-twice.md)
+- [A replaced machine that still ran voted in an election by everyone](a-replaced-machine-votes-again.md)
 - [A replaced machine that still ran could fork the ledger, or answer for a bet that was then lost](a-replaced-machine-outruns-the-news.md)
 - [A replaced machine of the last release was believed by a node that never met it](an-unmet-boot-of-the-last-release.md)
 - [An index that was kept for a lost entry could lack that entry's keys](a-kept-index-may-lack-a-lost-key.md)
