@@ -60,7 +60,7 @@ func (a *asker) ask(req schema.Request, deadline lease.Instant, then func(*call.
 	}
 }
 
-// Answer implements shard.Caller.
+// Answer implements call.Caller.
 func (a *asker) Answer(tag uint64, answer *call.Answer) {
 	then, kept := a.open[tag], *answer
 	delete(a.open, tag)

@@ -158,9 +158,9 @@ var plainBugs = []bug{
 		"",
 	},
 	{
-		"Judge a deadline by readings from before the bet", "core/shard/calls.go",
-		"case !q.clockChecked && c.replica.needsClockCheck(req):",
-		"case false:",
+		"Judge a deadline by readings from before the bet", "core/shard/deadlines.go",
+		"first.arrived < checkedAfter",
+		"checkedAfter >= 0",
 	},
 	{
 		"Answer before sync: acknowledge unsynced entries", "core/shard/follower.go",

@@ -145,7 +145,7 @@ type horizon struct {
 	reading *call.Reading
 }
 
-// Answer implements shard.Caller.
+// Answer implements call.Caller.
 func (h horizons) Answer(tag uint64, a *call.Answer) { h <- horizon{tag, a.Reading} }
 
 // take runs read once the reads before it, and the rest that they owe, are over.

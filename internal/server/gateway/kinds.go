@@ -26,7 +26,7 @@ func (g kindGuard) Submit(calls []call.Call) {
 
 type betsOnly struct{ call.Caller }
 
-// Answer implements shard.Caller.
+// Answer implements call.Caller.
 func (c betsOnly) Answer(tag uint64, a *call.Answer) {
 	if a.Code == call.OK {
 		for i := range a.Reading.Records {
