@@ -84,12 +84,12 @@ func (r *Request) validateOp() error {
 	case ResumeFunds:
 		return cmp.Or(absent("account", r.Account), validateRequestID("requestId", r.RequestID), r.validateCause())
 	case Read:
-		return r.validatePage()
+		return cmp.Or(absent("account", r.Account), absent("requestId", r.RequestID), r.validatePage())
 	case List:
 		if r.Limit > MaxList {
 			return fmt.Errorf("limit is %d: ask a shard for at most %d markets", r.Limit, MaxList)
 		}
-		return nil
+		return cmp.Or(absent("account", r.Account), absent("requestId", r.RequestID))
 	}
 	return fmt.Errorf("unknown kind of request %d", r.Op)
 }
