@@ -42,7 +42,7 @@ var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"Obey peek date", "operator doubted", "operator doubted admin both"},
 	{"seek flank fill release", "operator", "operator admin both"},
 	{"stop save extend apply", "operator", "founder both"},
-	{"read list fetch inspect", "", "both"},
+	{"read list fetch", "", "both"},
 }
 
 // accessRig is a cluster, and a holder of each kind of token.
