@@ -2,7 +2,7 @@
 
 2027-01-10. **Stands.**
 
-Every run of `f1015449` against `f1b6246f`, which moves bets as slabs of bytes. The two were alternated on a quiet 32-core machine, a VM that ran nothing else.
+Every run of `f1015449` against `f1b6246f`, which [moves bets as slabs of bytes](slabs.md), and of each step between. Each pair was alternated on a quiet 32-core machine, a VM that ran nothing else.
 The newer build's `homeward drill` sent the load to both, with `--program`. Every run was audited, and none had a wrong answer.
 Each cell has three runs, in order. Times are in milliseconds unless they say otherwise. CPU is that of all the nodes.
 
@@ -10,7 +10,7 @@ The drill calls a run *void* if its load was late, or if the VM's host stole CPU
 
 ## One market
 
-`drill one-market`, on 2+2+1 nodes. Every bet had a deadline. More was offered than either build could take, so these are capacities, and not rates at which p99.9 is within 250 ms.
+`drill one-market`, on 2+2+1 nodes. Every bet had a deadline of 5 s. For 10 s, more was offered than either build could take, so these are not rates at which p99.9 is within 250 ms.
 
 | | `f1015449` | `f1b6246f` |
 | --- | --- | --- |
@@ -22,6 +22,41 @@ The drill calls a run *void* if its load was late, or if the VM's host stole CPU
 
 The middle run decided 16% more, and 31% more when capped. **Both miss their goals,** of 1,000,000 and 600,000.
 Five of the six runs of `f1b6246f` were void, since the load was late with 0.1 to 0.4% of its requests. Owners changed in two runs of each build. In the first run of `f1015449`, a bet waited 13.5 s.
+
+**Deadlines may flatter some of these figures.** A bet that expires in the queue is rejected, and counts as decided. So a run tends to end 5 s after its load does.
+That alone would give 467,000 a second, and 267,000 when capped. The new build's plain runs and the old build's capped ones are close to those, and we did not keep their counts of rejections.
+The best plain runs in which none expired are those of `c5dd010f`, below.
+
+## Each step by itself
+
+`drill one-market --rate 700000 --seed 7`, with deadlines of 5 s. The last step has `--capped --rate 400000`. Rates are thousands decided a second.
+Each pair had a VM of its own, so compare only along a row: `38f97b15` gave 329 to 347 on one, and 277 to 324 on the next.
+
+| Step | Before, after | Load, s | Rate before | Rate after | CPU µs before | CPU µs after |
+| --- | --- | ---: | --- | --- | --- | --- |
+| Slabs in the core | `67355394`, `19a11a79` | 5 | 288, 331, 335 | 349, 349, 351 | 14.0, 10.9, 10.7 | 10.5, 10.5, 10.7 |
+| Packed answers | `19a11a79`, `38f97b15` | 3 | 289, 320, 303 | 331, 347, 329 | 13.7, 11.0, 11.6 | 10.8, 10.7, 11.0 |
+| The streams' edge | `38f97b15`, `16ca4624` | 3 | 277, 324, 298 | 286, 321, 289 | 14.9, 11.2, 12.4 | 11.9, 10.5, 12.1 |
+| Deadlines wait in front of the queue | `4aed192b`, `c5dd010f` | 5 | 349, 329, 337 | 416, 404, 433 | 12.0, 11.3, 11.1 | 10.1, 10.7, 9.9 |
+| Hashes and varints | `c5dd010f`, `f1b6246f` | 5 | 262, 266, 278 | 298, 296, 290 | 18.1, 15.3, 15.3 | 14.1, 14.3, 15.4 |
+
+| Step | Rejected before, thousands | After | Void runs before; after | Runs in which owners changed | Largest node, MB |
+| --- | --- | --- | --- | --- | --- |
+| Slabs in the core | 1,715; 869; 1,253 | 345, 195, 229 | 3; 2, 3 | 1; 3 | 573 to 621; 468 to 489 |
+| Packed answers | 0 | 0 | None; 1, 2 | None; 3 | 441 to 446; 429 to 443 |
+| The streams' edge | 0, 0, 0.8 | 0.1, 0, 0 | All; 2, 3 | 2, 3; 3 | 428 to 431; 381 to 388 |
+| Deadlines | 443, 838, 583 | 0 | 1, 2; all | None; 1 | 392 to 405; 400 to 406 |
+| Hashes and varints | 27 each | 27 each | All; 1, 3 | 1; 3 | 417 to 429; 421 to 428 |
+
+The runs are numbered 1 to 3. The load was late with 0.1 to 2.6% of the requests in the void ones, but for two of the last step, where the host stole 1.1 and 1.4%.
+
+- **Slabs in the core** decided 5% more in the middle run, but expiry held the rate near 350,000. The better sign is that 90 to 94% of the 3.5 million bets were accepted, against 51 to 75%. We cut the next two loads to 3 s for this reason.
+- **Packed answers** gained 9%.
+- **The streams' edge** gained no rate. It saved a tenth of the memory, and some CPU in each pair.
+- **Deadlines** gained 24%, and no bet expired any more.
+- **Hashes and varints** gained 11%.
+
+The first run of each older build cost the most CPU. It was also the first on its VM, and there was no warm-up. A healthy `drill peak` was not timed.
 
 ## A region's loss at the peak
 
