@@ -44,3 +44,8 @@ The simulator has one machine for each name. Its referee used to require an elec
 
 ## What should make us decide again
 If operators would rather run `recover` after any rollback beside a restart, drop the two signs. The rule gets shorter, and the limit goes.
+
+## Around the upgrade
+Catch-ups were first sent only once protocol 14 was in force. A tester then had one region miss the raise, and the other go back to a disk from before it. No voter told of the replacement, and a key was decided twice.
+They now also go to any peer whose handshake says that it speaks 14. `TestARegionThatMissedTheRaiseCountsNoReplacedMachine` failed without that.
+A peer that is reached only by a detour has no handshake, and a node of `f1015449` can be told nothing. So the rule holds in full only once every node has 14 in force.

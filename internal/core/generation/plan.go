@@ -122,8 +122,13 @@ func OfUpgraded(cluster string) topology.Generation { return hashOf([]byte(clust
 
 // Found returns the plan of a new ledger.
 func Found(c Cluster, signers []Signer, o Occasion) *Plan {
+	return FoundUnder(protocol.Newest, c, signers, o)
+}
+
+// FoundUnder is Found with some version of the protocol in force.
+func FoundUnder(version protocol.Version, c Cluster, signers []Signer, o Occasion) *Plan {
 	p := newPlan(KindFounded, registry.Founding(c.ID, c.Founding.Nodes), o)
-	p.Signers = signers
+	p.Signers, p.Registry.Protocol = signers, version
 	return p.seal()
 }
 

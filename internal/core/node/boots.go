@@ -69,7 +69,7 @@ type bootWatch struct {
 	superseded bool // A peer refuses this boot, so the node takes no part.
 	asideUntil lease.Instant
 
-	toldOfCatchUps bool // See tellCatchUps.
+	allReadCatchUps bool // See tellCatchUps.
 }
 
 // dismiss answers the heartbeats of a superseded boot.

@@ -116,13 +116,16 @@ func (ns *neighbors) keepCatchUps(ranBefore bool) {
 // tellCatchUps completes a frame that has a vote, or a request for one. A node whose newest boot has caught up needs no judging.
 func (w *bootWatch) tellCatchUps(frame *payload) {
 	n := w.node
-	// A candidate with an old registry must still pass on what its voters have told it. That they told it shows that all can read it.
-	if n.registrar.protocolInForce() < catchUpsSince && !w.toldOfCatchUps {
+	// Every voter may have missed the protocol's raise, or have gone back to a disk from before it. So a peer's own word will do
+	// too. And a candidate with an old registry takes its voters' word that all can read them, since it must pass on what they told it.
+	allRead := n.registrar.protocolInForce() >= catchUpsSince || w.allReadCatchUps
+	peerReads := n.cfg.Speaks != nil && n.cfg.Speaks(frame.to) >= catchUpsSince
+	if !allRead && !peerReads {
 		return
 	}
 	for _, nb := range n.neighbors.all {
 		if last := nb.lastCatchUp; last.boot != 0 && last.boot.Before(nb.newest) {
-			frame.bytes = last.append(append(frame.bytes, itemCatchUp))
+			frame.bytes = wire.Bool(last.append(append(frame.bytes, itemCatchUp)), allRead)
 		}
 	}
 }
@@ -130,8 +133,8 @@ func (w *bootWatch) tellCatchUps(frame *payload) {
 // hearCatchUps comes before the votes and requests of the same frame.
 func (w *bootWatch) hearCatchUps(f *Frame) {
 	n := w.node
+	w.allReadCatchUps = w.allReadCatchUps || f.allReadCatchUps
 	for _, c := range f.catchUps {
-		w.toldOfCatchUps = true
 		news := n.neighbors.noteCatchUp(c)
 		// No other voter needs news of this node's own disk. Most of that is of its last boot, and must not cost every power cut a second election.
 		if mayChangeAVote := c.node != n.cfg.Self || w.replaced(); news && mayChangeAVote {

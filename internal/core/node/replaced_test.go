@@ -47,7 +47,7 @@ func TestCatchUpsAreToldOnlyUnderProtocol14(t *testing.T) {
 	r.want("told of an earlier one", len(r.voteFrame()), 1)
 	r.registrar.newest.Protocol = catchUpsSince - 1
 	r.want("told under protocol 13", len(r.voteFrame()), 0)
-	r.receive(&Frame{From: Sender{Node: s1}, catchUps: []catchUp{{w1, newMachine.Boot, newMachine.Incarnation}}})
+	r.receive(&Frame{From: Sender{Node: s1}, allReadCatchUps: true, catchUps: []catchUp{{w1, newMachine.Boot, newMachine.Incarnation}}})
 	r.want("told, once a peer has shown that it is over", len(r.voteFrame()), 1)
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
@@ -38,6 +39,7 @@ type diskCluster struct {
 	markets int // That a shard may have open, from its node's next start.
 
 	linked func(from, to *diskNode) bool // Nil links all.
+	loses  func(from node.Sender, to *diskNode, payload []byte) bool
 }
 
 type diskNode struct {
@@ -60,6 +62,11 @@ const (
 
 // newDiskCluster has so many nodes in each region, North's first, and then one witness.
 func newDiskCluster(t *testing.T, perRegion int, tuning index.Tuning) *diskCluster {
+	return newDiskClusterAt(t, perRegion, tuning, protocol.Newest)
+}
+
+// newDiskClusterAt founds it with some protocol in force.
+func newDiskClusterAt(t *testing.T, perRegion int, tuning index.Tuning, version protocol.Version) *diskCluster {
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
@@ -75,7 +82,7 @@ func newDiskCluster(t *testing.T, perRegion int, tuning index.Tuning) *diskClust
 	for _, n := range c.nodes {
 		signers = append(signers, generation.Signer{Node: n.id})
 	}
-	plan := generation.Found(generation.Cluster{ID: "test", Founding: c.layout()}, signers, generation.Occasion{})
+	plan := generation.FoundUnder(version, generation.Cluster{ID: "test", Founding: c.layout()}, signers, generation.Occasion{})
 	for _, n := range c.nodes {
 		tasks := new(background.Manual)
 		disk, err := store.Open("/data", "test", n.id, store.Options{FS: n.fs, Runner: tasks, Random: c.random.Uint64, Tuning: logTuning})
@@ -123,6 +130,7 @@ func (n *diskNode) start() {
 				TokenHashes: []string{"0123456789abcdef"}, Lease: 200 * time.Millisecond, StandInAfter: 120 * time.Millisecond,
 				CatchUpBytesPerSecond: 512 << 10, // The disks are small, and so are their reserves.
 				MaxLiveMarkets:        c.markets,
+				Speaks:                func(topology.NodeID) protocol.Version { return protocol.Newest },
 			},
 			Storage: StorageOptions{
 				Dir: "/data", Charter: "test", WitnessBudget: 1 << 30, FS: n.fs, Runner: n.tasks, Random: c.random.Uint64,
@@ -166,7 +174,7 @@ func (n *diskNode) Send(to topology.NodeID, _ node.Channel, payload []byte) {
 	from := node.Sender{Node: n.id, Boot: n.Node.Boot}
 	from.Incarnation, from.Mark = n.Disk.Mark()
 	for _, other := range n.c.nodes {
-		if other.id == to && other.Host != nil && (n.c.linked == nil || n.c.linked(n, other)) {
+		if other.id == to && other.Host != nil && (n.c.linked == nil || n.c.linked(n, other)) && (n.c.loses == nil || !n.c.loses(from, other, payload)) {
 			other.Receive(from, slices.Clone(payload))
 		}
 	}
