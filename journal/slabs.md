@@ -1,7 +1,8 @@
 # Slabs
 
 **Stands, and is unfinished.** Requests cross the core as bytes in slabs, and answers as the bytes of their records. Every kind of request takes that one path.
-What settled it: one market went from about 395,000 decided bets a second to 460,000, and a capped one from 258,000 to 338,000, although each bet now also waits for a check of the clock. The largest node shrank from 630 MB to 425.
+What settled it: offered more than they could take, one market's nodes decided 16% more bets a second, and 31% more with a cap, although each bet now also waits for a check of the clock. The largest node shrank from 630 MB to 425.
+Bets that expired count in those runs, which flatters both builds. The best runs with none decided 404,000 to 433,000 a second. Funded bets gained nothing.
 Its price: a request is decoded two or three times. [All figures, and each step by itself](slabs-measured.md).
 
 ## The problem
@@ -36,6 +37,7 @@ The inbox sorts calls into slabs, and not the gateway. So single calls from many
 ## What we got wrong
 - **The replica's own benchmark showed no gain from slabs:** 1,305 ns before and 1,397 after for a plain bet, and 2,336 and 2,138 for a capped one. It passes messages without encoding them, and has no inbox or gateway, which is where the copies were. It saw only the extra decoding.
 - **The first version looked a bet with a deadline up twice,** before the clock's check and after it. On a capped market that was half of the loop. A slab now waits whole, in front of the queue. The price is that a retry with a deadline, at the owner, waits that round trip too.
+- **The streams' edge gained no throughput,** and 0.5 µs of CPU. It is not on the loop.
 - **Credits knew nothing of that round trip,** and so lent too few.
 - **A smaller batch for each submission** let only 256 reads share an answer, and not 1,024. Reads have their own limit again.
 - **Fake backends answered with records that no ledger could hold,** which nothing had noticed while answers were not encoded.
