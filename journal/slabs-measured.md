@@ -95,3 +95,31 @@ The calmest pair is the third, where the waits are alike and the new build used 
 
 **Funded bets gain no CPU and no time,** and the median is 0.3 to 3.3 ms worse in each pair. The goals for the funded peak are 60 µs and 600 MB.
 The third run of `f1b6246f` was slow to recover on a calm host, and a bet waited 2.9 s. We have not found why.
+
+## Again, at `bd4696af`
+
+That adds the last changes to elections and to narrow paths. The method is the same, on a calm host, and each run drew its own seed.
+
+| `drill region-loss`, with no deadlines | `f1015449` | `bd4696af` |
+| --- | --- | --- |
+| Plain: steady p50 | 42.6, 42.4, 42.6 | 42.4, 42.4, 42.3 |
+| Steady p99.9 | 128, 129, 181 | 127, 128, 127 |
+| CPU µs a bet | 57.9, 50.8, 49.4 | 51.5, 52.7, 52.3 |
+| Funded: steady p50 | 87.2, 86.0, 85.2 | 87.6, 88.1, 87.8 |
+| Steady p99.9 | 281, 357, 198 | 237, 229, 220 |
+| CPU µs a bet | 117.6, 113.1, 110.1 | 117.0, 118.9, 117.8 |
+
+No run was void or had a wrong answer. `bd4696af` missed no limit. The second funded run of `f1015449` missed the 250 ms, with 508.
+**At the peak slabs save no CPU, and funded bets cost about 4% more.** We suspect that the slabs are too small there to pay for decoding a request again.
+
+| `drill big-day --duration 30s` | `f1015449` | `bd4696af` |
+| --- | --- | --- |
+| All bets: p50 | 154, 130 | 134, 128, 118 |
+| p99.9 | 3,840; 3,207 | 1,087; 1,070; 1,184 |
+| Around the loss between bursts: p99.9 | 1,982; 1,381 | 992, 471, 470 |
+| Around the loss in a burst | 4,022; 3,318 | 1,139; 1,110; 1,313 |
+| CPU µs a bet | 128, 124 | 122, 126, 124 |
+| The largest node, MB | 963; 1,019 | 673, 656, 620 |
+
+A first run of `f1015449`, on a busy host, did not end within our 100 s. The other five had no wrong answer. **All five were void,** since the load was late with 0.4 to 1.6% of its requests, and all missed the day's limits.
+The load took 3.8 to 4.1 cores on average, against its goal of 3.
