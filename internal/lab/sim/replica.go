@@ -28,6 +28,7 @@ type replica struct {
 
 	steady bool           // Placement has wanted it all along.
 	sworn  topology.Epoch // The newest in which it has bid, voted or acknowledged.
+	fedIn  topology.Epoch // The newest whose owner has sent it entries.
 	loss   dataLoss
 	conduct
 
