@@ -5,6 +5,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
+- [A voter whose disk went back is counted as lost, and its shard waits for an operator](a-voter-that-went-back-needs-an-operator.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
 - [A new key on an old market needs a store](new-keys-on-old-markets-need-a-store.md)

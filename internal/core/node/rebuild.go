@@ -53,6 +53,8 @@ type History interface {
 	Graft(topology.ShardID, shard.Gap) ([]shardlog.Point, ledger.Index, error)
 	// Free removes all the files of a replica that has forgotten its history.
 	Free(topology.ShardID) error
+	// DropIndex removes a replica's index, and leaves its volumes.
+	DropIndex(topology.ShardID) error
 }
 
 // IncomingFile is one that is being copied. Either of its last two methods ends it.

@@ -141,6 +141,11 @@ func (s *Storage) Free(id topology.ShardID) error {
 	if err := s.disk.SyncBase(id); err != nil {
 		return err
 	}
+	return errors.Join(s.DropIndex(id), s.disk.Shelf().Rewind(id, 0))
+}
+
+// DropIndex implements node.History.
+func (s *Storage) DropIndex(id topology.ShardID) error {
 	_, err := s.indexes.Select(id, nil)
-	return errors.Join(err, s.disk.Shelf().Rewind(id, 0))
+	return err
 }
