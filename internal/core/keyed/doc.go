@@ -1,5 +1,5 @@
 // Package keyed holds the hash tables that the core uses for every bet: a [Queue]
-// for waiting calls and records in flight, a [Table] for markets, [Amounts] for accounts, and a Bloom
+// for waiting calls and records in flight, a [Table] for markets, [Amounts] for accounts' totals, [Refs] for funded accounts, and a Bloom
 // [Filter] for keys.
 //
 // They differ from a map in two ways. The caller hashes a key once, for all the
