@@ -1941,6 +1941,7 @@ definitions:
       - ERROR_CODE_INVALID_ARGUMENT
       - ERROR_CODE_NOT_FOUND
       - ERROR_CODE_ALREADY_EXISTS
+      - ERROR_CODE_PERMISSION_DENIED
       - ERROR_CODE_RESOURCE_EXHAUSTED
       - ERROR_CODE_FAILED_PRECONDITION
       - ERROR_CODE_UNAVAILABLE
@@ -1951,6 +1952,7 @@ definitions:
        - ERROR_CODE_INVALID_ARGUMENT: Final: the item is malformed.
        - ERROR_CODE_NOT_FOUND: Only for a read: there is no such market or account yet.
        - ERROR_CODE_ALREADY_EXISTS: Final: the key was used with other terms.
+       - ERROR_CODE_PERMISSION_DENIED: Final, and only on MoveFunds: the token's role does not allow this kind of item.
        - ERROR_CODE_RESOURCE_EXHAUSTED: Undecided: a queue was full.
        - ERROR_CODE_FAILED_PRECONDITION: Only for a read: its page has a kind of record that needs all_kinds.
        - ERROR_CODE_UNAVAILABLE: Undecided: no owner could be reached in time.
@@ -4053,7 +4055,8 @@ definitions:
           the first eight digits of its hash.
       role:
         type: string
-        description: One of bets, trading, funds, read and admin.
+        description: One of bets, trading, settling, cashier, compliance, funds, read
+          and admin.
       id:
         type: string
         format: uint64

@@ -366,7 +366,7 @@ func TestRecoverDoesNotBelieveAnOwnerUntilItsLeaseHasRunOut(t *testing.T) {
 
 func TestTokenAndActionsCommands(t *testing.T) {
 	c := newTabletop(t)
-	c.expect("token create wallet --role banker", "", "error:", "bets trading funds read admin")
+	c.expect("token create wallet --role banker", "", "error:", "bets trading settling cashier compliance funds read admin")
 	c.expect("token create wallet --role bets", "")
 	c.expect("token list", "", "init-2bb80d53 admin", "wallet bets")
 	c.expect("token revoke init-2bb80d53", "", "error:", "last admin token")

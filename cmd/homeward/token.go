@@ -26,11 +26,14 @@ func newTokenCreate() *cobra.Command {
 		Long: `Make a token, and print it once: the cluster keeps only its hash. Any role may read
 bets, markets and the cluster's status. Beyond that:
 
-  bets     places, cancels and resolves bets
-  trading  creates, lists and amends markets, and suspends, reopens and closes them
-  funds    deposits and withdraws any amount, excludes and freezes accounts, releases bets and pays out
-  read     follows the feed, and opens the console
-  admin    does all of that, takes backups, and changes the cluster
+  bets        places, cancels and resolves bets
+  trading     creates, lists and amends markets, and suspends, reopens and closes them
+  settling    follows the feed, releases bets and pays out: all that a matcher needs
+  cashier     deposits and withdraws any amount
+  compliance  excludes, freezes and reopens accounts
+  funds       releases, pays out, deposits, withdraws, excludes, freezes and reopens: prefer the three above
+  read        follows the feed, and opens the console
+  admin       does all of that, takes backups, and changes the cluster
 
 With --out, it writes a cluster file for the client instead: the nodes' URLs, the
 authority's certificate, and that token alone. Never hand out your own cluster.json
@@ -40,7 +43,7 @@ or cluster.operator-token. The token in each can make an admin token.`,
 		Args: wantArgs(1, 1),
 	}
 	f := addSurveyFlags(cmd)
-	role := cmd.Flags().String("role", "", "bets, trading, funds, read or admin (required)")
+	role := cmd.Flags().String("role", "", "bets, trading, settling, cashier, compliance, funds, read or admin (required)")
 	out := cmd.Flags().String("out", "", "write a new cluster `file` that has this token and no other, and print no token")
 	cobra.CheckErr(cmd.MarkFlagRequired("role"))
 	cmd.RunE = f.withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {

@@ -28,14 +28,18 @@ import (
 // in touch, where an admin may also make any call. The second is for one that is not. "both" is an admin who shows the operator's token too.
 // "founder" is a configured token at an empty node, which knows no other.
 var accessRows = []struct{ calls, inTouch, outOfTouch string }{
-	{"GetStatus", "bets trading funds read operator doubted", "bets trading funds read operator doubted admin both"},
-	{"GetBet ReadMarket ReadMarkets", "bets trading funds read", ""},
+	{"GetStatus", "bets trading settling cashier compliance funds read operator doubted", "bets trading settling cashier compliance funds read operator doubted admin both"},
+	{"GetBet ReadMarket ReadMarkets", "bets trading settling cashier compliance funds read", ""},
 	{"PlaceBet PlaceBets ResolveBet CancelBet ResolveCancel", "bets", ""},
 	{"CreateMarkets CheckMarkets SetMarketStatus SetMarketStatuses AmendMarket AmendMarkets ResolveAmendment Halt Resume", "trading", ""},
-	{"ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds Deposit Withdraw SetAccountStatus ResolveEntry", "funds", ""},
-	{"GetEntry ReadAccount ReadAccounts", "bets funds read", ""},
-	{"ListMarkets ListHalts", "trading read", ""},
-	{"ReadFeed", "read", ""},
+	{"ReleaseBet ResolveRelease PayOut ResolvePayout", "settling funds", ""},
+	{"Deposit Withdraw", "cashier funds", ""},
+	{"SetAccountStatus", "compliance funds", ""},
+	{"ResolveEntry", "cashier compliance funds", ""},
+	{"MoveFunds", "settling cashier compliance funds", ""},
+	{"GetEntry ReadAccount ReadAccounts", "bets settling cashier compliance funds read", ""},
+	{"ListMarkets ListHalts", "trading settling read", ""},
+	{"ReadFeed", "settling read", ""},
 	{"ReadLog NoteBackup ResendWithdrawal ResumeFunds", "", ""},
 	{"AddNode DrainNode RemoveNode EmptyRegion ReturnRegion Restart CheckRestart CreateToken ListTokens RevokeToken ListActions", "operator", ""},
 	{"Recover", "operator", "operator admin both"},
@@ -172,7 +176,10 @@ func TestEveryCallByEveryHolderAtANodeInEveryState(t *testing.T) {
 	r.Reconfigure(func(c *config.Config) { c.TokenHashes = append(c.TokenHashes, revokedHash) })
 	said, _ := harness.Homeward(t, "token", "revoke", "init-"+revokedHash[:8], "--dir", r.Dir)
 	harness.Must(t, harness.Mentions(said, "every node refuses init-"))
-	for name, role := range map[string]string{"bets": "bets", "trading": "trading", "funds": "funds", "read": "read", "revoked": "admin", "missed": "admin"} {
+	for name, role := range map[string]string{
+		"bets": "bets", "trading": "trading", "settling": "settling", "cashier": "cashier", "compliance": "compliance",
+		"funds": "funds", "read": "read", "revoked": "admin", "missed": "admin",
+	} {
 		words := strings.Fields(r.must("token", "create", name, "--role", role))
 		r.tokens[name] = words[len(words)-1]
 	}

@@ -28,7 +28,7 @@ type Token struct {
 	// [a-z0-9_-]{1,48}. A token in the nodes' configuration is called init-, and then
 	// the first eight digits of its hash.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// One of bets, trading, funds, read and admin.
+	// One of bets, trading, settling, cashier, compliance, funds, read and admin.
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	// Set by ListTokens. It tells the token from any other that has had its name, or will.
 	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`

@@ -34,6 +34,8 @@ const (
 	ErrorCode_ERROR_CODE_NOT_FOUND ErrorCode = 5
 	// Final: the key was used with other terms.
 	ErrorCode_ERROR_CODE_ALREADY_EXISTS ErrorCode = 6
+	// Final, and only on MoveFunds: the token's role does not allow this kind of item.
+	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 7
 	// Undecided: a queue was full.
 	ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED ErrorCode = 8
 	// Only for a read: its page has a kind of record that needs all_kinds.
@@ -49,6 +51,7 @@ var (
 		3:  "ERROR_CODE_INVALID_ARGUMENT",
 		5:  "ERROR_CODE_NOT_FOUND",
 		6:  "ERROR_CODE_ALREADY_EXISTS",
+		7:  "ERROR_CODE_PERMISSION_DENIED",
 		8:  "ERROR_CODE_RESOURCE_EXHAUSTED",
 		9:  "ERROR_CODE_FAILED_PRECONDITION",
 		14: "ERROR_CODE_UNAVAILABLE",
@@ -58,6 +61,7 @@ var (
 		"ERROR_CODE_INVALID_ARGUMENT":    3,
 		"ERROR_CODE_NOT_FOUND":           5,
 		"ERROR_CODE_ALREADY_EXISTS":      6,
+		"ERROR_CODE_PERMISSION_DENIED":   7,
 		"ERROR_CODE_RESOURCE_EXHAUSTED":  8,
 		"ERROR_CODE_FAILED_PRECONDITION": 9,
 		"ERROR_CODE_UNAVAILABLE":         14,
@@ -1352,12 +1356,13 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\aReceipt\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn*\xe4\x01\n" +
+	"durable_in\x18\x02 \x03(\tR\tdurableIn*\x86\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x03\x12\x18\n" +
 	"\x14ERROR_CODE_NOT_FOUND\x10\x05\x12\x1d\n" +
-	"\x19ERROR_CODE_ALREADY_EXISTS\x10\x06\x12!\n" +
+	"\x19ERROR_CODE_ALREADY_EXISTS\x10\x06\x12 \n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\a\x12!\n" +
 	"\x1dERROR_CODE_RESOURCE_EXHAUSTED\x10\b\x12\"\n" +
 	"\x1eERROR_CODE_FAILED_PRECONDITION\x10\t\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x0e2\xee\x04\n" +

@@ -10,6 +10,9 @@ import (
 // carries a note, which means nothing to the ledger. No halt covers it.
 const NotesMarket = "north.$notes"
 
+// DepositsRota is the market under whose keys files of deposits take turns. It is never created, and whoever may deposit may resolve those keys.
+const DepositsRota = "north.files-of-deposits"
+
 const (
 	haltsName = "$halts"
 	nameStart = len("north.") // As long as "south.".

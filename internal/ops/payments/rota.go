@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
 // rota says whose turn it is. The ledger keeps it as the records of a market that is never created: each is a resolve of a payout,
@@ -33,7 +34,7 @@ type holder struct {
 // rotaFor gives each market a rota. All accounts, whose keys have no market, share one: a rota for each would treble a file's writes.
 func rotaFor(market string) string {
 	if market == "" {
-		return "north.files-of-deposits"
+		return schema.DepositsRota
 	}
 	home, _, _ := strings.Cut(market, ".")
 	sum := sha256.Sum256([]byte(market))

@@ -33,10 +33,13 @@ func TestEveryMethodHasItsRoles(t *testing.T) {
 // granted repeats, for each role but admin, what docs/security.md promises. A slip
 // in the gateway's table therefore cannot pass for what was meant.
 var granted = map[role]string{
-	roleBets:    "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet CancelBet ResolveCancel GetEntry ReadAccount ReadAccounts",
-	roleFunds:   "GetStatus GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds Deposit Withdraw SetAccountStatus ResolveEntry GetEntry ReadAccount ReadAccounts",
-	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets CheckMarkets SetMarketStatus SetMarketStatuses Halt Resume ListHalts ListMarkets AmendMarket AmendMarkets ResolveAmendment",
-	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ListHalts ListMarkets ReadFeed view GetEntry ReadAccount ReadAccounts",
+	roleBets:       "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet CancelBet ResolveCancel GetEntry ReadAccount ReadAccounts",
+	roleFunds:      "GetStatus GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds Deposit Withdraw SetAccountStatus ResolveEntry GetEntry ReadAccount ReadAccounts",
+	roleSettling:   "GetStatus GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds ListHalts ListMarkets ReadFeed GetEntry ReadAccount ReadAccounts",
+	roleCashier:    "GetStatus GetBet ReadMarket ReadMarkets MoveFunds Deposit Withdraw ResolveEntry GetEntry ReadAccount ReadAccounts",
+	roleCompliance: "GetStatus GetBet ReadMarket ReadMarkets MoveFunds SetAccountStatus ResolveEntry GetEntry ReadAccount ReadAccounts",
+	roleTrading:    "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets CheckMarkets SetMarketStatus SetMarketStatuses Halt Resume ListHalts ListMarkets AmendMarket AmendMarkets ResolveAmendment",
+	roleRead:       "GetStatus GetBet ReadMarket ReadMarkets ListHalts ListMarkets ReadFeed view GetEntry ReadAccount ReadAccounts",
 }
 
 // holder is one way of presenting oneself, and what it should get for a path.
@@ -47,6 +50,7 @@ type holder struct {
 
 func (h *harness) holders() map[string]holder {
 	always := func(code connect.Code) func(string) connect.Code { return func(string) connect.Code { return code } }
+	h.raiseProtocol()
 	revoked := h.createToken("gone", roleAdmin)
 	h.revokeToken("gone")
 	holders := map[string]holder{

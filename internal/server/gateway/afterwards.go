@@ -39,7 +39,7 @@ func (s marketService) ResolvePayout(ctx context.Context, req *connect.Request[p
 }
 
 func (s marketService) MoveFunds(ctx context.Context, conn *connect.BidiStream[pb.PlaceBetsRequest, pb.PlaceBetsResponse]) error {
-	return serveStream(ctx, s.Server, conn, betBatches{funds: true})
+	return serveStream(ctx, s.Server, conn, betBatches{mover: exchangeOf(ctx).token})
 }
 
 // resolverOf returns the method that resolves the keys of op's requests.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -105,8 +104,7 @@ func (s *Server) authorize(authorization, path string) (*registry.Token, failure
 	case token == nil:
 		return nil, wrongToken
 	case !role(token.Role).mayCall(path):
-		return nil, failure{code: connect.CodePermissionDenied, detail: fmt.Sprintf(
-			"the token %q has the role %s, and this call needs one of %v", token.Name, token.Role, append(slices.Clip(access[path]), roleAdmin))}
+		return nil, failure{code: connect.CodePermissionDenied, detail: denial{token, path}.Error()}
 	}
 	return token, failure{}
 }

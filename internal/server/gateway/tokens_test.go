@@ -75,7 +75,7 @@ func TestTokensThatMayNotBeMadeOrRevoked(t *testing.T) {
 	for _, c := range []struct{ method, body, code, mention string }{
 		{"CreateToken", `{}`, "invalid_argument", "name"},
 		{"CreateToken", `{"token":{"name":"Two words","role":"read"}}`, "invalid_argument", "name"},
-		{"CreateToken", `{"token":{"name":"a","role":"root"}}`, "invalid_argument", "bets trading funds read admin"},
+		{"CreateToken", `{"token":{"name":"a","role":"root"}}`, "invalid_argument", "bets trading settling cashier compliance funds read admin"},
 		{"CreateToken", `{"token":{"name":"wallet","role":"admin"}}`, "failed_precondition", "already"},
 		{"CreateToken", `{"token":{"name":"init-1","role":"read"}}`, "failed_precondition", "configuration"},
 		{"RevokeToken", `{"name":"walet"}`, "failed_precondition", "no token"},

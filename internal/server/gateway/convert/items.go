@@ -10,7 +10,7 @@ import (
 )
 
 // DecodeItem decodes an item of MoveFunds if funds is set, and otherwise one of PlaceBets. A token's role is checked
-// when it opens a stream, so the stream alone decides which kinds may pass, resolves included.
+// when it opens PlaceBets, and not for each item, so that stream must let no other kind pass, resolves included.
 //
 // It sets the request's op and key even if the item is invalid.
 func DecodeItem(r *schema.Request, m *pb.Item, funds bool) error {
