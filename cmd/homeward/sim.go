@@ -37,15 +37,15 @@ func newSim() *cobra.Command {
 				matrix.Workers = search.Workers
 				return matrix.run(cmd.Context(), cmd.OutOrStdout(), verbose)
 			}
-			out := bufio.NewWriter(cmd.OutOrStdout())
-			defer out.Flush()
 			if cmd.Flags().Changed("seed") {
+				out := bufio.NewWriter(cmd.OutOrStdout())
+				defer out.Flush()
 				return simOne(out, seed, verbose)
 			}
 			if search.Count < 1 || search.Workers < 1 || search.MaxFailures < 1 {
 				return errors.New("--seeds, --workers and --max-failures must each be at least 1")
 			}
-			return simMany(cmd.Context(), out, search)
+			return simMany(cmd.Context(), cmd.OutOrStdout(), search)
 		},
 	}
 	f := cmd.Flags()
@@ -88,6 +88,7 @@ func simOne(out io.Writer, seed uint64, verbose bool) error {
 func simMany(ctx context.Context, out io.Writer, search sim.Search) error {
 	debug.SetGCPercent(1000) // A run keeps a few megabytes, so the collector would hardly ever rest.
 	began := time.Now()
+	search.OnFailure = func(r sim.Result) { fmt.Fprintf(out, "seed %d: %v\n", r.Seed, r.Violation) }
 	sum := search.Run(ctx)
 	fmt.Fprintln(out, "Seeds in which")
 	for _, state := range slices.Concat(sim.States, sim.Limits) {
@@ -95,9 +96,6 @@ func simMany(ctx context.Context, out io.Writer, search sim.Search) error {
 	}
 	fmt.Fprintf(out, "%d seeds from %d in %v: %v simulated, %d calls, %d elections, %d violations\n",
 		sum.Seeds, search.From, time.Since(began).Round(100*time.Millisecond), sum.Simulated.Round(time.Second), sum.Calls, sum.Elections, len(sum.Failures))
-	for _, r := range sum.Failures {
-		fmt.Fprintf(out, "seed %d: %v\n", r.Seed, r.Violation)
-	}
 	if len(sum.Failures) > 0 {
 		return simFailed(sum.Failures[0].Seed)
 	}

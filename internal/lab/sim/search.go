@@ -16,6 +16,9 @@ type Search struct {
 	// MaxFailures ends the search early. Seeds already begun are finished, so the
 	// failures that it reports are always the range's first.
 	MaxFailures int
+	// OnFailure, unless it is nil, is told of each failure as it is found, one at a time.
+	// A seed that was already begun when the search ended may be one more than the summary keeps.
+	OnFailure func(Result)
 }
 
 // Summary adds up the runs of a search.
@@ -28,6 +31,10 @@ type Summary struct {
 
 // Run plays the seeds, until they are done or ctx is.
 func (s Search) Run(ctx context.Context) Summary {
+	return s.run(ctx, func(seed uint64) Result { return Run(seed, nil) })
+}
+
+func (s Search) run(ctx context.Context, play func(seed uint64) Result) Summary {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var (
@@ -43,8 +50,11 @@ func (s Search) Run(ctx context.Context) Summary {
 				if n > s.Count {
 					return
 				}
-				result := Run(s.From+n-1, nil)
+				result := play(s.From + n - 1)
 				mu.Lock()
+				if result.Violation != nil && s.OnFailure != nil {
+					s.OnFailure(result)
+				}
 				if sum.add(result); len(sum.Failures) >= s.MaxFailures {
 					stop()
 				}
