@@ -28,7 +28,6 @@ type replica struct {
 
 	steady bool           // Placement has wanted it all along.
 	sworn  topology.Epoch // The newest in which it has bid, voted or acknowledged.
-	fedIn  topology.Epoch // The newest whose owner has sent it entries.
 	loss   dataLoss
 	conduct
 
