@@ -36,7 +36,13 @@ const (
 	homeBits = 12
 )
 
-func (t *Refs) part(hash uint32) *refPart { return t.directory[uint64(hash)>>(32-t.depth)] }
+// part returns nil if the table is empty. A caller that tests for that is spared the compiler's own test, which reads the part's first cache line.
+func (t *Refs) part(hash uint32) *refPart {
+	if t.directory == nil {
+		return nil
+	}
+	return t.directory[uint64(hash)>>(32-t.depth)]
+}
 
 func homeOf(hash uint32) uint32 { return min(hash%(1<<homeBits), partCells-1) }
 
@@ -49,10 +55,10 @@ func nextCell(i uint32) uint32 {
 
 // Find returns a Ref under hash for which is returns true, or zero.
 func (t *Refs) Find(hash uint32, is func(Ref) bool) Ref {
-	if t.directory == nil {
+	p := t.part(hash)
+	if p == nil {
 		return 0
 	}
-	p := t.part(hash)
 	for i := homeOf(hash); p.cells[i].ref != 0; i = nextCell(i) {
 		if c := p.cells[i]; c.hash == hash && is(c.ref) {
 			return c.ref
@@ -66,8 +72,8 @@ func (t *Refs) Guess(hash uint32) Ref { return t.Find(hash, func(Ref) bool { ret
 
 // Prefetch asks for the cache line at which a search for hash begins.
 func (t *Refs) Prefetch(p *Prefetcher, hash uint32) {
-	if t.directory != nil {
-		AddFirst(p, &t.part(hash).cells[homeOf(hash)], 1)
+	if in := t.part(hash); in != nil {
+		AddFirst(p, &in.cells[homeOf(hash)], 1)
 	}
 }
 

@@ -1,29 +1,138 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-// BenchmarkFoldFunds folds states of a shard's share of 3 million accounts, in each of which a third have changed.
-func BenchmarkFoldFunds(b *testing.B) {
-	const accounts = 250_000
-	f, random := newFunds(0, nil), rand.New(rand.NewPCG(1, 2))
-	var saved [][]byte
+func stateOfFunds(f *Funds) State { return StateOf(appendFunds([]byte{1}, f.checkpoint())) }
+
+func loadFunds(f *Funds, states ...State) error {
+	saved, err := readStates(0, states)
+	if err != nil {
+		return err
+	}
+	return f.loadSaved(saved)
+}
+
+// load takes what checkpoint has returned.
+func (f *Funds) load(funds [][]byte) error {
+	var states []State
+	for _, b := range funds {
+		states = append(states, StateOf(appendFunds([]byte{1}, b)))
+	}
+	return loadFunds(f, states...)
+}
+
+// changedStates returns four states of some accounts, in each of which about a third have changed.
+func changedStates(f *Funds, accounts int) (states []State) {
+	random := rand.New(rand.NewPCG(1, 2))
 	for range 4 {
 		for range accounts / 3 {
-			f.accounts.change(fmt.Sprint("north.a", random.IntN(accounts))).balance = 1e9
+			f.accounts.change(fmt.Sprint("north.a", random.IntN(accounts))).balance = random.Int64N(1e9) - 1e7
 		}
-		saved = append(saved, f.checkpoint())
+		states = append(states, stateOfFunds(f))
 	}
-	b.ReportAllocs()
-	for b.Loop() {
-		if _, err := foldFunds(saved); err != nil {
-			b.Fatal(err)
+	return states
+}
+
+func discard([]byte) error { return nil }
+
+func mustFold(t testing.TB, states ...State) State {
+	var folded []byte
+	if err := FoldStates(func(b []byte) error { folded = append(folded, b...); return nil }, 0, 0, states); err != nil {
+		t.Fatal(err)
+	}
+	return StateOf(folded)
+}
+
+func TestFoldsOfAnyShapeKeepEachAccountsNewestValueOnce(t *testing.T) {
+	f := newFunds(0, nil)
+	s := changedStates(&f, 40_000) // Each spans several windows.
+	whole := mustFold(t, s...)
+	for name, states := range map[string][]State{
+		"none":           s,
+		"one":            {whole},
+		"of folds":       {mustFold(t, mustFold(t, s[:2]...), mustFold(t, s[2:]...))},
+		"of a fold, too": {mustFold(t, s[0], mustFold(t, s[1:3]...), s[3])},
+	} {
+		loaded, debtors := newFunds(0, nil), 0
+		if err := loadFunds(&loaded, states...); err != nil {
+			t.Fatal(err)
+		}
+		for chunk := range f.accounts.chunks {
+			f.accounts.walk(chunk, func(want *accountSlot) {
+				if debtors += want.asDebtor(); loaded.accounts.get(want.id()) != want.account {
+					t.Fatalf("%s: %s is %+v, not %+v", name, want.id(), loaded.accounts.get(want.id()), want.account)
+				}
+			})
+		}
+		if loaded.accounts.count != f.accounts.count || loaded.accounts.debtors != debtors || len(states) == 1 && states[0].Size != whole.Size {
+			t.Errorf("%s: %d accounts and %d debtors in %d bytes", name, loaded.accounts.count, loaded.accounts.debtors, states[0].Size)
+		}
+	}
+}
+
+func TestAFoldOfFoldsHoldsNeitherInMemory(t *testing.T) {
+	f := newFunds(0, nil)
+	s := changedStates(&f, 300_000)
+	folds := []State{mustFold(t, s[:2]...), mustFold(t, s[2:]...)}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := FoldStates(discard, 0, 0, folds)
+	if runtime.ReadMemStats(&after); err != nil || after.TotalAlloc-before.TotalAlloc > 20*stateWindow {
+		t.Errorf("two states of %d bytes took %d, with error %v", folds[0].Size, after.TotalAlloc-before.TotalAlloc, err)
+	}
+}
+
+// Damage shows only at a state's end. It must not pass for a bad index, which is thrown away whole.
+func TestDamageAnywhereInAStateIsReportedAsTheIndexReportsIt(t *testing.T) {
+	f := newFunds(0, nil)
+	folded := mustFold(t, changedStates(&f, 20_000)...)
+	sound := make([]byte, folded.Size)
+	_ = folded.Open()(sound)
+	for _, at := range []int{0, 1, 3, 6, 40, stateWindow, len(sound) - 20} {
+		rotted := bytes.Clone(sound)
+		copy(rotted[at:], "\xff\xff\xff\x7f")
+		state := State{len(sound), func() func([]byte) error {
+			rest := rotted
+			return func(p []byte) error {
+				if rest = rest[copy(p, rest):]; len(rest) == 0 {
+					return ErrMending
+				}
+				return nil
+			}
+		}}
+		loaded := newFunds(0, nil)
+		for _, err := range []error{loadFunds(&loaded, state), FoldStates(discard, 0, 0, []State{state}), CheckState(state)} {
+			if err != ErrMending {
+				t.Errorf("damage at byte %d: %v", at, err)
+			}
+		}
+	}
+}
+
+// BenchmarkFoldFunds folds states of a shard's share of 3 million accounts.
+func BenchmarkFoldFunds(b *testing.B) {
+	f := newFunds(0, nil)
+	states := changedStates(&f, 250_000)
+	for _, name := range []string{"checkpoints", "folds"} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := FoldStates(discard, 0, 0, states); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+		for i := range states {
+			states[i] = mustFold(b, states[i])
 		}
 	}
 }

@@ -39,13 +39,17 @@ type Picker interface {
 // costs a read of the log. A missing link would let a bet be placed twice, so an
 // index that is in any doubt must return an error.
 //
-// The methods listed here are called on the ledger's goroutine. Apart from Restore,
+// The methods listed here are called on the ledger's goroutine. Apart from Restore and States,
 // they must not touch the disk or wait for background work.
 type Index interface {
 	IndexReader
 
 	// Restore returns the last checkpoint. It is called once, before anything else.
 	Restore() (Restored, error)
+
+	// States lends the state of every checkpoint up to that one, oldest first, until use returns. It is called once,
+	// after Restore. The index may replace any that are consecutive with their [FoldStates].
+	States(use func([]State) error) error
 
 	// Add files a link under a tag, beside any that are there.
 	Add(tag Tag, link Link)
@@ -170,10 +174,7 @@ type Restored struct {
 	// collide. It is a secret, drawn when the index is first made.
 	Salt    uint64
 	Applied uint64
-	// States holds the state of every checkpoint, oldest first. The index may
-	// replace any that are consecutive with their [FoldStates].
-	States [][]byte
-	Tuning Tuning
+	Tuning  Tuning
 }
 
 // Tuning trades a ledger's memory against its reads. It changes no answer.

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
@@ -38,60 +38,70 @@ func appendFunds(b, funds []byte) []byte { return wire.Bytes(wire.Bytes(b, ""), 
 
 // CheckState fails for a state that this build cannot load. Earlier builds
 // put accounts' totals after the markets, and the log must then be replayed to link them.
-func CheckState(state []byte) error {
-	_, _, err := readStates(0, [][]byte{state})
+func CheckState(state State) error {
+	_, err := readWithoutAccounts([]State{state})
 	return err
+}
+
+// savedStates is what some consecutive states say together.
+type savedStates struct {
+	markets  []savedMarket
+	summary  []byte          // Of the newest funds.
+	accounts []savedAccounts // One for each state that has funds, oldest first.
+}
+
+// savedAccounts is a state that has been read up to its accounts.
+type savedAccounts struct {
+	*stateReader
+	state State
 }
 
 // readStates combines consecutive states, the first of which began after a given
 // entry. It keeps only the tombstones of markets that an earlier state may list.
-// It leaves the funds of each state as they are.
-func readStates(after uint64, states [][]byte) (all []savedMarket, funds [][]byte, _ error) {
-	most := 0
+// It stops at each one's accounts, so the caller must read on to find out whether the state is sound.
+func readStates(after uint64, states []State) (all savedStates, _ error) {
+	var byID map[string]int
 	for _, state := range states {
-		r := wire.NewReader(state)
-		most = max(most, r.Count())
-	}
-	all = make([]savedMarket, 0, most)
-	byID := make(map[string]int, most)
-	for _, state := range states {
-		r := wire.NewReader(state)
-		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-			id := r.String()
-			if id == "" {
-				funds = append(funds, r.Bytes())
-				continue
-			}
-			s := readSaved(id, &r)
+		r, listed := state.reader(), uint64(0)
+		r.parse(func(r *wire.Reader) { listed = r.UintUpTo(uint64(state.Size)) })
+		if byID == nil { // The oldest is as a rule the largest.
+			byID, all.markets = make(map[string]int, listed), make([]savedMarket, 0, listed)
+		}
+		var s savedMarket
+		var fundsSize uint64
+		for ; listed > 0 && r.err == nil; listed-- {
+			r.parse(func(r *wire.Reader) {
+				if s.id = r.String(); s.id != "" {
+					s = readSaved(s.id, r)
+				} else if fundsSize = r.Uint(); listed > 1 || fundsSize == 0 { // The funds come last.
+					r.Fail()
+				}
+			})
 			if earlier, ok := byID[s.id]; ok {
-				all[earlier] = s
-			} else {
-				byID[s.id] = len(all)
-				all = append(all, s)
+				all.markets[earlier] = s
+			} else if s.id != "" {
+				byID[s.id], all.markets = len(all.markets), append(all.markets, s)
 			}
 		}
-		if err := r.Close(); err != nil {
-			return nil, nil, fmt.Errorf("%w: reading the markets in a checkpoint: %w", ErrBadIndex, err)
+		if fundsSize != uint64(r.left()) {
+			r.fail()
+		} else if fundsSize > 0 {
+			r.parse(func(r *wire.Reader) { all.summary = r.Bytes() })
+			all.accounts = append(all.accounts, savedAccounts{r, state})
+		}
+		if r.err != nil {
+			return savedStates{}, r.err
 		}
 	}
-	return slices.DeleteFunc(all, func(s savedMarket) bool { return !s.resident() && (after == 0 || s.first > after) }), funds, nil
+	all.markets = slices.DeleteFunc(all.markets, func(s savedMarket) bool { return !s.resident() && (after == 0 || s.first > after) })
+	return all, nil
 }
 
-// FoldStates returns one state that says the same as several consecutive ones, the
-// first of which began after a given entry. It may run on any goroutine. The result
-// holds only markets that were resident at its beginning or at its end.
-func FoldStates(after uint64, states [][]byte) ([]byte, error) {
-	markets, funds, err := readStates(after, states)
-	if err != nil {
-		return nil, err
+// readWithoutAccounts is readStates from the log's start, for a caller that needs no accounts.
+func readWithoutAccounts(states []State) (savedStates, error) {
+	all, err := readStates(0, states)
+	for _, r := range all.accounts {
+		err = cmp.Or(err, r.close())
 	}
-	folded := wire.Uint(make([]byte, 0, len(markets)*usualSavedSize), len(markets)+min(len(funds), 1))
-	for _, s := range markets {
-		folded = appendSaved(folded, s.id, &s.market, &s.halts)
-	}
-	if len(funds) == 0 {
-		return folded, nil
-	}
-	foldedFunds, err := foldFunds(funds)
-	return appendFunds(folded, foldedFunds), err
+	return all, err
 }

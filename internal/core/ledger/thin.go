@@ -29,7 +29,7 @@ type Thinning struct {
 }
 
 // NewThinning takes the states of every checkpoint up to the part's end. The first few end at the entry after which nothing has been thinned.
-func NewThinning(salt, ignoredHashBits uint64, states [][]byte, few int, after uint64) (*Thinning, error) {
+func NewThinning(salt, ignoredHashBits uint64, states []State, few int, after uint64) (*Thinning, error) {
 	t := &Thinning{after: after, residentTags: map[Tag]bool{}}
 	var err error
 	if t.wasResident, err = residentAfter(states[:few]); err != nil {
@@ -42,8 +42,9 @@ func NewThinning(salt, ignoredHashBits uint64, states [][]byte, few int, after u
 	return t, err
 }
 
-func residentAfter(states [][]byte) (map[string]uint64, error) {
-	markets, _, err := readStates(0, states)
+func residentAfter(states []State) (map[string]uint64, error) {
+	saved, err := readWithoutAccounts(states)
+	markets := saved.markets
 	ids := make(map[string]uint64, len(markets))
 	for i := range markets {
 		ids[markets[i].id] = markets[i].first
@@ -110,13 +111,13 @@ type Horizon struct {
 }
 
 // NewHorizon takes the last entry that is thinned, and the state of a checkpoint there.
-func NewHorizon(last uint64, state []byte) (Horizon, error) {
-	_, funds, err := readStates(0, [][]byte{state})
-	if err != nil || len(funds) == 0 {
+func NewHorizon(last uint64, state State) (Horizon, error) {
+	saved, err := readWithoutAccounts([]State{state})
+	if err != nil || len(saved.accounts) == 0 {
 		return Horizon{last: last}, err
 	}
-	f, r := newFunds(0, nil), wire.NewReader(funds[0])
-	err = f.loadSummary(r.Bytes())
+	f := newFunds(0, nil)
+	err = f.loadSummary(saved.summary)
 	h := Horizon{last, f.transfers.closedUpTo, f.transfers.creditedUpTo, map[schema.Key]bool{}}
 	for _, t := range f.Transfers() {
 		h.open[t.Key] = true

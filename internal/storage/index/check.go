@@ -45,7 +45,7 @@ func (c *check) step(buf []byte) (sound bool) {
 		_, _ = c.state.Write(buf)
 		return sound
 	}
-	return read(r.size(), 1) && binary.LittleEndian.Uint64(buf) == c.state.Sum64()^r.place(r.stateAt()) && bytes.Equal(buf[wordSize:], r.encode())
+	return read(r.size(), 1) && binary.LittleEndian.Uint64(buf) == r.stateChecksum(c.state) && bytes.Equal(buf[wordSize:], r.encode())
 }
 
 // checkRange checks, in one go, the parts of a run that begin from one offset up to another. One begins at the first.

@@ -51,7 +51,7 @@ func (c *checkpoint) fill(w *writer) (done bool, err error) {
 	return false, nil
 }
 
-func (c *checkpoint) end() ([]byte, error) { return c.State, nil }
+func (c *checkpoint) writeState(write func([]byte) error) error { return write(c.State) }
 
 func (c *checkpoint) install(r *run) { c.index.install(r, nil) }
 

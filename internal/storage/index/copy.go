@@ -169,7 +169,7 @@ func (s *Store) Select(id topology.ShardID, offered []RunFile) ([]RunFile, error
 }
 
 func (s *Store) identify(path string) (RunFile, error) {
-	r, _, err := openRun(s, path)
+	r, err := openRun(s, path)
 	if err != nil {
 		return RunFile{}, err
 	}

@@ -405,7 +405,7 @@ func TestAReaderOutlivesAMergeAndNotTheStore(t *testing.T) {
 		}
 		return true
 	}))
-	if _, err := inputs[0].readState(); seen != 300 || len(x.runs) != 1 || !errors.Is(err, os.ErrClosed) {
+	if err := inputs[0].verifyState(); seen != 300 || len(x.runs) != 1 || !errors.Is(err, os.ErrClosed) {
 		t.Fatalf("saw %d tags, and left %d runs; reading a merged one gave %v", seen, len(x.runs), err)
 	}
 	d.close()

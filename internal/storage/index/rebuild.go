@@ -72,7 +72,7 @@ func (b *rebuild) begin() (err error) {
 	store.Log.Error("an index run is damaged, and will be rebuilt from the log", "file", b.old.path)
 	b.scratch = &scratchIndex{shardIndex: newShardIndex(store, x.id, filepath.Join(x.dir, fmt.Sprint("rebuild-", b.old.after)), x.source)}
 	b.scratch.salt, b.scratch.saved, b.scratch.recent.after = x.salt, b.old.after, b.old.after
-	if b.scratch.before, err = x.statesThrough(b.old.after); err != nil {
+	if b.scratch.before, err = x.pinThrough(b.old.after); err != nil {
 		return err
 	}
 	if err := store.FS.MkdirAll(b.scratch.dir); err != nil {
@@ -132,7 +132,7 @@ type scratchIndex struct {
 // Restore implements ledger.Index. Nothing is looked up, so the markets' filters need never grow.
 func (x *scratchIndex) Restore() (ledger.Restored, error) {
 	tuning := ledger.Tuning{KeysPerBlock: math.MaxInt32, IgnoredHashBits: x.store.Tuning.IgnoredHashBits}
-	return ledger.Restored{Salt: x.salt, Applied: x.saved, States: x.before, Tuning: tuning}, nil
+	return ledger.Restored{Salt: x.salt, Applied: x.saved, Tuning: tuning}, nil
 }
 
 // MayHaveRow implements ledger.Index. Any market may be in the runs before this index.

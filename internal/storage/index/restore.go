@@ -16,7 +16,7 @@ import (
 // Restore implements ledger.Index.
 func (x *shardIndex) Restore() (ledger.Restored, error) {
 	f := &foundIndex{shardIndex: newShardIndex(x.store, x.id, x.dir, x.source)}
-	states, err := f.load()
+	err := f.load()
 	if err == nil {
 		err = f.judge()
 	}
@@ -43,7 +43,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	x.recent.after, x.previous.after = x.saved, x.saved
 	t := x.store.Tuning
 	return ledger.Restored{
-		Salt: x.salt, Applied: x.saved, States: states[:len(x.runs)],
+		Salt: x.salt, Applied: x.saved,
 		Tuning: ledger.Tuning{
 			CacheBytes: t.MarketCacheBytes / x.store.Shards, TotalsRoom: &x.store.totalsRoom, FilterRoom: &x.store.filterRoom,
 			RecountAbove: t.CheckpointWork, KeysPerBlock: t.KeysPerBlock, IgnoredHashBits: t.IgnoredHashBits,
@@ -52,10 +52,10 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 }
 
 // load builds the chain of runs from the start of the log, always by the longest sound run that fits, and deletes every other file but a note.
-func (f *foundIndex) load() (states [][]byte, _ error) {
+func (f *foundIndex) load() error {
 	names, err := f.store.FS.List(f.dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	slices.SortFunc(names, func(a, b string) int {
 		first, _ := parseFileName(a)
@@ -70,40 +70,39 @@ func (f *foundIndex) load() (states [][]byte, _ error) {
 		}
 		path := filepath.Join(f.dir, name)
 		if s, ok := parseFileName(name); ok && s.after == f.saved {
-			state, err := f.extend(path, s)
+			err := f.extend(path, s)
 			if err == nil {
-				states = append(states, state)
 				continue
 			} else if !errors.Is(err, errUnsound) {
-				return nil, err
+				return err
 			}
 			f.store.Log.Warn("dropping an index run, to rebuild it from the log", "file", path, "reason", err)
 		}
 		if err := f.store.FS.RemoveAll(path); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return states, nil
+	return nil
 }
 
 // errUnsound means that the run itself is damaged or foreign. Any other failure, such as a lack of file
 // descriptors, is no reason to throw away what may take minutes to rebuild.
 var errUnsound = errors.New("the run is unsound")
 
-// extend adds a run to the end of the chain, and returns its state.
-func (x *shardIndex) extend(path string, s span) ([]byte, error) {
-	r, state, err := openRun(x.store, path)
+// extend adds a run to the end of the chain.
+func (x *shardIndex) extend(path string, s span) error {
+	r, err := openRun(x.store, path)
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && !files.Unreadable(err) && errno != syscall.EISDIR {
-		return nil, err
+		return err
 	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", errUnsound, err)
+		return fmt.Errorf("%w: %w", errUnsound, err)
 	}
 	if err := x.checkNext(r, s); err != nil {
 		r.release()
-		return nil, err
+		return err
 	}
 	x.runs, x.salt, x.saved = append(x.runs, r), r.salt, r.last
-	return state, nil
+	return nil
 }
 
 // checkNext checks that a run, whose name gives the span s, can be the next in the chain.

@@ -33,26 +33,26 @@ func newRun(store *Store, path string, file files.File, f footer) *run {
 
 // openRun reads and verifies a run's footer and state. Its pages are verified
 // whenever they are read.
-func openRun(store *Store, path string) (_ *run, state []byte, err error) {
+func openRun(store *Store, path string) (*run, error) {
 	file, err := store.FS.Open(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	r := newRun(store, path, file, footer{})
 	if err = r.readFooter(); err == nil {
-		state, err = r.readState()
+		err = r.verifyState()
 	}
 	if err == nil && r.version < formatWithoutEpoch {
-		err = ledger.CheckState(state)
+		err = ledger.CheckState(r.uncheckedState())
 	}
 	if err == nil {
-		err = r.noteHorizon(state)
+		err = r.noteHorizon()
 	}
 	if err != nil {
 		r.release()
-		return nil, nil, err
+		return nil, err
 	}
-	return r, state, nil
+	return r, nil
 }
 
 // release ends one use of the run. Nothing unsynced can be lost by closing it.
@@ -79,14 +79,6 @@ func (r *run) readFooter() error {
 		return fmt.Errorf("its footer is at byte %d, not %d", at, r.footerAt())
 	}
 	return nil
-}
-
-func (r *run) readState() ([]byte, error) {
-	buf := make([]byte, r.footerAt()-r.stateAt())
-	if _, err := r.file.ReadAt(buf, int64(r.stateAt())); err != nil {
-		return nil, err
-	}
-	return r.verify(buf, r.stateAt())
 }
 
 func (r *run) readPage(number uint64, buf []byte) (page []byte, err error) {

@@ -30,8 +30,8 @@ type content interface {
 	begin() (footer, error)
 	// fill adds links, and then rows, until the writer is full or there are no more.
 	fill(w *writer) (done bool, err error)
-	// end returns the run's state.
-	end() ([]byte, error)
+	// writeState follows the last fill.
+	writeState(write func([]byte) error) error
 	// install puts the finished run to use.
 	install(r *run)
 	// fail is called in its place if the run could not be written.
@@ -105,11 +105,7 @@ func (q *runQueue) writeChunk(c content) (done bool, err error) {
 	} else if !done {
 		return false, q.writer.flush()
 	}
-	state, err := c.end()
-	if err != nil {
-		return false, err
-	}
-	r, err := q.writer.finish(state)
+	r, err := q.writer.finish(c.writeState)
 	if err != nil {
 		return false, err
 	}

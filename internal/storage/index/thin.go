@@ -1,8 +1,6 @@
 package index
 
 import (
-	"slices"
-
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
@@ -58,31 +56,18 @@ func (x *shardIndex) startThinning(through uint64) (started bool) {
 	return true
 }
 
-// statesThrough reads the states from the log's start to the end of one of the runs.
-func (x *shardIndex) statesThrough(entry uint64) ([][]byte, error) {
-	runs := slices.DeleteFunc(slices.Clone(x.chain()), func(r *run) bool { return r.last > entry })
-	states, err := statesOf(runs)
-	return slices.Concat(x.before, states), err
-}
-
 func (m *merge) planThinning() error {
 	oldest := m.inputs[0]
-	earlier, err := m.index.statesThrough(oldest.after)
-	if err != nil {
-		return err
-	}
-	own, err := statesOf(m.inputs)
-	if err != nil {
-		return err
-	}
-	thinned, after := len(earlier), oldest.after
-	for _, r := range m.inputs {
-		if r.isThin() {
-			thinned, after = thinned+1, r.last
+	return m.index.statesThrough(oldest.after, func(earlier []ledger.State) (err error) {
+		thinned, after := len(earlier), oldest.after
+		for _, r := range m.inputs {
+			if r.isThin() {
+				thinned, after = thinned+1, r.last
+			}
 		}
-	}
-	m.thinning, err = ledger.NewThinning(oldest.salt, m.index.store.Tuning.IgnoredHashBits, append(earlier, own...), thinned, after)
-	return err
+		m.thinning, err = ledger.NewThinning(oldest.salt, m.index.store.Tuning.IgnoredHashBits, append(earlier, statesOf(m.inputs)...), thinned, after)
+		return err
+	})
 }
 
 // thinRow writes what is kept of m.row.
@@ -97,9 +82,9 @@ func (m *merge) thinRow(w *writer, hash uint64) error {
 	return err
 }
 
-func (r *run) noteHorizon(state []byte) (err error) {
+func (r *run) noteHorizon() (err error) {
 	if r.isThin() {
-		r.horizon, err = ledger.NewHorizon(r.last, state)
+		r.horizon, err = ledger.NewHorizon(r.last, r.uncheckedState())
 	}
 	return err
 }

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/keyed"
@@ -169,18 +171,20 @@ func (w *writer) write(b []byte) {
 }
 
 // finish completes the run and gives it its name.
-func (w *writer) finish(state []byte) (*run, error) {
-	if err := w.noteHorizon(state); err != nil {
+func (w *writer) finish(writeState func(write func([]byte) error) error) (*run, error) {
+	w.endTree()
+	w.rowPages = w.ended - w.linkPages
+	state := stateWriter{w, xxh3.New()}
+	if err := writeState(state.add); err != nil {
 		return nil, err
 	}
-	w.endTree()
-	w.rowPages, w.stateSize = w.ended-w.linkPages, uint64(len(state))
 	if decoded, err := decodeFooter((*[footerSize]byte)(w.encode())); err != nil || decoded != w.footer {
 		return nil, fmt.Errorf("%s has outgrown the format of its footer", w.path)
 	}
-	w.write(w.chunk)
-	w.write(state)
-	w.write(append(wire.Word(nil, w.checksum(state, w.stateAt())), w.encode()...))
+	w.write(append(wire.Word(w.chunk, w.stateChecksum(state.hash)), w.encode()...))
+	if w.err == nil {
+		w.err = w.noteHorizon()
+	}
 	if w.err == nil {
 		w.err = w.file.Sync()
 	}

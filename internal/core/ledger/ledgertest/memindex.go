@@ -11,11 +11,12 @@ import (
 // deterministic. It checkpoints often and lets its ledger cache little, so that
 // short tests restore, evict and search.
 type MemIndex struct {
-	links map[ledger.Tag][]ledger.Link
-	tags  map[ledger.Tag][]ledger.Tag // By market: the keys of links, in the order in which they came.
-	rows  map[uint64][]ledger.Row
-	saved ledger.Restored
-	since uint64 // The checkpoint before the last. Recent returns only links after it.
+	links  map[ledger.Tag][]ledger.Link
+	tags   map[ledger.Tag][]ledger.Tag // By market: the keys of links, in the order in which they came.
+	rows   map[uint64][]ledger.Row
+	saved  ledger.Restored
+	states []ledger.State
+	since  uint64 // The checkpoint before the last. Recent returns only links after it.
 }
 
 const (
@@ -37,7 +38,7 @@ func NewTunedMemIndex(tuning ledger.Tuning) *MemIndex {
 // nothing added since. It leaves x as it is.
 func (x *MemIndex) Crash() *MemIndex {
 	after := NewTunedMemIndex(x.saved.Tuning)
-	after.saved, after.since, after.rows = x.saved, x.saved.Applied, maps.Clone(x.rows)
+	after.saved, after.states, after.since, after.rows = x.saved, x.states, x.saved.Applied, maps.Clone(x.rows)
 	for _, tag := range slices.Sorted(maps.Keys(x.links)) {
 		for _, link := range x.links[tag] {
 			if link.Entry <= x.saved.Applied {
@@ -50,6 +51,9 @@ func (x *MemIndex) Crash() *MemIndex {
 
 // Restore implements ledger.Index.
 func (x *MemIndex) Restore() (ledger.Restored, error) { return x.saved, nil }
+
+// States implements ledger.Index.
+func (x *MemIndex) States(use func([]ledger.State) error) error { return use(x.states) }
 
 // Add implements ledger.Index.
 func (x *MemIndex) Add(tag ledger.Tag, link ledger.Link) {
@@ -82,19 +86,25 @@ func (x *MemIndex) Full(int) bool { return false }
 
 // Checkpoint implements ledger.Index.
 func (x *MemIndex) Checkpoint(c ledger.Checkpoint) error {
-	states := append(slices.Clip(x.saved.States), c.State)
+	states := append(slices.Clip(x.states), ledger.StateOf(c.State))
 	if len(states) > memMaxStates {
-		folded, err := ledger.FoldStates(0, states)
+		folded, err := Fold(x.saved.Salt, 0, states...)
 		if err != nil {
 			return err
 		}
-		states = [][]byte{folded}
+		states = []ledger.State{ledger.StateOf(folded)}
 	}
 	for _, row := range c.Rows {
 		x.rows[row.Hash] = append(slices.Clip(x.rows[row.Hash]), row)
 	}
-	x.since, x.saved.Applied, x.saved.States = x.saved.Applied, c.Applied, states
+	x.since, x.saved.Applied, x.states = x.saved.Applied, c.Applied, states
 	return nil
+}
+
+// Fold is ledger.FoldStates in memory.
+func Fold(salt, after uint64, states ...ledger.State) (folded []byte, _ error) {
+	err := ledger.FoldStates(func(b []byte) error { folded = append(folded, b...); return nil }, salt, after, states)
+	return folded, err
 }
 
 // Saved implements ledger.IndexReader.
