@@ -1,6 +1,6 @@
 /*
  * In 2+2+3, a full witness skips a backlog that was committed without it. It mirrors pastBacklog in
- * internal/core/shard/witness.go, and byRule in release.go.
+ * internal/core/replica/witness.go, and byRule in release.go.
  *
  * north-1 owns the shard throughout, so every log is a base and an end. To elections a skip is Raft's snapshot of
  * committed entries, which release.pml checks. This checks who has the bytes. Any witness may skip at any

@@ -1,6 +1,6 @@
 /*
  * One election beside voters whose disks take no entries. It mirrors Poll.tally and Electorate.Tally
- * in internal/core/lease, and election.count in internal/core/shard.
+ * in internal/core/lease, and election.count in internal/core/replica.
  *
  * To safety, such a voter is one that loses every append, which release.pml allows. Here the question is
  * whether its vote is hoped for where that helps, and only there. Every log is the same, unless the

@@ -1,6 +1,6 @@
 /*
  * What a recovery owes to the disks that remain, beyond the fault model. It mirrors hearOfCommit in
- * internal/core/shard/vouch.go, and saveMarks and renewIfOld in internal/core/node/disk.go.
+ * internal/core/replica/vouch.go, and saveMarks and renewIfOld in internal/core/node/disk.go.
  *
  * Disks go back or are wiped in any sites, and any node restarts. blind.pml shows that a loss can then be hidden. This shows that it
  * is hidden only if no remaining disk was ever told of the entry, or ever saw the winner's voters further on than they now are.

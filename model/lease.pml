@@ -1,7 +1,7 @@
 /*
  * Promises and leases, under clocks that drift and messages that take any time.
  * It mirrors internal/core/lease/lease.go and promise.go, and their use in
- * internal/core/shard. Logs are left out, since they only ever refuse a vote. Disks
+ * internal/core/replica. Logs are left out, since they only ever refuse a vote. Disks
  * keep what was synced: release.pml shows that an old one is kept silent.
  *
  * In each tick of true time every clock advances by 9 or by 10, as it pleases.

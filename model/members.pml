@@ -1,6 +1,6 @@
 /*
  * Replacing voters, and what the former ones can do afterwards. It mirrors Tally in
- * internal/core/lease/mandate.go, and members.go, vouch.go and mayHaveMoved in internal/core/shard.
+ * internal/core/lease/mandate.go, and members.go, vouch.go and mayHaveMoved in internal/core/replica.
  *
  * The shard swaps one voter in North, then one in South, then the witness, up to SWAPS
  * of them. A swap is two entries: after the first, the old and the new voters both

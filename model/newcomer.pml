@@ -1,6 +1,6 @@
 /*
  * What the witness may trim while a voter is replaced. It mirrors mayPromote and trimWaits in
- * internal/core/shard/members.go, and trimIndex in witness.go.
+ * internal/core/replica/members.go, and trimIndex in witness.go.
  *
  * The shard is 1+1+1. north-1 owns it throughout, though in several epochs, and South's voter is being
  * replaced. Every log is a prefix of the owner's, so it is just a length. The witness keeps up, so entries commit

@@ -1,5 +1,5 @@
 /*
- * The start of a generation, for release.pml with SALVAGED. It mirrors internal/core/shard/start.go.
+ * The start of a generation, for release.pml with SALVAGED. It mirrors internal/core/replica/start.go.
  *
  * Epoch 1 is the leapt epoch, and has no owner. Entry 0 is the opening entry, and stands for the whole log up to
  * the plan's end. Any log without it is 0 here: salvage.pml checks that each such log falls short of the floor.

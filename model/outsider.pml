@@ -1,6 +1,6 @@
 /*
  * A swap, an old disk, and the races within elections and vouching, all together. It mirrors
- * mustWinAgain in internal/core/shard/election.go, and vouch.go and members.go beside it.
+ * mustWinAgain in internal/core/replica/election.go, and vouch.go and members.go beside it.
  *
  * The shard is 1+1+1, and south-1 is being replaced by south-2. Replicas learn of each step at any
  * time, and stand among the voters that they know. So a candidate may be no voter to the others: an

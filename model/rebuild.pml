@@ -1,5 +1,5 @@
 /*
- * An empty replica skips its history, votes, and copies that history later. It mirrors internal/core/shard/rebuild.go,
+ * An empty replica skips its history, votes, and copies that history later. It mirrors internal/core/replica/rebuild.go,
  * trimPlace in witness.go, and byRule in release.go.
  *
  * north-1 owns the shard throughout. Every log is a range of the owner's, so it is just a base and an end. To elections

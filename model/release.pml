@@ -1,7 +1,7 @@
 /*
  * Elections, recovery, vouching, the floor, release and trimming, with no clock at all. It mirrors
  * internal/core/lease/mandate.go, and election.go, succession.go, vouch.go, release.go,
- * near.go and witness.go in internal/core/shard.
+ * near.go and witness.go in internal/core/replica.
  *
  * Nothing that was sent is ever withdrawn. A bid, an append or a vouch may
  * arrive at any later time, or never, or twice. A vote or an acknowledgement

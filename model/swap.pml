@@ -1,6 +1,6 @@
 /*
  * A lease across a change of members. It mirrors Lease.Accept and Lease.Recount in
- * internal/core/lease, and members.go in internal/core/shard. Clocks agree, every lease has
+ * internal/core/lease, and members.go in internal/core/replica. Clocks agree, every lease has
  * one length and nobody restarts: lease.pml and growth.pml cover the rest.
  *
  * Sites play no part, so swap k simply replaces node k with node VOTERS + k. A swap is two

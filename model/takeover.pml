@@ -1,6 +1,6 @@
 /*
  * The first round trip of an epoch. It mirrors tenure.mayInherit, service.inherit
- * and followers.onVote in internal/core/shard.
+ * and followers.onVote in internal/core/replica.
  *
  * A winner decides at once, before its grant is released, on top of the entries
  * that it inherits. And it takes each vote as that voter's first acknowledgement.

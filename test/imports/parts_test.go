@@ -36,7 +36,11 @@ func TestNoTypeInTheCoreHasTooManyMethods(t *testing.T) {
 	all = func(name string) []string {
 		names := slices.Clone(methods[name])
 		for _, embedded := range embeds[name] {
-			names = append(names, all(embedded)...)
+			promoted := all(embedded)
+			if packageOf(embedded) != packageOf(name) { // Another package's unexported methods are out of reach.
+				promoted = slices.DeleteFunc(promoted, func(method string) bool { return !ast.IsExported(method) })
+			}
+			names = append(names, promoted...)
 		}
 		slices.Sort(names)
 		return slices.Compact(names)
@@ -48,14 +52,19 @@ func TestNoTypeInTheCoreHasTooManyMethods(t *testing.T) {
 	}
 }
 
+func packageOf(typ string) string {
+	pkg, _, _ := strings.Cut(typ, ".")
+	return pkg
+}
+
 type part struct{ field, typ string }
 
 // replicaParts has each part of a replica, by the name of the fields that point to it, in the
-// order of shard/doc.go.
+// order of replica/doc.go.
 var replicaParts = []part{
 	{"log", "replicaLog"}, {"history", "history"}, {"saver", "saver"}, {"trust", "trust"}, {"group", "group"},
 	{"raft", "replicator"}, {"release", "release"}, {"following", "following"}, {"election", "election"},
-	{"followers", "followers"}, {"tenure", "tenure"}, {"outlook", "outlook"}, {"service", "service"},
+	{"followers", "followers"}, {"tenure", "tenure"}, {"outlook", "outlook"},
 }
 
 func partAt(field string) int {
@@ -64,14 +73,14 @@ func partAt(field string) int {
 
 // This goes by names alone, so it sees s.raft.committed = 7, but not a write through a local copy of s.raft.
 func TestEachPartOfAReplicaIsTheOnlyWriterOfItsState(t *testing.T) {
-	for name, file := range parse(t, "internal/core/shard") {
+	for name, file := range parse(t, "internal/core/replica") {
 		for _, decl := range file.Decls {
 			f, ok := decl.(*ast.FuncDecl)
 			if !ok || f.Recv == nil {
 				continue
 			}
 			self := slices.IndexFunc(replicaParts, func(p part) bool {
-				return "shard."+p.typ == typeName("shard", f.Recv.List[0].Type)
+				return "replica."+p.typ == typeName("replica", f.Recv.List[0].Type)
 			})
 			for node := range ast.Preorder(f.Body) {
 				if x, ok := node.(*ast.SelectorExpr); ok && self >= 0 && partAt(x.Sel.Name) > self {

@@ -9,7 +9,7 @@ import (
 
 // pure lists the core, and the packages that it is built on.
 var pure = []string{
-	"internal/core/schema", "internal/core/shardlog", "internal/core/call",
+	"internal/core/schema", "internal/core/shardlog", "internal/core/call", "internal/core/message", "internal/core/replica", "internal/core/service",
 	"internal/core/ledger", "internal/core/lease", "internal/core/quorum", "internal/core/shard", "internal/core/peers", "internal/core/placement",
 	"internal/base/protocol", "internal/base/topology", "internal/base/wire", "internal/core/keyed", "internal/base/invariant", "internal/base/fifo",
 	"internal/core/node", "internal/core/registry", "internal/core/generation", "internal/core/credit", "api/admission",
@@ -25,7 +25,7 @@ var harmless = []string{
 
 // exceptions are by file. Raft insists on a logger, and gets one that discards.
 var exceptions = map[string][]string{
-	"internal/core/shard/raft.go":        {"io", "log"},
+	"internal/core/replica/raft.go":      {"io", "log"},
 	"internal/core/registry/registry.go": {"encoding/json"}, "internal/core/registry/change.go": {"encoding/json"},
 	"internal/core/generation/plan.go": {"encoding/json"},
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/message"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
@@ -19,17 +20,24 @@ var (
 	someMembers = quorum.Members{Voters: someNodes, Outgoing: someNodes[:1], Learners: someNodes[1:]}
 	someGrant   = shardlog.Grant{Epoch: 4, Owner: someNodes[0], Voters: someNodes}
 	someKey     = schema.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
-	someCursors = Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
+	someCursors = message.Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
 	someBodies  = []Body{
-		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, true, Vouch{3, 4, at(2, 1)}, &TrimPoint{at(5, 6), someMembers, someGrant, 3}},
+		&Renewal{
+			Renewal: lease.Renewal{Round: 1, SentAt: 2, Length: 3}, Cursors: someCursors, Open: true, Full: true,
+			Vouch: message.Vouch{Boot: 3, Index: 4, Shared: at(2, 1)}, Trim: &message.TrimPoint{Place: at(5, 6), Members: someMembers, Grant: someGrant, MembersAt: 3},
+		},
 		&Renewal{},
-		&Append{Prev: shardlog.Point{Index: 1, Epoch: 2}, PrevHash: shardlog.Hash{7}, Entries: []shardlog.Entry{}},
+		&Append{Prev: at(1, 2).Point, PrevHash: shardlog.Hash{7}, Entries: []shardlog.Entry{}},
 		&Notice{Cursors: someCursors},
-		&Report{lease.Rejoining, lease.Old, shardlog.Point{Index: 1, Epoch: 2}, shardlog.Point{Index: 5, Epoch: 2}, shardlog.Point{Index: 6, Epoch: 2}, shardlog.Point{Index: 4, Epoch: 1}, true, true, false, true, 300, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true, true},
-		&VoteRequest{shardlog.Point{Index: 1, Epoch: 2}, 3, true, true},
-		&Vote{7, lease.Vouched, lease.Lost, shardlog.Point{Index: 1, Epoch: 2}, shardlog.Point{Index: 3, Epoch: 4}},
-		&Append{Prev: shardlog.Point{Index: 1, Epoch: 2}, Entries: []shardlog.Entry{{Point: shardlog.Point{Index: 2, Epoch: 3}, Data: []byte("x")}}, Cursors: someCursors},
-		&Ack{2, shardlog.Point{Index: 1, Epoch: 1}, true, shardlog.Point{Index: 2, Epoch: 3}},
+		&Report{
+			Trust: lease.Rejoining, Memory: lease.Old, End: at(1, 2).Point, Settled: at(5, 2).Point, Floor: at(6, 2).Point, Committed: at(4, 1).Point,
+			Stalled: true, Behind: true, Skipped: true, Unstored: 300, Holder: someNodes[0], BoundFor: time.Second,
+			Accepted: lease.Renewal{Round: 3, SentAt: 4}, Heir: someNodes[1], Asking: true, Watched: true,
+		},
+		&VoteRequest{End: at(1, 2).Point, Length: 3, Unanimous: true, Recovery: true},
+		&Vote{For: 7, Trust: lease.Vouched, Memory: lease.Lost, Base: at(1, 2).Point, End: at(3, 4).Point},
+		&Append{Prev: at(1, 2).Point, Entries: []shardlog.Entry{{Point: at(2, 3).Point, Data: []byte("x")}}, Cursors: someCursors},
+		&Ack{Index: 2, Base: at(1, 1).Point, Rejected: true, Hint: at(2, 3).Point},
 		forwardOf(5, schema.Request{Op: schema.Resolve, Key: someKey}),
 		&Refusal{Code: call.Overloaded, Keys: []schema.Key{someKey}, Detail: "full"},
 		&Refusal{Code: call.Overloaded, Subcode: call.RetriesFirst, Keys: []schema.Key{someKey}, Detail: "later"},
@@ -74,4 +82,16 @@ func FuzzState(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)
 		}
 	})
+}
+
+func at(index uint64, epoch topology.Epoch) shardlog.Place {
+	return shardlog.Place{Point: shardlog.Point{Index: index, Epoch: epoch}, Hash: shardlog.UnchainedHash(shardlog.Point{Index: index, Epoch: epoch})}
+}
+
+func forwardOf(applied uint64, requests ...schema.Request) *Forward {
+	var slabs call.Sorter
+	for _, req := range requests {
+		slabs.For(LabelOf(&call.Call{Request: req})).AddRequest(&req)
+	}
+	return &Forward{Slabs: slabs.Take(), Applied: applied}
 }

@@ -33,7 +33,7 @@ var bootsBugs = []bug{
 		"kind == EntryVouch",
 	},
 	{
-		"Boots: count a replaced machine's vote", "core/shard/vouch.go",
+		"Boots: count a replaced machine's vote", "core/replica/vouch.go",
 		"t.cfg.Replaced != nil && t.cfg.Replaced()",
 		"false",
 	},

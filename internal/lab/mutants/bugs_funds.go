@@ -51,19 +51,19 @@ var fundsBugs = []bug{
 		"return r.Op == Debit",
 	},
 	{
-		"Funds: decide a parked request without finding its key again", "core/shard/parked.go",
+		"Funds: decide a parked request without finding its key again", "core/service/parked.go",
 		"c.start(&leaving[i])",
 		"c.decide(&leaving[i].Request, leaving[i].from)",
 	},
 	{
-		"Funds: keep an earlier epoch's parked requests", "core/shard/calls.go",
+		"Funds: keep an earlier epoch's parked requests", "core/service/calls.go",
 		"c.parked = parked{}",
 		"_ = c.parked",
 	},
 
 	// One round trip.
 	{
-		"Funds: let a call keep the verdict of an unreleased debit", "core/shard/one_trip.go",
+		"Funds: let a call keep the verdict of an unreleased debit", "core/service/one_trip.go",
 		"return sv.decide(&paid, from)",
 		`if w := &sv.calls.waiting.calls; from == sv.cfg.Self && w.Len() > 0 && w.At(w.Newest()).Slab != nil {
 			var waits call.Call
@@ -75,22 +75,22 @@ var fundsBugs = []bug{
 		return sv.decide(&paid, from)`,
 	},
 	{
-		"Funds: park no bet that shares its account's shard", "core/shard/one_trip.go",
+		"Funds: park no bet that shares its account's shard", "core/service/one_trip.go",
 		" || draft.MustWait(&debit)",
 		"",
 	},
 	{
-		"Funds: debit again in the market's own shard", "core/shard/one_trip.go",
+		"Funds: debit again in the market's own shard", "core/service/one_trip.go",
 		"presence == ledger.Absent &&",
 		"presence != ledger.Forgotten &&",
 	},
 	{
-		"Funds: overlook a debit in flight in the market's own shard", "core/shard/one_trip.go",
+		"Funds: overlook a debit in flight in the market's own shard", "core/service/one_trip.go",
 		" && !draft.Has(&debit.Key)",
 		"",
 	},
 	{
-		"Funds: debit a bet whose record is in flight", "core/shard/one_trip.go",
+		"Funds: debit a bet whose record is in flight", "core/service/one_trip.go",
 		"if draft.Has(&bet.Key) {",
 		"if false {",
 	},
@@ -117,7 +117,7 @@ var fundsBugs = []bug{
 		"case len(s.inForce) >= 1:",
 	},
 	{
-		"Funds: let a withdrawal pass a halt", "core/shard/policy.go",
+		"Funds: let a withdrawal pass a halt", "core/service/policy.go",
 		"both(mayWithdraw, hasRoomForAccount)",
 		"hasRoomForAccount",
 	},
@@ -132,7 +132,7 @@ var fundsBugs = []bug{
 		"d.roomFor(req.Amount)+d.deposited-a.balance",
 	},
 	{
-		"Funds: lose an account's status in a checkpoint", "core/ledger/checkpoint_funds.go",
+		"Funds: lose an account's status in a checkpoint", "core/ledger/checkpoint_account.go",
 		"wire.Uint(b, a.status)",
 		"wire.Uint(b, schema.Open)",
 	},
@@ -159,9 +159,9 @@ var fundsBugs = []bug{
 		"readStamps(&r)",
 	},
 	{
-		"Funds: stamp with the newest entry's epoch, applied or not", "core/shard/service.go",
-		"Shard: sv.cfg.Shard, Epoch: sv.log.point(sv.release.applied()).Epoch",
-		"Shard: sv.cfg.Shard, Epoch: sv.log.point(sv.log.last).Epoch",
+		"Funds: stamp with the newest entry's epoch, applied or not", "core/service/service.go",
+		"Shard: sv.cfg.Shard, Epoch: sv.replica.AppliedEpoch()",
+		"Shard: sv.cfg.Shard, Epoch: sv.log.point(sv.replica.Extent().Last).Epoch",
 	},
 
 	// Refunds and the sweep.
@@ -171,12 +171,12 @@ var fundsBugs = []bug{
 		"heard.Outcome != schema.Rejected {",
 	},
 	{
-		"Funds: refund a debit because a lookup found no bet", "core/shard/sweeper.go",
+		"Funds: refund a debit because a lookup found no bet", "core/service/sweeper.go",
 		"if a.Code == call.OK && s.mayClose",
 		"if !a.Code.Undecided() && s.mayClose",
 	},
 	{
-		"Funds: close a transfer on an undecided answer", "core/shard/sweeper.go",
+		"Funds: close a transfer on an undecided answer", "core/service/sweeper.go",
 		"if a.Code == call.OK && s.mayClose",
 		"if a.Code != call.NotFound && s.mayClose",
 	},
@@ -191,27 +191,27 @@ var fundsBugs = []bug{
 		"",
 	},
 	{
-		"Funds: leave an earlier owner's transfers unswept", "core/shard/sweeper.go",
+		"Funds: leave an earlier owner's transfers unswept", "core/service/sweeper.go",
 		"range owner.ledger.Funds.Transfers() {",
 		"range owner.ledger.Funds.Transfers()[:0] {",
 	},
 	{
-		"Funds: start a debit's three seconds again under each owner", "core/shard/sweeper.go",
+		"Funds: start a debit's three seconds again under each owner", "core/service/sweeper.go",
 		"Mono.Add(-age)",
 		"Mono.Add(0 * age)",
 	},
 	{
-		"Funds: resolve an open debit at the first sweep", "core/shard/sweeper.go",
+		"Funds: resolve an open debit at the first sweep", "core/service/sweeper.go",
 		"Since(c.since) >= resolveAfter",
 		"Since(c.since) >= sweepEvery/2",
 	},
 	{
-		"Funds: start a bet's two seconds again after its debit", "core/shard/queue.go",
+		"Funds: start a bet's two seconds again after its debit", "core/service/queue.go",
 		"if q.Deadline == 0 {",
 		"if true {",
 	},
 	{
-		"Funds: go on debiting for a market that has stopped", "core/shard/sweeper.go",
+		"Funds: go on debiting for a market that has stopped", "core/service/sweeper.go",
 		`l.blamed[""] < maxOverdue && `,
 		"",
 	},
@@ -223,22 +223,22 @@ var fundsBugs = []bug{
 		"!stamp.Before(ts.creditedUpTo[stamp.Shard])",
 	},
 	{
-		"Funds: send a credit with its sender's newest stamp", "core/shard/sweeper.go",
+		"Funds: send a credit with its sender's newest stamp", "core/service/sweeper.go",
 		"req = c.CreditRequest(here)",
 		"req = c.CreditRequest(here)\n\t\treq.Heard.Stamp = s.owner.stamp()",
 	},
 	{
-		"Funds: answer a release before it is credited", "core/shard/payments.go",
+		"Funds: answer a release before it is credited", "core/service/payments.go",
 		"record.Tagged == schema.KindRelease || ",
 		"",
 	},
 	{
-		"Funds: answer a payout's resolve before it is credited", "core/shard/payments.go",
+		"Funds: answer a payout's resolve before it is credited", "core/service/payments.go",
 		"draws && !req.Local",
 		"draws && req.Op != schema.Resolve && !req.Local",
 	},
 	{
-		"Funds: say where a payout's settlement is durable", "core/shard/payments.go",
+		"Funds: say where a payout's settlement is durable", "core/service/payments.go",
 		"(&t.Record), t.Entry)",
 		"(&t.Record), c.ledger.Applied())",
 	},
@@ -248,7 +248,7 @@ var fundsBugs = []bug{
 		"Opened: true",
 	},
 	{
-		"Funds: believe any replica that an account is unknown", "core/shard/payments.go",
+		"Funds: believe any replica that an account is unknown", "core/service/payments.go",
 		"case !sent.AskedOwner:",
 		"case !sent.AskedOwner && a.Code.Undecided():",
 	},
@@ -265,22 +265,22 @@ var fundsBugs = []bug{
 
 	// Reconciling.
 	{
-		"Funds: hold no withdrawal while reconciling", "core/shard/reconcile.go",
+		"Funds: hold no withdrawal while reconciling", "core/service/reconcile.go",
 		"return req.Op == schema.Withdraw",
 		"return false",
 	},
 	{
-		"Funds: hold no resolve while reconciling", "core/shard/reconcile.go",
+		"Funds: hold no resolve while reconciling", "core/service/reconcile.go",
 		"!req.Rebuilt && !sweeps(req)",
 		"!req.Rebuilt && req.Op != schema.Resolve",
 	},
 	{
-		"Funds: close a market before its bets are back", "core/shard/reconcile.go",
+		"Funds: close a market before its bets are back", "core/service/reconcile.go",
 		", req.Op == schema.SetStatus && req.Status == schema.Closed:",
 		":",
 	},
 	{
-		"Funds: create a lost market before its bets are refunded", "core/shard/reconcile.go",
+		"Funds: create a lost market before its bets are refunded", "core/service/reconcile.go",
 		"case req.Op == schema.Create, ",
 		"case ",
 	},
@@ -290,12 +290,12 @@ var fundsBugs = []bug{
 		"if !rec.Undoes() {",
 	},
 	{
-		"Funds: forget what was undone in a restart", "core/ledger/checkpoint_funds.go",
+		"Funds: forget what was undone in a restart", "core/ledger/checkpoint_account.go",
 		"f.undone.Set(id, ",
 		"new(Undoings).Set(id, ",
 	},
 	{
-		"Funds: end reconciling once the stakes agree", "core/shard/reconcile.go",
+		"Funds: end reconciling once the stakes agree", "core/service/reconcile.go",
 		"|| ours == mirror",
 		"|| ours.Stakes == mirror.Stakes",
 	},
@@ -329,9 +329,9 @@ func init() {
 		"Funds: close a market before its bets are back":              script("funds-a-trader-races-the-repair"),
 		"Funds: create a lost market before its bets are refunded":    script("funds-a-trader-races-the-repair"),
 		"Funds: forget what was undone in a restart":                  script("funds-a-trader-races-the-repair"),
-		"Funds: stamp with the newest entry's epoch, applied or not":  {"core/shard", "TestAStampCovers"},
-		"Funds: go on debiting for a market that has stopped":         {"core/shard", "TestAShardThatClosesNoTransfers"},
-		"Funds: hold no withdrawal while reconciling":                 {"core/shard", "TestAfterALossNothingIs"},
-		"Funds: hold no resolve while reconciling":                    {"core/shard", "TestAfterALossNothingIs"},
+		"Funds: stamp with the newest entry's epoch, applied or not":  {"core/service", "TestAStampCovers"},
+		"Funds: go on debiting for a market that has stopped":         {"core/service", "TestAShardThatClosesNoTransfers"},
+		"Funds: hold no withdrawal while reconciling":                 {"core/service", "TestAfterALossNothingIs"},
+		"Funds: hold no resolve while reconciling":                    {"core/service", "TestAfterALossNothingIs"},
 	})
 }

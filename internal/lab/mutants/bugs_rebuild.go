@@ -28,17 +28,17 @@ var rebuildBugs = []bug{
 		"return true",
 	},
 	{
-		"Borrow no entries from the witness", "core/shard/loan.go",
+		"Borrow no entries from the witness", "core/replica/loan.go",
 		"if first <= lender.match {",
 		"if false {",
 	},
 	{
-		"Borrow no hash from the witness", "core/shard/loan.go",
+		"Borrow no hash from the witness", "core/replica/loan.go",
 		"if lacksSkipHash(f) {",
 		"if false {",
 	},
 	{
-		"Skip no short log, even if it is evicted", "core/shard/rebuild.go",
+		"Skip no short log, even if it is evicted", "core/replica/rebuild.go",
 		"if f.release.evicted > 0 {",
 		"if false {",
 	},

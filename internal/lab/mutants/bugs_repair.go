@@ -3,17 +3,17 @@ package main
 // repairBugs are those in the repair of a loss. To plant only them: go run ./internal/lab/mutants -only ^Repair
 var repairBugs = []bug{
 	{
-		"Repair: debit a retry before its market has reconciled", "core/shard/payments.go",
-		"case c.replica.heldBack(req):",
+		"Repair: debit a retry before its market has reconciled", "core/service/payments.go",
+		"case c.host.heldBack(req):",
 		"case false:",
 	},
 	{
-		"Repair: decide funded requests while reconciling", "core/shard/policy.go",
+		"Repair: decide funded requests while reconciling", "core/service/policy.go",
 		"} else if sv.heldBack(req) {",
 		"} else if false {",
 	},
 	{
-		"Repair: answer for funds before the opening is applied", "core/shard/service.go",
+		"Repair: answer for funds before the opening is applied", "core/service/service.go",
 		"case sv.beforeOpening() &&",
 		"case false &&",
 	},
@@ -23,22 +23,22 @@ var repairBugs = []bug{
 		"",
 	},
 	{
-		"Repair: judge a payout before the stakes are in", "core/shard/reconcile.go",
+		"Repair: judge a payout before the stakes are in", "core/service/reconcile.go",
 		"{ return !p.stakesAgreed }",
 		"{ return false }",
 	},
 	{
-		"Repair: go no deeper in each pass", "core/shard/reconcile.go",
+		"Repair: go no deeper in each pass", "core/service/reconcile.go",
 		"min(2*r.depth, top)",
 		"r.depth",
 	},
 	{
-		"Repair: rebuild a bet whose debit was refunded", "core/shard/reconcile.go",
+		"Repair: rebuild a bet whose debit was refunded", "core/service/reconcile.go",
 		"p.undone[half.Mirror()] = true",
 		"_ = p",
 	},
 	{
-		"Repair: rebuild a bet whose debit is still open", "core/shard/reconcile.go",
+		"Repair: rebuild a bet whose debit is still open", "core/service/reconcile.go",
 		" && !sv.ledger.Funds.IsOpen(&half.Key)",
 		"",
 	},
@@ -63,17 +63,17 @@ var repairBugs = []bug{
 		"false",
 	},
 	{
-		"Repair: leave the keys of refused bets free", "core/shard/refused.go",
+		"Repair: leave the keys of refused bets free", "core/service/refused.go",
 		"case isRefusal(rec):",
 		"case isRefusal(rec):\n\t\t\tcontinue",
 	},
 	{
-		"Repair: take a rebuilt bet for a survivor", "core/shard/refused.go",
+		"Repair: take a rebuilt bet for a survivor", "core/service/refused.go",
 		" && !found.Rebuilt",
 		"",
 	},
 	{
-		"Repair: stop short of the debits that were open beside a survivor", "core/shard/refused.go",
+		"Repair: stop short of the debits that were open beside a survivor", "core/service/refused.go",
 		"w.backTo[with] = w.oldestSettled",
 		"w.backTo[with] = math.MaxUint64",
 	},
@@ -81,6 +81,6 @@ var repairBugs = []bug{
 
 func init() {
 	for _, b := range repairBugs {
-		caughtBy[b.name] = tests{"core/shard", "Loss"}
+		caughtBy[b.name] = tests{"core/service", "Loss"}
 	}
 }

@@ -1,0 +1,103 @@
+package service
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/message"
+)
+
+// This file gets the requests of waiting calls to the owner, which may be this replica.
+
+// backlogPerDispatch is how many waiting calls a new owner decides at a time. A hot market
+// gathers tens of thousands during a failover, and must not hold up the node's other shards.
+const backlogPerDispatch = 1024
+
+// onNewOwner is called when a new owner starts to take requests. Every waiting call goes to it.
+func (c *calls) onNewOwner() {
+	c.waiting.rewind(c.now)
+	c.servedSince = c.now
+}
+
+// dispatch gives the owner, if there is one, the waiting calls that it has not had yet.
+func (c *calls) dispatch() {
+	if c.host.deciding() {
+		c.parked.resume(c)
+		c.decideWaiting()
+	} else if owner := c.replica.ForwardTo(); owner != 0 && !c.awaitsBeat() {
+		c.forwardWaiting(owner)
+	}
+}
+
+// awaitsBeat is false for calls that are to be forwarded again, as to a new owner. Those have waited long enough.
+func (c *calls) awaitsBeat() bool { return c.host.gathering() && c.waiting.rewoundAt != c.now }
+
+// hasBacklog reports whether decideWaiting has anything to do.
+func (c *calls) hasBacklog() bool { return !c.waiting.allDispatched() && c.host.deciding() }
+
+// decideWaiting decides the oldest of the calls that were waiting when this replica became the
+// owner. Their keys are still absent, or they would have been answered. But a market may have been
+// evicted from memory meanwhile, and must then be read back first.
+func (c *calls) decideWaiting() {
+	for decided := 0; decided < backlogPerDispatch && !c.waiting.allDispatched(); {
+		for !c.group.full() {
+			w := c.waiting.next()
+			if w == nil {
+				break
+			}
+			c.group.add().read(w.Ref, w.since)
+		}
+		group, _ := c.group.prefetch(c.ledger)
+		for i := range group {
+			c.decideOwn(&group[i])
+		}
+		decided += len(group)
+	}
+}
+
+func (c *calls) forwardWaiting(owner topology.NodeID) {
+	for w := c.waiting.next(); w != nil; w = c.waiting.next() {
+		c.forwarder.add(c, owner, w.Ref)
+	}
+	c.forwarder.send(c, owner)
+}
+
+// forwarder fills the next Forward. It is empty between turns.
+type forwarder struct {
+	slabs call.Sorter
+	count int
+}
+
+func (f *forwarder) add(c *calls, owner topology.NodeID, ref call.Ref) {
+	f.slabs.For(call.Label{Bearer: ref.Slab.Bearer, Class: ref.Slab.Class}).AddEncoded(ref.Encoded())
+	if f.count++; f.count == message.MaxForward {
+		f.send(c, owner)
+	}
+}
+
+func (f *forwarder) send(c *calls, owner topology.NodeID) {
+	if f.count > 0 {
+		f.count = 0
+		c.replica.Send(owner, &message.Forward{Slabs: f.slabs.Take(), Applied: c.ledger.Applied()})
+	}
+}
+
+// forwardAgain is called on each tick. Calls that have waited long are forwarded again, in case they were lost.
+// But not to an owner that is slowly working through them: duplicates would only slow it further.
+func (c *calls) forwardAgain() {
+	w := &c.waiting
+	if w.calls.Len() == 0 {
+		return
+	}
+	crawling := c.now < c.crawlsUntil && !w.overtaken()
+	waited := c.now.Since(max(w.oldest().since, w.rewoundAt))
+	if waited > forwardAgainAfter && !crawling && c.replica.ForwardTo() != 0 {
+		w.rewind(c.now)
+	}
+}
+
+// noteWait takes a call that is being answered. Its wait for an owner says nothing of how fast that owner is.
+func (c *calls) noteWait(q *queued) {
+	if c.now.Since(max(q.since, c.servedSince)) > forwardAgainAfter/2 {
+		c.crawlsUntil = c.now.Add(forwardAgainAfter)
+	}
+}

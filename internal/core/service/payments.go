@@ -1,0 +1,208 @@
+package service
+
+import (
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+// payments holds the calls on a market that wait for a funded account's shard.
+//
+// A funded bet is debited first, and then placed like any other. The replica of its market that took the call
+// sees to both. Each half is then answered on the near side, so the bet takes two round trips, wherever the
+// account and the market are owned:
+//
+//	the market lacks the key ─▶ Debit, to the account's shard ─▶ its entry is released
+//	                                                                   │
+//	Settle, to the account's owner ◀─ the bet's record is applied ◀─ Place, with the debit's terms and verdict
+//
+// Some take only one: see one_trip.go.
+//
+// A payout first asks whether its account exists. Once accepted, it waits for its credit, and so does a release.
+//
+// Nothing here is durable. If this replica dies half-way, the client's retry finds the same debit. Failing
+// that, the account's owner sweeps it up. The market's owner sends every credit. See sweeper.go.
+type payments struct {
+	asking    errands[queued]
+	ahead     []call.Ref    // Bets to send ahead with the next forward.
+	expireAt  lease.Instant // No call in asking has an earlier deadline.
+	crediting waiting       // Calls that have their record. They are never dispatched.
+	debits    ledger.Unpacker
+	ownedAt   lease.Instant // When the shard was last known to have an owner.
+}
+
+// Trips returns how many round trips a new write takes, one after the other, before it is answered.
+func Trips(req *schema.Request) int {
+	trips := 1
+	switch {
+	case !req.MovesFunds():
+	case req.Op == schema.Place:
+		trips = 2
+	case req.Op == schema.Release, req.Op == schema.PayOut:
+		trips = 3 // Its record, its credit, and the settlement. At the owner it needs only the first two.
+	}
+	if hasDeadline(req) {
+		trips++
+	}
+	return trips
+}
+
+// needsAccount reports whether a request must hear from another shard before it can be decided.
+func (c *calls) needsAccount(req *schema.Request) bool {
+	return req.NeedsDebit() && !c.host.staysHere(req) || req.NeedsAccount()
+}
+
+func (p *payments) idle() bool { return p.asking.open()+p.crediting.calls.Len()+len(p.ahead) == 0 }
+
+// consult asks the account about a call whose key the ledger lacks just now.
+func (p *payments) consult(c *calls, q *queued) {
+	req := &q.Request
+	switch why := p.whyNoDebit(c); {
+	case c.host.heldBack(req): // Its debit would say that the market lacks a bet which may yet be rebuilt.
+		c.refuse(q, reconciling.Code, reconciling.Detail)
+	case !hasRoom(req, c.waiting.open+p.asking.open()): // Plain bets do not count these, so no stopped account keeps them out.
+		c.turnAway(q)
+	case req.NeedsAccount():
+		p.readAccount(c, q, true)
+	case why != nil:
+		c.refuse(q, why.Code, why.Detail)
+	default:
+		debit := req.DebitRequest(c.host.stamp())
+		p.ask(c, q, &debit)
+		if !q.forwarded() && c.host.worthSendingAhead(req.Account) {
+			p.ahead = append(p.ahead, q.ref)
+		}
+	}
+}
+
+// whyNoDebit says why a bet could not be placed once it was paid for, if that is known. Its
+// money would be held until the shard was well again, and each debit would cost a full disk one more record.
+func (p *payments) whyNoDebit(c *calls) *Refusal {
+	if c.now.Since(p.ownedAt) > debitAheadFor && !c.replica.OwnerAlive() {
+		return &Refusal{Code: call.Unavailable, Detail: c.replica.WhyWaiting()}
+	}
+	return c.host.whyFull()
+}
+
+func (p *payments) ask(c *calls, call *queued, errand *schema.Request) {
+	*p.asking.send(c.out, errand, call.Token) = *call
+	p.expireAt = min(p.expireAt, call.Deadline)
+}
+
+func (p *payments) readAccount(c *calls, call *queued, local bool) {
+	p.ask(c, call, &schema.Request{Op: schema.Read, Key: schema.Key{Account: call.Request.Account, Tagged: schema.KindCashier}, Local: local})
+}
+
+// onAnswer takes what an account's shard has said, and returns the call to the queue with that verdict.
+func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
+	sent := p.asking.find(tag)
+	if sent == nil {
+		return
+	}
+	defer p.asking.finish(tag)
+	switch req := &sent.Request; {
+	case req.Op == schema.Place && a.Code == call.OK:
+		sent.OtherTerms = req.PaidBy(p.debits.Unpack(a.Record), a.Stamp)
+	case sent.forwarded() && !c.host.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
+		return
+	case req.Op == schema.Place:
+		c.refuse(sent, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
+		return
+	case a.Code == call.OK && a.Reading.Opened:
+		req.Heard = a.Reading.Verdict(a.Stamp)
+	case !sent.AskedOwner: // The nearest replica may only have yet to apply the first deposit.
+		sent.AskedOwner = true
+		p.readAccount(c, sent, false)
+		return
+	case a.Code.Undecided():
+		c.undecided(sent.Ticket, a.Code, "the payout's account could not be read: "+a.Detail)
+		return
+	default:
+		req.Heard = new(schema.View).Verdict(schema.Stamp{Shard: c.host.shardOf(req.Account)})
+	}
+	c.submitOne(&sent.Call, sent.from)
+}
+
+// undecidedCode passes a failed errand on to a client. Only the bet's own record can make its answer final.
+func undecidedCode(a *call.Answer) call.Code {
+	if a.Code == call.Overloaded {
+		return call.Overloaded
+	}
+	return call.Unavailable
+}
+
+// answer is the end of calls.answer, for a record that moves funds.
+func (p *payments) answer(c *calls, q *queued, record *schema.Record, a call.Answer) {
+	req := &q.Request
+	if draws := record.Tagged == schema.KindRelease || record.Tagged == schema.KindPayout; draws && !req.Local && !isCredited(c, q, record) {
+		p.awaitCredit(c, q)
+		return
+	}
+	a.Stamp = c.host.stamp()
+	a.Stamp.Epoch = max(a.Stamp.Epoch, record.Epoch) // The record's entry may still be being applied.
+	c.reply(q.Ticket, a)
+
+	// If this is lost, the debit's owner will ask. A sweep is that very question.
+	resolvesBet := req.Op == schema.Resolve && record.Tagged == 0 && !sweeps(req)
+	if req.Debited() || c.host.staysHere(req) || resolvesBet {
+		c.out.Calls = append(c.out.Calls, call.Call{Request: schema.Request{Op: schema.Settle, Key: record.Mirror(), Heard: record.Verdict(a.Stamp)}})
+	}
+}
+
+// isCredited reports whether the credit of a release or a payout is known to be released, if it needs one.
+func isCredited(c *calls, q *queued, record *schema.Record) bool {
+	return q.Credited || !c.ledger.Funds.IsOpen(&record.Key)
+}
+
+// awaitCredit holds the answer to a release or a payout until its account has the money.
+// Otherwise the account's next bet could be rejected for want of it.
+func (p *payments) awaitCredit(c *calls, sent *queued) {
+	if p.crediting.open >= maxHeld {
+		c.undecided(sent.Ticket, call.Overloaded, "too many releases and payouts are waiting to be credited")
+		return
+	}
+	p.crediting.add(sent, c.now, c.ledger.Hash(&sent.Request.Key))
+}
+
+// answerCredited answers the calls that wait for some transfers, whose credits are released. The owner
+// hears that from the account's shard. The other replicas learn it a round trip later, from its settlement.
+func (p *payments) answerCredited(c *calls, transfers ...*ledger.Transfer) {
+	if p.crediting.open == 0 {
+		return
+	}
+	for _, t := range transfers {
+		p.crediting.take(&t.Key, c.ledger.Hash(&t.Key), func(q *queued) {
+			q.Credited = true
+			c.answer(q, &t.Record, ledger.Pack(&t.Record), t.Entry)
+		})
+	}
+}
+
+func (p *payments) tick(c *calls) {
+	if c.replica.OwnerAlive() {
+		p.ownedAt = c.now
+	}
+	p.expire(c, c.now)
+}
+
+// expire gives up on the calls whose deadlines are before a time.
+func (p *payments) expire(c *calls, now lease.Instant) {
+	p.crediting.expire(now, func(t call.Ticket) {
+		c.undecided(t, call.Unavailable, "the money has left the market, but its account's shard has yet to credit it: send this again")
+	})
+	if now <= p.expireAt {
+		return
+	}
+	p.expireAt = c.now.Add(MaxWait)
+	p.asking.giveUp(func(sent *queued) bool {
+		if sent.Deadline >= now {
+			p.expireAt = min(p.expireAt, sent.Deadline)
+			return false
+		}
+		if !sent.forwarded() {
+			c.undecided(sent.Ticket, call.Unavailable, "the account's shard has not answered in time")
+		}
+		return true
+	})
+}

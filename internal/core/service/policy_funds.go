@@ -1,0 +1,92 @@
+package service
+
+import (
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+// This file has the rules that the table in policy.go needs for funded accounts.
+
+var (
+	tooManyAccounts = &Refusal{Code: call.Overloaded, Detail: "this account's shard has as many funded accounts as it may"}
+	marketBehind    = &Refusal{Code: call.Unavailable, Detail: "the market's shard has yet to decide earlier bets that were paid for: see `homeward status`, and send this again"}
+	accountBehind   = &Refusal{Code: call.Unavailable, Detail: "the account's shard has yet to credit earlier releases and payouts: see `homeward status`, and send this again"}
+	haltedAccount   = &Refusal{Code: call.Unavailable, Detail: "this account's shard is halted, so nothing is withdrawn: end the halt (see `homeward market reopen --all`), and send this again"}
+	fundsOnHold     = &Refusal{Code: call.Unavailable, Detail: "since a salvage or a restore, nothing is withdrawn until the operator has run `homeward books resend`: send this again"}
+	retriesFirst    = &Refusal{Code: call.Overloaded, Subcode: call.RetriesFirst, Detail: call.RetriesFirstWords}
+	ownerIsFull     = &Refusal{Code: call.Overloaded, Detail: "the market's owner takes no bets, because a disk is full or a witness has spent its budget: see `homeward status`"}
+)
+
+// sweepPolicy is for the resolve of a bet that has been paid for. No disk is too full for it, or its
+// money would stay held. There are few, since no bet is debited for a shard that is known to be full.
+var sweepPolicy = policy{urgent: true, flow: transferring, whileOpen: paceSweep, whileClosed: paceSweep}
+
+// whyFull returns the refusal that a bet would get for lack of disk, as far as this replica knows.
+func (sv *Service) whyFull() *Refusal {
+	if sv.draft != nil && sv.intakeNow().full {
+		return refuseAll(sv, nil)
+	}
+	return unless(!sv.replica.OwnerIsFull(), ownerIsFull)
+}
+
+func hasRoomForAccount(sv *Service, req *schema.Request) *Refusal {
+	most := sv.cfg.MaxAccounts
+	return unless(most <= 0 || sv.draft.Accounts() < most || !sv.draft.AddsAccount(req), tooManyAccounts)
+}
+
+// paceOpening counts a new account as a market, since the reserve must have room to freeze it.
+func paceOpening(sv *Service, req *schema.Request) *Refusal {
+	return unless(!sv.draft.AddsAccount(req) || sv.creations.take(sv.now.Awake), tooManyCreations)
+}
+
+// notOnHold keeps in an account what may have been withdrawn already.
+func notOnHold(sv *Service, req *schema.Request) *Refusal {
+	return unless(!sv.ledger.Funds.OnHold() || req.Resent, fundsOnHold)
+}
+
+func mayWithdraw(sv *Service, _ *schema.Request) *Refusal {
+	return unless(sv.draft.MayDraw(), haltedAccount)
+}
+
+func marketKeepsUp(sv *Service, req *schema.Request) *Refusal {
+	return unless(sv.sweeper.keepsUp(req.Market), marketBehind)
+}
+
+func accountKeepsUp(sv *Service, req *schema.Request) *Refusal {
+	return unless(!req.MovesFunds() || sv.sweeper.keepsUp(req.Account), accountBehind)
+}
+
+// rationAccountChange always lets an account be frozen or excluded. The reserve has room for that, if the account has a statement.
+func rationAccountChange(sv *Service, req *schema.Request) *Refusal {
+	if sv.draft.Restricts(req) && !sv.draft.AddsAccount(req) {
+		return nil
+	}
+	return rationOther(sv, req)
+}
+
+// sweepRun is a series of sweeps with no gap as long as resolveAfter. A refused sweep
+// is back sooner than that, so it stays in one run, and a run gives way to bets only once.
+type sweepRun struct {
+	lastAt      lease.Instant // By Time.Awake.
+	yieldsUntil lease.Instant // Zero until it has given way.
+}
+
+// paceSweep is paceResolve, but for the disks. It also gives bets that were kept out of
+// the log time to come back. Sweeps are urgent, so they would overtake those and abort them.
+func paceSweep(sv *Service, req *schema.Request) *Refusal {
+	now, run := sv.now.Awake, &sv.sweepRun
+	if now.Since(run.lastAt) >= resolveAfter {
+		*run = sweepRun{}
+	}
+	run.lastAt = now
+	switch {
+	case sv.intake.closed != "" && sv.tenure.TooFarBehindForResolves():
+		return refuseAll(sv, req)
+	case now.Since(sv.tenure.CrowdAt()) >= crowdReturnsIn:
+		return nil
+	case run.yieldsUntil == 0:
+		run.yieldsUntil = now.Add(sweepsYieldFor)
+	}
+	return unless(now >= run.yieldsUntil, retriesFirst)
+}

@@ -1,0 +1,225 @@
+package service
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+// This file takes calls from their slabs to calls.proceed. The queue holds whole slabs. Calls leave it in
+// groups, which are decoded and looked up together, so that their CPU cache misses overlap.
+
+// callsPerTake is how many calls one TakeCalls starts. The node checks its deadline in
+// between.
+const callsPerTake = 8 * ledger.GroupSize
+
+// stopsPerTake is how many of those go to stops while other urgent calls wait, so that a
+// flood of stops cannot leave every key in doubt.
+const stopsPerTake = callsPerTake / 2
+
+// urgentPerTake is how many go to stops and other urgent calls while bets wait, so that a
+// flood of resolves cannot stop all bets.
+const urgentPerTake = callsPerTake * 3 / 4
+
+// aheadOfReads is how many go to other calls while reads wait. A read that stood in a hot market's queue
+// of bets would be hedged, refused and sent again, which costs far more than its answer.
+const aheadOfReads = callsPerTake * 7 / 8
+
+// run is the calls of a slab that have yet to be started.
+type run struct {
+	slab *call.Slab
+	next int
+	own  bool // The replica made the slab, and may add to it.
+
+	// These are as in queued.
+	since        lease.Instant
+	from         topology.NodeID
+	clockChecked bool
+}
+
+func (r *run) left() int { return r.slab.Len() - r.next }
+
+// takes reports whether another call may join the run.
+func (r *run) takes(label call.Label, from topology.NodeID, now lease.Instant) bool {
+	return r.own && r.slab.Label == label && r.from == from && r.since == now && !r.clockChecked && r.slab.Len() < call.MaxSlab
+}
+
+// read overwrites q with the run's next call.
+func (r *run) read(q *queued) {
+	q.read(r.slab.At(r.next), r.since)
+	q.from, q.clockChecked = r.from, r.clockChecked
+	r.next++
+}
+
+// each empties the run.
+func (r *run) each(do func(*queued)) {
+	for q := new(queued); r.left() > 0; do(q) {
+		r.read(q)
+	}
+}
+
+// queued is a call that is being looked at, or that waits for something rare enough to keep it decoded.
+type queued struct {
+	call.Call
+	// ref is the same call in its slab. Every call that this replica answers has one.
+	ref   call.Ref
+	since lease.Instant
+	// from is the replica that forwarded the request, where its call waits. Such a call has no
+	// ticket here. It is zero for a call that this replica answers.
+	from topology.NodeID
+	// confirmedBy is the lease under which an owner read finished its wait, or nil. See ownerRead.
+	confirmedBy  *lease.Lease
+	readIn       topology.Epoch // The replica's, when a read went to the disk.
+	clockChecked bool           // It has a notAfter, and has finished its wait. See deadlines.go.
+}
+
+func (q *queued) forwarded() bool { return q.from != 0 }
+
+// read overwrites q with a call that arrived at a time.
+func (q *queued) read(ref call.Ref, since lease.Instant) {
+	ref.Read(&q.Call)
+	q.ref, q.since, q.from, q.confirmedBy, q.readIn, q.clockChecked = ref, since, 0, nil, 0, false
+	if q.Deadline == 0 {
+		q.Deadline = since.Add(MaxWait)
+	}
+}
+
+// callGroup is scratch space for the calls that are started together.
+type callGroup struct {
+	calls [ledger.GroupSize]queued
+	keys  [ledger.GroupSize]*schema.Key
+	count int
+}
+
+func (g *callGroup) full() bool { return g.count == len(g.calls) }
+
+// add returns the place for one more call.
+func (g *callGroup) add() *queued {
+	q := &g.calls[g.count]
+	g.keys[g.count] = &q.Request.Key
+	g.count++
+	return q
+}
+
+// fill adds as many of a run's calls as fit, and returns how many that was.
+func (g *callGroup) fill(r *run) int {
+	n := min(r.left(), len(g.calls)-g.count)
+	for range n {
+		r.read(g.add())
+	}
+	return n
+}
+
+// prefetch empties the group, and returns its calls with the hashes of their keys. Both are good until it is filled again.
+func (g *callGroup) prefetch(books *ledger.Ledger) ([]queued, []uint64) {
+	n := g.count
+	g.count = 0
+	return g.calls[:n], books.Prefetch(g.keys[:n])
+}
+
+func (c *calls) queued() (n int) {
+	for i := range c.queues {
+		n += c.queues[i].count
+	}
+	return n
+}
+
+// submit takes a slab. from is as in queued.
+func (c *calls) submit(slab *call.Slab, from topology.NodeID) {
+	if r := (run{slab: slab, since: c.now, from: from}); slab.Timed && c.host.mayCheckClock() {
+		c.timedBets.add(c, r)
+	} else {
+		c.enqueue(r)
+	}
+}
+
+func (c *calls) enqueue(r run) {
+	queue := &c.queues[r.slab.Priority]
+	own := queue.queueOf(r.slab.Bearer, r.slab.Token)
+	if c.stands(own, r.slab.Class) {
+		c.turnAwayAll(&r)
+		return
+	}
+	queue.push(own, c.now, r.left(), r)
+	queue.trim(own, r.left(), mostHeld(r.slab.Vital), c.turnAwayAll)
+}
+
+// submitOne queues a call that is in no slab, or has changed since it was. Those that come together share a new one.
+func (c *calls) submitOne(sent *call.Call, from topology.NodeID) {
+	label := LabelOf(sent)
+	queue := &c.queues[label.Priority]
+	own := queue.queueOf(label.Bearer, label.Token)
+	if c.stands(own, label.Class) {
+		c.turnAway(&queued{Call: *sent, from: from})
+		return
+	}
+	if own.count == 0 || !own.newest().item.takes(label, from, c.now) {
+		queue.push(own, c.now, 0, run{slab: &call.Slab{Label: label}, own: true, since: c.now, from: from})
+	}
+	own.newest().item.slab.Add(sent)
+	queue.resize(own, own.newest(), 1)
+	queue.trim(own, 1, mostHeld(label.Vital), c.turnAwayAll)
+}
+
+// take starts about callsPerTake queued calls, stops first.
+func (c *calls) take() (taken int) {
+	if len(c.parked.stirred) > 0 && c.host.deciding() { // They have the first claim on a refund.
+		c.parked.resume(c)
+	}
+	for taken < callsPerTake && c.queued() > 0 {
+		queue := c.nextQueue(taken)
+		for own := queue.nextOrOldest(); own.count > 0 && !c.group.full(); {
+			first := own.oldest()
+			if queue.resize(own, first, -c.group.fill(&first.item)); first.count == 0 {
+				queue.pop(own)
+			}
+		}
+		taken += c.startGroup()
+	}
+	return taken
+}
+
+// nextQueue returns the queue whose turn it is, once a take has started so many calls. Some call must be waiting.
+func (c *calls) nextQueue(taken int) *fairQueue[run] {
+	stops, urgent, next, reads := &c.queues[call.Stop], &c.queues[call.Urgent], &c.queues[call.Ordinary], &c.queues[call.Reads]
+	if stops.count > 0 && (taken < stopsPerTake || urgent.count == 0) {
+		urgent = stops
+	}
+	if urgent.count > 0 && (taken < urgentPerTake || next.count == 0) {
+		next = urgent
+	}
+	if reads.count > 0 && (taken >= aheadOfReads || next.count == 0) {
+		next = reads
+	}
+	return next
+}
+
+// startGroup is start for each call of the group. It returns how many there were.
+func (c *calls) startGroup() int {
+	group, hashes := c.group.prefetch(c.ledger)
+	c.waiting.calls.Prefetch(hashes)
+	var f finding
+	for i := range group {
+		if q := &group[i]; foundByKey(&q.Request) {
+			f.entry, f.presence, f.err = c.ledger.FindPrefetched(i, &f.record)
+			c.proceed(q, hashes[i], &f)
+		} else {
+			c.start(q)
+		}
+	}
+	return len(group)
+}
+
+// foundByKey reports whether Ledger.Find says all that a request needs.
+func foundByKey(req *schema.Request) bool {
+	return !req.Op.Views() && !posts(req) && req.Op != schema.Agree
+}
+
+// sweepQueues gives up on the queued calls of each token for as long as mustLeave says so.
+func (c *calls) sweepQueues(mustLeave func(*tokenQueue[run]) bool, giveUp func(*queued)) {
+	for i := range c.queues {
+		c.queues[i].expire(mustLeave, func(r *run) { r.each(giveUp) })
+	}
+}
