@@ -1680,18 +1680,24 @@ definitions:
       amount:
         type: string
         format: int64
-        description: What it owes now, having spent money that was lost.
+        description: What it owes now, having spent money that was lost, or a payout
+          that was then reversed.
       refunded:
         type: string
         format: int64
-        description: All that it was ever refunded for bets which were accepted, or
-          may have been, and could not be rebuilt.
+        description: All that it was ever refunded for bets and reversals which were
+          accepted, or may have been, and could not be rebuilt.
       reversed:
         type: string
         format: int64
         description: All that was ever taken back from it, of releases and payouts
           which could not be.
-    description: Debt is what salvages and restores have cost one account.
+      fromReversals:
+        type: boolean
+        description: All of amount is from payouts that ReversePayout took back, so
+          no money was lost.
+    description: Debt is what one account owes, and what salvages and restores have
+      cost it.
   DepositRequest:
     type: object
     properties:
@@ -1813,7 +1819,7 @@ definitions:
           rises.
       requestId:
         type: string
-        description: With a market, it is that of the bet, the release or the payout.
+        description: With a market, it is that of the record there.
       kind:
         $ref: '#/definitions/EntryKind'
       amount:
@@ -1866,7 +1872,7 @@ definitions:
       recordKind:
         $ref: '#/definitions/RecordKind'
         description: |-
-          With a market: the kind of the record there, which is a bet, a release or a payout.
+          With a market: the kind of the record there, which is a bet, a release, a payout or a reversal.
           Market, account, request id and this make that record's key.
       betRequestId:
         type: string
@@ -1899,6 +1905,9 @@ definitions:
         format: uint64
         description: 'For an accepted change of status after which the account is
           not open: as Record.ends_stop.'
+      payoutRequestId:
+        type: string
+        description: 'For the reversal of a payout: that payout''s request id.'
     description: Entry is one line of a funded account's statement. It never changes.
   EntryKind:
     type: string
@@ -1917,11 +1926,13 @@ definitions:
       EntryKind says what made an entry.
 
        - ENTRY_KIND_DEBIT: A bet's liability left the account.
-       - ENTRY_KIND_REFUND: A debit came back, because its bet was rejected or aborted.
+       - ENTRY_KIND_REFUND: A debit came back, because its bet was rejected or aborted. Or else a reversal did,
+      because a salvage or a restore left it with no record.
        - ENTRY_KIND_CREDIT: A release or a payout arrived from a market's escrow.
        - ENTRY_KIND_STATUS_CHANGE: The account was excluded, frozen or reopened.
        - ENTRY_KIND_RESOLVE: A resolve claimed the key before any other request did. Its outcome is aborted.
-       - ENTRY_KIND_REVERSAL: A credit was taken back, because a salvage or a restore left it with no release or payout.
+       - ENTRY_KIND_REVERSAL: A credit was taken back, because its payout was reversed, or because a salvage or a restore
+      left it with no release or payout. What the account had already spent is a debt.
   EntryReceipt:
     type: object
     properties:
@@ -1984,10 +1995,12 @@ definitions:
         description: Debits for its markets, less refunds.
       draws:
         $ref: '#/definitions/Flow'
-        description: Releases and payouts accepted for its accounts.
+        description: Releases, payouts and reversals accepted for its accounts. A
+          reversal lowers the sum.
       credits:
         $ref: '#/definitions/Flow'
-        description: Credits from its markets, less reversals.
+        description: The arrivals of those from its markets, less any that were undone
+          after a loss.
     description: |-
       Flows sums up one shard's halves of its transfers with another. When none is open,
       the stakes of each equal the debits of the other, and its draws the other's credits.
@@ -3236,6 +3249,8 @@ definitions:
       - REASON_FUNDED_ONLY
       - REASON_TOO_MUCH_MONEY
       - REASON_UNKNOWN_ACCOUNT
+      - REASON_UNKNOWN_PAYOUT
+      - REASON_ALREADY_REVERSED
     default: REASON_UNSPECIFIED
     description: |-
       Reason says why a request was rejected. Overload and handover never are one.
@@ -3252,7 +3267,7 @@ definitions:
        - REASON_SELECTION_REMOVED: An amendment has removed the bet's selection.
        - REASON_INVALID_AMENDMENT: The amendment does not fit the market: it has fewer selections, removes too
       many, puts min_stake above max_stake, or caps a market that has no cap.
-       - REASON_MARKET_PAID_OUT: A market that has an accepted payout cannot be voided.
+       - REASON_MARKET_PAID_OUT: A market cannot be voided while it has a payout that has not been reversed.
        - REASON_MARKET_VOIDED: A market that has been voided pays nothing out.
        - REASON_INSUFFICIENT_FUNDS: The account could not pay for the bet or the withdrawal, even if every undecided bet
       of its own were refunded. An account that was never opened has nothing.
@@ -3261,6 +3276,8 @@ definitions:
        - REASON_TOO_MUCH_MONEY: A deposit would pass the bound on all the money in the cluster, which keeps
       every balance and escrow within 64 bits.
        - REASON_UNKNOWN_ACCOUNT: The funded account was never opened.
+       - REASON_UNKNOWN_PAYOUT: A reversal named no accepted payout of its account.
+       - REASON_ALREADY_REVERSED: The payout has been reversed under another request id.
   Receipt:
     type: object
     properties:
@@ -3368,6 +3385,7 @@ definitions:
         description: |-
           For a release or a payout, in minor units. If it was accepted, this much moved
           from escrow to the account. If it was rejected, this much was asked for.
+          For an accepted reversal: this much came back to the escrow.
       remaining:
         type: string
         format: int64
@@ -3393,6 +3411,10 @@ definitions:
         description: |-
           For an accepted change of status after which the market is still suspended: the version in
           the record of the suspension that it ended, if any. Without begins_stop, it is a reopen.
+      payoutRequestId:
+        type: string
+        description: 'For a reversal: the request id of its payout, which has the
+          same market and account.'
     description: |-
       Record is one decision about one market. It never changes, and it is kept for
       ever under its key: kind, market, account and request id.
@@ -3406,6 +3428,7 @@ definitions:
       - RECORD_KIND_RELEASE
       - RECORD_KIND_PAYOUT
       - RECORD_KIND_ENTRY
+      - RECORD_KIND_REVERSAL
     default: RECORD_KIND_UNSPECIFIED
     description: |-
       RecordKind says what a record is.
@@ -3417,6 +3440,7 @@ definitions:
        - RECORD_KIND_PAYOUT: Winnings or commission, paid from the escrow.
        - RECORD_KIND_ENTRY: No Record has this kind. It names the key of a deposit, a withdrawal or a change of an
       account's status, each of which ends in an Entry.
+       - RECORD_KIND_REVERSAL: A payout, returned to the escrow.
   RecoverRequest:
     type: object
     properties:

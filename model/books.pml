@@ -19,8 +19,8 @@
 #define MARKET  1
 
 mtype = {
-	deposit, withdrawal, debit, refund, settlement, credit, reversal, exclusion, reopen, /* On the statement. */
-	bet, payout, paid, grant,                                                            /* On the market. */
+	deposit, withdrawal, debit, refund, settlement, credit, undone, charge, exclusion, reopen, /* On the statement. */
+	bet, payout, paid, reversal, charged, grant,                                               /* On the market. */
 	accepted, rejected, aborted
 }
 
@@ -60,9 +60,9 @@ inline find(where, side, n, what, id) {
 }
 
 #ifdef NO_COUNTING_ABORTS
-#define COUNTS(what, how) (what != settlement && what != paid && what != grant && how != aborted)
+#define COUNTS(what, how) (what != settlement && what != paid && what != charged && what != grant && how != aborted)
 #else
-#define COUNTS(what, how) (what != settlement && what != paid && what != grant)
+#define COUNTS(what, how) (what != settlement && what != paid && what != charged && what != grant)
 #endif
 
 inline append(side, what, id, sum, how, needed) {
@@ -101,7 +101,7 @@ inline addUpStatement(n) {
 		:: IS(statement.at[i], deposit)    -> balance = balance + FUNDS; paidIn = paidIn + FUNDS
 		:: IS(statement.at[i], withdrawal) -> balance--; paidIn--
 		:: IS(statement.at[i], credit)     -> balance++
-		:: IS(statement.at[i], reversal)   -> balance--
+		:: IS(statement.at[i], undone)     -> balance--
 		:: IS(statement.at[i], debit)      -> balance = balance - statement.at[i].amount; held = held + statement.at[i].amount
 		:: IS(statement.at[i], refund)     -> balance = balance + statement.at[i].amount; held = held - statement.at[i].amount
 		:: IS(statement.at[i], settlement) -> held = held - statement.at[i].amount

@@ -50,11 +50,11 @@ inline readDebits(id, n) {
 	}
 }
 
-/* readCredits sets credited to the key's credits less reversals. */
+/* readCredits sets credited to the key's credits, less those that were undone. */
 inline readCredits(id, n) {
 	credited = 0;
 	for (i : 1 .. n) {
-		credited = credited + (statement.at[i].key == id -> (statement.at[i].kind == credit) - (statement.at[i].kind == reversal) : 0)
+		credited = credited + (statement.at[i].key == id -> (statement.at[i].kind == credit) - (statement.at[i].kind == undone) : 0)
 	}
 }
 
@@ -275,10 +275,10 @@ inline rebuildPayout(id, n, able) {
 #else
 #define ITS_PAYOUT market.at[found].stamp
 #endif
-#ifdef NO_REVERSAL
-#define REVERSES false
+#ifdef NO_UNDOING
+#define UNDOES false
 #else
-#define REVERSES true
+#define UNDOES true
 #endif
 
 /* An open debit is left to the sweep. */
@@ -298,7 +298,7 @@ inline agreeWithPayout(id, n) {
 	readCredits(id, statement.length);
 	if
 	:: epoch > 1 && paidOut && !credited        -> write(ACCOUNT, credit, id, 1, accepted, ITS_PAYOUT)
-	:: found && !paidOut && credited && REVERSES -> write(ACCOUNT, reversal, id, 1, accepted, 0)
+	:: found && !paidOut && credited && UNDOES -> write(ACCOUNT, undone, id, 1, accepted, 0)
 	:: else
 	fi
 }

@@ -32,7 +32,7 @@ func TestEverydaySpellingsTakeTheShortcut(t *testing.T) {
 
 // The shortcut would drop a field that it has not heard of.
 func TestTheWriterKnowsEveryField(t *testing.T) {
-	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Receipt): 2, new(pb.Record): 28, new(pb.Bet): 4} {
+	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Receipt): 2, new(pb.Record): 29, new(pb.Bet): 4} {
 		if fields := m.ProtoReflect().Descriptor().Fields().Len(); fields != known {
 			t.Errorf("%s has %d fields, and the writer knows %d: teach it the rest", proto.MessageName(m), fields, known)
 		}

@@ -237,9 +237,9 @@ type Flows struct {
 	Stakes *Flow `protobuf:"bytes,2,opt,name=stakes,proto3" json:"stakes,omitempty"`
 	// Debits for its markets, less refunds.
 	Debits *Flow `protobuf:"bytes,3,opt,name=debits,proto3" json:"debits,omitempty"`
-	// Releases and payouts accepted for its accounts.
+	// Releases, payouts and reversals accepted for its accounts. A reversal lowers the sum.
 	Draws *Flow `protobuf:"bytes,4,opt,name=draws,proto3" json:"draws,omitempty"`
-	// Credits from its markets, less reversals.
+	// The arrivals of those from its markets, less any that were undone after a loss.
 	Credits       *Flow `protobuf:"bytes,5,opt,name=credits,proto3" json:"credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -372,16 +372,18 @@ func (x *Flow) GetHash() uint64 {
 	return 0
 }
 
-// Debt is what salvages and restores have cost one account.
+// Debt is what one account owes, and what salvages and restores have cost it.
 type Debt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	// What it owes now, having spent money that was lost.
+	// What it owes now, having spent money that was lost, or a payout that was then reversed.
 	Amount int64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	// All that it was ever refunded for bets which were accepted, or may have been, and could not be rebuilt.
+	// All that it was ever refunded for bets and reversals which were accepted, or may have been, and could not be rebuilt.
 	Refunded int64 `protobuf:"varint,3,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	// All that was ever taken back from it, of releases and payouts which could not be.
-	Reversed      int64 `protobuf:"varint,4,opt,name=reversed,proto3" json:"reversed,omitempty"`
+	Reversed int64 `protobuf:"varint,4,opt,name=reversed,proto3" json:"reversed,omitempty"`
+	// All of amount is from payouts that ReversePayout took back, so no money was lost.
+	FromReversals bool `protobuf:"varint,5,opt,name=from_reversals,json=fromReversals,proto3" json:"from_reversals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *Debt) GetReversed() int64 {
 	return 0
 }
 
+func (x *Debt) GetFromReversals() bool {
+	if x != nil {
+		return x.FromReversals
+	}
+	return false
+}
+
 var File_homeward_v1_books_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_books_proto_rawDesc = "" +
@@ -480,12 +489,13 @@ const file_homeward_v1_books_proto_rawDesc = "" +
 	"\x04Flow\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x04R\x03sum\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\"p\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\x97\x01\n" +
 	"\x04Debt\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1a\n" +
 	"\brefunded\x18\x03 \x01(\x03R\brefunded\x12\x1a\n" +
-	"\breversed\x18\x04 \x01(\x03R\breversedB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
+	"\breversed\x18\x04 \x01(\x03R\breversed\x12%\n" +
+	"\x0efrom_reversals\x18\x05 \x01(\bR\rfromReversalsB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
 
 var (
 	file_homeward_v1_books_proto_rawDescOnce sync.Once

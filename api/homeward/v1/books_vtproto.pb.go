@@ -359,6 +359,16 @@ func (m *Debt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FromReversals {
+		i--
+		if m.FromReversals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Reversed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reversed))
 		i--
@@ -527,6 +537,9 @@ func (m *Debt) SizeVT() (n int) {
 	}
 	if m.Reversed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reversed))
+	}
+	if m.FromReversals {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1437,6 +1450,26 @@ func (m *Debt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromReversals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromReversals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,7 +31,8 @@ const (
 	EntryKind_ENTRY_KIND_WITHDRAWAL  EntryKind = 2
 	// A bet's liability left the account.
 	EntryKind_ENTRY_KIND_DEBIT EntryKind = 3
-	// A debit came back, because its bet was rejected or aborted.
+	// A debit came back, because its bet was rejected or aborted. Or else a reversal did,
+	// because a salvage or a restore left it with no record.
 	EntryKind_ENTRY_KIND_REFUND EntryKind = 4
 	// A release or a payout arrived from a market's escrow.
 	EntryKind_ENTRY_KIND_CREDIT EntryKind = 5
@@ -39,7 +40,8 @@ const (
 	EntryKind_ENTRY_KIND_STATUS_CHANGE EntryKind = 6
 	// A resolve claimed the key before any other request did. Its outcome is aborted.
 	EntryKind_ENTRY_KIND_RESOLVE EntryKind = 7
-	// A credit was taken back, because a salvage or a restore left it with no release or payout.
+	// A credit was taken back, because its payout was reversed, or because a salvage or a restore
+	// left it with no release or payout. What the account had already spent is a debt.
 	EntryKind_ENTRY_KIND_REVERSAL EntryKind = 8
 )
 
@@ -159,7 +161,7 @@ type Entry struct {
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The ownership under which it was decided. It never falls as position rises.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// With a market, it is that of the bet, the release or the payout.
+	// With a market, it is that of the record there.
 	RequestId string    `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Kind      EntryKind `protobuf:"varint,5,opt,name=kind,proto3,enum=homeward.v1.EntryKind" json:"kind,omitempty"`
 	// In minor units, and never negative: kind says which way it went. It moved only
@@ -187,7 +189,7 @@ type Entry struct {
 	Version uint64 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	// For a change of status: the version that its request named, if any.
 	AccountVersion uint64 `protobuf:"varint,16,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
-	// With a market: the kind of the record there, which is a bet, a release or a payout.
+	// With a market: the kind of the record there, which is a bet, a release, a payout or a reversal.
 	// Market, account, request id and this make that record's key.
 	RecordKind RecordKind `protobuf:"varint,17,opt,name=record_kind,json=recordKind,proto3,enum=homeward.v1.RecordKind" json:"record_kind,omitempty"`
 	// For the credit of a release: the request id of its bet.
@@ -204,9 +206,11 @@ type Entry struct {
 	// For an accepted exclusion or freeze: as Record.begins_stop.
 	BeginsStop bool `protobuf:"varint,25,opt,name=begins_stop,json=beginsStop,proto3" json:"begins_stop,omitempty"`
 	// For an accepted change of status after which the account is not open: as Record.ends_stop.
-	EndsStop      uint64 `protobuf:"varint,26,opt,name=ends_stop,json=endsStop,proto3" json:"ends_stop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndsStop uint64 `protobuf:"varint,26,opt,name=ends_stop,json=endsStop,proto3" json:"ends_stop,omitempty"`
+	// For the reversal of a payout: that payout's request id.
+	PayoutRequestId string `protobuf:"bytes,40,opt,name=payout_request_id,json=payoutRequestId,proto3" json:"payout_request_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -421,11 +425,18 @@ func (x *Entry) GetEndsStop() uint64 {
 	return 0
 }
 
+func (x *Entry) GetPayoutRequestId() string {
+	if x != nil {
+		return x.PayoutRequestId
+	}
+	return ""
+}
+
 var File_homeward_v1_entry_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x17homeward/v1/entry.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/record.proto\"\xa5\a\n" +
+	"\x17homeward/v1/entry.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/record.proto\"\xd1\a\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -457,7 +468,8 @@ const file_homeward_v1_entry_proto_rawDesc = "" +
 	"\arebuilt\x18\x18 \x01(\bR\arebuilt\x12\x1f\n" +
 	"\vbegins_stop\x18\x19 \x01(\bR\n" +
 	"beginsStop\x12\x1b\n" +
-	"\tends_stop\x18\x1a \x01(\x04R\bendsStop*\xed\x01\n" +
+	"\tends_stop\x18\x1a \x01(\x04R\bendsStop\x12*\n" +
+	"\x11payout_request_id\x18( \x01(\tR\x0fpayoutRequestId*\xed\x01\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +

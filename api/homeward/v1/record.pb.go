@@ -40,18 +40,21 @@ const (
 	// No Record has this kind. It names the key of a deposit, a withdrawal or a change of an
 	// account's status, each of which ends in an Entry.
 	RecordKind_RECORD_KIND_ENTRY RecordKind = 8
+	// A payout, returned to the escrow.
+	RecordKind_RECORD_KIND_REVERSAL RecordKind = 15
 )
 
 // Enum value maps for RecordKind.
 var (
 	RecordKind_name = map[int32]string{
-		0: "RECORD_KIND_UNSPECIFIED",
-		1: "RECORD_KIND_BET",
-		2: "RECORD_KIND_CHANGE",
-		5: "RECORD_KIND_CANCEL",
-		6: "RECORD_KIND_RELEASE",
-		7: "RECORD_KIND_PAYOUT",
-		8: "RECORD_KIND_ENTRY",
+		0:  "RECORD_KIND_UNSPECIFIED",
+		1:  "RECORD_KIND_BET",
+		2:  "RECORD_KIND_CHANGE",
+		5:  "RECORD_KIND_CANCEL",
+		6:  "RECORD_KIND_RELEASE",
+		7:  "RECORD_KIND_PAYOUT",
+		8:  "RECORD_KIND_ENTRY",
+		15: "RECORD_KIND_REVERSAL",
 	}
 	RecordKind_value = map[string]int32{
 		"RECORD_KIND_UNSPECIFIED": 0,
@@ -61,6 +64,7 @@ var (
 		"RECORD_KIND_RELEASE":     6,
 		"RECORD_KIND_PAYOUT":      7,
 		"RECORD_KIND_ENTRY":       8,
+		"RECORD_KIND_REVERSAL":    15,
 	}
 )
 
@@ -283,7 +287,7 @@ const (
 	// The amendment does not fit the market: it has fewer selections, removes too
 	// many, puts min_stake above max_stake, or caps a market that has no cap.
 	Reason_REASON_INVALID_AMENDMENT Reason = 15
-	// A market that has an accepted payout cannot be voided.
+	// A market cannot be voided while it has a payout that has not been reversed.
 	Reason_REASON_MARKET_PAID_OUT Reason = 16
 	// A market that has been voided pays nothing out.
 	Reason_REASON_MARKET_VOIDED Reason = 17
@@ -299,6 +303,10 @@ const (
 	Reason_REASON_TOO_MUCH_MONEY Reason = 21
 	// The funded account was never opened.
 	Reason_REASON_UNKNOWN_ACCOUNT Reason = 22
+	// A reversal named no accepted payout of its account.
+	Reason_REASON_UNKNOWN_PAYOUT Reason = 23
+	// The payout has been reversed under another request id.
+	Reason_REASON_ALREADY_REVERSED Reason = 24
 )
 
 // Enum value maps for Reason.
@@ -327,6 +335,8 @@ var (
 		20: "REASON_FUNDED_ONLY",
 		21: "REASON_TOO_MUCH_MONEY",
 		22: "REASON_UNKNOWN_ACCOUNT",
+		23: "REASON_UNKNOWN_PAYOUT",
+		24: "REASON_ALREADY_REVERSED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -352,6 +362,8 @@ var (
 		"REASON_FUNDED_ONLY":         20,
 		"REASON_TOO_MUCH_MONEY":      21,
 		"REASON_UNKNOWN_ACCOUNT":     22,
+		"REASON_UNKNOWN_PAYOUT":      23,
+		"REASON_ALREADY_REVERSED":    24,
 	}
 )
 
@@ -491,6 +503,7 @@ type Record struct {
 	Cause ReleaseCause `protobuf:"varint,21,opt,name=cause,proto3,enum=homeward.v1.ReleaseCause" json:"cause,omitempty"`
 	// For a release or a payout, in minor units. If it was accepted, this much moved
 	// from escrow to the account. If it was rejected, this much was asked for.
+	// For an accepted reversal: this much came back to the escrow.
 	Amount int64 `protobuf:"varint,22,opt,name=amount,proto3" json:"amount,omitempty"`
 	// For a release: what is left of the bet's liability afterwards.
 	Remaining int64 `protobuf:"varint,23,opt,name=remaining,proto3" json:"remaining,omitempty"`
@@ -505,9 +518,11 @@ type Record struct {
 	BeginsStop bool `protobuf:"varint,27,opt,name=begins_stop,json=beginsStop,proto3" json:"begins_stop,omitempty"`
 	// For an accepted change of status after which the market is still suspended: the version in
 	// the record of the suspension that it ended, if any. Without begins_stop, it is a reopen.
-	EndsStop      uint64 `protobuf:"varint,28,opt,name=ends_stop,json=endsStop,proto3" json:"ends_stop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndsStop uint64 `protobuf:"varint,28,opt,name=ends_stop,json=endsStop,proto3" json:"ends_stop,omitempty"`
+	// For a reversal: the request id of its payout, which has the same market and account.
+	PayoutRequestId string `protobuf:"bytes,29,opt,name=payout_request_id,json=payoutRequestId,proto3" json:"payout_request_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -734,6 +749,13 @@ func (x *Record) GetEndsStop() uint64 {
 		return x.EndsStop
 	}
 	return 0
+}
+
+func (x *Record) GetPayoutRequestId() string {
+	if x != nil {
+		return x.PayoutRequestId
+	}
+	return ""
 }
 
 // Bet holds a bet's terms. A retry must repeat them exactly.
@@ -978,7 +1000,7 @@ var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\a\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\b\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -1011,7 +1033,8 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\arebuilt\x18\x1a \x01(\bR\arebuilt\x12\x1f\n" +
 	"\vbegins_stop\x18\x1b \x01(\bR\n" +
 	"beginsStop\x12\x1b\n" +
-	"\tends_stop\x18\x1c \x01(\x04R\bendsStop\"v\n" +
+	"\tends_stop\x18\x1c \x01(\x04R\bendsStop\x12*\n" +
+	"\x11payout_request_id\x18\x1d \x01(\tR\x0fpayoutRequestId\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +
@@ -1039,7 +1062,7 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"_min_stakeB\f\n" +
 	"\n" +
 	"_max_stakeB\x10\n" +
-	"\x0e_max_liability*\xc2\x01\n" +
+	"\x0e_max_liability*\xe2\x01\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
@@ -1048,7 +1071,8 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x12RECORD_KIND_CANCEL\x10\x05\x12\x17\n" +
 	"\x13RECORD_KIND_RELEASE\x10\x06\x12\x16\n" +
 	"\x12RECORD_KIND_PAYOUT\x10\a\x12\x15\n" +
-	"\x11RECORD_KIND_ENTRY\x10\b\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04*|\n" +
+	"\x11RECORD_KIND_ENTRY\x10\b\x12\x18\n" +
+	"\x14RECORD_KIND_REVERSAL\x10\x0f\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04\"\x04\b\t\x10\x0e*|\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RELEASE_CAUSE_CANCELLED\x10\x01\x12\x18\n" +
@@ -1062,7 +1086,7 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_REJECTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x03*\xfc\x04\n" +
+	"\x0fOUTCOME_ABORTED\x10\x03*\xb4\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REASON_UNKNOWN_MARKET\x10\x01\x12\x1b\n" +
@@ -1087,7 +1111,9 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x15REASON_ACCOUNT_FROZEN\x10\x13\x12\x16\n" +
 	"\x12REASON_FUNDED_ONLY\x10\x14\x12\x19\n" +
 	"\x15REASON_TOO_MUCH_MONEY\x10\x15\x12\x1a\n" +
-	"\x16REASON_UNKNOWN_ACCOUNT\x10\x16*|\n" +
+	"\x16REASON_UNKNOWN_ACCOUNT\x10\x16\x12\x19\n" +
+	"\x15REASON_UNKNOWN_PAYOUT\x10\x17\x12\x1b\n" +
+	"\x17REASON_ALREADY_REVERSED\x10\x18*|\n" +
 	"\fMarketStatus\x12\x1d\n" +
 	"\x19MARKET_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MARKET_STATUS_OPEN\x10\x01\x12\x1b\n" +

@@ -20,7 +20,7 @@ const (
 // termsOf names the fields that each operation uses, as the comments on schema.Request give them. fieldsOf adds the rest.
 var termsOf = [schema.Ops]string{
 	schema.Place: betTerms, schema.Debit: betTerms, schema.Agree: betTerms + drawTerms + "After",
-	schema.Release: drawTerms, schema.Credit: drawTerms + "AllLeft", schema.Cancel: "BetRequestID", schema.PayOut: "Amount",
+	schema.Release: drawTerms, schema.Credit: drawTerms + "AllLeft", schema.Cancel: "BetRequestID", schema.PayOut: "Amount", schema.ReversePayout: "BetRequestID",
 	schema.Resolve: "OfChange", schema.Get: "OfChange Local", schema.Read: "After Limit Local BetsOnly", schema.List: "From Limit",
 	schema.Create: "Status Rules Cause", schema.SetStatus: "Status MarketVersion Note Cause", schema.Amend: "MarketVersion Amends Rules Cause",
 	schema.Halt: "Cause", schema.AbortHalt: "Cause", schema.Resume: "Cause", schema.ResumeFunds: "Cause",
@@ -53,7 +53,7 @@ func randomRequest(r *rand.Rand, op schema.Op) schema.Request {
 			Market:    oneOf(r, "", "north.a", "south."+name, schema.NotesMarket, schema.HaltsMarket(shard)),
 			Account:   oneOf(r, "", id(), "south."+name),
 			RequestID: id(),
-			Tagged:    oneOf(r, op.Tag(), schema.KindHalt+schema.Kind(r.IntN(int(schema.KindPayoutReversal-schema.KindChange)))),
+			Tagged:    oneOf(r, op.Tag(), schema.KindHalt+schema.Kind(r.IntN(int(schema.KindChargeUndone-schema.KindChange)))),
 		},
 		Bet: schema.Bet{
 			Selection: oneOf[uint32](r, 1, math.MaxUint32), Side: oneOf(r, schema.Back, schema.Lay),
@@ -78,7 +78,7 @@ func randomRequest(r *rand.Rand, op schema.Op) schema.Request {
 	case schema.Amend:
 		all.Rules = schema.Rules{}.Amended(all.Amends, all.Rules)
 	case schema.Agree:
-		all.Rebuilt, all.Tagged = true, oneOf(r, schema.KindDebit, schema.KindReleaseCredit, schema.KindPayoutCredit)
+		all.Rebuilt, all.Tagged = true, oneOf(r, schema.KindDebit, schema.KindReleaseCredit, schema.KindPayoutCredit, schema.KindCharge)
 	}
 	return all
 }

@@ -12,6 +12,7 @@ import (
 //	cancel    = bet-request-id extras?
 //	release   = bet-request-id cause<<2|whole-market<<1|all-left amount remaining [escrow] stamp? extras?
 //	payout    = amount [escrow paid-out] stamp? extras?
+//	reversal  = payout-request-id [amount escrow paid-out plain-escrow?] stamp? extras?
 //	extras    = flags ref? market-version? not-after? total?
 //
 //	creation  = status version rules (cause effect?)?
@@ -21,7 +22,7 @@ import (
 //	halt      = leap cause                                       And so is a resume.
 //
 // escrow is what the record leaves in the escrow that its account draws on. not-after is counted from the record's time.
-// A stamp is there if the account is funded.
+// A stamp, and a reversal's plain-escrow, are there if the account is funded.
 // Each flag announces one of the extras. A reader refuses one that it does not know, so a new field takes the next.
 const (
 	hasRef = 1 << iota
@@ -51,6 +52,8 @@ func (s *stored) appendBody(b []byte) []byte {
 		if b = wire.Uint(b, s.Amount); s.Outcome == schema.Accepted {
 			b = wire.Uint(wire.Uint(b, s.escrow), s.paidOut)
 		}
+	case schema.KindReversal:
+		b = s.appendReversal(b)
 	}
 	if s.MovesFunds() {
 		b = schema.AppendStamp(b, s.Needs)
@@ -76,6 +79,8 @@ func (s *stored) readBody(r *wire.Reader) {
 		if s.Amount = schema.ReadAmount(r); s.Outcome == schema.Accepted {
 			s.escrow, s.paidOut = readEscrow(r), schema.ReadAmount(r)
 		}
+	case schema.KindReversal:
+		s.readReversal(r)
 	}
 	if s.MovesFunds() {
 		s.Needs = schema.ReadStamp(r)
@@ -130,6 +135,25 @@ func (s *stored) readRelease(r *wire.Reader) {
 	s.Amount, s.Remaining = schema.ReadAmount(r), schema.ReadAmount(r)
 	if s.Outcome == schema.Accepted {
 		s.escrow = readEscrow(r)
+	}
+}
+
+func (s *stored) appendReversal(b []byte) []byte {
+	if b = wire.Bytes(b, s.BetRequestID); s.Outcome != schema.Accepted {
+		return b
+	}
+	if b = wire.Uint(wire.Uint(wire.Uint(b, s.Amount), s.escrow), s.paidOut); s.MovesFunds() {
+		b = wire.Uint(b, s.plainEscrow)
+	}
+	return b
+}
+
+func (s *stored) readReversal(r *wire.Reader) {
+	if s.BetRequestID = schema.ReadID(r); s.Outcome != schema.Accepted {
+		return
+	}
+	if s.Amount, s.escrow, s.paidOut = schema.ReadAmount(r), readEscrow(r), schema.ReadAmount(r); s.MovesFunds() {
+		s.plainEscrow = schema.ReadAmount(r)
 	}
 }
 

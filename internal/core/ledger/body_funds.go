@@ -10,11 +10,12 @@ import (
 // The bodies of a statement's entries, which are part of the permanent format as those in body.go are.
 // A balance has a sign. A batch may also hold settlements, which begin as no key can.
 //
-//	entry          = balance (cashier | debit | refund | payout-credit | release-credit)
+//	entry          = balance (cashier | debit | refund | payout-credit | release-credit | charge)
 //	cashier        = op amount (status version account-version)? cause effect?
 //	debit          = stamp selection side price stake extras?
 //	refund         = stamp amount extras?                          And so is a payout-credit.
 //	release-credit = stamp bet-request-id cause<<2|whole-market<<1|all-left amount extras?
+//	charge         = stamp payout-request-id amount extras?
 //	settlement     = length 0 serial stamp
 
 // cashierOps lists the operations in the order of their stored numbers.
@@ -35,6 +36,8 @@ func (s *stored) appendEntry(b []byte) []byte {
 		b = schema.AppendBet(b, s.Bet)
 	case schema.KindReleaseCredit:
 		b = wire.Uint(s.appendReleaseTerms(b), s.Amount)
+	case schema.KindCharge:
+		b = wire.Uint(wire.Bytes(b, s.BetRequestID), s.Amount)
 	default:
 		b = wire.Uint(b, s.Amount)
 	}
@@ -63,6 +66,8 @@ func (s *stored) readEntry(r *wire.Reader) {
 	case schema.KindReleaseCredit:
 		s.readReleaseTerms(r)
 		s.Amount = schema.ReadAmount(r)
+	case schema.KindCharge:
+		s.BetRequestID, s.Amount = schema.ReadID(r), schema.ReadAmount(r)
 	default:
 		s.Amount = schema.ReadAmount(r)
 	}

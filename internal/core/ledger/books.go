@@ -16,7 +16,7 @@ type book struct {
 	length uint8 // Of the id.
 	// inState is set while the index's checkpoints list the market as resident.
 	inState bool
-	// owesRow is set from a creation that followed other records until the next checkpoint.
+	// owesRow is set from a creation that followed other records, or a reversal that made the market resident again, until the next checkpoint.
 	owesRow bool
 	// doubtful is set if its first record may be a stray, until the index has been asked for earlier ones.
 	doubtful bool

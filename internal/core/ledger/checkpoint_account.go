@@ -40,7 +40,7 @@ func appendAccount(b []byte, a *account) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, zigzag(a.balance)), a.held), a.changes)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.position), a.entry), a.time)
 	flags := wire.Flag(a.opened, openedFlag) | wire.Flag(a.hidesExclusion, hidesExclusionFlag) | wire.Flag(a.mayHideExclusion() && !a.hidesExclusion, hidesNothingFlag)
-	return wire.Uint(wire.Uint(b, a.status), flags)
+	return wire.Uint(wire.Uint(b, a.status), flags|wire.Flag(a.charged, chargedFlag))
 }
 
 // An account's flags. A checkpoint from before protocol 13 has only the first.
@@ -48,6 +48,7 @@ const (
 	openedFlag = 1 << iota
 	hidesExclusionFlag
 	hidesNothingFlag
+	chargedFlag
 
 	accountFlags = 1<<iota - 1
 )
@@ -62,7 +63,7 @@ func readAccount(r *wire.Reader) account {
 		position: r.Uint(), entry: r.Uint(), time: schema.Micros(r.Uint()), status: schema.Status(r.UintUpTo(uint64(schema.Excluded))),
 	}
 	flags := r.UintUpTo(accountFlags)
-	a.opened = flags&openedFlag != 0
+	a.opened, a.charged = flags&openedFlag != 0, flags&chargedFlag != 0
 	a.hidesExclusion = flags&hidesExclusionFlag != 0 || a.mayHideExclusion() && flags&hidesNothingFlag == 0
 	return a
 }

@@ -12,24 +12,24 @@ import (
 // records in flight, or else from what the ledger has in memory, or else from a search.
 type grounds struct {
 	total int64    // Its account's, if market.needsTotal.
-	bet   standing // Of the bet that a cancel or a release names.
+	bet   standing // Of the bet that a cancel or a release names, or of a reversal's payout.
 
 	onHold     bool // The shard's funds are. See hold.go.
 	fundedOnly bool // See Draft.SetFundedOnly.
 }
 
-// standing is what has become of a bet.
+// standing is what has become of a bet or a payout.
 type standing struct {
 	outcome   schema.Outcome // Zero if its key has no record.
-	remaining int64          // Of its liability.
+	remaining int64          // Of its liability or its amount.
 }
 
-// standingOf combines a bet's record, or a zero one, with what its releases say.
+// standingOf combines a bet's or a payout's record, or a zero one, with what its releases or its reversal say.
 func standingOf(bet *schema.Record, released reading) standing {
 	if released.stated {
 		return standing{schema.Accepted, released.value}
 	}
-	return standing{bet.Outcome, bet.Liability}
+	return standing{bet.Outcome, bet.Liability + bet.Amount}
 }
 
 // CanDecide reports whether memory has all that [Draft.Decide] needs for a request: its market, its account's

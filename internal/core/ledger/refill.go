@@ -23,7 +23,7 @@ const (
 func (b *book) dueRefill(req *schema.Request) bool {
 	var first uint64
 	if !b.applied.resident() {
-		if req.Op != schema.Release && req.Op != schema.PayOut {
+		if !req.Settles() || req.Tagged != req.Op.Tag() {
 			return false
 		}
 		first = b.keys.missingKeys / keysWorthASearch

@@ -13,7 +13,7 @@ import (
 // one half. From its Opening, a shard is reconciling until its Flows with every shard mirror that shard's. Meanwhile its
 // owner offers each of its newest halves to the shard that should have the other. The market's record is the authority:
 //
-//	A half on a statement   becomes a Rebuilt bet, release or payout, if its key has no record. If the market
+//	A half on a statement   becomes a Rebuilt record of the market's, if its key has no record. If the market
 //	                        cannot take it, or has decided otherwise, that verdict goes back as an Agree.
 //	A half on a market      becomes an Agree, which makes the statement's newest entry for the transfer match it.
 //
@@ -55,7 +55,7 @@ func (d *Draft) EndReconciling(now schema.Micros) {
 }
 
 // Undone sums up the halves of one account's that reconciling has ever taken back, because their markets could not rebuild them.
-// Each sum stops at the largest int64.
+// Refunded has debits and charges, and Reversed credits. Each sum stops at the largest int64.
 type Undone struct{ Refunded, Reversed int64 }
 
 // Undoings has an Undone for each account that has had any.
@@ -67,7 +67,7 @@ func (us *Undoings) Add(rec *schema.Record) {
 		return
 	}
 	u := (*us)[rec.Account]
-	if rec.IsReversal() {
+	if rec.UndoesCredit() {
 		u.Reversed += min(rec.Amount, math.MaxInt64-u.Reversed)
 	} else {
 		u.Refunded += min(rec.Amount, math.MaxInt64-u.Refunded)
@@ -105,7 +105,7 @@ func (d *Draft) Agree(req *schema.Request, newest *schema.Record, now schema.Mic
 	}
 	rec.Rebuilt = true
 	toward := -a.balance
-	if rec.Tagged == schema.KindRefund || rec.IsCredit() {
+	if rec.Tagged == schema.KindRefund || rec.Tagged == schema.KindChargeUndone || rec.IsCredit() {
 		toward = a.balance
 	}
 	if !fits(max(toward, 0), rec.Amount, math.MaxInt64) {
@@ -127,7 +127,7 @@ func covers(escrow, amount int64, req *schema.Request) bool {
 	return amount <= escrow || req.Rebuilt && fits(max(-escrow, 0), amount, math.MaxInt64)
 }
 
-// NeedsAnotherRepair reports whether a Rebuilt request would now be rejected for want of its bet, or of room in its market's escrow.
+// NeedsAnotherRepair reports whether a Rebuilt request would now be rejected for want of its bet or its payout, or of room in its market's escrow.
 // The caller has just seen that its key is Absent.
 func (d *Draft) NeedsAnotherRepair(req *schema.Request) bool {
 	b := d.book(req.Market)
@@ -137,6 +137,9 @@ func (d *Draft) NeedsAnotherRepair(req *schema.Request) bool {
 		return m.live() && !fits(m.staked(), liability, escrowCeiling(liability))
 	}
 	g, _ := d.grounds(b, req)
+	if req.Op == schema.ReversePayout {
+		return g.bet.outcome == 0 || !fits(m.staked(), g.bet.remaining, math.MaxInt64)
+	}
 	lacksBet := req.Op == schema.Release && g.bet.outcome == 0
 	return lacksBet || !covers(*m.escrowFor(req.Account), req.Amount, req)
 }

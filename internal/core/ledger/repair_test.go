@@ -10,7 +10,7 @@ import (
 func TestWhatReconcilingUndidOutlastsARestart(t *testing.T) {
 	before, after := newFunds(1, new(halts)), newFunds(2, new(halts))
 	before.beginGeneration(9)
-	for kind, amount := range map[schema.Kind]int64{schema.KindRefund: 3, schema.KindPayoutReversal: 20, schema.KindReleaseReversal: 100} {
+	for kind, amount := range map[schema.Kind]int64{schema.KindRefund: 3, schema.KindPayoutUndone: 20, schema.KindReleaseUndone: 100} {
 		before.accounts.change("north.ana")
 		before.undone.Add(&schema.Record{Key: schema.Key{Account: "north.ana", Tagged: kind}, Rebuilt: true, Amount: amount})
 	}

@@ -5,7 +5,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-// CreditRequest returns the Credit for a release or a payout in a shard's log.
+// CreditRequest returns the Credit for a release, a payout or a reversal in a shard's log.
 func (t *Transfer) CreditRequest(from topology.ShardID) schema.Request {
 	return schema.Request{
 		Op: schema.Credit, Key: t.Mirror(), Amount: t.Amount,

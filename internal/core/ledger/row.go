@@ -21,9 +21,10 @@ const (
 	fundedBit
 	stopsBit
 	doubtfulBit
+	reversedBit
 
 	statusMask = blanketBit - 1
-	knownBits  = doubtfulBit<<1 - 1
+	knownBits  = reversedBit<<1 - 1
 )
 
 func appendMarket(b []byte, m *market) []byte {
@@ -34,6 +35,9 @@ func appendMarket(b []byte, m *market) []byte {
 	}
 	if m.doubtful {
 		status |= doubtfulBit
+	}
+	if m.reversed {
+		status |= reversedBit
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(schema.AppendRules(b, m.rules), status), m.version), m.escrow)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.position), m.entry), m.time), m.first)
@@ -60,6 +64,7 @@ func readMarket(r *wire.Reader) (m market) {
 	status := r.UintUpTo(knownBits)
 	m.status = schema.Status(status & statusMask)
 	m.blanket, m.voided, m.doubtful = status&blanketBit != 0, status&voidedBit != 0, status&doubtfulBit != 0
+	m.reversed = status&reversedBit != 0
 	m.version, m.escrow = r.Uint(), schema.ReadAmount(r)
 	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), schema.Micros(r.Uint()), r.Uint()
 	if status&raisedBit != 0 {

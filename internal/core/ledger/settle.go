@@ -32,7 +32,7 @@ func (m *market) decideRelease(req *schema.Request, g grounds, rec *stored) {
 	switch {
 	case g.bet.outcome != schema.Accepted:
 		rec.Reason = schema.UnknownBet
-	case req.WholeMarket && m.paidOut > 0:
+	case req.WholeMarket && m.paidOut > 0 && !req.Rebuilt: // See decidePayout.
 		rec.Reason = schema.MarketPaidOut
 	case amount == 0 || amount > g.bet.remaining:
 		rec.Reason = schema.OverRelease
@@ -55,8 +55,9 @@ func (m *market) decidePayout(req *schema.Request, rec *stored) {
 		rec.Reason = req.Heard.Reason
 	case !covers(escrow, req.Amount, req):
 		rec.Reason = schema.InsufficientEscrow
-	case m.voided:
-		// The bets that are still to be released would find their money gone.
+	case m.voided && !req.Rebuilt:
+		// The bets that are still to be released would find their money gone. One that is rebuilt has met this
+		// rule once: the reversal that let its market be voided may have yet to come back, or come back after the void.
 		rec.Reason = schema.MarketVoided
 	default:
 		rec.escrow = escrow - req.Amount
@@ -64,11 +65,15 @@ func (m *market) decidePayout(req *schema.Request, rec *stored) {
 	}
 }
 
-// draw takes in an accepted release or payout.
+// draw takes in an accepted release, payout or reversal.
 func (m *market) draw(rec *stored) {
+	if rec.Tagged == schema.KindReversal {
+		m.takeBack(rec)
+		return
+	}
 	*m.escrowFor(rec.Account), m.drawn = rec.escrow, true
 	m.paidOut, m.voided = max(m.paidOut, rec.paidOut), m.voided || rec.WholeMarket
 }
 
-// MayDraw reports whether money may leave the shard's markets and accounts. An owner decides no release, payout or withdrawal otherwise.
+// MayDraw reports whether money may leave the shard's markets and accounts. An owner decides no release, payout, reversal or withdrawal otherwise.
 func (d *Draft) MayDraw() bool { return !d.halts.halted() }

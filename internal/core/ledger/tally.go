@@ -11,7 +11,7 @@ import (
 // A tally is a sum of money of which there are too many to keep in memory. There are two sorts:
 //
 //   - An account's total on a capped market: its accepted liabilities, less its releases.
-//   - What is left of a bet that has been released from.
+//   - What is left of a bet that has been released from, or of a payout that has been reversed, which is nothing.
 //
 // The log is their only store. Each record that changes a tally states its new value, and its entry is linked
 // under the tally's tag. So the newest such record is the answer, a follower applies one without reading
@@ -21,13 +21,26 @@ import (
 // A key's search may stop at the first record that it finds, but a tally's must see every link. If it passed over
 // a damaged part of the index, an older record would speak for a newer, and a bet could give back its liability twice.
 //
-// Its RequestID is the bet's, or is empty for an account's total.
+// It has the key of the bet or the payout. Its RequestID is empty for an account's total.
 type tally schema.Key
 
 func totalOf(k *schema.Key) tally { return tally{Market: k.Market, Account: k.Account} }
 
-func remainderOf(k *schema.Key, betRequestID string) tally {
-	return tally{Market: k.Market, Account: k.Account, RequestID: betRequestID}
+// remainderOf returns the tally of what a cancel, a release or a reversal names.
+func remainderOf(k *schema.Key, requestID string) tally {
+	t := tally{Market: k.Market, Account: k.Account, RequestID: requestID}
+	if k.Tagged == schema.KindReversal {
+		t.Tagged = schema.KindPayout
+	}
+	return t
+}
+
+// loweredBy returns the kind of record that takes from the tally.
+func (t *tally) loweredBy() schema.Kind {
+	if t.Tagged == schema.KindPayout {
+		return schema.KindReversal
+	}
+	return schema.KindRelease
 }
 
 func (t *tally) isTotal() bool { return t.RequestID == "" }
@@ -40,6 +53,9 @@ func (t *tally) appendID(b []byte) []byte {
 	b = append(append(append(b, t.Market...), tallySeparator), t.Account...)
 	if t.isTotal() {
 		return b
+	}
+	if t.Tagged == schema.KindPayout { // It may have the ids of a bet.
+		b = append(b, tallySeparator)
 	}
 	return append(append(b, tallySeparator), t.RequestID...)
 }
@@ -73,7 +89,7 @@ func (t *tally) in(rec *stored) reading {
 		return reading{rec.total, true}
 	case t.isTotal():
 		return reading{value: rec.Liability}
-	case rec.Kind() == schema.KindRelease && rec.BetRequestID == t.RequestID:
+	case rec.Tagged == t.loweredBy() && rec.BetRequestID == t.RequestID:
 		return reading{rec.Remaining, true}
 	}
 	return reading{}
@@ -82,7 +98,7 @@ func (t *tally) in(rec *stored) reading {
 // inBatch returns what an entry says of the tally. It decodes only records that are the account's.
 func (t *tally) inBatch(epoch topology.Epoch, batch []byte, rec *stored) (r reading, err error) {
 	var scratch [2][schema.MaxKeySize]byte
-	releases := appendKeyPrefix(scratch[0][:0], &schema.Key{Market: t.Market, Account: t.Account, Tagged: schema.KindRelease})
+	releases := appendKeyPrefix(scratch[0][:0], &schema.Key{Market: t.Market, Account: t.Account, Tagged: t.loweredBy()})
 	bets := appendKeyPrefix(scratch[1][:0], &schema.Key{Market: t.Market, Account: t.Account})
 	br, err := readBatch(epoch, batch)
 	for err == nil && br.next(nil) {
@@ -152,7 +168,7 @@ func (l *Ledger) link(b *book, hash, entry uint64) {
 	}
 }
 
-// applyTallies takes in what an accepted bet or release says of its tallies.
+// applyTallies takes in what an accepted bet, release or reversal says of its tallies.
 func (l *Ledger) applyTallies(b *book, rec *stored, entry uint64) {
 	if rec.StatesRemainder() {
 		remainder := remainderOf(&rec.Key, rec.BetRequestID)

@@ -25,7 +25,7 @@ type Volumes interface {
 }
 
 // Sought is all of a book's records, if it has a Book. Otherwise it is the records of any kind that
-// have a key's three names, and the releases of the bet that has them.
+// have a key's three names, and the releases of the bet, or the reversals of the payout, that has them.
 type Sought struct {
 	Book string
 	Key  *schema.Key

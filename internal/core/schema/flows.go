@@ -11,8 +11,8 @@ import (
 type Flows struct {
 	Stakes  Flow // Bets accepted from the other's accounts.
 	Debits  Flow // Debits for the other's markets, less refunds.
-	Draws   Flow // Releases and payouts accepted for the other's accounts.
-	Credits Flow // Credits from the other's markets.
+	Draws   Flow // Releases, payouts and reversals accepted for the other's accounts.
+	Credits Flow // Credits and charges from the other's markets.
 }
 
 // Flow sums up a set of transfers. All three numbers wrap around.
@@ -44,7 +44,7 @@ func (f *Flows) Of(kind Kind) *Flow {
 		return &f.Stakes
 	case KindDebit, KindRefund:
 		return &f.Debits
-	case KindRelease, KindPayout:
+	case KindRelease, KindPayout, KindReversal:
 		return &f.Draws
 	}
 	return &f.Credits
@@ -55,6 +55,9 @@ func FlowOf(rec *Record) Flow {
 	key, amount := rec.Key, uint64(rec.Amount+rec.Liability)
 	if key.OnStatement() {
 		key = key.Mirror()
+	}
+	if key.Tagged == KindReversal { // It goes against its flow.
+		amount = -amount
 	}
 	var scratch [2 * MaxKeySize]byte
 	return Flow{1, amount, xxh3.Hash(wire.Uint(AppendKey(scratch[:0], &key), amount))}

@@ -16,7 +16,7 @@ const (
 	KindRelease
 	KindPayout
 
-	// The rest are entries on a funded account's statement, which the API numbers in its own way.
+	// The next seven are entries on a funded account's statement, which the API numbers in its own way.
 
 	KindCashier       // A deposit, a withdrawal or a change of the account's status. Its key has no market.
 	KindDebit         // It pays for the bet with the same ids, or says why the account cannot.
@@ -24,8 +24,13 @@ const (
 	KindReleaseCredit // The arrival of the release with the same ids.
 	KindPayoutCredit  // The arrival of the payout with the same ids.
 	// Only reconciling takes a credit back: see repair.go.
-	KindReleaseReversal
-	KindPayoutReversal
+	KindReleaseUndone
+	KindPayoutUndone
+
+	KindReversal // On a market: it returns a payout to the escrow.
+	// The next two are entries again.
+	KindCharge       // The arrival of the reversal with the same ids. It takes the payout from the account.
+	KindChargeUndone // Only reconciling gives that back.
 
 	lastKind = Kind(iota)
 )
@@ -53,15 +58,29 @@ func (k *Key) IsCreation() bool { return k.IsChange() && k.RequestID == "" }
 func (k *Key) IsOfHalt() bool { return k.Tagged == KindHalt || k.Tagged == KindResume }
 
 // OnStatement reports whether the key's record is on an account's statement, and not on a market.
-func (k *Key) OnStatement() bool { return k.Tagged >= KindCashier }
+func (k *Key) OnStatement() bool { return k.Tagged >= KindCashier && k.Tagged != KindReversal }
+
+// FollowsMarket reports whether the key names an entry that is half of a transfer, or undoes one.
+func (k *Key) FollowsMarket() bool { return k.OnStatement() && k.Tagged != KindCashier }
+
+// Settles reports whether the key names a release, a payout or a reversal. With a funded account, an accepted one opens a transfer.
+func (k *Key) Settles() bool {
+	return k.Tagged == KindRelease || k.Tagged == KindPayout || k.Tagged == KindReversal
+}
 
 // IsCredit reports whether the key names the arrival of a release or a payout.
 func (k *Key) IsCredit() bool { return k.Tagged == KindReleaseCredit || k.Tagged == KindPayoutCredit }
 
-// IsReversal reports whether the key names the taking back of a credit.
-func (k *Key) IsReversal() bool {
-	return k.Tagged == KindReleaseReversal || k.Tagged == KindPayoutReversal
+// IsArrival reports whether the key names a credit or a charge.
+func (k *Key) IsArrival() bool { return k.IsCredit() || k.Tagged == KindCharge }
+
+// UndoesCredit reports whether the key names reconciling's taking back of a credit.
+func (k *Key) UndoesCredit() bool {
+	return k.Tagged == KindReleaseUndone || k.Tagged == KindPayoutUndone
 }
+
+// IsReversal is UndoesCredit.
+func (k *Key) IsReversal() bool { return k.UndoesCredit() }
 
 // Book returns the market or the account whose shard keeps the key's record.
 func (k *Key) Book() string {
@@ -81,8 +100,9 @@ func (k Key) As(kind Kind) Key {
 
 var mirrors = [lastKind + 1]Kind{
 	KindBet: KindDebit, KindDebit: KindBet, KindRefund: KindBet,
-	KindRelease: KindReleaseCredit, KindReleaseCredit: KindRelease, KindReleaseReversal: KindRelease,
-	KindPayout: KindPayoutCredit, KindPayoutCredit: KindPayout, KindPayoutReversal: KindPayout,
+	KindRelease: KindReleaseCredit, KindReleaseCredit: KindRelease, KindReleaseUndone: KindRelease,
+	KindPayout: KindPayoutCredit, KindPayoutCredit: KindPayout, KindPayoutUndone: KindPayout,
+	KindReversal: KindCharge, KindCharge: KindReversal, KindChargeUndone: KindReversal,
 }
 
 // Mirror returns the key of a transfer's other half.
@@ -91,6 +111,6 @@ func (k Key) Mirror() Key { return k.As(mirrors[k.Kind()]) }
 // Funded reports whether a valid account is one whose money Homeward holds. Only those have a home.
 func Funded(account string) bool { return len(account) >= nameStart && account[nameStart-1] == '.' }
 
-// MovesFunds reports whether the key is an entry's, or that of a funded account's bet, release
-// or payout. Whatever its outcome, its record is then a money record, which a [Stamp] counts.
+// MovesFunds reports whether the key is an entry's, or that of a funded account's bet, release,
+// payout or reversal. Whatever its outcome, its record is then a money record, which a [Stamp] counts.
 func (k *Key) MovesFunds() bool { return Funded(k.Account) && k.Tagged != KindCancel }

@@ -25,7 +25,7 @@ func AppendRequest(b []byte, req *Request) []byte {
 		b = appendBetTerms(b, req)
 	case Agree:
 		b = wire.Uint(appendDrawTerms(appendBetTerms(b, req), req), req.After)
-	case Cancel:
+	case Cancel, ReversePayout:
 		b = wire.Bytes(b, req.BetRequestID)
 	case Release, Credit:
 		b = appendDrawTerms(b, req)
@@ -88,7 +88,7 @@ func ReadTrustedRequest(r *wire.Reader, req *Request) {
 		req.After = r.Uint()
 	case Resolve:
 		req.OfChange = r.Bool()
-	case Cancel:
+	case Cancel, ReversePayout:
 		req.BetRequestID = r.String()
 	case Release, Credit:
 		readDrawTerms(r, req)

@@ -17,10 +17,14 @@ type Standing struct {
 	Reconciled bool
 }
 
-// Undoes reports whether an entry takes back a debit or a credit.
-func (k *Key) Undoes() bool { return k.Tagged == KindRefund || k.IsReversal() }
+// Undoes reports whether an entry takes back a debit, a credit or a charge.
+func (k *Key) Undoes() bool {
+	return k.Tagged == KindRefund || k.UndoesCredit() || k.Tagged == KindChargeUndone
+}
 
-var UndoneBy = [lastKind + 1]Kind{KindDebit: KindRefund, KindReleaseCredit: KindReleaseReversal, KindPayoutCredit: KindPayoutReversal}
+var UndoneBy = [lastKind + 1]Kind{
+	KindDebit: KindRefund, KindReleaseCredit: KindReleaseUndone, KindPayoutCredit: KindPayoutUndone, KindCharge: KindChargeUndone,
+}
 
 // Offer returns the request that gives a transfer its other half, from a half that stands or from any record of its market.
 func (r *Record) Offer(at Stamp) Request {
@@ -36,6 +40,8 @@ func (r *Record) Offer(at Stamp) Request {
 		req.Op = Release
 	case KindPayout:
 		req.Op = PayOut
+	case KindReversal:
+		req.Op = ReversePayout
 	default:
 		req.Op = Agree
 	}

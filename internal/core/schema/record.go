@@ -27,8 +27,8 @@ type Record struct {
 	// batch format 5 kept neither this nor NotAfter.
 	MarketVersion uint64
 
-	BetRequestID string // The bet that a cancel or a release is about. It has the same market and account.
-	// Amount is what a release or a payout took from the escrow, or what an entry moved, or, if it was rejected, what it asked for.
+	BetRequestID string // The bet that a cancel or a release is about, or the payout that a reversal is. It has the same market and account.
+	// Amount is what a release or a payout took from the escrow, or a reversal returned, or what an entry moved, or, if it was rejected, what it asked for.
 	Amount    int64
 	Remaining int64 // What a release left of its bet's liability, whether it was accepted or not.
 	ReleaseTerms
@@ -139,6 +139,8 @@ const (
 	FundedOnly     // The market, or the whole cluster, takes no bet from a plain account.
 	TooMuchMoney   // A deposit would pass the bound on all the money there is: see Draft.roomFor.
 	UnknownAccount // A payout names a funded account that has had no deposit.
+	UnknownPayout  // A reversal names no accepted payout of its account.
+	AlreadyReversed
 
 	// LastReason is the highest that a decoder accepts. It follows the list above by itself.
 	LastReason = Reason(iota)
@@ -178,8 +180,8 @@ type View struct {
 	Stops    Stops // Empty if the status says all.
 	Rules    Rules
 	Version  uint64
-	Escrow   int64  // Accepted liabilities, less accepted releases and payouts.
-	PaidOut  int64  // The sum of accepted payouts, or the largest int64 if that is more.
+	Escrow   int64  // Accepted liabilities, less accepted releases and the payouts that have not been reversed.
+	PaidOut  int64  // The sum of those payouts, or the largest int64 if that has ever been as much.
 	Voided   bool   // A release of the whole market has been accepted.
 	Position uint64 // Of the market's newest record, whatever the page.
 	Records  []Record
@@ -188,7 +190,8 @@ type View struct {
 
 	FundedEscrow int64 // The part of Escrow that came from funded accounts.
 
-	Standing *Standing // Only in the answer to a Compare.
+	Standing  *Standing // Only in the answer to a Compare.
+	Remaining int64     // Only in the answer to a GetRemaining.
 
 	// An account has Status, Stops, Version, Position, Records and these.
 	Balance int64 // What it can spend.
@@ -200,7 +203,7 @@ type View struct {
 // ChangesStatus reports whether an entry is an accepted change of status.
 func (r *Record) ChangesStatus() bool { return r.Op == SetAccountStatus && r.Outcome == Accepted }
 
-// TakeTerms gives a debit or a credit all from which its other half could be rebuilt.
+// TakeTerms gives a debit, a credit or a charge all from which its other half could be rebuilt.
 func (r *Record) TakeTerms(req *Request) {
 	if r.Tagged == KindDebit {
 		r.Bet, r.Ref, r.MarketVersion, r.NotAfter = req.Bet, req.Ref, req.MarketVersion, req.NotAfter
@@ -220,6 +223,18 @@ func (r *Record) Deposited() int64 {
 		return -r.Amount
 	}
 	return 0
+}
+
+// LeavesCharged reports whether any debt that an entry leaves is all from charges, and so no sign that money was lost.
+// It takes the balance before the entry, and the answer for the entry before.
+func (r *Record) LeavesCharged(balance int64, charged bool) bool {
+	switch {
+	case r.Tagged == KindCharge:
+		return charged || balance >= 0
+	case r.Rebuilt && r.Tagged == KindDebit, r.UndoesCredit():
+		return false
+	}
+	return charged
 }
 
 func (r *Record) HasCause() bool { return r.Cause != Cause{} }
@@ -246,9 +261,18 @@ type Listed struct {
 	Rules   Rules
 }
 
-// Draws reports whether the record takes money from the escrow.
-func (r *Record) Draws() bool {
-	return (r.Tagged == KindRelease || r.Tagged == KindPayout) && r.Outcome == Accepted
+// Draws reports whether the record is an accepted release, payout or reversal.
+func (r *Record) Draws() bool { return r.Settles() && r.Outcome == Accepted }
+
+// Drawn returns what a record that Draws takes from the escrow. For a reversal that is negative.
+func (r *Record) Drawn() int64 {
+	if r.Tagged == KindReversal {
+		return -r.Amount
+	}
+	return r.Amount
 }
 
-func (r *Record) StatesRemainder() bool { return r.Tagged == KindRelease && r.Outcome == Accepted }
+// StatesRemainder reports whether the record says what is left of the bet or the payout that it names.
+func (r *Record) StatesRemainder() bool {
+	return (r.Tagged == KindRelease || r.Tagged == KindReversal) && r.Outcome == Accepted
+}

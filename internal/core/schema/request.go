@@ -10,7 +10,7 @@ type Request struct {
 	MarketVersion uint64 // Place, SetStatus, Amend: if not zero, reject unless the market is at this version. A reopen and an amendment must set it.
 	NotAfter      Micros // Place: if not zero, reject if decided later than this.
 
-	BetRequestID string // Cancel, Release.
+	BetRequestID string // Cancel, Release. ReversePayout, and its Credit, have their payout's here.
 	Amount       int64  // PayOut, Deposit, Withdraw, Credit. Release, where zero asks for all that is left.
 	ReleaseTerms        // Release.
 	AllLeft      bool   // The Credit of a release has this and the last three, as that release's record does.
@@ -79,6 +79,9 @@ const (
 
 	ResumeFunds // See ResumeFundsRequest.
 
+	ReversePayout // Its key has its Op.Tag.
+	GetRemaining  // Of a bet or a payout. Its View has that record, and Remaining.
+
 	// Ops is one more than the highest.
 	Ops
 )
@@ -89,7 +92,7 @@ var OpTable = [Ops]struct {
 	writes bool
 	views  bool
 	tagged Kind // Key.Tagged of its requests.
-	// The next two say which grounds its decision needs.
+	// The next two say which grounds its decision needs. A reversal names its payout as a release does its bet.
 	NamesBet, ChangesTotal bool
 }{
 	Place:     {name: "place", writes: true, ChangesTotal: true},
@@ -106,6 +109,9 @@ var OpTable = [Ops]struct {
 	Release:   {name: "release", writes: true, tagged: KindRelease, NamesBet: true, ChangesTotal: true},
 	PayOut:    {name: "pay_out", writes: true, tagged: KindPayout},
 	Amend:     {name: "amend", writes: true},
+
+	ReversePayout: {name: "reverse_payout", writes: true, tagged: KindReversal, NamesBet: true},
+	GetRemaining:  {name: "get_remaining", views: true},
 
 	Deposit:          {name: "deposit", writes: true, tagged: KindCashier},
 	Withdraw:         {name: "withdraw", writes: true, tagged: KindCashier},

@@ -39,7 +39,7 @@ func (r *Request) ValidateFromNode() error {
 	switch {
 	case r.Op == Compare && IsHaltsMarket(r.Market):
 		return nil
-	case r.Heard.Outcome != 0, r.Tagged > KindCashier, r.Rebuilt:
+	case r.Heard.Outcome != 0, r.FollowsMarket(), r.Rebuilt:
 		return r.validateBetweenShards()
 	case r.Op == Get && r.IsChange():
 		return cmp.Or(validateMarket(r.Market), r.validateKeyOfChange())
@@ -67,12 +67,16 @@ func (r *Request) validateOp() error {
 			return r.validateKeyOfChange()
 		}
 		return r.validateKey()
+	case GetRemaining:
+		return r.validateKey()
 	case Cancel:
 		return cmp.Or(r.validateKey(), validateRequestID("betRequestId", r.BetRequestID))
 	case Release:
 		return cmp.Or(r.validateKey(), validateRequestID("betRequestId", r.BetRequestID), r.validateRelease())
 	case PayOut:
 		return cmp.Or(r.validateKey(), validateAmount(r.Amount))
+	case ReversePayout:
+		return cmp.Or(r.validateKey(), validateRequestID("payoutRequestId", r.BetRequestID))
 	case Create:
 		return cmp.Or(absent("account", r.Account), absent("requestId", r.RequestID), r.validateCreation(), r.validateCause())
 	case SetStatus:
@@ -105,11 +109,11 @@ func (r *Request) keyFitsOp() bool {
 	switch {
 	case r.Op >= Ops || r.IsOfHalt() != IsHaltsMarket(r.Market):
 		return false
-	case r.Tagged == r.Op.Tag():
+	case r.Tagged == r.Op.Tag(), r.Op == GetRemaining && r.Tagged == KindPayout:
 		return true
 	}
 	namesAnyKind := (r.Op == Resolve || r.Op == Get) && !r.OfChange
-	return namesAnyKind && r.Tagged >= KindCancel && r.Tagged <= KindPayout
+	return namesAnyKind && (r.Tagged == KindCancel || r.Settles())
 }
 
 // Conflicts reports whether r reuses rec's key with other terms. If not, rec is
@@ -126,6 +130,8 @@ func (r *Request) Conflicts(rec *Record) bool {
 		return rec.Bet != r.Bet || rec.Ref != r.Ref
 	case Cancel, Release, PayOut:
 		return rec.BetRequestID != r.BetRequestID || rec.ReleaseTerms != r.ReleaseTerms || rec.asked() != r.Amount
+	case ReversePayout:
+		return rec.BetRequestID != r.BetRequestID
 	case Deposit, Withdraw:
 		return rec.Op != r.Op || rec.Amount != r.Amount
 	case SetAccountStatus:

@@ -83,6 +83,8 @@ func (r *Request) validateBetweenShards() error {
 		return cmp.Or(err, validateAmount(r.Amount), validateRequestID("betRequestId", r.BetRequestID), r.validateRelease())
 	case r.Op == Credit && r.Tagged == KindPayoutCredit:
 		return cmp.Or(err, validateAmount(r.Amount))
+	case r.Op == Credit && r.Tagged == KindCharge:
+		return cmp.Or(err, validateAmount(r.Amount), validateRequestID("payoutRequestId", r.BetRequestID))
 	case r.Op >= Ops || r.Tagged != r.Op.Tag():
 	case r.Op == Debit, r.Op == Place && (accepted || heard(InsufficientFunds) || heard(AccountFrozen)):
 		return cmp.Or(err, r.Bet.validate(), r.validateRef())
@@ -101,7 +103,7 @@ func (r *Request) validateOffer() error {
 		if kind = mirrors[kind]; !accepted {
 			return nil // Its terms are not used.
 		}
-	case r.Op != Place && r.Op != Release && r.Op != PayOut, r.Tagged != r.Op.Tag(), !accepted:
+	case r.Op != Place && r.Op != Release && r.Op != PayOut && r.Op != ReversePayout, r.Tagged != r.Op.Tag(), !accepted:
 		return fmt.Errorf("shards offer no request of kind %d with a key of kind %d and that verdict", r.Op, kind)
 	}
 	switch kind {
@@ -112,6 +114,10 @@ func (r *Request) validateOffer() error {
 		return cmp.Or(r.Bet.validate(), r.validateRef())
 	case KindRelease:
 		return cmp.Or(validateAmount(r.Amount), validateRequestID("betRequestId", r.BetRequestID), r.validateRelease())
+	case KindReversal:
+		if err := validateRequestID("payoutRequestId", r.BetRequestID); err != nil || r.Op != Agree {
+			return err // The market takes the amount from the payout.
+		}
 	}
 	return validateAmount(r.Amount)
 }

@@ -3,26 +3,31 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
-// This file restates the rules of cancels, releases, payouts and amendments from the API's documentation.
+// This file restates the rules of cancels, releases, payouts, reversals and amendments from the API's documentation.
 
 // stakes follows the money of a market's accounts and bets, as its records are replayed.
 type stakes struct {
 	atRisk   map[string]int64 // By account. Kept only if the market caps it.
-	released map[int]int64    // By the number of the bet's record.
+	released map[int]int64    // By the number of the bet's record, or of a payout's that has been reversed.
 }
 
-// betOf returns the key of the bet that a cancel or a release names.
+// betOf returns the key of the bet that a cancel or a release names, or of a reversal's payout.
 func betOf(key history.Key, details history.Packed) history.Key {
-	return history.Key{Market: key.Market, Account: key.Account, RequestID: details.Unpack().BetRequestID}
+	named := history.Key{Market: key.Market, Account: key.Account, RequestID: details.Unpack().BetRequestID}
+	if key.Kind == history.KindReversal {
+		named.Kind = history.KindPayout
+	}
+	return named
 }
 
-// checkAfterwards checks the i-th record, a cancel, a release or a payout that met the market in state s, and books it.
+// checkAfterwards checks the i-th record, a cancel, a release, a payout or a reversal that met the market in state s, and books it.
 func (b *book) checkAfterwards(i int, s state, st stakes) {
 	rec := &b.records[i]
 	if rec.Outcome == history.Aborted {
@@ -37,7 +42,7 @@ func (b *book) checkAfterwards(i int, s state, st stakes) {
 	})
 	var left int64
 	if stands = stands && bet < i; stands {
-		left = b.records[bet].Liability - st.released[bet]
+		left = b.records[bet].Liability + moved(&b.records[bet]) - st.released[bet]
 	}
 
 	against := s.againstAfterwards(rec.Key, d, stands, left)
@@ -51,6 +56,11 @@ func (b *book) checkAfterwards(i int, s state, st stakes) {
 		return
 	}
 	b.check(Suspension, s.halts == 0, func() string { return describe(rec) + " moved money during a halt" })
+	if rec.Kind == history.KindReversal {
+		b.check(Money, d.Amount == left, func() string { return fmt.Sprintf("%s, when %d was left of its payout", describe(rec), left) })
+		st.released[bet] += d.Amount
+		return
+	}
 	b.check(Apart, d.Amount <= s.escrowFor(rec.Account), func() string { return fmt.Sprintf("%s, when the market was %s", describe(rec), s) })
 	if rec.Kind == history.KindRelease {
 		b.check(Money, d.Amount <= left && d.Remaining == left-d.Amount, func() string {
@@ -63,7 +73,7 @@ func (b *book) checkAfterwards(i int, s state, st stakes) {
 	}
 }
 
-// againstAfterwards takes whether the bet that is named was accepted, and what is left of its liability.
+// againstAfterwards takes whether the bet or the payout that is named was accepted, and what is left of it.
 func (s state) againstAfterwards(key history.Key, d history.Details, betStands bool, left int64) reasons {
 	unknown := when(s.status == 0, homewardv1.Reason_REASON_UNKNOWN_MARKET)
 	noBet := when(!betStands, homewardv1.Reason_REASON_UNKNOWN_BET)
@@ -76,7 +86,11 @@ func (s state) againstAfterwards(key history.Key, d history.Details, betStands b
 	case history.KindRelease:
 		return unknown | noBet | short(cmp.Or(d.Amount, left)) |
 			when(betStands && (left == 0 || d.Amount > left), homewardv1.Reason_REASON_OVER_RELEASE) |
-			when(d.WholeMarket && s.paidOut, homewardv1.Reason_REASON_MARKET_PAID_OUT)
+			when(d.WholeMarket && s.payouts > 0, homewardv1.Reason_REASON_MARKET_PAID_OUT)
+	case history.KindReversal:
+		return when(!betStands, homewardv1.Reason_REASON_UNKNOWN_PAYOUT) |
+			when(betStands && left == 0, homewardv1.Reason_REASON_ALREADY_REVERSED) |
+			when(left > math.MaxInt64-s.escrow, homewardv1.Reason_REASON_ESCROW_FULL)
 	}
 	return unknown | short(d.Amount) | when(s.voided, homewardv1.Reason_REASON_MARKET_VOIDED)
 }
@@ -94,13 +108,24 @@ func unopened(key history.Key) reasons {
 	return when(key.Kind == history.KindPayout && history.Funded(key.Account), homewardv1.Reason_REASON_UNKNOWN_ACCOUNT)
 }
 
-// afterMoney returns the state after an accepted cancel, release or payout.
+// afterMoney returns the state after an accepted cancel, release, payout or reversal.
 func (s state) afterMoney(rec *history.Record) state {
-	d := rec.Details.Unpack()
-	s.escrow -= d.Amount
-	s.paidOut = s.paidOut || rec.Kind == history.KindPayout
-	s.voided = s.voided || d.WholeMarket
+	switch s.escrow -= drawn(rec); rec.Kind {
+	case history.KindPayout:
+		s.payouts++
+	case history.KindReversal:
+		s.payouts--
+	}
+	s.voided = s.voided || rec.Details.Unpack().WholeMarket
 	return s
+}
+
+// drawn returns what a market's record took from the escrow.
+func drawn(rec *history.Record) int64 {
+	if rec.Kind == history.KindReversal {
+		return -moved(rec)
+	}
+	return moved(rec)
 }
 
 // with returns the rules after a creation or an amendment, if set is not nil.
@@ -137,13 +162,13 @@ func (r rules) againstAmendment(set *history.Rules) reasons {
 		when(len(to.removed) > 0 && slices.Max(to.removed) > to.selections, homewardv1.Reason_REASON_UNKNOWN_SELECTION)
 }
 
-// otherTerms reports whether a record of a cancel, a release or a payout is of other terms than a request.
+// otherTerms reports whether a record of a cancel, a release, a payout or a reversal is of other terms than a request.
 // A record does not say whether its release named the amount, or asked for all that was left and got it.
 // So it may or may not conflict with the other form: ifUnsure is the answer then.
 func otherTerms(r *request, rec *history.Record, ifUnsure bool) bool {
 	asked, has := r.Details.Unpack(), rec.Details.Unpack()
 	tookAll := r.Op == history.Release && rec.Outcome == history.Accepted && has.Remaining == 0
-	if tookAll && asked.Amount == 0 {
+	if tookAll && asked.Amount == 0 || r.Op == history.Reverse {
 		asked.Amount = has.Amount
 	}
 	has.Remaining = 0

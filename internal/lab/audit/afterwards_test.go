@@ -21,6 +21,9 @@ func TestTheAuditFollowsABetsLaterLife(t *testing.T) {
 	payout := func(amount int64) history.Record {
 		return history.Record{Key: key(history.KindPayout, "w"), Details: history.Details{Amount: amount}.Pack()}
 	}
+	reversal := func(id string, amount int64) history.Record {
+		return history.Record{Key: key(history.KindReversal, id), Details: history.Details{BetRequestID: "w", Amount: amount}.Pack()}
+	}
 	change := func(id string, version uint64, set history.Rules) history.Record {
 		return history.Record{Key: history.Key{Market: final, RequestID: id}, Status: history.Open, Version: version, Details: history.Details{Rules: &set}.Pack()}
 	}
@@ -43,6 +46,10 @@ func TestTheAuditFollowsABetsLaterLife(t *testing.T) {
 		"a bet on a non-runner":        {[]history.Record{some, nonRunner, bet("b3", 2, 1)}, Outcomes},
 		"a bet that passes its cancel": {[]history.Record{some, earlyCancel, bet("b3", 1, 1)}, Aborts},
 		"a void after a payout":        {[]history.Record{payout(1), void}, Outcomes},
+		"a void after a reversal":      {[]history.Record{payout(100), reversal("r", 100), void}, promises},
+		"a payout reversed twice":      {[]history.Record{payout(9), reversal("r", 9), reversal("s", 9)}, Outcomes},
+		"a reversal of too much":       {[]history.Record{payout(9), reversal("r", 10)}, Money},
+		"a reversal before its payout": {[]history.Record{reversal("r", 9), payout(9)}, Aborts},
 		"a payout after a void":        {[]history.Record{void, payout(1)}, Outcomes},
 	} {
 		records := append([]history.Record{change("", 1, history.Rules{Selections: 2, MaxLiability: 100}), bet("b1", 1, 30), bet("b2", 1, 70)}, c.records...)

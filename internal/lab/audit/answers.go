@@ -97,7 +97,7 @@ func (b *book) checkRequest(r *request, known progress, causes *origins) {
 		b.checkRead(r, known)
 		return
 	}
-	if r.Op == history.Cancel || r.Op == history.Release { // It aborts a bet that has yet to arrive.
+	if r.Op == history.Cancel || r.Op == history.Release || r.Op == history.Reverse { // It aborts a bet or a payout that has yet to arrive.
 		if bet, found := b.index.find(betOf(r.Key, r.Details)); found && b.records[bet].Outcome == history.Aborted {
 			causes.add(bet, origin{asked: true, known: known, sent: r.Sent})
 		}

@@ -33,7 +33,7 @@ func wellFormed(r *request) bool {
 		return fits && namesAccount(r)
 	case history.Resolve:
 		return namesAccount(r)
-	case history.Cancel, history.Release:
+	case history.Cancel, history.Release, history.Reverse:
 		d := r.Details.Unpack()
 		return namesAccount(r) && requestID.MatchString(d.BetRequestID) && d.Amount >= 0
 	case history.Deposit:
@@ -87,7 +87,7 @@ type state struct {
 	inForce *stop // Newest first.
 	apart   bool  // Its newest change of status kept stops apart, as none does before protocol 13.
 	hidden  bool  // A freeze overwrote an exclusion before that, which is left when the last of the others ends.
-	paidOut bool
+	payouts int   // Those that have not been reversed.
 	voided  bool
 
 	met   int    // How many halts and resumes its shard has had.
@@ -143,9 +143,9 @@ const (
 	unknownAccount    = history.Reason(homewardv1.Reason_REASON_UNKNOWN_ACCOUNT)
 )
 
-// againstTaking is for a debit or a withdrawal. The account's status comes before any other ground.
+// againstTaking is for a debit or a withdrawal. The account's status, or a debt, comes before any other ground.
 func (s state) againstTaking(entry *history.Record) reasons {
-	if s.stops(entry) {
+	if s.stops(entry) || s.funds < 0 {
 		return 1 << accountFrozen
 	}
 	return when(entry.Amount > s.funds, homewardv1.Reason_REASON_INSUFFICIENT_FUNDS)
@@ -199,7 +199,7 @@ func conflicts(r *request, rec *history.Record) bool {
 		return rec.Bet != r.Bet || rec.Details != r.Details
 	case history.Deposit, history.Withdraw:
 		return rec.Line != lineAsked[r.Op] || rec.Amount != r.Details.Unpack().Amount
-	case history.Cancel, history.Release, history.PayOut:
+	case history.Cancel, history.Release, history.PayOut, history.Reverse:
 		return otherTerms(r, rec, r.Result == history.AlreadyExists)
 	case history.Resolve:
 		return false

@@ -59,8 +59,10 @@ func TestTheAuditHasARuleForEveryReason(t *testing.T) {
 		homewardv1.Reason_REASON_FUNDED_ONLY:         func(s *situation) { s.Account = "ana" },
 		homewardv1.Reason_REASON_UNKNOWN_ACCOUNT:     func(s *situation) { s.kind, s.Account = history.KindPayout, ana },
 		homewardv1.Reason_REASON_MARKET_PAID_OUT: func(s *situation) {
-			s.kind, s.left, s.escrow, s.paidOut, s.details.WholeMarket = history.KindRelease, 1, 1, true, true
+			s.kind, s.left, s.escrow, s.payouts, s.details.WholeMarket = history.KindRelease, 1, 1, 1, true
 		},
+		homewardv1.Reason_REASON_UNKNOWN_PAYOUT:   func(s *situation) { s.kind, s.noBet = history.KindReversal, true },
+		homewardv1.Reason_REASON_ALREADY_REVERSED: func(s *situation) { s.kind = history.KindReversal },
 	}
 	for number := range homewardv1.Reason_name {
 		reason := homewardv1.Reason(number)

@@ -53,7 +53,7 @@ func (b *book) checkEntry(entry *history.Record, now state, returning int64) {
 	b.check(Balances, entry.Balance == now.afterEntry(entry).funds, why)
 	if takes(entry) {
 		b.check(Freezes, !now.stops(entry) || entry.Outcome != history.Accepted, why)
-		b.check(Overdraft, moved(entry) <= now.funds, why)
+		b.check(Overdraft, moved(entry) <= max(now.funds, 0), why)
 	}
 	if entry.Reason == insufficientFunds {
 		b.check(TrueShortage, entry.Amount > now.funds+returning, func() string {
@@ -62,7 +62,7 @@ func (b *book) checkEntry(entry *history.Record, now state, returning int64) {
 	}
 }
 
-// moved returns the money that an entry, a release or a payout moved.
+// moved returns the money that an entry, a release, a payout or a reversal moved.
 func moved(rec *history.Record) int64 {
 	if rec.Outcome != history.Accepted {
 		return 0
@@ -100,7 +100,7 @@ func (s state) explainsEntry(entry *history.Record) bool {
 	case history.Debit:
 		owed, valid := liability(entry.Bet)
 		return !named && valid && entry.Amount == owed && s.againstTaking(entry).allow(entry)
-	case history.Refund, history.Credit:
+	case history.Refund, history.Credit, history.Reversed:
 		return !named && entry.Amount > 0 && reasons(0).allow(entry)
 	}
 	return false
@@ -108,7 +108,7 @@ func (s state) explainsEntry(entry *history.Record) bool {
 
 func (s state) afterEntry(entry *history.Record) state {
 	switch {
-	case takes(entry):
+	case takes(entry), entry.Line == history.Reversed:
 		s.funds -= moved(entry)
 	case entry.Line == history.StatusChanged && entry.Outcome == history.Accepted:
 		s.status = entry.Status

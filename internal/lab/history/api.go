@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 )
@@ -58,7 +60,7 @@ func kindOf(kind homewardv1.RecordKind) Kind {
 
 func detailsOf(r *homewardv1.Record) Details {
 	d := Details{
-		Ref: r.GetRef(), BetRequestID: r.GetBetRequestId(), Amount: r.GetAmount(), Remaining: r.GetRemaining(),
+		Ref: r.GetRef(), BetRequestID: cmp.Or(r.GetBetRequestId(), r.GetPayoutRequestId()), Amount: r.GetAmount(), Remaining: r.GetRemaining(),
 		Cause: uint8(r.GetCause()), WholeMarket: r.GetWholeMarket(),
 	}
 	if all := r.GetRules(); all != nil {

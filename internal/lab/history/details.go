@@ -3,7 +3,7 @@ package history
 // Details holds the fields that few requests and records have.
 type Details struct {
 	Ref          string
-	BetRequestID string // Of a cancel or a release.
+	BetRequestID string // Of a cancel or a release. A reversal has its payout's here.
 	Amount       int64  // Of a release or a payout, or the request for a deposit or a withdrawal. In a release's request, zero asks for all that is left.
 	Remaining    int64  // In a release's record.
 	Cause        uint8  // Of a release. The numbers are the API's.

@@ -64,11 +64,12 @@ const (
 	Withdraw
 	Freeze
 	Exclude
+	Reverse
 	ops
 )
 
-// Afterwards reports whether the request is a cancel, a release or a payout.
-func (op Op) Afterwards() bool { return op >= Cancel && op <= PayOut }
+// Afterwards reports whether the request is a cancel, a release, a payout or a reversal.
+func (op Op) Afterwards() bool { return op >= Cancel && op <= PayOut || op == Reverse }
 
 // Banks reports whether the request is a deposit or a withdrawal.
 func (op Op) Banks() bool { return op == Deposit || op == Withdraw }
@@ -81,7 +82,7 @@ func (op Op) Changes() bool { return op >= Suspend && op <= Close || op == Freez
 
 func (op Op) String() string {
 	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read", "cancel", "release", "payout",
-		"deposit", "withdrawal", "freeze", "exclusion")
+		"deposit", "withdrawal", "freeze", "exclusion", "reversal")
 }
 
 // Result is how a request ended.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"strings"
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -36,7 +37,8 @@ const (
 	Refund
 	Credit
 	StatusChanged
-	Claimed // By a resolve, before any other request for its key.
+	Claimed  // By a resolve, before any other request for its key.
+	Reversed // A payout was taken back.
 )
 
 func (l Line) String() string {
@@ -66,7 +68,7 @@ func LineOf(e *homewardv1.Entry) Record {
 		Version:   e.GetVersion(),
 
 		NotAfter: e.GetNotAfter().AsTime().UnixMicro(),
-		Details:  Details{Ref: e.GetRef(), BetRequestID: e.GetBetRequestId(), Cause: uint8(e.GetCause())}.Pack(),
+		Details:  Details{Ref: e.GetRef(), BetRequestID: cmp.Or(e.GetBetRequestId(), e.GetPayoutRequestId()), Cause: uint8(e.GetCause())}.Pack(),
 
 		MarketVersion: max(e.GetMarketVersion(), e.GetAccountVersion()),
 		BeginsStop:    e.GetBeginsStop(),

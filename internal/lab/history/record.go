@@ -56,6 +56,8 @@ const (
 	KindPayout
 	KindEntry  // All that a client writes on a statement.
 	KindRefund // Not in the API, where a refund has the key of its debit.
+
+	KindReversal Kind = 15
 )
 
 // IsBet reports whether the key names a bet.
@@ -70,6 +72,9 @@ func (k Key) Refund() Key { return Key{k.Market, k.Account, k.RequestID, KindRef
 func (k Key) String() string {
 	if k.Kind == KindEntry {
 		return k.Account + "/" + k.RequestID
+	}
+	if k.Kind == KindReversal {
+		return "reversal " + k.Market + "/" + k.Account + "/" + k.RequestID
 	}
 	return name(k.Kind, "", "", "", "", "", "cancel ", "release ", "payout ", "", "") + k.Market + "/" + k.Account + "/" + k.RequestID
 }

@@ -81,6 +81,8 @@ const (
 	PayoutToNobody         State = "a payout named an unopened account"
 	FrozenOut              State = "a frozen or excluded account tried to spend"
 	ClosedMarketPaid       State = "a closed market paid a funded account"
+	ChargedIntoDebt        State = "a reversal left a debt"
+	ReversalRebuilt        State = "a market got back a reversal that a salvage had lost"
 	RecordRebuilt          State = "a market got back a record that a salvage had lost"
 	EntryRebuilt           State = "a statement got back an entry that a salvage had lost"
 )

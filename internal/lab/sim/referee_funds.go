@@ -38,7 +38,7 @@ type moneyLog struct {
 	survived       map[string]bool // It is salvaged, without what noteChange excuses.
 }
 
-// posting is an entry on a statement, or a funded account's bet, release or payout.
+// posting is an entry on a statement, or a funded account's bet, release, payout or reversal.
 type posting struct {
 	schema.Record
 	entry  shardlog.Point
@@ -195,7 +195,7 @@ func (m *moneyLog) post(p *posting) {
 			delete(m.open, debit.serial)
 			held = debit.gain()
 		}
-	case drawsOnEscrow(p.Key) && p.Outcome == schema.Accepted:
+	case settles(p.Key) && p.Outcome == schema.Accepted:
 		m.open[p.serial] = p
 	}
 	if !p.OnStatement() {
@@ -222,6 +222,9 @@ func drawsOnEscrow(key schema.Key) bool {
 	return key.Kind() == schema.KindRelease || key.Kind() == schema.KindPayout
 }
 
+// settles reports whether a record's market decides first, and its account follows.
+func settles(key schema.Key) bool { return drawsOnEscrow(key) || key.Kind() == schema.KindReversal }
+
 // gain returns what a record adds to its own book's balance or escrow.
 func (p *posting) gain() int64 {
 	switch {
@@ -229,7 +232,7 @@ func (p *posting) gain() int64 {
 		return 0
 	case p.Kind() == schema.KindBet:
 		return liability(p.Bet)
-	case p.Kind() == schema.KindDebit, p.Op == schema.Withdraw, p.IsReversal(), drawsOnEscrow(p.Key):
+	case p.Kind() == schema.KindDebit, p.Op == schema.Withdraw, p.UndoesCredit(), p.Kind() == schema.KindCharge, drawsOnEscrow(p.Key):
 		return -p.Amount
 	}
 	return p.Amount

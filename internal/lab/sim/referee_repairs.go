@@ -36,16 +36,18 @@ func (ref *referee) checkRepair(p *posting) {
 		}
 	case p.Kind() == schema.KindRefund:
 		ref.checkRefund(p)
-	case p.IsCredit():
+	case p.IsCredit(), p.Kind() == schema.KindCharge:
 		ref.reach(EntryRebuilt)
 		ref.checkCredit(p)
 	default:
-		ref.checkReversal(p)
+		ref.checkUndoing(p)
 	}
 }
 
 func (ref *referee) checkRebuiltOnMarket(p *posting) {
-	ref.reach(RecordRebuilt)
+	if ref.reach(RecordRebuilt); p.Kind() == schema.KindReversal {
+		ref.reach(ReversalRebuilt)
+	}
 	half := ref.released(p.Mirror())
 	if half == nil || !ref.lacksAHalf(p.Key) || !sameBet(p, half) || !sameRelease(p, half) {
 		ref.fail(onlyRepairs, "%v follows from %v", p, half)
@@ -59,9 +61,10 @@ func (ref *referee) checkRebuiltOnMarket(p *posting) {
 	}
 }
 
-func (ref *referee) checkReversal(p *posting) {
+// checkUndoing is for an entry that undoes a credit or a charge.
+func (ref *referee) checkUndoing(p *posting) {
 	source := ref.requireReleased(p.Mirror(), p.Needs, p)
-	if credited := ref.money.gains[p.Mirror()]; p.Amount != credited || source.gain() == -credited {
+	if credited := ref.money.gains[p.Mirror()]; p.gain() != -credited || source.gain() == -credited {
 		ref.fail(conserved, "%v follows from %v, when %d was credited", p, source, credited)
 	}
 }
@@ -127,9 +130,9 @@ func (ref *referee) sawBooks(r *replica, books *ledger.Books, asOf shardlog.Poin
 			if line.entry.Index > asOf.Index {
 				break
 			}
-			if balance = line.balance; line.IsReversal() {
+			if balance = line.balance; line.UndoesCredit() {
 				u.Reversed += line.Amount
-			} else if line.Rebuilt && line.Kind() == schema.KindRefund {
+			} else if line.Rebuilt && line.Kind() == schema.KindRefund || line.Kind() == schema.KindChargeUndone {
 				u.Refunded += line.Amount
 			}
 		}

@@ -47,8 +47,18 @@ func (ref *referee) checkFollows(p *posting) {
 		ref.checkPayee(p)
 	case kind == schema.KindRefund:
 		ref.checkRefund(p)
-	case p.IsCredit():
+	case kind == schema.KindReversal:
+		ref.checkCreditedFirst(p)
+	case p.IsCredit(), kind == schema.KindCharge:
 		ref.checkCredit(p)
+	}
+}
+
+// checkCreditedFirst is for a reversal. If its charge overtook its payout's credit, the account would owe what it had never spent.
+func (ref *referee) checkCreditedFirst(p *posting) {
+	payout := ref.money.byKey[schema.Key{Market: p.Market, Account: p.Account, RequestID: p.BetRequestID, Tagged: schema.KindPayout}]
+	if p.Outcome == schema.Accepted && ref.money.isOpen(payout) {
+		ref.fail("only what was spent is owed", "%v comes while %v is open", p, payout)
 	}
 }
 
@@ -166,8 +176,11 @@ func (ref *referee) checkRefund(p *posting) {
 
 func (ref *referee) checkCredit(p *posting) {
 	source := ref.requireReleased(p.Mirror(), p.Needs, p)
-	if source != nil && (p.Outcome != schema.Accepted || source.gain() != -p.Amount || !sameRelease(p, source)) {
+	if source != nil && (p.Outcome != schema.Accepted || source.gain() != -p.gain() || !sameRelease(p, source)) {
 		ref.fail(conserved, "%+v follows from %+v", p.Record, source.Record)
+	}
+	if p.Kind() == schema.KindCharge && p.Balance < 0 {
+		ref.reach(ChargedIntoDebt)
 	}
 }
 
@@ -198,7 +211,7 @@ func (s settlementOf) String() string { return "the settlement of " + s.posting.
 // sawTransferAnswered is for a client that has been told what became of its funded bet, release or payout.
 // The account must from now on be seen to have the debit or the credit.
 func (ref *referee) sawTransferAnswered(rec *schema.Record) {
-	if rec.Outcome == schema.Aborted || drawsOnEscrow(rec.Key) && rec.Outcome == schema.Rejected {
+	if rec.Outcome == schema.Aborted || settles(rec.Key) && rec.Outcome == schema.Rejected {
 		return
 	}
 	if p := ref.money.byKey[rec.Key]; p != nil && ref.inherited[p.entry] && !ref.money.isOpen(p) {

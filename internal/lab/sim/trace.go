@@ -68,17 +68,19 @@ func kindOf(body shard.Body) string { return strings.TrimPrefix(fmt.Sprintf("%T"
 var (
 	opNames = [schema.Ops]string{schema.Place: "bet", schema.Resolve: "resolve", schema.Create: "create", schema.SetStatus: "set-status", schema.Get: "get", schema.Read: "read",
 		schema.Halt: "halt", schema.AbortHalt: "abort-halt", schema.Resume: "resume", schema.ResumeFunds: "resume-funds",
-		schema.Cancel: "cancel", schema.Release: "release", schema.PayOut: "pay-out", schema.Amend: "amend",
+		schema.Cancel: "cancel", schema.Release: "release", schema.PayOut: "pay-out", schema.Amend: "amend", schema.ReversePayout: "reverse", schema.GetRemaining: "get-remaining",
 		schema.Deposit: "deposit", schema.Withdraw: "withdraw", schema.SetAccountStatus: "set-account-status", schema.Debit: "post", schema.Credit: "post", schema.Settle: "settle",
 		schema.Agree: "agree", schema.Compare: "compare"}
 	kindNames = map[schema.Kind]string{
 		schema.KindRelease: "release ", schema.KindPayout: "payout ", schema.KindDebit: "debit ", schema.KindRefund: "refund ",
-		schema.KindReleaseCredit: "release-credit ", schema.KindPayoutCredit: "credit ", schema.KindReleaseReversal: "release-reversal ", schema.KindPayoutReversal: "reversal ",
+		schema.KindReleaseCredit: "release-credit ", schema.KindPayoutCredit: "credit ", schema.KindReleaseUndone: "release-reversal ", schema.KindPayoutUndone: "reversal ",
+		schema.KindReversal: "payout-reversal ", schema.KindCharge: "charge ", schema.KindChargeUndone: "charge-refund ",
 	}
 	// reasonNames has those that concern funds.
 	reasonNames = map[schema.Reason]string{
 		schema.InsufficientFunds: " (insufficient funds)", schema.AccountFrozen: " (account frozen)", schema.UnknownAccount: " (unknown account)",
 		schema.InsufficientEscrow: " (insufficient escrow)", schema.TooMuchMoney: " (too much money)", schema.OverRelease: " (over release)",
+		schema.UnknownPayout: " (unknown payout)", schema.AlreadyReversed: " (already reversed)",
 	}
 	outcomeNames = [...]string{schema.Accepted: "accepted", schema.Rejected: "rejected", schema.Aborted: "aborted"}
 	codeNames    = [...]string{call.NotFound: "not found", call.Conflict: "conflict", call.Unavailable: "unavailable", call.Overloaded: "overloaded"}

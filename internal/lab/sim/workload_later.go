@@ -56,8 +56,13 @@ func about(op schema.Op, req *schema.Request) schema.Request {
 	return schema.Request{Op: op, Key: req.Key, OfChange: req.Op == schema.Amend}
 }
 
+// betOf returns the key of the bet that a request names, or of a reversal's payout.
 func betOf(req *schema.Request) schema.Key {
-	return schema.Key{Market: req.Market, Account: req.Account, RequestID: req.BetRequestID}
+	key := schema.Key{Market: req.Market, Account: req.Account, RequestID: req.BetRequestID}
+	if req.Op == schema.ReversePayout {
+		key.Tagged = schema.KindPayout
+	}
+	return key
 }
 
 // newFollowUp sometimes takes the bet's own request id, since the keys of each kind are apart.

@@ -33,7 +33,7 @@ func newKeySorter(inMemory int) *keySorter {
 // hash returns false for the registry's records, which are of each cluster that the ledger was restored from.
 // It does so for debits and credits too, whose keys may repeat after a salvage. Package books holds those against the markets.
 func (s *keySorter) hash(r *schema.Record) (uint64, bool) {
-	return maphash.Comparable(s.seed, r.Key), r.Market != registry.Market && r.Kind() <= schema.KindCashier
+	return maphash.Comparable(s.seed, r.Key), r.Market != registry.Market && !r.FollowsMarket()
 }
 
 func (s *keySorter) add(r *schema.Record) {

@@ -9,7 +9,7 @@ import (
 // route is one way that money takes between two shards.
 type route struct {
 	accounts, markets topology.ShardID
-	back              bool // Releases and payouts take it, and not stakes.
+	back              bool // Releases, payouts and reversals take it, and not stakes.
 }
 
 // half is what one record does to a transfer.

@@ -178,7 +178,7 @@ func decodeBooks(m *pb.ShardBooks, ids map[string]topology.ShardID) *ledger.Book
 
 func decodeDebt(b *ledger.Books, d *pb.Debt) {
 	if d.Amount != 0 {
-		b.Debts[d.Account] = d.Amount
+		b.SetDebt(d.Account, d.Amount, d.FromReversals)
 	}
 	if d.Refunded|d.Reversed != 0 {
 		b.Undone.Set(d.Account, ledger.Undone{Refunded: d.Refunded, Reversed: d.Reversed})
@@ -220,6 +220,9 @@ func (c *liveCheck) take(page *client.FeedPage) {
 	}
 	for _, e := range page.Entries {
 		if sent := sentBy[e.Kind]; sent != 0 && e.Outcome == client.Accepted {
+			if e.RecordKind == pb.RecordKind_RECORD_KIND_REVERSAL { // It travels as a payout does, with a sum below zero.
+				sent = -sent
+			}
 			c.see(transferOf(e), e.Amount, sent)
 		}
 	}

@@ -39,7 +39,7 @@ func (b *busy) write(rec schema.Record) {
 func (b *busy) run(steps int) {
 	halves := [][2]schema.Kind{
 		{schema.KindDebit, schema.KindBet}, {schema.KindDebit, schema.KindRefund},
-		{schema.KindRelease, schema.KindReleaseCredit}, {schema.KindPayout, schema.KindPayoutCredit},
+		{schema.KindRelease, schema.KindReleaseCredit}, {schema.KindPayout, schema.KindPayoutCredit}, {schema.KindReversal, schema.KindCharge},
 	}
 	for range steps {
 		if i := b.luck.IntN(20); i < len(b.open) {
@@ -86,6 +86,7 @@ func show(page *client.FeedPage, records []schema.Record) {
 	kinds := map[schema.Kind]pb.EntryKind{
 		schema.KindDebit: pb.EntryKind_ENTRY_KIND_DEBIT, schema.KindRefund: pb.EntryKind_ENTRY_KIND_REFUND,
 		schema.KindReleaseCredit: pb.EntryKind_ENTRY_KIND_CREDIT, schema.KindPayoutCredit: pb.EntryKind_ENTRY_KIND_CREDIT,
+		schema.KindCharge: pb.EntryKind_ENTRY_KIND_REVERSAL,
 	}
 	for _, r := range records {
 		if r.OnStatement() {
@@ -153,11 +154,12 @@ func TestOnePennyIsFoundUnderLoad(t *testing.T) {
 		planted []schema.Record
 		want    Gap
 	}{
-		"a bet without its debit":     {[]schema.Record{record(schema.KindBet, "x", 1)}, stakes(-1, -1)},
-		"a debit without its bet":     {[]schema.Record{record(schema.KindDebit, "x", 1)}, stakes(1, 1)},
-		"a payout without its credit": {[]schema.Record{record(schema.KindPayout, "x", 1)}, payouts(1, 1)},
-		"a credit without its payout": {[]schema.Record{record(schema.KindPayoutCredit, "x", 1)}, payouts(-1, -1)},
-		"two errors that cancel out":  {[]schema.Record{record(schema.KindBet, "x", 1), record(schema.KindDebit, "y", 1)}, stakes(0, 0)},
+		"a bet without its debit":       {[]schema.Record{record(schema.KindBet, "x", 1)}, stakes(-1, -1)},
+		"a debit without its bet":       {[]schema.Record{record(schema.KindDebit, "x", 1)}, stakes(1, 1)},
+		"a payout without its credit":   {[]schema.Record{record(schema.KindPayout, "x", 1)}, payouts(1, 1)},
+		"a credit without its payout":   {[]schema.Record{record(schema.KindPayoutCredit, "x", 1)}, payouts(-1, -1)},
+		"a reversal without its charge": {[]schema.Record{record(schema.KindReversal, "x", 1)}, payouts(1, -1)},
+		"two errors that cancel out":    {[]schema.Record{record(schema.KindBet, "x", 1), record(schema.KindDebit, "y", 1)}, stakes(0, 0)},
 	} {
 		for seed := range uint64(4) {
 			r := check(t, seed, func(b *busy) {

@@ -75,17 +75,23 @@ func leaveOut(ctx context.Context, logs Logs, open map[uint64]bool, g gaps) erro
 // replay works out one shard's books from its records.
 type replay struct {
 	ledger.Books
-	balances map[string]*int64 // As each account's newest entry states it.
-	escrows  map[string]int64  // The funded ones that are not empty.
-	serial   uint64            // Of the last money record.
+	balances map[string]*balance
+	escrows  map[string]int64 // The funded ones that are not empty.
+	serial   uint64           // Of the last money record.
 	// The open transfers that moved money: each one's serial by its hash, and the other way round.
 	serials, hashes map[uint64]uint64
+}
+
+// balance is as an account's newest entry states it.
+type balance struct {
+	amount  int64
+	charged bool
 }
 
 func newReplay() *replay {
 	return &replay{
 		Books:    ledger.Books{Flows: map[topology.ShardID]schema.Flows{}, Debts: map[string]int64{}},
-		balances: map[string]*int64{}, escrows: map[string]int64{}, serials: map[uint64]uint64{}, hashes: map[uint64]uint64{},
+		balances: map[string]*balance{}, escrows: map[string]int64{}, serials: map[uint64]uint64{}, hashes: map[uint64]uint64{},
 	}
 }
 
@@ -97,11 +103,12 @@ func (r *replay) add(rec *schema.Record) {
 	r.Deposited += uint64(max(rec.Deposited(), 0))
 	r.Withdrawn += uint64(max(-rec.Deposited(), 0))
 	if rec.OnStatement() && rec.Position > 0 {
-		if balance := r.balances[rec.Account]; balance != nil {
-			*balance = rec.Balance
-		} else {
-			r.balances[strings.Clone(rec.Account)] = new(rec.Balance)
+		b := r.balances[rec.Account]
+		if b == nil {
+			b = new(balance)
+			r.balances[strings.Clone(rec.Account)] = b
 		}
+		*b = balance{rec.Balance, rec.LeavesCharged(b.amount, b.charged)}
 	}
 	if rec.IsHalf() {
 		r.addHalf(rec)
@@ -114,13 +121,13 @@ func (r *replay) addHalf(rec *schema.Record) {
 	flows.Add(rec)
 	r.Flows[rec.Needs.Shard] = flows
 	if !rec.OnStatement() {
-		r.Escrow += rec.Liability - rec.Amount
-		if r.escrows[strings.Clone(rec.Market)] += rec.Liability - rec.Amount; r.escrows[rec.Market] == 0 {
+		r.Escrow += rec.Liability - rec.Drawn()
+		if r.escrows[strings.Clone(rec.Market)] += rec.Liability - rec.Drawn(); r.escrows[rec.Market] == 0 {
 			delete(r.escrows, rec.Market)
 		}
 	}
 	switch rec.Kind() {
-	case schema.KindDebit, schema.KindRelease, schema.KindPayout:
+	case schema.KindDebit, schema.KindRelease, schema.KindPayout, schema.KindReversal:
 		if rec.Rebuilt {
 			return // Its other half came first.
 		}
@@ -138,9 +145,9 @@ func (r *replay) settle(serial uint64) {
 
 func (r *replay) finish() *ledger.Books {
 	r.Accounts, r.OpenTransfers = len(r.balances), len(r.serials)
-	for account, balance := range r.balances {
-		if r.Balances += *balance; *balance < 0 {
-			r.Debts[account] = -*balance
+	for account, b := range r.balances {
+		if r.Balances += b.amount; b.amount < 0 {
+			r.SetDebt(account, -b.amount, b.charged)
 		}
 	}
 	for market, escrow := range r.escrows {

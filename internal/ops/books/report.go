@@ -53,10 +53,12 @@ type Overdraft struct {
 	Amount int64  `json:"amount,string"`
 }
 
-// Debt is money that an account has spent, and that a salvage or a restore lost.
+// Debt is money that an account has spent, and that a salvage or a restore lost, or a reversal took back.
 type Debt struct {
 	Account string `json:"account"`
 	Amount  int64  `json:"amount,string"`
+	// FromReversals means that nothing of it was lost. It then fails no check.
+	FromReversals bool `json:"from_reversals,omitempty"`
 }
 
 // Undone is what an account was answered, and a salvage or a restore could not keep: stakes that were refunded
@@ -71,7 +73,7 @@ type Undone struct {
 
 // Gap is a difference between what one shard has sent and another has received. Both numbers are sent less received.
 type Gap struct {
-	Of        string `json:"of"` // stakes, or payouts, which includes releases.
+	Of        string `json:"of"` // stakes, or payouts, which includes releases and reversals.
 	From      string `json:"from"`
 	To        string `json:"to"`
 	Transfers int64  `json:"transfers"`
@@ -124,7 +126,7 @@ func (r *Report) add(id topology.ShardID, b *ledger.Books) {
 		r.Overdrafts = append(r.Overdrafts, Overdraft{market, b.Overdrawn[market]})
 	}
 	for account, amount := range b.Debts {
-		r.Debts = append(r.Debts, Debt{account, amount})
+		r.Debts = append(r.Debts, Debt{account, amount, b.Charged[account]})
 	}
 	for account, u := range b.Undone {
 		r.Undone = append(r.Undone, Undone{Account: account, Refunded: u.Refunded, Reversed: u.Reversed})
@@ -153,7 +155,7 @@ func (r *Report) Err() error {
 	if n := len(r.Gaps) + len(r.Imbalances); n > 0 {
 		reasons = append(reasons, "the books do not balance in "+words.Count(n, "place"))
 	}
-	if n := len(r.Debts); n > 0 {
+	if n := len(slices.DeleteFunc(slices.Clone(r.Debts), func(d Debt) bool { return d.FromReversals })); n > 0 {
 		reasons = append(reasons, "money that was lost had been spent by "+words.Count(n, "account")+": a deposit pays such a debt")
 	}
 	if r.Reconciling > 0 {
@@ -190,7 +192,11 @@ func (r *Report) Print(w io.Writer) error {
 		fmt.Fprintf(table, "After a loss, the escrow of %s has a debt of %d: it had paid out stakes that were lost.\n", o.Market, o.Amount)
 	}
 	for _, d := range r.Debts {
-		fmt.Fprintf(table, "%s has a debt of %d.\n", d.Account, d.Amount)
+		cause := ""
+		if d.FromReversals {
+			cause = ": it had spent a payout that was reversed"
+		}
+		fmt.Fprintf(table, "%s has a debt of %d%s.\n", d.Account, d.Amount, cause)
 	}
 	for _, g := range r.Gaps {
 		fmt.Fprintf(table, "The %s that %s sent are not those that %s received: %s.\n", g.Of, g.From, g.To, g.outcome())

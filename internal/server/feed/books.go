@@ -54,7 +54,7 @@ func encodeBooks(id topology.ShardID, b *ledger.Books, want WantBooks) []byte {
 	m.MoreDebts = len(debtors) > want.MaxDebts
 	for _, name := range debtors[:min(len(debtors), want.MaxDebts)] {
 		undone := b.Undone[name] // A market's name gets an empty Debt, since a reader pages on from the last of those.
-		m.Debts = append(m.Debts, &pb.Debt{Account: name, Amount: b.Debts[name], Refunded: undone.Refunded, Reversed: undone.Reversed})
+		m.Debts = append(m.Debts, &pb.Debt{Account: name, Amount: b.Debts[name], Refunded: undone.Refunded, Reversed: undone.Reversed, FromReversals: b.Charged[name]})
 		if debt := b.Overdrawn[name]; debt != 0 {
 			m.Overdrafts = append(m.Overdrafts, &pb.Overdraft{Market: name, Amount: debt})
 		}

@@ -78,6 +78,8 @@ func TestEnumsHaveTheServersNumbers(t *testing.T) {
 		schema.FundedOnly:        pb.Reason_REASON_FUNDED_ONLY,
 		schema.TooMuchMoney:      pb.Reason_REASON_TOO_MUCH_MONEY,
 		schema.UnknownAccount:    pb.Reason_REASON_UNKNOWN_ACCOUNT,
+		schema.UnknownPayout:     pb.Reason_REASON_UNKNOWN_PAYOUT,
+		schema.AlreadyReversed:   pb.Reason_REASON_ALREADY_REVERSED,
 	})
 	wantSameNumbers(t, pb.ErrorCode_name, map[connect.Code]pb.ErrorCode{
 		connect.CodeInvalidArgument:    pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,

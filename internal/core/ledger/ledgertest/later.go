@@ -2,33 +2,67 @@ package ledgertest
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
 
-// This file is the model's part for cancels, releases, payouts and amendments.
+// This file is the model's part for cancels, releases, payouts, reversals and amendments.
 
 func betOf(req *schema.Request) schema.Key {
+	if req.Op == schema.ReversePayout {
+		return schema.Key{Market: req.Market, Account: req.Account, RequestID: req.BetRequestID, Tagged: schema.KindPayout}
+	}
 	return schema.Key{Market: req.Market, Account: req.Account, RequestID: req.BetRequestID}
 }
 
-// remaining returns a bet's liability, less all its releases.
-func (m *model) remaining(bet schema.Key) int64 {
-	left := m.byKey[bet].Liability
-	for _, rec := range m.byMarket[bet.Market] {
-		if rec.Outcome == schema.Accepted && rec.Account == bet.Account && rec.BetRequestID == bet.RequestID {
+// remaining returns a bet's liability, less all its releases, or a payout's amount, less its reversal.
+func (m *model) remaining(key schema.Key) int64 {
+	left, loweredBy := m.byKey[key].Liability, schema.KindRelease
+	if paid := m.byKey[key]; paid.Outcome != schema.Accepted {
+		return 0
+	} else if paid.Tagged == schema.KindPayout {
+		left, loweredBy = paid.Amount, schema.KindReversal
+	}
+	for _, rec := range m.byMarket[key.Market] {
+		if rec.Tagged == loweredBy && rec.Outcome == schema.Accepted && rec.Account == key.Account && rec.BetRequestID == key.RequestID {
 			left -= rec.Amount
 		}
 	}
 	return left
 }
 
-// judgeLater fills in the record of a cancel, a release or a payout.
+// compareRemainders asks a replica that has applied everything what is left of some of these bets and payouts.
+func (r *replica) compareRemainders(keys []schema.Key) {
+	for i := 0; i < len(keys); i += 1 + r.luck.IntN(7) {
+		rec, decided := r.model.byKey[keys[i]]
+		if !decided {
+			continue
+		}
+		r.reading(func() {
+			got, ok := r.ledger.Remaining(&rec)
+			for tries := 0; !ok && tries < 3; tries++ {
+				search := r.ledger.Search(&schema.Request{Op: schema.GetRemaining, Key: rec.Key})
+				search.Run()
+				_, _, _, err := r.ledger.Conclude(search)
+				must(r.t, err)
+				got, ok = r.ledger.Remaining(&rec)
+			}
+			if want := r.model.remaining(rec.Key); !ok || got != want {
+				r.t.Fatalf("%d is left of %+v, and the ledger says %d, or cannot tell: %t", want, rec, got, !ok)
+			}
+		})
+	}
+}
+
+// judgeLater fills in the record of a cancel, a release, a payout or a reversal.
 func (m *model) judgeLater(req *schema.Request, view summary, rec *schema.Record, rejectIf func(bool, schema.Reason)) {
 	rec.BetRequestID, rec.Amount, rec.ReleaseTerms = req.BetRequestID, req.Amount, req.ReleaseTerms
-	rejectIf(req.Op != schema.PayOut && m.byKey[betOf(req)].Outcome != schema.Accepted, schema.UnknownBet)
+	named := m.byKey[betOf(req)]
+	rejectIf(req.Op == schema.ReversePayout && named.Outcome != schema.Accepted, schema.UnknownPayout)
+	rejectIf(req.Op != schema.PayOut && named.Outcome != schema.Accepted, schema.UnknownBet)
 	escrow := view.Escrow - view.FundedEscrow
 	if isFunded(req.Account) {
 		escrow = view.FundedEscrow
@@ -41,6 +75,11 @@ func (m *model) judgeLater(req *schema.Request, view summary, rec *schema.Record
 		rejectIf(req.Heard.Reason != 0, req.Heard.Reason)
 		rejectIf(req.Amount > escrow, schema.InsufficientEscrow)
 		rejectIf(view.Voided, schema.MarketVoided)
+	case schema.ReversePayout:
+		rejectIf(m.remaining(named.Key) == 0, schema.AlreadyReversed)
+		if rejectIf(uint64(view.Escrow)+uint64(named.Amount) > math.MaxInt64, schema.EscrowFull); rec.Outcome == schema.Accepted {
+			rec.Amount = named.Amount
+		}
 	case schema.Release:
 		left, amount := m.remaining(betOf(req)), req.Amount
 		if rec.AllLeft = amount == 0; rec.AllLeft {
@@ -98,7 +137,7 @@ func Sequel(r *rand.Rand, bets []schema.Key) schema.Request {
 	case 1:
 		bet = bets[r.IntN(len(bets))/32*32]
 	}
-	op := []schema.Op{schema.Cancel, schema.Release, schema.Release, schema.Release, schema.PayOut, schema.Amend}[r.IntN(6)]
+	op := []schema.Op{schema.Cancel, schema.Release, schema.Release, schema.Release, schema.PayOut, schema.Amend, schema.ReversePayout}[r.IntN(7)]
 	req := schema.Request{Op: op, Key: schema.Key{Market: bet.Market, Account: bet.Account, RequestID: fmt.Sprint("r", r.IntN(200)), Tagged: op.Tag()}}
 	switch op {
 	case schema.Cancel:
@@ -108,7 +147,11 @@ func Sequel(r *rand.Rand, bets []schema.Key) schema.Request {
 		req.ReleaseCause = schema.Cancelled + schema.ReleaseCause(r.IntN(3))
 		req.WholeMarket = req.ReleaseCause == schema.Void && r.IntN(3) == 0
 	case schema.PayOut:
-		req.Amount = 1 + r.Int64N(1+r.Int64N(200))
+		if req.Amount = 1 + r.Int64N(1+r.Int64N(200)); r.IntN(2) == 0 {
+			req.RequestID = bet.RequestID // So a reversal may find it, and must tell it from the bet.
+		}
+	case schema.ReversePayout:
+		req.BetRequestID = bet.RequestID
 	case schema.Amend:
 		req.Account, req.MarketVersion = "", 1+r.Uint64N(4)
 		req.Amends = 1<<r.IntN(5) | 2<<r.IntN(4)

@@ -27,7 +27,7 @@ func (c *catalog) add(entry uint64, epoch topology.Epoch, batch []byte) error {
 		c.byBook[r.Book()] = append(c.byBook[r.Book()], entry)
 		key := catalogKey{r.Market, r.Account, r.RequestID}
 		c.byKey[key] = append(c.byKey[key], entry)
-		if r.Tagged == schema.KindRelease { // It is also found by its bet's key.
+		if r.Tagged == schema.KindRelease || r.Tagged == schema.KindReversal { // It is also found by the key that it names.
 			key.requestID = r.BetRequestID
 			c.byKey[key] = append(c.byKey[key], entry)
 		}

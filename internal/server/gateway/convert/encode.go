@@ -62,6 +62,9 @@ func (m *RecordMessage) Encode(r *schema.Record) *pb.Record {
 		Remaining:     r.Remaining,
 		WholeMarket:   r.WholeMarket,
 	}
+	if r.Tagged == schema.KindReversal {
+		m.record.PayoutRequestId, m.record.BetRequestId = r.BetRequestID, ""
+	}
 	if r.Amends != 0 {
 		m.record.Amendment = encodeAmendment(r)
 	} else {

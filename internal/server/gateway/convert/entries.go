@@ -35,6 +35,9 @@ func (m *entryMessage) encode(r *schema.Record) *pb.Entry {
 		Rebuilt:      r.Rebuilt,
 	}
 	e := &m.entry
+	if r.Tagged == schema.KindCharge {
+		e.PayoutRequestId, e.BetRequestId = r.BetRequestID, ""
+	}
 	e.Bet, e.DecidedAt, e.NotAfter = m.fill(r)
 	if r.Tagged == schema.KindCashier {
 		e.Kind, e.AccountVersion = cashierKinds[r.Op], r.MarketVersion
@@ -54,12 +57,14 @@ var (
 		schema.Resolve:          pb.EntryKind_ENTRY_KIND_RESOLVE,
 	}
 	transferKinds = [...]pb.EntryKind{
-		schema.KindDebit:           pb.EntryKind_ENTRY_KIND_DEBIT,
-		schema.KindRefund:          pb.EntryKind_ENTRY_KIND_REFUND,
-		schema.KindReleaseCredit:   pb.EntryKind_ENTRY_KIND_CREDIT,
-		schema.KindPayoutCredit:    pb.EntryKind_ENTRY_KIND_CREDIT,
-		schema.KindReleaseReversal: pb.EntryKind_ENTRY_KIND_REVERSAL,
-		schema.KindPayoutReversal:  pb.EntryKind_ENTRY_KIND_REVERSAL,
+		schema.KindDebit:         pb.EntryKind_ENTRY_KIND_DEBIT,
+		schema.KindCharge:        pb.EntryKind_ENTRY_KIND_REVERSAL,
+		schema.KindChargeUndone:  pb.EntryKind_ENTRY_KIND_REFUND,
+		schema.KindRefund:        pb.EntryKind_ENTRY_KIND_REFUND,
+		schema.KindReleaseCredit: pb.EntryKind_ENTRY_KIND_CREDIT,
+		schema.KindPayoutCredit:  pb.EntryKind_ENTRY_KIND_CREDIT,
+		schema.KindReleaseUndone: pb.EntryKind_ENTRY_KIND_REVERSAL,
+		schema.KindPayoutUndone:  pb.EntryKind_ENTRY_KIND_REVERSAL,
 	}
 )
 
