@@ -37,7 +37,7 @@ type Renewal struct {
 	Serving bool       // Its grant is released too, so its decisions can be answered.
 	Full    bool       // It refuses bets for lack of disk, so none should be debited.
 	Vouch   Vouch      // Zero unless the receiver is waiting to be vouched for.
-	Trim    *TrimPoint // For the witness, and with Vouch for an empty replica. See rebuild.go.
+	Trim    *TrimPoint // For the witness, and with Vouch for an empty replica. See replica/rebuild.go.
 }
 
 // Vouch tells a restarted replica which entry vouches for its boot. It may then follow the
@@ -45,7 +45,7 @@ type Renewal struct {
 type Vouch struct {
 	Boot  topology.Boot
 	Index uint64
-	// Shared is for a witness: the owner's place at the index that the witness has committed. See fork.go.
+	// Shared is for a witness: the owner's place at the index that the witness has committed. See replica/fork.go.
 	Shared shardlog.Place
 }
 
@@ -64,7 +64,7 @@ type Cursors struct {
 	Released  uint64
 	InBoth    uint64 // Released, and held in both regions.
 	// The receiver may release entries up to Near once it has synced them, and up to Paired once
-	// Partner has synced them too. See near.go.
+	// Partner has synced them too. See replica/near.go.
 	Near, Paired uint64
 	Partner      topology.NodeID
 	PartnerWaits bool // Partner has calls waiting, so the receiver should acknowledge to it as well.
@@ -130,7 +130,7 @@ type Append struct {
 	PrevHash shardlog.Hash
 	Entries  []shardlog.Entry
 	Cursors  Cursors
-	Trim     *TrimPoint // For the witness, if it was never sent the entries before these. See holdback.go.
+	Trim     *TrimPoint // For the witness, if it was never sent the entries before these. See replica/holdback.go.
 	// Bulk marks catch-up or a backlog, which uses a connection of its own so that it does not delay new
 	// bets. The flag is not encoded.
 	Bulk bool

@@ -260,7 +260,7 @@ var plainBugs = []bug{
 	{
 		"Decide a forwarded retry again", "core/service/calls.go",
 		"case f.presence == ledger.Present && q.forwarded():",
-		"case f.presence == ledger.Present && q.forwarded(): if c.host.deciding() && req.Op == schema.Place && c.ledger.CanDecide(req) { c.decide(req, q.from) }",
+		"case f.presence == ledger.Present && q.forwarded(): if c.host.deciding() && req.Op == schema.Place && c.ledger.CanDecide(req) { c.decide(q, q.from) }",
 	},
 	{
 		"Take a vote for a copy", "core/replica/rebuild.go",
@@ -358,9 +358,9 @@ var plainBugs = []bug{
 		"schema.ReadSelections(r)",
 	},
 	{
-		"Show inherited records before they are released", "core/service/service.go",
-		"limit := sv.replica.Extent().Applicable",
-		"limit := sv.replica.Extent().Applicable; if sv.tenure != nil { limit = max(limit, min(sv.log.synced, sv.tenure.GrantAt())); sv.release.learn(limit, 0) }",
+		"Show inherited records before they are released", "core/replica/view.go",
+		"Extent() Extent {",
+		"Extent() Extent { if v.tenure != nil { limit := max(v.release.applicable(), min(v.log.synced, v.tenure.grantAt)); v.release.learn(limit, 0); return Extent{v.log.last, v.release.released, limit} };",
 	},
 	{
 		"Credit a voter with another epoch's entries", "core/replica/followers.go",
@@ -633,9 +633,9 @@ var plainBugs = []bug{
 		"g.writes, g.dones = g.writes[:0], g.dones[:0]",
 	},
 	{
-		"Have an owner read wait only for what is committed", "core/service/service.go",
-		"return sv.tenure.Lease(), sv.replica.Extent().Last",
-		"return sv.tenure.Lease(), sv.tenure.raft.committed",
+		"Have an owner read wait only for what is committed", "core/replica/view.go",
+		"Extent() Extent {",
+		"Extent() Extent { if v.tenure != nil { return Extent{v.raft.committed, v.release.released, v.release.applicable()} };",
 	},
 	{
 		"Answer a lookup again after it has expired", "core/service/lookups.go",

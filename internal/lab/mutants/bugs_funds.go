@@ -53,7 +53,7 @@ var fundsBugs = []bug{
 	{
 		"Funds: decide a parked request without finding its key again", "core/service/parked.go",
 		"c.start(&leaving[i])",
-		"c.decide(&leaving[i].Request, leaving[i].from)",
+		"c.decide(&leaving[i], leaving[i].from)",
 	},
 	{
 		"Funds: keep an earlier epoch's parked requests", "core/service/calls.go",
@@ -161,7 +161,7 @@ var fundsBugs = []bug{
 	{
 		"Funds: stamp with the newest entry's epoch, applied or not", "core/service/service.go",
 		"Shard: sv.cfg.Shard, Epoch: sv.replica.AppliedEpoch()",
-		"Shard: sv.cfg.Shard, Epoch: sv.log.point(sv.replica.Extent().Last).Epoch",
+		"Shard: sv.cfg.Shard, Epoch: sv.replica.Epoch()",
 	},
 
 	// Refunds and the sweep.
