@@ -80,7 +80,8 @@ func (p Plan) fitsBigDay() error {
 
 // DayReport holds the figures that only the big day has.
 type DayReport struct {
-	Periods []Period `json:"periods"`
+	Periods []Period    `json:"periods"`
+	Seconds []DaySecond `json:"seconds"`
 	// The worst of any 10 s of steady bets that met no fault: of those 10 s with
 	// no burst or rebuild in them, and of those with one.
 	WorstCalm     *Window `json:"worst_calm"`
@@ -114,7 +115,7 @@ type Close struct {
 }
 
 func (m *meter) dayReport() *DayReport {
-	d := &DayReport{day: m.day, Created: m.created}
+	d := &DayReport{day: m.day, Created: m.created, Seconds: m.daySeconds()}
 	for _, s := range m.rebuilds {
 		if s.to != never {
 			d.Rebuilds = append(d.Rebuilds, seconds(s.to-s.from))
@@ -228,6 +229,7 @@ func (d *DayReport) print(out io.Writer) {
 	if d.HistoryRetries != nil {
 		d.HistoryRetries.print(out, "retries of the history, all day")
 	}
+	d.printSeconds(out)
 	if len(d.Rebuilds) > 0 {
 		fmt.Fprintf(out, "The rebuilds took %.1f s.\n", d.Rebuilds)
 	}

@@ -2,6 +2,8 @@ package load
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -121,6 +123,28 @@ func (d *BigDay) MarketIDs() []string {
 
 func (d *BigDay) validate() error { return d.burst.validate() }
 
+// Way says how a bet of the big day travels.
+type Way uint8
+
+// The first two are streams, and the others single calls.
+const (
+	BySDK Way = iota
+	ByLeanStream
+	ByGRPC
+	ByJSON
+)
+
+// slotsOf shares all of the day's slots among the ways.
+var slotsOf = [...]slots{
+	BySDK: {10, []int64{0}}, ByLeanStream: {10, []int64{2, 4, 6, 8}}, ByGRPC: {4, []int64{1}}, ByJSON: {4, []int64{3}},
+}
+
+// WayOf returns that of the bet which was due at a moment.
+func (d *BigDay) WayOf(due time.Duration) Way {
+	slot := int64(math.Round(float64(due) / d.slotLength()))
+	return Way(slices.IndexFunc(slotsOf[:], func(s slots) bool { return slices.Contains(s.numbers, slot%s.period) }))
+}
+
 // lanes keeps each kind of traffic apart, as different programs would send it. So a
 // close never waits in this process behind bets, nor a bet behind reads.
 //
@@ -146,8 +170,7 @@ func (d *BigDay) lanes(batched Protocol) []lane {
 		return lane{rows: d.oldKeys(rate), rate: rate, protocol: p, maxBatch: dayBatch, linger: maxLinger}
 	}
 	return []lane{
-		bets(slots{10, []int64{0}}, batched), bets(slots{10, []int64{2, 4, 6, 8}}, others),
-		calls(slots{4, []int64{1}}, GRPC), calls(slots{4, []int64{3}}, JSON),
+		bets(slotsOf[BySDK], batched), bets(slotsOf[ByLeanStream], others), calls(slotsOf[ByGRPC], GRPC), calls(slotsOf[ByJSON], JSON),
 		reads(slots{10, []int64{0}}, Stream), reads(slots{10, []int64{1, 2, 3, 4, 5, 6, 7, 8, 9}}, leanReads),
 		oldKeys(sdkShare, Stream), oldKeys(1-sdkShare, leanBets),
 		{rows: d.trading, rate: 2 * briefRate * d.scale},

@@ -32,8 +32,10 @@ type dayGenerator struct {
 	slot  float64   // The length of one, in nanoseconds.
 }
 
+func (d *BigDay) slotLength() float64 { return float64(time.Second) / (slotsPerBet * d.burst.Rate) }
+
 func (d *BigDay) newGenerator() *dayGenerator {
-	g := &dayGenerator{generator: newGenerator(d.calm, 0), day: d, state: new(rand.PCG), slot: float64(time.Second) / (slotsPerBet * d.burst.Rate)}
+	g := &dayGenerator{generator: newGenerator(d.calm, 0), day: d, state: new(rand.PCG), slot: d.slotLength()}
 	g.random = rand.New(g.state)
 	g.idBits = func() uint64 { return g.random.Uint64() ^ d.salt }
 	return g

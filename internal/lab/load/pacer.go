@@ -30,6 +30,7 @@ type Punctuality struct {
 // pacer waits for rows to come due.
 type pacer struct {
 	Punctuality
+	lateIn  []int64 // The parts of Late, by the second in which they were due.
 	history *history.History
 	now     time.Duration
 	blocked atomic.Bool // A client has had no room, and the rows have not caught up since.
@@ -57,6 +58,7 @@ func (p *pacer) await(ctx context.Context, due time.Duration) bool {
 		p.Held++
 	default:
 		p.Late++
+		p.lateIn = addAt(p.lateIn, int(max(due, 0)/time.Second), 1)
 	}
 	return true
 }
@@ -79,4 +81,13 @@ func (p *pacer) takeTurn() {
 	p.turn()
 	p.now = p.history.Now()
 	p.turnedAt = p.now
+}
+
+// addAt adds to one of some counts, and first makes room for it.
+func addAt(counts []int64, i int, more int64) []int64 {
+	for len(counts) <= i {
+		counts = append(counts, 0)
+	}
+	counts[i] += more
+	return counts
 }

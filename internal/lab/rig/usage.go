@@ -19,6 +19,8 @@ type Usage struct {
 	ReadBytes   int64            // Fetched from the disk, by the processes that are running.
 	DiskBytes   map[string]int64 // The length of each node's files, by its name.
 
+	NodeCPUSeconds map[string]float64 // The parts of CPUSeconds, by name.
+
 	// These share the machine with the nodes, and are in none of the figures above.
 	RelayCPUSeconds   float64
 	CallerCPUSeconds  float64 // Of the process that asks.
@@ -36,9 +38,10 @@ func (s *supervisor) usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var total consumption
-	disks := make(map[string]int64)
+	disks, cpu := make(map[string]int64), make(map[string]float64)
 	for id, n := range s.nodes {
-		total = total.plus(n.consumption())
+		own := n.consumption()
+		total, cpu[id.String()] = total.plus(own), own.cpu.Seconds()
 		var size int64
 		for _, f := range filesUnder(n.DataDir) {
 			size += f.size
@@ -47,7 +50,7 @@ func (s *supervisor) usage() Usage {
 	}
 	return Usage{
 		CPUSeconds: total.cpu.Seconds(), MaxRSSBytes: total.maxRSS, RSSBytes: total.rss, ReadBytes: total.read, DiskBytes: disks,
-		RelayCPUSeconds: liveConsumption(os.Getpid()).cpu.Seconds(),
+		NodeCPUSeconds: cpu, RelayCPUSeconds: liveConsumption(os.Getpid()).cpu.Seconds(),
 	}
 }
 
