@@ -12,10 +12,10 @@ import (
 
 const (
 	// One sender is given at most this many requests a second: through the SDK, on lean streams,
-	// in lean calls, or in those of a stock library. That leaves it room to catch up after a stall.
+	// in lean calls, or in those of a stock library. It is then busy for under half of its time, and soon catches up after a stall.
 	batchedPerSender  = 200_000
-	streamedPerSender = 250_000
-	callsPerSender    = 35_000
+	streamedPerSender = 180_000
+	callsPerSender    = 16_000
 	stockPerSender    = 10_000
 	// A heavy load lets its batches fill, for a millisecond at each lingerPerRate
 	// requests a second. The wait counts as latency.
