@@ -35,7 +35,7 @@ Every tester, reviewer and new operator in these pages was a language model, as 
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.
 - [A halt](a-halt.md): one record in each shard's log stops every market. It replaced [a list and ordinary suspensions](suspending-everything.md).
 - [Each stop stands by itself](each-stop-by-itself.md): a reopen ends one suspension, exclusion or freeze, and no other.
-- [Telling a repeat in a file of payments](repeats-in-files.md): by its maker's total and by what the ledger holds, and not by spellings.
+- [Telling a repeat in a file of payments](repeats-in-files.md): by its maker's total, its batch's name and what the ledger holds, and not by spellings.
 - [Files of payments take turns](turns-of-files.md): by records that move no money, so that a file and its copy cannot both pay.
 - [The interfaces of cancels, releases and payouts](the-interfaces-of-settling.md): a stream for each role, and a void that needs no state.
 - [Funds in the API](funds-in-the-api.md): more kinds on one stream, and entries that no reader can take for bets.

@@ -70,7 +70,7 @@ Each fix is described as it was made. Much of what they mended, such as `recover
 | `recover` [went on from old disks, although a store had later bets](bugs/recover-with-one-token-skips-the-stores.md) | If disks in two sites had been put back to earlier copies, check the ledger against your own records |
 | [A refused list created some of its markets](bugs/lists-of-markets.md), or [a refused halt stopped some shards](bugs/a-halt-misreports-its-refusal.md) | `market list` shows the markets, and `market reopen --all` the halts |
 | [A file that joined an original and its reformatted copy paid twice](bugs/a-joined-file-pays-twice.md) | Compare what each file paid with the total that its maker intended |
-| Without `--total`, a file [paid a cut amount](bugs/a-cut-amount-is-paid.md) or [a joined copy](bugs/a-joined-copy-keeps-its-iso-date.md). A saved copy paid again if an id such as `okt-1` had become a date | Compare what each market or batch paid with the total that its maker intended |
+| Without `--total`, a file [paid a cut amount](bugs/a-cut-amount-is-paid.md) or [a joined copy](bugs/a-joined-copy-keeps-its-iso-date.md). A saved copy paid again if an id such as `okt-1` had become a date, and [so did an original after its copy](bugs/an-original-pays-after-its-copy.md) | Compare what each market or batch paid with the total that its maker intended |
 | [A command dropped the first of two prefixes or files, or a refused void closed its market](bugs/commands-leave-part-undone.md) | Search your scripts for a repeated flag. `market read` shows who closed a market |
 | A retry of a key that had been decided twice got [its second record](bugs/a-second-record-from-memory.md), if that was recent, or was a deposit or a withdrawal | `homeward backup --verify` on a new backup |
 | [Under protocol 12, a narrower reopen ended a wider suspension](bugs/protocol-12-keeps-one-suspension.md) | Where suspensions by prefix overlapped, look for bets between their reopens |

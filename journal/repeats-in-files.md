@@ -1,6 +1,6 @@
 # Telling a repeat in a file of payments
 
-This stands. A file needs its maker's total, and is refused if the ledger has payments that it does not explain, until `--others` gives their sum.
+This stands. A file needs its maker's total, and one of deposits needs [its batch's name](#batches). It is refused if the ledger has payments that it does not explain, until `--others` gives their sum.
 That ended three known issues and two unlisted ways to pay wrongly, with 450 fewer lines. Its price is a figure from each file's maker, and `--others` for a market's second file, or for deposits with dates for ids.
 
 ## The problem
@@ -16,7 +16,7 @@ A spreadsheet saves `007` as `7` and `3-12` as `12-Mar`. Each is a new key, so a
 | Refuse every id that looks like a value | No | Payment providers' references are often numbers |
 | Refuse any second payment of one amount to one account | No | Customers deposit the same amount again and again, so every run would need the override |
 | Remember each file's runs beside it | No | The saved file has another name, or is on another machine |
-| Give each batch an identity | No | A file with a rejected line must be edited, and so needs a new one. That edit is just when a spreadsheet respells it |
+| Bind a batch's identity to its bytes | No | A file with a rejected line must be edited, and so needs a new one. That edit is just when a spreadsheet respells it |
 | Require a total, and stop at any payment that the file does not explain | Yes | Chosen |
 
 ## The rules
@@ -25,7 +25,7 @@ A spreadsheet saves `007` as `7` and `3-12` as `12-Mar`. Each is a new key, so a
 
 **Payouts.** A market is paid from few files, so every accepted payout that the file does not list counts. No spelling matters.
 
-**Deposits and `books resend`.** An account has many payments that no file lists, so only those count that are like one of its lines. The line's id must be a value, and either the amounts are equal or the payment's id is a value too.
+**Deposits and `books resend`.** An account has many payments that no file lists, so only those count that are of the file's batch, or are like one of its lines. The line's id must be a value, and either the amounts are equal or the payment's id is a value too.
 Two numbers that differ beyond rounding are the one exception. An id like `okt-27` is a value only beside a date that has 27 in it, or beside a word with its initial and its year, such as `oktober-2027`. Otherwise `win-27` would be one. A word in capitals, such as `WAAR`, is a value only beside `TRUE`, `FALSE` or itself in small letters. `books resend` holds plain accounts to the same rule, and counts a request with no amount as 1.
 
 **On a first run** the ledger has nothing to compare. A line then counts if its account has no bet but is like a bettor's, or if all long ids are rounded. These need an override too, since times in nanoseconds truly end in zeros, and one override is enough.
@@ -33,14 +33,31 @@ Two numbers that differ beyond rounding are the one exception. An id like `okt-2
 **The override is a sum,** so a script cannot leave it on. Counting only what is like a new line would change the sum as lines are paid, and an interrupted command could not be run again.
 So the sum is over all lines, and it is demanded only if a new line is in doubt.
 
+## Batches
+
+The rule for deposits still paid `okt-1` after or beside its saved copy `01-okt`, and paid `okt-27` after `okt-1`. No spelling can mend that, since those are just like `win-1`, a date and `win-27`.
+Payouts never had the gap, because a market bounds what a file must explain. A batch now does that for deposits. All files of `books resend` in one generation are one batch, so that command needs no name.
+
+| Option | Built | Verdict |
+| --- | --- | --- |
+| Hold plain ids against the statement too | No | Every file would read every statement. A bonus of 1000 would be refused for any card deposit of 1000, so the override would be always on |
+| Refuse `01-okt` and its like on a first run | No | A saved date may also be `46449`, or `okt-27`, which are ordinary ids |
+| Name a file by its accounts and amounts, as a bank finds a duplicate | No | It needs no flag. But a copy that has lost a line gets past it, and a weekly bonus to one list is refused |
+| Record only a batch's sum and digest | No | It cannot say which payment is unlisted, and a line that was paid elsewhere hides a respelt one of its amount |
+| Count every unlisted deposit since the batch began | No | It rests on clocks, and live deposits keep moving the sum |
+| Record a hash of each key under a required name | Yes | Chosen |
+
+A run records 8 bytes for each key before it pays, six to a record. The next file reads those, and reads statements only if the batch has a key that it lacks.
+The name is not bound to the file's bytes, so a file whose rejected line was mended keeps it. We had wrongly taken that for a reason against any identity.
+
+The rules of spelling stay, though we had hoped to delete them. Only they guard a payment that was made singly, which is most of what `books resend` lists, and a copy that was given another name.
+
+100,000 deposits to new accounts took 4.4, 4.0 and 5.0 s before, and 6.1, 4.8 and 7.4 s after. The runs were alternated, with `homeward dev` and the command on two cores of a busy machine.
+
 ## What it cannot tell
 
-In each of these cases an ordinary file has the same bytes and flags, and meets the same ledger.
-
-- A total that was taken from the damaged file. The rules for a file's shape caught some such joins, and refused ordinary files for it.
-- A file that was changed before its first run, except as above. A request that a salvage lost is a first run too.
-- For deposits and `books resend`, an original with ids of plain text, such as `okt-1`, that runs after its saved copy or beside it. [Other files take turns](turns-of-files.md).
-- For deposits, an original that is a value only in another language, if it has no year and its amount was corrected too, or if it has a day and was saved as `okt-27`. `okt-1` and `okt-27` are just like `win-1` and `win-27`.
+[Three ways to pay twice](bugs/a-file-is-vouched-for-wrongly.md) remain, in which an ordinary file has the same bytes and flags, and meets the same ledger. The chief one is a total that was taken from a joined file.
+A name that was changed before a file's first run is paid as it stands, except as above. A request that a salvage lost is a first run too, and so is a batch whose records it lost.
 
 ## When to decide again
 

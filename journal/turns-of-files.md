@@ -21,10 +21,10 @@ A file and its respelt copy that ran at once [both paid](bugs/two-files-at-once-
 
 ## The rules
 
-Each market has a rota, and all accounts share one. A rota is the records of a market that is never created, so it does not open the books of a cluster with only plain accounts. A replay starts where the rota was last free.
+Each market and each [batch](repeats-in-files.md#batches) has a rota, and all accounts share one. A rota is the records of a market that is never created, so it does not open the books of a cluster with only plain accounts. A replay starts where the rota was last free.
 
 A file is named by its keys. Its runs share a turn, since a key is paid once. A run ends its own share once all that it sent is decided, and ends every share once all the file's keys are.
-A file of deposits or of `books resend` takes turns only for lines that a spreadsheet may have written. No check could refuse the others.
+A file of deposits or of `books resend` takes turns with other batches only for lines that a spreadsheet may have written. No check could refuse the others.
 
 Nothing in the ledger tells a killed run from a paused one. So by default other files wait, and `--stopped` names the runs that the user knows to be dead. If that is untrue, both may pay.
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +33,7 @@ func newAccount() *cobra.Command {
 
 func newAccountDeposit(f *requestFlags) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "deposit (ACCOUNT AMOUNT | --file FILE --total SUM)",
+		Use:   "deposit (ACCOUNT AMOUNT | --file FILE --batch NAME --total SUM)",
 		Short: "Add to an account, or to all those in a file",
 		Long: `Add to an account, in minor units, and open it if need be. A funded account is north.NAME or
 south.NAME, after the region that owns it whenever it can. It needs the role funds.
@@ -42,10 +43,11 @@ payment's own reference.
 
 A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
 is sent unless every line is valid, and the amounts add up to --total. Nor is it if a line
-may be an earlier deposit whose request id a spreadsheet has changed. It is safe to stop, and
-to run again. --timeout then applies to each deposit.`,
+may be an earlier deposit whose request id a spreadsheet has changed. So that this shows, give
+every copy of a file the same --batch, even if it was edited, and each other file its own. It
+is safe to stop, and to run again. --timeout then applies to each deposit.`,
 		Example: `  homeward account deposit north.ana 5000 --request-id card-8841
-  homeward account deposit --file balances.csv --total 1250000`,
+  homeward account deposit --file balances.csv --batch old-wallet --total 1250000`,
 	}
 	requestID := addPaymentIDFlag(cmd, "deposit")
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
@@ -59,12 +61,20 @@ to run again. --timeout then applies to each deposit.`,
 		}
 		return f.printAcceptedEntry(w, receipt, "nothing was deposited, and that is final for this request id")
 	})
-	addPaymentsFile(cmd, "deposits", 0, f.depositFile)
+	batch := cmd.Flags().String("batch", "", "the `name` that the file's maker gave it, which every copy keeps; --file needs it")
+	cmd.MarkFlagsMutuallyExclusive("batch", "request-id")
+	addPaymentsFile(cmd, "deposits", 0, func(cmd *cobra.Command, _ []string, path string, source io.Reader, options payments.Options) error {
+		return f.depositFile(cmd, *batch, path, source, options)
+	})
 	return cmd
 }
 
-func (f *requestFlags) depositFile(cmd *cobra.Command, _ []string, path string, source io.Reader, options payments.Options) error {
-	file, err := payments.ReadDeposits(source, options)
+func (f *requestFlags) depositFile(cmd *cobra.Command, batch, path string, source io.Reader, options payments.Options) error {
+	if strings.TrimSpace(batch) == "" {
+		return errors.New("nothing was sent: give --batch, with a name for these deposits, such as the maker's number for the file. " +
+			"Keep that name if the file is edited, saved again or renamed: it shows that a copy has changed a request id, and would pay that line twice")
+	}
+	file, err := payments.ReadDeposits(source, batch, options)
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %s: %w", path, err)
 	}

@@ -42,6 +42,7 @@ These lie [beyond the fault model](../../docs/promises.md#the-limits-of-the-faul
 - [In two cases, a node cannot tell a second ledger from its own](a-second-ledger-can-pass-for-the-first.md)
 - [A rebuilt record has another position and time than the one that was answered](a-rebuilt-record-is-not-the-original.md)
 - [Fast clocks on most voters make a shard's verified time too late](a-fast-clock-dates-a-log-too-late.md)
+- [A file pays twice if its total or its batch's name is wrong](a-file-is-vouched-for-wrongly.md)
 - [One certificate cannot be revoked](one-certificate-cannot-be-revoked.md)
 
 ## Requirements
@@ -55,6 +56,7 @@ These are only arithmetic, so each is [a requirement on hardware](../../docs/ope
 - [A sender that was frozen with its owner got a late bet in](a-frozen-sender-vouches-for-a-frozen-owner.md)
 These, and all below, are mended.
 
+- [A file of deposits paid again after its saved copy](an-original-pays-after-its-copy.md)
 - [A file and its saved copy that ran at once both paid](two-files-at-once-pay-twice.md)
 - [A replaced machine that still ran voted in an election by everyone](a-replaced-machine-votes-again.md)
 - [A replaced machine that still ran could fork the ledger, or answer for a bet that was then lost](a-replaced-machine-outruns-the-news.md)

@@ -48,7 +48,7 @@ func (c *Case) payFromFiles() {
 	c.do("market create north.paying")
 
 	withTotal := fmt.Sprint("--total ", accounts*linesEach, " --file ")
-	for done, command := range []string{"account deposit " + withTotal, "market payout north.paying " + withTotal} {
+	for done, command := range []string{"account deposit --batch payees " + withTotal, "market payout north.paying " + withTotal} {
 		expectEach := func(rule string, balance int) {
 			for n := range accounts {
 				a := c.account(name(n))

@@ -69,8 +69,8 @@ func (c *Case) signalIdly() {
 func (c *Case) respellAnID() {
 	c.write("typed.csv", "account,request_id,amount\nnorth.bond,007,500\n")
 	c.write("saved.csv", "account,request_id,amount\nnorth.bond,7,500\n")
-	c.do("account deposit --file typed.csv --total 500")
-	out, ok := c.try("account deposit --file saved.csv --total 500")
+	c.do("account deposit --batch typed --file typed.csv --total 500")
+	out, ok := c.try("account deposit --batch saved --file saved.csv --total 500")
 	a := c.account("north.bond")
 	c.expect("a-respelt-id-is-refused", !ok && a.Balance == 500, "%s left {%v}", out, a)
 }

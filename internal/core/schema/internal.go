@@ -10,7 +10,8 @@ import (
 // carries a note, which means nothing to the ledger. No halt covers it.
 const NotesMarket = "north.$notes"
 
-// DepositsRota is the market under whose keys files of deposits take turns. It is never created, and whoever may deposit may resolve those keys.
+// DepositsRota is the market under whose keys files of deposits take turns. It also begins the markets that keep their batches.
+// None of them is ever created, and whoever may deposit may resolve their keys.
 const DepositsRota = "north.files-of-deposits"
 
 const (

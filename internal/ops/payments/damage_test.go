@@ -103,7 +103,7 @@ func (s *sheet) damage() string {
 
 func readEither(text string, deposits bool, options Options) (*file, error) {
 	if deposits {
-		f, err := ReadDeposits(strings.NewReader(text), options)
+		f, err := ReadDeposits(strings.NewReader(text), "batch", options)
 		return &f.file, err
 	}
 	f, err := ReadPayouts(strings.NewReader(text), "north.final", options)

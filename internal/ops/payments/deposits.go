@@ -9,7 +9,10 @@ import (
 )
 
 // Deposits is a file of deposits to funded accounts.
-type Deposits struct{ file }
+type Deposits struct {
+	file
+	batch *Batch
+}
 
 // Deposited counts the deposits of a file that are made, by this run or by an earlier one.
 type Deposited struct {
@@ -19,22 +22,35 @@ type Deposited struct {
 }
 
 // ReadDeposits reads a file as a spreadsheet saves it. An error names its line.
-func ReadDeposits(from io.Reader, options Options) (*Deposits, error) {
+// batch is the name that its maker gave it, which every copy of it keeps: see [Batch].
+func ReadDeposits(from io.Reader, batch string, options Options) (*Deposits, error) {
 	f, err := readFile(from, "deposit", options, func(r row, _ []string) error {
 		request := schema.Request{Op: schema.Deposit, Amount: r.amount}
 		request.Key = schema.Key{Account: r.account, RequestID: r.requestID, Tagged: schema.Deposit.Tag()}
 		return request.Validate()
 	})
-	return &Deposits{f}, err
+	return &Deposits{f, NewBatch(batch, f.entryKeys)}, err
+}
+
+func (k key) ofEntry() client.Key {
+	return client.Key{Account: k.account, RequestID: k.requestID, Kind: client.KindEntry}
+}
+
+func (f *file) entryKeys(yield func(client.Key) bool) {
+	for _, r := range f.rows {
+		if !yield(r.ofEntry()) {
+			return
+		}
+	}
 }
 
 // Make sends every deposit, since one that an earlier run made is only answered again. It stops at
 // the first that is not accepted. It calls report very often, on the caller's goroutine.
 func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progress)) (d Deposited, err error) {
-	// The check passes any line whose request id is plain text, whatever has been paid. So only the others need a turn.
-	keys := func(yield func(client.Key) bool) {
+	// Whatever other batches have paid, the check passes a line whose request id is plain text. So only the others wait for them.
+	inDoubt := func(yield func(client.Key) bool) {
 		for _, r := range f.savedRows() {
-			if !yield(client.Key{Account: r.account, RequestID: r.requestID, Kind: client.KindEntry}) {
+			if !yield(r.ofEntry()) {
 				return
 			}
 		}
@@ -44,7 +60,7 @@ func (f *Deposits) Make(ctx context.Context, c *client.Client, report func(Progr
 		accounts, err = f.check(ctx, c, report)
 		return err
 	}
-	err = InTurn(ctx, c, keys, f.Queueing, check, func(turn *Turn) (err error) {
+	err = f.batch.InTurn(ctx, c, inDoubt, f.Queueing, check, func(turn *Turn) (err error) {
 		d, err = f.send(ctx, c, turn, accounts, report)
 		return err
 	})

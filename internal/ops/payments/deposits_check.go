@@ -34,7 +34,7 @@ func (f *Deposits) check(ctx context.Context, c *client.Client, report func(Prog
 	if err := f.lookUpKeys(ctx, c, accounts, report); err != nil {
 		return nil, err
 	}
-	search := f.newSearch()
+	search := f.newSearch(f.batch)
 	if err := search.readStatements(ctx, c, accounts); err != nil {
 		return nil, err
 	}
@@ -87,23 +87,27 @@ func (f *Deposits) lookUpKeys(ctx context.Context, c *client.Client, accounts ma
 	})
 }
 
-// search holds a file of deposits against its accounts' statements. An account has many deposits that no file
-// lists, so only those count which are like one of its lines. No spreadsheet changes a funded account's name.
+// search holds a file of deposits against its accounts' statements. An account has many deposits that no file lists,
+// so only those count which are of its batch, or are like one of its lines. No spreadsheet changes a funded account's name.
 type search struct {
 	*file
+	batch   *Batch
 	doubts  Doubts
-	saved   map[string][]*row     // The lines whose request ids may have been changed, by account. It is empty if all of those are paid.
+	inDoubt map[string][]*row     // The lines that could repeat a deposit, by account. It is empty if all of those are paid.
 	indexes map[string]likenesses // Of the accounts that are being read. Those of all could take several times the file's memory.
 }
 
-func (f *file) newSearch() *search {
-	s := &search{file: f, saved: map[string][]*row{}, indexes: map[string]likenesses{}}
+func (f *file) newSearch(batch *Batch) *search {
+	s := &search{file: f, batch: batch, inDoubt: map[string][]*row{}, indexes: map[string]likenesses{}}
 	rows := f.savedRows()
+	if batch.HasUnlisted() {
+		rows = f.allRows()
+	}
 	if !slices.ContainsFunc(rows, func(r *row) bool { return !r.paid }) {
 		return s
 	}
 	for _, r := range rows {
-		s.saved[r.account] = append(s.saved[r.account], r)
+		s.inDoubt[r.account] = append(s.inDoubt[r.account], r)
 	}
 	s.doubts.noteRounded(rows)
 	return s
@@ -114,13 +118,13 @@ func (s *search) compare(p payment) {
 	if _, listed := s.byKey[p.key]; listed {
 		return
 	} else if s.indexes[p.account] == nil {
-		s.indexes[p.account] = newLikenesses(s.saved[p.account])
+		s.indexes[p.account] = newLikenesses(s.inDoubt[p.account])
 	}
-	s.doubts.noteUnlisted(s.indexes[p.account], p)
+	s.doubts.noteUnlisted(s.indexes[p.account], p, s.batch.IsUnlisted(p.ofEntry()))
 }
 
 func (s *search) err() error {
-	if len(s.saved) == 0 {
+	if len(s.inDoubt) == 0 {
 		return nil
 	}
 	return s.doubts.Err(s.Others)
@@ -136,7 +140,7 @@ func (s *search) readStatements(ctx context.Context, c *client.Client, accounts 
 			return s.comparePage(ctx, c, request.(client.AccountRead), result)
 		})
 	}
-	for account := range s.saved {
+	for account := range s.inDoubt {
 		for after, end := uint64(0), accounts[account].entries; after < end; after += entriesPerPage {
 			limit := min(end-after, entriesPerPage)
 			pages = append(pages, client.AccountRead{Account: account, After: after, Limit: uint32(limit)})

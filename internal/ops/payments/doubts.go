@@ -63,9 +63,12 @@ func (d *Doubts) add(line *row, amount int64, format string, args ...any) {
 	}
 }
 
-// noteUnlisted takes a payment that the file does not list, and counts it if any line is like it.
-func (d *Doubts) noteUnlisted(lines likenesses, p payment) {
-	if r := lines.find(p); r != nil {
+// noteUnlisted takes a payment that the file does not list, and counts it if any line is like it, or if it is of the file's batch.
+func (d *Doubts) noteUnlisted(lines likenesses, p payment, ofBatch bool) {
+	r := lines.find(p)
+	if ofBatch && (r == nil || r.paid) {
+		d.add(anyNewLine, p.amount, "another file of this batch has made %v, which this one does not list", p)
+	} else if r != nil {
 		d.add(r, p.amount, "line %d: %v may repeat %v, which the ledger has and the file does not list", r.line, payment{r.key, r.amount}, p)
 	}
 }

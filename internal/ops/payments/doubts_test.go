@@ -29,7 +29,7 @@ func (f *file) markPaid(ledger paid) {
 // asDeposits, asPayouts and asResent return why each command refuses the file.
 func (f *file) asDeposits(ledger paid) error {
 	f.markPaid(ledger)
-	search := f.newSearch()
+	search := f.newSearch(new(Batch))
 	for k, amount := range ledger {
 		search.compare(payment{k, amount})
 	}
@@ -55,7 +55,7 @@ func (f *file) asResent(ledger paid) error {
 	f.markPaid(ledger)
 	var lines, unlisted []Line
 	for _, r := range f.savedRows() {
-		lines = append(lines, Line{r.line, r.account, r.requestID, r.amount, r.paid})
+		lines = append(lines, Line{Number: r.line, Account: r.account, RequestID: r.requestID, Amount: r.amount, Made: r.paid})
 	}
 	for k, amount := range ledger {
 		if _, listed := f.byKey[k]; !listed {
@@ -218,7 +218,7 @@ func TestARefusalNamesTheNewLinesFirstAndCountsTheRest(t *testing.T) {
 
 func TestARequestWithNoAmountCountsAsOne(t *testing.T) {
 	var doubts Doubts
-	doubts.Compare([]Line{{2, "north.bo", "7", 0, false}}, []Line{{Account: "north.bo", RequestID: "007"}, {Account: "north.bo", RequestID: "inquiry"}}, nil)
+	doubts.Compare([]Line{{Number: 2, Account: "north.bo", RequestID: "7"}}, []Line{{Account: "north.bo", RequestID: "007"}, {Account: "north.bo", RequestID: "inquiry"}}, nil)
 	if doubts.Err(0) == nil || doubts.Err(1) != nil {
 		t.Errorf("got %v and %v", doubts.Err(0), doubts.Err(1))
 	}

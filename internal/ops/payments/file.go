@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -95,14 +96,16 @@ func readFile(from io.Reader, noun string, options Options, validate func(r row,
 	return f, err
 }
 
-// savedRows returns the lines that have a name which a spreadsheet may have written.
-func (f *file) savedRows() (rows []*row) {
-	for i, r := range f.rows {
-		if MayBeSaved(r.account) || MayBeSaved(r.requestID) {
-			rows = append(rows, &f.rows[i])
-		}
+func (f *file) allRows() (rows []*row) {
+	for i := range f.rows {
+		rows = append(rows, &f.rows[i])
 	}
 	return rows
+}
+
+// savedRows returns the lines that have a name which a spreadsheet may have written.
+func (f *file) savedRows() []*row {
+	return slices.DeleteFunc(f.allRows(), func(r *row) bool { return !MayBeSaved(r.account) && !MayBeSaved(r.requestID) })
 }
 
 // checkLabels refuses a line that calls itself something else in the ledger's own words, as a debit or a

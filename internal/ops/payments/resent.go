@@ -6,6 +6,7 @@ type Line struct {
 	Account, RequestID string
 	Amount             int64
 	Made               bool // The ledger has its key.
+	OfBatch            bool // Another file of the batch listed it, and this one does not.
 }
 
 func rowsOf(lines []Line) (rows []*row) {
@@ -21,7 +22,7 @@ func (d *Doubts) Compare(lines, unlisted []Line, bettors map[string]bool) {
 	rows := rowsOf(lines)
 	index := newLikenesses(rows)
 	for _, l := range unlisted {
-		d.noteUnlisted(index, payment{key{l.Account, l.RequestID}, l.Amount})
+		d.noteUnlisted(index, payment{key{l.Account, l.RequestID}, l.Amount}, l.OfBatch)
 	}
 	d.noteStrangers(rows, bettors)
 }

@@ -31,10 +31,12 @@ type holder struct {
 	freeAt uint64 // The last position at which it was nobody's turn.
 }
 
-// rotaFor gives each market a rota. All accounts, whose keys have no market, share one: a rota for each would treble a file's writes.
+// rotaFor gives each market and each batch a rota. All accounts, whose keys have no market, share one: a rota for each would treble a file's writes.
 func rotaFor(market string) string {
 	if market == "" {
 		return schema.DepositsRota
+	} else if strings.HasPrefix(market, batchPrefix) {
+		return market + "-turn"
 	}
 	home, _, _ := strings.Cut(market, ".")
 	sum := sha256.Sum256([]byte(market))
@@ -88,9 +90,21 @@ func (h *holder) apply(m mark) {
 
 func (r *rota) write(ctx context.Context, c *client.Client, s step, file, run string) error {
 	id := fmt.Sprintf("%s:%s:%s:%d", s, file, run, r.freeAt)
-	_, err := c.ResolveBet(ctx, client.Key{Market: r.name, Account: "homeward", RequestID: id, Kind: client.KindPayout})
-	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok { // Its advice is for the sender of a payment.
-		return fmt.Errorf("the file's turn could not be recorded: %w", doubt.Cause)
+	if _, err := c.ResolveBet(ctx, noteKey(r.name, id)); err != nil {
+		return fmt.Errorf("the file's turn could not be recorded: %w", withoutAdvice(err))
+	}
+	return nil
+}
+
+// noteKey returns a key whose resolve keeps some text in the ledger, and moves no money.
+func noteKey(market, text string) client.Key {
+	return client.Key{Market: market, Account: "homeward", RequestID: text, Kind: client.KindPayout}
+}
+
+// withoutAdvice takes the error of such a resolve. The advice of a doubt is for the sender of a payment.
+func withoutAdvice(err error) error {
+	if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
+		return doubt.Cause
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package payments
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
 	"fmt"
@@ -81,7 +80,7 @@ func newTurn(c *client.Client, keys iter.Seq[client.Key], q Queueing) *Turn {
 	var digest [10]byte
 	markets := map[string]bool{}
 	for k := range keys {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%d/%s/%s/%s", k.Kind, k.Market, k.Account, k.RequestID))
+		sum := hashOf(k)
 		subtle.XORBytes(digest[:], digest[:], sum[:])
 		markets[k.Market] = true
 	}

@@ -3,6 +3,8 @@ package resend
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +27,15 @@ func bookOf(key client.Key) book {
 	return book{market: key.Market}
 }
 
+// batchOfLoss makes one batch of all the files that are sent after one loss, which begins a generation. So the operator names none.
+func (f *File) batchOfLoss(ctx context.Context, c *client.Client) (*payments.Batch, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return payments.NewBatch(fmt.Sprint("books resend in generation ", status.GetGeneration().GetId()), maps.Keys(f.lines)), nil
+}
+
 // keysInDoubt yields those that have a name which a spreadsheet may have written.
 func (f *File) keysInDoubt(yield func(client.Key) bool) {
 	for key := range f.lines {
@@ -39,7 +50,11 @@ func (f *File) keysInDoubt(yield func(client.Key) bool) {
 // pass for a lost one and be made again. If that was lost, it would go to another account, or be made again when its sender retries.
 func (s *sender) findLookalikes(ctx context.Context) error {
 	inDoubt := map[book][]client.Key{}
-	for key := range s.keysInDoubt {
+	keys := s.keysInDoubt
+	if s.batch.HasUnlisted() { // Any line could be that one under other names.
+		keys = maps.Keys(s.lines)
+	}
+	for key := range keys {
 		inDoubt[bookOf(key)] = append(inDoubt[bookOf(key)], key)
 	}
 	var mu sync.Mutex
@@ -91,10 +106,11 @@ type contents struct {
 }
 
 // unlisted returns a book's requests of one kind that no line accounts for.
-func (f *File) unlisted(held contents, kind pb.RecordKind) (lines []payments.Line) {
+func (s *sender) unlisted(held contents, kind pb.RecordKind) (lines []payments.Line) {
 	for key, amount := range held.amounts {
-		if _, listed := f.lines[key]; key.Kind == kind && !listed {
-			lines = append(lines, payments.Line{Account: key.Account, RequestID: key.RequestID, Amount: amount})
+		if _, listed := s.lines[key]; key.Kind == kind && !listed {
+			ofBatch := amount > 0 && s.batch.IsUnlisted(key) // A second stop moves no money, and a later file may well have one.
+			lines = append(lines, payments.Line{Account: key.Account, RequestID: key.RequestID, Amount: amount, OfBatch: ofBatch})
 		}
 	}
 	return lines

@@ -26,11 +26,15 @@ func (f *File) Lines() int { return len(f.lines) }
 // Send puts every line in the ledger, and ends the halt and the hold that the loss began. The shards
 // must have reconciled. After an error funds may still be on hold, and it is safe to call again.
 func (f *File) Send(ctx context.Context, c *client.Client, everyShardOnHold bool) error {
-	s := &sender{File: f, client: c, onHold: everyShardOnHold, faults: map[int]error{}}
+	batch, err := f.batchOfLoss(ctx, c)
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	s := &sender{File: f, client: c, batch: batch, onHold: everyShardOnHold, faults: map[int]error{}}
 	check := func() error {
 		return s.do(ctx, s.checkVoids, s.checkHold, s.findLookalikes, s.checkMarkets, s.checkExclusions)
 	}
-	return payments.InTurn(ctx, c, f.keysInDoubt, f.Queueing, check, func(turn *payments.Turn) error {
+	return batch.InTurn(ctx, c, f.keysInDoubt, f.Queueing, check, func(turn *payments.Turn) error {
 		s.turn = turn
 		return s.sendInOrder(ctx)
 	})
@@ -66,6 +70,7 @@ func (s *sender) do(ctx context.Context, steps ...func(context.Context) error) e
 type sender struct {
 	*File
 	client *client.Client
+	batch  *payments.Batch
 	turn   *payments.Turn
 	onHold bool
 	faults map[int]error // By line. A step goes on after one, so that the operator can mend them all at once.

@@ -44,8 +44,9 @@ func TestMoveFundsKeepsDutiesApart(t *testing.T) {
 		`"entryKind":"ENTRY_KIND_STATUS_CHANGE","status":1,"accountVersion":2`: "compliance funds",
 		`"kind":"RECORD_KIND_ENTRY","resolve":true`:                            "cashier compliance funds",
 
-		`"market":"north.files-of-deposits","kind":"RECORD_KIND_PAYOUT","resolve":true`: "cashier funds",
-		`"market":"north.files-of-deposits","kind":"RECORD_KIND_PAYOUT","amount":1`:     "settling funds",
+		`"market":"north.files-of-deposits","kind":"RECORD_KIND_PAYOUT","resolve":true`:         "cashier funds",
+		`"market":"north.files-of-deposits-3f-turn","kind":"RECORD_KIND_PAYOUT","resolve":true`: "cashier funds",
+		`"market":"north.files-of-deposits","kind":"RECORD_KIND_PAYOUT","amount":1`:             "settling funds",
 	}
 	h := start(t, accept)
 	h.raiseProtocol()

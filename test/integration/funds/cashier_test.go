@@ -37,12 +37,12 @@ func TestACashiersDay(t *testing.T) {
 	b := open(t, rig.Options{})
 	b.command(succeeds, "market create north.final --funded-only", "funded accounts only")
 	b.command(fails, "account read north.ana", "there is no account north.ana")
-	b.command(fails, "account deposit --file "+b.file("north.ana;old;1000\r\nbo;old;500\r\n"), "nothing was sent", "line 3", "north.NAME")
+	b.command(fails, "account deposit --batch old --file "+b.file("north.ana;old;1000\r\nbo;old;500\r\n"), "nothing was sent", "line 3", "north.NAME")
 	for range 2 {
-		b.command(succeeds, "account deposit --file "+b.file("north.ana;old;1000\r\nsouth.bo;old;500\r\n"), "1500 in 2 deposits", "opened 2 accounts")
+		b.command(succeeds, "account deposit --batch old --file "+b.file("north.ana;old;1000\r\nsouth.bo;old;500\r\n"), "1500 in 2 deposits", "opened 2 accounts")
 		b.command(succeeds, "account deposit south.bo 100 --request-id card", "accepted: deposit of 100", "600")
 	}
-	b.command(fails, "account deposit --file "+b.file("north.ana;old;1001\r\nsouth.bo;new;1\r\n"), "nothing was sent", "line 2", "already exists")
+	b.command(fails, "account deposit --batch old --file "+b.file("north.ana;old;1001\r\nsouth.bo;new;1\r\n"), "nothing was sent", "line 2", "already exists")
 	b.command(fails, "account deposit south.bo 100", "nothing was sent", "--request-id")
 	b.command(fails, "account withdraw south.bo 601 --request-id much", "insufficient funds")
 	b.command(succeeds, "account resolve south.bo late", "aborted")
@@ -68,10 +68,10 @@ func TestACashiersDay(t *testing.T) {
 	b.command(succeeds, "account exclude north.anna", "did not exist until this request")
 	b.command(fails, "market payout north.final --file "+b.file("north.anna;win;100\r\n")+" --others 900", "nothing was sent", "no account north.anna")
 	for _, used := range []string{"south.bo;late;5", "north.ana;bank;600"} {
-		b.command(fails, "account deposit --file "+b.file("north.anna;card;5\r\n"+used), "nothing was sent", "line 3")
+		b.command(fails, "account deposit --batch old --file "+b.file("north.anna;card;5\r\n"+used), "nothing was sent", "line 3")
 	}
-	b.command(fails, "account deposit --total 50 --file "+b.bareFile("north.anna;card;5"), "nothing was sent", "cut off")
-	b.command(succeeds, "account deposit --total 50 --file "+b.bareFile("north.anna;card;50"), "opened 1 account")
+	b.command(fails, "account deposit --batch old --total 50 --file "+b.bareFile("north.anna;card;5"), "nothing was sent", "cut off")
+	b.command(succeeds, "account deposit --batch old --total 50 --file "+b.bareFile("north.anna;card;50"), "opened 1 account")
 }
 
 func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
@@ -81,7 +81,11 @@ func TestAFileThatASpreadsheetHasSavedPaysNothingTwice(t *testing.T) {
 	b.accept(bet("north.final", "north.bo", "b", 900))
 	for _, pay := range []string{"account deposit", "market payout north.final"} {
 		file := func(ids ...string) string {
-			return pay + " --file " + b.file("north.ana;"+strings.Join(ids, ";10\r\nnorth.ana;")+";10\r\n")
+			command := pay + " --file " + b.file("north.ana;"+strings.Join(ids, ";10\r\nnorth.ana;")+";10\r\n")
+			if pay == "account deposit" { // With a batch for each file, only its spelling can give a copy away.
+				command += " --batch " + strings.Join(ids, "-")
+			}
+			return command
 		}
 		original := file("007", "8", "1.10", "123456789012345678")
 		b.command(succeeds, original)
@@ -107,7 +111,7 @@ func TestAFileIsPaidOnlyUnderItsMakersTotal(t *testing.T) {
 	b.accept(client.Deposit{Account: "north.ana", RequestID: "card", Amount: 9000})
 	b.accept(bet("north.final", "north.ana", "b", 9000))
 	const whole = "north.ana;win-1;2500\r\n"
-	for _, pay := range []string{"account deposit --file ", "market payout north.final --file "} {
+	for _, pay := range []string{"account deposit --batch old --file ", "market payout north.final --file "} {
 		for _, damaged := range []string{strings.TrimSuffix(whole, "00\r\n"), whole + "north.ana;01-win;2500\r\n"} {
 			b.command(fails, pay+b.bareFile(damaged), "nothing was sent", "give --total")
 			b.command(fails, pay+b.bareFile(damaged)+" --total 2500", "nothing was sent", "its maker")

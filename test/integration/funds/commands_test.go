@@ -45,7 +45,7 @@ func TestEveryCommandIsTruthfulAboutWhatItRecorded(t *testing.T) {
 		"bet cancel north.m ana b --request-id regretted":                             {"market read north.m", "regretted"},
 		"bet release north.m ana b --cause lapsed --amount 5 --request-id freed":      {"market read north.m", "freed"},
 		"account deposit north.de 7 --request-id k":                                   {"account read north.de", "balance 7"},
-		"account deposit --file " + b.file("north.fi;k;7\n"):                          {"account read north.fi", "balance 7"},
+		"account deposit --batch k --file " + b.file("north.fi;k;7\n"):                {"account read north.fi", "balance 7"},
 		"account withdraw north.wd 7 --request-id k":                                  {"account read north.wd", "balance 93"},
 		"account resolve north.wd settled":                                            {"account read north.wd", "settled"},
 		"account exclude north.ex --request-id k":                                     {"account read north.ex", "excluded"},

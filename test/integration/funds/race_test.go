@@ -1,6 +1,7 @@
 package funds
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -53,7 +54,12 @@ func TestAFileIsCheckedAgainIfAnotherWasPaidDuringItsCheck(t *testing.T) {
 // payer makes a file of payments of 100 to one account, in one of the four ways.
 type payer func(ctx context.Context, ids []string, q payments.Queueing, report func(payments.Progress)) error
 
+// payers gives each file of deposits a batch of its own, so that only its spelling can give a copy away.
 func (b *bank) payers(market, account string) map[string]payer {
+	return b.payersIn("", market, account)
+}
+
+func (b *bank) payersIn(batch, market, account string) map[string]payer {
 	table := func(header, format string, ids []string) *strings.Reader {
 		for _, id := range ids {
 			header += "\n" + fmt.Sprintf(format, account, id)
@@ -82,7 +88,7 @@ func (b *bank) payers(market, account string) map[string]payer {
 			return err
 		},
 		"deposits": func(ctx context.Context, ids []string, q payments.Queueing, report func(payments.Progress)) error {
-			f, err := payments.ReadDeposits(table(payments.Header, "%s,%s,100", ids), options(ids, q))
+			f, err := payments.ReadDeposits(table(payments.Header, "%s,%s,100", ids), cmp.Or(batch, fmt.Sprint(account, ids)), options(ids, q))
 			if err == nil {
 				_, err = f.Make(ctx, b.sdk, report)
 			}

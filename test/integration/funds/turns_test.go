@@ -3,6 +3,7 @@ package funds
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -22,6 +23,7 @@ func TestAReaderOfBetsAloneStopsAtATurnAndThenMissesNothing(t *testing.T) {
 	b.accept(bet("north.m", "north.ana", "b", 100))
 
 	var feed client.Feed
+	batchsHash := regexp.MustCompile(`[0-9a-f]{24}`)
 	records := map[string]int{}
 	read := func() error {
 		for page, err := range b.sdk.ReadFeed(t.Context(), feed) {
@@ -30,7 +32,7 @@ func TestAReaderOfBetsAloneStopsAtATurnAndThenMissesNothing(t *testing.T) {
 			}
 			feed.After = page.Cursor
 			for _, r := range page.Records {
-				records[r.Market]++
+				records[batchsHash.ReplaceAllString(r.Market, "BATCH")]++
 			}
 		}
 		return nil
@@ -40,7 +42,7 @@ func TestAReaderOfBetsAloneStopsAtATurnAndThenMissesNothing(t *testing.T) {
 	}
 	feed.AllKinds = true
 	harness.Must(t, read())
-	if got := fmt.Sprint(records); got != "map[north.files-of-deposits:2 north.m:2]" {
+	if got := fmt.Sprint(records); got != "map[north.files-of-deposits:2 north.files-of-deposits-BATCH:1 north.files-of-deposits-BATCH-turn:2 north.m:2]" {
 		t.Errorf("the reader got %s", got)
 	}
 }

@@ -1,0 +1,29 @@
+# A file pays twice if its total or its batch's name is wrong
+
+**A limit.** Only a file's maker knows what it should have held. A copy that a spreadsheet has respelt can pay a line twice, with exit 0, in three cases:
+
+- The file is joined to the copy, and `--total` or `--lines` is taken from the joined file.
+- The copy is given another `--batch` than its original, and its ids are not [like the original's](../repeats-in-files.md#the-rules).
+- The payment was first made singly, or by another command, and the only file that lists it has an id that is not like the true one.
+
+## How it showed
+We listed what the checks of a file could not tell, and tried each case.
+
+## Cause
+In each case, an ordinary file has the same bytes and flags, and meets the same ledger. Two deposits of 100 under `okt-1` and `01-okt` add up to 200 whether they are one payment or two.
+Two batches may well pay one account the same amount. And a payment that no file made is one of thousands that no file lists.
+
+## Fix
+None but the defaults. The total and the name are required, no message gives a file's own sum or count, and likely spellings are refused in any batch. We built none of these:
+
+| Option | Why not |
+| --- | --- |
+| A count of lines, or a hash, as well as the total | Whoever adds up the joined file counts it too |
+| Refuse two lines that are alike | [Every version](../repeats-in-files.md#two-lines-of-one-file) refused ordinary files, and missed some joins |
+| Bind a batch to its first total | It misses a join before the first run. And whoever adds a line would take a new name, just when the file has been through a spreadsheet |
+
+## Test
+`TestAJoinedFilePaysOnceUnderItsOwnSum` and `TestACopyPaysOnceUnderAnotherBatchsName`, which are expected to fail. `TestAFileIsPaidOnlyUnderItsMakersTotal` shows the join under a true total.
+
+## Cost
+The figures must come from the program that made the file. An id with two words, such as `card-ref-8841`, reads as no value, and so keeps its spelling.
