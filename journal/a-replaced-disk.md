@@ -9,6 +9,7 @@ This stands.
 ## How it works
 Each node keeps the last boot of each peer that it saw catch up, and that disk's incarnation. Each disk keeps the last boot in which it caught up itself.
 A disk was replaced if the first is later than the second, and there is a sign of another machine: the lineages differ, or this one has been refused since.
+A replica that has been vouched for since the first [counts again](bugs/a-voter-that-went-back-needs-an-operator.md), even while the rest of its disk is behind.
 
 Neither side can judge alone, so the election brings the two together. A request for votes carries what the candidate knows, and a vote what the voter knows. News makes the candidate ask again.
 Everyone votes in such an election, so one voter that knows is enough. There is one: after `status` has shown every copy, only one site can forget. And a replaced machine knows of those that were replaced before it.

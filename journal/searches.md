@@ -55,7 +55,7 @@ Of those from 66000000000, six failed, in three kinds. One cell of the matrix fa
 | --- | --- | --- | --- |
 | 66000004858, 66000013045 | A salvage emptied a replica that had copied stubs. The node dropped its index by selecting from an empty offer, which was weighed like a donor's and declined. So the node stopped at its start | The node's | `DropIndex` |
 | 66000014659, 66000017140 | The plan's `InBoth` was 0, and the owner had an empty replica skip to a later entry that both regions had held, probably the witness's base | The referee's | It asks the parent generation's disks, and not only the plan |
-| 66000014720, 66000016213 | A shard waited for an operator | Not known | [Open](bugs/a-voter-that-went-back-needs-an-operator.md) |
-| `2+2+3/late@north:witness/one-way-cut@north:south` | While a vote waited for the disk, its winner replaced the voter's tail with entries of an earlier epoch. The winner credits no vote for a log that it does not hold | The referee's | It excuses an entry that was once synced, if an owner of that epoch has since sent entries |
+| 66000014720, 66000016213 | A shard waited for an operator | The node's | [Each replica is judged by itself](bugs/a-voter-that-went-back-needs-an-operator.md) |
+| `2+2+3/late@north:witness/one-way-cut@north:south` | While a vote waited for the disk, its winner replaced the voter's tail with entries of an earlier epoch. The winner credits no vote for a log that it does not hold | The referee's | It excuses an entry that was once synced, if a write in that epoch or a later one has since replaced it |
 
-The last excuse is a little wider than its case: an `Append` that was rejected counts too.
+Any change of timing redraws a seed, so each is now a story that checks that it reached its case. `InBoth` was 0 because the entry had been evicted, and no store gave it.

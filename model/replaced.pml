@@ -5,6 +5,7 @@
  * Disks are replaced, erased or put back in one site at a time: the next may go bad once the operator has seen every copy.
  * The other machine may take the name back at any moment. That is no fault, and the operator cannot foresee it.
  *
+ * A disk has many replicas, of which this is one. It counts again once it is vouched for, although the disk may never catch up.
  * A node learns of a catch-up no sooner than it must, which is when the operator sees every copy, or in an election.
  *
  * ONLY_LOSSES looks only for a lost bet, and ONLY_FORKS for a second ledger while no site has a bad disk. Either is found without the rule.
@@ -93,6 +94,9 @@ inline goBack() { MAY_GO_BAD && me == 0 && copied -> printf("%d's disk goes back
 inline comeBack(byHand) {
 	returns < RETURNS && HAS(second, me) && (!byHand || MAY_START_BY_HAND) -> printf("%d's other machine starts again; by hand: %d\n", me, byHand);
 	returns++; switchMachines(); leave(vouched); leave(behind);
+#ifdef NO_WAITING_FOR_VOUCH
+	OWN.since = now[me];
+#endif
 	OWN.refused = OWN.refused || !byHand
 }
 
@@ -107,7 +111,8 @@ inline admit(name) {
 	if :: HAS(runs ^ served, name) -> changed = 1; bad = name; served = served ^ ONE(name) :: else fi;
 	if :: !HAS(vouched, name) -> behind = behind | ONE(name) :: else fi;
 	vouched = vouched | ONE(name); elsewhere = elsewhere & ~ONE(name);
-	disk[MACHINE(name)].lost = 0; disk[MACHINE(name)].bet = answered
+	disk[MACHINE(name)].lost = 0; disk[MACHINE(name)].bet = answered;
+	disk[MACHINE(name)].since = now[name]
 }
 
 inline vouch() { vouched == (EVERYONE & ~ONE(me)) && (bad == NOBODY || bad == me) -> printf("%d is vouched for\n", me); admit(me) }

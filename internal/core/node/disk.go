@@ -62,6 +62,7 @@ var ErrSaveLater = errors.New("the disk cannot be written just now")
 type DiskState struct {
 	DiskStatus
 	BootMark  topology.Mark // The mark that the disk had when it was opened.
+	Repaired  bool          // It was found damaged then, and so began a new lineage.
 	Exhausted bool          // It has no room even for entries.
 	Holes     []Hole
 	Failure   error // The node must stop now.
@@ -235,6 +236,7 @@ func (d *diskWatch) renewIfOld(earlier diskMark, boot topology.Boot, then func(t
 
 func (n *Node) reincarnate(incarnation topology.Incarnation) {
 	n.eachShard(func(s *shard.Shard) { s.Upkeep().Reincarnate(incarnation) })
+	n.boots.dateIntactReplicas()
 }
 
 // formerSeats lists the shards that have left a witness, which has forgotten all that it may of them. The rest was in flight

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -20,6 +23,9 @@ import (
 //
 // In an election that is won, every disk has therefore been judged by all that any voter knew. A spare that never caught up changes
 // nothing, so the machine that it displaced is still intact. model/replaced.pml checks this.
+//
+// Each replica is judged by itself. One that has been vouched for since the other machine's catch-up has all that the other
+// acknowledged, so it counts again even if the rest of its disk is still behind.
 
 // catchUpsSince is the first protocol with itemCatchUp.
 const catchUpsSince protocol.Version = 14
@@ -46,22 +52,45 @@ type ownDisk struct {
 	since catchUp
 	// refused says that peers have since refused one of its boots, in favour of a later one that it has no record of.
 	refused bool
+	// intactSince is a boot later than since, or zero. Each replica that is intact was vouched for in it or after it.
+	intactSince topology.Boot
 }
 
-// replacedBy reports whether a boot that caught up ran on another machine, after this disk's time.
+// replacedBy reports whether a boot that caught up ran on another machine, after the time of a replica on this disk.
 //
 // A replacement that began empty has a lineage of its own. One that began as a copy shows only in that this machine was refused.
 // Without either sign, nothing tells the disk from one that was put back to a snapshot, which is allowed to count in one site.
-func (d ownDisk) replacedBy(last catchUp) bool {
+func (d ownDisk) replacedBy(last catchUp, memory lease.Memory) bool {
+	wholeIn := d.since.boot
+	if memory == lease.Intact {
+		wholeIn = max(wholeIn, d.intactSince)
+	}
 	onAnotherMachine := d.refused || !last.disk.SameLineage(d.since.disk)
-	return onAnotherMachine && d.since.boot.Before(last.boot)
+	return onAnotherMachine && wholeIn.Before(last.boot)
 }
 
 // replaced is shard.Config.Replaced.
-func (w *bootWatch) replaced() bool {
+func (w *bootWatch) replaced(memory lease.Memory) bool {
 	n := w.node
 	last := n.neighbors.get(n.cfg.Self).lastCatchUp
-	return last.boot != n.cfg.Boot && n.neighbors.own.replacedBy(last)
+	return last.boot != n.cfg.Boot && n.neighbors.own.replacedBy(last, memory)
+}
+
+// dateIntactReplicas is for a moment at which no replica is intact by the word of an earlier boot. Only vouching makes one intact
+// again, and this news is logged ahead of the write that saves that. So the date holds whenever the node crashes.
+func (w *bootWatch) dateIntactReplicas() {
+	ns, boot := &w.node.neighbors, w.node.cfg.Boot
+	if ns.own.since.boot != boot {
+		ns.own.intactSince = boot
+		ns.keepCatchUps(true)
+	}
+}
+
+// dateIfNoneIntact is called at boot. The last one may have died between taking a new incarnation and saving the date.
+func (w *bootWatch) dateIfNoneIntact() {
+	if !slices.ContainsFunc(w.node.replicas, func(r *replica) bool { return r.Upkeep().Intact() }) {
+		w.dateIntactReplicas()
+	}
 }
 
 // recallCatchUps takes the later of what the marks and the log have saved, and adds what this boot has found.
@@ -74,20 +103,23 @@ func (w *bootWatch) recallCatchUps() {
 	}
 	ns.own = ownDisk{since: found}
 	for _, saved := range ns.savedCatchUps {
+		// A salvage weighs its disks for itself, and may well begin from a machine that had been replaced.
+		// It also makes replicas intact that nobody has vouched for.
+		if saved.generation != n.lineage.Current.Name() {
+			saved.last, saved.own.intactSince = nil, 0
+		}
 		switch {
 		case ns.own.since.boot < saved.own.since.boot:
 			ns.own = saved.own
 		case ns.own.since.boot == saved.own.since.boot:
-			ns.own = ownDisk{saved.own.since, ns.own.refused || saved.own.refused}
+			ns.own = ownDisk{saved.own.since, ns.own.refused || saved.own.refused, max(ns.own.intactSince, saved.own.intactSince)}
 		}
-		// A salvage weighs its disks for itself, and may well begin from a machine that had been replaced.
-		if saved.generation == n.lineage.Current.Name() {
-			for _, c := range saved.last {
-				ns.noteCatchUp(c)
-			}
+		for _, c := range saved.last {
+			ns.noteCatchUp(c)
 		}
 	}
-	repaired := !disk.SameLineage(ns.own.since.disk)
+	// The damage may have taken the record of the last lineage too. An earlier boot may have died before it saved the new one.
+	repaired := n.disk.state.Repaired || !disk.SameLineage(ns.own.since.disk)
 	if repaired {
 		ns.own = ownDisk{since: catchUp{n.cfg.Self, n.cfg.Boot, disk}}
 	}
@@ -137,7 +169,7 @@ func (w *bootWatch) hearCatchUps(f *Frame) {
 	for _, c := range f.catchUps {
 		news := n.neighbors.noteCatchUp(c)
 		// No other voter needs news of this node's own disk. Most of that is of its last boot, and must not cost every power cut a second election.
-		if mayChangeAVote := c.node != n.cfg.Self || w.replaced(); news && mayChangeAVote {
+		if mayChangeAVote := c.node != n.cfg.Self || w.replaced(lease.Old); news && mayChangeAVote {
 			n.eachShard(func(s *shard.Shard) { s.Upkeep().DistrustVotes() })
 		}
 	}
@@ -150,6 +182,9 @@ func (ns *neighbors) appendCatchUps(b []byte, generation topology.Generation) []
 	for _, nb := range ns.all {
 		b = catchUp{nb.id, nb.lastCatchUp.boot, nb.lastCatchUp.disk}.append(b)
 	}
+	if ns.own.intactSince != 0 {
+		b = wire.Word(b, ns.own.intactSince)
+	}
 	return b
 }
 
@@ -161,9 +196,12 @@ type savedCatchUps struct {
 }
 
 func readSavedCatchUps(r *wire.Reader) savedCatchUps {
-	saved := savedCatchUps{generation: topology.Generation(r.Word()), own: ownDisk{readCatchUp(r), r.Bool()}}
+	saved := savedCatchUps{generation: topology.Generation(r.Word()), own: ownDisk{since: readCatchUp(r), refused: r.Bool()}}
 	for range r.Count() {
 		saved.last = append(saved.last, readCatchUp(r))
+	}
+	if r.Len() > 0 {
+		saved.own.intactSince = topology.Boot(r.Word())
 	}
 	return saved
 }

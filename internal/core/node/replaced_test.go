@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
 func TestWhichDiskCountsAsReplaced(t *testing.T) {
@@ -21,7 +22,7 @@ func TestWhichDiskCountsAsReplaced(t *testing.T) {
 		"it is the replacement":                  {true, 10, 2, false},
 		"it was refused for the sake of a spare": {true, 20, 1, false},
 	} {
-		if got := (ownDisk{own, c.refused}).replacedBy(catchUp{w1, c.boot, c.disk}); got != c.want {
+		if got := (ownDisk{since: own, refused: c.refused}).replacedBy(catchUp{w1, c.boot, c.disk}, lease.Intact); got != c.want {
 			t.Errorf("%s: it counts as replaced: %v", name, got)
 		}
 	}
@@ -58,6 +59,34 @@ func TestANewGenerationForgetsWhichMachinesWereReplaced(t *testing.T) {
 		r.neighbors.noteCatchUp(catchUp{n1, 1000, 2})
 		r.store.KeepPeerMarks(r.neighbors.appendCatchUps(r.neighbors.encodeMarks(), generation))
 		r.restart()
-		r.want("it counts as replaced", r.boots.replaced(), kept)
+		r.want("it counts as replaced", r.boots.replaced(lease.Intact), kept)
+	}
+}
+
+func TestOnlyAReplicaThatWasVouchedForSinceItsReplacementCountsAgain(t *testing.T) {
+	disk := ownDisk{since: catchUp{w1, 20, 1}, intactSince: 40}
+	for name, c := range map[string]struct {
+		caughtUpIn topology.Boot
+		memory     lease.Memory
+		want       bool
+	}{
+		"it was vouched for since":          {30, lease.Intact, false},
+		"it is still old":                   {30, lease.Old, true},
+		"the other machine caught up again": {50, lease.Intact, true},
+	} {
+		if got := disk.replacedBy(catchUp{w1, c.caughtUpIn, 2}, c.memory); got != c.want {
+			t.Errorf("%s: it counts as replaced: %v", name, got)
+		}
+	}
+}
+
+// A plan makes its signers intact, whenever they enter its generation. Such a machine may have been replaced by then.
+func TestANewGenerationForgetsWhenReplicasWereVouchedFor(t *testing.T) {
+	for generation, want := range map[topology.Generation]topology.Boot{rigPlan.Generation: 40, rigPlan.Generation + 1: 0} {
+		r := newNodeRig(t, n1)
+		r.neighbors.caughtUpIn, r.neighbors.own.since.boot, r.neighbors.own.intactSince = 10, 10, 40
+		r.store.KeepPeerMarks(r.neighbors.appendCatchUps(r.neighbors.encodeMarks(), generation))
+		r.restart()
+		r.want("the date of its intact replicas", r.neighbors.own.intactSince, want)
 	}
 }

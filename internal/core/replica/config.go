@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
@@ -33,8 +34,8 @@ type Config struct {
 	MaxLiveMarkets, MaxAccounts int
 	// NeverRan reports whether this node is sure that it has never heard another, in any boot. Nil means no.
 	NeverRan func(topology.NodeID) bool
-	// Replaced reports whether the node has caught up on another machine, since it last did on this disk. Nil means no.
-	Replaced func() bool
+	// Replaced reports whether the node has caught up on another machine, since a replica with such a memory was whole on this disk. Nil means no.
+	Replaced func(lease.Memory) bool
 	// Revoked reports whether the node takes a request's bearer to be revoked. Nil means no.
 	Revoked func(bearer uint64) bool
 	// TokensLapsed reports whether the node's lease on its tokens has run out, so that it may have missed a revocation. Nil means no.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
@@ -51,6 +52,9 @@ func (u Upkeep) SaveCommit(entry uint64) bool {
 // incarnation. A replica that has been vouched for since boot has caught up already, and stays
 // intact. One that booted as having lost its data counts as only old.
 func (u Upkeep) Reincarnate(incarnation topology.Incarnation) { u.trust.reincarnate(incarnation) }
+
+// Intact reports whether the replica has been vouched for since the disk took its incarnation.
+func (u Upkeep) Intact() bool { return u.trust.memory() == lease.Intact }
 
 // DistrustVotes says that the node has learnt something that its requests for votes did not carry, and by which a voter
 // might have found that it has lost its data. It abandons any campaign that counts voters which are not vouched for.

@@ -59,7 +59,7 @@ func (t *trust) vouched() bool { return t.level == lease.Vouched }
 // voter is what the replica's vote is worth. A machine that was replaced has lost all that its replacement acknowledged.
 func (t *trust) voter() lease.Voter {
 	v := lease.Voter{Node: t.cfg.Self, Trust: t.level, Memory: t.memory()}
-	if !t.vouched() && t.cfg.Replaced != nil && t.cfg.Replaced() {
+	if !t.vouched() && t.cfg.Replaced != nil && t.cfg.Replaced(v.Memory) {
 		v.Memory = lease.Lost
 	}
 	return v

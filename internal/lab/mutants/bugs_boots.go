@@ -34,7 +34,7 @@ var bootsBugs = []bug{
 	},
 	{
 		"Boots: count a replaced machine's vote", "core/replica/vouch.go",
-		"t.cfg.Replaced != nil && t.cfg.Replaced()",
+		"t.cfg.Replaced != nil && t.cfg.Replaced(v.Memory)",
 		"false",
 	},
 	{
@@ -49,8 +49,8 @@ var bootsBugs = []bug{
 	},
 	{
 		"Boots: take any spare for a replacement", "core/node/replaced.go",
-		"return onAnotherMachine && d.since.boot.Before(last.boot)",
-		"return d.refused || onAnotherMachine && d.since.boot.Before(last.boot)",
+		"return onAnotherMachine && wholeIn.Before(last.boot)",
+		"return d.refused || onAnotherMachine && wholeIn.Before(last.boot)",
 	},
 	{
 		"Boots: go on with an election after news of a replacement", "core/node/replaced.go",

@@ -76,6 +76,7 @@ func TestANodeThatWasCutOffDrivesNoShardFromItsNeighbour(t *testing.T) {
 		t.Skip("each seed takes about a second")
 	}
 	t.Parallel()
+	calledSlow := false
 	for seed := range uint64(16) {
 		c := newCluster(drawShape(newDice(10025628)), newDice(seed), nil)
 		c.requireRest()
@@ -91,6 +92,10 @@ func TestANodeThatWasCutOffDrivesNoShardFromItsNeighbour(t *testing.T) {
 				t.Errorf("seed %d: at %v, north-2 has stepped aside for its %v", seed, c.now, cause)
 				break
 			}
+			calledSlow = calledSlow || north[0].process.host.Status().Slow == peers.SlowLinks
 		}
+	}
+	if !calledSlow {
+		t.Error("north-1 never called its links slow, so this shows nothing")
 	}
 }

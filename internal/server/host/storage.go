@@ -194,7 +194,7 @@ func (s *Storage) WriteOff(shards []topology.ShardID) { s.writtenOff = shards }
 
 // Inspect implements node.Disk.
 func (s *Storage) Inspect() node.DiskState {
-	state := node.DiskState{BootMark: s.disk.BootMark(), Failure: s.disk.Failure()}
+	state := node.DiskState{BootMark: s.disk.BootMark(), Repaired: s.disk.Found() == store.Damaged, Failure: s.disk.Failure()}
 	state.Incarnation, state.Mark = s.Mark()
 	state.Found, state.LogBytes = s.disk.Found().String(), s.disk.LogBytes(s.writtenOff...)
 	v := s.disk.Verification()
