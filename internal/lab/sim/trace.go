@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
@@ -63,7 +64,7 @@ func describe(body shard.Body) string {
 	return kindOf(body) + " " + strings.TrimPrefix(fmt.Sprintf("%+v", body), "&")
 }
 
-func kindOf(body shard.Body) string { return strings.TrimPrefix(fmt.Sprintf("%T", body), "*shard.") }
+func kindOf(body shard.Body) string { return reflect.TypeOf(body).Elem().Name() }
 
 var (
 	opNames = [schema.Ops]string{schema.Place: "bet", schema.Resolve: "resolve", schema.Create: "create", schema.SetStatus: "set-status", schema.Get: "get", schema.Read: "read",
