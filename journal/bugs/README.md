@@ -5,7 +5,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [Some rebuilds stop at a lost entry, although an index covers it](some-rebuilds-stop-at-a-lost-entry.md)
-- [A voter whose disk went back is counted as lost, and its shard waits for an operator](a-voter-that-went-back-needs-an-operator.md)
 - [A repair that goes back past two salvages leaves its node in an old generation](a-repair-forgets-two-salvages.md)
 - [A damaged thin run is mended from the archive, although a peer has a sound one](a-thin-run-is-mended-from-the-archive.md)
 - [A new key on an old market needs a store](new-keys-on-old-markets-need-a-store.md)
@@ -223,6 +222,7 @@ These, and all below, are mended.
 - [Until protocol 13 was in force, a narrower reopen ended a wider suspension](protocol-12-keeps-one-suspension.md)
 
 ## Stalls
+- [A voter that had been vouched for was taken for a replaced machine](a-voter-that-went-back-needs-an-operator.md)
 - [A region that relays for the witness catches up by one append a second](a-relay-catches-up-one-append-a-second.md)
 - [A stop waited behind its program's other traffic, and a feed that paused was cut](a-stop-waits-behind-bulk-work.md)
 - [Go's `Halt` never returned while a region was cut off](a-halt-is-outrun-by-its-hedge.md)
