@@ -79,9 +79,6 @@ func (k *Key) UndoesCredit() bool {
 	return k.Tagged == KindReleaseUndone || k.Tagged == KindPayoutUndone
 }
 
-// IsReversal is UndoesCredit.
-func (k *Key) IsReversal() bool { return k.UndoesCredit() }
-
 // Book returns the market or the account whose shard keeps the key's record.
 func (k *Key) Book() string {
 	if k.OnStatement() {

@@ -150,8 +150,13 @@ func posts(req *schema.Request) bool { return req.Op == schema.Debit || req.Op =
 func (c *calls) start(q *queued) {
 	if q.Request.Op.Views() {
 		c.startRead(q)
-		return
+	} else {
+		c.find(q)
 	}
+}
+
+// find is start for a call that names a key.
+func (c *calls) find(q *queued) {
 	var f finding
 	if posts(&q.Request) {
 		f.entry, f.presence, f.err = c.ledger.FindPosting(&q.Request, &f.record)
@@ -175,6 +180,8 @@ func (c *calls) proceed(q *queued, hash uint64, f *finding) {
 	switch req := &q.Request; {
 	case replica.Mending(shardlog.Blame(c.shard, f.err)):
 		c.refuseMending(q, f.err)
+	case req.Op == schema.GetRemaining:
+		c.answerRemaining(q, f)
 	case req.Op == schema.Agree && f.presence != ledger.Unknown:
 		newest := f.record // Or every finding would be allocated on the heap.
 		c.host.agree(req, &newest)
@@ -189,7 +196,7 @@ func (c *calls) proceed(q *queued, hash uint64, f *finding) {
 	case f.presence == ledger.Unknown:
 		c.lookUp(q)
 	case req.Op == schema.Get:
-		c.reply(q.Ticket, call.Answer{Code: call.NotFound, Detail: "no record has this key yet; to make that final, resolve it"})
+		c.reply(q.Ticket, noRecordYet)
 	case f.presence == ledger.Forgotten:
 		c.refuse(q, call.Unavailable, "the request took too long to reach the account's shard")
 	case q.forwarded():

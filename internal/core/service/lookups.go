@@ -105,7 +105,7 @@ func (c *calls) kindOfRead(req *schema.Request) replica.ReadKind {
 		return replica.ReadKey
 	case req.Op == schema.Read:
 		return replica.ReadPage
-	case req.Op == schema.Get:
+	case req.Op == schema.Get, req.Op == schema.GetRemaining:
 		return replica.ReadColdKey
 	case req.OnStatement():
 		return replica.ReadKey

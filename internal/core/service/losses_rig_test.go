@@ -185,8 +185,8 @@ func (r *lossesRig) audit() {
 		case kind == schema.KindBet:
 			made[rec.Key] += rec.Liability
 		case !rec.OnStatement():
-			made[rec.Key] -= rec.Amount
-		case kind == schema.KindDebit || rec.IsReversal():
+			made[rec.Key] -= rec.Drawn()
+		case kind == schema.KindDebit || kind == schema.KindCharge || rec.UndoesCredit():
 			made[rec.Mirror()] -= rec.Amount
 		default:
 			made[rec.Mirror()] += rec.Amount

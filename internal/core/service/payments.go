@@ -19,7 +19,7 @@ import (
 //
 // Some take only one: see one_trip.go.
 //
-// A payout first asks whether its account exists. Once accepted, it waits for its credit, and so does a release.
+// A payout first asks whether its account exists. Once accepted, it waits for its credit, and so do a release and, for its charge, a reversal.
 //
 // Nothing here is durable. If this replica dies half-way, the client's retry finds the same debit. Failing
 // that, the account's owner sweeps it up. The market's owner sends every credit. See sweeper.go.
@@ -39,7 +39,7 @@ func Trips(req *schema.Request) int {
 	case !req.MovesFunds():
 	case req.Op == schema.Place:
 		trips = 2
-	case req.Op == schema.Release, req.Op == schema.PayOut:
+	case req.Op == schema.Release, req.Op == schema.PayOut, req.Op == schema.ReversePayout:
 		trips = 3 // Its record, its credit, and the settlement. At the owner it needs only the first two.
 	}
 	if hasDeadline(req) {
@@ -135,7 +135,7 @@ func undecidedCode(a *call.Answer) call.Code {
 // answer is the end of calls.answer, for a record that moves funds.
 func (p *payments) answer(c *calls, q *queued, record *schema.Record, a call.Answer) {
 	req := &q.Request
-	if draws := record.Tagged == schema.KindRelease || record.Tagged == schema.KindPayout; draws && !req.Local && !isCredited(c, q, record) {
+	if record.Settles() && !req.Local && !isCredited(c, q, record) {
 		p.awaitCredit(c, q)
 		return
 	}
@@ -189,7 +189,7 @@ func (p *payments) tick(c *calls) {
 // expire gives up on the calls whose deadlines are before a time.
 func (p *payments) expire(c *calls, now lease.Instant) {
 	p.crediting.expire(now, func(t call.Ticket) {
-		c.undecided(t, call.Unavailable, "the money has left the market, but its account's shard has yet to credit it: send this again")
+		c.undecided(t, call.Unavailable, "the market has its record, but the account's shard has yet to follow: send this again")
 	})
 	if now <= p.expireAt {
 		return

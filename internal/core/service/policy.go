@@ -58,6 +58,9 @@ var policies = [schema.Ops]policy{
 	schema.Cancel:  {yields: true, whileClosed: refuseBet},
 	schema.Release: {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
 	schema.PayOut:  {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
+
+	schema.ReversePayout: {yields: true, allowed: both(both(notHalted, accountKeepsUp), mayReverse), whileClosed: refuseBet},
+
 	// A halt needs no ration. There are at most MaxHalts, and one more for each resume.
 	schema.Halt:      {urgent: true, flow: vital, allowed: hasRoomForHalt},
 	schema.AbortHalt: {urgent: true, flow: vital, whileClosed: rationOther},
@@ -72,7 +75,7 @@ var policies = [schema.Ops]policy{
 	schema.Debit: {flow: creditless, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
 	// A credit's money has left its market, so it goes on after bets have stopped. But another shard
 	// may send any number, so it stops short of the room for freezes, and is sent again.
-	schema.Credit: {flow: transferring, whileClosed: paceResolve},
+	schema.Credit: {flow: transferring, allowed: balanceFits, whileClosed: paceResolve},
 }
 
 // registryPolicy refuses nothing, since the token at fault is revoked through the registry.

@@ -14,6 +14,8 @@ var (
 	accountBehind   = &Refusal{Code: call.Unavailable, Detail: "the account's shard has yet to credit earlier releases and payouts: see `homeward status`, and send this again"}
 	haltedAccount   = &Refusal{Code: call.Unavailable, Detail: "this account's shard is halted, so nothing is withdrawn: end the halt (see `homeward market reopen --all`), and send this again"}
 	fundsOnHold     = &Refusal{Code: call.Unavailable, Detail: "since a salvage or a restore, nothing is withdrawn until the operator has run `homeward books resend`: send this again"}
+	payoutOnItsWay  = &Refusal{Code: call.Unavailable, Detail: "the payout has yet to reach its account: send this again"}
+	balanceIsFull   = &Refusal{Code: call.Overloaded, Detail: "the account's balance or debt would not fit in 64 bits"}
 	retriesFirst    = &Refusal{Code: call.Overloaded, Subcode: call.RetriesFirst, Detail: call.RetriesFirstWords}
 	ownerIsFull     = &Refusal{Code: call.Overloaded, Detail: "the market's owner takes no bets, because a disk is full or a witness has spent its budget: see `homeward status`"}
 )
@@ -55,6 +57,21 @@ func marketKeepsUp(sv *Service, req *schema.Request) *Refusal {
 
 func accountKeepsUp(sv *Service, req *schema.Request) *Refusal {
 	return unless(!req.MovesFunds() || sv.sweeper.keepsUp(req.Account), accountBehind)
+}
+
+// mayReverse counts a closed market that is to hold funded money again as a new one, since it comes back into memory.
+func mayReverse(sv *Service, req *schema.Request) *Refusal {
+	if sv.draft.AwaitsCredit(req) {
+		return payoutOnItsWay
+	}
+	if sv.draft.Revives(req) {
+		return hasRoomForMarket(sv, req)
+	}
+	return nil
+}
+
+func balanceFits(sv *Service, req *schema.Request) *Refusal {
+	return unless(sv.draft.HasRoomFor(req), balanceIsFull)
 }
 
 // rationAccountChange always lets an account be frozen or excluded. The reserve has room for that, if the account has a statement.

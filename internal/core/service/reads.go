@@ -41,6 +41,8 @@ func (c *calls) startRead(q *queued) {
 		c.refuse(q, call.Unavailable, revokedReader)
 	case !req.Local && q.confirmedBy == nil:
 		c.awaitConfirmation(q)
+	case req.Op == schema.GetRemaining:
+		c.find(q)
 	case req.Op == schema.Compare:
 		reading := c.host.reading()
 		reading.Standing = c.host.standing(req.Heard.Stamp.Shard)

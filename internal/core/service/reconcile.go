@@ -223,7 +223,7 @@ var halves = []schema.Kind{schema.KindBet, schema.KindDebit, schema.KindPayout, 
 
 // owes reports whether to offer a shard the halves of one kind. The side with fewer waits, since the other must have some to offer.
 func (r *reconciler) owes(p *pair, kind schema.Kind) bool {
-	if p.agreed || p.theirs == nil || (&schema.Key{Tagged: kind}).IsCredit() && !p.theirs.HasStakes {
+	if p.agreed || p.theirs == nil || (&schema.Key{Tagged: kind}).IsArrival() && !p.theirs.HasStakes {
 		return false
 	}
 	all, mirror := r.owner.ledger.Funds.Flows(p.with), p.theirs.Flows.Mirror()
@@ -388,6 +388,8 @@ func mayRepair(sv *Service, req *schema.Request) *Refusal {
 	case schema.Release, schema.PayOut:
 		tooEarly := moreMayCome && !r.hasStakes() && sv.draft.NeedsAnotherRepair(req)
 		return unless(!tooEarly, noRepair)
+	case schema.ReversePayout: // Halves are offered newest first, so its payout is usually still to come.
+		return unless(!moreMayCome || !sv.draft.NeedsAnotherRepair(req), noRepair)
 	}
 	return nil
 }

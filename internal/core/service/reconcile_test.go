@@ -89,7 +89,7 @@ func (r *lossesRig) anyRequest() schema.Request {
 	market, account, amount := pick("north.m", "south.m"), pick(ana, "south.bo"), 10*r.dice.Int64N(10)+10
 	req := fundedBet(id(), amount)
 	req.Market, req.Account = market, account
-	switch r.dice.IntN(12) {
+	switch r.dice.IntN(13) {
 	case 0:
 		return creation(market)
 	case 1, 2:
@@ -100,6 +100,8 @@ func (r *lossesRig) anyRequest() schema.Request {
 		return schema.Request{Op: schema.Resolve, Key: req.Key}
 	case 5, 6:
 		return schema.Request{Op: schema.PayOut, Key: req.As(schema.KindPayout), Amount: amount}
+	case 8:
+		return schema.Request{Op: schema.ReversePayout, Key: req.As(schema.KindReversal), BetRequestID: r.anyPayoutID(req.Key, id())}
 	case 7:
 		return schema.Request{
 			Op: schema.Release, Key: req.As(schema.KindRelease), BetRequestID: id(), Amount: 10 * r.dice.Int64N(3),
@@ -139,7 +141,7 @@ func TestNoLossesMakeOrDestroyMoney(t *testing.T) {
 			}
 		})
 	}
-	if t.Log(repairs); !testing.Short() && len(repairs) != 9 {
+	if t.Log(repairs); !testing.Short() && len(repairs) != 12 {
 		t.Errorf("only these kinds of half were repaired: %v", repairs)
 	}
 }
@@ -340,7 +342,7 @@ func loseHugeStakes(t *testing.T, loser int) {
 	}
 	var before int64
 	for _, rec := range r.records() {
-		if rose := rec.Balance > before; rec.OnStatement() && rose == (rec.Tagged == schema.KindDebit || rec.IsReversal()) {
+		if rose := rec.Balance > before; rec.OnStatement() && rose == (rec.Tagged == schema.KindDebit || rec.UndoesCredit()) {
 			t.Fatalf("entry %d, a %v, takes the balance from %d to %d", rec.Position, rec.Tagged, before, rec.Balance)
 		} else if rec.OnStatement() {
 			before = rec.Balance

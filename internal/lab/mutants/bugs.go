@@ -854,8 +854,8 @@ var plainBugs = []bug{
 	},
 	{
 		"File a release in a volume only under its own key", "storage/volume/keys.go",
-		"if r.Tagged == schema.KindRelease {",
-		"if false {",
+		"r.Tagged == schema.KindRelease || ",
+		"",
 	},
 	{
 		"Remove thinned runs before the new name is synced", "storage/index/merge.go",

@@ -228,14 +228,29 @@ var fundsBugs = []bug{
 		"req = c.CreditRequest(here)\n\t\treq.Heard.Stamp = s.owner.stamp()",
 	},
 	{
-		"Funds: answer a release before it is credited", "core/service/payments.go",
-		"record.Tagged == schema.KindRelease || ",
+		"Funds: reverse a payout before it is credited", "core/service/policy_funds.go",
+		"sv.draft.AwaitsCredit(req)",
+		"false",
+	},
+	{
+		"Funds: reverse a payout twice", "core/ledger/tally.go",
+		"rec.Tagged == t.loweredBy() &&",
+		"rec.Tagged == schema.KindRelease &&",
+	},
+	{
+		"Funds: keep a reversed payout among those paid", "core/ledger/reversal.go",
+		"rec.paidOut -= rec.Amount",
 		"",
 	},
 	{
+		"Funds: answer a release before it is credited", "core/service/payments.go",
+		"record.Settles() &&",
+		"record.Settles() && record.Tagged != schema.KindRelease &&",
+	},
+	{
 		"Funds: answer a payout's resolve before it is credited", "core/service/payments.go",
-		"draws && !req.Local",
-		"draws && req.Op != schema.Resolve && !req.Local",
+		"record.Settles() && !req.Local",
+		"record.Settles() && req.Op != schema.Resolve && !req.Local",
 	},
 	{
 		"Funds: say where a payout's settlement is durable", "core/service/payments.go",

@@ -82,7 +82,6 @@ const (
 	FrozenOut              State = "a frozen or excluded account tried to spend"
 	ClosedMarketPaid       State = "a closed market paid a funded account"
 	ChargedIntoDebt        State = "a reversal left a debt"
-	ReversalRebuilt        State = "a market got back a reversal that a salvage had lost"
 	RecordRebuilt          State = "a market got back a record that a salvage had lost"
 	EntryRebuilt           State = "a statement got back an entry that a salvage had lost"
 )
@@ -92,6 +91,9 @@ const StoppedByANamedHole State = "a salvage kept a hole that it had named"
 
 // RecoveredBlindly is the known issue no-remaining-disk-has-a-sign. It is rarer still.
 const RecoveredBlindly State = "a recovery met an old disk with no sign"
+
+// ReversalRebuilt is too rare to be among the States.
+const ReversalRebuilt State = "a market got back a reversal that a salvage had lost"
 
 // FoundRunAgain is counted because that second run could hide a command that leaves its work undone.
 const FoundRunAgain State = "an operator ran found again after the faults"
@@ -111,7 +113,7 @@ var States = []State{
 	GivenUpAndEmptied, Salvaged, SalvageFinished, CommandDisturbed, TailCutOff, BetMetASalvage, JoinedAGeneration, GenerationsMet, VotedByItsFloor,
 	DecidedWithTheGrant, BetMetAHalt, HaltCameLate, ReleasedByTwoOwners, ReleasedAcrossASalvage,
 	HistoryCopied, ReplicaFreed, VolumeEvicted, VolumeRecalled, ReadFromAStore, StoreDamaged, IndexThinned, DiedWhileThinning,
-	MoneyDropped, Refunded, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid, RecordRebuilt, EntryRebuilt,
+	MoneyDropped, Refunded, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid, RecordRebuilt, EntryRebuilt, ChargedIntoDebt,
 }
 
 // Reached counts the runs that reached each state.

@@ -14,9 +14,9 @@ func TestShardsReconcileInAStorm(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays whole seeds")
 	}
-	var repaired atomic.Int64
+	var repaired, reversals atomic.Int64
 	t.Cleanup(func() {
-		if t.Log(repaired.Load(), "seeds rebuilt a half"); repaired.Load() == 0 {
+		if t.Log(repaired.Load(), "seeds rebuilt a half, and", reversals.Load(), "a reversal"); repaired.Load() == 0 {
 			t.Fail()
 		}
 	})
@@ -34,6 +34,7 @@ func TestShardsReconcileInAStorm(t *testing.T) {
 				t.Error(result.Violation)
 			} else if result.Reached[RecordRebuilt]+result.Reached[EntryRebuilt] > 0 {
 				repaired.Add(1)
+				reversals.Add(int64(result.Reached[ReversalRebuilt]))
 			}
 		})
 	}

@@ -129,6 +129,13 @@ func (cs *customers) payOut(account, market string) {
 		payout.Amount = 1 + cs.Int64N(pick[int64](cs.dice, 20, 100))
 		cs.followUps = append(cs.followUps, payout)
 		cs.thenSpend(payout)
+		if cs.oneIn(4) { // The result was wrong. Its winner may have had time to spend the money.
+			cs.client.undecided++
+			cs.after(cs.between(ms, 500*ms), func() {
+				cs.client.undecided--
+				cs.reverse(payout.Key)
+			})
+		}
 		account = cs.anyAccount()
 	}
 }
@@ -235,6 +242,8 @@ func (cs *customers) otherTerms(req schema.Request) schema.Request {
 		req.Op = schema.Deposit
 	case req.Op == schema.SetAccountStatus:
 		req.MarketVersion++
+	case req.Op == schema.ReversePayout:
+		req.BetRequestID = "other"
 	default:
 		req.Amount++
 	}

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -8,13 +10,13 @@ import (
 // followUp makes a request about an earlier bet or its market, or repeats one.
 func (w *workload) followUp() {
 	bet := w.earlierBet()
-	switch roll := w.IntN(16); {
+	switch roll := w.IntN(18); {
 	case roll < 5 || len(w.followUps) == 0:
 		for range pick(w.dice, 1, 1, 2, 3) { // They race, through different nodes.
 			w.sendFollowUp(w.newRelease(bet.Key))
 		}
 	case roll < 8: // A bet that was followed up before, perhaps under another owner or generation.
-		if earlier := pick(w.dice, w.followUps...); earlier.BetRequestID != "" {
+		if earlier := pick(w.dice, w.followUps...); earlier.BetRequestID != "" && earlier.Op != schema.ReversePayout {
 			w.sendFollowUp(w.newRelease(betOf(&earlier)))
 		}
 	case roll < 9:
@@ -29,8 +31,24 @@ func (w *workload) followUp() {
 		w.sendFollowUp(payout)
 	case roll < 13:
 		w.sendFollowUp(w.newAmendment(bet.Market))
+	case roll < 15:
+		w.reverseAny()
 	default:
 		w.repeat(w.lately(w.followUps))
+	}
+}
+
+// reverseAny picks a payout of any age, which may be on its way, or be reversed already.
+func (w *workload) reverseAny() {
+	payouts := slices.DeleteFunc(slices.Clone(w.followUps), func(req schema.Request) bool { return req.Op != schema.PayOut })
+	if len(payouts) > 0 {
+		w.reverse(pick(w.dice, w.lately(payouts), pick(w.dice, payouts...)).Key)
+	}
+}
+
+func (w *workload) reverse(payout schema.Key) {
+	for range pick(w.dice, 1, 1, 2) { // They race, through different nodes.
+		w.sendFollowUp(w.newFollowUp(schema.ReversePayout, payout))
 	}
 }
 
@@ -45,6 +63,8 @@ func (w *workload) repeat(req schema.Request) {
 	case 2:
 		if req.Amount != 0 {
 			req.Amount++
+		} else if req.Op == schema.ReversePayout {
+			req.BetRequestID = "other"
 		}
 		fallthrough
 	default:

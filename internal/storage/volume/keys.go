@@ -73,7 +73,7 @@ func (b *blockKeys) add(e shardlog.Entry, w keyWidths, block int) {
 	}
 	err := ledger.Scan(e.Epoch, e.Batch(), func(r *schema.Record) {
 		b.numbers = append(b.numbers, w.pack(MarketKey(r.Book()), block), w.pack(RequestKey(&r.Key), block))
-		if r.Tagged == schema.KindRelease { // It says what is left of its bet.
+		if r.Tagged == schema.KindRelease || r.Tagged == schema.KindReversal { // It says what is left of its bet or its payout.
 			bet := schema.Key{Market: r.Market, Account: r.Account, RequestID: r.BetRequestID}
 			b.numbers = append(b.numbers, w.pack(RequestKey(&bet), block))
 		}
