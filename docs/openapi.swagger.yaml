@@ -1299,6 +1299,31 @@ paths:
             $ref: '#/definitions/ReturnRegionRequest'
       tags:
         - NodeService
+  /homeward.v1.NodeService/MoveShard:
+    post:
+      summary: |-
+        MoveShard has a node of a shard's home own it, whenever that node can and is not drained.
+        A node that has no copy of the shard first takes the place of its owner's.
+      operationId: NodeService_MoveShard
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/MoveShardResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/MoveShardRequest'
+      tags:
+        - NodeService
   /homeward.v1.NodeService/Restart:
     post:
       summary: |-
@@ -2605,6 +2630,17 @@ definitions:
 
        - MARKET_STATUS_UNSPECIFIED: In a read: the market has records, all refusals, but was never created.
        - MARKET_STATUS_CLOSED: A closed market never opens again.
+  MoveShardRequest:
+    type: object
+    properties:
+      shard:
+        type: string
+        description: Such as north/3.
+      node:
+        type: string
+        description: Such as north-2. Leave it out to undo the shard's move.
+  MoveShardResponse:
+    type: object
   Node:
     type: object
     properties:

@@ -53,7 +53,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	add("use", newMarket(), newBet(), newAccount(), newStatus(), newGrants(), asService(newExport()))
-	add("run", asService(newDev()), newInit(), newFound(), newNode(), newRegion(), newRecover(), newSalvage(), asService(newBackup()), newRestore(), newMend(), newHeads(), newVerify(), newBooks(), newToken(), newCertificate(), newActions(), asService(newServe(), notForANode...))
+	add("run", asService(newDev()), newInit(), newFound(), newNode(), newRegion(), newShard(), newRecover(), newSalvage(), asService(newBackup()), newRestore(), newMend(), newHeads(), newVerify(), newBooks(), newToken(), newCertificate(), newActions(), asService(newServe(), notForANode...))
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
 	root.AddCommand(newVersion())
 	root.SetFlagErrorFunc(withExample)

@@ -20,6 +20,7 @@ func newMarket() *cobra.Command {
 	f := addRequestFlags(cmd)
 	cmd.AddCommand(
 		newMarketCreate(f),
+		newMarketName(f),
 		newMarketList(f),
 		newMarketRead(f),
 		newMarketChange(f, client.Suspended, "Stop a market's bets until it is reopened"),

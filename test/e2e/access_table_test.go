@@ -41,7 +41,7 @@ var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"ListMarkets ListHalts", "trading settling read", ""},
 	{"ReadFeed", "settling read", ""},
 	{"ReadLog NoteBackup ResendWithdrawal ResumeFunds", "", ""},
-	{"AddNode DrainNode RemoveNode EmptyRegion ReturnRegion Restart CheckRestart CreateToken ListTokens RevokeToken ListActions", "operator", ""},
+	{"AddNode DrainNode RemoveNode EmptyRegion ReturnRegion MoveShard Restart CheckRestart CreateToken ListTokens RevokeToken ListActions", "operator", ""},
 	{"Recover", "operator", "operator admin both"},
 	{"Obey peek date", "operator doubted", "operator doubted admin both"},
 	{"seek flank fill release", "operator", "operator admin both"},

@@ -442,6 +442,96 @@ func (*ReturnRegionResponse) Descriptor() ([]byte, []int) {
 	return file_homeward_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
+type MoveShardRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as north/3.
+	Shard string `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Such as north-2. Leave it out to undo the shard's move.
+	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveShardRequest) Reset() {
+	*x = MoveShardRequest{}
+	mi := &file_homeward_v1_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveShardRequest) ProtoMessage() {}
+
+func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveShardRequest.ProtoReflect.Descriptor instead.
+func (*MoveShardRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MoveShardRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *MoveShardRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type MoveShardResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveShardResponse) Reset() {
+	*x = MoveShardResponse{}
+	mi := &file_homeward_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveShardResponse) ProtoMessage() {}
+
+func (x *MoveShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveShardResponse.ProtoReflect.Descriptor instead.
+func (*MoveShardResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
 type RestartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The boot to end, from GetStatus. If the node is in another, it does nothing.
@@ -452,7 +542,7 @@ type RestartRequest struct {
 
 func (x *RestartRequest) Reset() {
 	*x = RestartRequest{}
-	mi := &file_homeward_v1_node_proto_msgTypes[10]
+	mi := &file_homeward_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +554,7 @@ func (x *RestartRequest) String() string {
 func (*RestartRequest) ProtoMessage() {}
 
 func (x *RestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_node_proto_msgTypes[10]
+	mi := &file_homeward_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +567,7 @@ func (x *RestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRequest.ProtoReflect.Descriptor instead.
 func (*RestartRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestartRequest) GetBoot() uint64 {
@@ -495,7 +585,7 @@ type RestartResponse struct {
 
 func (x *RestartResponse) Reset() {
 	*x = RestartResponse{}
-	mi := &file_homeward_v1_node_proto_msgTypes[11]
+	mi := &file_homeward_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +597,7 @@ func (x *RestartResponse) String() string {
 func (*RestartResponse) ProtoMessage() {}
 
 func (x *RestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_node_proto_msgTypes[11]
+	mi := &file_homeward_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +610,7 @@ func (x *RestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartResponse.ProtoReflect.Descriptor instead.
 func (*RestartResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 type CheckRestartRequest struct {
@@ -531,7 +621,7 @@ type CheckRestartRequest struct {
 
 func (x *CheckRestartRequest) Reset() {
 	*x = CheckRestartRequest{}
-	mi := &file_homeward_v1_node_proto_msgTypes[12]
+	mi := &file_homeward_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +633,7 @@ func (x *CheckRestartRequest) String() string {
 func (*CheckRestartRequest) ProtoMessage() {}
 
 func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_node_proto_msgTypes[12]
+	mi := &file_homeward_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +646,7 @@ func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
 func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 type CheckRestartResponse struct {
@@ -571,7 +661,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_homeward_v1_node_proto_msgTypes[13]
+	mi := &file_homeward_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +673,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_node_proto_msgTypes[13]
+	mi := &file_homeward_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +686,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_homeward_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckRestartResponse) GetRelease() string {
@@ -634,21 +724,26 @@ const file_homeward_v1_node_proto_rawDesc = "" +
 	"\x13EmptyRegionResponse\"-\n" +
 	"\x13ReturnRegionRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\"\x16\n" +
-	"\x14ReturnRegionResponse\"$\n" +
+	"\x14ReturnRegionResponse\"<\n" +
+	"\x10MoveShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\x13\n" +
+	"\x11MoveShardResponse\"$\n" +
 	"\x0eRestartRequest\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\"\x11\n" +
 	"\x0fRestartResponse\"\x15\n" +
 	"\x13CheckRestartRequest\"c\n" +
 	"\x14CheckRestartResponse\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x121\n" +
-	"\bprotocol\x18\x02 \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol2\xb0\x04\n" +
+	"\bprotocol\x18\x02 \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol2\xfc\x04\n" +
 	"\vNodeService\x12D\n" +
 	"\aAddNode\x12\x1b.homeward.v1.AddNodeRequest\x1a\x1c.homeward.v1.AddNodeResponse\x12J\n" +
 	"\tDrainNode\x12\x1d.homeward.v1.DrainNodeRequest\x1a\x1e.homeward.v1.DrainNodeResponse\x12M\n" +
 	"\n" +
 	"RemoveNode\x12\x1e.homeward.v1.RemoveNodeRequest\x1a\x1f.homeward.v1.RemoveNodeResponse\x12P\n" +
 	"\vEmptyRegion\x12\x1f.homeward.v1.EmptyRegionRequest\x1a .homeward.v1.EmptyRegionResponse\x12S\n" +
-	"\fReturnRegion\x12 .homeward.v1.ReturnRegionRequest\x1a!.homeward.v1.ReturnRegionResponse\x12D\n" +
+	"\fReturnRegion\x12 .homeward.v1.ReturnRegionRequest\x1a!.homeward.v1.ReturnRegionResponse\x12J\n" +
+	"\tMoveShard\x12\x1d.homeward.v1.MoveShardRequest\x1a\x1e.homeward.v1.MoveShardResponse\x12D\n" +
 	"\aRestart\x12\x1b.homeward.v1.RestartRequest\x1a\x1c.homeward.v1.RestartResponse\x12S\n" +
 	"\fCheckRestart\x12 .homeward.v1.CheckRestartRequest\x1a!.homeward.v1.CheckRestartResponseB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
 
@@ -664,7 +759,7 @@ func file_homeward_v1_node_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_node_proto_rawDescData
 }
 
-var file_homeward_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_homeward_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_homeward_v1_node_proto_goTypes = []any{
 	(*AddNodeRequest)(nil),       // 0: homeward.v1.AddNodeRequest
 	(*AddNodeResponse)(nil),      // 1: homeward.v1.AddNodeResponse
@@ -676,30 +771,34 @@ var file_homeward_v1_node_proto_goTypes = []any{
 	(*EmptyRegionResponse)(nil),  // 7: homeward.v1.EmptyRegionResponse
 	(*ReturnRegionRequest)(nil),  // 8: homeward.v1.ReturnRegionRequest
 	(*ReturnRegionResponse)(nil), // 9: homeward.v1.ReturnRegionResponse
-	(*RestartRequest)(nil),       // 10: homeward.v1.RestartRequest
-	(*RestartResponse)(nil),      // 11: homeward.v1.RestartResponse
-	(*CheckRestartRequest)(nil),  // 12: homeward.v1.CheckRestartRequest
-	(*CheckRestartResponse)(nil), // 13: homeward.v1.CheckRestartResponse
-	(*Protocol)(nil),             // 14: homeward.v1.Protocol
+	(*MoveShardRequest)(nil),     // 10: homeward.v1.MoveShardRequest
+	(*MoveShardResponse)(nil),    // 11: homeward.v1.MoveShardResponse
+	(*RestartRequest)(nil),       // 12: homeward.v1.RestartRequest
+	(*RestartResponse)(nil),      // 13: homeward.v1.RestartResponse
+	(*CheckRestartRequest)(nil),  // 14: homeward.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil), // 15: homeward.v1.CheckRestartResponse
+	(*Protocol)(nil),             // 16: homeward.v1.Protocol
 }
 var file_homeward_v1_node_proto_depIdxs = []int32{
-	14, // 0: homeward.v1.CheckRestartResponse.protocol:type_name -> homeward.v1.Protocol
+	16, // 0: homeward.v1.CheckRestartResponse.protocol:type_name -> homeward.v1.Protocol
 	0,  // 1: homeward.v1.NodeService.AddNode:input_type -> homeward.v1.AddNodeRequest
 	2,  // 2: homeward.v1.NodeService.DrainNode:input_type -> homeward.v1.DrainNodeRequest
 	4,  // 3: homeward.v1.NodeService.RemoveNode:input_type -> homeward.v1.RemoveNodeRequest
 	6,  // 4: homeward.v1.NodeService.EmptyRegion:input_type -> homeward.v1.EmptyRegionRequest
 	8,  // 5: homeward.v1.NodeService.ReturnRegion:input_type -> homeward.v1.ReturnRegionRequest
-	10, // 6: homeward.v1.NodeService.Restart:input_type -> homeward.v1.RestartRequest
-	12, // 7: homeward.v1.NodeService.CheckRestart:input_type -> homeward.v1.CheckRestartRequest
-	1,  // 8: homeward.v1.NodeService.AddNode:output_type -> homeward.v1.AddNodeResponse
-	3,  // 9: homeward.v1.NodeService.DrainNode:output_type -> homeward.v1.DrainNodeResponse
-	5,  // 10: homeward.v1.NodeService.RemoveNode:output_type -> homeward.v1.RemoveNodeResponse
-	7,  // 11: homeward.v1.NodeService.EmptyRegion:output_type -> homeward.v1.EmptyRegionResponse
-	9,  // 12: homeward.v1.NodeService.ReturnRegion:output_type -> homeward.v1.ReturnRegionResponse
-	11, // 13: homeward.v1.NodeService.Restart:output_type -> homeward.v1.RestartResponse
-	13, // 14: homeward.v1.NodeService.CheckRestart:output_type -> homeward.v1.CheckRestartResponse
-	8,  // [8:15] is the sub-list for method output_type
-	1,  // [1:8] is the sub-list for method input_type
+	10, // 6: homeward.v1.NodeService.MoveShard:input_type -> homeward.v1.MoveShardRequest
+	12, // 7: homeward.v1.NodeService.Restart:input_type -> homeward.v1.RestartRequest
+	14, // 8: homeward.v1.NodeService.CheckRestart:input_type -> homeward.v1.CheckRestartRequest
+	1,  // 9: homeward.v1.NodeService.AddNode:output_type -> homeward.v1.AddNodeResponse
+	3,  // 10: homeward.v1.NodeService.DrainNode:output_type -> homeward.v1.DrainNodeResponse
+	5,  // 11: homeward.v1.NodeService.RemoveNode:output_type -> homeward.v1.RemoveNodeResponse
+	7,  // 12: homeward.v1.NodeService.EmptyRegion:output_type -> homeward.v1.EmptyRegionResponse
+	9,  // 13: homeward.v1.NodeService.ReturnRegion:output_type -> homeward.v1.ReturnRegionResponse
+	11, // 14: homeward.v1.NodeService.MoveShard:output_type -> homeward.v1.MoveShardResponse
+	13, // 15: homeward.v1.NodeService.Restart:output_type -> homeward.v1.RestartResponse
+	15, // 16: homeward.v1.NodeService.CheckRestart:output_type -> homeward.v1.CheckRestartResponse
+	9,  // [9:17] is the sub-list for method output_type
+	1,  // [1:9] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -717,7 +816,7 @@ func file_homeward_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_node_proto_rawDesc), len(file_homeward_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -23,6 +24,17 @@ func Shards(perHome int) []ShardID {
 		}
 	}
 	return shards
+}
+
+// ParseShard reads what ShardID.String writes.
+func ParseShard(name string) (ShardID, error) {
+	home, digits, _ := strings.Cut(name, "/")
+	site, _ := ParseSite(home)
+	number, err := strconv.ParseUint(digits, 10, numberBits)
+	if err != nil || !site.IsRegion() {
+		return 0, fmt.Errorf("%.80q is not the name of a shard, such as north/3", name)
+	}
+	return Shard(site, int(number)), nil
 }
 
 // ShardOf returns the shard that keeps a market, or false if the market's id

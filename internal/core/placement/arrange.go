@@ -12,19 +12,37 @@ import (
 type Step struct {
 	Node  topology.NodeID
 	Joins bool
+	// Even steps keep each site's owners even. Others are from before protocol 14. They could give a newcomer several times its share,
+	// and are kept only so that an upgrade moves nothing.
+	Even bool
 }
 
-// Arrange returns the voters of each shard, best owner first, for a cluster that
-// was founded as l and now has the active nodes. An emptied region keeps its
-// copies, but ranks after the other.
+// Changes is what has been done to a cluster since its founding.
+type Changes struct {
+	Active []topology.NodeID
+	// Steps are those by which the cluster came to have those nodes, in order. Any that are not given came first.
+	Steps []Step
+	// Even has the sites whose owners are to be even, although their last change may have left no step.
+	Even    []topology.Site
+	Pins    []Pin
+	Emptied topology.Site // It keeps its copies, but ranks after the other region.
+}
+
+// Pin is an operator's choice of a shard's owner, among the nodes of its home. It has no effect while that node is not active.
+type Pin struct {
+	Shard topology.ShardID
+	Node  topology.NodeID
+}
+
+// Arrange returns the voters of each shard, best owner first, for a cluster that was founded as l.
 //
 // Moving a replica means copying its whole history, so Arrange starts from the founding layout
-// and changes as little as it can: a new node takes its share, and nothing else moves. For that it needs
-// the steps by which the cluster came to have those nodes, in order. Any that are not given came first.
+// and changes as little as it can: a new node takes its share, and nothing else moves.
 //
 // A node that joined and is not active has left no step. So if the new node is drained again, each
 // replica returns to the node that still has most of its log.
-func (l Layout) Arrange(shards []topology.ShardID, active []topology.NodeID, emptied topology.Site, steps ...Step) [][]topology.NodeID {
+func (l Layout) Arrange(shards []topology.ShardID, c Changes) [][]topology.NodeID {
+	active, steps := c.Active, c.Steps
 	table := make([][]topology.NodeID, len(shards))
 	var slots []slot
 	for i, id := range shards {
@@ -34,24 +52,34 @@ func (l Layout) Arrange(shards []topology.ShardID, active []topology.NodeID, emp
 		}
 	}
 	for _, step := range slices.Backward(steps) {
-		active = Step{step.Node, !step.Joins}.from(active)
+		active = Step{Node: step.Node, Joins: !step.Joins}.from(active)
 	}
 	active = slices.Sorted(slices.Values(active))
 	for _, n := range active {
 		if !slices.Contains(l.Nodes, n) {
-			rebalance(n, inSite(slots, n.Site()))
+			l.rebalance(Step{Node: n}, inSite(slots, n.Site()))
 		}
 	}
 	refill(active, slots)
 	for _, step := range steps {
 		site := inSite(slots, step.Node.Site())
 		if active = step.from(active); step.Joins {
-			rebalance(step.Node, site)
+			l.rebalance(step, site)
 		}
-		refill(active, site)
+		if refill(active, site); step.Even {
+			l.level(active, site)
+		}
+	}
+	for _, site := range c.Even {
+		l.level(active, inSite(slots, site))
+	}
+	for _, pin := range c.Pins {
+		if i := slices.Index(shards, pin.Shard); i >= 0 && slices.Contains(active, pin.Node) {
+			slot{table[i], role{pin.Shard.Home(), 0}}.give(pin.Node)
+		}
 	}
 	for i, id := range shards {
-		if id.Home() == emptied {
+		if id.Home() == c.Emptied {
 			table[i] = slices.Concat(table[i][l.Copies:2*l.Copies], table[i][:l.Copies], table[i][2*l.Copies:])
 		}
 	}
@@ -83,6 +111,17 @@ type role struct {
 
 func (s slot) holder() topology.NodeID { return s.voters[s.rank] }
 
+// give has a node of the same site hold the slot. If that is a voter already, the two change places, and nothing need be copied.
+func (s slot) give(to topology.NodeID) {
+	if i := slices.Index(s.voters, to); i >= 0 {
+		s.voters[i] = s.holder()
+	}
+	s.voters[s.rank] = to
+}
+
+// leads reports whether a role's holders own its shards: at home, or in the other region when home is lost.
+func (l Layout) leads(r role) bool { return r.rank == 0 || r.rank == l.Copies }
+
 func inSite(slots []slot, site topology.Site) []slot {
 	return filter(slots, func(s slot) bool { return s.holder().Site() == site })
 }
@@ -104,30 +143,72 @@ func loads(slots []slot) map[topology.NodeID]int {
 }
 
 // rebalance gives a new node its share of each role, and then evens out the totals.
-func rebalance(newcomer topology.NodeID, slots []slot) {
-	done := map[role]bool{}
+func (l Layout) rebalance(step Step, slots []slot) {
+	newcomer, always := step.Node, func(slot) bool { return true }
+	inRoles := map[role]map[topology.NodeID]int{}
 	for _, s := range slots {
-		if !done[s.role] {
-			done[s.role] = true
-			takeShare(newcomer, withRole(slots, s.role))
+		if inRoles[s.role] == nil {
+			alike := withRole(slots, s.role)
+			takeShare(newcomer, alike, always)
+			inRoles[s.role] = loads(alike)
 		}
 	}
-	takeShare(newcomer, slots)
+	if !step.Even {
+		takeShare(newcomer, slots, always)
+		return
+	}
+	// Followers' slots come first. A leading one is only worth moving to a node that has none of its kind, and so will be no busier.
+	slots = slices.Concat(filter(slots, func(s slot) bool { return !l.leads(s.role) }), filter(slots, func(s slot) bool { return l.leads(s.role) }))
+	takeShare(newcomer, slots, func(s slot) bool {
+		held := func(other slot) bool { return other.role == s.role && other.holder() == newcomer }
+		return !l.leads(s.role) || inRoles[s.role][newcomer] == 0 && !slices.ContainsFunc(slots, held)
+	})
+}
+
+// level moves the leading slots of one site until no active node has two more of a kind than another has.
+func (l Layout) level(active []topology.NodeID, slots []slot) {
+	done := map[role]bool{}
+	for _, s := range slots {
+		if l.leads(s.role) && !done[s.role] {
+			done[s.role] = true
+			nodes := slices.DeleteFunc(slices.Clone(active), func(n topology.NodeID) bool { return n.Site() != s.holder().Site() })
+			levelRole(nodes, withRole(slots, s.role))
+		}
+	}
+}
+
+func levelRole(nodes []topology.NodeID, slots []slot) {
+	load := loads(slots)
+	byLoad := func(a, b topology.NodeID) int { return cmp.Compare(load[a], load[b]) }
+	for len(nodes) > 0 {
+		giver, taker := slices.MaxFunc(nodes, byLoad), slices.MinFunc(nodes, byLoad)
+		if load[giver] <= load[taker]+1 {
+			return
+		}
+		i := slices.IndexFunc(slots, func(s slot) bool { return s.holder() == giver && slices.Contains(s.voters, taker) })
+		if i < 0 { // It has a copy of none of them.
+			i = slices.IndexFunc(slots, func(s slot) bool { return s.holder() == giver })
+		}
+		slots[i].give(taker)
+		load[giver]--
+		load[taker]++
+	}
 }
 
 // takeShare moves slots to a new node from whichever node has most, for as long as that makes
-// the loads more even.
-func takeShare(newcomer topology.NodeID, slots []slot) {
+// the loads more even. It passes over those for which mayTake is false, which must then stay so.
+func takeShare(newcomer topology.NodeID, slots []slot, mayTake func(slot) bool) {
 	load := loads(slots)
 	holders := slices.Sorted(maps.Keys(load))
 	offers := map[topology.NodeID][]int{} // Each holder's slots, in order.
 	for i, s := range slots {
 		offers[s.holder()] = append(offers[s.holder()], i)
 	}
+	barred := func(s slot) bool { return slices.Contains(s.voters, newcomer) || !mayTake(s) }
 	for {
 		var giver topology.NodeID
 		for _, n := range holders {
-			for len(offers[n]) > 0 && slices.Contains(slots[offers[n][0]].voters, newcomer) {
+			for len(offers[n]) > 0 && barred(slots[offers[n][0]]) {
 				offers[n] = offers[n][1:]
 			}
 			if len(offers[n]) == 0 || load[n] <= load[newcomer]+1 {

@@ -14,7 +14,7 @@ import (
 func TestANewcomerTakesItsShareAndNothingElseMoves(t *testing.T) {
 	l, shards, newcomer := layout(3, 1, 2, 1), topology.Shards(24), topology.Node(topology.North, 4)
 	kept, owned := 0, 0
-	for i, voters := range l.Arrange(shards, append(l.Nodes, newcomer), 0) {
+	for i, voters := range l.Arrange(shards, Changes{Active: append(l.Nodes, newcomer)}) {
 		for rank, n := range voters {
 			if n == newcomer {
 				kept++
@@ -45,7 +45,7 @@ func TestEveryArrangementKeepsItsVotersInEachSite(t *testing.T) {
 		if count[topology.North] < 2 || count[topology.South] < 2 || count[topology.Witness] < 3 {
 			continue
 		}
-		for i, voters := range l.Arrange(shards, active, 0) {
+		for i, voters := range l.Arrange(shards, Changes{Active: active}) {
 			for rank, n := range voters {
 				if !slices.Contains(active, n) || slices.Index(voters, n) != rank || n.Site() != l.Replicas(shards[i])[rank].Site() {
 					t.Fatalf("with %v, %v is on %v", active, shards[i], voters)
@@ -57,7 +57,7 @@ func TestEveryArrangementKeepsItsVotersInEachSite(t *testing.T) {
 
 func TestAnEmptiedRegionKeepsItsCopiesAndOwnsNothing(t *testing.T) {
 	l, shards := layout(3, 1, 2, 1), topology.Shards(24)
-	for i, voters := range l.Arrange(shards, l.Nodes, topology.North) {
+	for i, voters := range l.Arrange(shards, Changes{Active: l.Nodes, Emptied: topology.North}) {
 		same := slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(l.Replicas(shards[i]))))
 		if !same || voters[0].Site() != topology.South || voters[1].Site() != topology.South {
 			t.Errorf("%v is on %v", shards[i], voters)
@@ -81,7 +81,7 @@ func TestArrangementsAreThoseOfEarlierReleases(t *testing.T) {
 		for _, site := range []topology.Site{topology.North, topology.South, topology.Witness} {
 			active = append(active, slices.DeleteFunc(nodesOf(site, 1, 2, 3, 4, 5, 6, 7), func(topology.NodeID) bool { return dice.IntN(3) == 0 })...)
 		}
-		fmt.Fprint(sum, l.Arrange(topology.Shards(1+dice.IntN(30)), active, 0))
+		fmt.Fprint(sum, l.Arrange(topology.Shards(1+dice.IntN(30)), Changes{Active: active}))
 	}
 	if got := sum.Sum64(); got != 0x994702f367f9fb4f {
 		t.Errorf("the arrangements sum to %#x", got)
@@ -95,7 +95,7 @@ func TestTheWorkOfArrangingGrowsNoFasterThanTheShards(t *testing.T) {
 	allocated := func(shards int) uint64 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		l.Arrange(topology.Shards(shards), active, 0)
+		l.Arrange(topology.Shards(shards), Changes{Active: active})
 		runtime.ReadMemStats(&after)
 		return after.TotalAlloc - before.TotalAlloc
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 // fault does something to a node, or near it, and arranges for it to end.
@@ -267,12 +268,25 @@ func (s *storm) restartNodes(n *machine) {
 // emptyRegion sometimes leaves it so, and the cluster must then come to rest in the other.
 func (s *storm) emptyRegion(n *machine) {
 	region := n.id.Site()
-	if !region.IsRegion() {
+	if !region.IsRegion() { // The witness owns nothing to give up, so some owner does instead.
+		s.moveShard()
 		return
 	}
 	s.operator.empty(region, true, func(made bool) {
 		if made && !s.oneIn(3) {
 			s.soon(2*s.awhile(), func() { s.operator.empty(region, false, func(bool) {}) })
+		}
+	})
+}
+
+// moveShard may choose a node that is down or drained. It sometimes leaves the shard there, where it must then come to rest.
+func (s *storm) moveShard() {
+	move := registry.Change{Kind: registry.ShardMoved, Shard: pick(s.dice, s.shards...)}
+	back := move
+	move.Node.ID = pick(s.dice, s.site(move.Shard.Home())...).id
+	s.operator.amend(move, func(made bool) {
+		if made && s.oneIn(2) {
+			s.soon(s.awhile(), func() { s.operator.amend(back, func(bool) {}) })
 		}
 	})
 }

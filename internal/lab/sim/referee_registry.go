@@ -38,7 +38,8 @@ func (h *history) sawRegistry(r *registry.Registry) {
 }
 
 func sameContents(a, b *registry.Registry) bool {
-	return slices.Equal(a.Nodes, b.Nodes) && slices.Equal(a.Tokens, b.Tokens) && slices.Equal(a.Revoked, b.Revoked) && a.Emptied == b.Emptied
+	return slices.Equal(a.Nodes, b.Nodes) && slices.Equal(a.Tokens, b.Tokens) && slices.Equal(a.Revoked, b.Revoked) && a.Emptied == b.Emptied &&
+		slices.Equal(a.Pins, b.Pins)
 }
 
 // sawAmended is called when a node says that it has made a change.

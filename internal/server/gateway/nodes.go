@@ -47,6 +47,17 @@ func (s nodeService) ReturnRegion(ctx context.Context, req *connect.Request[pb.R
 	return done[pb.ReturnRegionResponse](s.amendRegion(ctx, registry.RegionReturned, req.Msg.Region))
 }
 
+func (s nodeService) MoveShard(ctx context.Context, req *connect.Request[pb.MoveShardRequest]) (_ *connect.Response[pb.MoveShardResponse], err error) {
+	move := registry.Change{Kind: registry.ShardMoved, IfAt: ifAt(ctx)}
+	if move.Shard, err = topology.ParseShard(req.Msg.Shard); err == nil && req.Msg.Node != "" {
+		move.Node.ID, err = topology.ParseNode(req.Msg.Node)
+	}
+	if err != nil {
+		return nil, invalid(err)
+	}
+	return done[pb.MoveShardResponse](s.amend(ctx, move))
+}
+
 func (s nodeService) amendNode(ctx context.Context, kind registry.Kind, name string, node registry.Node) (err error) {
 	if node.ID, err = topology.ParseNode(name); err != nil {
 		return invalid(err)

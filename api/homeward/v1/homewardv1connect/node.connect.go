@@ -44,6 +44,8 @@ const (
 	// NodeServiceReturnRegionProcedure is the fully-qualified name of the NodeService's ReturnRegion
 	// RPC.
 	NodeServiceReturnRegionProcedure = "/homeward.v1.NodeService/ReturnRegion"
+	// NodeServiceMoveShardProcedure is the fully-qualified name of the NodeService's MoveShard RPC.
+	NodeServiceMoveShardProcedure = "/homeward.v1.NodeService/MoveShard"
 	// NodeServiceRestartProcedure is the fully-qualified name of the NodeService's Restart RPC.
 	NodeServiceRestartProcedure = "/homeward.v1.NodeService/Restart"
 	// NodeServiceCheckRestartProcedure is the fully-qualified name of the NodeService's CheckRestart
@@ -65,6 +67,9 @@ type NodeServiceClient interface {
 	EmptyRegion(context.Context, *connect.Request[v1.EmptyRegionRequest]) (*connect.Response[v1.EmptyRegionResponse], error)
 	// ReturnRegion lets an emptied region own its shards again.
 	ReturnRegion(context.Context, *connect.Request[v1.ReturnRegionRequest]) (*connect.Response[v1.ReturnRegionResponse], error)
+	// MoveShard has a node of a shard's home own it, whenever that node can and is not drained.
+	// A node that has no copy of the shard first takes the place of its owner's.
+	MoveShard(context.Context, *connect.Request[v1.MoveShardRequest]) (*connect.Response[v1.MoveShardResponse], error)
 	// Restart has the node that receives it hand over its shards, and then start
 	// again from the program and the configuration that are now at their paths.
 	Restart(context.Context, *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error)
@@ -114,6 +119,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("ReturnRegion")),
 			connect.WithClientOptions(opts...),
 		),
+		moveShard: connect.NewClient[v1.MoveShardRequest, v1.MoveShardResponse](
+			httpClient,
+			baseURL+NodeServiceMoveShardProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("MoveShard")),
+			connect.WithClientOptions(opts...),
+		),
 		restart: connect.NewClient[v1.RestartRequest, v1.RestartResponse](
 			httpClient,
 			baseURL+NodeServiceRestartProcedure,
@@ -136,6 +147,7 @@ type nodeServiceClient struct {
 	removeNode   *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	emptyRegion  *connect.Client[v1.EmptyRegionRequest, v1.EmptyRegionResponse]
 	returnRegion *connect.Client[v1.ReturnRegionRequest, v1.ReturnRegionResponse]
+	moveShard    *connect.Client[v1.MoveShardRequest, v1.MoveShardResponse]
 	restart      *connect.Client[v1.RestartRequest, v1.RestartResponse]
 	checkRestart *connect.Client[v1.CheckRestartRequest, v1.CheckRestartResponse]
 }
@@ -165,6 +177,11 @@ func (c *nodeServiceClient) ReturnRegion(ctx context.Context, req *connect.Reque
 	return c.returnRegion.CallUnary(ctx, req)
 }
 
+// MoveShard calls homeward.v1.NodeService.MoveShard.
+func (c *nodeServiceClient) MoveShard(ctx context.Context, req *connect.Request[v1.MoveShardRequest]) (*connect.Response[v1.MoveShardResponse], error) {
+	return c.moveShard.CallUnary(ctx, req)
+}
+
 // Restart calls homeward.v1.NodeService.Restart.
 func (c *nodeServiceClient) Restart(ctx context.Context, req *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error) {
 	return c.restart.CallUnary(ctx, req)
@@ -189,6 +206,9 @@ type NodeServiceHandler interface {
 	EmptyRegion(context.Context, *connect.Request[v1.EmptyRegionRequest]) (*connect.Response[v1.EmptyRegionResponse], error)
 	// ReturnRegion lets an emptied region own its shards again.
 	ReturnRegion(context.Context, *connect.Request[v1.ReturnRegionRequest]) (*connect.Response[v1.ReturnRegionResponse], error)
+	// MoveShard has a node of a shard's home own it, whenever that node can and is not drained.
+	// A node that has no copy of the shard first takes the place of its owner's.
+	MoveShard(context.Context, *connect.Request[v1.MoveShardRequest]) (*connect.Response[v1.MoveShardResponse], error)
 	// Restart has the node that receives it hand over its shards, and then start
 	// again from the program and the configuration that are now at their paths.
 	Restart(context.Context, *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error)
@@ -234,6 +254,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("ReturnRegion")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceMoveShardHandler := connect.NewUnaryHandler(
+		NodeServiceMoveShardProcedure,
+		svc.MoveShard,
+		connect.WithSchema(nodeServiceMethods.ByName("MoveShard")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceRestartHandler := connect.NewUnaryHandler(
 		NodeServiceRestartProcedure,
 		svc.Restart,
@@ -258,6 +284,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceEmptyRegionHandler.ServeHTTP(w, r)
 		case NodeServiceReturnRegionProcedure:
 			nodeServiceReturnRegionHandler.ServeHTTP(w, r)
+		case NodeServiceMoveShardProcedure:
+			nodeServiceMoveShardHandler.ServeHTTP(w, r)
 		case NodeServiceRestartProcedure:
 			nodeServiceRestartHandler.ServeHTTP(w, r)
 		case NodeServiceCheckRestartProcedure:
@@ -289,6 +317,10 @@ func (UnimplementedNodeServiceHandler) EmptyRegion(context.Context, *connect.Req
 
 func (UnimplementedNodeServiceHandler) ReturnRegion(context.Context, *connect.Request[v1.ReturnRegionRequest]) (*connect.Response[v1.ReturnRegionResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.NodeService.ReturnRegion is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) MoveShard(context.Context, *connect.Request[v1.MoveShardRequest]) (*connect.Response[v1.MoveShardResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.NodeService.MoveShard is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) Restart(context.Context, *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error) {
