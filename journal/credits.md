@@ -1,6 +1,6 @@
 # Credits from the server
 
-2027-01-08. This stands. It replaces [the rule by expected wait](overload.md), whose code and tests were last at `de3b2197`.
+2027-01-08. [The line](the-line.md) has replaced this, whose code was last at `3e7665db`. It replaced [the rule by expected wait](overload.md), whose code and tests were last at `de3b2197`.
 
 - **Decision:** a write needs a credit before it joins any queue. A node has as many as it answers in its horizon, and tells each stream its share.
 - **The number:** offered 900,000 bets a second, four cores decided 277,000 to 334,000 in time, and no owner changed. `ccb1f64` decided 28,000 to 185,000.

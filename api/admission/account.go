@@ -1,9 +1,8 @@
-// Package admission shares out credits, which are Homeward's one rule for load. A write holds one
-// credit from when it enters a node until it is answered, and one that finds none is not taken in.
+// Package admission shares out the credits that a node grants to a stream. A write holds one from
+// when it is sent until it is answered, and one that finds none waits in its client.
 //
-// A node works out how many credits it has, and divides them among its tokens. This package divides
-// one such allowance among markets and shards. The node keeps an Account for each token. The SDK
-// keeps one for each stream, so that it holds back the very bets that the node would refuse.
+// A client keeps an Account for each stream, which divides the grant among markets and shards. So
+// a surge on one market, or a shard that has stopped, holds back none of the client's other bets.
 //
 // The package is pure: it has no lock and no clock.
 package admission

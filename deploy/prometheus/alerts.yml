@@ -79,11 +79,11 @@ groups:
 
       # The Go SDK holds back what a node has no credit for, so an overload may show no refusals.
       - alert: HomewardOverloaded
-        expr: avg_over_time(homeward_credits_spare_ratio[1m]) < 0.5
+        expr: avg_over_time(homeward_line_wait_seconds[1m]) > 0.05
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.node }} is offered more than it can have decided, so clients are holding bets back."
+          summary: "{{ $labels.node }} is offered more than it can have decided, so bets are waiting."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardoverloaded
 
       # The window is shorter than the wait, so that one failover pages nobody.

@@ -289,8 +289,8 @@ tests:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x9}
       - {series: 'homeward_api_requests_total{op="place", code="ok"}', values: 0+1000x9}
       - {series: 'homeward_api_requests_total{op="place", code="resource_exhausted"}', values: 0+20x9}
-      - {series: 'homeward_credits_spare_ratio{node="north-1", site="north"}', values: 0.1x9}
-      - {series: 'homeward_credits_spare_ratio{node="north-2", site="north"}', values: 1x9}
+      - {series: 'homeward_line_wait_seconds{node="north-1", site="north"}', values: 0.1x9}
+      - {series: 'homeward_line_wait_seconds{node="north-2", site="north"}', values: 0x9}
       - {series: 'homeward_api_request_seconds_count{op="place"}', values: 0+1000x9}
       - {series: 'homeward_api_request_seconds_bucket{op="place", le="0.4"}', values: 0+998x9}
       - {series: 'homeward_turn_seconds_sum{node="north-1", site="north"}', values: 0+55x9}

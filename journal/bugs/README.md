@@ -20,7 +20,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A clock that is fast past the end of a certificate refuses it](a-fast-clock-refuses-certificates.md)
 - [With a region dead, a shard that needs a full witness again takes no suspension](a-full-witness-is-needed-in-an-outage.md)
-- [An overload costs capacity](an-overload-costs-capacity.md)
 - [An index outgrows the limit on open files](an-index-outgrows-the-descriptors.md)
 - [A resolve withholds a payout's record while the account's shard is stopped](a-resolve-withholds-its-record.md)
 - [Without stand-ins, a lost region cannot be replaced at other addresses](never-cannot-replace-a-lost-region.md)
@@ -249,6 +248,7 @@ These, and all below, are mended.
 - [A hot capped market fell behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [One full witness of three stopped every shard](one-full-witness-of-three.md)
 - [Slow answers shut the window](slow-answers-shut-the-window.md)
+- [An overload costs capacity](an-overload-costs-capacity.md)
 - [A surge never ends](surge-never-ends.md)
 - [An overload on starved cores was shed too late](overload-on-starved-cores.md)
 - [One slow node after another](slow-node-after-another.md)

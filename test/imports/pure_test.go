@@ -12,7 +12,7 @@ var pure = []string{
 	"internal/core/schema", "internal/core/shardlog", "internal/core/call", "internal/core/message", "internal/core/replica", "internal/core/service",
 	"internal/core/ledger", "internal/core/lease", "internal/core/quorum", "internal/core/shard", "internal/core/peers", "internal/core/placement",
 	"internal/base/protocol", "internal/base/topology", "internal/base/wire", "internal/core/keyed", "internal/base/invariant", "internal/base/fifo",
-	"internal/core/node", "internal/core/registry", "internal/core/generation", "internal/core/credit", "api/admission",
+	"internal/core/node", "internal/core/registry", "internal/core/generation", "internal/core/line", "api/admission",
 }
 
 // harmless lists what else they may import. It is a list of what is allowed, so

@@ -10,14 +10,14 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
-	"github.com/kestrel-odds/homeward/internal/core/credit"
+	"github.com/kestrel-odds/homeward/internal/core/line"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 const grant = 64
 
-func (n *fakeNode) statement(uint16) credit.Statement {
+func (n *fakeNode) statement(uint16) line.Statement {
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
 	s := n.credits
@@ -28,7 +28,7 @@ func (n *fakeNode) statement(uint16) credit.Statement {
 // connectWithFewCredits returns a client that has heard of its grant in both regions. Bets on north.hot then take so long.
 func (f *fakeCluster) connectWithFewCredits(o client.Options, hotTakes time.Duration, silent ...uint32) *client.Client {
 	f.mu.Lock()
-	f.each("", func(n *fakeNode) { n.credits = credit.Statement{Allowance: grant, Silent: silent} })
+	f.each("", func(n *fakeNode) { n.credits = line.Statement{Allowance: grant, Silent: silent} })
 	f.mu.Unlock()
 	c := f.connect(o)
 	for _, via := range []string{"north", "south"} {

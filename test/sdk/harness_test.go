@@ -20,10 +20,10 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/call"
-	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/line"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -70,7 +70,7 @@ type fakeNode struct {
 
 	// Guarded by the cluster's mutex.
 	arrivals []time.Time
-	credits  credit.Statement // With no allowance, it has plenty.
+	credits  line.Statement // With no allowance, it has plenty.
 	// meddle, if set, may replace the answer to a request, and its delay.
 	meddle func(*schema.Request) (*call.Answer, time.Duration)
 }
@@ -95,7 +95,7 @@ func serve(tb testing.TB, c *config.Config, id topology.NodeID, backend gateway.
 	if !ok {
 		logs = oneShardStopped{}
 	}
-	var statement func(uint16) credit.Statement
+	var statement func(uint16) line.Statement
 	if n, ok := backend.(*fakeNode); ok {
 		statement = n.statement
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
@@ -13,9 +12,12 @@ import (
 // Ticket says who gets a call's answer.
 type Ticket struct {
 	Caller Caller
-	Tag    uint64      // Chosen by Caller, to match the answer to its call.
-	Loan   credit.Loan // The call's credit, which the node that it entered at takes back with the answer.
+	Tag    uint64 // Chosen by Caller, to match the answer to its call.
+	Pass   Pass
 }
+
+// Pass is what a write is given as it leaves the line of the node that it entered at. It goes back with the answer. Zero is none.
+type Pass uint32
 
 // Caller receives exactly one answer for each of its calls, within seconds.
 type Caller interface {
@@ -58,6 +60,9 @@ const (
 	Overloaded       // A queue was full.
 	OtherKind        // From the gateway: see ledger.Request.BetsOnly.
 )
+
+// WhyNoMoreCanWait explains the refusal of a call whose shard has no owner.
+const WhyNoMoreCanWait = "no owner of this market's shard is taking requests, and no more can wait for one"
 
 // Undecided reports whether the request should be sent again.
 func (c Code) Undecided() bool { return c == Unavailable || c == Overloaded }

@@ -80,6 +80,21 @@ func (s *Slab) AddEncoded(request []byte) {
 // Encoded returns all of the requests, end to end. There must be one.
 func (s *Slab) Encoded() []byte { return s.data[s.starts[0]:] }
 
+// Cut returns the first n calls and the rest, which share the slab's bytes. Nothing may be added to either.
+func (s *Slab) Cut(n int) (head, rest *Slab) {
+	head, rest = new(*s), new(*s)
+	head.data, head.starts, head.stubs = s.data[:s.starts[n]], s.starts[:n], s.stubs[:n]
+	rest.starts, rest.stubs = s.starts[n:], s.stubs[n:]
+	return head, rest
+}
+
+// Stamp puts a pass in every ticket.
+func (s *Slab) Stamp(pass Pass) {
+	for i := range s.stubs {
+		s.stubs[i].Pass = pass
+	}
+}
+
 // At returns the i'th call.
 func (s *Slab) At(i int) Ref { return Ref{s, int32(i)} }
 

@@ -4,7 +4,7 @@ import "slices"
 
 // Sorter gathers calls into slabs by their labels, and keeps their order within each label. The zero value is empty.
 type Sorter struct {
-	slabs []*Slab // In the order in which they were begun.
+	slabs []binned // In the order in which they were begun.
 	last  *Slab
 	bins  map[Label]*bin
 }
@@ -14,6 +14,11 @@ type Sorter struct {
 type bin struct {
 	open                *Slab
 	calls, stubs, bytes int
+}
+
+type binned struct {
+	*Slab
+	bin *bin
 }
 
 // maxBins bounds the labels that a sorter remembers between calls of Take.
@@ -36,7 +41,7 @@ func (s *Sorter) For(label Label) *Slab {
 	}
 	if b.open == nil {
 		b.open = &Slab{Label: label, data: make([]byte, 0, b.bytes), starts: make([]uint32, 0, b.calls), stubs: slices.Grow([]stub(nil), b.stubs)}
-		s.slabs = append(s.slabs, b.open)
+		s.slabs = append(s.slabs, binned{b.open, b})
 	}
 	s.last = b.open
 	return b.open
@@ -47,17 +52,22 @@ func (b *bin) close() {
 	*b = bin{calls: withSlack(b.open.Len()), stubs: withSlack(len(b.open.stubs)), bytes: withSlack(len(b.open.data))}
 }
 
-// Take returns the slabs that have been filled, and adds to none of them again.
-func (s *Sorter) Take() []*Slab {
-	slabs := s.slabs
-	for _, slab := range slabs {
-		if b := s.bins[slab.Label]; b.open == slab {
-			b.close()
+// Drain yields the slabs that have been filled, and adds to none of them again. The caller must take them all.
+func (s *Sorter) Drain(yield func(*Slab) bool) {
+	for _, filled := range s.slabs {
+		if filled.bin.open == filled.Slab {
+			filled.bin.close()
 		}
+		yield(filled.Slab)
 	}
 	if len(s.bins) > maxBins {
 		clear(s.bins)
 	}
-	s.slabs, s.last = nil, nil
-	return slabs
+	clear(s.slabs)
+	s.slabs, s.last = s.slabs[:0], nil
+}
+
+// Take is Drain into a new slice.
+func (s *Sorter) Take() []*Slab {
+	return slices.AppendSeq(slices.Grow([]*Slab(nil), len(s.slabs)), s.Drain)
 }

@@ -17,7 +17,7 @@ import (
 // No shard can tell by itself whether another has had a deposit. The registry says so, and the first deposits wait
 // until the nodes have heard. Money that is already there, as after an upgrade or a restore, is recorded when it is found.
 
-// earlyDeposits holds the deposits that wait for that record. Each has a credit, which bounds their number.
+// earlyDeposits holds the deposits that wait for that record. Their windows bound their number.
 type earlyDeposits struct {
 	node      *Node
 	waiting   []earlyDeposit

@@ -8,23 +8,20 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// longestPath returns how long a write that enters here would take if it met no queue, on the shard where that is longest.
+// pathOf returns how long one round trip of a write that enters here would take, if it met no queue. It is zero if that is not known.
 //
-// It sizes the node's credits, so it is built from round trips and syncs, and never from the waits of the
-// writes themselves. Those cannot tell a queue, which refusing shortens, from a slow witness, which it does not.
-func (rt *router) longestPath(heard *neighbors, standInAfter time.Duration) (longest time.Duration) {
-	for slot := range rt.routes {
-		r := &rt.routes[slot]
-		if r.Owner == 0 {
-			continue
-		}
-		path := rt.timeToRelease(slot, heard, standInAfter)
-		if r.Nearest.Site() != rt.self.Site() { // The write is first relayed there.
-			path += heard.view.Of(r.Nearest).CopyTime
-		}
-		longest = max(longest, path)
+// The line judges a write's wait by it. So it is built from round trips and syncs, and never from the waits of the
+// writes themselves. Those cannot tell a queue, which a narrower window shortens, from a slow witness, which it does not.
+func (rt *router) pathOf(slot int, heard *neighbors, standInAfter time.Duration) time.Duration {
+	r := &rt.routes[slot]
+	if r.Owner == 0 {
+		return 0
 	}
-	return min(longest, shard.MaxWait)
+	path := rt.timeToRelease(slot, heard, standInAfter)
+	if r.Nearest.Site() != rt.self.Site() { // The write is first relayed there.
+		path += heard.view.Of(r.Nearest).CopyTime
+	}
+	return min(path, shard.MaxWait)
 }
 
 // timeToRelease follows the release rule: it takes the owner, a majority, and the other region until the witness may stand in.

@@ -96,10 +96,9 @@ func (f *fairQueue[T]) next() *tokenQueue[T] {
 
 // nextOrOldest is next every second time. In between, it returns the token whose call has waited longest.
 //
-// Turns alone would overrule the credits. Those leave a token the rate that it had before another's surge, which may
-// be more than an equal part of what the owner can do in that surge. Its calls would then pile up, while the flood's few
-// went straight through. In order of arrival, each token gets the part that its credits give it. The turns
-// in between are for the start of a surge, when the flood holds all the spare credits.
+// Turns alone would overrule the line. That leaves a token more than an equal part of what the owner can do in another's
+// surge. Its calls would then pile up, while the flood's few went straight through. In order of arrival, each token gets
+// the part that the line gives it. The turns in between are for the start of a surge, when the flood has overfilled the queue.
 func (f *fairQueue[T]) nextOrOldest() (oldest *tokenQueue[T]) {
 	if f.byAge = !f.byAge; !f.byAge {
 		return f.next()

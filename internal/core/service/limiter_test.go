@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/replica"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // admits offers a call with a new key, and reports whether it now waits.
@@ -82,31 +80,22 @@ func TestCallsAreNotForwardedAgainToAnOwnerThatIsWorkingThroughThem(t *testing.T
 	r.want(len(r.sent), "2")
 }
 
-func TestAStandingQueueTakesOnlySuspensions(t *testing.T) {
-	if knownissue.StillFails(t, "a-surge-begins-with-a-long-queue", `overloaded overloaded`) {
-		return
-	}
-	requireOnlySuspensionsAfter(t, maxQueueDelay)
-}
-
-func TestAQueueThatHasStoodForLongTakesOnlySuspensions(t *testing.T) {
-	requireOnlySuspensionsAfter(t, maxWriteDelay)
-}
-
-func requireOnlySuspensionsAfter(t *testing.T, stood time.Duration) {
-	r := newCallsRig(t)
-	r.submit(&call.Call{Request: bet("bet")}, 0)
-	r.submit(&call.Call{Request: as(schema.Resolve, "resolve")}, 0)
-	r.now = r.now.Add(stood + 1)
-	r.submit(&call.Call{Request: bet("forwarded")}, south)
+func TestAStandingQueueTakesWritesOnlyWhileItsOwnerIsHeard(t *testing.T) {
 	suspension := schema.Request{Op: schema.SetStatus, Key: schema.Key{Market: "north.m", RequestID: "suspension"}, Status: schema.Suspended}
-	r.ask(bet("late"), as(schema.Resolve, "late"), suspension)
-	r.want(r.answers(), "[overloaded overloaded]")
-	if len(r.sent) == 0 {
-		t.Fatal("the forwarded bet was not refused")
+	for _, c := range []struct {
+		owned            bool
+		answers, decided string
+	}{{true, "[]", "[suspension resolve late-resolve bet forwarded late]"}, {false, "[unavailable unavailable]", "[suspension resolve bet]"}} {
+		r := newCallsRig(t)
+		r.ownerless = !c.owned
+		r.submit(&call.Call{Request: bet("bet")}, 0)
+		r.submit(&call.Call{Request: as(schema.Resolve, "resolve")}, 0)
+		r.now = r.now.Add(maxQueueDelay + 1)
+		r.submit(&call.Call{Request: bet("forwarded")}, south)
+		r.ask(bet("late"), as(schema.Resolve, "late-resolve"), suspension)
+		r.want(r.answers(), c.answers)
+		r.want(r.decided, c.decided)
 	}
-	r.want(r.sent[0].(*Refusal).Keys[0].RequestID, "forwarded")
-	r.want(r.decided, "[suspension resolve bet]")
 }
 
 func TestOnlyAStopQueuesAheadOfAStop(t *testing.T) {
@@ -133,14 +122,14 @@ func TestATokensStandingQueueNeitherDelaysNorRefusesAnothersBet(t *testing.T) {
 	for range 4 * callsPerTake {
 		forward("flood", 1)
 	}
-	r.now = r.now.Add(maxWriteDelay + 1)
+	r.now = r.now.Add(MaxWait * 3 / 4)
 	forward("quiet", 1<<16+1)
 	if r.take(); !slices.Contains(r.decided, "quiet") {
 		t.Error("it was not among the first to be decided")
 	}
 }
 
-// Its credits may give a token more than half of the owner. See fairQueue.nextOrOldest.
+// The line may give a token more than half of the owner. See fairQueue.nextOrOldest.
 func TestTheTokenThatHasWaitedLongerGetsMostOfATake(t *testing.T) {
 	r := newCallsRig(t)
 	for token := range uint16(2) {

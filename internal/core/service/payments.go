@@ -32,22 +32,6 @@ type payments struct {
 	ownedAt   lease.Instant // When the shard was last known to have an owner.
 }
 
-// Trips returns how many round trips a new write takes, one after the other, before it is answered.
-func Trips(req *schema.Request) int {
-	trips := 1
-	switch {
-	case !req.MovesFunds():
-	case req.Op == schema.Place:
-		trips = 2
-	case req.Op == schema.Release, req.Op == schema.PayOut, req.Op == schema.ReversePayout:
-		trips = 3 // Its record, its credit, and the settlement. At the owner it needs only the first two.
-	}
-	if hasDeadline(req) {
-		trips++
-	}
-	return trips
-}
-
 // needsAccount reports whether a request must hear from another shard before it can be decided.
 func (c *calls) needsAccount(req *schema.Request) bool {
 	return req.NeedsDebit() && !c.host.staysHere(req) || req.NeedsAccount()

@@ -2,7 +2,6 @@ package service
 
 import (
 	"github.com/kestrel-odds/homeward/internal/core/call"
-	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
 )
@@ -11,7 +10,7 @@ import (
 type policy struct {
 	// urgent calls go ahead of bets. A suspension stops losses, and a resolve frees a bettor's funds.
 	urgent bool
-	// flow says whom it competes with, for a place to wait and for the disk.
+	// flow says whom it competes with, for a narrow path and for the disk.
 	flow flow
 	// yields is set if it should rather go to the other region than wait in one that is cut off.
 	yields bool
@@ -33,12 +32,12 @@ type rule func(sv *Service, req *schema.Request) *Refusal
 type flow uint8
 
 const (
-	// ordinary calls share the credits by market and by token.
+	// ordinary calls are bets, and what there may be as many of.
 	ordinary flow = iota
-	// resolving calls have a part of the credits to themselves, since a key in doubt must get its turn.
+	// resolving calls have turns of their own, since a key in doubt must get its turn.
 	resolving
-	// creditless calls need no credit, and are otherwise ordinary. A client's write then needs a place: see credit.Places.
-	creditless
+	// incidental calls are like ordinary ones, but do not use up the bets' turn on a narrow path.
+	incidental
 	// transferring calls are those by which a shard closes its transfers. It bounds them itself, and they
 	// have a queue of their own for the disk: they must neither wait behind clients, nor hold up a suspension.
 	transferring
@@ -50,7 +49,7 @@ const (
 var policies = [schema.Ops]policy{
 	schema.Place:     {yields: true, allowed: clockIsAgreed, whileClosed: refuseBet},
 	schema.Resolve:   {urgent: true, flow: resolving, allowed: both(notBetsTurn, hasRoomForAccount), whileClosed: paceResolve},
-	schema.Create:    {flow: creditless, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
+	schema.Create:    {flow: incidental, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
 	schema.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},
 	schema.Amend:     {urgent: true, flow: vital, whileClosed: refuseIfFull},
 	// There can be as many of these as of bets, so they stop when bets do, and leave the disk's reserve alone.
@@ -71,8 +70,7 @@ var policies = [schema.Ops]policy{
 	schema.SetAccountStatus: {urgent: true, flow: vital, allowed: hasRoomForAccount, whileClosed: rationAccountChange},
 	// There is one for each generation, so it needs no ration.
 	schema.ResumeFunds: {urgent: true, flow: vital},
-	// A debit has its bet's credit.
-	schema.Debit: {flow: creditless, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
+	schema.Debit:       {flow: incidental, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
 	// A credit's money has left its market, so it goes on after bets have stopped. But another shard
 	// may send any number, so it stops short of the room for freezes, and is sent again.
 	schema.Credit: {flow: transferring, allowed: balanceFits, whileClosed: paceResolve},
@@ -101,15 +99,9 @@ func policyOf(req *schema.Request) *policy {
 // Urgent reports whether requests of a kind go ahead of bets.
 func Urgent(op schema.Op) bool { return policies[op].urgent }
 
-// NeedsCredit reports whether a request needs a credit, and whether it counts as a resolve there. Any other write needs a place.
-func NeedsCredit(req *schema.Request) (needed, resolves bool) {
-	flow := policyOf(req).flow
-	return req.Op.Writes() && flow <= resolving, flow == resolving
-}
-
-// IsStop reports whether a request stops a market, an account or a shard, or else may be needed to: a
+// isStop reports whether a request stops a market, an account or a shard, or else may be needed to: a
 // halt has lookups, and a token is revoked through the registry. No other call queues ahead of one.
-func IsStop(req *schema.Request) bool {
+func isStop(req *schema.Request) bool {
 	switch p := policyOf(req); p {
 	case &policies[schema.SetStatus], &policies[schema.SetAccountStatus]:
 		return req.Status != schema.Open
@@ -137,7 +129,7 @@ func ClassOf(req *schema.Request) call.Class {
 	class := call.Class{Priority: call.Ordinary, Reach: call.Owner, Vital: p.flow == vital, Paid: req.Debited()}
 	class.Timed = hasDeadline(req) && !req.NeedsDebit()
 	switch {
-	case p.urgent && IsStop(req):
+	case p.urgent && isStop(req):
 		class.Priority = call.Stop
 	case p.urgent:
 		class.Priority = call.Urgent
@@ -153,15 +145,6 @@ func ClassOf(req *schema.Request) call.Class {
 		class.Reach = call.InRegion
 	}
 	return class
-}
-
-// KindOfChange is for a write that needs no credit. Each operation has places of its own, and so have its stops.
-func KindOfChange(req *schema.Request) credit.Kind {
-	kind := 1 + 2*credit.Kind(req.Op)
-	if IsStop(req) {
-		kind++
-	}
-	return kind
 }
 
 // essential reports whether a request is written even while bets are refused.

@@ -26,9 +26,6 @@ const (
 	crowdReturnsIn = replica.CrowdReturnsIn
 	// maxQueueDelay is the wait in a token's queue beyond which it takes no more reads, nor writes that have no owner.
 	maxQueueDelay = 300 * time.Millisecond
-	// maxWriteDelay takes its place for other writes. Those hold a credit, and to refuse one only frees that for the
-	// next. It is for the start of a surge, when every node lends its spare credits for one shard.
-	maxWriteDelay = MaxWait * 3 / 4
 	// retryHint is what an undecided answer advises.
 	retryHint = 50 * time.Millisecond
 )

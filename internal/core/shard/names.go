@@ -4,7 +4,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/call"
-	"github.com/kestrel-odds/homeward/internal/core/credit"
 	"github.com/kestrel-odds/homeward/internal/core/message"
 	"github.com/kestrel-odds/homeward/internal/core/replica"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -103,12 +102,11 @@ const (
 	CureAllEmpty = replica.CureAllEmpty
 )
 
-// Bounds, and the words for one of them.
+// Bounds.
 const (
-	MaxWait          = replica.MaxWait
-	StuckAfter       = replica.StuckAfter
-	LoanBytes        = replica.LoanBytes
-	WhyNoMoreCanWait = service.WhyNoMoreCanWait
+	MaxWait    = replica.MaxWait
+	StuckAfter = replica.StuckAfter
+	LoanBytes  = replica.LoanBytes
 )
 
 // The errors that a driver tells apart.
@@ -134,17 +132,5 @@ func LabelOf(c *call.Call) call.Label { return service.LabelOf(c) }
 // SlabOf is service.SlabOf.
 func SlabOf(c *call.Call) *call.Slab { return service.SlabOf(c) }
 
-// IsStop is service.IsStop.
-func IsStop(req *schema.Request) bool { return service.IsStop(req) }
-
 // Urgent is service.Urgent.
 func Urgent(op schema.Op) bool { return service.Urgent(op) }
-
-// NeedsCredit is service.NeedsCredit.
-func NeedsCredit(req *schema.Request) (needed, resolves bool) { return service.NeedsCredit(req) }
-
-// KindOfChange is service.KindOfChange.
-func KindOfChange(req *schema.Request) credit.Kind { return service.KindOfChange(req) }
-
-// Trips is service.Trips.
-func Trips(req *schema.Request) int { return service.Trips(req) }

@@ -504,8 +504,8 @@ var plainBugs = []bug{
 	},
 	{
 		"Count the inbox's frames from boot", "server/host/inbox.go",
-		"*e, in.events, in.frameBytes = in.events, *e, 0",
-		"*e, in.events = in.events, *e",
+		"*e, in.events, in.frameBytes, in.calls = in.events, *e, 0, 0",
+		"*e, in.events, in.calls = in.events, *e, 0",
 	},
 	{
 		"Never give a copy job's place back", "core/node/disk.go",

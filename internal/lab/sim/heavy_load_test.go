@@ -74,8 +74,8 @@ func TestAKeyIsResolvedOnFullDisks(t *testing.T) {
 	}
 }
 
-// Credits that were sized for the usual path would carry only some of a load.
-func TestCreditsFollowThePathThatAMajorityNeeds(t *testing.T) {
+// A window that was sized for the usual path would carry only some of a load.
+func TestTheLineFollowsThePathThatAMajorityNeeds(t *testing.T) {
 	t.Parallel()
 	s := &story{T: t, lease: 200 * ms}
 	s.play("cluster 2+2+1")
@@ -83,7 +83,7 @@ func TestCreditsFollowThePathThatAMajorityNeeds(t *testing.T) {
 	wantPath := func(least, most time.Duration) {
 		t.Helper()
 		refused := s.offer(3*time.Second, "south-1")
-		if path := s.nodes("south-1")[0].process.host.Credits().Path; path < least || path > most || *refused > 0 {
+		if path := s.nodes("south-1")[0].process.host.Line().Path; path < least || path > most || *refused > 0 {
 			t.Errorf("the path is %v, want from %v to %v; %d bets were refused", path, least, most, *refused)
 		}
 	}

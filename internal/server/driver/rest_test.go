@@ -33,14 +33,13 @@ func TestANodeRestsOnlyWhileItIsShortOfCPU(t *testing.T) {
 	}
 }
 
-// A node that refuses a whole flood has no calls in its turns, and that is when its streams must rest.
 func TestANodeThatTakesNoCallsCanBeShortOfCPU(t *testing.T) {
 	d := startAlone(t)
 	longTurn := func(_ *node.Node, done func(error)) {
 		time.Sleep(strainWindow)
 		done(nil)
 	}
-	for turns := 0; !d.ShortOfCPU(); turns++ {
+	for turns := 0; !d.shortOfCPU.Load(); turns++ {
 		if err := d.ask(t.Context(), longTurn); err != nil || turns == 200 {
 			t.Fatalf("it has cores to spare after %d long turns: %v", turns, err)
 		}

@@ -54,11 +54,6 @@ func (s session) Offer(head *h2.Head, reply h2.Reply) h2.Call {
 		return nil
 	}
 	a, now := s.server.usage.accountOf(token), time.Now()
-	if method.op == schema.Place {
-		if call := s.shed(a, &plain, reply, now); call != nil {
-			return call
-		}
-	}
 	d := &directCall{method: method, plain: plain, reply: reply}
 	d.exchange = exchange{server: s.server, conn: s.conn, token: token, account: a, payer: &a.memory, refs: 1, arrived: now, traceparent: plain.traceparent}
 	if a.barred() || !d.exchange.take(plain.cost(), forRequests) {

@@ -89,7 +89,7 @@ func TestWritesThatComeInBulkAreMetered(t *testing.T) {
 }
 
 func floodAnEntrance(t *testing.T) {
-	const flood, largestMessage = 20_000, 10_000
+	const flood, largestMessage = 40_000, 10_000
 	writes := bulkWrites()
 	for kind, write := range writes {
 		if req := write("1"); req.ValidateFromNode() != nil {
@@ -117,7 +117,7 @@ func floodAnOwner(t *testing.T) {
 	const (
 		turn, turns, firstHalt = 20 * time.Millisecond, 150, 120
 		inTime                 = 400 * time.Millisecond
-		mostOpen               = 40_000
+		mostOpen               = 100_000 // Each entrance has room for 32,768 before it knows the rate. The owner decides 25,600 a second.
 	)
 	writes := bulkWrites()
 	halt := func(id string) schema.Request {

@@ -23,9 +23,9 @@ const mib, gib = 1 << 20, 1 << 30
 // newHost has storage, and no node.
 func newHost(t *testing.T) (*Host, *background.Manual) {
 	runner, random := new(background.Manual), rand.New(rand.NewPCG(1, 2))
-	h := &Host{inbox: inbox{wake: func() {}}, tasks: background.NewGroup(runner)}
+	h := &Host{inbox: newInbox(&node.Config{ShardsPerRegion: 1}, func() {}), tasks: background.NewGroup(runner)}
 	h.Options = Options{
-		Node: node.Config{Self: topology.Node(topology.North, 1)}, Wake: h.inbox.wake, Log: slog.New(slog.DiscardHandler),
+		Node: node.Config{Self: topology.Node(topology.North, 1)}, Wake: h.inbox.wake, Clock: stoppedClock, Log: slog.New(slog.DiscardHandler),
 		Storage: StorageOptions{Dir: "/data", FS: memfs.New(random), Runner: runner, Random: random.Uint64},
 	}
 	var err error
@@ -86,31 +86,34 @@ func TestALaneRunsAFewJobsAtATimeInOrder(t *testing.T) {
 	}
 }
 
+func stoppedClock() shard.Time { return shard.Time{} }
+
 func TestACrowdWaitsForTheNextTurn(t *testing.T) {
-	in := inbox{wake: func() {}, config: &node.Config{ShardsPerRegion: 1}}
+	in := newInbox(&node.Config{ShardsPerRegion: 1}, func() {})
 	read := aRead()
-	if in.addCalls(slices.Repeat(read, crowdedCalls-1)) != nil {
+	if _, taken := in.addCalls(slices.Repeat(read, workPerTurn-1)); taken != nil {
 		t.Error("a caller is held although there is room")
 	}
-	taken, events := in.addCalls(read), new(node.Events)
-	in.swap(events)
+	_, taken := in.addCalls(read)
+	events := new(node.Events)
+	in.swap(events, stoppedClock)
 	<-taken
 	got := 0
 	for _, slab := range events.Slabs {
 		got += slab.Len()
 	}
-	if got != crowdedCalls {
+	if got != workPerTurn {
 		t.Errorf("the turn got %d calls", got)
 	}
 }
 
 func TestTheBoundOnFramesStartsAfreshWithEachTurn(t *testing.T) {
-	in, events := inbox{wake: func() {}, config: &node.Config{ShardsPerRegion: 1}}, new(node.Events)
+	in, events := newInbox(&node.Config{ShardsPerRegion: 1}, func() {}), new(node.Events)
 	for turn := range 3 {
 		for range 5 {
 			in.addPacket(new(node.Packet), maxFrameBytes/4)
 		}
-		if in.swap(events); len(events.Packets) != 4 {
+		if in.swap(events, stoppedClock); len(events.Packets) != 4 {
 			t.Fatalf("turn %d got %d frames, want the 4 that fit", turn, len(events.Packets))
 		}
 	}

@@ -1,35 +1,58 @@
 package host
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/line"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 const (
-	// Whoever brings the calls that wait for one turn to crowdedCalls is asked to wait for
-	// that turn. Even a refusal costs something, and Go has no priorities: left alone, enough
-	// streams would take the cores from the node, and it would lose its leases.
-	crowdedCalls = 8 << 10
+	// Go has no priorities: left alone, enough of one token's readers would take the cores from the loop, and the node would lose
+	// its leases. So between two turns a token may bring in workPerTurn calls, and is then not read until the next.
+	workPerTurn = 8 << 10
+	// A refusal counts as refusalWork calls. It costs half of what a decision does, and frees its sender to send another.
+	refusalWork = 32
 	// maxFrameBytes bounds the frames that wait for one turn. Further ones are dropped, as
 	// the network might have dropped them.
 	maxFrameBytes = 64 << 20
 )
 
-// inbox is where other goroutines leave events. It is a hand-off and not a queue: each
-// turn takes all of it, and it refuses no call.
+// inbox is where other goroutines leave events. Each turn takes all of it, but for the writes that must wait in the line.
 type inbox struct {
 	wake   func()
 	config *node.Config
 
 	mu         sync.Mutex
 	events     node.Events
-	sorter     call.Sorter // The calls of all clients, in the slabs that the next turn gets.
-	calls      int
+	line       *line.Line
+	reads      call.Sorter    // They pass the line.
+	calls      int            // That have come since the last turn.
+	work       map[uint16]int // The same by token, with the refusals.
 	frameBytes int
 	gathering  bool          // See node.NextTurn.
 	taken      chan struct{} // Closed by the next swap. Nil unless somebody waits for that.
+}
+
+func newInbox(config *node.Config, wake func()) *inbox {
+	return &inbox{wake: wake, config: config, line: line.New(2 * config.ShardsPerRegion), work: map[uint16]int{}}
+}
+
+// refusal is for a write that the line has no room for.
+type refusal struct {
+	call.Ticket
+	why *call.Answer
+}
+
+// answerAll must be called without the inbox's lock.
+func answerAll(refused []refusal) {
+	for _, r := range refused {
+		r.Caller.Answer(r.Tag, r.why)
+	}
 }
 
 func (in *inbox) add(fill func(*node.Events)) {
@@ -39,31 +62,50 @@ func (in *inbox) add(fill func(*node.Events)) {
 	in.wake()
 }
 
-func (in *inbox) addCalls(calls []call.Call) (taken <-chan struct{}) {
+// addCalls takes one token's calls. See Host.Submit for taken.
+func (in *inbox) addCalls(calls []call.Call) (refused []refusal, taken <-chan struct{}) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for i := range calls {
-		in.sorter.For(in.config.LabelOf(&calls[i])).Add(&calls[i])
+		c := &calls[i]
+		label := in.config.LabelOf(c)
+		if !c.Request.Op.Writes() {
+			in.reads.For(label).Add(c)
+		} else if why := in.line.Join(c, label, len(calls) == 1); why != nil {
+			refused = append(slices.Grow(refused, len(calls)-i), refusal{c.Ticket, why})
+		}
 	}
-	in.calls += len(calls)
-	if in.calls >= crowdedCalls && in.taken == nil {
+	token, admitted := calls[0].Token, len(calls)-len(refused)
+	in.calls += admitted
+	in.wakeForCalls()
+	if in.work[token] += admitted + refusalWork*len(refused); in.work[token] < workPerTurn {
+		return refused, nil
+	}
+	if in.taken == nil {
 		in.taken = make(chan struct{})
 	}
-	in.wakeForCalls()
-	return in.taken
+	return refused, in.taken
 }
 
-// setGathering is called after each turn.
-func (in *inbox) setGathering(gathering bool) {
+// settle takes in a turn's effects. It comes before the replies go out, so that a client which has its answer finds the place free.
+func (in *inbox) settle(now time.Duration, e *node.Effects, gathering bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if e.Status != nil {
+		in.line.SetWays(func(slot int) line.Way {
+			return line.Way{Ownerless: e.Status.Routes[slot].Owner == 0, Path: e.Status.Routes[slot].Path}
+		})
+	}
 	in.gathering = gathering
+	if madeRoom := in.line.Answered(now, e.Replies); madeRoom && !gathering {
+		in.wake()
+	}
 	in.wakeForCalls()
 }
 
 // wakeForCalls is called with mu held.
 func (in *inbox) wakeForCalls() {
-	if crowded := in.taken != nil; crowded || in.calls > 0 && !in.gathering {
+	if in.calls >= workPerTurn || in.calls > 0 && !in.gathering {
 		in.wake()
 	}
 }
@@ -76,21 +118,44 @@ func (in *inbox) addPacket(p *node.Packet, size int) {
 	})
 }
 
-// swap trades the last turn's events for the new ones.
-func (in *inbox) swap(e *node.Events) {
+// swap trades the last turn's events for the new ones. It reads the clock once it has them:
+// a promise must not be dated before its renewal arrived.
+func (in *inbox) swap(e *node.Events, clock func() shard.Time) (now shard.Time, expired []refusal) {
 	e.Reset()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	*e, in.events, in.frameBytes = in.events, *e, 0
-	e.Slabs, in.calls = in.sorter.Take(), 0
+	*e, in.events, in.frameBytes, in.calls = in.events, *e, 0, 0
+	now = clock()
+	e.Slabs = in.line.Advance(time.Duration(now.Mono), e.Slabs, func(slab *call.Slab, why *call.Answer) {
+		for ref := range slab.All() {
+			expired = append(expired, refusal{ref.Ticket(), why})
+		}
+	})
+	e.Slabs = slices.AppendSeq(e.Slabs, in.reads.Drain)
+	clear(in.work)
 	if in.taken != nil {
 		close(in.taken)
 		in.taken = nil
 	}
+	return now, expired
 }
 
 func (in *inbox) backlog() int {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return in.frameBytes
+}
+
+// Statement says how a token stands with the line.
+func (h *Host) Statement(token uint16) line.Statement {
+	h.inbox.mu.Lock()
+	defer h.inbox.mu.Unlock()
+	return h.inbox.line.Statement(token)
+}
+
+// Line says how the line stands.
+func (h *Host) Line() line.Usage {
+	h.inbox.mu.Lock()
+	defer h.inbox.mu.Unlock()
+	return h.inbox.line.Usage()
 }

@@ -96,16 +96,16 @@ func aRead() []call.Call {
 
 func TestCallsWakeANodeThatGathersOnlyIfTheyCrowdIt(t *testing.T) {
 	wakes := 0
-	in := inbox{wake: func() { wakes++ }, config: &node.Config{ShardsPerRegion: 1}}
-	in.setGathering(true)
+	in := newInbox(&node.Config{ShardsPerRegion: 1}, func() { wakes++ })
+	in.settle(0, new(node.Effects), true)
 	if in.addCalls(aRead()); wakes != 0 {
 		t.Error("one call woke it")
 	}
-	if in.setGathering(false); wakes != 1 {
+	if in.settle(0, new(node.Effects), false); wakes != 1 {
 		t.Error("the call was forgotten when the node stopped gathering")
 	}
-	in.setGathering(true)
-	if in.addCalls(make([]call.Call, crowdedCalls)); wakes != 2 {
+	in.settle(0, new(node.Effects), true)
+	if in.addCalls(make([]call.Call, workPerTurn)); wakes != 2 {
 		t.Error("a crowd did not wake it")
 	}
 }
@@ -262,9 +262,10 @@ func TestARollThatFailsInTheBackgroundStopsAnIdleNode(t *testing.T) {
 }
 
 func TestEveryCallerInACrowdIsLetGoByTheNextTurn(t *testing.T) {
-	in, events := inbox{wake: func() {}, config: &node.Config{ShardsPerRegion: 1}}, new(node.Events)
+	in, events := newInbox(&node.Config{ShardsPerRegion: 1}, func() {}), new(node.Events)
 	for range 2 {
-		first, second := in.addCalls(make([]call.Call, crowdedCalls)), in.addCalls(nil)
+		_, first := in.addCalls(make([]call.Call, workPerTurn))
+		_, second := in.addCalls(aRead())
 		isClosed := func(c <-chan struct{}) bool {
 			select {
 			case <-c:
@@ -274,7 +275,7 @@ func TestEveryCallerInACrowdIsLetGoByTheNextTurn(t *testing.T) {
 			}
 		}
 		early := isClosed(first)
-		if in.swap(events); early || !isClosed(first) || !isClosed(second) {
+		if in.swap(events, stoppedClock); early || !isClosed(first) || !isClosed(second) {
 			t.Fatal("a caller was let go too soon, or never")
 		}
 	}

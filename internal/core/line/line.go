@@ -1,0 +1,245 @@
+package line
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+const (
+	// Longest is how much of a shard's work may wait for it, at its recent rate.
+	Longest = 2 * time.Second
+	// Patience is how long a write stays in the line if its shard slows down or stops after it has joined.
+	Patience = Longest * 3 / 2
+	// pushback is when a refused write is asked back. By then a quarter of the line has gone.
+	pushback = Longest / 4
+	// tidyEvery is how often queues that are idle are looked for.
+	tidyEvery = keepIdleFor / 4
+)
+
+// Without an owner the load is not the cause, and to report an overload would send an operator looking for capacity.
+var (
+	overloaded = &call.Answer{Code: call.Overloaded, RetryAfter: pushback, Detail: "too many of this token's writes are waiting for this shard: send it again"}
+	ownerless  = &call.Answer{Code: call.Unavailable, RetryAfter: pushback / 4, Detail: call.WhyNoMoreCanWait}
+)
+
+// Line holds the writes that have entered one node and have yet to be answered. Times count from any fixed moment.
+type Line struct {
+	gates [][call.Priorities]gate // By the shard's slot.
+	open  []*gate                 // Those that have a queue.
+
+	batches []batch // By call.Pass, less one.
+	unused  []call.Pass
+
+	unanswered map[uint16]int // By token.
+	borrowers  int
+	allowance  int
+	silent     []uint32
+	tidiedAt   time.Duration
+	now        time.Duration
+}
+
+// batch is the writes that left a queue in one slab.
+type batch struct {
+	queue      *queue
+	leftAt     time.Duration
+	way        time.Duration // How long they should take if they meet no queue.
+	unanswered int
+}
+
+// tripsOf returns the most round trips that one of a slab's writes takes, one after the other.
+func tripsOf(slab *call.Slab, op schema.Op) int {
+	switch {
+	case slab.NeedsDebit(), op == schema.Release, op == schema.PayOut, op == schema.ReversePayout:
+		return mostTrips
+	case slab.Timed:
+		return 2
+	}
+	return 1
+}
+
+// New is for a cluster of so many shards.
+func New(shards int) *Line {
+	return &Line{gates: make([][call.Priorities]gate, shards), unanswered: map[uint16]int{}, borrowers: 1, allowance: allowanceOf(nil)}
+}
+
+// Join puts a write at the end of its queue, or else returns its refusal. alone says that it came in no batch.
+func (l *Line) Join(write *call.Call, label call.Label, alone bool) (refusal *call.Answer) {
+	g := &l.gates[label.Slot][label.Priority]
+	if !g.open {
+		g.open, l.open = true, append(l.open, g)
+		g.fade(l.now)
+		g.resize(l.borrowers)
+	}
+	q := g.queueFor(label.Token, kindOf(write.Request.Op, alone && label.Vital), xxh3.HashString(write.Request.Book()))
+	if q.full() {
+		return g.refusal()
+	}
+	q.joining.For(label).Add(write)
+	q.add(1, 0)
+	return nil
+}
+
+func (g *gate) refusal() *call.Answer {
+	if g.ownerless {
+		return ownerless
+	}
+	return overloaded
+}
+
+// Advance appends the writes that may now go to their shards. It answers those that have waited too long by calling giveUp.
+func (l *Line) Advance(now time.Duration, leaving []*call.Slab, giveUp func(*call.Slab, *call.Answer)) []*call.Slab {
+	l.now, l.borrowers = now, 0
+	for _, g := range l.open {
+		if g.unanswered() > g.earned()+unproven/len(l.gates) {
+			l.borrowers++
+		}
+	}
+	l.borrowers = max(l.borrowers, 1)
+	send := func(from *queue, writes int) {
+		for writes > 0 {
+			slab := from.take(writes)
+			slab.Stamp(l.issue(batch{from, now, time.Duration(tripsOf(slab, from.kind.op)) * from.gate.path, slab.Len()}))
+			from.add(-slab.Len(), slab.Len())
+			leaving, writes = append(leaving, slab), writes-slab.Len()
+		}
+	}
+	for _, g := range l.open {
+		if g.sent == 0 {
+			g.fade(now)
+		}
+		if g.waiting > 0 {
+			l.updateQueues(g, giveUp)
+			g.resize(l.borrowers)
+			g.shareOut(send)
+		}
+		for q := range g.queues {
+			q.spare.noteLine(now, g.horizon(), q.waiting)
+		}
+	}
+	if now-l.tidiedAt >= tidyEvery {
+		l.tidy()
+	}
+	l.allowance = allowanceOf(l.open)
+	return leaving
+}
+
+// updateQueues dates the writes that have joined since the last Advance, and gives up on the oldest.
+func (l *Line) updateQueues(g *gate, giveUp func(*call.Slab, *call.Answer)) {
+	for q := range g.queues {
+		for slab := range q.joining.Drain {
+			q.slabs.Push(waitingSlab{slab, l.now})
+			q.usedAt = l.now
+			l.unanswered[slab.Token] += slab.Len()
+		}
+		for q.slabs.Len() > 0 && l.now-q.slabs.At(0).since > Patience {
+			slab := q.slabs.Pop().Slab
+			q.add(-slab.Len(), 0)
+			l.unanswered[slab.Token] -= slab.Len()
+			giveUp(slab, g.refusal())
+		}
+	}
+}
+
+func (l *Line) issue(b batch) call.Pass {
+	if len(l.unused) == 0 {
+		l.batches = append(l.batches, b)
+		return call.Pass(len(l.batches))
+	}
+	pass := l.unused[len(l.unused)-1]
+	l.batches[pass-1], l.unused = b, l.unused[:len(l.unused)-1]
+	return pass
+}
+
+func (l *Line) tidy() {
+	l.tidiedAt = l.now
+	l.open = slices.DeleteFunc(l.open, func(g *gate) bool {
+		g.forgetIdle(l.now)
+		g.open = len(g.senders) > 0
+		return !g.open
+	})
+	for token, writes := range l.unanswered {
+		if writes == 0 {
+			delete(l.unanswered, token)
+		}
+	}
+}
+
+// Answered takes replies to any calls, and reports whether they have made room for a write that waits.
+func (l *Line) Answered(now time.Duration, replies []call.Reply) (madeRoom bool) {
+	for len(replies) > 0 {
+		pass, writes, final := replies[0].Pass, 0, 0
+		for ; writes < len(replies) && replies[writes].Pass == pass; writes++ {
+			if !replies[writes].Answer.Code.Undecided() {
+				final++
+			}
+		}
+		if replies = replies[writes:]; pass == 0 {
+			continue
+		}
+		b := &l.batches[pass-1]
+		from := b.queue
+		from.add(0, -writes)
+		// The retry of a decided key never reaches the owner, and so says nothing of its queue.
+		if g, took := from.gate, now-b.leftAt; took >= g.path/2 {
+			g.answered(now, took, final)
+			from.spare.answered(now, g.horizon(), took, took-b.way, writes, final)
+		}
+		l.unanswered[from.sender.token] -= writes
+		madeRoom = madeRoom || from.gate.waiting > 0
+		if b.unanswered -= writes; b.unanswered == 0 {
+			*b, l.unused = batch{}, append(l.unused, pass)
+		}
+	}
+	return madeRoom
+}
+
+// Way describes the way to a shard.
+type Way struct {
+	Ownerless bool
+	// Path is how long one round trip would take if it met no queue. Zero means that nobody can tell, and changes nothing.
+	Path time.Duration
+}
+
+// SetWays asks for the way to each shard, by its slot.
+func (l *Line) SetWays(wayTo func(slot int) Way) {
+	l.silent = nil // Statements share the last list.
+	for slot := range l.gates {
+		way := wayTo(slot)
+		if way.Ownerless {
+			l.silent = append(l.silent, uint32(slot))
+		}
+		for priority := range l.gates[slot] {
+			g := &l.gates[slot][priority]
+			g.ownerless, g.path = way.Ownerless, cmp.Or(way.Path, g.path)
+		}
+	}
+}
+
+// Usage describes a line.
+type Usage struct {
+	Waiting, Sent int           // The writes in the line, and those that have left it and are unanswered.
+	Wait          time.Duration // Of the write that has waited longest.
+	Path          time.Duration // The longest to any shard.
+}
+
+// Usage returns how the line stood at the last Advance.
+func (l *Line) Usage() (u Usage) {
+	for _, g := range l.open {
+		u.Waiting, u.Sent = u.Waiting+g.waiting, u.Sent+g.sent
+		for q := range g.queues {
+			if q.slabs.Len() > 0 {
+				u.Wait = max(u.Wait, l.now-q.slabs.At(0).since)
+			}
+		}
+	}
+	for slot := range l.gates {
+		u.Path = max(u.Path, l.gates[slot][call.Ordinary].path)
+	}
+	return u
+}

@@ -1,0 +1,297 @@
+package line
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+const usualPath = 40 * ms
+
+// wantAll fails unless every write was decided within a time.
+func wantAll(t *testing.T, c *client, within time.Duration) {
+	t.Helper()
+	t.Log(c)
+	if c.decided != c.offered || c.longest > within {
+		t.Errorf("want all within %v", within)
+	}
+}
+
+// wantNearlyAll fails unless 99% were decided in time.
+func wantNearlyAll(t *testing.T, c *client) {
+	t.Helper()
+	t.Log(c)
+	if c.timely < c.offered*99/100 {
+		t.Error("want 99% in time")
+	}
+}
+
+// each runs the cases side by side.
+func each[C any](t *testing.T, cases []C, test func(*testing.T, C)) {
+	for _, c := range cases {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			test(t, c)
+		})
+	}
+}
+
+func TestABurstThatTheClusterCanCarryHardlyWaits(t *testing.T) {
+	type burst struct {
+		from int
+		hot  bool
+	}
+	each(t, []burst{{0, false}, {0, true}, {1000, true}, {50_000, false}, {50_000, true}}, func(t *testing.T, b burst) {
+		m := newModel(300_000, usualPath)
+		before, c := bets(b.from), bets(250_000)
+		before.hot, c.hot = b.hot, b.hot
+		m.run(time.Second, before)
+		m.run(time.Second, c)
+		m.drain()
+		if b.from < 50_000 {
+			wantAll(t, c, 2*usualPath)
+		} else {
+			wantAll(t, c, usualPath+ms)
+		}
+	})
+}
+
+func TestAFifthOverCapacityForFiveSecondsWaitsItsTurn(t *testing.T) {
+	each(t, []int{10_000, 100_000}, func(t *testing.T, capacity int) {
+		for _, c := range []*client{bets(capacity * 6 / 5), bets(capacity * 6 / 5).onOneMarket()} {
+			m := newModel(capacity, usualPath)
+			m.run(5*time.Second, c)
+			m.drain()
+			wantAll(t, c, 1500*ms)
+		}
+	})
+}
+
+func TestASurgeIsDecidedAtCapacityAndLeavesNoTrace(t *testing.T) {
+	const capacity, length = 30_000, 6 * time.Second
+	each(t, []int{3, 10}, func(t *testing.T, times int) {
+		m := newModel(capacity, usualPath)
+		m.run(time.Second, bets(capacity/2))
+		surge := m.run(length/2, bets(capacity*times))
+		m.longestBeyond, m.longestLine = 0, 0
+		m.run(length/2, surge)
+		if t.Log(surge, m.longestBeyond, m.longestLine); surge.decided < capacity*int(length/time.Second)*95/100 {
+			t.Error("want 95% of capacity decided")
+		}
+		if m.longestBeyond > inTime*3/4 || surge.longest > Patience+time.Second {
+			t.Error("want short queues beyond the line")
+		}
+		late := m.run(time.Second, bets(capacity*times))
+		if took := m.drain(); took > Longest*3/2 || late.expired > late.refused/100 || late.refused == 0 {
+			t.Errorf("the line took %v to drain; of the last second: %v", took, late)
+		}
+		after := m.run(time.Second, bets(capacity*9/10))
+		m.drain()
+		wantAll(t, after, 2*usualPath)
+	})
+}
+
+func TestAFloodLeavesTheOthersInTime(t *testing.T) {
+	const capacity = 30_000
+	resolves := func(c *client) { c.op, c.priority = schema.Resolve, call.Urgent }
+	deposits := func(c *client) { c.op = schema.Deposit }
+	for name, c := range map[string]struct{ flood, others *client }{
+		"on one market":                  {bets(0).onOneMarket(), bets(capacity / 4)},
+		"by one token":                   {bets(0).byAnother(), bets(capacity / 4).onOneMarket()},
+		"by one token, beside a big one": {bets(0).byAnother(), bets(capacity / 2)},
+		"of resolves":                    {bets(0).with(resolves), bets(capacity / 4)},
+		"of deposits":                    {bets(0).with(deposits), bets(capacity / 4)},
+		"of bets, beside resolves":       {bets(0), bets(capacity / 10).with(resolves)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, usual := newModel(capacity, usualPath), *c.others
+			m.run(time.Second, &usual)
+			c.flood.rate = 10 * capacity
+			m.run(time.Second, c.flood, &usual) // At first they wait in the flood's queue, until its spare places are gone.
+			m.run(3*time.Second, c.flood, c.others)
+			m.drain()
+			if wantNearlyAll(t, c.others); c.flood.refused == 0 || usual.refused+usual.expired > 0 {
+				t.Errorf("the flood: %v; the others as it began: %v", c.flood, &usual)
+			}
+		})
+	}
+}
+
+func TestASuspensionPassesItsTokensOwnFloods(t *testing.T) {
+	stops := func(c *client) { c.op, c.priority = schema.SetStatus, call.Stop }
+	m := newModel(10_000, usualPath)
+	lone := bets(50).with(stops).with(func(c *client) { c.alone = true })
+	m.run(4*time.Second, lone, bets(100_000), bets(100_000).with(stops))
+	m.drain()
+	wantAll(t, lone, usualPath+ms)
+}
+
+func TestAHiccupOrAFailoverCostsNoMoreThanItsLength(t *testing.T) {
+	const stall = 400 * ms
+	each(t, []bool{false, true}, func(t *testing.T, hot bool) {
+		m, c := newModel(2_000_000, usualPath), bets(60_000)
+		c.hot = hot
+		m.run(time.Second, c)
+		m.stop(0, 1, 2, 3)
+		m.run(stall, c, bets(10_000).with(func(c *client) { c.retry = true }))
+		m.stop()
+		m.run(500*ms, c)
+		m.drain()
+		wantAll(t, c, stall+usualPath+5*ms)
+	})
+}
+
+func TestAShardThatStaysStoppedHoldsUpNoOther(t *testing.T) {
+	m := newModel(100_000, usualPath)
+	m.stop(0)
+	stuck, rest := bets(50_000).onOneMarket(), bets(20_000).byAnother()
+	m.run(5*time.Second, stuck, rest)
+	if took := m.drain(); took > Patience+holdFor+10*ms || stuck.refused+stuck.expired != stuck.offered {
+		t.Errorf("after %v more: %v", took, stuck)
+	}
+	if t.Log(rest); rest.longest > usualPath+ms || rest.decided < rest.offered*86/100 {
+		t.Error("want all in time that are for other shards")
+	}
+	if why := m.gates[0][call.Ordinary].refusal(); why.Code != call.Unavailable || len(m.Statement(0).Silent) != 1 {
+		t.Errorf("a refusal would say %+v", why)
+	}
+	m.stop()
+	after := m.run(time.Second, bets(50_000).onOneMarket())
+	m.drain()
+	wantAll(t, after, inTime)
+}
+
+func TestALongPathIsNotTakenForAQueue(t *testing.T) {
+	type slow struct{ path, bunch time.Duration }
+	each(t, []slow{{300 * ms, 0}, {1000 * ms, 0}, {400 * ms, 150 * ms}, {1400 * ms, 700 * ms}}, func(t *testing.T, s slow) {
+		m := newModel(100_000, usualPath)
+		m.run(time.Second, bets(5000))
+		m.path, m.bunch = s.path, s.bunch
+		m.tell(s.path)
+		c := m.run(15*time.Second, bets(5000))
+		m.drain()
+		wantAll(t, c, s.path+s.bunch+ms)
+	})
+}
+
+func TestASmallLoadIsCarriedOverADelayThatNothingMeasures(t *testing.T) {
+	m := newModel(100_000, usualPath)
+	m.path = 800 * ms
+	c := m.run(10*time.Second, bets(2000))
+	m.drain()
+	wantAll(t, c, m.path+ms)
+}
+
+func TestAStarvedNodeIsGivenNoMoreThanItAnswers(t *testing.T) {
+	m := newModel(0, usualPath)
+	for round := range 30 {
+		if round == 15 {
+			m.longestBeyond = 0
+		}
+		m.capacity = 8000 * (round % 2)
+		m.run(400*ms, bets(20_000))
+	}
+	if m.longestBeyond > time.Second {
+		t.Errorf("a write waited %v beyond the line", m.longestBeyond)
+	}
+}
+
+func TestRetriesThatWaitForAColdDiskKeepOutNoNewBet(t *testing.T) {
+	each(t, []uint16{0, 1}, func(t *testing.T, token uint16) {
+		m := newModel(50_000, usualPath)
+		cold := bets(10_000 + 90_000*int(token)).with(func(c *client) { c.token, c.cold = token, true })
+		c := m.run(5*time.Second, bets(15_000), cold)
+		m.drain()
+		wantNearlyAll(t, c)
+	})
+}
+
+func TestAStormOfRetriesDoesNotHideAnOverload(t *testing.T) {
+	m := newModel(20_000, usualPath)
+	clients := []*client{bets(60_000), bets(100_000).with(func(c *client) { c.retry = true })}
+	m.run(2*time.Second, clients...)
+	m.longestBeyond = 0
+	if m.run(2*time.Second, clients...); m.longestBeyond > inTime*3/4 {
+		t.Errorf("a write waited %v beyond the line", m.longestBeyond)
+	}
+}
+
+func TestAQueueKeepsItsOrder(t *testing.T) {
+	l, label := New(1), call.Label{Class: call.Class{Priority: call.Ordinary}}
+	const writes = 3 * unproven
+	for i := range writes {
+		sent := call.Call{Ticket: call.Ticket{Tag: uint64(i)}}
+		sent.Request.Op, sent.Request.Market = []schema.Op{schema.Place, schema.Cancel}[i%2], modelMarkets[i%len(modelMarkets)]
+		if why := l.Join(&sent, label, false); why != nil {
+			t.Fatal(why)
+		}
+	}
+	next := 0
+	for now := time.Duration(0); next < writes; now += ms {
+		var replies []call.Reply
+		for _, slab := range l.Advance(now, nil, nil) {
+			for ref := range slab.All() {
+				var c call.Call
+				if ref.Read(&c); c.Tag != uint64(next) || c.Request.Market != modelMarkets[next%len(modelMarkets)] {
+					t.Fatalf("write %d, for %s, left in the place of %d", c.Tag, c.Request.Market, next)
+				}
+				next++
+				replies = append(replies, call.Reply{Ticket: c.Ticket, Answer: call.Answer{Code: call.Unavailable}})
+			}
+		}
+		l.Answered(now, replies)
+	}
+}
+
+func TestAnIdleLineKeepsNothing(t *testing.T) {
+	m := newModel(10_000, usualPath)
+	m.run(time.Second, bets(100_000), bets(1000).byAnother().onOneMarket())
+	m.drain()
+	if m.run(2*keepIdleFor, bets(0)); len(m.open)+len(m.unanswered) > 0 || len(m.unused) != len(m.batches) {
+		t.Errorf("it has %d gates open, counts for %d tokens, and %d passes out", len(m.open), len(m.unanswered), len(m.batches)-len(m.unused))
+	}
+}
+
+func TestStreamsShareTheirTokensAllowance(t *testing.T) {
+	for name, c := range map[string]struct{ streams, ofToken, ofStream, want int }{
+		"alone":                         {1, 0, 0, 1000},
+		"among idle ones":               {100, 0, 0, 100},
+		"bursting among idle ones":      {100, 100, 100, 190},
+		"the only busy one":             {100, 1000, 1000, 1000},
+		"a newcomer beside a large one": {2, 1000, 0, 500},
+		"that large one, afterwards":    {4, 1500, 1000, 750},
+		"one of too many":               {5000, 1000, 0, 1},
+	} {
+		if got := (Statement{Allowance: 1000, Unanswered: c.ofToken}).Grant(c.streams, c.ofStream); got != c.want {
+			t.Errorf("%s: it is granted %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+// The owner takes one token's writes in order, so only the line parts its markets.
+func TestTheStartOfASurgeMakesNoOtherMarketLate(t *testing.T) {
+	if knownissue.StillFails(t, "a-surge-begins-with-a-long-queue", "want 99% in time") {
+		return
+	}
+	const capacity = 20_000
+	m := newModel(capacity, usualPath)
+	m.run(time.Second, bets(capacity/4), bets(capacity/4).onOneMarket())
+	others := m.run(time.Second, bets(capacity/4), bets(10*capacity).onOneMarket())
+	m.drain()
+	wantNearlyAll(t, others)
+}
+
+func TestACostlySurgeLeavesALargeTokensWritesInTime(t *testing.T) {
+	const capacity = 100_000
+	m := newModel(capacity, usualPath)
+	m.run(time.Second, bets(capacity/2))
+	m.capacity = capacity * 4 / 5
+	others := m.run(5*time.Second, bets(capacity/2), bets(3*capacity).byAnother())
+	m.drain()
+	wantNearlyAll(t, others)
+}

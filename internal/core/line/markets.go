@@ -1,0 +1,39 @@
+package line
+
+const (
+	// A market is busy if it has more than about a fifth of a token's writes to a shard.
+	busyMarkets = 4
+	// It must be ahead of the others by leastLead writes, so that chance gives no market a queue.
+	// Once it is quiet, mostLead writes to other markets take its queue away.
+	leastLead, mostLead = 32, 1024
+)
+
+// markets finds the busy ones in fixed space, by Misra and Gries's count of frequent items.
+type markets [busyMarkets]struct {
+	hash uint64
+	lead int
+}
+
+// note takes a write, and returns its market's number from 1 if that is busy, and otherwise zero.
+func (m *markets) note(hash uint64) uint8 {
+	free := -1
+	for i := range m {
+		switch known := &m[i]; {
+		case known.lead == 0:
+			free = i
+		case known.hash == hash:
+			if known.lead = min(known.lead+1, mostLead); known.lead < leastLead {
+				return 0
+			}
+			return uint8(i + 1)
+		}
+	}
+	if free >= 0 {
+		m[free].hash, m[free].lead = hash, 1
+		return 0
+	}
+	for i := range m {
+		m[i].lead--
+	}
+	return 0
+}

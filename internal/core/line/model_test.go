@@ -1,0 +1,229 @@
+package line
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+const (
+	ms          = time.Millisecond
+	modelShards = 8
+	inTime      = 400 * ms
+	holdFor     = 2 * time.Second // As a replica does.
+)
+
+var modelMarkets = func() (names [1024]string) {
+	for i := range names {
+		names[i] = fmt.Sprint("north.", i)
+	}
+	return names
+}()
+
+// model is a cluster as one line sees it: a queue that all shards share, a server of some capacity, and then a path.
+// As at an owner, tokens take turns at every second write, and the rest go by age.
+type model struct {
+	*Line
+	now      time.Duration
+	capacity int           // Writes a second.
+	path     time.Duration // The true one. The line knows only what tell has said.
+	bunch    time.Duration // If set, answers come only this often, as from a slow disk.
+	stopped  []uint32      // The shards that have no owner.
+
+	queues                [2]fifo.Queue[write] // By token.
+	served                int
+	onPath, onDisk, stuck fifo.Queue[write]
+	serial                int
+	longestBeyond         time.Duration // From the line to an answer.
+	longestLine           int
+}
+
+type write struct {
+	call.Ticket
+	slot       int
+	left, ends time.Duration
+}
+
+// client offers writes at a rate, each once.
+type client struct {
+	rate     int
+	token    uint16
+	op       schema.Op
+	priority call.Priority
+	hot      bool // All its writes are for one market.
+	cold     bool // They are retries of old keys, each of which takes the disk a second.
+	retry    bool // They are retries of recent keys, which are answered at once.
+	alone    bool
+	model    *model
+
+	offered, refused, expired, decided, timely int
+	longest                                    time.Duration
+}
+
+func bets(rate int) *client { return &client{rate: rate, op: schema.Place, priority: call.Ordinary} }
+
+func (c *client) with(change func(*client)) *client {
+	change(c)
+	return c
+}
+
+func (c *client) onOneMarket() *client { return c.with(func(c *client) { c.hot = true }) }
+func (c *client) byAnother() *client   { return c.with(func(c *client) { c.token = 1 }) }
+
+func (c *client) String() string {
+	return fmt.Sprintf("%d offered, %d refused, %d expired, %d decided, %d in time, the longest after %v", c.offered, c.refused, c.expired, c.decided, c.timely, c.longest)
+}
+
+// Answer implements call.Caller. The tag is when the write was offered.
+func (c *client) Answer(tag uint64, a *call.Answer) {
+	if a.Code.Undecided() {
+		c.expired++
+		return
+	}
+	took := c.model.now - time.Duration(tag)
+	if c.decided, c.longest = c.decided+1, max(c.longest, took); took <= inTime {
+		c.timely++
+	}
+}
+
+func newModel(capacity int, path time.Duration) *model {
+	m := &model{Line: New(modelShards), capacity: capacity, path: path}
+	m.tell(path)
+	return m
+}
+
+func (m *model) tell(path time.Duration) {
+	m.SetWays(func(slot int) Way { return Way{Path: path, Ownerless: slices.Contains(m.stopped, uint32(slot))} })
+}
+
+// stop takes the owners of some shards away, and gives the others theirs.
+func (m *model) stop(slots ...uint32) {
+	m.stopped = slots
+	m.tell(0)
+	for range m.stuck.Len() {
+		m.dispatch(m.stuck.Pop())
+	}
+}
+
+// run lets the clients offer their writes for a while, and returns the first.
+func (m *model) run(length time.Duration, clients ...*client) *client {
+	for range length / ms {
+		m.now += ms
+		for _, c := range clients {
+			for range m.inThisMillisecond(c.rate) {
+				m.offer(c)
+			}
+		}
+		m.turn()
+	}
+	return clients[0]
+}
+
+// drain runs until every write is answered, and returns how long that took.
+func (m *model) drain() time.Duration {
+	began := m.now
+	for u := m.Usage(); u.Waiting+u.Sent > 0; u = m.Usage() {
+		m.run(ms, bets(0))
+	}
+	return m.now - began
+}
+
+func (m *model) inThisMillisecond(rate int) int {
+	tick := int(m.now / ms)
+	return rate*tick/1000 - rate*(tick-1)/1000
+}
+
+func (m *model) offer(c *client) {
+	market := 0
+	if !c.hot {
+		m.serial += 40503
+		market = 1 + m.serial%(len(modelMarkets)-1)
+	}
+	c.model = m
+	c.offered++
+	sent := call.Call{Ticket: call.Ticket{Caller: c, Tag: uint64(m.now)}}
+	sent.Request.Op, sent.Request.Market = c.op, modelMarkets[market]
+	label := call.Label{Slot: market % modelShards, Token: c.token, Class: call.Class{Priority: c.priority, Vital: c.priority == call.Stop}}
+	if m.Join(&sent, label, c.alone) != nil {
+		c.refused++
+	}
+}
+
+func (m *model) turn() {
+	var replies []call.Reply
+	reply := func(w write, code call.Code) {
+		replies = append(replies, call.Reply{Ticket: w.Ticket, Answer: call.Answer{Code: code}})
+	}
+	giveUp := func(slab *call.Slab, why *call.Answer) {
+		for ref := range slab.All() {
+			ref.Ticket().Caller.Answer(0, why)
+		}
+	}
+	for _, slab := range m.Advance(m.now, nil, giveUp) {
+		for ref := range slab.All() {
+			w := write{Ticket: ref.Ticket(), slot: slab.Slot, left: m.now}
+			switch c := w.Caller.(*client); {
+			case c.retry:
+				reply(w, call.OK)
+			case c.cold:
+				m.onDisk.Push(w)
+			case c.priority == call.Stop && c.alone: // It passes the owner's queue.
+				w.ends = m.now + m.path
+				m.onPath.Push(w)
+			default:
+				m.dispatch(w)
+			}
+		}
+	}
+	for m.onDisk.Len() > 0 && m.now-m.onDisk.At(0).left >= time.Second {
+		reply(m.onDisk.Pop(), call.OK)
+	}
+	for _, queue := range []*fifo.Queue[write]{&m.stuck, &m.queues[0], &m.queues[1]} {
+		for queue.Len() > 0 && m.now-queue.At(0).left > holdFor {
+			reply(queue.Pop(), call.Unavailable)
+		}
+	}
+	for range min(m.inThisMillisecond(m.capacity), m.queues[0].Len()+m.queues[1].Len()) {
+		w := m.nextQueue().Pop()
+		w.ends = m.now + m.path - m.bunch
+		m.onPath.Push(w)
+	}
+	for due := m.bunch == 0 || m.now%m.bunch == 0; due && m.onPath.Len() > 0 && m.onPath.At(0).ends <= m.now; {
+		w := m.onPath.Pop()
+		m.longestBeyond = max(m.longestBeyond, m.now-w.left)
+		reply(w, call.OK)
+	}
+	m.Answered(m.now, replies)
+	for i := range replies {
+		replies[i].Caller.Answer(replies[i].Tag, &replies[i].Answer)
+	}
+	m.longestLine = max(m.longestLine, m.Usage().Waiting)
+}
+
+func (m *model) dispatch(w write) {
+	if slices.Contains(m.stopped, uint32(w.slot)) {
+		m.stuck.Push(w)
+	} else {
+		m.queues[w.Caller.(*client).token].Push(w)
+	}
+}
+
+func (m *model) nextQueue() *fifo.Queue[write] {
+	m.served++
+	first, second := &m.queues[0], &m.queues[1]
+	switch {
+	case first.Len() == 0:
+		return second
+	case second.Len() == 0:
+		return first
+	case m.served%2 == 0:
+		return &m.queues[m.served/2%2]
+	case second.At(0).left < first.At(0).left:
+		return second
+	}
+	return first
+}

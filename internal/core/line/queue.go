@@ -1,0 +1,187 @@
+package line
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+const (
+	// perTurn is the most that one queue takes of the places that others do not need, before the next has its turn.
+	perTurn = 256
+	// keepIdleFor saves a queue from being made anew for each of a trickle of writes.
+	keepIdleFor = time.Second
+)
+
+// gate is the way to one shard, for the writes of one priority.
+type gate struct {
+	window
+	count
+	size    int // How many writes may be beyond the gate, besides those in spare places.
+	spares  int // The sum of its queues'.
+	room    int // How many may wait at it.
+	senders []*sender
+	turn    int // Where the next sharing out begins.
+
+	open      bool // It is among Line.open.
+	ownerless bool
+}
+
+// count says where some writes are.
+type count struct{ waiting, sent int }
+
+func (c *count) unanswered() int { return c.waiting + c.sent }
+
+// sender is one token's part of a gate.
+type sender struct {
+	count
+	token   uint16
+	markets markets
+	queues  []*queue
+}
+
+// queue holds writes that leave in the order in which they came.
+type queue struct {
+	count
+	gate   *gate
+	sender *sender
+	kind   kind
+	market uint8 // See markets.note.
+	spare  spare
+
+	joining call.Sorter // Those that have come since the last Advance.
+	slabs   fifo.Queue[waitingSlab]
+	usedAt  time.Duration
+}
+
+// kind parts a token's writes of one priority, so that a flood of one kind holds up no other.
+type kind struct {
+	op schema.Op
+	// lone marks a change that was sent by itself. One suspension must not wait for the token's own list of thousands.
+	lone bool
+}
+
+func kindOf(op schema.Op, lone bool) kind {
+	if op == schema.Cancel { // One that overtook its own bet would abort it.
+		op = schema.Place
+	}
+	return kind{op, lone}
+}
+
+type waitingSlab struct {
+	*call.Slab
+	since time.Duration
+}
+
+// add changes the queue's counts, and with them its sender's and its gate's.
+func (q *queue) add(waiting, sent int) {
+	for _, c := range [...]*count{&q.count, &q.sender.count, &q.gate.count} {
+		c.waiting += waiting
+		c.sent += sent
+	}
+}
+
+func (g *gate) queues(yield func(*queue) bool) {
+	for _, s := range g.senders {
+		for _, q := range s.queues {
+			if !yield(q) {
+				return
+			}
+		}
+	}
+}
+
+// queueFor makes the queue if there is none.
+func (g *gate) queueFor(token uint16, kind kind, marketHash uint64) *queue {
+	at := slices.IndexFunc(g.senders, func(s *sender) bool { return s.token == token })
+	if at < 0 {
+		at, g.senders = len(g.senders), append(g.senders, &sender{token: token})
+	}
+	s := g.senders[at]
+	market := s.markets.note(marketHash)
+	for _, q := range s.queues {
+		if q.kind == kind && q.market == market {
+			return q
+		}
+	}
+	s.queues = append(s.queues, &queue{gate: g, sender: s, kind: kind, market: market})
+	return s.queues[len(s.queues)-1]
+}
+
+// take returns the queue's oldest slab, or the first so many of its writes.
+func (q *queue) take(most int) *call.Slab {
+	first := q.slabs.At(0)
+	if first.Len() <= most {
+		return q.slabs.Pop().Slab
+	}
+	var head *call.Slab
+	head, first.Slab = first.Cut(most)
+	return head
+}
+
+// full reports whether the queue's next write must be refused. Tokens have equal parts of the room, and then each token's queues.
+func (q *queue) full() bool {
+	g := q.gate
+	return g.waiting >= g.room && q.waiting > g.room/len(g.senders)/len(q.sender.queues)
+}
+
+// resize follows the window, while so many shards need a loan.
+func (g *gate) resize(borrowers int) {
+	// Before a shard has shown its rate, there is room for three of the largest message.
+	const roomPerLoan = 4
+	overloaded := false
+	g.spares = 0
+	for q := range g.queues {
+		overloaded, g.spares = overloaded || q.spare.overloaded, g.spares+q.spare.places.whole()
+	}
+	loan := loanOf(borrowers, overloaded)
+	g.size = min(g.earned()+loan, widestWindow)
+	g.room = max(g.longestLine(), roomPerLoan*loan)
+}
+
+// shareOut calls send for as many writes as each queue may send now.
+//
+// A queue can always have its share and its spare places, even if others have filled the window. That overdraws the window for a moment,
+// and those who are over their shares then wait for longer. So no place lies idle in a reserve.
+func (g *gate) shareOut(send func(q *queue, writes int)) {
+	surging := slices.MaxFunc(g.senders, func(a, b *sender) int { return cmp.Compare(a.waiting, b.waiting) })
+	var hungry []*queue
+	for _, s := range g.senders {
+		share := max(g.shareOf(s, surging)/len(s.queues), 1)
+		for _, q := range s.queues {
+			if g.unanswered() <= g.size {
+				send(q, q.waiting)
+			} else if send(q, min(q.waiting, min(share+q.spare.places.whole(), widestWindow)-q.sent)); q.waiting > 0 {
+				hungry = append(hungry, q)
+			}
+		}
+	}
+	for g.sent < g.size && g.waiting > 0 {
+		g.turn++
+		q := hungry[g.turn%len(hungry)]
+		send(q, min(q.waiting, g.size-g.sent, perTurn))
+	}
+}
+
+// shareOf returns how many places a token can count on.
+//
+// The token with the longest line is the one that surges. The others may together overdraw the window twofold, which widens it.
+// They need that where the bottleneck is shared with other shards, since the surge has windows at those too.
+func (g *gate) shareOf(s, surging *sender) int {
+	if s == surging {
+		return g.size / len(g.senders) / len(g.senders)
+	}
+	return 2 * g.size / (len(g.senders) - 1)
+}
+
+// forgetIdle drops the queues that have long been empty, and the senders that have no other.
+func (g *gate) forgetIdle(now time.Duration) {
+	g.senders = slices.DeleteFunc(g.senders, func(s *sender) bool {
+		s.queues = slices.DeleteFunc(s.queues, func(q *queue) bool { return q.unanswered() == 0 && now-q.usedAt > keepIdleFor })
+		return len(s.queues) == 0
+	})
+}

@@ -1,0 +1,51 @@
+package line
+
+import "time"
+
+// A queue whose writes are prompt has sparePerAnswer spare places for each answer of the last horizon. That carries
+// it through a failover, and lets its rate rise tenfold in one trip. They fade over spareLasts.
+const (
+	sparePerAnswer = 3
+	spareLasts     = 2 * time.Second
+)
+
+// spare is what one queue may send beyond its share of the window. Each queue earns its own, so a flood cannot
+// fill the owner's queue on the strength of the others' good record. Late answers take it away as fast as prompt ones bring it.
+type spare struct {
+	places  places
+	recent  places // Answers, which fade over a horizon.
+	fadedAt time.Duration
+
+	// overloaded is true from when late answers have used up the places, until the queue has had no line for a horizon. Only
+	// very quick answers bring them back meanwhile. Otherwise they would return each time that the queue dipped, and overfill it.
+	overloaded bool
+	waitedAt   time.Duration
+}
+
+func (s *spare) fade(now, horizon time.Duration) {
+	elapsed := now - s.fadedAt
+	s.places, s.recent, s.fadedAt = s.places.faded(elapsed, spareLasts), s.recent.faded(elapsed, horizon), now
+}
+
+// answered takes writes that left the line together and took so long, of which they queued for a part. So many of their answers were final.
+func (s *spare) answered(now, horizon, took, queued time.Duration, writes, final int) {
+	s.fade(now, horizon)
+	s.recent += placesOf(final)
+	switch {
+	case took > horizon:
+		s.places = max(s.places-sparePerAnswer*placesOf(writes), 0)
+		hasLine := now-s.waitedAt < horizon
+		s.overloaded = s.overloaded || hasLine && s.places == 0
+	case queued < queueing/2, queued < queueing && !s.overloaded:
+		s.places = max(s.places, min(s.places+sparePerAnswer*placesOf(final), sparePerAnswer*s.recent))
+	}
+}
+
+// noteLine takes the number of the queue's writes that have been kept waiting.
+func (s *spare) noteLine(now, horizon time.Duration, waiting int) {
+	if waiting > 0 {
+		s.waitedAt = now
+	} else if now-s.waitedAt >= horizon {
+		s.overloaded = false
+	}
+}
