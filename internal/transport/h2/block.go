@@ -18,13 +18,30 @@ type headerBlock struct {
 	http2.MetaHeadersFrame
 	invalid bool // Some field makes the message malformed (RFC 9113, 8.2.1 and 8.3).
 	room    int  // For more fields, as SETTINGS_MAX_HEADER_LIST_SIZE counts them.
+
+	mayRepeat bool    // It is of the kind that can be remembered.
+	repeats   *repeat // Nil unless it was, and so has not been decoded again.
 }
+
+// usualFields is room for those of most requests.
+const usualFields = 12
 
 // readBlock reads the rest of the block that a frame begins. The result is good until the next.
 func (c *conn) readBlock(first *http2.HeadersFrame) (http2.Frame, error) {
 	c.block = headerBlock{room: c.limits.headerListBytes()}
 	c.block.HeadersFrame = first
-	for fragment, last := first.HeaderBlockFragment(), first.HeadersEnded(); ; {
+	fragment, last := first.HeaderBlockFragment(), first.HeadersEnded()
+	if !last || !onlyIndexes(fragment) {
+		c.repeats = repeats{}
+	} else if len(fragment) <= maxRepeatFields && !first.StreamEnded() { // What a head means depends on whether a body follows.
+		if known := c.repeats.find(fragment); known != nil {
+			c.block.repeats, c.block.Fields = known, known.fields
+			return &c.block, nil
+		}
+		c.block.mayRepeat = true
+	}
+	c.block.Fields = make([]Field, 0, min(len(fragment), usualFields))
+	for {
 		if _, err := c.decoder.Write(fragment); err != nil || last && c.decoder.Close() != nil {
 			return nil, http2.ConnectionError(http2.ErrCodeCompression)
 		}

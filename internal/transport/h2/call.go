@@ -84,7 +84,7 @@ func (st *stream) startCall(body []byte) (ok bool) {
 	st.phase, st.unread = started, nil
 	c.unlocked(func() { ok = call.Start(body) })
 	if ok {
-		st.head.Fields = nil
+		st.head.Fields, st.head.Note = nil, nil
 		c.consumed(len(body))
 	} else {
 		st.unread = earlier

@@ -46,6 +46,7 @@ type conn struct {
 	unpaid  int           // Frames since the last turn.
 	decoder *hpack.Decoder
 	block   headerBlock
+	repeats repeats
 	arrival arrival
 	acked   bool // The client has acknowledged our settings.
 
@@ -168,7 +169,7 @@ func (c *conn) apply(frame http2.Frame, err error) error {
 	if refusal, ok := err.(http2.StreamError); ok {
 		err = c.fault(refusal.StreamID, refusal.Code)
 	}
-	c.block.Fields = nil // An idle connection keeps none.
+	c.block.Fields = nil // An idle connection keeps only its repeats.
 	if err != nil {
 		return err
 	}

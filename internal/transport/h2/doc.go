@@ -21,7 +21,7 @@
 //	server.go   the limits, and shutdown
 //	conn.go     a connection's life, and its reader
 //	receive.go  what each frame does
-//	block.go    a block of headers
+//	block.go    a block of headers, and repeats.go for those that were seen before
 //	closed.go   frames for streams that are not open
 //	head.go     which requests are well formed
 //	stream.go   a stream's state, and flow control of what arrives

@@ -32,7 +32,7 @@ func (st *stream) startHandler() {
 func (st *stream) runHandler(ctx context.Context) {
 	c := st.conn
 	r := st.head.request()
-	st.head.Fields = nil
+	st.head.Fields, st.head.Note = nil, nil
 	r.Body, r.RemoteAddr = body{st}, c.socket.RemoteAddr().String()
 	defer func() {
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler {

@@ -17,7 +17,10 @@ type Field = hpack.HeaderField
 // Head is the start of a request that is well formed.
 type Head struct {
 	Method, Path, Authority string
-	Fields                  []Field // Without the pseudo-headers.
+	Fields                  []Field // Without the pseudo-headers. Other requests may share them.
+	// Note, unless nil, is a place that is shared with later heads which are the same in every field.
+	// Session.Offer may keep there what follows from those fields alone.
+	Note *any
 
 	length            int64 // Of the body, or -1 if that is not known.
 	announcesTrailers bool

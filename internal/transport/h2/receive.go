@@ -105,7 +105,7 @@ func (c *conn) begin(f *headerBlock) {
 	st := &stream{conn: c, id: id, since: c.heardAt, inflow: inflow{room: c.limits.Window}}
 	c.streams[id] = st
 	switch {
-	case f.invalid, f.HasPriority() && f.Priority.StreamDep == id, !st.head.parse(&f.MetaHeadersFrame):
+	case f.invalid, f.HasPriority() && f.Priority.StreamDep == id, !c.parseHead(f, &st.head):
 		st.refuseMalformed()
 		return
 	case f.StreamEnded():
