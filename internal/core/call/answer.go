@@ -38,6 +38,9 @@ type Answer struct {
 	// For a record that moves funds, and a reading of an opened account: the log has it up to here.
 	Stamp schema.Stamp
 
+	// For a funded bet that waited at this node: how long its account's shard took to answer, or was waited for.
+	Debiting time.Duration
+
 	// For OK to a Read or a List.
 	Reading *Reading
 

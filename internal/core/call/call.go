@@ -46,6 +46,7 @@ const (
 	Urgent                   // Resolves, and other changes.
 	Ordinary                 // Bets, what follows from them, and lookups.
 	Reads
+	Bulk // Releases, payouts and their credits, which come by the million when a market is settled.
 	Priorities
 )
 

@@ -95,8 +95,8 @@ func (r *replica) serve(now shard.Time, seal bool, deadline time.Duration, clock
 		t.passedOver++
 		return
 	}
-	for r.TakeCalls(now); r.HasCalls() && clock.Elapsed()-began < startTime; {
-		r.TakeCalls(now)
+	for again := r.TakeCalls(now); again && clock.Elapsed()-began < startTime; {
+		again = r.TakeCalls(now)
 	}
 	t.sealed = seal && r.Seal(now)
 	more := r.Flush(now)

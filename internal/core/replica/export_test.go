@@ -20,7 +20,7 @@ type Joined interface {
 	Tick(Time)
 	Flush(Time) bool
 	Submit(Time, *call.Slab)
-	TakeCalls(Time)
+	TakeCalls(Time) bool
 	Seal(Time) bool
 	Unsealed() bool
 	HandOver(Time)

@@ -50,7 +50,7 @@ func TestEveryEntryPointGoesByTheTimeThatItIsGiven(t *testing.T) {
 		"Seal":      func(s *replicaRig, now Time) { s.Seal(now) },
 		"Flush":     func(s *replicaRig, now Time) { s.Flush(now) },
 		"Tick":      (*replicaRig).Tick,
-		"TakeCalls": (*replicaRig).TakeCalls,
+		"TakeCalls": func(r *replicaRig, now Time) { r.TakeCalls(now) },
 		"HandOver":  (*replicaRig).HandOver,
 	} {
 		r := newOwnerRig(t)

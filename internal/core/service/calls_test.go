@@ -529,3 +529,23 @@ func queuedOf(c call.Call, since lease.Instant) *queued {
 	q.read(SlabOf(&c).At(0), since)
 	return q
 }
+
+func TestPayoutsGoBehindBetsAndAFewInEachTurn(t *testing.T) {
+	r := newCallsRig(t)
+	submit := func(count int, req schema.Request) {
+		for i := range count {
+			req.RequestID = fmt.Sprint(req.Op.Name(), i)
+			r.submit(&call.Call{Request: req}, 0)
+		}
+	}
+	payout := schema.Request{Op: schema.PayOut, Key: bet("").As(schema.KindPayout), Amount: 1}
+	submit(4*bulkPerTurn, payout)
+	submit(callsPerTake+1, bet(""))
+	r.take()
+	r.want(r.decided[0], "place0")
+	r.want(len(r.decided), fmt.Sprint(callsPerTake+bulkBesideOthers))
+	r.decided = nil
+	r.take()
+	r.want(len(r.decided), fmt.Sprint(1+bulkPerTurn))
+	r.want(r.pressing(), "0")
+}

@@ -19,7 +19,7 @@ type Joined interface {
 	Finish(replica.Time, *replica.Read)
 	Submit(replica.Time, *call.Slab)
 	HasCalls() bool
-	TakeCalls(replica.Time)
+	TakeCalls(replica.Time) bool
 	Seal(replica.Time) bool
 	Answered(replica.Time, uint64, *call.Answer)
 	Abdicate(replica.Time)

@@ -91,7 +91,7 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
 	case sent.forwarded() && !c.host.staysHere(req): // It was sent ahead, and the replica that holds its call has asked too.
 		return
 	case req.Op == schema.Place:
-		c.refuse(sent, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
+		refuseForAccount(c, sent, undecidedCode(a), "the bet's account could not be debited: "+a.Detail)
 		return
 	case a.Code == call.OK && a.Reading.Opened:
 		req.Heard = a.Reading.Verdict(a.Stamp)
@@ -106,6 +106,17 @@ func (p *payments) onAnswer(c *calls, tag uint64, a *call.Answer) {
 		req.Heard = new(schema.View).Verdict(schema.Stamp{Shard: c.host.shardOf(req.Account)})
 	}
 	c.submitOne(&sent.Call, sent.from)
+}
+
+// refuseForAccount gives up on a call that has done nothing but wait for its account's shard.
+func refuseForAccount(c *calls, q *queued, code call.Code, why string) {
+	if q.forwarded() {
+		c.refuse(q, code, why)
+		return
+	}
+	a := retryAnswer(Refusal{Code: code, Detail: why})
+	a.Debiting = c.now.Since(q.firstTakenAt())
+	c.reply(q.Ticket, a)
 }
 
 // undecidedCode passes a failed errand on to a client. Only the bet's own record can make its answer final.
@@ -125,6 +136,9 @@ func (p *payments) answer(c *calls, q *queued, record *schema.Record, a call.Ans
 	}
 	a.Stamp = c.host.stamp()
 	a.Stamp.Epoch = max(a.Stamp.Epoch, record.Epoch) // The record's entry may still be being applied.
+	if req.Op == schema.Place {
+		a.Debiting = q.since.Since(q.firstTakenAt())
+	}
 	c.reply(q.Ticket, a)
 
 	// If this is lost, the debit's owner will ask. A sweep is that very question.
@@ -185,7 +199,7 @@ func (p *payments) expire(c *calls, now lease.Instant) {
 			return false
 		}
 		if !sent.forwarded() {
-			c.undecided(sent.Ticket, call.Unavailable, "the account's shard has not answered in time")
+			refuseForAccount(c, sent, call.Unavailable, "the account's shard has not answered in time")
 		}
 		return true
 	})

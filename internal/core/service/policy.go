@@ -10,6 +10,8 @@ import (
 type policy struct {
 	// urgent calls go ahead of bets. A suspension stops losses, and a resolve frees a bettor's funds.
 	urgent bool
+	// bulk calls go behind bets, a few in each turn. Credits must all have one priority: any that was overtaken would be looked up on the disk.
+	bulk bool
 	// flow says whom it competes with, for a narrow path and for the disk.
 	flow flow
 	// yields is set if it should rather go to the other region than wait in one that is cut off.
@@ -55,10 +57,10 @@ var policies = [schema.Ops]policy{
 	// There can be as many of these as of bets, so they stop when bets do, and leave the disk's reserve alone.
 	// Nor are they urgent: a cancel that overtook its own bet would abort it.
 	schema.Cancel:  {yields: true, whileClosed: refuseBet},
-	schema.Release: {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
-	schema.PayOut:  {yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
+	schema.Release: {bulk: true, yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
+	schema.PayOut:  {bulk: true, yields: true, allowed: both(notHalted, accountKeepsUp), whileClosed: refuseBet},
 
-	schema.ReversePayout: {yields: true, allowed: both(both(notHalted, accountKeepsUp), mayReverse), whileClosed: refuseBet},
+	schema.ReversePayout: {bulk: true, yields: true, allowed: both(both(notHalted, accountKeepsUp), mayReverse), whileClosed: refuseBet},
 
 	// A halt needs no ration. There are at most MaxHalts, and one more for each resume.
 	schema.Halt:      {urgent: true, flow: vital, allowed: hasRoomForHalt},
@@ -73,7 +75,7 @@ var policies = [schema.Ops]policy{
 	schema.Debit:       {flow: incidental, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
 	// A credit's money has left its market, so it goes on after bets have stopped. But another shard
 	// may send any number, so it stops short of the room for freezes, and is sent again.
-	schema.Credit: {flow: transferring, allowed: balanceFits, whileClosed: paceResolve},
+	schema.Credit: {bulk: true, flow: transferring, allowed: balanceFits, whileClosed: paceResolve},
 }
 
 // registryPolicy refuses nothing, since the token at fault is revoked through the registry.
@@ -133,6 +135,8 @@ func ClassOf(req *schema.Request) call.Class {
 		class.Priority = call.Stop
 	case p.urgent:
 		class.Priority = call.Urgent
+	case p.bulk:
+		class.Priority = call.Bulk
 	case req.Op == schema.Read:
 		class.Priority = call.Reads
 	}

@@ -27,6 +27,10 @@ const urgentPerTake = callsPerTake * 3 / 4
 // of bets would be hedged, refused and sent again, which costs far more than its answer.
 const aheadOfReads = callsPerTake * 7 / 8
 
+// bulkPerTurn is how many bulk calls a take starts once no others wait, and bulkBesideOthers how many until then. A funded bet
+// needs over a dozen turns, so it would feel a long one that many times. A settlement therefore gets many short turns.
+const bulkPerTurn, bulkBesideOthers = callsPerTake, ledger.GroupSize
+
 // run is the calls of a slab that have yet to be started.
 type run struct {
 	slab *call.Slab
@@ -76,6 +80,9 @@ type queued struct {
 }
 
 func (q *queued) forwarded() bool { return q.from != 0 }
+
+// firstTakenAt returns when the call came to the replica. since is later if it has been queued again.
+func (q *queued) firstTakenAt() lease.Instant { return q.Deadline.Add(-MaxWait) }
 
 // read overwrites q with a call that arrived at a time.
 func (q *queued) read(ref call.Ref, since lease.Instant) {
@@ -163,25 +170,39 @@ func (c *calls) submitOne(sent *call.Call, from topology.NodeID) {
 	queue.trim(own, 1, mostHeld(label.Vital), c.turnAwayAll)
 }
 
-// take starts about callsPerTake queued calls, stops first.
+// pressing returns how many queued calls are not bulk.
+func (c *calls) pressing() int { return c.queued() - c.queues[call.Bulk].count }
+
+// take starts about callsPerTake queued calls, stops first, and then some that are bulk.
 func (c *calls) take() (taken int) {
 	if len(c.parked.stirred) > 0 && c.host.deciding() { // They have the first claim on a refund.
 		c.parked.resume(c)
 	}
-	for taken < callsPerTake && c.queued() > 0 {
-		queue := c.nextQueue(taken)
-		for own := queue.nextOrOldest(); own.count > 0 && !c.group.full(); {
-			first := own.oldest()
-			if queue.resize(own, first, -c.group.fill(&first.item)); first.count == 0 {
-				queue.pop(own)
-			}
-		}
-		taken += c.startGroup()
+	for taken < callsPerTake && c.pressing() > 0 {
+		taken += c.takeGroup(c.nextQueue(taken))
+	}
+	most := taken + bulkPerTurn
+	if c.pressing() > 0 {
+		most = taken + bulkBesideOthers
+	}
+	for bulk := &c.queues[call.Bulk]; taken < most && bulk.count > 0; {
+		taken += c.takeGroup(bulk)
 	}
 	return taken
 }
 
-// nextQueue returns the queue whose turn it is, once a take has started so many calls. Some call must be waiting.
+// takeGroup starts a group of the calls of the token whose turn it is, and returns how many there were.
+func (c *calls) takeGroup(queue *fairQueue[run]) int {
+	for own := queue.nextOrOldest(); own.count > 0 && !c.group.full(); {
+		first := own.oldest()
+		if queue.resize(own, first, -c.group.fill(&first.item)); first.count == 0 {
+			queue.pop(own)
+		}
+	}
+	return c.startGroup()
+}
+
+// nextQueue returns the queue whose turn it is, once a take has started so many calls. Some pressing call must be waiting.
 func (c *calls) nextQueue(taken int) *fairQueue[run] {
 	stops, urgent, next, reads := &c.queues[call.Stop], &c.queues[call.Urgent], &c.queues[call.Ordinary], &c.queues[call.Reads]
 	if stops.count > 0 && (taken < stopsPerTake || urgent.count == 0) {

@@ -25,7 +25,8 @@ func (sv *Service) Receive(from topology.NodeID, body message.Body) {
 func (sv *Service) HasCalls() bool { return sv.calls.queued() > 0 && !sv.replica.Lapsed() }
 
 // TakeCalls starts on a few hundred of the queued calls. An owner decides them.
-func (sv *Service) TakeCalls() {
+// It reports whether it is worth calling again in this turn. Bulk calls that are left wait for the next.
+func (sv *Service) TakeCalls() (again bool) {
 	if sweeper := sv.sweeper; sweeper != nil {
 		sweeper.closeTold()
 	}
@@ -33,6 +34,7 @@ func (sv *Service) TakeCalls() {
 	if calls.timedBets.release(calls); sv.HasCalls() {
 		calls.take()
 	}
+	return sv.HasCalls() && calls.pressing() > 0
 }
 
 // Dispatch gives the owner, if there is one, the waiting calls that it has not had yet.

@@ -78,6 +78,24 @@ func TestASlowRefusalSaysWhatItWaitedFor(t *testing.T) {
 	wantWords(t, log.take(), "account=ana", "an election", "replicating_ms=0")
 }
 
+func TestASlowBetNamesTheShardThatItWaitedFor(t *testing.T) {
+	for debiting, home := range map[time.Duration]string{0: "north/", time.Hour: "south/"} {
+		for _, code := range []call.Code{call.OK, call.Unavailable} {
+			h, log := startTracing(t, func(req *schema.Request) *call.Answer {
+				a := accept(req)
+				a.Code, a.Debiting = code, debiting
+				return a
+			}, -time.Second)
+			batch := items(0, 1)
+			batch.Items[0].Account = "south.ana"
+			s := h.openStream(t.Context())
+			must(t, s.Send(batch))
+			receive(t, s, 1)
+			wantWords(t, log.take(), " shard=north/", "waited_for="+home)
+		}
+	}
+}
+
 func TestAFastBetLeavesNoTrace(t *testing.T) {
 	h, log := startTracing(t, accept, time.Hour)
 	h.placeWithin(someTraceparent)
@@ -106,7 +124,7 @@ func TestTracesAreFewAndCountTheRest(t *testing.T) {
 func TestATraceDividesTheWaitAtTheDecision(t *testing.T) {
 	at := func(ms int64) time.Time { return time.UnixMilli(1_800_000_000_000 + ms) }
 	for decided, want := range map[int64]string{
-		300:   "total_ms=400 receiving_ms=10 deciding_ms=290 replicating_ms=80 sending_ms=20",
+		300:   "total_ms=400 receiving_ms=10 debiting_ms=0 deciding_ms=290 replicating_ms=80 sending_ms=20",
 		-5000: "deciding_ms=0 replicating_ms=370", // It was a retry, or the owner's clock is behind.
 		5000:  "deciding_ms=370 replicating_ms=0",
 	} {
