@@ -341,10 +341,11 @@ func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
 
 func TestAMarketsPositionsAreCheckedAfterItHasLeftMemory(t *testing.T) {
 	for later, sound := range map[uint64]bool{1: false, 2: false, 3: true, 4: false} {
-		tally := newTally(1, 4)
-		defer tally.markets.stretches.close()
+		tally := newTally(1, 2*4)
+		defer tally.close()
+		north := tally.shards[0]
 		add := func(market string, position uint64) {
-			must(t, tally.advance(tally.shards[0].id, &schema.Record{Key: schema.Key{Market: market, Account: "ana"}, Position: position}))
+			must(t, north.advance(&schema.Record{Key: schema.Key{Market: market, Account: "ana"}, Position: position}))
 		}
 		add("north.a", 1)
 		add("north.a", 2)
@@ -352,9 +353,9 @@ func TestAMarketsPositionsAreCheckedAfterItHasLeftMemory(t *testing.T) {
 			add(fmt.Sprint("north.m", i), 1)
 		}
 		add("north.a", later)
-		gap := tally.markets.conclude(t.Context())
-		if err := errors.Join(gap, tally.markets.stray); (err == nil) != sound || len(tally.markets.recent) > 4 {
-			t.Errorf("position %d after 2 gives %v, with %d markets in memory", later, err, len(tally.markets.recent))
+		gap := north.markets.conclude(t.Context())
+		if err := errors.Join(gap, north.markets.stray); (err == nil) != sound || len(north.markets.recent) > 4 {
+			t.Errorf("position %d after 2 gives %v, with %d markets in memory", later, err, len(north.markets.recent))
 		}
 	}
 }

@@ -36,7 +36,7 @@ func CutOf(ctx context.Context, from Source) (*Cut, error) {
 // ShardsPerHome returns the number that the cluster was made with.
 func (c *Cut) ShardsPerHome() int { return c.shardsPerHome }
 
-// EachBatch visits each shard's batches in order.
+// EachBatch visits each shard's batches in order, and different shards' side by side.
 func (c *Cut) EachBatch(ctx context.Context, visit func(topology.ShardID, topology.Epoch, []byte) error) error {
 	ids := topology.Shards(c.shardsPerHome)
 	return c.eachEntry(ctx, func(slot int, e shardlog.Entry) error {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -83,8 +84,11 @@ func (v seen) backUp(t *testing.T, f Folder) *Cut {
 }
 
 func restoredLogs(t *testing.T, c *Cut) map[topology.ShardID][]ledgertest.Batch {
+	var mu sync.Mutex
 	logs := map[topology.ShardID][]ledgertest.Batch{}
 	must(t, c.EachBatch(t.Context(), func(id topology.ShardID, epoch topology.Epoch, batch []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
 		logs[id] = append(logs[id], ledgertest.Batch{Epoch: epoch, Records: slices.Clone(batch)})
 		return nil
 	}))

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/volume"
 )
 
 const bufferBytes = 256 << 10
@@ -67,6 +69,11 @@ var errEnough = errors.New("no more entries are wanted")
 // eachEntry visits every entry of a backup, each shard's in order. A part's checksum is known only
 // at its end, so nothing that visit did may be relied on until eachEntry has returned nil or errEnough.
 func (f Folder) eachEntry(ctx context.Context, m *Manifest, visit visitor) error {
+	return f.eachEntryIn(ctx, nil, m, visit)
+}
+
+// eachEntryIn is eachEntry, but unless l is nil it visits different shards' entries side by side.
+func (f Folder) eachEntryIn(ctx context.Context, l *lanes, m *Manifest, visit visitor) error {
 	if m.Format < chainedFormat {
 		return f.eachRenumbered(ctx, m, visit)
 	}
@@ -77,7 +84,7 @@ func (f Folder) eachEntry(ctx context.Context, m *Manifest, visit visitor) error
 		}
 		first = m.BareParts + 1
 	}
-	return f.readParts(ctx, m, first, len(m.Parts), func(e *pb.LogEntry) error { return visit(int(e.Shard), decodeEntry(e)) })
+	return f.readPartsIn(ctx, l, m, first, len(m.Parts), func(e *pb.LogEntry) error { return visit(int(e.Shard), decodeEntry(e)) })
 }
 
 func decodeEntry(e *pb.LogEntry) shardlog.Entry {
@@ -86,16 +93,17 @@ func decodeEntry(e *pb.LogEntry) shardlog.Entry {
 
 // readParts visits what is stored in the parts from lo up to hi, all of which is of the manifest's shards.
 func (f Folder) readParts(ctx context.Context, m *Manifest, lo, hi int, visit func(*pb.LogEntry) error) error {
+	return f.readPartsIn(ctx, nil, m, lo, hi, visit)
+}
+
+func (f Folder) readPartsIn(ctx context.Context, l *lanes, m *Manifest, lo, hi int, visit func(*pb.LogEntry) error) error {
 	ends, err := m.ends()
-	if err != nil {
-		return err
-	}
 	shards := topology.Shards(ends.ShardsPerHome())
-	for index := lo; index < hi; index++ {
-		if err := ctx.Err(); err != nil {
-			return err
+	for index := lo; index < hi && err == nil; index++ {
+		if err = ctx.Err(); err != nil {
+			break
 		}
-		err := f.readPart(partName(index), m.Parts[index], shards, func(e *pb.LogEntry) error {
+		err = f.readPart(l, partName(index), m.Parts[index], shards, func(e *pb.LogEntry) error {
 			if int(e.Shard) >= len(ends.Places) {
 				return damaged("it holds an entry of shard number %d, and there are %d shards", e.Shard, len(ends.Places))
 			}
@@ -104,22 +112,42 @@ func (f Folder) readParts(ctx context.Context, m *Manifest, lo, hi int, visit fu
 			}
 			return visit(e)
 		})
-		if err != nil {
-			return fmt.Errorf("%s: %w", partName(index), err)
-		}
 	}
-	return nil
+	if l != nil {
+		return cmp.Or(l.wait(), err)
+	}
+	return err
 }
 
-func (f Folder) readPart(name string, part Part, shards []topology.ShardID, visit func(*pb.LogEntry) error) error {
-	return f.readChecked(name, part, func(in *bufio.Reader) error {
+// readPart may leave some pieces to l, unless that is nil.
+func (f Folder) readPart(l *lanes, name string, part Part, shards []topology.ShardID, visit func(*pb.LogEntry) error) error {
+	inPart := func(err error) error {
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		return nil
+	}
+	if l != nil && !part.Packed && l.wait() != nil { // Its entries must not overtake any.
+		return errLaneFailed
+	}
+	return inPart(f.readChecked(name, part, func(in *bufio.Reader) error {
 		if !part.Packed {
 			return readUnpacked(in, visit)
 		}
-		return readPieces(in, shards, func(slot int, e shardlog.Entry) error {
-			return visit(&pb.LogEntry{Shard: uint32(slot), Index: e.Index, Epoch: uint64(e.Epoch), Data: e.Data})
+		return eachPiece(in, shards, func(slot, bytes int, r *volume.Reader) error {
+			read := func() error {
+				stored := &pb.LogEntry{Shard: uint32(slot)}
+				return readPiece(r, func(e shardlog.Entry) error {
+					stored.Index, stored.Epoch, stored.Data = e.Index, uint64(e.Epoch), e.Data
+					return visit(stored)
+				})
+			}
+			if l == nil {
+				return read()
+			}
+			return l.add(slot, bytes, func() error { return inPart(read()) })
 		})
-	})
+	}))
 }
 
 // readChecked lets decode read some of a part, and then holds all of it to its checksum.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"strings"
+	"sync"
 
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -23,11 +24,21 @@ const (
 // keySorter finds the hashes that more than one record's key has.
 type keySorter struct {
 	seed   maphash.Seed
-	hashes sorter[[1]uint64]
+	hashes []*sorter[[1]uint64] // By slot, since a key's records are all in one shard.
 }
 
-func newKeySorter(inMemory int) *keySorter {
-	return &keySorter{maphash.MakeSeed(), sorter[[1]uint64]{limit: inMemory}}
+func newKeySorter(shards, inMemory int) *keySorter {
+	s := &keySorter{seed: maphash.MakeSeed()}
+	for range shards {
+		s.hashes = append(s.hashes, &sorter[[1]uint64]{limit: max(inMemory/shards, 1)})
+	}
+	return s
+}
+
+func (s *keySorter) close() {
+	for _, hashes := range s.hashes {
+		hashes.close()
+	}
 }
 
 // hash returns false for the registry's records, which are of each cluster that the ledger was restored from.
@@ -36,19 +47,27 @@ func (s *keySorter) hash(r *schema.Record) (uint64, bool) {
 	return maphash.Comparable(s.seed, r.Key), r.Market != registry.Market && !r.FollowsMarket()
 }
 
-func (s *keySorter) add(r *schema.Record) {
+func (s *keySorter) add(slot int, r *schema.Record) {
 	if hash, ok := s.hash(r); ok {
-		s.hashes.add([1]uint64{hash})
+		s.hashes[slot].add([1]uint64{hash})
 	}
 }
 
 func (s *keySorter) repeated(ctx context.Context) (map[uint64]bool, error) {
-	found, before := map[uint64]bool{}, [1]uint64{}
-	return found, s.hashes.each(ctx, func(hash [1]uint64) {
-		if hash == before && len(found) < maxSuspects {
-			found[hash[0]] = true
-		}
-		before = hash
+	var mu sync.Mutex
+	found := map[uint64]bool{}
+	return found, eachShard(len(s.hashes), func(slot int) error {
+		var before [1]uint64
+		return s.hashes[slot].each(ctx, func(hash [1]uint64) {
+			if hash == before {
+				mu.Lock()
+				defer mu.Unlock()
+				if len(found) < maxSuspects {
+					found[hash[0]] = true
+				}
+			}
+			before = hash
+		})
 	})
 }
 
@@ -59,6 +78,7 @@ func (c *ledgerCopy) checkKeys(ctx context.Context, keys *keySorter) error {
 	if err != nil || len(suspects) == 0 {
 		return err
 	}
+	var mu sync.Mutex
 	firstAt := map[string]uint64{}
 	var repeats []string
 	err = c.eachEntry(ctx, func(_ int, e shardlog.Entry) error {
@@ -66,6 +86,8 @@ func (c *ledgerCopy) checkKeys(ctx context.Context, keys *keySorter) error {
 			if hash, ok := keys.hash(r); !ok || !suspects[hash] {
 				return
 			}
+			mu.Lock()
+			defer mu.Unlock()
 			key := string(schema.AppendKey(nil, &r.Key))
 			if first, seen := firstAt[key]; !seen {
 				firstAt[key] = r.Position

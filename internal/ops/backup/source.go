@@ -34,6 +34,7 @@ type ledgerCopy struct {
 	joined        *copies.Set // Unless it is one backup. A restore then takes all of it, and not only a closed cut.
 	leftOut       uint64      // The entries beyond the closed cut, if this is one.
 
+	// eachEntry visits each shard's entries in order, and may visit different shards' side by side.
 	eachEntry func(context.Context, visitor) error
 	// checkRest looks at what a restore could do without, and a copy that is to be kept could not.
 	checkRest func(context.Context) error
@@ -66,7 +67,9 @@ func (f Folder) open(context.Context) (*ledgerCopy, error) {
 	if m.Format >= chainedFormat {
 		c.ends = ends.Places
 	}
-	c.eachEntry = func(ctx context.Context, visit visitor) error { return f.eachEntry(ctx, m, visit) }
+	c.eachEntry = func(ctx context.Context, visit visitor) error {
+		return f.eachEntryIn(ctx, newLanes(len(ends.Places)), m, visit)
+	}
 	c.checkRest = func(context.Context) error {
 		if err := f.syncCopy(m); err != nil {
 			return fmt.Errorf("the backup reads well, but may not survive a loss of power: %w; check its disk", err)

@@ -3,12 +3,16 @@ package backup
 import (
 	"context"
 	"iter"
+	"sync"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
-// Watch returns a source that reports each entry as it is read. Most jobs read a source more
+// reportEvery is how many entries of one shard are read between two reports.
+const reportEvery = 256
+
+// Watch returns a source that reports the entries as they are read. Most jobs read a source more
 // than once, so report is told which reading this is, from 1, and how many entries that has had.
 func Watch(source Source, report func(reading, entries int64)) Source {
 	return watchedSource{source, report}
@@ -27,13 +31,29 @@ func (w watchedSource) open(ctx context.Context) (*ledgerCopy, error) {
 	var reading int64
 	eachEntry := c.eachEntry
 	c.eachEntry = func(ctx context.Context, visit visitor) error {
-		var entries int64
 		reading++
-		return eachEntry(ctx, func(slot int, e shardlog.Entry) error {
-			entries++
+		var mu sync.Mutex
+		var entries int64
+		untold := make([]struct {
+			entries int64
+			_       [56]byte // Each shard's goroutine has a cache line to itself.
+		}, 2*c.shardsPerHome)
+		tell := func(slot int) {
+			mu.Lock()
+			defer mu.Unlock()
+			entries, untold[slot].entries = entries+untold[slot].entries, 0
 			w.report(reading, entries)
+		}
+		err := eachEntry(ctx, func(slot int, e shardlog.Entry) error {
+			if untold[slot].entries++; untold[slot].entries == reportEvery {
+				tell(slot)
+			}
 			return visit(slot, e)
 		})
+		for slot := range untold {
+			tell(slot)
+		}
+		return err
 	}
 	return c, nil
 }

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -13,7 +16,7 @@ import (
 // Logs is a beginning of every shard's log, which has no transfer's second half without its first. A *backup.Cut is one.
 type Logs interface {
 	ShardsPerHome() int
-	// EachBatch visits each shard's batches in order.
+	// EachBatch visits each shard's batches in order, and may visit different shards' side by side.
 	EachBatch(context.Context, func(topology.ShardID, topology.Epoch, []byte) error) error
 }
 
@@ -47,6 +50,7 @@ func CheckLogs(ctx context.Context, logs Logs) (*Report, error) {
 
 // leaveOut takes out of the gaps those of some open transfers that have been sent once, and not received.
 func leaveOut(ctx context.Context, logs Logs, open map[uint64]bool, g gaps) error {
+	var mu sync.Mutex
 	sums := map[uint64]half{}
 	err := logs.EachBatch(ctx, func(_ topology.ShardID, epoch topology.Epoch, batch []byte) error {
 		return ledger.Scan(epoch, batch, func(rec *schema.Record) {
@@ -60,6 +64,8 @@ func leaveOut(ctx context.Context, logs Logs, open map[uint64]bool, g gaps) erro
 				key = key.Mirror()
 			}
 			h := halfOf(key, rec.Amount+rec.Liability, int64(f.Debits.Count+f.Draws.Count-f.Stakes.Count-f.Credits.Count), logs.ShardsPerHome())
+			mu.Lock()
+			defer mu.Unlock()
 			h.sent += sums[h.flow.Hash].sent
 			sums[h.flow.Hash] = h
 		})
@@ -75,7 +81,9 @@ func leaveOut(ctx context.Context, logs Logs, open map[uint64]bool, g gaps) erro
 // replay works out one shard's books from its records.
 type replay struct {
 	ledger.Books
-	balances map[string]*balance
+	// balances goes by a hash of the name, so that a hundred million leave nothing for the garbage collector to follow.
+	balances map[xxh3.Uint128]balance
+	debtors  map[string]balance
 	escrows  map[string]int64 // The funded ones that are not empty.
 	serial   uint64           // Of the last money record.
 	// The open transfers that moved money: each one's serial by its hash, and the other way round.
@@ -91,7 +99,7 @@ type balance struct {
 func newReplay() *replay {
 	return &replay{
 		Books:    ledger.Books{Flows: map[topology.ShardID]schema.Flows{}, Debts: map[string]int64{}},
-		balances: map[string]*balance{}, escrows: map[string]int64{}, serials: map[uint64]uint64{}, hashes: map[uint64]uint64{},
+		balances: map[xxh3.Uint128]balance{}, debtors: map[string]balance{}, escrows: map[string]int64{}, serials: map[uint64]uint64{}, hashes: map[uint64]uint64{},
 	}
 }
 
@@ -103,15 +111,22 @@ func (r *replay) add(rec *schema.Record) {
 	r.Deposited += uint64(max(rec.Deposited(), 0))
 	r.Withdrawn += uint64(max(-rec.Deposited(), 0))
 	if rec.OnStatement() && rec.Position > 0 {
-		b := r.balances[rec.Account]
-		if b == nil {
-			b = new(balance)
-			r.balances[strings.Clone(rec.Account)] = b
-		}
-		*b = balance{rec.Balance, rec.LeavesCharged(b.amount, b.charged)}
+		r.setBalance(rec)
 	}
 	if rec.IsHalf() {
 		r.addHalf(rec)
+	}
+}
+
+func (r *replay) setBalance(rec *schema.Record) {
+	name := xxh3.HashString128(rec.Account)
+	old := r.balances[name]
+	b := balance{rec.Balance, rec.LeavesCharged(old.amount, old.charged)}
+	r.balances[name], r.Balances = b, r.Balances+b.amount-old.amount
+	if b.amount < 0 {
+		r.debtors[strings.Clone(rec.Account)] = b
+	} else if old.amount < 0 {
+		delete(r.debtors, rec.Account)
 	}
 }
 
@@ -145,10 +160,8 @@ func (r *replay) settle(serial uint64) {
 
 func (r *replay) finish() *ledger.Books {
 	r.Accounts, r.OpenTransfers = len(r.balances), len(r.serials)
-	for account, b := range r.balances {
-		if r.Balances += b.amount; b.amount < 0 {
-			r.SetDebt(account, -b.amount, b.charged)
-		}
+	for account, b := range r.debtors {
+		r.SetDebt(account, -b.amount, b.charged)
 	}
 	for market, escrow := range r.escrows {
 		if escrow < 0 {

@@ -3,10 +3,13 @@ package export
 import (
 	"bytes"
 	"fmt"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -41,11 +44,32 @@ func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []
 	if f == CSV && beginning {
 		text = append(text, strings.Join(columns, ",")+"\n"...)
 	}
+	// To write JSON takes several times as long as to receive it, so a long page is shared among the cores.
+	parts := make([][]byte, (len(messages)+linesPerTask-1)/linesPerTask)
+	var tasks errgroup.Group
+	tasks.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range parts {
+		tasks.Go(func() (err error) {
+			some := messages[i*linesPerTask : min((i+1)*linesPerTask, len(messages))]
+			parts[i], err = someLines(f, some, len(columns), appendRow, width)
+			return err
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(append([][]byte{text}, parts...)...), nil
+}
+
+const linesPerTask, usualLineBytes = 256, 384
+
+func someLines[M proto.Message](f Format, messages []M, columns int, appendRow func([]any, M) []any, width int) (text []byte, err error) {
+	text = make([]byte, 0, len(messages)*usualLineBytes)
 	var row []any
 	for _, r := range messages {
 		if f == CSV {
 			row = appendRow(row[:0], r)
-			text = appendCSV(text, row[:len(columns)], width > columnsBeforeStops)
+			text = appendCSV(text, row[:columns], width > columnsBeforeStops)
 		} else if text, err = codec.AppendJSON(text, r); err != nil {
 			return nil, err
 		}
@@ -53,7 +77,10 @@ func linesOf[M proto.Message](f Format, messages []M, beginning bool, columns []
 	}
 	// Protobuf's JSON has spaces in some builds and not in others, and two exports
 	// must compare equal. No value holds one.
-	return bytes.ReplaceAll(text, []byte(" "), nil), nil
+	if bytes.IndexByte(text, ' ') >= 0 {
+		text = bytes.ReplaceAll(text, []byte(" "), nil)
+	}
+	return text, nil
 }
 
 // appendCSV quotes nothing, since no id may hold a comma, a quote or a space.
