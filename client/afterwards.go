@@ -66,11 +66,12 @@ type (
 
 // The kinds of record, and the causes of a release.
 const (
-	KindBet     = v1.RecordKind_RECORD_KIND_BET
-	KindChange  = v1.RecordKind_RECORD_KIND_CHANGE
-	KindCancel  = v1.RecordKind_RECORD_KIND_CANCEL
-	KindRelease = v1.RecordKind_RECORD_KIND_RELEASE
-	KindPayout  = v1.RecordKind_RECORD_KIND_PAYOUT
+	KindBet      = v1.RecordKind_RECORD_KIND_BET
+	KindChange   = v1.RecordKind_RECORD_KIND_CHANGE
+	KindCancel   = v1.RecordKind_RECORD_KIND_CANCEL
+	KindRelease  = v1.RecordKind_RECORD_KIND_RELEASE
+	KindPayout   = v1.RecordKind_RECORD_KIND_PAYOUT
+	KindReversal = v1.RecordKind_RECORD_KIND_REVERSAL
 
 	Cancelled = v1.ReleaseCause_RELEASE_CAUSE_CANCELLED
 	Lapsed    = v1.ReleaseCause_RELEASE_CAUSE_LAPSED
@@ -106,6 +107,8 @@ func checkTerms(request Request) error {
 		text = r.Ref
 	case Cancel:
 		text = r.BetRequestID
+	case Reversal:
+		text = r.PayoutRequestID
 	case Release:
 		if text = r.BetRequestID; r.All == (r.Amount != 0) {
 			return fmt.Errorf("%w: a release needs either a positive Amount or All", ErrInvalid)

@@ -64,6 +64,8 @@ func (t *betTerms) fill(item *v1.Item, request Request) {
 		}
 	case Payout:
 		t.amount, item.Amount = r.Amount, &t.amount
+	case Reversal:
+		item.PayoutRequestId = r.PayoutRequestID
 	case Deposit:
 		t.amount, item.Amount, item.EntryKind = r.Amount, &t.amount, v1.EntryKind_ENTRY_KIND_DEPOSIT
 	case Withdrawal:

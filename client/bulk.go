@@ -15,7 +15,7 @@ const wholeShare, halfShare = 2, 1
 
 func shareOf(request Request) int {
 	switch request.(type) {
-	case Bet, Release, Payout:
+	case Bet, Release, Payout, Reversal:
 		if Funded(request.key().Account) {
 			return halfShare
 		}

@@ -27,13 +27,20 @@ func (c *Client) ResolveBet(ctx context.Context, key Key) (Receipt, error) {
 	return r.Receipt, r.Err
 }
 
-// GetBet returns the record of a bet, cancel, release or payout, or [ErrNotFound], which is never final.
+// GetBet returns the record of a bet, cancel, release, payout or reversal, or [ErrNotFound], which is never final.
 func (c *Client) GetBet(ctx context.Context, key Key) (*Record, error) {
 	if key.Kind == KindEntry {
 		return nil, errEntryKey
 	}
 	r := c.await(ctx, Lookup(key))
 	return r.Receipt.Record, r.Err
+}
+
+// GetRemaining is [Client.GetBet] for a bet or a payout. It also returns how much of that has not been
+// released or reversed. Only the market's owner can say that, so it takes longer.
+func (c *Client) GetRemaining(ctx context.Context, key Key) (_ *Record, remaining int64, _ error) {
+	r := c.await(ctx, remainingQuery(key))
+	return r.Receipt.Record, r.remaining, r.Err
 }
 
 // maxMarketsPerCall is the API's limit.

@@ -91,7 +91,7 @@ func (s *session) outboxFor(request Request) *outbox {
 // outboxOf returns the way that the writes of a kind take, and their resolves.
 func (s *session) outboxOf(kind Kind) *outbox {
 	switch kind {
-	case KindRelease, KindPayout, KindEntry:
+	case KindRelease, KindPayout, KindReversal, KindEntry:
 		return &s.funds
 	case KindChange:
 		return &s.forCalls.outbox

@@ -82,6 +82,9 @@ func (s *caller) invoke(ctx context.Context, request Request) Result {
 		}
 		m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID, Kind: r.Kind})
 		return Result{Receipt: Receipt{Record: m.GetRecord()}, Err: err}
+	case remainingQuery:
+		m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID, Kind: r.Kind, WithRemaining: true})
+		return Result{Receipt: Receipt{Record: m.GetRecord()}, remaining: m.GetRemaining(), Err: err}
 	case StatusChange:
 		m, err := unary(ctx, s.markets.SetMarketStatus, &v1.SetMarketStatusRequest{
 			Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion, Blanket: r.Blanket,

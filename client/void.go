@@ -12,7 +12,7 @@ import (
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// ErrPaidOut means that a market cannot be voided, because it has an accepted payout.
+// ErrPaidOut means that a market cannot be voided, because it has a payout that has not been reversed. See [Client.ReversePayouts].
 var ErrPaidOut = errors.New("the market has been paid out")
 
 // Voided counts what one call of [Client.VoidMarket] has given back. Calls that run at the same time may count the same bets.
@@ -57,7 +57,7 @@ func (c *Client) voidMarket(ctx context.Context, market string, voided *Voided, 
 	}
 }
 
-// betKey names a bet within its market.
+// betKey names a bet or a payout within its market.
 type betKey struct{ account, requestID string }
 
 // voidIDs makes the request ids of a void's releases. It counts, for each bet, those that something else has

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 )
 
@@ -99,6 +100,7 @@ With --kind, it does the same for a cancel, a release or a payout.`,
 
 func newBetGet(f *requestFlags) *cobra.Command {
 	var kind *client.Kind
+	var withRemaining *bool
 	cmd := &cobra.Command{
 		Use:     "get MARKET ACCOUNT REQUEST_ID",
 		Short:   "Look a bet up, and change nothing",
@@ -106,16 +108,30 @@ func newBetGet(f *requestFlags) *cobra.Command {
 		Args:    wantArgs(3, 3),
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 			key := client.Key{Market: args[0], Account: args[1], RequestID: args[2], Kind: *kind}
-			record, err := c.GetBet(ctx, key)
+			found := new(pb.GetBetResponse)
+			var err error
+			if *withRemaining {
+				found.Record, found.Remaining, err = c.GetRemaining(ctx, key)
+			} else {
+				found.Record, err = c.GetBet(ctx, key)
+			}
 			if errors.Is(err, client.ErrNotFound) {
 				return fmt.Errorf("no record yet, but the %s may still be on its way\nto settle it: %s", enumWords(*kind, "RECORD_KIND_"), resolveCommand(key))
 			}
 			if err != nil {
 				return err
 			}
-			return f.printReceipt(w, client.Receipt{Record: record})
+			if f.json {
+				return printAsJSON(w, found)
+			}
+			if err = f.printReceipt(w, client.Receipt{Record: found.Record}); err == nil && *withRemaining {
+				_, err = fmt.Fprintf(w, "%d of it is left\n", found.Remaining)
+			}
+			return err
 		}),
 	}
+	// --remaining is off because only the market's owner knows that, where any replica has the record (journal/switches.md).
+	withRemaining = cmd.Flags().Bool("remaining", false, "also say what is left of a bet's liability, or of a payout")
 	kind = addKindFlag(cmd)
 	return cmd
 }

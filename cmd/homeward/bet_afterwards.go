@@ -77,7 +77,7 @@ It needs the role funds.`,
 // addKindFlag is for a command that takes the key of any of an account's records.
 func addKindFlag(cmd *cobra.Command) *client.Kind {
 	return addChoiceFlag(cmd, "kind", "the key's `kind`: %s (default bet)", client.KindBet, "RECORD_KIND_",
-		client.KindBet, client.KindCancel, client.KindRelease, client.KindPayout)
+		client.KindBet, client.KindCancel, client.KindRelease, client.KindPayout, client.KindReversal)
 }
 
 // explainDoubt adds the next step to an error that leaves an account's write in doubt.

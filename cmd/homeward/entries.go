@@ -91,6 +91,10 @@ func describeEntry(e *client.Entry) string {
 		return enumWords(e.Kind, "ENTRY_KIND_") + " of a release of bet " + e.BetRequestId
 	case e.RecordKind == client.KindPayout:
 		return enumWords(e.Kind, "ENTRY_KIND_") + " of a payout"
+	case e.PayoutRequestId != "":
+		return "reversal of payout " + e.PayoutRequestId
+	case e.RecordKind == client.KindReversal:
+		return "refund of a reversal"
 	}
 	return enumWords(e.Kind, "ENTRY_KIND_")
 }

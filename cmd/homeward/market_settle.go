@@ -18,8 +18,8 @@ func newMarketPayout(f *requestFlags) *cobra.Command {
 		Use:   "payout MARKET (ACCOUNT AMOUNT | --file FILE --total SUM)",
 		Short: "Pay from a market's escrow to an account, or to all those in a file",
 		Long: `Pay winnings or commission from a market's escrow, in minor units. The same market, account
-and request id are paid once, however often you run this. A payout is never undone, and a
-market that has one cannot be voided. It needs the role funds.
+and request id are paid once, however often you run this. A market cannot be voided while
+it has a payout: see market resettle. It needs the role funds.
 
 A file is CSV, with a header that names the columns ` + payments.Header + `. Nothing
 is sent unless every line is valid, the amounts add up to --total, the market's payouts that
@@ -52,13 +52,7 @@ func (f *requestFlags) payFile(cmd *cobra.Command, args []string, path string, s
 		return fmt.Errorf("nothing was sent: %s: %w", path, err)
 	}
 	return f.runLong(cmd, func(c *client.Client, p *progress) error {
-		tally, err := file.Pay(cmd.Context(), c, func(now payments.Progress) {
-			format := "made %d of %d payouts"
-			if now.Checking {
-				format = "checked %d of the market's %d records"
-			}
-			p.set(format, int64(now.Done), int64(now.Total))
-		})
+		tally, err := file.Pay(cmd.Context(), c, showPayouts(p))
 		p.stop()
 		switch w := cmd.OutOrStdout(); {
 		case errors.Is(err, client.ErrNotFound):
@@ -68,10 +62,34 @@ func (f *requestFlags) payFile(cmd *cobra.Command, args []string, path string, s
 		case f.json:
 			return printAsJSON(w, tally)
 		default:
-			_, err = fmt.Fprintf(w, "paid %d from %s in %s; %d had been made before\n", tally.Amount, market, words.Count(tally.Paid, "payout"), tally.PaidBefore)
+			_, err = fmt.Fprintln(w, describeTally(market, tally))
 			return err
 		}
 	})
+}
+
+func showPayouts(p *progress) func(payments.Progress) {
+	return func(now payments.Progress) {
+		format := "made %d of %d payouts"
+		if now.Checking {
+			format = "checked %d of the market's %d records"
+		} else if now.Reversing {
+			format = "reversed %d of %d payouts"
+		}
+		p.set(format, int64(now.Done), int64(now.Total))
+	}
+}
+
+func describeTally(market string, t payments.Tally) string {
+	return fmt.Sprintf("paid %d from %s in %s; %d had been made before", t.Amount, market, words.Count(t.Paid, "payout"), t.PaidBefore)
+}
+
+func showVoiding(p *progress) func(client.Voided) {
+	return func(v client.Voided) { p.set("released %d of an escrow of %d", v.Amount, v.Escrow) }
+}
+
+func describeVoid(market string, v client.Voided) string {
+	return fmt.Sprintf("released %d to %s\n%s is void: it is closed, and its escrow is 0", v.Amount, words.Count(v.Bets, "bet"), market)
 }
 
 func newMarketVoid(f *requestFlags) *cobra.Command {
@@ -97,7 +115,7 @@ It needs the role admin, or funds if a trader has closed the market already.`,
 			}
 		}
 		return f.runLong(cmd, func(c *client.Client, p *progress) error {
-			voided, err := c.VoidMarket(cmd.Context(), market, func(v client.Voided) { p.set("released %d of an escrow of %d", v.Amount, v.Escrow) })
+			voided, err := c.VoidMarket(cmd.Context(), market, showVoiding(p))
 			p.stop()
 			if err != nil {
 				return explainVoid(market, err)
@@ -105,7 +123,7 @@ It needs the role admin, or funds if a trader has closed the market already.`,
 			if f.json {
 				return printAsJSON(cmd.OutOrStdout(), map[string]any{"released": voided.Bets, "amount": fmt.Sprint(voided.Amount)})
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "released %d to %s\n%s is void: it is closed, and its escrow is 0\n", voided.Amount, words.Count(voided.Bets, "bet"), market)
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), describeVoid(market, voided))
 			return err
 		})
 	}
@@ -121,7 +139,7 @@ func explainVoid(market string, err error) error {
 	case errors.Is(err, client.ErrInvalid):
 		return err
 	case errors.Is(err, client.ErrPaidOut):
-		return fmt.Errorf("%s has been paid out, so its bets cannot all be given back, and none was: settle what is left with homeward market payout or homeward bet release", market)
+		return fmt.Errorf("%s has been paid out, so its bets cannot all be given back, and none was: to take the payouts back first, use homeward market resettle --void", market)
 	case errors.Is(err, client.ErrDenied):
 		return fmt.Errorf("%w\nuse a token of the role admin, or have a trader run homeward market close %s and then use one of the role funds", err, market)
 	}

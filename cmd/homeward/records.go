@@ -115,6 +115,10 @@ func describeRequest(r *client.Record) string {
 		return fmt.Sprintf("release %s of bet %s, as %s", amount, r.BetRequestId, enumWords(r.Cause, "RELEASE_CAUSE_"))
 	case r.Kind == client.KindPayout:
 		return fmt.Sprintf("pay out %d", r.Amount)
+	case r.Kind == client.KindReversal && r.Amount != 0:
+		return fmt.Sprintf("reverse payout %s, of %d", r.PayoutRequestId, r.Amount)
+	case r.Kind == client.KindReversal:
+		return "reverse payout " + r.PayoutRequestId
 	case r.Amendment != nil:
 		return "amend the market: " + describeAmendment(r.Amendment)
 	case r.Rules != nil:

@@ -57,11 +57,8 @@ func addPaymentIDFlag(cmd *cobra.Command, noun string) *string {
 
 // addPaymentsFile adds --file to a command that makes one payment, and has its RunE and its --request-id already.
 // The file stands for the account and the amount, which come after so many other arguments.
-func addPaymentsFile(cmd *cobra.Command, plural string, before int, payAll func(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error) {
-	path := cmd.Flags().String("file", "", "a CSV `file` of "+plural+", or - for standard input")
-	var total *int64
-	addAmountFlag(cmd, &total, "total", "what the file's maker says its amounts add up to, in minor `units`; --file needs it")
-	others, queueing := addOthersFlag(cmd), addStoppedFlag(cmd)
+func addPaymentsFile(cmd *cobra.Command, plural string, before int, payAll filePayer) {
+	path, payFile := addFileFlags(cmd, plural, payAll)
 	for _, flag := range []string{"file", "total", "others", "stopped"} {
 		cmd.MarkFlagsMutuallyExclusive(flag, "request-id")
 	}
@@ -75,7 +72,21 @@ func addPaymentsFile(cmd *cobra.Command, plural string, before int, payAll func(
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *path == "" {
 			return payOne(cmd, args)
-		} else if total == nil {
+		}
+		return payFile(cmd, args)
+	}
+}
+
+type filePayer func(cmd *cobra.Command, args []string, path string, source io.Reader, options payments.Options) error
+
+// addFileFlags returns the value of --file, and a function that opens that and has it paid.
+func addFileFlags(cmd *cobra.Command, what string, payAll filePayer) (path *string, _ func(*cobra.Command, []string) error) {
+	path = cmd.Flags().String("file", "", "a CSV `file` of "+what+", or - for standard input")
+	var total *int64
+	addAmountFlag(cmd, &total, "total", "what the file's maker says its amounts add up to, in minor `units`; --file needs it")
+	others, queueing := addOthersFlag(cmd), addStoppedFlag(cmd)
+	return path, func(cmd *cobra.Command, args []string) error {
+		if total == nil {
 			return errors.New("nothing was sent: give --total, with the sum of the amounts as the file's maker has it. " +
 				"Do not add up the file itself: only that figure can show that it is cut off, or has a line twice")
 		}

@@ -14,6 +14,7 @@ import (
 type Payouts struct {
 	file
 	market string
+	wrong  *wrongPayouts // Nil unless it is to resettle the market.
 }
 
 // ReadPayouts reads a file as a spreadsheet saves it. An error names its line.
@@ -31,7 +32,7 @@ func ReadPayouts(from io.Reader, market string, options Options) (*Payouts, erro
 		request.Key = schema.Key{Market: market, Account: r.account, RequestID: r.requestID, Tagged: schema.KindPayout}
 		return request.Validate()
 	})
-	return &Payouts{f, market}, err
+	return &Payouts{file: f, market: market}, err
 }
 
 // Tally counts a file's payouts.
@@ -41,28 +42,29 @@ type Tally struct {
 	PaidBefore int   `json:"paidBefore"`    // By an earlier run.
 }
 
-// Progress counts the market's records while it is being checked, and then the payments.
+// Progress counts the market's records while it is being checked, then any reversals, and then the payments.
 type Progress struct {
-	Checking    bool
-	Done, Total int
+	Checking, Reversing bool
+	Done, Total         int
 }
 
 // Pay makes the payouts that no earlier run has made. It stops at the first that is not accepted.
 // It calls report very often, on the caller's goroutine.
 func (f *Payouts) Pay(ctx context.Context, c *client.Client, report func(Progress)) (t Tally, err error) {
-	keys := func(yield func(client.Key) bool) {
-		for _, r := range f.rows {
-			if !yield(client.Key{Market: f.market, Account: r.account, RequestID: r.requestID, Kind: client.KindPayout}) {
-				return
-			}
-		}
-	}
 	check := func() error { return f.check(ctx, c, report) }
-	err = InTurn(ctx, c, keys, f.Queueing, check, func(turn *Turn) (err error) {
+	err = InTurn(ctx, c, f.keys, f.Queueing, check, func(turn *Turn) (err error) {
 		t, err = f.send(ctx, c, turn, report)
 		return err
 	})
 	return t, err
+}
+
+func (f *Payouts) keys(yield func(client.Key) bool) {
+	for _, r := range f.rows {
+		if !yield(client.Key{Market: f.market, Account: r.account, RequestID: r.requestID, Kind: client.KindPayout}) {
+			return
+		}
+	}
 }
 
 func (f *Payouts) send(ctx context.Context, c *client.Client, turn *Turn, report func(Progress)) (t Tally, err error) {

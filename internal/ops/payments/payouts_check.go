@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -18,12 +19,12 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 	}
 	bettors, strangers := map[string]bool{}, f.fundedAccounts()
 	var doubts Doubts
-	for r, err := range c.RecordsBackward(ctx, f.market, head.Position) {
+	for r, err := range recordsOf(ctx, c, f.market, head.Position, report) {
 		switch {
 		case err != nil:
 			return err
 		case r.Kind == client.KindPayout:
-			if err := f.notePayout(&doubts, payment{key{r.Account, r.RequestId}, r.Amount}, r); err != nil {
+			if err := f.noteRecord(&doubts, r); err != nil {
 				return err
 			}
 		case r.Outcome != client.Accepted:
@@ -35,7 +36,12 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 		case r.WholeMarket:
 			return fmt.Errorf("%s has been voided, and so pays nothing out", f.market)
 		}
-		report(Progress{Checking: true, Done: int(head.Position - r.Position + 1), Total: int(head.Position)})
+	}
+	if w := f.wrong; w != nil {
+		if err := w.err(f.market); err != nil {
+			return err
+		}
+		head.Escrow, head.FundedEscrow = head.Escrow+w.plain+w.funded, head.FundedEscrow+w.funded
 	}
 	if err := f.checkDoubts(&doubts, bettors); err != nil {
 		return err
@@ -46,7 +52,48 @@ func (f *Payouts) check(ctx context.Context, c *client.Client, report func(Progr
 	return checkAccounts(ctx, c, strangers)
 }
 
-// notePayout takes one of the market's payouts. Any new line could be an unlisted one under other names, so no spelling matters.
+// record is one of a market's.
+type record struct {
+	*client.Record
+	reversed bool // It is a payout, and a later record has taken it back.
+}
+
+// recordsOf yields a market's records from a position back. An error is the last item.
+func recordsOf(ctx context.Context, c *client.Client, market string, position uint64, report func(Progress)) iter.Seq2[record, error] {
+	return func(yield func(record, error) bool) {
+		reversed := map[key]bool{}
+		for r, err := range c.RecordsBackward(ctx, market, position) {
+			next := record{Record: r}
+			switch k := (key{r.GetAccount(), r.GetRequestId()}); {
+			case r.GetKind() == client.KindReversal && r.Outcome == client.Accepted:
+				reversed[key{r.Account, r.PayoutRequestId}] = true
+			case r.GetKind() == client.KindPayout:
+				next.reversed = reversed[k]
+				delete(reversed, k)
+			}
+			if !yield(next, err) || err != nil {
+				return
+			}
+			report(Progress{Checking: true, Done: int(position - r.Position + 1), Total: int(position)})
+		}
+	}
+}
+
+// noteRecord takes one of the market's payouts.
+func (f *Payouts) noteRecord(doubts *Doubts, r record) error {
+	p := payment{key{r.Account, r.RequestId}, r.Amount}
+	switch at, listed := f.byKey[p.key]; {
+	case listed && r.reversed: // Its record would pass for the line's payment, and the account does not have the money.
+		return fmt.Errorf("line %d: the payout of %v has been reversed, which is final: to pay it again, give it a new request id", f.rows[at].line, p)
+	case !listed && f.wrong != nil && r.Outcome == client.Accepted:
+		f.wrong.add(r)
+	case !r.reversed:
+		return f.notePayout(doubts, p, r)
+	}
+	return nil
+}
+
+// notePayout takes one that has not been reversed. Any new line could be an unlisted one under other names, so no spelling matters.
 func (f *Payouts) notePayout(doubts *Doubts, p payment, d decision) error {
 	if _, listed := f.byKey[p.key]; listed {
 		return f.notePaid(p, d)

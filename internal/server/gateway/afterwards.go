@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/server/gateway/convert"
 )
 
-// This file has the methods for what happens after a bet is accepted: cancels, releases and payouts.
+// This file has the methods for what happens after a bet is accepted: cancels, releases, payouts and reversals.
 
 type receipt = connect.Response[pb.Receipt]
 
@@ -35,6 +35,14 @@ func (s marketService) PayOut(ctx context.Context, req *connect.Request[pb.PayOu
 }
 
 func (s marketService) ResolvePayout(ctx context.Context, req *connect.Request[pb.ResolveRequest]) (*receipt, error) {
+	return serveSingle[pb.Receipt](ctx, s.Server, req)
+}
+
+func (s marketService) ReversePayout(ctx context.Context, req *connect.Request[pb.ReversePayoutRequest]) (*receipt, error) {
+	return serveSingle[pb.Receipt](ctx, s.Server, req)
+}
+
+func (s marketService) ResolveReversal(ctx context.Context, req *connect.Request[pb.ResolveRequest]) (*receipt, error) {
 	return serveSingle[pb.Receipt](ctx, s.Server, req)
 }
 

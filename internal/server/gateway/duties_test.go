@@ -35,6 +35,8 @@ func TestMoveFundsKeepsDutiesApart(t *testing.T) {
 	rolesFor := map[string]string{
 		onMarket + `"kind":"RECORD_KIND_PAYOUT","amount":1`:                    "settling funds",
 		onMarket + `"kind":"RECORD_KIND_PAYOUT"`:                               "settling funds", // It is invalid too.
+		onMarket + `"kind":"RECORD_KIND_REVERSAL","payoutRequestId":"p"`:       "settling",
+		onMarket + `"kind":"RECORD_KIND_REVERSAL","resolve":true`:              "settling",
 		onMarket + `"kind":"RECORD_KIND_PAYOUT","resolve":true`:                "settling funds",
 		onMarket + `"kind":"RECORD_KIND_RELEASE","betRequestId":"b","cause":1`: "settling funds",
 		onMarket + `"kind":"RECORD_KIND_RELEASE","resolve":true`:               "settling funds",

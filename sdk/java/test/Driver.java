@@ -30,6 +30,7 @@ import com.kestrelodds.homeward.v1.Receipt;
 import com.kestrelodds.homeward.v1.Record;
 import com.kestrelodds.homeward.v1.ReleaseBetRequest;
 import com.kestrelodds.homeward.v1.ReleaseCause;
+import com.kestrelodds.homeward.v1.ReversePayoutRequest;
 import com.kestrelodds.homeward.v1.SetAccountStatusRequest;
 import com.kestrelodds.homeward.v1.SetMarketStatusRequest;
 import com.kestrelodds.homeward.v1.SetMarketStatusesRequest;
@@ -142,9 +143,12 @@ public final class Driver {
     switch (words[1]) {
       case "get":
         return describe(patient(words).getBet(key(words)).getRecord());
+      case "remaining":
+        return "remaining " + patient(words).getRemaining(key(words)).getRemaining();
       case "cancel":
       case "release":
       case "payout":
+      case "reverse":
       case "amend":
         return describe(writeLater(words[1], patient(words), key(words), Long.parseLong(words[6])).getRecord());
       case "settle":
@@ -203,6 +207,9 @@ public final class Driver {
       case "payout":
         return client.payOut(
             PayOutRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(id).setAmount(amount).build());
+      case "reverse":
+        return client.reversePayout(ReversePayoutRequest.newBuilder().setMarket(key.market()).setAccount(key.account())
+            .setRequestId(id).setPayoutRequestId(id.split(":")[0]).build());
       default:
         return client.amendMarket(
             AmendMarketRequest.newBuilder().setMarket(key.market()).setRequestId(id).setMarketVersion(1).setMaxStake(amount).build());

@@ -124,7 +124,7 @@ export class Connection {
   }
 
   private streamFor(kind: RecordKind): BetStream {
-    const movesFunds = kind === RecordKind.RELEASE || kind === RecordKind.PAYOUT;
+    const movesFunds = kind === RecordKind.RELEASE || kind === RecordKind.PAYOUT || kind === RecordKind.REVERSAL;
     let stream = this.streams.get(movesFunds);
     if (stream === undefined || stream.ended) {
       stream = new BetStream(this.transport, this.surroundings.pacer, movesFunds);

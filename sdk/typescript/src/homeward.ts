@@ -23,6 +23,7 @@ import {
   CreateMarketsRequestSchema,
   MarketService,
   type PayOutRequestSchema,
+  type ReversePayoutRequestSchema,
 } from "./gen/homeward/v1/market_pb.js";
 import { type Record, RecordKind } from "./gen/homeward/v1/record_pb.js";
 import { onlyReads, resolvers, writeOf } from "./kinds.js";
@@ -117,6 +118,11 @@ export class Homeward {
     return receipt(await this.write(MarketService.method.payOut, payout, options), keyOf(payout, RecordKind.PAYOUT));
   }
 
+  /** Returns a payout to the escrow, once. What a funded account has spent becomes its debt. It needs the role settling and a request id. */
+  async reversePayout(reversal: MessageInitShape<typeof ReversePayoutRequestSchema>, options?: CallOptions): Promise<Receipt> {
+    return receipt(await this.write(MarketService.method.reversePayout, reversal, options), keyOf(reversal, RecordKind.REVERSAL));
+  }
+
   /** Changes a market's rules, if it is at `marketVersion`. An amendment with no request id is given one. */
   async amendMarket(amendment: MessageInitShape<typeof AmendMarketRequestSchema>, options?: CallOptions): Promise<Receipt> {
     const request = withRequestId(AmendMarketRequestSchema, amendment);
@@ -141,6 +147,13 @@ export class Homeward {
     const { record } = await this.read(BetService.method.getBet, keyOf(key, key.kind), options);
     if (record === undefined) throw new HomewardError("unanswered", "the answer has no record");
     return record;
+  }
+
+  /** Is `getBet` for a bet or a payout, with how much of that has not been released or reversed. The market's owner answers. */
+  async getRemaining(key: Key, options?: CallOptions): Promise<{ record: Record; remaining: bigint }> {
+    const { record, remaining } = await this.read(BetService.method.getBet, { ...keyOf(key, key.kind), withRemaining: true }, options);
+    if (record === undefined) throw new HomewardError("unanswered", "the answer has no record");
+    return { record, remaining };
   }
 
   /** Adds to a funded account, and opens it if need be. Like a release, it needs the role funds and a request id. */

@@ -19,6 +19,8 @@ const writes = new Map<string, Write>([
   [BetService.method.resolveRelease.name, { kind: RecordKind.RELEASE, resolve: true }],
   [MarketService.method.payOut.name, { kind: RecordKind.PAYOUT, resolve: false }],
   [MarketService.method.resolvePayout.name, { kind: RecordKind.PAYOUT, resolve: true }],
+  [MarketService.method.reversePayout.name, { kind: RecordKind.REVERSAL, resolve: false }],
+  [MarketService.method.resolveReversal.name, { kind: RecordKind.REVERSAL, resolve: true }],
   [MarketService.method.setMarketStatus.name, { kind: RecordKind.CHANGE, resolve: false }],
   [MarketService.method.amendMarket.name, { kind: RecordKind.CHANGE, resolve: false }],
   [MarketService.method.resolveAmendment.name, { kind: RecordKind.CHANGE, resolve: true }],
@@ -43,5 +45,6 @@ export const resolvers = new Map([
   [RecordKind.CANCEL, BetService.method.resolveCancel],
   [RecordKind.RELEASE, BetService.method.resolveRelease],
   [RecordKind.PAYOUT, MarketService.method.resolvePayout],
+  [RecordKind.REVERSAL, MarketService.method.resolveReversal],
   [RecordKind.CHANGE, MarketService.method.resolveAmendment],
 ]);

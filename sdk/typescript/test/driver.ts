@@ -74,6 +74,10 @@ async function obey([verb, ...words]: string[], say: (text: string) => void): Pr
     }
     case "payout":
       return describe((await homeward.payOut({ ...key, amount: BigInt(stake) }, options)).record);
+    case "reverse":
+      return describe((await homeward.reversePayout({ ...key, payoutRequestId: requestId.split(":")[0] }, options)).record);
+    case "remaining":
+      return `remaining ${(await homeward.getRemaining(key, options)).remaining}`;
     case "amend":
       return describe((await homeward.amendMarket({ market, requestId, marketVersion: 1n, maxStake: BigInt(stake) }, options)).record);
     case "settle":

@@ -25,11 +25,17 @@ func laterLife(t *testing.T, s sdk) {
 	d.want(do("release", bet, 31), "error conflict")
 	d.want(do("release", bet+":more", 71), "record "+bet+":more REJECTED")
 	d.want(escrow("north.final"), "escrow 70")
+	d.want(do("remaining", bet, 0), "remaining 70")
 	d.want(do("release", bet+":rest", 0), "record "+bet+":rest ACCEPTED")
 	d.want(place("north.final/ana/b2", 51), "record north.final/ana/b2 REJECTED")
 	d.want(place("north.final/ana/b3", 50), "record north.final/ana/b3 ACCEPTED")
 	d.want(do("payout", bet, 20), "record "+bet+" ACCEPTED 10 0")
 	d.want(do("payout", "north.final/ana/w", 0), "error invalid")
+	d.want(do("payout", "north.final/ana/wrong", 9), "record north.final/ana/wrong ACCEPTED 11 0")
+	for range 2 {
+		d.want(do("reverse", "north.final/ana/wrong", 0), "record north.final/ana/wrong ACCEPTED 12 0")
+		d.want(do("reverse", "north.final/ana/wrong:again", 0), "record north.final/ana/wrong:again REJECTED 13 0")
+	}
 
 	// The key that comes with a doubt resolves the payout, and not the accepted bet that has the same request id.
 	sdk := c.Client()
@@ -38,5 +44,7 @@ func laterLife(t *testing.T, s sdk) {
 	d.want(command("payout", "north.final/ana/b3", 5, bettorsPatience), "doubt north.final/ana/b3")
 	d.want(do("cancel", "north.final/ana/b3", 0), "record north.final/ana/b3 ACCEPTED")
 	d.want(do("settle", "north.final/ana/b3", 0), "record north.final/ana/b3 ABORTED")
+	d.want(command("reverse", bet, 0, bettorsPatience), "doubt "+bet)
+	d.want(do("settle", bet, 0), "record "+bet+" ABORTED")
 	d.want(escrow("north.final"), "escrow 30")
 }

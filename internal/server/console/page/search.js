@@ -1,4 +1,4 @@
-// Finding the records of a key: its bet, and any cancel, release or payout that has the same request id.
+// Finding the records of a key: its bet, and any cancel, release, payout or reversal that has the same request id.
 // It uses GetBet, which changes nothing.
 
 import { html } from "./dom.js";
@@ -7,7 +7,16 @@ import { call } from "./session.js";
 
 const odds = (price) => `${Math.floor(price / 100)}.${String(price % 100).padStart(2, "0")}`;
 
-const kinds = { RECORD_KIND_BET: "Bet", RECORD_KIND_CANCEL: "Cancel", RECORD_KIND_RELEASE: "Release", RECORD_KIND_PAYOUT: "Payout" };
+const kinds = {
+  RECORD_KIND_BET: "Bet",
+  RECORD_KIND_CANCEL: "Cancel",
+  RECORD_KIND_RELEASE: "Release",
+  RECORD_KIND_PAYOUT: "Payout",
+  RECORD_KIND_REVERSAL: "Reversal",
+};
+
+// Until an upgrade has ended, the cluster has no reversals, and refuses to look for one.
+const meansNone = ["not_found", "failed_precondition"];
 
 function describe({ kind, market, account, requestId, outcome, reason, bet, liability, position, epoch, decidedAt, ...more }) {
   const rows = [
@@ -19,6 +28,7 @@ function describe({ kind, market, account, requestId, outcome, reason, bet, liab
     more.marketVersion && ["Named version", more.marketVersion],
     more.notAfter && ["Not after", more.notAfter],
     more.betRequestId && ["Of bet", more.betRequestId],
+    more.payoutRequestId && ["Of payout", more.payoutRequestId],
     more.cause && ["Cause", plain(more.cause, 2)],
     more.amount && ["Amount", `${money(more.amount)} minor units`],
     more.cause && ["Remaining", `${money(more.remaining)} minor units`],
@@ -44,7 +54,7 @@ async function lookUp(key) {
   const ask = (kind) => call("homeward.v1.BetService/GetBet", patienceMs, { ...key, kind });
   const answers = await Promise.allSettled(Object.keys(kinds).map(ask));
   const found = answers.flatMap(({ value }) => (value ? describe(value.record) : []));
-  const failed = answers.find(({ reason }) => reason && reason.code !== "not_found");
+  const failed = answers.find(({ reason }) => reason && !meansNone.includes(reason.code));
   if (failed) return [...found, ...explain(failed.reason)];
   return found.length > 0 ? found : explain(answers[0].reason);
 }

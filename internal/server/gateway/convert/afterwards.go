@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -11,6 +12,28 @@ import (
 
 func EncodeReceipt(a *call.Answer) *pb.Receipt {
 	return &pb.Receipt{Record: EncodeRecord(a.Record.Unpack()), DurableIn: SiteNames[a.DurableIn]}
+}
+
+// DecodeGet makes a GetRemaining, or else a Get. See needsOwner for why that is local.
+func DecodeGet(r *schema.Request, m *pb.GetBetRequest) error {
+	of, badKind := OpOfKind(m.Kind)
+	if !m.WithRemaining {
+		err := DecodeLookup(r, schema.Get, of, m)
+		r.Local = true
+		return cmp.Or(badKind, err)
+	}
+	if of != schema.Place && of != schema.PayOut {
+		return fmt.Errorf("kind is %v, but only a bet or a payout has anything remaining: leave withRemaining out", m.Kind)
+	}
+	return cmp.Or(badKind, DecodeLookup(r, schema.GetRemaining, of, m))
+}
+
+// EncodeGot takes the answer to either.
+func EncodeGot(a *call.Answer) *pb.GetBetResponse {
+	if a.Reading != nil {
+		return &pb.GetBetResponse{Record: EncodeRecord(&a.Reading.Records[0]), Remaining: a.Reading.Remaining}
+	}
+	return &pb.GetBetResponse{Record: EncodeRecord(a.Record.Unpack())}
 }
 
 // OpOfKind returns the operation that makes an account's records of a kind.
@@ -24,8 +47,10 @@ func OpOfKind(kind pb.RecordKind) (schema.Op, error) {
 		return schema.Release, nil
 	case pb.RecordKind_RECORD_KIND_PAYOUT:
 		return schema.PayOut, nil
+	case pb.RecordKind_RECORD_KIND_REVERSAL:
+		return schema.ReversePayout, nil
 	}
-	return schema.Place, fmt.Errorf("kind is %v: use RECORD_KIND_BET, RECORD_KIND_CANCEL, RECORD_KIND_RELEASE or RECORD_KIND_PAYOUT", kind)
+	return schema.Place, fmt.Errorf("kind is %v: use RECORD_KIND_BET, RECORD_KIND_CANCEL, RECORD_KIND_RELEASE, RECORD_KIND_PAYOUT or RECORD_KIND_REVERSAL", kind)
 }
 
 // cancelling is a CancelBetRequest, or an item on a stream.
@@ -45,6 +70,17 @@ type releasing interface {
 type paying interface {
 	keyed
 	GetAmount() int64
+}
+
+// reversing is a ReversePayoutRequest, or an item on a stream.
+type reversing interface {
+	keyed
+	GetPayoutRequestId() string
+}
+
+func DecodeReversal(r *schema.Request, m reversing) error {
+	*r = schema.Request{Op: schema.ReversePayout, Key: DecodeKey(m, schema.ReversePayout), BetRequestID: m.GetPayoutRequestId()}
+	return r.Validate()
 }
 
 func DecodeCancel(r *schema.Request, m cancelling) error {

@@ -79,6 +79,9 @@ func obey(sdk *client.Client, verb string, words []string, say func(string)) (st
 	case "deposit", "withdraw", "exclude", "settle-entry":
 		receipt, err := writeEntry(ctx, sdk, verb, key, must(strconv.ParseInt(words[4], 10, 64)))
 		return describeEntry(receipt.Entry), err
+	case "remaining":
+		_, remaining, err := sdk.GetRemaining(ctx, key)
+		return fmt.Sprint("remaining ", remaining), err
 	case "balance":
 		account, err := sdk.ReadAccount(ctx, client.AccountRead{Account: key.Account})
 		return fmt.Sprint("balance ", account.GetBalance()), err
@@ -121,6 +124,8 @@ func write(ctx context.Context, sdk *client.Client, verb string, key client.Key,
 		})
 	case "payout":
 		return sdk.PayOut(ctx, client.Payout{Market: market, Account: account, RequestID: id, Amount: amount})
+	case "reverse":
+		return sdk.ReversePayout(ctx, client.Reversal{Market: market, Account: account, RequestID: id, PayoutRequestID: betID})
 	case "amend":
 		return sdk.AmendMarket(ctx, client.Amendment{Market: market, RequestID: id, MarketVersion: 1, MaxStake: &amount})
 	case "settle":

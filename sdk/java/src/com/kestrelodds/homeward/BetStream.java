@@ -37,8 +37,8 @@ final class BetStream extends ClientCall.Listener<PlaceBetsResponse> {
   // These keep a message far below the 4 MiB that a node accepts. No valid request comes near the second.
   private static final int MAX_BATCH = 1024;
   private static final int MAX_REQUEST_BYTES = 1024;
-  private static final Set<String> METHODS =
-      Set.of("PlaceBet", "ResolveBet", "CancelBet", "ResolveCancel", "ReleaseBet", "ResolveRelease", "PayOut", "ResolvePayout");
+  private static final Set<String> METHODS = Set.of("PlaceBet", "ResolveBet", "CancelBet", "ResolveCancel",
+      "ReleaseBet", "ResolveRelease", "PayOut", "ResolvePayout", "ReversePayout", "ResolveReversal");
 
   private final Loop loop;
   private final ClientCall<PlaceBetsRequest, PlaceBetsResponse> call;

@@ -87,7 +87,8 @@ final class Connection {
   @SuppressWarnings("unchecked") // The stream replies with the response of the request's own method.
   private <Q extends Message, R> void callOnStream(MethodDescriptor<Q, R> method, Q request, Duration timeout, Consumer<Reply<R>> done) {
     RecordKind kind = Key.of(method, request).kind();
-    boolean movesFunds = kind == RecordKind.RECORD_KIND_RELEASE || kind == RecordKind.RECORD_KIND_PAYOUT;
+    boolean movesFunds =
+        kind == RecordKind.RECORD_KIND_RELEASE || kind == RecordKind.RECORD_KIND_PAYOUT || kind == RecordKind.RECORD_KIND_REVERSAL;
     BetStream stream = streams.get(movesFunds);
     if (stream == null || stream.hasEnded()) {
       stream = new BetStream(loop, channel, movesFunds).open();

@@ -27,6 +27,7 @@ import com.kestrelodds.homeward.v1.ResolveBetRequest;
 import com.kestrelodds.homeward.v1.ResolveBetResponse;
 import com.kestrelodds.homeward.v1.ResolveEntryRequest;
 import com.kestrelodds.homeward.v1.ResolveRequest;
+import com.kestrelodds.homeward.v1.ReversePayoutRequest;
 import com.kestrelodds.homeward.v1.SetAccountStatusRequest;
 import com.kestrelodds.homeward.v1.WithdrawRequest;
 import io.grpc.MethodDescriptor;
@@ -116,6 +117,15 @@ public final class Homeward implements AutoCloseable {
     return writeAsync(MarketServiceGrpc.getPayOutMethod(), request);
   }
 
+  /** Returns a payout to the escrow, once. What a funded account has spent becomes its debt. It needs the role settling and a request id. */
+  public Receipt reversePayout(ReversePayoutRequest request) throws InDoubtException, HomewardException {
+    return awaitWrite(reversePayoutAsync(request));
+  }
+
+  public CompletableFuture<Receipt> reversePayoutAsync(ReversePayoutRequest request) {
+    return writeAsync(MarketServiceGrpc.getReversePayoutMethod(), request);
+  }
+
   /** Changes a market's rules, if it is at the version named. An amendment with no request id is given one. */
   public Receipt amendMarket(AmendMarketRequest request) throws InDoubtException, HomewardException {
     return awaitWrite(amendMarketAsync(request));
@@ -145,9 +155,16 @@ public final class Homeward implements AutoCloseable {
 
   /** Returns a key's record, or fails as {@code NOT_FOUND}, which is never final. */
   public GetBetResponse getBet(Key key) throws HomewardException {
-    return read(BetServiceGrpc.getGetBetMethod(),
-        GetBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId())
-            .setKind(key.kind()).build());
+    return read(BetServiceGrpc.getGetBetMethod(), lookupOf(key).build());
+  }
+
+  /** Is {@link #getBet} for a bet or a payout, with how much of that has not been released or reversed. The market's owner answers. */
+  public GetBetResponse getRemaining(Key key) throws HomewardException {
+    return read(BetServiceGrpc.getGetBetMethod(), lookupOf(key).setWithRemaining(true).build());
+  }
+
+  private static GetBetRequest.Builder lookupOf(Key key) {
+    return GetBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId()).setKind(key.kind());
   }
 
   /** Adds to a funded account, and opens it if need be. Like a release, it needs the role funds and a request id. */

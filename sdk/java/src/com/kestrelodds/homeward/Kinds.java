@@ -15,6 +15,7 @@ final class Kinds {
       RecordKind.RECORD_KIND_CANCEL, BetServiceGrpc.getResolveCancelMethod(),
       RecordKind.RECORD_KIND_RELEASE, BetServiceGrpc.getResolveReleaseMethod(),
       RecordKind.RECORD_KIND_PAYOUT, MarketServiceGrpc.getResolvePayoutMethod(),
+      RecordKind.RECORD_KIND_REVERSAL, MarketServiceGrpc.getResolveReversalMethod(),
       RecordKind.RECORD_KIND_CHANGE, MarketServiceGrpc.getResolveAmendmentMethod());
 
   /** The kind that each request makes, by the name of its message. The rest are about bets. */
