@@ -40,7 +40,7 @@ reads them keeps that of the last line it has finished with, and gives it to
 --after next time. If the output is a file or the terminal, the cursor is also
 printed on standard error, twice a second and at the end.
 
-Look at each record's kind: cancels, releases and payouts have an account too.
+Look at each record's kind: cancels, releases, payouts and reversals have an account too.
 The statements of funded accounts go into a table of their own, or FILE.entries.`,
 		Example: `  homeward export | jq .liability
   homeward export --follow --cursors | publisher

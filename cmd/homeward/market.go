@@ -29,6 +29,8 @@ func newMarket() *cobra.Command {
 		newMarketAmend(f),
 		newMarketPayout(f),
 		newMarketVoid(f),
+		newMarketReverse(f),
+		newMarketResettle(f),
 	)
 	return cmd
 }

@@ -33,6 +33,7 @@ var accessRows = []struct{ calls, inTouch, outOfTouch string }{
 	{"PlaceBet PlaceBets ResolveBet CancelBet ResolveCancel", "bets", ""},
 	{"CreateMarkets CheckMarkets SetMarketStatus SetMarketStatuses AmendMarket AmendMarkets ResolveAmendment Halt Resume", "trading", ""},
 	{"ReleaseBet ResolveRelease PayOut ResolvePayout", "settling funds", ""},
+	{"ReversePayout ResolveReversal", "settling", ""},
 	{"Deposit Withdraw", "cashier funds", ""},
 	{"SetAccountStatus", "compliance funds", ""},
 	{"ResolveEntry", "cashier compliance funds", ""},

@@ -21,10 +21,11 @@ var columns = []string{
 	"kind", "ref", "not_after", "bet_request_id", "cause", "amount", "remaining", "whole_market", "amendment",
 	"funded_only", "rebuilt",
 	"begins_stop", "ends_stop",
+	"payout_request_id",
 }
 
-// firstColumns is how many columns the CSV of the earliest builds had, and the others how many the last without kind, or begins_stop, had.
-const firstColumns, columnsBeforeKind, columnsBeforeStops = 19, 22, 33
+// firstColumns is how many columns the CSV of the earliest builds had, and the others how many the last without kind, begins_stop or payout_request_id had.
+const firstColumns, columnsBeforeKind, columnsBeforeStops, columnsBeforeReversals = 19, 22, 33, 35
 
 // appendRow appends a record's value for each column: a string, an int64, a bool, a
 // time.Time, a namedVersion, or nil where the column does not apply.
@@ -46,7 +47,7 @@ func appendRow(row []any, r *client.Record) []any {
 		word(r.Kind, "RECORD_KIND_"), unlessZero(r.Ref), onlyIf(r.NotAfter != nil, r.NotAfter.AsTime()),
 		unlessZero(r.BetRequestId), word(r.Cause, "RELEASE_CAUSE_"), unlessZero(r.Amount), onlyIf(r.Cause != 0, r.Remaining), unlessZero(r.WholeMarket),
 		onlyIf(r.Amendment != nil, terms(r.Amendment)), unlessZero(r.Rules.GetFundedOnly()), unlessZero(r.Rebuilt),
-		unlessZero(r.BeginsStop), unlessZero(int64(r.EndsStop)))
+		unlessZero(r.BeginsStop), unlessZero(int64(r.EndsStop)), unlessZero(r.PayoutRequestId))
 }
 
 func appendBet(row []any, b *pb.Bet) []any {

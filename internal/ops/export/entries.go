@@ -19,6 +19,7 @@ var entryColumns = []string{
 	"bet_request_id", "cause",
 	"status", "version", "account_version", "asked_by", "rebuilt",
 	"begins_stop", "ends_stop",
+	"payout_request_id",
 }
 
 // appendEntryRow is appendRow for an entry.
@@ -29,7 +30,7 @@ func appendEntryRow(row []any, e *pb.Entry) []any {
 	return append(appendBet(row, e.Bet), unlessZero(e.Ref), unlessZero(namedVersion(e.MarketVersion)), onlyIf(e.NotAfter != nil, e.NotAfter.AsTime()),
 		unlessZero(e.BetRequestId), word(e.Cause, "RELEASE_CAUSE_"),
 		word(e.Status, "ACCOUNT_STATUS_"), unlessZero(int64(e.Version)), unlessZero(namedVersion(e.AccountVersion)), unlessZero(e.AskedBy), unlessZero(e.Rebuilt),
-		unlessZero(e.BeginsStop), unlessZero(int64(e.EndsStop)))
+		unlessZero(e.BeginsStop), unlessZero(int64(e.EndsStop)), unlessZero(e.PayoutRequestId))
 }
 
 // entryLines is lines for entries. width is that of the records beside them, and so says which build began the export.
@@ -37,6 +38,8 @@ func (f Format) entryLines(entries []*pb.Entry, beginning bool, width int) ([]by
 	kept := entryColumns
 	if width <= columnsBeforeStops {
 		kept = kept[:slices.Index(kept, "begins_stop")]
+	} else if width <= columnsBeforeReversals {
+		kept = kept[:slices.Index(kept, "payout_request_id")]
 	}
 	return linesOf(f, entries, beginning, kept, appendEntryRow, width)
 }

@@ -31,16 +31,16 @@ var records = []*client.Record{
 	{Market: "north.a", Position: 9, Kind: client.KindPayout, Epoch: 2, Account: "bo", RequestId: "p", Outcome: client.Rejected, Reason: pb.Reason_REASON_INSUFFICIENT_ESCROW, DecidedAt: noon, Amount: 4},
 }
 
-const asCSV = `market,position,epoch,account,request_id,outcome,reason,liability,decided_at,selection,side,price,stake,status,version,selections,min_stake,max_stake,max_liability,market_version,asked_by,blanket,kind,ref,not_after,bet_request_id,cause,amount,remaining,whole_market,amendment,funded_only,rebuilt,begins_stop,ends_stop
-north.a,1,1,,,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,open,1,3,0,500,0,,desk,,change,,,,,,,,,,,,
-north.a,2,1,ana,r1,accepted,,15,2030-06-01T12:00:00.000250Z,2,lay,250,10,,,,,,,,,,bet,,,,,,,,,,,,
-north.a,3,2,bo,r2,rejected,too_late,0,2030-06-01T12:00:00.000250Z,1,back,101,7,,,,,,,,,,bet,acca:1,2030-06-01T12:00:00.000250Z,,,,,,,,,,
-north.a,4,2,bo,r3,aborted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,bet,,,,,,,,,,,,
-north.a,5,2,,s,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,2,,,,,1,desk,true,change,,,,,,,,,,,true,1
-north.a,6,2,,n,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,3,,,,,2,,,change,,,,,,,,removed_selections=1;3&max_stake=0,,,,
-north.a,7,2,ana,c,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,cancel,,,r1,,,,,,,,,
-north.a,8,2,ana,c,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,release,,,r1,void,15,0,true,,,,,
-north.a,9,2,bo,p,rejected,insufficient_escrow,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,payout,,,,,4,,,,,,,
+const asCSV = `market,position,epoch,account,request_id,outcome,reason,liability,decided_at,selection,side,price,stake,status,version,selections,min_stake,max_stake,max_liability,market_version,asked_by,blanket,kind,ref,not_after,bet_request_id,cause,amount,remaining,whole_market,amendment,funded_only,rebuilt,begins_stop,ends_stop,payout_request_id
+north.a,1,1,,,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,open,1,3,0,500,0,,desk,,change,,,,,,,,,,,,,
+north.a,2,1,ana,r1,accepted,,15,2030-06-01T12:00:00.000250Z,2,lay,250,10,,,,,,,,,,bet,,,,,,,,,,,,,
+north.a,3,2,bo,r2,rejected,too_late,0,2030-06-01T12:00:00.000250Z,1,back,101,7,,,,,,,,,,bet,acca:1,2030-06-01T12:00:00.000250Z,,,,,,,,,,,
+north.a,4,2,bo,r3,aborted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,bet,,,,,,,,,,,,,
+north.a,5,2,,s,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,2,,,,,1,desk,true,change,,,,,,,,,,,true,1,
+north.a,6,2,,n,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,3,,,,,2,,,change,,,,,,,,removed_selections=1;3&max_stake=0,,,,,
+north.a,7,2,ana,c,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,cancel,,,r1,,,,,,,,,,
+north.a,8,2,ana,c,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,release,,,r1,void,15,0,true,,,,,,
+north.a,9,2,bo,p,rejected,insufficient_escrow,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,payout,,,,,4,,,,,,,,
 `
 
 // exportUpTo runs a feed that has the first n records, and whose cursors count them.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -28,16 +27,7 @@ var singles = map[string]*single{
 		func(a *call.Answer) *pb.ResolveBetResponse {
 			return &pb.ResolveBetResponse{Record: convert.EncodeRecord(a.Record.Unpack()), DurableIn: convert.SiteNames[a.DurableIn]}
 		}),
-	homewardv1connect.BetServiceGetBetProcedure: singleOf(schema.Get,
-		func(r *schema.Request, m *pb.GetBetRequest) error {
-			of, badKind := convert.OpOfKind(m.Kind)
-			err := cmp.Or(badKind, convert.DecodeLookup(r, schema.Get, of, m))
-			r.Local = true // See needsOwner.
-			return err
-		},
-		func(a *call.Answer) *pb.GetBetResponse {
-			return &pb.GetBetResponse{Record: convert.EncodeRecord(a.Record.Unpack())}
-		}),
+	homewardv1connect.BetServiceGetBetProcedure: singleOf(schema.Get, convert.DecodeGet, convert.EncodeGot),
 	homewardv1connect.MarketServiceReadMarketProcedure: singleOf(schema.Read,
 		func(r *schema.Request, m *pb.ReadMarketRequest) error { return convert.DecodeRead(r, m) },
 		func(a *call.Answer) *pb.ReadMarketResponse { return convert.EncodeReading(a.Reading) }),
@@ -48,10 +38,13 @@ var singles = map[string]*single{
 		func(r *schema.Request, m *pb.ReleaseBetRequest) error { return convert.DecodeRelease(r, m, m.Amount) }, convert.EncodeReceipt),
 	homewardv1connect.MarketServicePayOutProcedure: singleOf(schema.PayOut,
 		func(r *schema.Request, m *pb.PayOutRequest) error { return convert.DecodePayout(r, m) }, convert.EncodeReceipt),
+	homewardv1connect.MarketServiceReversePayoutProcedure: singleOf(schema.ReversePayout,
+		func(r *schema.Request, m *pb.ReversePayoutRequest) error { return convert.DecodeReversal(r, m) }, convert.EncodeReceipt),
 
 	homewardv1connect.BetServiceResolveCancelProcedure:       resolverOf(schema.Cancel),
 	homewardv1connect.BetServiceResolveReleaseProcedure:      resolverOf(schema.Release),
 	homewardv1connect.MarketServiceResolvePayoutProcedure:    resolverOf(schema.PayOut),
+	homewardv1connect.MarketServiceResolveReversalProcedure:  resolverOf(schema.ReversePayout),
 	homewardv1connect.MarketServiceResolveAmendmentProcedure: resolverOf(schema.Amend),
 
 	homewardv1connect.AccountServiceDepositProcedure: singleOf(schema.Deposit,

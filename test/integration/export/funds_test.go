@@ -12,7 +12,7 @@ import (
 )
 
 // dropFunds takes the tables back to version 5.
-const dropFunds = `DROP TABLE homeward.entries CASCADE; DROP FUNCTION homeward.movement_of;
+const dropFunds = dropReversals + `DROP TABLE homeward.entries CASCADE; DROP FUNCTION homeward.movement_of;
 	ALTER TABLE homeward.records DROP funded_only, DROP rebuilt, DROP begins_stop, DROP ends_stop; UPDATE homeward.feed_cursor SET version = 5;`
 
 func TestAnExportFromBeforeFundsGainsTheirStatementsAndBalances(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 )
 
 // statementOfRecords takes the schema back to version 7, whose view knew nothing of entries.
-const statementOfRecords = `CREATE OR REPLACE VIEW homeward.statement AS
+const statementOfRecords = dropReversals + `CREATE OR REPLACE VIEW homeward.statement AS
 	SELECT account, decided_at, market, position, request_id, selection, side, price, stake,
 		coalesce(amount, 0) - liability AS amount,
 		sum(coalesce(amount, 0) - liability) OVER (PARTITION BY account ORDER BY decided_at, market, position) AS balance,

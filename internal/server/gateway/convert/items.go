@@ -31,8 +31,10 @@ func DecodeItem(r *schema.Request, m *pb.Item, funds bool) error {
 		err = DecodeRelease(r, m, m.Amount)
 	case op == schema.PayOut:
 		err = DecodePayout(r, m)
+	case op == schema.ReversePayout:
+		err = DecodeReversal(r, m)
 	}
-	return cmp.Or(badKind, checkStream(op == schema.Release || op == schema.PayOut, funds), err, checkNoStrayField(r.Op, m))
+	return cmp.Or(badKind, checkStream(r.Settles(), funds), err, checkNoStrayField(r.Op, m))
 }
 
 // decodeEntryItem decodes a deposit, a withdrawal, a change of an account's status, or a resolve of their key.
@@ -66,9 +68,9 @@ func checkStream(movesFunds, funds bool) error {
 	case movesFunds == funds:
 		return nil
 	case funds:
-		return errors.New("MoveFunds takes only releases, payouts and the writes of accounts: give the item's kind or entryKind, or send it on PlaceBets")
+		return errors.New("MoveFunds takes only releases, payouts, reversals and the writes of accounts: give the item's kind or entryKind, or send it on PlaceBets")
 	}
-	return errors.New("PlaceBets takes only bets and cancels: send releases, payouts and the writes of accounts on MoveFunds")
+	return errors.New("PlaceBets takes only bets and cancels: send releases, payouts, reversals and the writes of accounts on MoveFunds")
 }
 
 // checkNoStrayField refuses a field that op would ignore. Its sender may have meant another kind,
@@ -92,6 +94,8 @@ func checkNoStrayField(op schema.Op, m *pb.Item) error {
 		return errors.New("only a release has cause and wholeMarket: leave them out, or give the item's kind")
 	case namesBet && op != schema.Cancel && op != schema.Release:
 		return errors.New("only a cancel or a release has betRequestId: leave it out, or give the item's kind")
+	case m.PayoutRequestId != "" && op != schema.ReversePayout:
+		return errors.New("only a reversal has payoutRequestId, and not its resolve: leave it out, or give the item's kind")
 	case hasAmount && !movesAmount:
 		return errors.New("only a release, a payout, a deposit or a withdrawal has an amount: leave it out, or give the item's kind")
 	case ofChange && op != schema.SetAccountStatus:

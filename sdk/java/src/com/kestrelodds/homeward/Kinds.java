@@ -19,17 +19,18 @@ final class Kinds {
       RecordKind.RECORD_KIND_CHANGE, MarketServiceGrpc.getResolveAmendmentMethod());
 
   /** The kind that each request makes, by the name of its message. The rest are about bets. */
-  static final Map<String, RecordKind> OF_REQUESTS = Map.of(
-      "CancelBetRequest", RecordKind.RECORD_KIND_CANCEL,
-      "ReleaseBetRequest", RecordKind.RECORD_KIND_RELEASE,
-      "PayOutRequest", RecordKind.RECORD_KIND_PAYOUT,
-      "AmendMarketRequest", RecordKind.RECORD_KIND_CHANGE,
-      "SetMarketStatusRequest", RecordKind.RECORD_KIND_CHANGE,
-      "DepositRequest", RecordKind.RECORD_KIND_ENTRY,
-      "WithdrawRequest", RecordKind.RECORD_KIND_ENTRY,
-      "SetAccountStatusRequest", RecordKind.RECORD_KIND_ENTRY,
-      "ResolveEntryRequest", RecordKind.RECORD_KIND_ENTRY,
-      "GetEntryRequest", RecordKind.RECORD_KIND_ENTRY);
+  static final Map<String, RecordKind> OF_REQUESTS = Map.ofEntries(
+      Map.entry("CancelBetRequest", RecordKind.RECORD_KIND_CANCEL),
+      Map.entry("ReleaseBetRequest", RecordKind.RECORD_KIND_RELEASE),
+      Map.entry("PayOutRequest", RecordKind.RECORD_KIND_PAYOUT),
+      Map.entry("ReversePayoutRequest", RecordKind.RECORD_KIND_REVERSAL),
+      Map.entry("AmendMarketRequest", RecordKind.RECORD_KIND_CHANGE),
+      Map.entry("SetMarketStatusRequest", RecordKind.RECORD_KIND_CHANGE),
+      Map.entry("DepositRequest", RecordKind.RECORD_KIND_ENTRY),
+      Map.entry("WithdrawRequest", RecordKind.RECORD_KIND_ENTRY),
+      Map.entry("SetAccountStatusRequest", RecordKind.RECORD_KIND_ENTRY),
+      Map.entry("ResolveEntryRequest", RecordKind.RECORD_KIND_ENTRY),
+      Map.entry("GetEntryRequest", RecordKind.RECORD_KIND_ENTRY));
 
   private Kinds() {}
 }
