@@ -312,8 +312,8 @@ paths:
             type: object
       parameters:
         - name: body
-          description: ResolveRequest names the key of a cancel, a release, a payout
-            or an amendment.
+          description: ResolveRequest names the key of a cancel, a release, a payout,
+            a reversal or an amendment.
           in: body
           required: true
           schema:
@@ -364,8 +364,8 @@ paths:
             type: object
       parameters:
         - name: body
-          description: ResolveRequest names the key of a cancel, a release, a payout
-            or an amendment.
+          description: ResolveRequest names the key of a cancel, a release, a payout,
+            a reversal or an amendment.
           in: body
           required: true
           schema:
@@ -545,8 +545,8 @@ paths:
             type: object
       parameters:
         - name: body
-          description: ResolveRequest names the key of a cancel, a release, a payout
-            or an amendment.
+          description: ResolveRequest names the key of a cancel, a release, a payout,
+            a reversal or an amendment.
           in: body
           required: true
           schema:
@@ -596,8 +596,59 @@ paths:
             type: object
       parameters:
         - name: body
-          description: ResolveRequest names the key of a cancel, a release, a payout
-            or an amendment.
+          description: ResolveRequest names the key of a cancel, a release, a payout,
+            a reversal or an amendment.
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResolveRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/ReversePayout:
+    post:
+      summary: |-
+        ReversePayout returns a payout to the escrow, once, even from a frozen account. A funded account has
+        been charged when this returns, and what it had already spent is its debt. If the payout's key has no
+        record, that key is aborted first, so the payout cannot land afterwards. During a halt a reversal is undecided.
+      operationId: MarketService_ReversePayout
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReversePayoutRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/ResolveReversal:
+    post:
+      summary: ResolveReversal is ResolveBet for a reversal's key.
+      operationId: MarketService_ResolveReversal
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/Receipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ResolveRequest names the key of a cancel, a release, a payout,
+            a reversal or an amendment.
           in: body
           required: true
           schema:
@@ -607,7 +658,7 @@ paths:
   /homeward.v1.MarketService/MoveFunds:
     post:
       summary: |-
-        MoveFunds is ReleaseBet, PayOut, the writes of AccountService and all their resolves in bulk. It has
+        MoveFunds is ReleaseBet, PayOut, ReversePayout, the writes of AccountService and all their resolves in bulk. It has
         the messages of PlaceBets, and behaves as that does. Each item must give its kind or its entry_kind.
       operationId: MarketService_MoveFunds
       responses:
@@ -1990,7 +2041,7 @@ definitions:
        - ERROR_CODE_ALREADY_EXISTS: Final: the key was used with other terms.
        - ERROR_CODE_PERMISSION_DENIED: Final, and only on MoveFunds: the token's role does not allow this kind of item.
        - ERROR_CODE_RESOURCE_EXHAUSTED: Undecided: a queue was full.
-       - ERROR_CODE_FAILED_PRECONDITION: Only for a read: its page has a kind of record that needs all_kinds.
+       - ERROR_CODE_FAILED_PRECONDITION: Final: a read's page has a kind of record that needs all_kinds, or the item needs a protocol that is not yet in force.
        - ERROR_CODE_UNAVAILABLE: Undecided: no owner could be reached in time.
   Flow:
     type: object
@@ -2120,13 +2171,22 @@ definitions:
         type: string
       kind:
         $ref: '#/definitions/RecordKind'
-        description: 'Whose key it is: a bet''s (the default), a cancel''s, a release''s
-          or a payout''s.'
+        description: 'Whose key it is: a bet''s (the default), a cancel''s, a release''s,
+          a payout''s or a reversal''s.'
+      withRemaining:
+        type: boolean
+        description: Asks for remaining too, of a bet or a payout. The market's owner
+          then answers, as for CONSISTENCY_OWNER.
   GetBetResponse:
     type: object
     properties:
       record:
         $ref: '#/definitions/Record'
+      remaining:
+        type: string
+        format: int64
+        description: 'Only for with_remaining: the bet''s liability that has not been
+          released, or the payout''s amount unless it has been reversed.'
   GetEntryRequest:
     type: object
     properties:
@@ -2386,7 +2446,7 @@ definitions:
       kind:
         $ref: '#/definitions/RecordKind'
         description: |-
-          On PlaceBets, a bet (the default) or a cancel. On MoveFunds, a release, a payout or
+          On PlaceBets, a bet (the default) or a cancel. On MoveFunds, a release, a payout, a reversal or
           RECORD_KIND_ENTRY, which an item that has an entry_kind may leave out.
       betRequestId:
         type: string
@@ -2406,6 +2466,8 @@ definitions:
       accountVersion:
         type: string
         format: uint64
+      payoutRequestId:
+        type: string
     description: |-
       Item is one request on a stream. Its fields are those of the single call for
       its kind. It is invalid if it has any that the call lacks.
@@ -2428,7 +2490,7 @@ definitions:
         type: string
       kind:
         $ref: '#/definitions/RecordKind'
-        description: Set for a cancel, a release, a payout or an entry.
+        description: Set for a cancel, a release, a payout, a reversal or an entry.
     description: ItemError is the error that an item would have got as a call of its
       own.
   ListActionsRequest:
@@ -3184,7 +3246,7 @@ definitions:
         type: boolean
         description: |-
           Says that the reader looks at each record's kind. Without it, a page that has a
-          cancel, a release or a payout is failed_precondition, so that none is taken for a bet.
+          cancel, a release, a payout or a reversal is failed_precondition, so that none is taken for a bet.
   ReadMarketResponse:
     type: object
     properties:
@@ -3198,7 +3260,7 @@ definitions:
       escrow:
         type: string
         format: int64
-        description: The accepted liabilities, less the accepted releases and payouts,
+        description: The accepted liabilities, less the accepted releases and paid_out,
           up to position.
       epoch:
         type: string
@@ -3228,7 +3290,8 @@ definitions:
       paidOut:
         type: string
         format: int64
-        description: The sum of the accepted payouts up to position.
+        description: The sum of the accepted payouts up to position, less those that
+          were reversed.
       fundedEscrow:
         type: string
         format: int64
@@ -3324,8 +3387,8 @@ definitions:
         items:
           type: string
         description: The two or more sites that have synced the record.
-    description: Receipt answers a cancel, a release, a payout or an amendment, or
-      a resolve of one.
+    description: Receipt answers a cancel, a release, a payout, a reversal or an amendment,
+      or a resolve of one.
   Record:
     type: object
     properties:
@@ -3519,7 +3582,7 @@ definitions:
         type: boolean
         description: |-
           The release is part of voiding the whole market, so its cause is RELEASE_CAUSE_VOID.
-          It is rejected if the market has an accepted payout. Once one is accepted, payouts are rejected.
+          It is rejected if the market has a payout that has not been reversed. Once one is accepted, payouts are rejected.
   ReleaseCause:
     type: string
     enum:
@@ -3724,8 +3787,8 @@ definitions:
         description: An amendment has none.
       requestId:
         type: string
-    description: ResolveRequest names the key of a cancel, a release, a payout or
-      an amendment.
+    description: ResolveRequest names the key of a cancel, a release, a payout, a
+      reversal or an amendment.
   RestartRequest:
     type: object
     properties:
@@ -3809,6 +3872,21 @@ definitions:
         description: north or south.
   ReturnRegionResponse:
     type: object
+  ReversePayoutRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      account:
+        type: string
+        description: Who was paid.
+      requestId:
+        type: string
+        description: The reversal's own id. Each kind has its own keys, so it may
+          equal the payout's.
+      payoutRequestId:
+        type: string
+        description: The request id of the payout.
   RevokeTokenRequest:
     type: object
     properties:

@@ -38,7 +38,7 @@ const (
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 7
 	// Undecided: a queue was full.
 	ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED ErrorCode = 8
-	// Only for a read: its page has a kind of record that needs all_kinds.
+	// Final: a read's page has a kind of record that needs all_kinds, or the item needs a protocol that is not yet in force.
 	ErrorCode_ERROR_CODE_FAILED_PRECONDITION ErrorCode = 9
 	// Undecided: no owner could be reached in time.
 	ErrorCode_ERROR_CODE_UNAVAILABLE ErrorCode = 14
@@ -328,7 +328,7 @@ type Item struct {
 	Resolve bool                   `protobuf:"varint,8,opt,name=resolve,proto3" json:"resolve,omitempty"`
 	Ref     string                 `protobuf:"bytes,9,opt,name=ref,proto3" json:"ref,omitempty"`
 	SentAt  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
-	// On PlaceBets, a bet (the default) or a cancel. On MoveFunds, a release, a payout or
+	// On PlaceBets, a bet (the default) or a cancel. On MoveFunds, a release, a payout, a reversal or
 	// RECORD_KIND_ENTRY, which an item that has an entry_kind may leave out.
 	Kind         RecordKind   `protobuf:"varint,11,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
 	BetRequestId string       `protobuf:"bytes,12,opt,name=bet_request_id,json=betRequestId,proto3" json:"bet_request_id,omitempty"`
@@ -336,11 +336,12 @@ type Item struct {
 	Amount       *int64       `protobuf:"varint,14,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	WholeMarket  bool         `protobuf:"varint,15,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
 	// On MoveFunds: a deposit, a withdrawal or a change of status. Such an item has no market.
-	EntryKind      EntryKind     `protobuf:"varint,16,opt,name=entry_kind,json=entryKind,proto3,enum=homeward.v1.EntryKind" json:"entry_kind,omitempty"`
-	Status         AccountStatus `protobuf:"varint,17,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
-	AccountVersion uint64        `protobuf:"varint,18,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	EntryKind       EntryKind     `protobuf:"varint,16,opt,name=entry_kind,json=entryKind,proto3,enum=homeward.v1.EntryKind" json:"entry_kind,omitempty"`
+	Status          AccountStatus `protobuf:"varint,17,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
+	AccountVersion  uint64        `protobuf:"varint,18,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
+	PayoutRequestId string        `protobuf:"bytes,30,opt,name=payout_request_id,json=payoutRequestId,proto3" json:"payout_request_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -499,6 +500,13 @@ func (x *Item) GetAccountVersion() uint64 {
 	return 0
 }
 
+func (x *Item) GetPayoutRequestId() string {
+	if x != nil {
+		return x.PayoutRequestId
+	}
+	return ""
+}
+
 type PlaceBetsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -653,7 +661,7 @@ type ItemError struct {
 	Market    string `protobuf:"bytes,4,opt,name=market,proto3" json:"market,omitempty"`
 	Account   string `protobuf:"bytes,5,opt,name=account,proto3" json:"account,omitempty"`
 	RequestId string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Set for a cancel, a release, a payout or an entry.
+	// Set for a cancel, a release, a payout, a reversal or an entry.
 	Kind          RecordKind `protobuf:"varint,7,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -856,8 +864,10 @@ type GetBetRequest struct {
 	Market    string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
 	Account   string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	RequestId string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Whose key it is: a bet's (the default), a cancel's, a release's or a payout's.
-	Kind          RecordKind `protobuf:"varint,4,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
+	// Whose key it is: a bet's (the default), a cancel's, a release's, a payout's or a reversal's.
+	Kind RecordKind `protobuf:"varint,4,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
+	// Asks for remaining too, of a bet or a payout. The market's owner then answers, as for CONSISTENCY_OWNER.
+	WithRemaining bool `protobuf:"varint,5,opt,name=with_remaining,json=withRemaining,proto3" json:"with_remaining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,9 +930,18 @@ func (x *GetBetRequest) GetKind() RecordKind {
 	return RecordKind_RECORD_KIND_UNSPECIFIED
 }
 
+func (x *GetBetRequest) GetWithRemaining() bool {
+	if x != nil {
+		return x.WithRemaining
+	}
+	return false
+}
+
 type GetBetResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// Only for with_remaining: the bet's liability that has not been released, or the payout's amount unless it has been reversed.
+	Remaining     int64 `protobuf:"varint,2,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +981,13 @@ func (x *GetBetResponse) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *GetBetResponse) GetRemaining() int64 {
+	if x != nil {
+		return x.Remaining
+	}
+	return 0
 }
 
 type CancelBetRequest struct {
@@ -1047,7 +1073,7 @@ type ReleaseBetRequest struct {
 	// Zero is invalid_argument, so a sum that came to nothing cannot release everything.
 	Amount *int64 `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// The release is part of voiding the whole market, so its cause is RELEASE_CAUSE_VOID.
-	// It is rejected if the market has an accepted payout. Once one is accepted, payouts are rejected.
+	// It is rejected if the market has a payout that has not been reversed. Once one is accepted, payouts are rejected.
 	WholeMarket   bool `protobuf:"varint,7,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1132,7 +1158,7 @@ func (x *ReleaseBetRequest) GetWholeMarket() bool {
 	return false
 }
 
-// ResolveRequest names the key of a cancel, a release, a payout or an amendment.
+// ResolveRequest names the key of a cancel, a release, a payout, a reversal or an amendment.
 type ResolveRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -1194,7 +1220,7 @@ func (x *ResolveRequest) GetRequestId() string {
 	return ""
 }
 
-// Receipt answers a cancel, a release, a payout or an amendment, or a resolve of one.
+// Receipt answers a cancel, a release, a payout, a reversal or an amendment, or a resolve of one.
 type Receipt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -1270,7 +1296,7 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"durable_in\x18\x02 \x03(\tR\tdurableIn\"`\n" +
 	"\x10PlaceBetsRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.homeward.v1.ItemR\x05items\x12#\n" +
-	"\rwants_credits\x18\x02 \x01(\bR\fwantsCredits\"\xb1\x05\n" +
+	"\rwants_credits\x18\x02 \x01(\bR\fwantsCredits\"\xdd\x05\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1292,7 +1318,8 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\n" +
 	"entry_kind\x18\x10 \x01(\x0e2\x16.homeward.v1.EntryKindR\tentryKind\x122\n" +
 	"\x06status\x18\x11 \x01(\x0e2\x1a.homeward.v1.AccountStatusR\x06status\x12'\n" +
-	"\x0faccount_version\x18\x12 \x01(\x04R\x0eaccountVersionB\t\n" +
+	"\x0faccount_version\x18\x12 \x01(\x04R\x0eaccountVersion\x12*\n" +
+	"\x11payout_request_id\x18\x1e \x01(\tR\x0fpayoutRequestIdB\t\n" +
 	"\a_amount\"\x81\x01\n" +
 	"\x11PlaceBetsResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\x12\x18\n" +
@@ -1323,15 +1350,17 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\x12ResolveBetResponse\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn\"\x8d\x01\n" +
+	"durable_in\x18\x02 \x03(\tR\tdurableIn\"\xb4\x01\n" +
 	"\rGetBetRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12+\n" +
-	"\x04kind\x18\x04 \x01(\x0e2\x17.homeward.v1.RecordKindR\x04kind\"=\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x17.homeward.v1.RecordKindR\x04kind\x12%\n" +
+	"\x0ewith_remaining\x18\x05 \x01(\bR\rwithRemaining\"[\n" +
 	"\x0eGetBetResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\"\x89\x01\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1c\n" +
+	"\tremaining\x18\x02 \x01(\x03R\tremaining\"\x89\x01\n" +
 	"\x10CancelBetRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +

@@ -964,6 +964,77 @@ func (x *PayOutRequest) GetAmount() int64 {
 	return 0
 }
 
+type ReversePayoutRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	// Who was paid.
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The reversal's own id. Each kind has its own keys, so it may equal the payout's.
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The request id of the payout.
+	PayoutRequestId string `protobuf:"bytes,4,opt,name=payout_request_id,json=payoutRequestId,proto3" json:"payout_request_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReversePayoutRequest) Reset() {
+	*x = ReversePayoutRequest{}
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReversePayoutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReversePayoutRequest) ProtoMessage() {}
+
+func (x *ReversePayoutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReversePayoutRequest.ProtoReflect.Descriptor instead.
+func (*ReversePayoutRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReversePayoutRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *ReversePayoutRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ReversePayoutRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ReversePayoutRequest) GetPayoutRequestId() string {
+	if x != nil {
+		return x.PayoutRequestId
+	}
+	return ""
+}
+
 type ListMarketsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lists only the markets whose ids start with this, such as "north.tennis-".
@@ -984,7 +1055,7 @@ type ListMarketsRequest struct {
 
 func (x *ListMarketsRequest) Reset() {
 	*x = ListMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	mi := &file_homeward_v1_market_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1067,7 @@ func (x *ListMarketsRequest) String() string {
 func (*ListMarketsRequest) ProtoMessage() {}
 
 func (x *ListMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[14]
+	mi := &file_homeward_v1_market_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1080,7 @@ func (x *ListMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMarketsRequest.ProtoReflect.Descriptor instead.
 func (*ListMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{14}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListMarketsRequest) GetPrefix() string {
@@ -1063,7 +1134,7 @@ type ListMarketsResponse struct {
 
 func (x *ListMarketsResponse) Reset() {
 	*x = ListMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[15]
+	mi := &file_homeward_v1_market_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1146,7 @@ func (x *ListMarketsResponse) String() string {
 func (*ListMarketsResponse) ProtoMessage() {}
 
 func (x *ListMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[15]
+	mi := &file_homeward_v1_market_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1159,7 @@ func (x *ListMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMarketsResponse.ProtoReflect.Descriptor instead.
 func (*ListMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{15}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListMarketsResponse) GetMarkets() []*Market {
@@ -1128,7 +1199,7 @@ type ReadMarketRequest struct {
 	Limit       uint32      `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Consistency Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=homeward.v1.Consistency" json:"consistency,omitempty"`
 	// Says that the reader looks at each record's kind. Without it, a page that has a
-	// cancel, a release or a payout is failed_precondition, so that none is taken for a bet.
+	// cancel, a release, a payout or a reversal is failed_precondition, so that none is taken for a bet.
 	AllKinds      bool `protobuf:"varint,6,opt,name=all_kinds,json=allKinds,proto3" json:"all_kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1136,7 +1207,7 @@ type ReadMarketRequest struct {
 
 func (x *ReadMarketRequest) Reset() {
 	*x = ReadMarketRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[16]
+	mi := &file_homeward_v1_market_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1219,7 @@ func (x *ReadMarketRequest) String() string {
 func (*ReadMarketRequest) ProtoMessage() {}
 
 func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[16]
+	mi := &file_homeward_v1_market_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1232,7 @@ func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{16}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadMarketRequest) GetMarket() string {
@@ -1204,7 +1275,7 @@ type ReadMarketResponse struct {
 	Status MarketStatus           `protobuf:"varint,1,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// Each change to the market bumps it. Until it closes, so does each halt and resume.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// The accepted liabilities, less the accepted releases and payouts, up to position.
+	// The accepted liabilities, less the accepted releases and paid_out, up to position.
 	Escrow int64 `protobuf:"varint,3,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// The ownership under which the read was served.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1218,7 +1289,7 @@ type ReadMarketResponse struct {
 	Rules         *Rules    `protobuf:"bytes,9,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The market is suspended only because of a halt, and will open when that ends.
 	Halted bool `protobuf:"varint,10,opt,name=halted,proto3" json:"halted,omitempty"`
-	// The sum of the accepted payouts up to position.
+	// The sum of the accepted payouts up to position, less those that were reversed.
 	PaidOut int64 `protobuf:"varint,11,opt,name=paid_out,json=paidOut,proto3" json:"paid_out,omitempty"`
 	// The part of escrow that came from funded accounts, and can go only to them.
 	FundedEscrow int64 `protobuf:"varint,12,opt,name=funded_escrow,json=fundedEscrow,proto3" json:"funded_escrow,omitempty"`
@@ -1231,7 +1302,7 @@ type ReadMarketResponse struct {
 
 func (x *ReadMarketResponse) Reset() {
 	*x = ReadMarketResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[17]
+	mi := &file_homeward_v1_market_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1314,7 @@ func (x *ReadMarketResponse) String() string {
 func (*ReadMarketResponse) ProtoMessage() {}
 
 func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[17]
+	mi := &file_homeward_v1_market_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1327,7 @@ func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{17}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadMarketResponse) GetStatus() MarketStatus {
@@ -1360,7 +1431,7 @@ type ReadMarketsRequest struct {
 
 func (x *ReadMarketsRequest) Reset() {
 	*x = ReadMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[18]
+	mi := &file_homeward_v1_market_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1443,7 @@ func (x *ReadMarketsRequest) String() string {
 func (*ReadMarketsRequest) ProtoMessage() {}
 
 func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[18]
+	mi := &file_homeward_v1_market_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1456,7 @@ func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{18}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadMarketsRequest) GetItems() []*ReadItem {
@@ -1411,7 +1482,7 @@ type ReadItem struct {
 
 func (x *ReadItem) Reset() {
 	*x = ReadItem{}
-	mi := &file_homeward_v1_market_proto_msgTypes[19]
+	mi := &file_homeward_v1_market_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1494,7 @@ func (x *ReadItem) String() string {
 func (*ReadItem) ProtoMessage() {}
 
 func (x *ReadItem) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[19]
+	mi := &file_homeward_v1_market_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1507,7 @@ func (x *ReadItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
 func (*ReadItem) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{19}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadItem) GetMarket() string {
@@ -1490,7 +1561,7 @@ type ReadMarketsResponse struct {
 
 func (x *ReadMarketsResponse) Reset() {
 	*x = ReadMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[20]
+	mi := &file_homeward_v1_market_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1573,7 @@ func (x *ReadMarketsResponse) String() string {
 func (*ReadMarketsResponse) ProtoMessage() {}
 
 func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[20]
+	mi := &file_homeward_v1_market_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1586,7 @@ func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{20}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadMarketsResponse) GetAnswers() []*ReadAnswer {
@@ -1538,7 +1609,7 @@ type ReadAnswer struct {
 
 func (x *ReadAnswer) Reset() {
 	*x = ReadAnswer{}
-	mi := &file_homeward_v1_market_proto_msgTypes[21]
+	mi := &file_homeward_v1_market_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1621,7 @@ func (x *ReadAnswer) String() string {
 func (*ReadAnswer) ProtoMessage() {}
 
 func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[21]
+	mi := &file_homeward_v1_market_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1634,7 @@ func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAnswer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{21}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadAnswer) GetReading() *ReadMarketResponse {
@@ -1667,7 +1738,13 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\"\x91\x01\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\"\x93\x01\n" +
+	"\x14ReversePayoutRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12*\n" +
+	"\x11payout_request_id\x18\x04 \x01(\tR\x0fpayoutRequestId\"\x91\x01\n" +
 	"\x12ListMarketsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -1720,8 +1797,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_OWNER\x10\x01\x12\x15\n" +
-	"\x11CONSISTENCY_LOCAL\x10\x022\xc3\n" +
-	"\n" +
+	"\x11CONSISTENCY_LOCAL\x10\x022\xdd\v\n" +
 	"\rMarketService\x12[\n" +
 	"\rCreateMarkets\x12!.homeward.v1.CreateMarketsRequest\x1a\".homeward.v1.CreateMarketsResponse\"\x03\x90\x02\x02\x12X\n" +
 	"\fCheckMarkets\x12 .homeward.v1.CheckMarketsRequest\x1a!.homeward.v1.CheckMarketsResponse\"\x03\x90\x02\x02\x12a\n" +
@@ -1731,7 +1807,9 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\fAmendMarkets\x12 .homeward.v1.AmendMarketsRequest\x1a!.homeward.v1.AmendMarketsResponse\"\x03\x90\x02\x02\x12J\n" +
 	"\x10ResolveAmendment\x12\x1b.homeward.v1.ResolveRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12?\n" +
 	"\x06PayOut\x12\x1a.homeward.v1.PayOutRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12G\n" +
-	"\rResolvePayout\x12\x1b.homeward.v1.ResolveRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12S\n" +
+	"\rResolvePayout\x12\x1b.homeward.v1.ResolveRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12M\n" +
+	"\rReversePayout\x12!.homeward.v1.ReversePayoutRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12I\n" +
+	"\x0fResolveReversal\x12\x1b.homeward.v1.ResolveRequest\x1a\x14.homeward.v1.Receipt\"\x03\x90\x02\x02\x12S\n" +
 	"\tMoveFunds\x12\x1d.homeward.v1.PlaceBetsRequest\x1a\x1e.homeward.v1.PlaceBetsResponse\"\x03\x90\x02\x02(\x010\x01\x12@\n" +
 	"\x04Halt\x12\x18.homeward.v1.HaltRequest\x1a\x19.homeward.v1.HaltResponse\"\x03\x90\x02\x02\x12F\n" +
 	"\x06Resume\x12\x1a.homeward.v1.ResumeRequest\x1a\x1b.homeward.v1.ResumeResponse\"\x03\x90\x02\x02\x12O\n" +
@@ -1754,7 +1832,7 @@ func file_homeward_v1_market_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_market_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_homeward_v1_market_proto_goTypes = []any{
 	(Consistency)(0),                  // 0: homeward.v1.Consistency
 	(*CreateMarketsRequest)(nil),      // 1: homeward.v1.CreateMarketsRequest
@@ -1771,90 +1849,95 @@ var file_homeward_v1_market_proto_goTypes = []any{
 	(*AmendMarketsRequest)(nil),       // 12: homeward.v1.AmendMarketsRequest
 	(*AmendMarketsResponse)(nil),      // 13: homeward.v1.AmendMarketsResponse
 	(*PayOutRequest)(nil),             // 14: homeward.v1.PayOutRequest
-	(*ListMarketsRequest)(nil),        // 15: homeward.v1.ListMarketsRequest
-	(*ListMarketsResponse)(nil),       // 16: homeward.v1.ListMarketsResponse
-	(*ReadMarketRequest)(nil),         // 17: homeward.v1.ReadMarketRequest
-	(*ReadMarketResponse)(nil),        // 18: homeward.v1.ReadMarketResponse
-	(*ReadMarketsRequest)(nil),        // 19: homeward.v1.ReadMarketsRequest
-	(*ReadItem)(nil),                  // 20: homeward.v1.ReadItem
-	(*ReadMarketsResponse)(nil),       // 21: homeward.v1.ReadMarketsResponse
-	(*ReadAnswer)(nil),                // 22: homeward.v1.ReadAnswer
-	(MarketStatus)(0),                 // 23: homeward.v1.MarketStatus
-	(*timestamppb.Timestamp)(nil),     // 24: google.protobuf.Timestamp
-	(*Record)(nil),                    // 25: homeward.v1.Record
-	(*Answer)(nil),                    // 26: homeward.v1.Answer
-	(*Rules)(nil),                     // 27: homeward.v1.Rules
-	(*ItemError)(nil),                 // 28: homeward.v1.ItemError
-	(*ResolveRequest)(nil),            // 29: homeward.v1.ResolveRequest
-	(*PlaceBetsRequest)(nil),          // 30: homeward.v1.PlaceBetsRequest
-	(*HaltRequest)(nil),               // 31: homeward.v1.HaltRequest
-	(*ResumeRequest)(nil),             // 32: homeward.v1.ResumeRequest
-	(*ListHaltsRequest)(nil),          // 33: homeward.v1.ListHaltsRequest
-	(*Receipt)(nil),                   // 34: homeward.v1.Receipt
-	(*PlaceBetsResponse)(nil),         // 35: homeward.v1.PlaceBetsResponse
-	(*HaltResponse)(nil),              // 36: homeward.v1.HaltResponse
-	(*ResumeResponse)(nil),            // 37: homeward.v1.ResumeResponse
-	(*ListHaltsResponse)(nil),         // 38: homeward.v1.ListHaltsResponse
+	(*ReversePayoutRequest)(nil),      // 15: homeward.v1.ReversePayoutRequest
+	(*ListMarketsRequest)(nil),        // 16: homeward.v1.ListMarketsRequest
+	(*ListMarketsResponse)(nil),       // 17: homeward.v1.ListMarketsResponse
+	(*ReadMarketRequest)(nil),         // 18: homeward.v1.ReadMarketRequest
+	(*ReadMarketResponse)(nil),        // 19: homeward.v1.ReadMarketResponse
+	(*ReadMarketsRequest)(nil),        // 20: homeward.v1.ReadMarketsRequest
+	(*ReadItem)(nil),                  // 21: homeward.v1.ReadItem
+	(*ReadMarketsResponse)(nil),       // 22: homeward.v1.ReadMarketsResponse
+	(*ReadAnswer)(nil),                // 23: homeward.v1.ReadAnswer
+	(MarketStatus)(0),                 // 24: homeward.v1.MarketStatus
+	(*timestamppb.Timestamp)(nil),     // 25: google.protobuf.Timestamp
+	(*Record)(nil),                    // 26: homeward.v1.Record
+	(*Answer)(nil),                    // 27: homeward.v1.Answer
+	(*Rules)(nil),                     // 28: homeward.v1.Rules
+	(*ItemError)(nil),                 // 29: homeward.v1.ItemError
+	(*ResolveRequest)(nil),            // 30: homeward.v1.ResolveRequest
+	(*PlaceBetsRequest)(nil),          // 31: homeward.v1.PlaceBetsRequest
+	(*HaltRequest)(nil),               // 32: homeward.v1.HaltRequest
+	(*ResumeRequest)(nil),             // 33: homeward.v1.ResumeRequest
+	(*ListHaltsRequest)(nil),          // 34: homeward.v1.ListHaltsRequest
+	(*Receipt)(nil),                   // 35: homeward.v1.Receipt
+	(*PlaceBetsResponse)(nil),         // 36: homeward.v1.PlaceBetsResponse
+	(*HaltResponse)(nil),              // 37: homeward.v1.HaltResponse
+	(*ResumeResponse)(nil),            // 38: homeward.v1.ResumeResponse
+	(*ListHaltsResponse)(nil),         // 39: homeward.v1.ListHaltsResponse
 }
 var file_homeward_v1_market_proto_depIdxs = []int32{
 	5,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
 	5,  // 1: homeward.v1.CreateMarketsResponse.markets:type_name -> homeward.v1.Market
 	5,  // 2: homeward.v1.CheckMarketsRequest.markets:type_name -> homeward.v1.Market
-	23, // 3: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
+	24, // 3: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
 	6,  // 4: homeward.v1.Market.suspensions:type_name -> homeward.v1.Suspension
-	24, // 5: homeward.v1.Suspension.since:type_name -> google.protobuf.Timestamp
-	23, // 6: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
-	25, // 7: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
+	25, // 5: homeward.v1.Suspension.since:type_name -> google.protobuf.Timestamp
+	24, // 6: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
+	26, // 7: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
 	7,  // 8: homeward.v1.SetMarketStatusesRequest.changes:type_name -> homeward.v1.SetMarketStatusRequest
-	26, // 9: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
+	27, // 9: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
 	11, // 10: homeward.v1.AmendMarketsRequest.amendments:type_name -> homeward.v1.AmendMarketRequest
-	26, // 11: homeward.v1.AmendMarketsResponse.answers:type_name -> homeward.v1.Answer
+	27, // 11: homeward.v1.AmendMarketsResponse.answers:type_name -> homeward.v1.Answer
 	5,  // 12: homeward.v1.ListMarketsResponse.markets:type_name -> homeward.v1.Market
-	24, // 13: homeward.v1.ListMarketsResponse.listed_at:type_name -> google.protobuf.Timestamp
+	25, // 13: homeward.v1.ListMarketsResponse.listed_at:type_name -> google.protobuf.Timestamp
 	0,  // 14: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
-	23, // 15: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
-	25, // 16: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
-	27, // 17: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
+	24, // 15: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
+	26, // 16: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
+	28, // 17: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
 	6,  // 18: homeward.v1.ReadMarketResponse.suspensions:type_name -> homeward.v1.Suspension
-	20, // 19: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
+	21, // 19: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
 	0,  // 20: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
-	22, // 21: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
-	18, // 22: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
-	28, // 23: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
+	23, // 21: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
+	19, // 22: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
+	29, // 23: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
 	1,  // 24: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
 	3,  // 25: homeward.v1.MarketService.CheckMarkets:input_type -> homeward.v1.CheckMarketsRequest
 	7,  // 26: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
 	9,  // 27: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
 	11, // 28: homeward.v1.MarketService.AmendMarket:input_type -> homeward.v1.AmendMarketRequest
 	12, // 29: homeward.v1.MarketService.AmendMarkets:input_type -> homeward.v1.AmendMarketsRequest
-	29, // 30: homeward.v1.MarketService.ResolveAmendment:input_type -> homeward.v1.ResolveRequest
+	30, // 30: homeward.v1.MarketService.ResolveAmendment:input_type -> homeward.v1.ResolveRequest
 	14, // 31: homeward.v1.MarketService.PayOut:input_type -> homeward.v1.PayOutRequest
-	29, // 32: homeward.v1.MarketService.ResolvePayout:input_type -> homeward.v1.ResolveRequest
-	30, // 33: homeward.v1.MarketService.MoveFunds:input_type -> homeward.v1.PlaceBetsRequest
-	31, // 34: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
-	32, // 35: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
-	33, // 36: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
-	15, // 37: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
-	17, // 38: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
-	19, // 39: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
-	2,  // 40: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
-	4,  // 41: homeward.v1.MarketService.CheckMarkets:output_type -> homeward.v1.CheckMarketsResponse
-	8,  // 42: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
-	10, // 43: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
-	34, // 44: homeward.v1.MarketService.AmendMarket:output_type -> homeward.v1.Receipt
-	13, // 45: homeward.v1.MarketService.AmendMarkets:output_type -> homeward.v1.AmendMarketsResponse
-	34, // 46: homeward.v1.MarketService.ResolveAmendment:output_type -> homeward.v1.Receipt
-	34, // 47: homeward.v1.MarketService.PayOut:output_type -> homeward.v1.Receipt
-	34, // 48: homeward.v1.MarketService.ResolvePayout:output_type -> homeward.v1.Receipt
-	35, // 49: homeward.v1.MarketService.MoveFunds:output_type -> homeward.v1.PlaceBetsResponse
-	36, // 50: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
-	37, // 51: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
-	38, // 52: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
-	16, // 53: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
-	18, // 54: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
-	21, // 55: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
-	40, // [40:56] is the sub-list for method output_type
-	24, // [24:40] is the sub-list for method input_type
+	30, // 32: homeward.v1.MarketService.ResolvePayout:input_type -> homeward.v1.ResolveRequest
+	15, // 33: homeward.v1.MarketService.ReversePayout:input_type -> homeward.v1.ReversePayoutRequest
+	30, // 34: homeward.v1.MarketService.ResolveReversal:input_type -> homeward.v1.ResolveRequest
+	31, // 35: homeward.v1.MarketService.MoveFunds:input_type -> homeward.v1.PlaceBetsRequest
+	32, // 36: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
+	33, // 37: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
+	34, // 38: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
+	16, // 39: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
+	18, // 40: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
+	20, // 41: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
+	2,  // 42: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
+	4,  // 43: homeward.v1.MarketService.CheckMarkets:output_type -> homeward.v1.CheckMarketsResponse
+	8,  // 44: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
+	10, // 45: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
+	35, // 46: homeward.v1.MarketService.AmendMarket:output_type -> homeward.v1.Receipt
+	13, // 47: homeward.v1.MarketService.AmendMarkets:output_type -> homeward.v1.AmendMarketsResponse
+	35, // 48: homeward.v1.MarketService.ResolveAmendment:output_type -> homeward.v1.Receipt
+	35, // 49: homeward.v1.MarketService.PayOut:output_type -> homeward.v1.Receipt
+	35, // 50: homeward.v1.MarketService.ResolvePayout:output_type -> homeward.v1.Receipt
+	35, // 51: homeward.v1.MarketService.ReversePayout:output_type -> homeward.v1.Receipt
+	35, // 52: homeward.v1.MarketService.ResolveReversal:output_type -> homeward.v1.Receipt
+	36, // 53: homeward.v1.MarketService.MoveFunds:output_type -> homeward.v1.PlaceBetsResponse
+	37, // 54: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
+	38, // 55: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
+	39, // 56: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
+	17, // 57: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
+	19, // 58: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
+	22, // 59: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
+	42, // [42:60] is the sub-list for method output_type
+	24, // [24:42] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1875,7 +1958,7 @@ func file_homeward_v1_market_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_market_proto_rawDesc), len(file_homeward_v1_market_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

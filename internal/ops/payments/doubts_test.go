@@ -37,7 +37,7 @@ func (f *file) asDeposits(ledger paid) error {
 }
 
 func (f *file) asPayouts(ledger paid) error {
-	payouts := Payouts{*f, "north.final"}
+	payouts := Payouts{file: *f, market: "north.final"}
 	payouts.markPaid(nil)
 	var doubts Doubts
 	for k, amount := range ledger {

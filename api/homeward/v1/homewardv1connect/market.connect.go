@@ -59,6 +59,12 @@ const (
 	// MarketServiceResolvePayoutProcedure is the fully-qualified name of the MarketService's
 	// ResolvePayout RPC.
 	MarketServiceResolvePayoutProcedure = "/homeward.v1.MarketService/ResolvePayout"
+	// MarketServiceReversePayoutProcedure is the fully-qualified name of the MarketService's
+	// ReversePayout RPC.
+	MarketServiceReversePayoutProcedure = "/homeward.v1.MarketService/ReversePayout"
+	// MarketServiceResolveReversalProcedure is the fully-qualified name of the MarketService's
+	// ResolveReversal RPC.
+	MarketServiceResolveReversalProcedure = "/homeward.v1.MarketService/ResolveReversal"
 	// MarketServiceMoveFundsProcedure is the fully-qualified name of the MarketService's MoveFunds RPC.
 	MarketServiceMoveFundsProcedure = "/homeward.v1.MarketService/MoveFunds"
 	// MarketServiceHaltProcedure is the fully-qualified name of the MarketService's Halt RPC.
@@ -109,7 +115,13 @@ type MarketServiceClient interface {
 	PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.Receipt], error)
 	// ResolvePayout is ResolveBet for a payout's key.
 	ResolvePayout(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
-	// MoveFunds is ReleaseBet, PayOut, the writes of AccountService and all their resolves in bulk. It has
+	// ReversePayout returns a payout to the escrow, once, even from a frozen account. A funded account has
+	// been charged when this returns, and what it had already spent is its debt. If the payout's key has no
+	// record, that key is aborted first, so the payout cannot land afterwards. During a halt a reversal is undecided.
+	ReversePayout(context.Context, *connect.Request[v1.ReversePayoutRequest]) (*connect.Response[v1.Receipt], error)
+	// ResolveReversal is ResolveBet for a reversal's key.
+	ResolveReversal(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
+	// MoveFunds is ReleaseBet, PayOut, ReversePayout, the writes of AccountService and all their resolves in bulk. It has
 	// the messages of PlaceBets, and behaves as that does. Each item must give its kind or its entry_kind.
 	MoveFunds(context.Context) *connect.BidiStreamForClient[v1.PlaceBetsRequest, v1.PlaceBetsResponse]
 	// Halt suspends every market, including those that are created or reopened later,
@@ -208,6 +220,20 @@ func NewMarketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		reversePayout: connect.NewClient[v1.ReversePayoutRequest, v1.Receipt](
+			httpClient,
+			baseURL+MarketServiceReversePayoutProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("ReversePayout")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		resolveReversal: connect.NewClient[v1.ResolveRequest, v1.Receipt](
+			httpClient,
+			baseURL+MarketServiceResolveReversalProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("ResolveReversal")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		moveFunds: connect.NewClient[v1.PlaceBetsRequest, v1.PlaceBetsResponse](
 			httpClient,
 			baseURL+MarketServiceMoveFundsProcedure,
@@ -271,6 +297,8 @@ type marketServiceClient struct {
 	resolveAmendment  *connect.Client[v1.ResolveRequest, v1.Receipt]
 	payOut            *connect.Client[v1.PayOutRequest, v1.Receipt]
 	resolvePayout     *connect.Client[v1.ResolveRequest, v1.Receipt]
+	reversePayout     *connect.Client[v1.ReversePayoutRequest, v1.Receipt]
+	resolveReversal   *connect.Client[v1.ResolveRequest, v1.Receipt]
 	moveFunds         *connect.Client[v1.PlaceBetsRequest, v1.PlaceBetsResponse]
 	halt              *connect.Client[v1.HaltRequest, v1.HaltResponse]
 	resume            *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
@@ -323,6 +351,16 @@ func (c *marketServiceClient) PayOut(ctx context.Context, req *connect.Request[v
 // ResolvePayout calls homeward.v1.MarketService.ResolvePayout.
 func (c *marketServiceClient) ResolvePayout(ctx context.Context, req *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
 	return c.resolvePayout.CallUnary(ctx, req)
+}
+
+// ReversePayout calls homeward.v1.MarketService.ReversePayout.
+func (c *marketServiceClient) ReversePayout(ctx context.Context, req *connect.Request[v1.ReversePayoutRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.reversePayout.CallUnary(ctx, req)
+}
+
+// ResolveReversal calls homeward.v1.MarketService.ResolveReversal.
+func (c *marketServiceClient) ResolveReversal(ctx context.Context, req *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return c.resolveReversal.CallUnary(ctx, req)
 }
 
 // MoveFunds calls homeward.v1.MarketService.MoveFunds.
@@ -391,7 +429,13 @@ type MarketServiceHandler interface {
 	PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.Receipt], error)
 	// ResolvePayout is ResolveBet for a payout's key.
 	ResolvePayout(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
-	// MoveFunds is ReleaseBet, PayOut, the writes of AccountService and all their resolves in bulk. It has
+	// ReversePayout returns a payout to the escrow, once, even from a frozen account. A funded account has
+	// been charged when this returns, and what it had already spent is its debt. If the payout's key has no
+	// record, that key is aborted first, so the payout cannot land afterwards. During a halt a reversal is undecided.
+	ReversePayout(context.Context, *connect.Request[v1.ReversePayoutRequest]) (*connect.Response[v1.Receipt], error)
+	// ResolveReversal is ResolveBet for a reversal's key.
+	ResolveReversal(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error)
+	// MoveFunds is ReleaseBet, PayOut, ReversePayout, the writes of AccountService and all their resolves in bulk. It has
 	// the messages of PlaceBets, and behaves as that does. Each item must give its kind or its entry_kind.
 	MoveFunds(context.Context, *connect.BidiStream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]) error
 	// Halt suspends every market, including those that are created or reopened later,
@@ -486,6 +530,20 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	marketServiceReversePayoutHandler := connect.NewUnaryHandler(
+		MarketServiceReversePayoutProcedure,
+		svc.ReversePayout,
+		connect.WithSchema(marketServiceMethods.ByName("ReversePayout")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceResolveReversalHandler := connect.NewUnaryHandler(
+		MarketServiceResolveReversalProcedure,
+		svc.ResolveReversal,
+		connect.WithSchema(marketServiceMethods.ByName("ResolveReversal")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	marketServiceMoveFundsHandler := connect.NewBidiStreamHandler(
 		MarketServiceMoveFundsProcedure,
 		svc.MoveFunds,
@@ -555,6 +613,10 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 			marketServicePayOutHandler.ServeHTTP(w, r)
 		case MarketServiceResolvePayoutProcedure:
 			marketServiceResolvePayoutHandler.ServeHTTP(w, r)
+		case MarketServiceReversePayoutProcedure:
+			marketServiceReversePayoutHandler.ServeHTTP(w, r)
+		case MarketServiceResolveReversalProcedure:
+			marketServiceResolveReversalHandler.ServeHTTP(w, r)
 		case MarketServiceMoveFundsProcedure:
 			marketServiceMoveFundsHandler.ServeHTTP(w, r)
 		case MarketServiceHaltProcedure:
@@ -612,6 +674,14 @@ func (UnimplementedMarketServiceHandler) PayOut(context.Context, *connect.Reques
 
 func (UnimplementedMarketServiceHandler) ResolvePayout(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ResolvePayout is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) ReversePayout(context.Context, *connect.Request[v1.ReversePayoutRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ReversePayout is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) ResolveReversal(context.Context, *connect.Request[v1.ResolveRequest]) (*connect.Response[v1.Receipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ResolveReversal is not implemented"))
 }
 
 func (UnimplementedMarketServiceHandler) MoveFunds(context.Context, *connect.BidiStream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]) error {
