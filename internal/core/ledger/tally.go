@@ -158,28 +158,26 @@ func (l *Ledger) recentEntries(tag Tag, within Span) (_ []uint64, all bool) {
 	return l.entries, since < within.First
 }
 
-// link files an entry that changes a tally.
-func (l *Ledger) link(b *book, hash, entry uint64) {
-	tag := l.hasher.tag(b.hash, hash)
-	b.keys.add(tag, Span{entry, entry}, &l.filters)
-	if !l.linked.repeats(tag, entry) {
-		l.index.Add(tag, Link{Entry: entry})
-		l.unsaved.work++
-	}
-}
-
 // applyTallies takes in what an accepted bet, release or reversal says of its tallies.
 func (l *Ledger) applyTallies(b *book, rec *stored, entry uint64) {
+	link := func(tally uint64) {
+		tag := l.hasher.tag(b.hash, tally)
+		b.keys.add(tag, Span{entry, entry}, &l.filters)
+		if !l.linked.repeats(tag, entry) {
+			l.index.Add(tag, Link{Entry: entry})
+			l.unsaved.work++
+		}
+	}
 	if rec.StatesRemainder() {
 		remainder := remainderOf(&rec.Key, rec.BetRequestID)
-		l.link(b, l.hasher.hashTally(&remainder), entry)
+		link(l.hasher.hashTally(&remainder))
 	}
 	if !b.applied.totalIsChangedBy(rec) {
 		return
 	}
 	total := totalOf(&rec.Key)
 	hash := l.group.hashTally(l.hasher, &total)
-	l.link(b, hash, entry)
+	link(hash)
 	r := total.in(rec)
 	if !r.stated {
 		before, known := b.totals.find(hash, rec.Account)

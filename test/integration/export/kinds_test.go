@@ -11,8 +11,7 @@ import (
 )
 
 // dropKinds takes the tables back to version 4.
-const dropKinds = dropFunds + `DROP VIEW homeward.trial_balance;
-	ALTER TABLE homeward.records DROP kind, DROP ref, DROP not_after, DROP bet_request_id, DROP cause,
+const dropKinds = dropFunds + `ALTER TABLE homeward.records DROP kind, DROP ref, DROP not_after, DROP bet_request_id, DROP cause,
 		DROP amount, DROP remaining, DROP whole_market, DROP amendment;
 	UPDATE homeward.feed_cursor SET version = 4;`
 

@@ -38,6 +38,7 @@ func TestACorrectedResultBalancesAndOnlyUnsettledBetsAreOpen(t *testing.T) {
 		bet(oaks, bo, "part", 50), bet(oaks, bo, "gone", 20), bet(oaks, bo, "too-much", 5000),
 		client.Release{Market: oaks, Account: bo, RequestID: "r1", BetRequestID: "part", Cause: client.Lapsed, Amount: 15},
 		client.Release{Market: oaks, Account: bo, RequestID: "r2", BetRequestID: "gone", Cause: client.Lapsed, All: true},
+		client.Resolve{Market: derby, Account: "eve", RequestID: "lost"},
 		client.StatusChange{Market: derby, RequestID: "off", Status: client.Closed},
 		client.Payout{Market: derby, Account: ana, RequestID: "wrong", Amount: 200},
 		client.Withdrawal{Account: ana, RequestID: "bank", Amount: 60},
