@@ -14,6 +14,9 @@ const (
 	// maxHeadroom bounds the garbage that it keeps for that, unless its live heap is larger still.
 	// Any one caller can fill it, so it is only half of the 512 MiB by which a flood may grow a node.
 	maxHeadroom = 256 << 20
+	// A heap beyond largeHeap is mostly accounts, which cost a collection next to nothing. So it may grow only by that
+	// much, or by one part in largeShare, and need not double.
+	largeHeap, largeShare = 2 << 30, 4
 )
 
 // collector paces Go's garbage collector by time as well as by size.
@@ -57,5 +60,7 @@ func (c *collector) adjust() {
 func growthPercent(live, allocated uint64, in time.Duration) int {
 	const smallestHeap = 4 << 20 // The runtime takes any smaller one for this.
 	headroom := min(float64(allocated)*float64(collectEvery)/float64(max(in, 1)), maxHeadroom)
-	return max(int(100*headroom/float64(max(live, smallestHeap))), 100)
+	live = max(live, smallestHeap)
+	least := min(live, max(largeHeap, live/largeShare))
+	return int(100 * max(headroom, float64(least)) / float64(live))
 }

@@ -8,10 +8,12 @@ import (
 func TestHowMuchGarbageANodeMayKeep(t *testing.T) {
 	const mib = 1 << 20
 	for name, c := range map[string]struct{ live, eachSecond, want uint64 }{
-		"idle":              {20 * mib, 2 * mib, 20 * mib},
-		"busy":              {50 * mib, 100 * mib, 200 * mib},
-		"flooded":           {64 * mib, 5000 * mib, maxHeadroom},
-		"with a large heap": {2000 * mib, 100 * mib, 2000 * mib},
+		"idle":               {20 * mib, 2 * mib, 20 * mib},
+		"busy":               {50 * mib, 100 * mib, 200 * mib},
+		"flooded":            {64 * mib, 5000 * mib, maxHeadroom},
+		"with a large heap":  {2000 * mib, 100 * mib, 2000 * mib},
+		"with many accounts": {4096 * mib, 100 * mib, largeHeap},
+		"with all of them":   {12000 * mib, 100 * mib, 3000 * mib},
 	} {
 		if got := c.live * uint64(growthPercent(c.live, c.eachSecond, time.Second)) / 100; got != c.want {
 			t.Errorf("%s: %d MiB, want %d", name, got/mib, c.want/mib)

@@ -5,7 +5,10 @@ import "iter"
 // Table is a hash table of pointers, for items that leave in any order. It uses
 // linear probing, and grows and shrinks with its contents. The zero value is empty.
 type Table[T any] struct {
-	cells   []cell[T] // Its length is zero or a power of two, and at most half are in use.
+	cells []cell[T] // Its length is zero or a power of two, and at most half are in use.
+	// old has the items that have yet to move, since a large table was resized. Each change moves a few, so none takes long.
+	old     []cell[T]
+	moved   int // Its cells before this one are empty.
 	used    int
 	touched uint64 // See Queue.Prefetch.
 }
@@ -15,7 +18,11 @@ type cell[T any] struct {
 	item *T // Nil in an empty cell.
 }
 
-const smallestTable = 8
+const (
+	smallestTable = 8
+	// A table up to movedAtOnce cells is resized in one step. movedPerChange empties a larger one before its next resize is due.
+	movedAtOnce, movedPerChange = 8 << 10, 64
+)
 
 // Len returns the number of items.
 func (t *Table[T]) Len() int { return t.used }
@@ -32,6 +39,9 @@ func (t *Table[T]) Find(hash uint64, is func(*T) bool) *T {
 			return c.item
 		}
 	}
+	if t.old != nil {
+		return (&Table[T]{cells: t.old, used: t.used}).Find(hash, is)
+	}
 	return nil
 }
 
@@ -41,6 +51,7 @@ func (t *Table[T]) Add(hash uint64, item *T) {
 		t.resize(max(smallestTable, 2*len(t.cells)))
 	}
 	t.place(cell[T]{hash, item})
+	t.move(movedPerChange)
 }
 
 func (t *Table[T]) place(c cell[T]) {
@@ -52,17 +63,37 @@ func (t *Table[T]) place(c cell[T]) {
 }
 
 func (t *Table[T]) resize(size int) {
-	old := t.cells
-	t.cells = make([]cell[T], size)
-	for _, c := range old {
-		if c.item != nil {
-			t.place(c)
-		}
+	t.move(len(t.old))
+	t.cells, t.old, t.moved = make([]cell[T], size), t.cells, 0
+	if len(t.old) <= movedAtOnce {
+		t.move(len(t.old))
+	}
+}
+
+// move empties the next few of the old cells.
+func (t *Table[T]) move(cells int) {
+	for end := min(t.moved+cells, len(t.old)); t.moved < end; t.moved++ {
+		t.moveRun(uint64(t.moved))
+	}
+	if t.moved == len(t.old) {
+		t.old, t.moved = nil, 0
+	}
+}
+
+// moveRun empties the old cells from where a search for hash begins up to where it ends. No other item is found by way of those.
+func (t *Table[T]) moveRun(hash uint64) {
+	for mask := uint64(len(t.old) - 1); t.old[hash&mask].item != nil; hash++ {
+		t.place(t.old[hash&mask])
+		t.old[hash&mask] = cell[T]{}
 	}
 }
 
 // Remove takes out an item, which must have been added under hash.
 func (t *Table[T]) Remove(hash uint64, item *T) {
+	if t.old != nil {
+		t.moveRun(hash)
+		t.move(movedPerChange)
+	}
 	i := t.wrap(hash)
 	for t.cells[i].item != item {
 		i = t.wrap(i + 1)
@@ -83,9 +114,11 @@ func (t *Table[T]) Remove(hash uint64, item *T) {
 // calls made so far. The table must not change meanwhile.
 func (t *Table[T]) All() iter.Seq[*T] {
 	return func(yield func(*T) bool) {
-		for _, c := range t.cells {
-			if c.item != nil && !yield(c.item) {
-				return
+		for _, cells := range [...][]cell[T]{t.cells, t.old} {
+			for _, c := range cells {
+				if c.item != nil && !yield(c.item) {
+					return
+				}
 			}
 		}
 	}

@@ -49,3 +49,33 @@ func TestFilterHoldsWhatWasAddedAndLittleElse(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeTableIsResizedAFewCellsAtATime(t *testing.T) {
+	random, table := rand.New(rand.NewPCG(1, 2)), new(Table[uint64])
+	var items []*uint64
+	has := func(item *uint64) bool { return table.Find(*item, func(found *uint64) bool { return found == item }) != nil }
+	midway := 0
+	for _, wanted := range []int{4 * movedAtOnce, 0} {
+		for len(items) != wanted {
+			if adds := (random.IntN(4) > 0) == (wanted > 0); adds || len(items) == 0 {
+				items = append(items, new(random.Uint64()))
+				table.Add(*items[len(items)-1], items[len(items)-1])
+			} else {
+				i := random.IntN(len(items))
+				if table.Remove(*items[i], items[i]); has(items[i]) {
+					t.Fatal("an item outlived its removal")
+				}
+				items[i], items = items[len(items)-1], items[:len(items)-1]
+			}
+			if table.old == nil || random.IntN(50) > 0 {
+				continue
+			}
+			if midway++; len(slices.Collect(table.All())) != len(items) || slices.ContainsFunc(items, func(item *uint64) bool { return !has(item) }) {
+				t.Fatalf("some of %d items are lost or doubled in the middle of a resize", len(items))
+			}
+		}
+	}
+	if midway == 0 {
+		t.Error("every resize was done in one step")
+	}
+}

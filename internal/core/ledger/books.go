@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/kestrel-odds/homeward/internal/core/keyed"
@@ -77,6 +78,9 @@ type books struct {
 	queue       []*book
 	queuedBytes int
 
+	// unqueued holds those that left the queue only because they had records in flight, which may yet be dropped.
+	unqueued []*book
+
 	// saving holds the books that join the queue when the index has saved entry savingUpTo.
 	saving     []*book
 	savingUpTo uint64
@@ -147,8 +151,10 @@ func (l *Ledger) evict() {
 	}
 	for bs.queuedBytes > l.tuning.CacheBytes {
 		switch b := bs.dequeue(); {
-		case b.applied.resident() || b.applied.entry > saved || l.inFlight(b):
-			// It is needed. A checkpoint, or the end of the draft, will queue it again.
+		case b.applied.resident() || b.applied.entry > saved:
+			// It is needed. A checkpoint will queue it again.
+		case l.inFlight(b):
+			l.unqueue(b)
 		case b.used:
 			bs.enqueue(b)
 		default:
@@ -158,6 +164,16 @@ func (l *Ledger) evict() {
 			bs.evictedUpTo = max(bs.evictedUpTo, b.applied.entry)
 		}
 	}
+}
+
+// unqueue keeps a book for DropDraft. Those whose records have been applied meanwhile are left to a checkpoint.
+func (l *Ledger) unqueue(b *book) {
+	bs := &l.books
+	if len(bs.unqueued) == cap(bs.unqueued) {
+		bs.unqueued = slices.DeleteFunc(bs.unqueued, func(b *book) bool { return !l.inFlight(b) })
+		bs.unqueued = slices.Grow(bs.unqueued, len(bs.unqueued))
+	}
+	bs.unqueued = append(bs.unqueued, b)
 }
 
 // cache adds a book for a market as the index has it. Room is made first, so the new

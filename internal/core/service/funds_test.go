@@ -274,6 +274,9 @@ func TestAccountsAndUnpaidMarketsAreBounded(t *testing.T) {
 		r.want(op.Name(), r.call(cashier(op, "north.ben", "x", 1)), "undecided")
 	}
 	r.want("a freeze", r.call(freeze("north.ben", "x")), "undecided")
+	exclusion := freeze("north.ben", "y")
+	exclusion.Status = schema.Excluded
+	r.want("a self-exclusion", r.call(exclusion), "accepted")
 	r.want("a deposit to the first", r.call(cashier(schema.Deposit, ana, "x", 1)), "accepted")
 
 	r.call(fundedBet("b", 10))

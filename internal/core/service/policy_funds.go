@@ -9,7 +9,7 @@ import (
 // This file has the rules that the table in policy.go needs for funded accounts.
 
 var (
-	tooManyAccounts = &Refusal{Code: call.Overloaded, Detail: "this account's shard has as many funded accounts as it may"}
+	tooManyAccounts = &Refusal{Code: call.Overloaded, Detail: "this account's shard has as many funded accounts as it may: raise max_accounts"}
 	marketBehind    = &Refusal{Code: call.Unavailable, Detail: "the market's shard has yet to decide earlier bets that were paid for: see `homeward status`, and send this again"}
 	accountBehind   = &Refusal{Code: call.Unavailable, Detail: "the account's shard has yet to credit earlier releases and payouts: see `homeward status`, and send this again"}
 	haltedAccount   = &Refusal{Code: call.Unavailable, Detail: "this account's shard is halted, so nothing is withdrawn: end the halt (see `homeward market reopen --all`), and send this again"}
@@ -32,9 +32,10 @@ func (sv *Service) whyFull() *Refusal {
 	return unless(!sv.replica.OwnerIsFull(), ownerIsFull)
 }
 
+// hasRoomForAccount lets anybody exclude themselves. Otherwise they could open an account and bet as soon as the bound was raised.
 func hasRoomForAccount(sv *Service, req *schema.Request) *Refusal {
-	most := sv.cfg.MaxAccounts
-	return unless(most <= 0 || sv.draft.Accounts() < most || !sv.draft.AddsAccount(req), tooManyAccounts)
+	most, excludes := sv.cfg.MaxAccounts, req.Op == schema.SetAccountStatus && req.Status == schema.Excluded
+	return unless(most <= 0 || excludes || sv.draft.Accounts() < most || !sv.draft.AddsAccount(req), tooManyAccounts)
 }
 
 // paceOpening counts a new account as a market, since the reserve must have room to freeze it.

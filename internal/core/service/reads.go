@@ -56,7 +56,7 @@ func (c *calls) startRead(q *queued) {
 	case req.Book() == "":
 		reading := c.host.reading()
 		if req.OnStatement() && reading.Horizon.Index == c.ledger.Applied() {
-			reading.Books = new(c.ledger.Books())
+			reading.Books = c.ledger.TryBooks() // The feed asks again until it gets them.
 		}
 		c.reply(q.Ticket, call.Answer{Reading: reading})
 	default:
@@ -125,12 +125,13 @@ func (c *calls) readsNeedRound() bool {
 // confirmReads goes on with the owner reads that have waited for enough, and reports whether it left any.
 func (c *calls) confirmReads() (more bool) {
 	lease, _ := c.host.leadership()
+	more = c.ledger != nil && c.ledger.CountBooks() // For a read that will be sent again.
 	for n := 0; c.ownerReads.Len() > 0; n++ {
 		switch read := c.ownerReads.At(0); {
 		case c.now.Since(read.since) > MaxWait:
 			c.refuse(&read.queued, call.Unavailable, c.replica.WhyWaiting())
 		case c.ledger.Applied() < read.after || !lease.Confirmed(read.round):
-			return false
+			return more
 		case n >= maxConfirmed:
 			return true
 		default:
@@ -142,7 +143,7 @@ func (c *calls) confirmReads() (more bool) {
 		}
 		c.ownerReads.Pop()
 	}
-	return false
+	return more
 }
 
 // failReads answers the waiting owner reads as undecided, when the owner steps down.

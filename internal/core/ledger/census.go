@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+// census adds up a shard's accounts and escrows, a step at a time, while entries go on being applied. A change to what
+// it has counted already is made to its sums too. So once it has counted everything, it is right as of the last entry.
+//
+// Running totals would be simpler, but they would come from the same records as the sum of deposits, and check nothing.
+type census struct {
+	sums Books
+
+	chunks      int       // Of the accounts, which it has counted.
+	allAccounts bool      // It has reached their end, and so counts any new one as it comes.
+	changing    keyed.Ref // An account that has been taken out of the sums while it changes.
+
+	lastMarket *book // It has counted the escrows up to this one's, in the order of their ids.
+	allMarkets bool
+}
+
+// One step takes about a quarter of a millisecond.
+const chunksPerStep, marketsPerStep = 4, 2048
+
+// TryBooks returns the books as applied, or nil if it takes more than a moment to add them up. The
+// caller must then call CountBooks between other work, and try again once that has returned false.
+func (l *Ledger) TryBooks() *Books {
+	f := &l.Funds
+	if f.accounts.census == nil {
+		f.accounts.census = &census{sums: Books{Debts: map[string]int64{}}}
+	}
+	if l.CountBooks() {
+		return nil
+	}
+	c := f.accounts.census
+	c.settle(&f.accounts)
+	f.accounts.census = nil
+
+	b := c.sums
+	b.Accounts, b.OpenTransfers, b.Reconciling, b.OnHold = f.accounts.count, f.CountTransfers(), f.reconciling, f.onHold
+	b.Deposited, b.Withdrawn, b.Undone = uint64(f.deposited)+f.withdrawn, f.withdrawn, maps.Clone(f.undone)
+	b.Flows = map[topology.ShardID]schema.Flows{}
+	for shard, with := range f.flows {
+		b.Flows[shard] = *with
+	}
+	return &b
+}
+
+// Books is TryBooks for a caller that can wait.
+func (l *Ledger) Books() Books {
+	for {
+		if b := l.TryBooks(); b != nil {
+			return *b
+		}
+	}
+}
+
+// CountBooks takes the next step of the work that TryBooks has begun, if there is any, and reports whether more is left.
+func (l *Ledger) CountBooks() (more bool) {
+	as := &l.Funds.accounts
+	c := as.census
+	if c == nil {
+		return false
+	}
+	c.settle(as)
+	if !c.allAccounts {
+		// The first chunks are small, and together make one.
+		for end := min(max(c.chunks, chunkBits-firstChunkBits)+chunksPerStep, len(as.chunks)); c.chunks < end; c.chunks++ {
+			as.walk(c.chunks, c.add)
+		}
+		c.allAccounts = c.chunks == len(as.chunks)
+	}
+	if c.allAccounts && !c.allMarkets {
+		c.countMarkets(l.escrows)
+	}
+	return !c.allMarkets
+}
+
+func (c *census) add(a *accountSlot) {
+	c.sums.Balances += a.balance
+	c.sums.Held += a.held
+	if a.balance < 0 {
+		c.sums.SetDebt(a.id(), -a.balance, a.charged)
+	}
+}
+
+// beforeChange is told of each account that is about to change, or has just been added.
+func (c *census) beforeChange(as *accounts, ref keyed.Ref) {
+	c.settle(as)
+	if chunk, _ := placeOf(ref); chunk >= c.chunks && !c.allAccounts {
+		return
+	}
+	a := as.slot(ref)
+	c.sums.Balances -= a.balance
+	c.sums.Held -= a.held
+	if a.balance < 0 {
+		delete(c.sums.Debts, a.id())
+		delete(c.sums.Charged, a.id())
+	}
+	c.changing = ref
+}
+
+// settle counts again the account that was changed last.
+func (c *census) settle(as *accounts) {
+	if c.changing != 0 {
+		c.add(as.slot(c.changing))
+		c.changing = 0
+	}
+}
+
+func (c *census) countMarkets(escrows directory) {
+	from, left := c.lastMarket, marketsPerStep
+	if from == nil {
+		from = new(book)
+	}
+	escrows.AscendGreaterOrEqual(from, func(b *book) bool {
+		if !c.hasCounted(b) {
+			c.changeEscrow(b, 0)
+			c.lastMarket, left = b, left-1
+		}
+		return left > 0
+	})
+	c.allMarkets = left > 0
+}
+
+func (c *census) hasCounted(b *book) bool {
+	return c.allMarkets || c.lastMarket != nil && bytes.Compare(b.id(), c.lastMarket.id()) <= 0
+}
+
+// changeEscrow takes what the market was last counted with.
+func (c *census) changeEscrow(b *book, was int64) {
+	c.sums.Escrow += b.applied.funded - was
+	if b.applied.funded < 0 {
+		c.sums.SetOverdrawn(string(b.id()), -b.applied.funded)
+	} else if was < 0 {
+		delete(c.sums.Overdrawn, string(b.id()))
+	}
+}
+
+// escrowChanged is called when the funded money in a market is no longer what it was.
+func (l *Ledger) escrowChanged(b *book, was int64) {
+	if was == 0 {
+		l.escrows.ReplaceOrInsert(b)
+	} else if b.applied.funded == 0 {
+		l.escrows.Delete(b)
+	}
+	if c := l.Funds.accounts.census; c != nil && c.hasCounted(b) {
+		c.changeEscrow(b, was)
+	}
+}
