@@ -53,7 +53,9 @@ func TestFilterHoldsWhatWasAddedAndLittleElse(t *testing.T) {
 func TestALargeTableIsResizedAFewCellsAtATime(t *testing.T) {
 	random, table := rand.New(rand.NewPCG(1, 2)), new(Table[uint64])
 	var items []*uint64
-	has := func(item *uint64) bool { return table.Find(*item, func(found *uint64) bool { return found == item }) != nil }
+	has := func(item *uint64) bool {
+		return table.Find(*item, func(found *uint64) bool { return found == item }) != nil
+	}
 	midway := 0
 	for _, wanted := range []int{4 * movedAtOnce, 0} {
 		for len(items) != wanted {
