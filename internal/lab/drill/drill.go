@@ -56,7 +56,7 @@ func conduct(ctx context.Context, o Options, script func(*run, context.Context) 
 		return nil, fmt.Errorf("make a folder for the cluster: %w; name another with --dir", err)
 	}
 	o.Rig.Dir = dir
-	r := &run{Options: o, script: script, report: &Report{Strict: o.Strict}}
+	r := &run{Options: o, script: script, report: &Report{tail: o.Scenario.tail, Strict: o.Strict}}
 	err = r.all(ctx)
 	switch {
 	case ctx.Err() != nil:

@@ -119,6 +119,9 @@ func (r *Report) printLatency(out io.Writer) {
 	if r.Worst10sP999 != nil {
 		fmt.Fprintf(out, "In the worst 10 s of steady bets that met no fault, p99.9 was %.1f ms.\n", *r.Worst10sP999)
 	}
+	if t := r.Tail; t != nil && t.Worst != nil {
+		fmt.Fprintf(out, "In the worst 10 s of all bets outside any burst, from %d s, it was %.1f ms.\n", t.Worst.From, t.Worst.P999)
+	}
 	if len(r.Faults) > 0 {
 		fmt.Fprintln(out, "Steady bets leave out those due in the 10 s after a fault, but not those already in flight when it struck.")
 	}

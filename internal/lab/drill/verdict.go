@@ -55,6 +55,11 @@ func (r *Report) misses() (misses []miss) {
 			misses = append(misses, miss{text, r.Strict})
 		}
 	}
+	if r.Tail != nil {
+		for _, text := range r.Tail.misses() {
+			misses = append(misses, miss{text, r.Strict})
+		}
+	}
 	for _, text := range r.Season.misses() {
 		misses = append(misses, miss{text, r.Strict})
 	}

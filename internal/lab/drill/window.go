@@ -8,7 +8,7 @@ import (
 // windowSeconds is the stretch of time over which a tail is judged.
 const windowSeconds = 10
 
-// Window is the p99.9 of 10 s of steady bets, leaving out those that were in flight at a fault.
+// Window is the p99.9 of 10 s of bets.
 type Window struct {
 	From int     `json:"from_s"`
 	To   int     `json:"to_s"` // More than 10 s later, if a fault's aftermath lies between.
@@ -17,8 +17,8 @@ type Window struct {
 	seconds []int
 }
 
-// windows yields a window for each second at which one can begin. A window passes over a
-// fault's aftermath. Otherwise one at the edge of that would hold only a sliver of a second,
+// windows yields a window of steady bets, less those in flight at a fault, for each second at which one can begin.
+// A window passes over a fault's aftermath. Otherwise one at the edge of that would hold only a sliver of a second,
 // whose slowest bet would stand for all ten.
 func (m *meter) windows() iter.Seq[Window] {
 	var kept []int
@@ -27,13 +27,18 @@ func (m *meter) windows() iter.Seq[Window] {
 			kept = append(kept, at)
 		}
 	}
+	return windowsOf(kept, func(at int) histogram { return m.seconds[at].untouched })
+}
+
+// windowsOf slides over some seconds, each of which has bets.
+func windowsOf(kept []int, bets func(at int) histogram) iter.Seq[Window] {
 	width := min(windowSeconds, len(kept))
 	return func(yield func(Window) bool) {
 		for first := 0; width > 0 && first+width <= len(kept); first++ {
 			seconds := kept[first:][:width]
 			var sum histogram
 			for _, at := range seconds {
-				sum.merge(m.seconds[at].untouched)
+				sum.merge(bets(at))
 			}
 			if !yield(Window{From: seconds[0], To: seconds[width-1] + 1, P999: sum.summary().P999, seconds: seconds}) {
 				return

@@ -1,0 +1,90 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/load"
+)
+
+// The drills here end their fault under load. Their limit holds for every bet, in every 10 s: stepping
+// aside, catching up and going home may cost no more than a region's loss does.
+
+// tailLimit is that limit. A burst, if there is one, has lossInBurstLimit, and any other time has lossLimit.
+type tailLimit struct{ burst load.Surge }
+
+// thinMbits is a thin link's rate at scale 1. It is about a third of what the peak's logs need.
+const thinMbits = 25
+
+func regionStarve(p Plan, _ load.Workload) Scenario {
+	return Scenario{tail: &tailLimit{}, Faults: func(Layout) []Step { return p.outage("slow", p.Region) }}
+}
+
+func nodeStarve(p Plan, w load.Workload) Scenario {
+	return Scenario{tail: &tailLimit{}, Faults: func(l Layout) []Step { return p.outage("slow", l.Owner(w.HotMarket())) }}
+}
+
+// regionThin lasts long enough for the region's links to look well again, once the shards have left them.
+func regionThin(p Plan, _ load.Workload) Scenario {
+	links := fmt.Sprintf("%s@%.1f", p.Region, max(thinMbits*p.Scale, 0.1))
+	return Scenario{tail: &tailLimit{}, Faults: func(Layout) []Step {
+		return []Step{{At: p.FaultAt, Action: "thin", Target: links}, {At: p.FaultAt + 2*p.Outage, Action: "heal"}}
+	}}
+}
+
+// returnInBurst has a burst begin as the region returns, and outlast the time after which its shards could go home.
+// The second loss comes just after that time, and takes the region that has kept them.
+func returnInBurst(p Plan, w load.Workload) Scenario {
+	const burstTimes, burstFor, secondLossAfter = 2.5, 8 * time.Second, 6 * time.Second
+	back, other := p.FaultAt+p.Outage/3, otherRegion[p.Region]
+	w.Surge = load.Surge{At: back, For: burstFor, Times: burstTimes}
+	return Scenario{Source: w, tail: &tailLimit{w.Surge}, Faults: func(Layout) []Step {
+		return []Step{
+			{At: p.FaultAt, Action: "kill", Target: p.Region},
+			{At: back, Action: "start", Target: p.Region},
+			{At: back + secondLossAfter, Action: "kill", Target: other},
+			{At: back + secondLossAfter + p.Outage/3, Action: "start", Target: other},
+		}
+	}}
+}
+
+// TailReport has the worst 10 s of all bets, by when they were due, whatever they met.
+type TailReport struct {
+	Worst      *Window `json:"worst"` // Outside the burst. The 10 s pass over it.
+	WorstBurst *Window `json:"worst_burst"`
+}
+
+func (l *tailLimit) report(m *meter) *TailReport {
+	var calm, burst []int
+	for at := range m.seconds {
+		if l.burst.For > 0 && secondsFrom(at, 1).overlaps(span{l.burst.At, l.burst.At + l.burst.For}) {
+			burst = append(burst, at)
+		} else {
+			calm = append(calm, at)
+		}
+	}
+	return &TailReport{Worst: m.worstWindow(calm), WorstBurst: m.worstWindow(burst)}
+}
+
+// worstWindow returns nil if no bet was due in any of those seconds.
+func (m *meter) worstWindow(seconds []int) (worst *Window) {
+	seconds = slices.DeleteFunc(seconds, func(at int) bool { return m.seconds[at].due.counts == nil })
+	for w := range windowsOf(seconds, func(at int) histogram { return m.seconds[at].due }) {
+		if worst == nil || w.P999 > worst.P999 {
+			worst = &w
+		}
+	}
+	return worst
+}
+
+func (t *TailReport) misses() (misses []string) {
+	check := func(w *Window, limit time.Duration) {
+		if w != nil && w.P999 > milliseconds(limit) {
+			misses = append(misses, fmt.Sprintf("%s: p99.9 of all bets from %d s to %d s was %.0f ms", spell(limit), w.From, w.To, w.P999))
+		}
+	}
+	check(t.Worst, lossLimit)
+	check(t.WorstBurst, lossInBurstLimit)
+	return misses
+}
