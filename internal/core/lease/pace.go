@@ -9,7 +9,7 @@ const paceRatio = 3
 // Pace compares the rate of this node's monotonic clock with one peer's.
 //
 // A replica whose clock races or has stopped is a good follower, but cannot keep a lease: it
-// gives each one up at once, or never renews. The back-off of Setbacks does not stop it from
+// gives each one up at once, or never renews. A BackOff does not stop it from
 // standing again, since it would time that on the same bad clock.
 type Pace struct {
 	started      bool

@@ -52,6 +52,13 @@ const (
 	usualWaitGrowth = 5
 )
 
+// The back-offs of paths.
+var (
+	relayRests  = lease.Schedule{First: firstRest, Doublings: 4, Memory: 32 * firstRest}
+	directRests = lease.Schedule{First: firstRest, Doublings: 2, Memory: 8 * firstRest} // A trial costs little.
+	linkDoubts  = lease.Schedule{First: 8 * firstRest, Doublings: 3, Memory: 128 * firstRest}
+)
+
 // The node's own speed.
 const (
 	// A node is slow once its delay has been twice another's and slowBy more for slowAfter.

@@ -53,7 +53,7 @@ type Peer struct {
 	ration     ration
 	copies     copyTimer
 	// overloaded rests it as a relay, after its link has been late under relayed frames.
-	overloaded         backOff
+	overloaded         lease.BackOff
 	badUplink, severed symptom
 	in                 [Channels]arrivals
 	out                departures
@@ -167,9 +167,9 @@ func (v *View) Peer(id topology.NodeID) *Peer {
 	i, found := v.find(id)
 	if !found {
 		p := &Peer{ID: id, aliveAt: v.now.Awake, link: link{echoed: v.now.Awake, best: farthest}}
-		p.path.rests = map[topology.NodeID]*backOff{}
-		p.overloaded = backOff{first: firstRest, longest: 16 * firstRest}
-		p.path.doubt = backOff{first: 8 * firstRest, longest: 64 * firstRest}
+		p.path.rests = map[topology.NodeID]*lease.BackOff{}
+		p.overloaded.Schedule = relayRests
+		p.path.doubt.Schedule = linkDoubts
 		v.all = slices.Insert(v.all, i, p)
 	}
 	return v.all[i]
@@ -270,7 +270,7 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 		p.in = [Channels]arrivals{}
 		p.Stale = false
 		p.link.restart(v.now.Awake)
-		p.path.rest(0).until = 0 // A trial that failed while the peer was down says nothing of the link.
+		p.path.rest(0).Reset() // A trial that failed while the peer was down says nothing of the link.
 		p.congestion = congestion{since: v.now.Awake, judgedAt: v.now.Awake}
 		v.excuseRelay(p)
 	}

@@ -18,7 +18,7 @@ func (r *Replica) Backlog(count func(what string, n int)) {
 		return
 	}
 	count("stamps of the other region's lag", r.tenure.followers.lag.recent.Len()+r.tenure.followers.lag.unsynced.Len())
-	count("failed elections", r.election.failures)
+	count("failed elections", r.election.timeouts.Setbacks())
 	for _, p := range r.tenure.followers.all() {
 		count("appends held back", p.holdBack.held.Len())
 	}

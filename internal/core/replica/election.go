@@ -18,11 +18,11 @@ type election struct {
 
 	able       bool // It has been able to win since ableSince.
 	ableSince  lease.Instant
-	quietUntil lease.Instant // It does not stand before then, to give another candidate time.
-	campaign   *campaign     // Its own candidacy, if it is standing.
-	bid        *bid          // Another's request for a vote, held until this replica's promise runs out.
-	failures   int           // Campaigns and epochs that have timed out since the shard last took bets.
-	setbacks   lease.Setbacks
+	quietUntil lease.Instant  // It does not stand before then, to give another candidate time.
+	campaign   *campaign      // Its own candidacy, if it is standing.
+	bid        *bid           // Another's request for a vote, held until this replica's promise runs out.
+	timeouts   lease.BackOff  // See electionTimeouts.
+	setbacks   lease.BackOff  // See electionRests.
 	wonInSwap  topology.Epoch // The last epoch for which it had a majority during a swap. See mustWinAgain.
 	// distance is how much longer than usual a round trip to a majority takes. Every wait for
 	// another replica grows by it. Otherwise rivals would stand before they had heard of each
@@ -41,6 +41,12 @@ type election struct {
 	stuckSince lease.Instant // By Time.Awake. Zero while it sees a way on without an operator.
 	soughtAt   lease.Instant // When it last asked the others for reports.
 	askedUntil lease.Instant // It stays awake for one lease after another asked it for a report. See Needed.
+}
+
+func newElection(cfg *Config, now lease.Instant) *election {
+	e := &election{cfg: cfg, bootedAt: now, triedFor: map[topology.NodeID]topology.Boot{}}
+	e.timeouts.Schedule, e.setbacks.Schedule = electionTimeouts, electionRests
+	return e
 }
 
 type campaign struct {
@@ -113,20 +119,20 @@ func (e *election) onRenewal() { e.able = false }
 // onServing is called when the shard takes bets again.
 func (e *election) onServing() {
 	e.permission = lease.Permission{}
-	e.failures = 0
+	e.timeouts.Reset()
 	e.stoodWithoutRoom = 0
 }
 
 // onParting is called when this replica gives up an epoch without an heir.
 func (e *election) onParting(now lease.Instant, p *parting) {
-	e.setbacks.Add(now)
+	e.setbacks.Fail(now)
 	if p.dispensable {
 		e.keepQuiet(now.Add(leaveToOthersFor))
 	} else if p.unfit {
 		e.keepQuiet(now.Add(e.cfg.Lease))
 	}
 	if p.timedOut {
-		e.failures++
+		e.timeouts.Fail(now)
 	}
 }
 
@@ -158,11 +164,11 @@ func (e *election) prolong(now lease.Instant) {
 // expire times out the campaign, and an operator's permission.
 func (e *election) expire(now lease.Instant, epoch topology.Epoch) {
 	if e.campaign != nil && now.Since(e.campaign.since) > e.campaign.timeout {
-		e.failures++
+		e.timeouts.Fail(now)
 		// Jitter, so that two candidates that split the vote do not stand together again.
 		jitter := (e.cfg.Seed ^ uint64(epoch)*0x9e3779b97f4a7c15) % uint64(headStart+e.distance)
 		e.campaign, e.quietUntil = nil, now.Add(time.Duration(jitter))
-		e.setbacks.Add(now)
+		e.setbacks.Fail(now)
 	}
 	if now >= e.permittedUntil {
 		e.permission = lease.Permission{}
@@ -208,17 +214,11 @@ func (e *election) defers(now lease.Instant, dispensable bool) bool {
 	return dispensable && now.Since(e.ableSince) < leaveToOthersFor
 }
 
-// backedOff doubles a time-out for each that has expired lately, up to four times. Whatever
-// made it too short last time may well do so again.
-func (e *election) backedOff(timeout time.Duration) time.Duration {
-	return timeout << min(e.failures, 2)
-}
-
 // begin starts a campaign for the mandate that the replica hopes for. It must wait for its own
 // disk and then for the voters', which together take syncs. It allows no more than
 // two stallTimeouts for them, since syncs may tell of a stall that is over. See votesAwaitSlowDisk.
 func (e *election) begin(now lease.Instant, members quorum.Members, hope lease.Mandate, syncs time.Duration) *campaign {
-	timeout := min(e.backedOff(e.cfg.electionTime()+2*syncs), e.cfg.electionTime()+2*e.cfg.stallTimeout()) + e.distance
+	timeout := min(e.timeouts.Stretch(e.cfg.electionTime()+2*syncs), e.cfg.electionTime()+2*e.cfg.stallTimeout()) + e.distance
 	e.able, e.campaign = false, &campaign{
 		since: now, timeout: timeout, promise: max(e.cfg.Lease, min(timeout, lease.Longest)),
 		electorate: lease.Electorate{Members: members}, unanimous: hope != lease.Majority,

@@ -10,12 +10,12 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
-func newElection(self topology.NodeID) *election {
+func electionAt(self topology.NodeID) *election {
 	return &election{cfg: &Config{Self: self, Boot: 3, Lease: 400 * time.Millisecond}}
 }
 
 func TestAVoteCountsOnceAndOnlyForThisBoot(t *testing.T) {
-	e := newElection(north)
+	e := electionAt(north)
 	e.begin(0, three, lease.Majority, 0)
 	for _, c := range []struct {
 		from topology.NodeID
@@ -30,7 +30,7 @@ func TestAVoteCountsOnceAndOnlyForThisBoot(t *testing.T) {
 
 func TestARestartEndsOnlyACampaignThatTakesNobodysWord(t *testing.T) {
 	for hope, ends := range map[lease.Mandate]bool{lease.Majority: false, lease.Unanimous: true, lease.Recovery: true} {
-		e := newElection(north)
+		e := electionAt(north)
 		e.begin(0, three, hope, 0)
 		if e.onReboot(); (e.campaign == nil) != ends {
 			t.Errorf("hoping for %v, the campaign is %v", hope, e.campaign)
@@ -39,7 +39,7 @@ func TestARestartEndsOnlyACampaignThatTakesNobodysWord(t *testing.T) {
 }
 
 func TestAPermissionServesOnlyARecoveryAndRunsOut(t *testing.T) {
-	e := newElection(south)
+	e := electionAt(south)
 	e.permission, e.permittedUntil = lease.Permission{Without: []topology.NodeID{north}}, 100
 	if e.begin(0, three, lease.Unanimous, 0).electorate.Given() || !e.begin(0, three, lease.Recovery, 0).electorate.Given() {
 		t.Error("a campaign that does not jump the epoch could do without a node")
@@ -73,7 +73,7 @@ func TestWhomAReplicaVotesFor(t *testing.T) {
 		"a promise to the candidate":     {func(v *ballot, _ *bid) { v.promise = promised(south, 7) }, "granted"},
 		"a promise to an earlier boot":   {func(v *ballot, _ *bid) { v.promise = promised(south, 5) }, "waiting"},
 	} {
-		e, voter := newElection(witness), ballot{epoch: 4, standing: lease.Standing{Voter: lease.Voter{Trust: lease.Vouched}, End: lease.LogEnd{Index: 9, Epoch: 4}}}
+		e, voter := electionAt(witness), ballot{epoch: 4, standing: lease.Standing{Voter: lease.Voter{Trust: lease.Vouched}, End: lease.LogEnd{Index: 9, Epoch: 4}}}
 		e.bid = &bid{VoteRequest: &message.VoteRequest{End: shardlog.Point{Index: 9, Epoch: 4}, Length: time.Second}, from: south, boot: 7, epoch: 5, at: now}
 		c.change(&voter, e.bid)
 		got := "refused"
@@ -93,7 +93,7 @@ func TestABetterCandidateGetsAHeadStart(t *testing.T) {
 		return lease.Standing{Voter: lease.Voter{Node: n, Trust: lease.Vouched}, Hears: three.Voters}
 	}
 	poll := lease.Poll{Electorate: lease.Electorate{Members: three}, Rank: three.Voters, Standings: []lease.Standing{standing(south), standing(north)}}
-	e := newElection(south)
+	e := electionAt(south)
 	for _, step := range []struct {
 		at         time.Duration
 		able, want bool
@@ -110,7 +110,7 @@ func TestTheWitnessOutwaitsARestingReplica(t *testing.T) {
 		return lease.Standing{Voter: lease.Voter{Node: n, Trust: lease.Vouched}, Hears: three.Voters, Resting: resting}
 	}
 	poll := lease.Poll{Electorate: lease.Electorate{Members: three}, Standings: []lease.Standing{standing(witness, false), standing(south, true)}}
-	e := newElection(witness)
+	e := electionAt(witness)
 	for _, at := range []time.Duration{0, 2 * headStart, 3 * headStart} {
 		poll.Now = lease.Instant(at)
 		if got := e.mayStand(poll, true); got != (at == 3*headStart) {
@@ -125,7 +125,7 @@ func TestARestingReplicaDoesNotWaitForEverForABetterOne(t *testing.T) {
 		return lease.Standing{Voter: lease.Voter{Node: n, Trust: lease.Vouched}, Hears: three.Voters, Resting: true}
 	}
 	poll := lease.Poll{Electorate: lease.Electorate{Members: three}, Standings: []lease.Standing{resting(witness), resting(south)}}
-	e := newElection(witness)
+	e := electionAt(witness)
 	for _, at := range []time.Duration{0, leaveToOthersFor, leaveToOthersFor + headStart} {
 		poll.Now = lease.Instant(at)
 		if got := e.mayStand(poll, true); got != (at > leaveToOthersFor) {
@@ -135,7 +135,7 @@ func TestARestingReplicaDoesNotWaitForEverForABetterOne(t *testing.T) {
 }
 
 func TestACampaignWaitsForSlowDisksAndLongerAfterEachFailure(t *testing.T) {
-	e, now := newElection(south), lease.Instant(0)
+	e, now := electionAt(south), lease.Instant(0)
 	if c := e.begin(now, three, lease.Majority, 0); c.timeout != e.cfg.electionTime() || c.promise != e.cfg.Lease {
 		t.Fatalf("among fast disks: %+v", c)
 	}
@@ -150,7 +150,9 @@ func TestACampaignWaitsForSlowDisksAndLongerAfterEachFailure(t *testing.T) {
 }
 
 func TestAStallThatIsOverDoesNotMakeASplitVoteLast(t *testing.T) {
-	e := election{cfg: &Config{Self: north, Lease: 400 * time.Millisecond}, failures: 2}
+	e := newElection(&Config{Self: north, Lease: 400 * time.Millisecond}, 0)
+	e.timeouts.Fail(0)
+	e.timeouts.Fail(0)
 	if c := e.begin(0, three, lease.Majority, 5*time.Second); c.timeout > 3*time.Second {
 		t.Errorf("it waits for %v", c.timeout)
 	}

@@ -99,7 +99,7 @@ func (g *group) noteGrant(grant shardlog.Grant) {
 		g.homecoming.observe(grant.Owner, g.rank, g.now.Mono)
 	}
 	if len(g.rank) > 0 {
-		g.homecoming.watchFirstChoice(g.rank[0], g.node(g.rank[0]))
+		g.homecoming.watchFirstChoice(g.rank[0], g.node(g.rank[0]), g.now.Mono)
 	}
 }
 

@@ -16,9 +16,9 @@ import (
 //
 // Every replica keeps count from the grants that it sees, since any of them may be the next owner.
 type homecoming struct {
-	settle time.Duration
-	owner  topology.NodeID
-	losses map[topology.NodeID]loss
+	schedule lease.Schedule
+	owner    topology.NodeID
+	losses   map[topology.NodeID]*loss
 
 	firstWasWell bool           // See watchFirstChoice.
 	returnedIn   topology.Epoch // This replica ended that epoch by giving the shard back, so its grant is old news.
@@ -26,18 +26,21 @@ type homecoming struct {
 
 // loss is what is remembered of a node that once lost the shard to one that placement likes less.
 type loss struct {
-	displaced      bool          // It has yet to get the shard back.
-	dueAt          lease.Instant // No wait for it ends before then.
-	probationUntil lease.Instant // Another loss before then is a failed return,
-	early          bool          // unless it got the shard before that was due.
-	failures       int
+	lease.BackOff      // Its rest is the wait before a return. A loss within its Memory of a return is a failed one,
+	early         bool // unless it got the shard before that rest was over.
+	displaced     bool // It has yet to get the shard back.
 }
 
-// maxDoublings bounds the wait. The longest is also how long a return is on probation.
-const maxDoublings = 4
-
 func newHomecoming(settle time.Duration) homecoming {
-	return homecoming{settle: settle, losses: map[topology.NodeID]loss{}}
+	const doublings = 4
+	return homecoming{schedule: lease.Schedule{First: settle, Doublings: doublings, Memory: settle << doublings}, losses: map[topology.NodeID]*loss{}}
+}
+
+func (h *homecoming) of(node topology.NodeID) *loss {
+	if h.losses[node] == nil {
+		h.losses[node] = &loss{BackOff: lease.BackOff{Schedule: h.schedule}}
+	}
+	return h.losses[node]
 }
 
 // observe takes the owner that the newest grant names, and placement's order of preference.
@@ -47,46 +50,42 @@ func (h *homecoming) observe(owner topology.NodeID, rank []topology.NodeID, now 
 		return
 	}
 	h.owner = owner
-	if l := h.losses[owner]; l.displaced {
-		h.losses[owner] = loss{probationUntil: now.Add(h.settle << maxDoublings), early: now < l.dueAt, failures: l.failures}
+	if l := h.of(owner); l.displaced {
+		l.displaced, l.early = false, l.Resting(now)
+		l.Warn(now)
 	}
 	if i := slices.Index(rank, previous); i < 0 || slices.Contains(rank[:i], owner) {
 		return // That was placement's own wish.
 	}
-	failures := 0
-	if l := h.losses[previous]; now < l.probationUntil {
-		failures = l.failures
-		if !l.early {
-			failures = min(failures+1, maxDoublings)
-		}
+	l := h.of(previous)
+	if l.early && l.Recent(now) {
+		l.RestAgain(now)
+	} else {
+		l.Fail(now)
 	}
-	h.losses[previous] = loss{displaced: true, dueAt: now.Add(h.settle << failures), failures: failures}
+	l.displaced, l.early = true, false
 }
 
 // watchFirstChoice is for a replica that has restarted since placement's first choice lost the shard, and so has forgotten its failed
 // returns. If it sees that node turn slow anew, it assumes one. Otherwise it would make those returns again, only to count them.
-func (h *homecoming) watchFirstChoice(first topology.NodeID, node *peers.Facts) {
+func (h *homecoming) watchFirstChoice(first topology.NodeID, node *peers.Facts, now lease.Instant) {
 	turnedSlow := h.firstWasWell && node.Slow != peers.Well
 	h.firstWasWell = node.Alive && node.Slow == peers.Well
 	if !turnedSlow || h.owner == 0 || h.owner == first {
 		return
 	}
-	if _, remembered := h.losses[first]; !remembered {
-		h.losses[first] = loss{failures: 1}
+	if l := h.of(first); l.Setbacks() == 0 {
+		l.Fail(now) // The loss,
+		l.Fail(now) // and the return.
 	}
 }
 
-func (h *homecoming) displaced(node topology.NodeID) bool { return h.losses[node].displaced }
+func (h *homecoming) displaced(node topology.NodeID) bool { return h.of(node).displaced }
 
 // recall is for a node that an operator wants to own the shard. Its failed returns still count.
-func (h *homecoming) recall(node topology.NodeID) {
-	if l := h.losses[node]; l.displaced {
-		l.displaced = false
-		h.losses[node] = l
-	}
-}
+func (h *homecoming) recall(node topology.NodeID) { h.of(node).displaced = false }
 
 // wait returns how long a node must have been well before it gets the shard.
 func (h *homecoming) wait(node topology.NodeID) time.Duration {
-	return h.settle << h.losses[node].failures
+	return max(h.schedule.First, h.of(node).Rest())
 }

@@ -40,7 +40,7 @@ func TestOnlyAReturnThatSoonFailsDoublesTheWait(t *testing.T) {
 func TestTheDoubledWaitRunsBesideTheHeirsOwnRest(t *testing.T) {
 	r := newOwnerRig(t)
 	r.Steer([]topology.NodeID{south, south2, north, north2, witness})
-	r.group.homecoming.losses[south] = loss{displaced: true, failures: 1}
+	r.displace(south, 2)
 	r.runWith(peers.Beat, only(stalled, south, south2))
 	r.runWith(r.cfg.Settle, only(func(m *said) { m.Resting = true }, south, south2))
 	r.run(r.cfg.Settle + peers.Beat)
@@ -49,7 +49,7 @@ func TestTheDoubledWaitRunsBesideTheHeirsOwnRest(t *testing.T) {
 
 func TestAShakyLinkKeepsAShardAwayUnlessAnOperatorWantsItMoved(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
-		r.group.homecoming.losses[south] = loss{displaced: true}
+		r.displace(south, 1)
 		r.runWith(2*r.cfg.Settle, only(func(m *said) { m.Shaky = true }, south))
 		return r.Heir()
 	}, map[string]func(*replicaRig){
@@ -65,7 +65,7 @@ func TestAShakyLinkKeepsAShardAwayUnlessAnOperatorWantsItMoved(t *testing.T) {
 func TestAReturnThatFailsBeforeItsGrantDoublesTheWait(t *testing.T) {
 	r := newOwnerRig(t)
 	r.Steer([]topology.NodeID{south, south2, north, north2, witness})
-	r.group.homecoming.losses[south] = loss{displaced: true}
+	r.displace(south, 1)
 	r.part(&parting{heir: south})
 	r.Tick(r.now)
 	r.want("the wait, while the heir stands", r.group.homecoming.wait(south), r.cfg.Settle)
@@ -111,4 +111,13 @@ func TestAShardThatComesBackBeforeItsWaitIsOverDoesNotDoubleIt(t *testing.T) {
 			t.Fatalf("after step %d the wait is %v", i, h.wait(north))
 		}
 	}
+}
+
+// displace has a node lose the shard so many times, long enough ago for its wait to be over.
+func (r *replicaRig) displace(node topology.NodeID, times int) {
+	l := r.group.homecoming.of(node)
+	for range times {
+		l.Fail(r.now.Mono.Add(-l.Longest()))
+	}
+	l.displaced = true
 }

@@ -67,7 +67,7 @@ func New(cfg Config, stored shardlog.Stored, disk shardlog.Log, index ledger.Ind
 	r.raft = newReplicator(&r.parts, saved)
 	r.release = newRelease(&r.parts, books, saved)
 	r.following = newFollowing(&r.parts)
-	r.election = &election{cfg: &r.cfg, bootedAt: now.Mono, triedFor: map[topology.NodeID]topology.Boot{}}
+	r.election = newElection(&r.cfg, now.Mono)
 	r.outlook = &outlook{&r.parts}
 	r.out = outbox{Effects: out, cfg: &r.cfg, epoch: &r.raft.epoch}
 	r.history.committed = &r.raft.committed
@@ -232,7 +232,7 @@ func (r *Replica) Tick(now Time) {
 	r.group.noteGrant(r.raft.grant)
 	r.election.noteStuck(r.outlook.seemsStuck(), r.now.Awake)
 	if r.tenure != nil {
-		r.part(r.tenure.tick(r.election.backedOff(r.cfg.stallTimeout())))
+		r.part(r.tenure.tick(r.election.timeouts.Stretch(r.cfg.stallTimeout())))
 		r.standAgainToVouch()
 	} else {
 		r.following.tick()

@@ -59,11 +59,11 @@ func TestAnOwnerThatKeepsFailingBacksOff(t *testing.T) {
 	r.place("a")
 	r.run(r.cfg.stallTimeout() + RenewEvery)
 	r.want("it may stand again at once", r.tenure != nil || r.election.free(r.now.Mono, lease.Promise{}), false)
-	r.want("its next time-out", r.election.backedOff(time.Second), 2*time.Second)
-	r.election.setbacks.Add(r.now.Mono)
+	r.want("its next time-out", r.election.timeouts.Stretch(time.Second), 2*time.Second)
+	r.election.setbacks.Fail(r.now.Mono)
 	r.want("resting after one more setback", r.outlook.report().Resting, true)
 	r.hearIn(2, north2, r.renewal(message.Cursors{}))
-	r.want("its time-out once the shard takes bets", r.election.backedOff(time.Second), time.Second)
+	r.want("its time-out once the shard takes bets", r.election.timeouts.Stretch(time.Second), time.Second)
 }
 
 // Its renewals might still arrive, and would bind voters that could otherwise elect another.

@@ -31,6 +31,16 @@ const (
 	newcomersWait = 2 * time.Second
 )
 
+var (
+	// electionRests is for a lost election or a lost lease. A replica that is slow, or whose links flap, looks as good as
+	// any other, yet loses every epoch that it tries for. Each try wins it fresh promises, which keep the healthy replicas from
+	// standing. So it rests: it stands only if nobody else could win, and is not handed the shard. One setback may be another's fault.
+	electionRests = lease.Schedule{Excused: 1, First: 4 * time.Second, Memory: 10 * time.Second}
+	// electionTimeouts stretches the time-outs of campaigns and epochs, for each that has expired since the shard last took
+	// bets. Whatever made it too short last time may well do so again.
+	electionTimeouts = lease.Schedule{Doublings: 2, Memory: time.Hour}
+)
+
 // heartbeatDue reports whether a new period has begun since last. The periods are aligned to the
 // node's clock, so the heartbeats of all its shards share a frame. An owner may pause for a lease
 // less one period and keep its shards, so a period is only an eighth of the default lease.
