@@ -46,6 +46,7 @@ typedef Replica {
 	byte    epoch;
 	byte    lease; /* What is left of it. */
 	bit     standing;
+	bit     ahead; /* With AHEAD: it stands for the epoch after its own, and has yet to vote for itself. */
 	Promise promise;
 	Round   round;
 	byte    said   /* The newest epoch that an earlier boot said it did not claim. */
@@ -59,7 +60,8 @@ hidden byte i, some, step, owner;
 hidden byte never_two_valid_leases;
 
 #define OWNS(x)   (r[x].lease > 0)
-#define CLAIMS(x) (OWNS(x) || r[x].standing)
+#define CLAIMS(x) (OWNS(x) || r[x].standing && !r[x].ahead)
+#define BID(x)    (r[x].epoch + r[x].ahead)
 #define BINDS(candidate) (r[me].promise.left > 0 && (r[me].promise.holder != candidate || r[me].promise.earlierBoot))
 
 inline checkLeases() {
@@ -73,13 +75,13 @@ inline give(voter, length, to, inEpoch, toEarlierBoot) {
 	r[voter].promise.epoch = inEpoch; r[voter].promise.earlierBoot = toEarlierBoot
 }
 
-inline letGo(x) { r[x].lease = 0; r[x].standing = false; r[x].round.left = 0; r[x].round.accepted = 0 }
+inline letGo(x) { r[x].lease = 0; r[x].standing = false; r[x].ahead = false; r[x].round.left = 0; r[x].round.accepted = 0 }
 
 inline beginRound() { r[me].round.left = LEASE; r[me].round.accepted = ONE(me) }
 
 /* The answers arrive. The lease runs from when the round was sent. */
 inline confirm() {
-	MAJORITY(r[me].round.accepted) ->
+	MAJORITY(r[me].round.accepted) && !r[me].ahead ->
 	printf("%d holds the lease of epoch %d\n", me, r[me].epoch);
 #ifdef NO_COUNT_FROM_SENDING
 	r[me].round.left = LEASE;
@@ -95,16 +97,39 @@ inline stand() {
 	r[me].epoch++;
 	printf("%d stands in epoch %d\n", me, r[me].epoch);
 	r[me].standing = true;
+	r[me].ahead = false;
 	beginRound()
 }
 
+/* It asks for votes while its own promise still binds it. The lease will run from now. */
+inline bidAhead() {
+	me < CANDIDATES && r[me].epoch < EPOCHS && !OWNS(me) && !r[me].standing ->
+	printf("%d asks for votes in epoch %d\n", me, r[me].epoch + 1);
+	r[me].standing = true;
+	r[me].ahead = true;
+	beginRound()
+}
+
+#ifdef NO_OWN_PROMISE
+#define FREE true
+#else
+#define FREE !BINDS(me)
+#endif
+
+inline standOnBid() {
+	r[me].ahead && FREE ->
+	r[me].epoch++;
+	printf("%d stands in epoch %d\n", me, r[me].epoch);
+	r[me].ahead = false
+}
+
 inline vote(c) {
-	r[c].standing && r[me].epoch < r[c].epoch && !OWNS(me) && !BINDS(c) ->
+	c != me && r[c].standing && r[me].epoch < BID(c) && !OWNS(me) && !BINDS(c) ->
 	printf("%d votes for %d\n", me, c);
 	letGo(me);
-	r[me].epoch = r[c].epoch;
+	r[me].epoch = BID(c);
 #ifndef NO_VOTE_PROMISE
-	give(me, LENGTH, c, r[c].epoch, false);
+	give(me, LENGTH, c, BID(c), false);
 #endif
 	join(r[c].round.accepted)
 }
@@ -167,6 +192,10 @@ inline restart() {
 active [VOTERS] proctype replica() {
 	do
 	either(stand())
+#ifdef AHEAD
+	either(bidAhead())
+	either(standOnBid())
+#endif
 	any_voter(vote)
 	either(renew())
 	either(confirm())

@@ -21,9 +21,12 @@ type clockReading struct {
 // askClocks asks the peers for the time, if a bet has begun to wait since it last did. It adds nothing to a late path.
 func (n *Node) askClocks() {
 	needsReading := func(r *replica) bool { return r.Pacing().AwaitsClocksAfter(n.clocksAskedAt) }
-	if !slices.ContainsFunc(n.replicas, needsReading) {
-		return
+	if slices.ContainsFunc(n.replicas, needsReading) {
+		askForTheTime(n)
 	}
+}
+
+func askForTheTime(n *Node) {
 	n.clocksAskedAt = n.now.Awake
 	for _, id := range n.roster.contacts {
 		if p := n.view.Of(id); p.Prompt() && !p.Congested {

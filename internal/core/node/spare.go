@@ -62,6 +62,7 @@ type heldWrites struct {
 	writes []shardlog.Write
 	by     []*replica
 	due    lease.Instant
+	logged int64 // The bytes of every entry that has been added.
 }
 
 // add takes the writes of a replica, or if that is nil, of the node itself.
@@ -71,6 +72,9 @@ func (h *heldWrites) add(r *replica, writes []shardlog.Write, due lease.Instant)
 			h.due = due
 		}
 		h.writes = append(h.writes, w)
+		for _, e := range w.Entries {
+			h.logged += int64(len(e.Data))
+		}
 		if r != nil {
 			h.by = append(h.by, r)
 		}
@@ -83,6 +87,6 @@ func (h *heldWrites) take(now lease.Instant) (writes []shardlog.Write, by []*rep
 		return nil, nil
 	}
 	writes, by = h.writes, h.by
-	*h = heldWrites{writes: make([]shardlog.Write, 0, len(writes)), by: make([]*replica, 0, len(by))}
+	*h = heldWrites{writes: make([]shardlog.Write, 0, len(writes)), by: make([]*replica, 0, len(by)), logged: h.logged}
 	return writes, by
 }

@@ -20,6 +20,7 @@
 //	ration.go    how many bets a narrow path is given
 //	sequence.go  keeping frames in order when their path changes
 //	speed.go     how a node finds that it is slow
+//	tide.go      whether its load is a burst
 //	shaky.go     which nodes have links too poor to be given a shard
 //	timing.go    every duration
 //

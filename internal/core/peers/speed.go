@@ -99,9 +99,11 @@ func (v *View) judgeSpeed(local Local) {
 	own.Faltering = s.unwell.on && s.cause() == Starved
 	own.Stalling = own.Faltering && s.stalls > 1
 	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound()
-	if s.unwell.on || shared {
+	onTrial := own.Slow == SlowLinks && mayRehearse(v)
+	if s.unwell.on || shared || onTrial && slices.ContainsFunc(v.all, v.betsQueueFor) {
 		s.unwellAt = s.ran
 	}
+	own.Rehearsing = onTrial && s.ran.Since(s.unwellAt) >= rehearseAfter
 	// Bets are stuck on every way out of its site. If it were dead, its shards would have left by now.
 	stranded := s.cause() == SlowLinks && secondSite >= congestedBy && v.Backlog() > 0
 	patience := slowAfter
@@ -124,6 +126,19 @@ func (v *View) judgeSpeed(local Local) {
 	if !reached {
 		own.Delay = lease.Longest // It is cut off, which is no standard for others.
 	}
+}
+
+// mayRehearse reports whether no bet needs this node's links: the other region and the witness are sound, and no operator has emptied that region.
+func mayRehearse(v *View) bool {
+	soundWitness := func(c Contact) bool { return c.Sound && atWitness(c.Node) }
+	return v.self.Site().IsRegion() && v.emptied != v.self.Site().Other() && v.otherRegionIsSound() && v.anyContact(soundWitness)
+}
+
+// betsQueueFor reports whether frames on Live to a node in the other region fall behind those on Control, by whatever path.
+func (v *View) betsQueueFor(p *Peer) bool {
+	now := v.now.Awake
+	across := p.InTouch && p.ID.Site() == v.self.Site().Other()
+	return across && p.out.unconfirmedFor(Live, now) > p.out.unconfirmedFor(Control, now)+lateBy
 }
 
 // judgeChosen notes the nodes whose distance must not be held against them. If those stepped aside for it, the shards

@@ -75,6 +75,11 @@ const (
 	// averageOver is about the time that its figures cover. No sample counts as longer than that
 	// either, so one pause is forgotten before slowAfter is up.
 	averageOver = 250 * time.Millisecond
+	// rehearseAfter is how long slow links are left to drain before they are loaded again.
+	rehearseAfter = slowAfter / 2
+	// usualOver is about the time that the usual load is averaged over. Two and a half times that load is a burst for 12 s.
+	usualOver   = 20 * time.Second
+	quietWeight = 2 * time.Second
 	// floorPeriod is how long a quick sample of a round trip or a sync is remembered, at least. At most it is twice that.
 	floorPeriod = 750 * time.Millisecond
 )

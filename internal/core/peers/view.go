@@ -15,6 +15,7 @@ type View struct {
 	self      topology.NodeID
 	own       Facts
 	speed     speed
+	tide      tide
 	copies    copyTimer
 	settle    time.Duration
 	badUplink symptom
@@ -112,6 +113,11 @@ type Facts struct {
 	Faltering bool
 	// Stalling means that it is faltering, and has been kept from running more than once in this spell.
 	Stalling bool
+	// Bursting too is known only of this node. Its logs take much more than they usually do. See tide.
+	Bursting bool
+	// Rehearsing, likewise, means that it has stepped aside for its links, and should now load them as an owner would.
+	// A thin link looks well as soon as it is idle, so the node is well again only once that has made no queue.
+	Rehearsing bool
 
 	Clock   lease.WallClock
 	ClockAt lease.Instant // When Clock was read, by Time.Mono. Zero if it never was.
@@ -135,7 +141,7 @@ func (f *Facts) Rationed() bool { return f.Narrow() || f.CrowdWaits }
 
 // NewView is for a node that has just booted. settle is how long a node must do well to be trusted again.
 func NewView(self topology.NodeID, settle time.Duration, now Time) *View {
-	v := &View{self: self, settle: settle, now: now, bootedAt: now.Awake}
+	v := &View{self: self, settle: settle, now: now, bootedAt: now.Awake, tide: tide{judgedAt: now.Mono}}
 	v.own = Facts{Alive: true, InTouch: true}
 	return v
 }
@@ -203,7 +209,8 @@ type Local struct {
 	Full, CatchingUp bool
 	RoomForResolves  bool
 	Spare            Spare
-	Ownerless        bool // Some replica knows of no owner that takes bets.
+	Logged           int64 // The bytes of all the entries that its replicas have written since the boot.
+	Ownerless        bool  // Some replica knows of no owner that takes bets.
 }
 
 // Tick judges every peer and this node itself. Call it every few milliseconds. It returns the peers
@@ -238,6 +245,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 	v.own.CatchingUp = local.CatchingUp
 	v.own.LastSync = local.LastSync
 	v.copies.judge(&v.own, 0, v.now.Awake)
+	v.own.Bursting = v.tide.bursting(local.Logged, v.now.Mono)
 	v.judgeSpeed(local)
 	return rerouted
 }
@@ -319,10 +327,12 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	}
 	took := now.Awake.Since(sentAfter)
 	p.Stale = took > staleAfter
-	p.Clock = lease.ReadWallClock(p.ID, m.Wall.SinceUnixEpoch(), now.Mono, p.clockDelay(sentAfter, took))
-	p.beatDelay = p.Clock.Delay
-	p.ClockAt = now.Mono
-	p.ClockAfter = sentAfter.Add(-time.Millisecond) // The stamps of frames that leave together run a little ahead of the clock.
+	p.beatDelay = p.clockDelay(sentAfter, took)
+	// The stamps of frames that leave together run a little ahead of the clock. So an answer that has just come may prove more.
+	if after := sentAfter.Add(-time.Millisecond); after >= p.ClockAfter {
+		p.Clock = lease.ReadWallClock(p.ID, m.Wall.SinceUnixEpoch(), now.Mono, p.beatDelay)
+		p.ClockAt, p.ClockAfter = now.Mono, after
+	}
 	p.confirmed = sentAfter
 	p.out.confirm(m.Confirms)
 	v.noteConfirmed(p, m.Confirms)

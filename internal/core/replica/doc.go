@@ -36,6 +36,7 @@
 //	former.go    freeing a replica that its shard has left
 //	holdback.go  the entries that the witness is not even sent
 //	lag.go       when the witness stands in
+//	ahead.go     asking for votes before a promise ends
 //	handover.go  giving a shard away on purpose
 //	members.go   moving a replica to another node
 //	space.go     refusing bets for a full disk

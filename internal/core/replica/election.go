@@ -20,6 +20,8 @@ type election struct {
 	ableSince  lease.Instant
 	quietUntil lease.Instant  // It does not stand before then, to give another candidate time.
 	campaign   *campaign      // Its own candidacy, if it is standing.
+	early      *earlyBid      // Its bid for the next epoch, if that has gone ahead of its candidacy.
+	bidUpTo    topology.Epoch // The highest for which one has.
 	bid        *bid           // Another's request for a vote, held until this replica's promise runs out.
 	timeouts   lease.BackOff  // See electionTimeouts.
 	setbacks   lease.BackOff  // See electionRests.
@@ -51,6 +53,7 @@ func newElection(cfg *Config, now lease.Instant) *election {
 
 type campaign struct {
 	since      lease.Instant
+	awakeAt    lease.Instant // The same moment, by Time.Awake.
 	timeout    time.Duration
 	promise    time.Duration // What it asks of each voter.
 	electorate lease.Electorate
@@ -138,8 +141,8 @@ func (e *election) onParting(now lease.Instant, p *parting) {
 
 func (e *election) keepQuiet(until lease.Instant) { e.quietUntil = until }
 
-// withdraw ends the campaign, if there is one.
-func (e *election) withdraw() { e.campaign = nil }
+// withdraw ends the campaign or the early bid, if there is one.
+func (e *election) withdraw() { e.campaign, e.early = nil, nil }
 
 func (e *election) forgetBid() { e.bid = nil }
 

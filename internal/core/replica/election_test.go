@@ -11,7 +11,7 @@ import (
 )
 
 func electionAt(self topology.NodeID) *election {
-	return &election{cfg: &Config{Self: self, Boot: 3, Lease: 400 * time.Millisecond}}
+	return newElection(&Config{Self: self, Boot: 3, Lease: 400 * time.Millisecond}, 0)
 }
 
 func TestAVoteCountsOnceAndOnlyForThisBoot(t *testing.T) {

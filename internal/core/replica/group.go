@@ -55,6 +55,7 @@ type peer struct {
 	standing   lease.Standing
 	settled    shardlog.Point
 	watched    bool
+	seeking    bool // It has no owner, or has not heard it lately.
 }
 
 // peer returns the record of a node, making one if need be. A replica whose
@@ -221,6 +222,20 @@ func (g *group) polled(p *peer) bool {
 	return p.reported && g.now.Awake.Since(p.reportedAt) < peers.SilentAfter+2*g.pause(p.node)
 }
 
+// hasStoodSince reports whether a replica's last report is out of date, since another is promised to it in a later epoch.
+// An owner that wakes from a pause finds such reports waiting. If it counted on that vote, its bid would depose its successor.
+func (g *group) hasStoodSince(p *peer) bool {
+	return slices.ContainsFunc(g.peers, func(voter *peer) bool {
+		promise := voter.standing.Promise
+		return g.polled(voter) && voter.epoch > p.epoch && promise.Holder == p.node && promise.Left(g.now.Mono) > 0
+	})
+}
+
+// missedReports reports whether a replica has left two requests for a report unanswered, as one does that is starved and has yet to know it.
+func (g *group) missedReports(p *peer) bool {
+	return g.now.Awake.Since(p.reportedAt) > 5*g.cfg.heartbeat()/2+2*g.pause(p.node)
+}
+
 // noteReport remembers a report. It returns whether p is trusted further than it was.
 func (g *group) noteReport(p *peer, epoch topology.Epoch, m *message.Report) (promoted bool) {
 	now := g.now.Mono
@@ -230,6 +245,7 @@ func (g *group) noteReport(p *peer, epoch topology.Epoch, m *message.Report) (pr
 	p.epoch = epoch
 	p.settled = m.Settled
 	p.watched = m.Watched
+	p.seeking = m.Asking
 	p.standing = lease.Standing{
 		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Memory: m.Memory},
 		End:   lease.LogEnd(m.End), Floor: lease.LogEnd(m.Floor), Committed: lease.LogEnd(m.Committed),

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -180,7 +181,15 @@ func (t *tenure) mayStayAway() bool {
 // moveIsRisky reports whether a handover may hold bets up for longer than usual, or soon have to be undone.
 func (t *tenure) moveIsRisky(to *progress) bool {
 	heir := t.group.node(to.node)
-	return heir.Shaky || heir.Outvoted || t.movedEnough() || widthsOf(t.followers).dependsOnNarrowPath()
+	switch {
+	case t.group.node(t.cfg.Self).Bursting: // The bets that a hand-over holds up would come on top of the burst.
+	case heir.CatchingUp: // Its other shards need the machine.
+	case heir.Narrow(): // Either end would begin by rationing bets.
+	case heir.Shaky || heir.Outvoted:
+	default:
+		return t.movedEnough() || widthsOf(t.followers).dependsOnNarrowPath()
+	}
+	return true
 }
 
 // movedEnough reports whether one restart has cost the shard a second election, and the slow voter that made
@@ -216,10 +225,33 @@ func (t *tenure) stepAside() *parting {
 	}
 	noHeir := t.now.Mono.Since(t.wellAt) > t.cfg.electionTime()
 	stuck := t.group.node(t.cfg.Self).Stalling && t.lapsed()
-	if (noHeir || stuck) && t.dispensable() {
+	overslept := t.now.Awake < t.oversleptUntil && t.group.soughtElsewhere()
+	if overslept && t.followers.couldElect() {
+		ready := func(p *progress) bool {
+			return p.fit && p.seeking && !p.standing.Resting && p.standing.End == lease.LogEnd(t.log.end())
+		}
+		if heir := t.followers.best(ready); heir != nil {
+			return &parting{heir: heir.node}
+		}
+	}
+	if (noHeir || stuck || overslept) && t.dispensable() {
 		return unfit("its node is slow, and the others can do without it")
 	}
 	return nil
+}
+
+// notePause is told when the node wakes from one. A lease bears a pause of its length, less the time between two
+// renewals: 170 ms by default. A longer one loses the shard or not, by chance. But if it does not, and the node is
+// starved, bets wait out a second pause before the failover even begins. So the owner does not take that chance.
+func (t *tenure) notePause(pause time.Duration, woke lease.Instant) {
+	if pause > t.lease.Newest().Length*17/20 {
+		t.oversleptUntil = woke.Add(RenewEvery)
+	}
+}
+
+// soughtElsewhere reports whether a replica in another site seeks a successor. None does if the pause was everybody's.
+func (g *group) soughtElsewhere() bool {
+	return slices.ContainsFunc(g.peers, func(p *peer) bool { return p.seeking && g.polled(p) && p.node.Site() != g.cfg.Self.Site() })
 }
 
 // dispensable reports whether the shard would be better off if its owner were dead.

@@ -121,3 +121,19 @@ func (r *replicaRig) displace(node topology.NodeID, times int) {
 	}
 	l.displaced = true
 }
+
+func TestAShardStaysAwayUntilItsHomeCanCarryIt(t *testing.T) {
+	outcomes(t, func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.Steer([]topology.NodeID{south, south2, north, north2, witness})
+		r.displace(south, 1)
+		r.run(2 * r.cfg.Settle)
+		return r
+	}, func(r *replicaRig) any { return r.Heir() }, map[string]func(*replicaRig){
+		"nothing is wrong: south-1":           func(*replicaRig) {},
+		"the load is a burst: nobody":         func(r *replicaRig) { r.node(north).Bursting = true },
+		"other shards catch up there: nobody": func(r *replicaRig) { r.node(south).CatchingUp = true },
+		"its path was lately full: nobody":    func(r *replicaRig) { r.node(south).LatelyCongested = true },
+		"an operator does not wait: south-1":  func(r *replicaRig) { r.node(north).Bursting = true; r.Recall() },
+	})
+}

@@ -89,7 +89,7 @@ func (o *outlook) poll() lease.Poll {
 		Now:        o.now.Mono, Rank: o.group.rank, Standings: []lease.Standing{o.standing()},
 	}
 	for _, p := range o.group.peers {
-		if o.group.polled(p) && !o.group.deaf(p.node) {
+		if o.group.polled(p) && !o.group.deaf(p.node) && !o.group.hasStoodSince(p) {
 			st := p.standing
 			st.Hears = o.group.node(p.node).Hears
 			st.Full = o.group.node(p.node).Full
@@ -98,7 +98,7 @@ func (o *outlook) poll() lease.Poll {
 	}
 	// Nobody waits for a slow node to stand, or counts on its vote, if the rest are enough.
 	quick := slices.DeleteFunc(slices.Clone(poll.Standings), func(st lease.Standing) bool {
-		return st.Node != o.cfg.Self && o.group.node(st.Node).Slow != peers.Well
+		return st.Node != o.cfg.Self && (o.group.node(st.Node).Slow != peers.Well || o.group.missedReports(o.group.peer(st.Node)))
 	})
 	if o.group.members.Majority(func(n topology.NodeID) bool {
 		canVote := func(st lease.Standing) bool { return st.Node == n && st.Trust == lease.Vouched && !st.Stalled }

@@ -115,6 +115,9 @@ func (r *Replica) Observe(now Time) {
 		// It has had no chance to hear its owner, or its voters, so it gives them longer.
 		r.following.allowFor(stall, now.Mono)
 		r.election.allowFor(stall)
+		if r.tenure != nil {
+			r.tenure.notePause(now.Mono.Since(r.now.Mono), now.Awake)
+		}
 	}
 	r.now = now
 	r.listener.SetTime(now)
@@ -147,6 +150,8 @@ func (r *Replica) handle(p *peer, m message.Message) {
 		}
 		r.election.hold(p.node, p.boot, m.Epoch, body, r.now.Mono)
 		r.considerBid()
+	case *message.Vote:
+		r.onVote(p, m.Epoch, body)
 	case *message.Renewal:
 		r.onRenewal(p, m.Epoch, body)
 	case *message.Append:
@@ -160,8 +165,6 @@ func (r *Replica) handle(p *peer, m message.Message) {
 
 func (r *Replica) handleInEpoch(p *peer, body message.Body) {
 	switch body := body.(type) {
-	case *message.Vote:
-		r.onVote(p, body)
 	case *message.Ack:
 		r.following.near.onAck(p.node, body)
 		if r.tenure != nil {

@@ -72,6 +72,9 @@ func (r *Replica) tickElection() {
 	if r.election.seek(now, seeking) {
 		r.group.ask(r.outlook.report())
 	}
+	if seeking {
+		r.bidAhead()
+	}
 	if !seeking || !r.election.free(now, r.following.promise) {
 		return
 	}
@@ -90,9 +93,16 @@ func (r *Replica) tickElection() {
 	}
 }
 
-// stand starts a campaign, in an epoch newer than any that this replica has heard of.
+// stand starts a campaign, in an epoch newer than any that this replica has heard of, or has bid for in vain.
 func (r *Replica) stand(hope lease.Mandate) {
-	r.adopt(r.group.newestEpoch())
+	newest := r.group.newestEpoch()
+	if early := r.election.early; early.standsBy(hope, newest, r.now.Mono) {
+		r.adopt(early.epoch - 1)
+		r.standInNextEpoch(hope)
+		r.election.resume(early)
+		return
+	}
+	r.adopt(max(newest, r.election.bidUpTo))
 	r.standInNextEpoch(hope)
 }
 
@@ -107,6 +117,7 @@ func (r *Replica) canvass(hope lease.Mandate) {
 	r.election.noteDistance(r.group.distanceToElect())
 	voters := max(r.group.syncToAwait(hope, r.log.end()), r.group.slowSyncOfMajority())
 	c := r.election.begin(r.now.Mono, r.group.members, hope, r.group.node(r.cfg.Self).LastSync+voters)
+	c.awakeAt = r.now.Awake
 	r.out.event(EventStood, "with its log at %d", r.log.last)
 
 	r.saver.sendWhenSynced(r.cfg.Self, r.outlook.voteFor(r.cfg.Boot))
@@ -154,9 +165,15 @@ func (r *Replica) considerBid() {
 	r.saver.sendWhenSynced(b.from, r.outlook.voteFor(b.boot))
 }
 
-func (r *Replica) onVote(p *peer, m *message.Vote) {
+func (r *Replica) onVote(p *peer, epoch topology.Epoch, m *message.Vote) {
 	vote := castVote{Vote: m, from: p.node, boot: p.boot, at: r.now.Mono}
 	vote.noRoom = p.standing.Stalled && r.group.node(p.node).Full
+	if early := r.election.early; early != nil && epoch == early.epoch && len(early.votes) < len(r.group.members.Voters) {
+		early.votes = append(early.votes, vote)
+	}
+	if epoch != r.raft.epoch {
+		return
+	}
 	if r.tenure != nil {
 		r.tenure.followers.onVote(vote)
 		return

@@ -20,6 +20,8 @@ const (
 	shardsPerTrip = 96
 	// headStart is how long a candidate waits for each better one to stand first.
 	headStart = 3 * RenewEvery
+	// bidAheadBy is how long before its promise ends a successor asks for votes. It covers a tick, and the way to the witness.
+	bidAheadBy = 40 * time.Millisecond
 	// usualTrip is the longest round trip that headStart and electionTime allow for. See election.distance.
 	usualTrip = headStart
 	// leaveToOthersFor is how long a slow replica waits for the others to elect an owner without it.
@@ -45,11 +47,15 @@ var (
 // node's clock, so the heartbeats of all its shards share a frame. An owner may pause for a lease
 // less one period and keep its shards, so a period is only an eighth of the default lease.
 func (c *Config) heartbeatDue(now, last lease.Instant) bool {
-	period := lease.Instant(RenewEvery)
-	if c.Lease < 8*RenewEvery {
-		period /= 2
-	}
+	period := lease.Instant(c.heartbeat())
 	return now/period != last/period
+}
+
+func (c *Config) heartbeat() time.Duration {
+	if c.Lease < 8*RenewEvery {
+		return RenewEvery / 2
+	}
+	return RenewEvery
 }
 
 // seekAfter is how long an owner goes unheard before its followers start to exchange reports.
@@ -65,6 +71,9 @@ func (c *Config) longestSync() time.Duration { return 4 * c.stallTimeout() }
 
 // electionTime is how long a handover may take, or a campaign among fast disks.
 func (c *Config) electionTime() time.Duration { return max(c.Lease/2, 6*RenewEvery) }
+
+// earlyPromise is what an early bid asks of its voters. It is what a campaign among fast disks does.
+func (c *Config) earlyPromise() time.Duration { return max(c.Lease, c.electionTime()) }
 
 // The log.
 const (

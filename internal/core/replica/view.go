@@ -147,5 +147,8 @@ func (v View) WidePathAcross() bool {
 // ClockCheckedAfter is for a bet with a notAfter. See group.clockCheckedAfter.
 func (v View) ClockCheckedAfter() lease.Instant { return v.group.clockCheckedAfter() }
 
+// ClockCheckedBefore is for those that waited for this replica's election. It must lead. See tenure.clockCheckedBefore.
+func (v View) ClockCheckedBefore() lease.Instant { return v.tenure.clockCheckedBefore() }
+
 // WhyWaiting explains an Unavailable answer.
 func (v View) WhyWaiting() string { return v.whyWaiting() }

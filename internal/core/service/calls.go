@@ -104,6 +104,7 @@ type replicaView interface {
 	WhyWaiting() string
 	Send(to topology.NodeID, body message.Body)
 	ClockCheckedAfter() lease.Instant
+	ClockCheckedBefore() lease.Instant
 }
 
 type refusal struct {

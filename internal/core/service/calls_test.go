@@ -64,6 +64,7 @@ func (r *callsRig) reading() *call.Reading                        { return &call
 func (r *callsRig) revoked(*schema.Request) bool                  { return false }
 func (r *callsRig) needsClockCheck(*schema.Request) bool          { return false }
 func (r *callsRig) mayCheckClock() bool                           { return false }
+func (r *callsRig) ClockCheckedBefore() lease.Instant             { return 0 }
 func (r *callsRig) ClockCheckedAfter() lease.Instant              { return 0 }
 func (r *callsRig) awake() lease.Instant                          { return r.now }
 func (r *callsRig) stamp() schema.Stamp                           { return schema.Stamp{} }

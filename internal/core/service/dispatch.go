@@ -38,6 +38,10 @@ func (c *calls) hasBacklog() bool { return !c.waiting.allDispatched() && c.host.
 // owner. Their keys are still absent, or they would have been answered. But a market may have been
 // evicted from memory meanwhile, and must then be read back first.
 func (c *calls) decideWaiting() {
+	if c.waiting.allDispatched() {
+		return
+	}
+	checkedBefore := c.replica.ClockCheckedBefore()
 	for decided := 0; decided < backlogPerDispatch && !c.waiting.allDispatched(); {
 		for !c.group.full() {
 			w := c.waiting.next()
@@ -48,6 +52,7 @@ func (c *calls) decideWaiting() {
 		}
 		group, _ := c.group.prefetch(c.ledger)
 		for i := range group {
+			group[i].clockChecked = group[i].since < checkedBefore
 			c.decideOwn(&group[i])
 		}
 		decided += len(group)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/call"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -30,7 +32,7 @@ func TestAnOwnerThatPausesFor150MillisecondsKeepsItsShard(t *testing.T) {
 
 // The bet that waits longest reached the owner a round trip before it died. That leaves 365 ms
 // of the 400 allowed, of which a real node needs about 30 to work through its backlog.
-func TestAShardAnswersWithin335MillisecondsOfLosingItsRegion(t *testing.T) {
+func TestAShardAnswersWithin315MillisecondsOfLosingItsRegion(t *testing.T) {
 	atEachPhase(t, func(s *story, phase time.Duration) {
 		for _, n := range s.c.nodes {
 			n.setClock(0, 100) // A clock that is 4% slow adds that much to the lease.
@@ -38,8 +40,26 @@ func TestAShardAnswersWithin335MillisecondsOfLosingItsRegion(t *testing.T) {
 		s.play("crash north")
 		died := s.c.now
 		s.play("bet b1 at south-1")
-		if took := s.c.now - died; took > 335*ms {
+		if took := s.c.now - died; took > 315*ms {
 			t.Errorf("%v, North died after %v: the answer took %v", s.c.shape, phase, took)
+		}
+	})
+}
+
+// Its first round trip, for readings of the clock, is the election's.
+func TestADeadlineAddsNothingToAFailover(t *testing.T) {
+	atEachPhase(t, func(s *story, phase time.Duration) {
+		for _, n := range s.c.nodes {
+			n.setClock(0, 100)
+		}
+		s.play("crash north")
+		died, answered := s.c.now, false
+		bet := storyRequest("bet", "timed")
+		bet.NotAfter = wallAtStart + schema.Micros(time.Hour.Microseconds())
+		s.c.runFor(100 * ms)
+		s.c.client.call(s.nodes("south-1")[0], bet, func(a *call.Answer) { answered = a.Code == call.OK })
+		if s.wait(func() bool { return answered }); s.c.now-died > 315*ms {
+			t.Errorf("%v, North died after %v: the answer took %v", s.c.shape, phase, s.c.now-died)
 		}
 	})
 }

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// longestWait returns that of the bets that were due since some time. One that is undecided counts for as long as it has waited.
+func (t *trial) longestWait(since time.Duration) (longest time.Duration) {
+	for _, b := range t.load.bets {
+		if b.dueAt >= since {
+			longest = max(longest, cmp.Or(b.decidedAt, t.now)-b.dueAt)
+		}
+	}
+	return longest
+}
+
+func TestAStarvedOwnerCostsNoBetMoreThanTheLimit(t *testing.T) {
+	playStarved(t, "2+2+1/starved@north-1", func(seed uint64, trial *trial, began time.Duration) {
+		if waited := trial.longestWait(began); waited >= waitLimit {
+			t.Errorf("seed %d: a bet waited for %v", seed, waited)
+		}
+	})
+}
+
+// A starved region is heard now and then, so the witness stands in for it only once the first batch is late.
+func TestAStarvedRegionCostsOneStallAndAStandIn(t *testing.T) {
+	playStarved(t, "2+2+1/starved@north", func(seed uint64, trial *trial, began time.Duration) {
+		if waited := trial.longestWait(began); waited >= waitLimit+trial.standInAfter {
+			t.Errorf("seed %d: a bet waited for %v", seed, waited)
+		}
+	})
+}
+
+// Only the way out of North is thin. So its replicas keep up, and its links look well once its shard has left.
+func TestNoShardGoesHomeWhileTheWayOutIsThin(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long")
+	}
+	t.Parallel()
+	trial := newTrial(Cell{Layout: Layout{2, 1}}, 0, nil)
+	leavesNorth := func(from, to topology.NodeID) bool {
+		return from.Site() == topology.North && to.Site() != topology.North
+	}
+	narrow(trial.saboteur.linksWhere(leavesNorth), peakBytes*4/5)
+	trial.runFor(grace)
+	settled := trial.now
+	trial.runFor(25 * time.Second)
+	if waited := trial.longestWait(settled); trial.moves[0] != 1 || waited >= waitLimit {
+		t.Errorf("North's shard moved %d times, and a bet waited for %v", trial.moves[0], waited)
+	}
+	trial.saboteur.relent()
+	trial.runFor(stallLimit)
+	if trial.moves[0] != 2 || trial.violation != nil {
+		t.Errorf("with the link mended it has moved %d times, with %v", trial.moves[0], trial.violation)
+	}
+}
