@@ -180,7 +180,7 @@ type row struct {
 	BeginsStop                       *bool
 	EndsStop                         *uint64
 	FundedOnly, Rebuilt              *bool
-	Amendment                        *string
+	Amendment, PayoutRequestID       *string
 }
 
 func orZero[T any](p *T) (value T) {
@@ -200,7 +200,7 @@ func (r row) record() *pb.Record {
 		Liability: r.Liability, DecidedAt: timestamppb.New(r.DecidedAt),
 		Status: pb.MarketStatus(enum(pb.MarketStatus_value, "MARKET_STATUS_", r.Status)), Version: orZero(r.Version),
 		MarketVersion: orZero(r.MarketVersion), AskedBy: orZero(r.AskedBy), Blanket: orZero(r.Blanket),
-		BeginsStop: orZero(r.BeginsStop), EndsStop: orZero(r.EndsStop),
+		BeginsStop: orZero(r.BeginsStop), EndsStop: orZero(r.EndsStop), PayoutRequestId: orZero(r.PayoutRequestID),
 		Kind: pb.RecordKind(enum(pb.RecordKind_value, "RECORD_KIND_", r.Kind)), Ref: orZero(r.Ref), BetRequestId: orZero(r.BetRequestID),
 		Cause:  pb.ReleaseCause(enum(pb.ReleaseCause_value, "RELEASE_CAUSE_", r.Cause)),
 		Amount: orZero(r.Amount), Remaining: orZero(r.Remaining), WholeMarket: orZero(r.WholeMarket),
