@@ -12,10 +12,17 @@ import (
 // aside, catching up and going home may cost no more than a region's loss does.
 
 // tailLimit is that limit. A burst, if there is one, has lossInBurstLimit, and any other time has lossLimit.
-type tailLimit struct{ burst load.Surge }
+type tailLimit struct {
+	burst load.Surge
+	from  time.Duration // Earlier bets are not judged.
+}
 
-// thinMbits is a thin link's rate at scale 1. It is about a third of what the peak's logs need.
-const thinMbits = 25
+const (
+	// thinMbits is a thin link's rate at scale 1. It is about a third of what the hot region's logs need.
+	thinMbits = 15
+	// thinGrace is the time that a region has to find its links thin, and to step aside.
+	thinGrace = 3 * time.Second
+)
 
 func regionStarve(p Plan, _ load.Workload) Scenario {
 	return Scenario{tail: &tailLimit{}, Faults: func(Layout) []Step { return p.outage("slow", p.Region) }}
@@ -25,11 +32,13 @@ func nodeStarve(p Plan, w load.Workload) Scenario {
 	return Scenario{tail: &tailLimit{}, Faults: func(l Layout) []Step { return p.outage("slow", l.Owner(w.HotMarket())) }}
 }
 
-// regionThin lasts long enough for the region's links to look well again, once the shards have left them.
+// regionThin caps only the way out. So the region keeps up as a follower, and its links look well once its shards have left.
 func regionThin(p Plan, _ load.Workload) Scenario {
-	links := fmt.Sprintf("%s@%.1f", p.Region, max(thinMbits*p.Scale, 0.1))
-	return Scenario{tail: &tailLimit{}, Faults: func(Layout) []Step {
-		return []Step{{At: p.FaultAt, Action: "thin", Target: links}, {At: p.FaultAt + 2*p.Outage, Action: "heal"}}
+	thinTo := func(site string) Step {
+		return Step{At: p.FaultAt, Action: "thin", Target: fmt.Sprintf("%s>%s@%.1f", p.Region, site, max(thinMbits*p.Scale, 0.1))}
+	}
+	return Scenario{tail: &tailLimit{from: p.FaultAt + thinGrace}, Faults: func(Layout) []Step {
+		return []Step{thinTo(otherRegion[p.Region]), thinTo("witness"), {At: p.FaultAt + 2*p.Outage, Action: "heal"}}
 	}}
 }
 
@@ -39,7 +48,7 @@ func returnInBurst(p Plan, w load.Workload) Scenario {
 	const burstTimes, burstFor, secondLossAfter = 2.5, 8 * time.Second, 6 * time.Second
 	back, other := p.FaultAt+p.Outage/3, otherRegion[p.Region]
 	w.Surge = load.Surge{At: back, For: burstFor, Times: burstTimes}
-	return Scenario{Source: w, tail: &tailLimit{w.Surge}, Faults: func(Layout) []Step {
+	return Scenario{Source: w, tail: &tailLimit{burst: w.Surge}, Faults: func(Layout) []Step {
 		return []Step{
 			{At: p.FaultAt, Action: "kill", Target: p.Region},
 			{At: back, Action: "start", Target: p.Region},
@@ -58,9 +67,11 @@ type TailReport struct {
 func (l *tailLimit) report(m *meter) *TailReport {
 	var calm, burst []int
 	for at := range m.seconds {
-		if l.burst.For > 0 && secondsFrom(at, 1).overlaps(span{l.burst.At, l.burst.At + l.burst.For}) {
+		switch second := secondsFrom(at, 1); {
+		case second.from < l.from:
+		case l.burst.For > 0 && second.overlaps(span{l.burst.At, l.burst.At + l.burst.For}):
 			burst = append(burst, at)
-		} else {
+		default:
 			calm = append(calm, at)
 		}
 	}
