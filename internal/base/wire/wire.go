@@ -129,6 +129,9 @@ func (r *Reader) take(n int) []byte {
 // Len returns the number of unread bytes.
 func (r *Reader) Len() int { return len(r.data) - r.at }
 
+// Offset returns the number of bytes that have been read.
+func (r *Reader) Offset() int { return r.at }
+
 // Rest returns the bytes that have yet to be read.
 func (r *Reader) Rest() []byte { return r.data[r.at:] }
 

@@ -128,6 +128,8 @@ type Link struct {
 	// saves the index a second link for each position. It is zero if there is no such
 	// record, or if the market was not in memory when this one was applied.
 	Previous uint64
+	// Offset is where a search of the entry's batch may begin: the record is there or later. Zero is always right, so an index need not keep it.
+	Offset uint32
 }
 
 // Span is a range of entries, with both ends included. The zero value is empty.

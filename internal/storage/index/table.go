@@ -16,10 +16,13 @@ import (
 type table struct {
 	after uint64 // The links point to entries after this one.
 	added []packedLink
+	// offsets are theirs. They are not saved, but spare the retry of a recent bet a search of its whole entry.
+	offsets []uint32
 
-	published []packedLink // A prefix of added.
-	buckets   []uint32     // The index plus one of a chain's first link, or zero.
-	next      []uint32     // The same for the link after each published one.
+	published        []packedLink // A prefix of added.
+	publishedOffsets []uint32
+	buckets          []uint32 // The index plus one of a chain's first link, or zero.
+	next             []uint32 // The same for the link after each published one.
 }
 
 // packedLink is a tag and a link in two words.
@@ -37,6 +40,7 @@ func (tb *table) add(tag ledger.Tag, link ledger.Link) {
 		invariant.Fail("entry %d does not fit in an index table that starts after entry %d", link.Entry, tb.after)
 	}
 	tb.added = append(tb.added, packedLink{tag, link.Previous<<offsetBits | (link.Entry - tb.after)})
+	tb.offsets = append(tb.offsets, link.Offset)
 }
 
 func (p packedLink) unpack(after uint64) ledger.Link {
@@ -57,7 +61,7 @@ func (tb *table) publish(buckets int) {
 		tb.next = append(tb.next, *first)
 		*first = uint32(len(tb.next))
 	}
-	tb.published = tb.added
+	tb.published, tb.publishedOffsets = tb.added, tb.offsets
 }
 
 func (tb *table) lookup(tag ledger.Tag, links []ledger.Link) []ledger.Link {
@@ -66,7 +70,9 @@ func (tb *table) lookup(tag ledger.Tag, links []ledger.Link) []ledger.Link {
 	}
 	for i := *tb.bucket(tag); i != 0; i = tb.next[i-1] {
 		if p := tb.published[i-1]; p.tag == tag {
-			links = append(links, p.unpack(tb.after))
+			link := p.unpack(tb.after)
+			link.Offset = tb.publishedOffsets[i-1]
+			links = append(links, link)
 		}
 	}
 	return links
@@ -78,6 +84,7 @@ func (tb *table) reset(after uint64) {
 		clear(tb.buckets)
 	}
 	tb.after, tb.added, tb.published, tb.next = after, tb.added[:0], nil, tb.next[:0]
+	tb.offsets, tb.publishedOffsets = tb.offsets[:0], nil
 }
 
 // sorter sorts links by tag. It is a radix sort, and reuses its memory.
