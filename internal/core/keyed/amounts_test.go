@@ -23,8 +23,10 @@ func TestAmountsMatchAMap(t *testing.T) {
 		for range 3 * c.names {
 			n := r.IntN(c.names)
 			name, hash := strings.Repeat("a", n%60)+strconv.Itoa(n), rand.NewPCG(uint64(n), 0).Uint64()&c.mask
-			got.PrefetchCell(&p, hash)
-			got.PrefetchName(&p, hash)
+			if len(want) > 0 {
+				p.Add(got.Line(hash))
+				got.HintName(hash)
+			}
 			p.Load()
 			wanted, known := want[name]
 			if amount, ok := got.Get(hash, name); ok != known || amount != wanted {
