@@ -1,9 +1,6 @@
 package keyed
 
-import (
-	"math/bits"
-	"unsafe"
-)
+import "math/bits"
 
 // Amounts is a hash table from short names to numbers, for millions of them. Nothing leaves it. The zero value is empty.
 //
@@ -144,18 +141,20 @@ func (a *Amounts) filled(p *part) {
 	}
 }
 
-// Line returns an address in the cache line at which a search for hash begins. The table must not be empty.
-func (a *Amounts) Line(hash uint64) *byte {
-	short := shortHash(hash)
-	in := a.part(short)
-	return (*byte)(unsafe.Pointer(&in.cells[in.home(short)]))
+// PrefetchCell asks for the cache line at which a search for hash begins.
+func (a *Amounts) PrefetchCell(p *Prefetcher, hash uint64) {
+	if short := shortHash(hash); a.parts != nil {
+		in := a.part(short)
+		AddFirst(p, &in.cells[in.home(short)], 1)
+	}
 }
 
-// HintName asks for the name that the search will compare, once that line has come.
-func (a *Amounts) HintName(hash uint64) {
-	short := shortHash(hash)
-	in := a.part(short)
-	if c := &in.cells[in.seek(in.home(short), short)]; c.hash != 0 {
-		hint([]*byte{&a.nameOf(c)[0]})
+// PrefetchName asks for the name that the search will compare, once that line has been loaded.
+func (a *Amounts) PrefetchName(p *Prefetcher, hash uint64) {
+	if short := shortHash(hash); a.parts != nil {
+		in := a.part(short)
+		if c := &in.cells[in.seek(in.home(short), short)]; c.hash != 0 {
+			p.Add(&a.nameOf(c)[0])
+		}
 	}
 }

@@ -23,10 +23,8 @@ func TestAmountsMatchAMap(t *testing.T) {
 		for range 3 * c.names {
 			n := r.IntN(c.names)
 			name, hash := strings.Repeat("a", n%60)+strconv.Itoa(n), rand.NewPCG(uint64(n), 0).Uint64()&c.mask
-			if len(want) > 0 {
-				p.Add(got.Line(hash))
-				got.HintName(hash)
-			}
+			got.PrefetchCell(&p, hash)
+			got.PrefetchName(&p, hash)
 			p.Load()
 			wanted, known := want[name]
 			if amount, ok := got.Get(hash, name); ok != known || amount != wanted {

@@ -4,8 +4,8 @@ import "unsafe"
 
 const cacheLine = 64
 
-// Prefetcher loads many cache lines at once. It is for those that are needed to find the next. The
-// processor overlaps loads only if they are few instructions apart. So the
+// Prefetcher loads many cache lines at once. Go has no prefetch instruction, and the
+// processor overlaps ordinary loads only if they are few instructions apart. So the
 // addresses are collected first, and then read in one tight loop.
 type Prefetcher struct {
 	lines []*byte

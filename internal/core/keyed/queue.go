@@ -110,8 +110,8 @@ func (q *Queue[T]) follow(n, hash uint64) uint64 {
 }
 
 // Prefetch brings into the processor's cache the heads that Push and Find will need for
-// some hashes. The loop is short enough for many cache misses to overlap. The
-// loads are kept alive by storing their sum.
+// some hashes. The loop is short enough for many cache misses to overlap. Go has no
+// prefetch instruction, so the loads are kept alive by storing their sum.
 func (q *Queue[T]) Prefetch(hashes []uint64) {
 	if len(q.heads) == 0 {
 		return

@@ -39,7 +39,6 @@ func (l *Ledger) CanDecide(req *schema.Request) bool {
 	if req.OnStatement() {
 		return l.draft != nil
 	}
-	l.group.turnToKey(&req.Key)
 	b := l.bookOf(req.Market)
 	if b == nil || l.draft == nil {
 		return false

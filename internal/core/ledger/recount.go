@@ -93,7 +93,7 @@ func (l *Ledger) ConcludeRecount(r *Recount) {
 	for group := range slices.Chunk(r.totals, GroupSize) {
 		for _, t := range group {
 			if table := t.book.totals.byAccount; table != nil {
-				l.group.prefetcher.Add(table.Line(t.hash))
+				table.PrefetchCell(&l.group.prefetcher, t.hash)
 			}
 		}
 		l.group.prefetcher.Load()
