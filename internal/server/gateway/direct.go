@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +22,8 @@ import (
 // serveHTTP uses: authorize, the codecs, the table of singles and prepare. FuzzDirectCalls compares the two.
 type directCall struct {
 	exchange exchange // It has no request and no ResponseWriter, and only pays.
-	method   *single
-	plain    plainCall
-	reply    h2.Reply
+	*offer
+	reply h2.Reply
 
 	request   schema.Request
 	submitted time.Time
@@ -34,6 +34,21 @@ type directCall struct {
 	settled   atomic.Bool // The node has answered, or time has run out.
 	failure   failure     // Set by whichever came first.
 	uncounted atomic.Bool // It has been submitted, and is not yet in the metrics.
+
+	// lastUses counts which of the node, Respond and End are done with the call. See used.
+	lastUses atomic.Int32
+}
+
+// directCalls spares most calls a kilobyte of fresh memory, which is never in the processor's cache.
+var directCalls = sync.Pool{New: func() any { return new(directCall) }}
+
+// used is the last thing that each user of a call does with it. Only a call that all three have finished with is used again.
+// Any other, such as one whose client has gone or whose timer has fired, may yet be touched, and is left to the collector.
+func (d *directCall) used() {
+	if d.lastUses.Add(1) == 3 {
+		*d = directCall{}
+		directCalls.Put(d)
+	}
 }
 
 // maxDirectRecords keeps a long page from holding up the bets on its connection while it is encoded.
@@ -41,22 +56,14 @@ const maxDirectRecords = 32
 
 // Offer implements h2.Session.
 func (s session) Offer(head *h2.Head, reply h2.Reply) h2.Call {
-	method := singles[head.Path]
-	if method == nil {
+	o := s.server.offerOf(head)
+	if o == nil {
 		return nil
 	}
-	plain, ok := readPlainCall(head)
-	if !ok {
-		return nil
-	}
-	token, refusal := s.server.authorize(plain.authorization, head.Path)
-	if refusal.failed() {
-		return nil
-	}
-	a, now := s.server.usage.accountOf(token), time.Now()
-	d := &directCall{method: method, plain: plain, reply: reply}
-	d.exchange = exchange{server: s.server, conn: s.conn, token: token, account: a, payer: &a.memory, refs: 1, arrived: now, traceparent: plain.traceparent}
-	if a.barred() || !d.exchange.take(plain.cost(), forRequests) {
+	a, d := o.account, directCalls.Get().(*directCall)
+	d.offer, d.reply = o, reply
+	d.exchange = exchange{server: s.server, conn: s.conn, token: o.token, account: a, payer: &a.memory, refs: 1, arrived: time.Now(), traceparent: o.plain.traceparent}
+	if a.barred() || !d.exchange.take(o.plain.cost(), forRequests) {
 		return nil
 	}
 	s.beginRequest(a)
@@ -108,12 +115,12 @@ func (d *directCall) askOwner() {
 }
 
 func (d *directCall) finish(f failure) {
-	if d.deadline != nil {
-		d.deadline.Stop()
-	}
+	noTimerFired := d.deadline == nil || d.deadline.Stop()
 	d.exchange.server.usage.singles.Add(-1)
 	d.exchange.unref()
-	d.settle(f)
+	if d.settle(f); noTimerFired {
+		d.used()
+	}
 }
 
 var timedOut = failure{code: connect.CodeDeadlineExceeded, detail: context.DeadlineExceeded.Error()}
@@ -129,6 +136,7 @@ func (d *directCall) settle(f failure) {
 
 // Respond implements h2.Call.
 func (d *directCall) Respond(r *h2.Response) {
+	defer d.used()
 	if d.failure.retryAfter != 0 {
 		d.count(d.plain.format.writeRefusal(r, d.exchange.server.errors, d.failure))
 		return
@@ -140,11 +148,20 @@ func (d *directCall) Respond(r *h2.Response) {
 		d.count(err)
 	}
 	if err == nil {
-		err = d.plain.format.write(r, d.method.encode(&d.answer[0]))
+		err = d.writeAnswer(r)
 	}
 	if err != nil {
 		d.plain.format.writeError(r, d.exchange.server.errors, err)
 	}
+}
+
+func (d *directCall) writeAnswer(r *h2.Response) error {
+	if d.method.op != schema.Place {
+		return d.plain.format.write(r, d.method.encode(&d.answer[0]))
+	}
+	scratch := placedBets.Get().(*placedBet)
+	defer placedBets.Put(scratch)
+	return d.plain.format.write(r, scratch.encode(&d.answer[0]))
 }
 
 // End implements h2.Call.
@@ -154,6 +171,7 @@ func (d *directCall) End(why error) {
 	}
 	d.count(context.Canceled)
 	d.exchange.finish()
+	d.used()
 }
 
 func (d *directCall) count(err error) {

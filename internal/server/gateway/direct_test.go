@@ -252,3 +252,53 @@ func TestADirectCallsTokenIsJudgedAgainWhenItsBodyArrives(t *testing.T) {
 	c.want(t, "unauthenticated")
 	eventually(t, "it is released", func() bool { return h.server.usage.memory.inUse() == 0 })
 }
+
+func TestARepeatedHeadIsJudgedAgainOnceItsTokenMayHaveChanged(t *testing.T) {
+	h := start(t, accept)
+	c, wallet := dialFramed(t, h.url), h.createToken("wallet", roleBets)
+	placeThrice := func(want string) {
+		t.Helper()
+		for range 3 { // The third has the same bytes as the second.
+			c.placeBet(wallet)
+			c.want(t, want)
+		}
+	}
+	placeThrice("OUTCOME_ACCEPTED")
+	h.Behind.Store(true)
+	placeThrice("unavailable")
+	h.Behind.Store(false)
+	placeThrice("OUTCOME_ACCEPTED")
+	h.revokeToken("wallet")
+	placeThrice("unauthenticated")
+}
+
+// Calls are used again, while others around them time out or are given up, and the node answers those later.
+func TestEachDirectCallGetsItsOwnAnswer(t *testing.T) {
+	h := start(t, hold)
+	var clients sync.WaitGroup
+	const callers, each = 8, 150
+	for caller := range callers {
+		clients.Go(func() {
+			c := dialFramed(t, h.url)
+			for i := range each {
+				id := fmt.Sprintf(`"c%d-%d"`, caller, i)
+				headers := []string{"content-type", "application/json", "authorization", "Bearer " + token}
+				if i%3 == 1 {
+					headers = append(headers, "connect-timeout-ms", "1")
+				}
+				c.post(homewardv1connect.BetServicePlaceBetProcedure, []byte(strings.Replace(placeJSON, `"b7"`, id, 1)), headers...)
+				if i%5 == 0 {
+					fmt.Fprint(c, frame(byte(http2.FrameRSTStream), 0, c.stream, "\x00\x00\x00\x08"))
+				} else if got := c.answer(); !strings.Contains(got, id) && (i%3 != 1 || !strings.Contains(got, "deadline_exceeded")) {
+					t.Errorf("%s got %s", id, got)
+				}
+			}
+		})
+	}
+	for range callers * each {
+		acceptHeld(h.takeHeld(1)...)
+	}
+	clients.Wait()
+	u := &h.server.usage
+	eventually(t, "they are released", func() bool { return u.memory.inUse() == 0 && u.calls.Load() == 0 && u.singles.Load() == 0 })
+}

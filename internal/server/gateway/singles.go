@@ -17,9 +17,7 @@ import (
 var singles = map[string]*single{
 	homewardv1connect.BetServicePlaceBetProcedure: singleOf(schema.Place,
 		func(r *schema.Request, m *pb.PlaceBetRequest) error { return convert.DecodePlace(r, m) },
-		func(a *call.Answer) *pb.PlaceBetResponse {
-			return &pb.PlaceBetResponse{Record: convert.EncodeRecord(a.Record.Unpack()), DurableIn: convert.SiteNames[a.DurableIn]}
-		}),
+		func(a *call.Answer) *pb.PlaceBetResponse { return new(placedBet).encode(a) }),
 	homewardv1connect.BetServiceResolveBetProcedure: singleOf(schema.Resolve,
 		func(r *schema.Request, m *pb.ResolveBetRequest) error {
 			return convert.DecodeLookup(r, schema.Resolve, schema.Place, m)

@@ -35,7 +35,7 @@ type Response struct {
 // Reply is how a Call says that it has an answer.
 type Reply struct{ stream *stream }
 
-// Ready may be called from any goroutine. It never waits for the connection, and encodes nothing.
+// Ready may be called from any goroutine, once. It never waits for the connection, and encodes nothing.
 func (r Reply) Ready() {
 	st, c := r.stream, r.stream.conn
 	c.readyMu.Lock()
@@ -81,8 +81,9 @@ func (st *stream) startCall(body []byte) (ok bool) {
 	if len(earlier) > 0 { // See buffer: there is only one piece.
 		body = append(earlier[0], body...)
 	}
-	st.phase, st.unread = started, nil
+	st.phase, st.unread, st.starting = started, nil, true
 	c.unlocked(func() { ok = call.Start(body) })
+	st.starting = false
 	if ok {
 		st.head.Fields, st.head.Note = nil, nil
 		c.consumed(len(body))
@@ -109,6 +110,9 @@ func (st *stream) endCall() {
 		c.ready.Remove(st.ready) // This does nothing if the writer has taken it.
 	}
 }
+
+// spareStreams spares most calls some fresh memory, which is never in the processor's cache.
+var spareStreams = sync.Pool{New: func() any { return new(stream) }}
 
 var responses = sync.Pool{New: func() any { return new(Response) }}
 
@@ -143,6 +147,8 @@ func (st *stream) answerCall() {
 	st.send(r, true)
 	if st.closed == nil { // The rest must wait, and r is about to be reused.
 		st.unsent, st.trailer = bytes.Clone(st.unsent), slices.Clone(st.trailer)
+	} else if st.closed == errAnswered && !st.starting { // Its Reply has been used, and the reader has moved on, so nobody else has it.
+		spareStreams.Put(st)
 	}
 }
 

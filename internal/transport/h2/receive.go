@@ -102,7 +102,8 @@ func (c *conn) begin(f *headerBlock) {
 		return
 	}
 
-	st := &stream{conn: c, id: id, since: c.heardAt, inflow: inflow{room: c.limits.Window}}
+	st := spareStreams.Get().(*stream)
+	*st = stream{conn: c, id: id, since: c.heardAt, inflow: inflow{room: c.limits.Window}}
 	c.streams[id] = st
 	switch {
 	case f.invalid, f.HasPriority() && f.Priority.StreamDep == id, !c.parseHead(f, &st.head):

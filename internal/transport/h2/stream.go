@@ -24,9 +24,10 @@ type stream struct {
 	since  time.Time // When it began, or when a call's answer began to wait for the client.
 	closed error     // Why, once it is.
 
-	call    Call
-	phase   phase
-	handler *handler
+	call     Call
+	phase    phase
+	starting bool // The reader is in the call's Start.
+	handler  *handler
 
 	// The connection's readyMu guards these two.
 	ready     *list.Element // Its place among the calls that have an answer.

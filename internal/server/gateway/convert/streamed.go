@@ -7,7 +7,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// This file reads the two messages that carry nearly all traffic: a stream's bets, and its reads of markets.
+// This file reads the messages that carry nearly all traffic: a stream's bets, its reads of markets, and a single bet.
 //
 // The library makes seven allocations for a bet, after checkShape has been over it. These readers make a handful for
 // a whole message. They only ever say yes: at any field that they do not expect, they leave the message to the library,
@@ -20,6 +20,8 @@ func readStreamed(b []byte, message any) bool {
 		return readBets(string(b), m) // Its strings are parts of this one copy.
 	case *pb.ReadMarketsRequest:
 		return readReads(string(b), m)
+	case *pb.PlaceBetRequest:
+		return readSingleBet(string(b), m)
 	}
 	return false
 }
@@ -44,7 +46,7 @@ func readBets(data string, m *pb.PlaceBetsRequest) bool {
 		case 1<<3 | text:
 			item := &items[len(pointers)]
 			pointers = append(pointers, item)
-			r.require(readItem(r.text(), item, &bets, &times))
+			r.require(readItem(r.text(), item, &bets, &times, true))
 		case 2<<3 | number:
 			wantsCredits = r.number() != 0
 		default:
@@ -57,8 +59,19 @@ func readBets(data string, m *pb.PlaceBetsRequest) bool {
 	return !r.failed
 }
 
-// readItem takes a bet, or the resolve of one.
-func readItem(data string, m *pb.Item, bets *bulk[pb.Bet], times *bulk[timestamppb.Timestamp]) bool {
+// readSingleBet relies on each of its fields having the same number in an item.
+func readSingleBet(data string, m *pb.PlaceBetRequest) bool {
+	var item pb.Item
+	if !readItem(data, &item, &bulk[pb.Bet]{size: 1}, &bulk[timestamppb.Timestamp]{size: 1}, false) {
+		return false
+	}
+	m.Market, m.Account, m.RequestId, m.Bet, m.Ref = item.Market, item.Account, item.RequestId, item.Bet, item.Ref
+	m.MarketVersion, m.NotAfter, m.SentAt = item.MarketVersion, item.NotAfter, item.SentAt
+	return true
+}
+
+// readItem takes a bet, or on a stream the resolve of one.
+func readItem(data string, m *pb.Item, bets *bulk[pb.Bet], times *bulk[timestamppb.Timestamp], onStream bool) bool {
 	r := fields{rest: data}
 	for r.more() {
 		switch r.tag() {
@@ -76,14 +89,17 @@ func readItem(data string, m *pb.Item, bets *bulk[pb.Bet], times *bulk[timestamp
 			r.require(m.NotAfter == nil && readTime(r.text(), times.into(&m.NotAfter)))
 		case 7<<3 | number:
 			m.Tag = r.number()
+			r.require(onStream)
 		case 8<<3 | number:
 			m.Resolve = r.number() != 0
+			r.require(onStream)
 		case 9<<3 | text:
 			m.Ref = r.text()
 		case 10<<3 | text:
 			r.require(m.SentAt == nil && readTime(r.text(), times.into(&m.SentAt)))
 		case 11<<3 | number:
 			m.Kind = pb.RecordKind(r.number())
+			r.require(onStream)
 		default:
 			return false
 		}

@@ -20,6 +20,10 @@ var (
 		{Market: "north.final", Account: "ana", RequestId: "b2", Resolve: true},
 		{},
 	}}
+	oneBet = &pb.PlaceBetRequest{
+		Market: "north.final", Account: "ana", RequestId: "b1", Ref: "acca:7", MarketVersion: 2,
+		Bet: someBets.Items[0].Bet, NotAfter: someBets.Items[0].NotAfter, SentAt: &timestamppb.Timestamp{Seconds: 1},
+	}
 	someReads = &pb.ReadMarketsRequest{Items: []*pb.ReadItem{
 		{Market: "south.derby", After: 300, Limit: 10, Consistency: pb.Consistency_CONSISTENCY_LOCAL, Tag: 7, AllKinds: true},
 		{},
@@ -35,7 +39,7 @@ func encoded(tb testing.TB, m proto.Message) []byte {
 }
 
 func TestOrdinaryBetsAndReadsNeedNoLibrary(t *testing.T) {
-	for _, sent := range []proto.Message{someBets, someReads} {
+	for _, sent := range []proto.Message{someBets, someReads, oneBet} {
 		if got := sent.ProtoReflect().New().Interface(); !readStreamed(encoded(t, sent), got) || !proto.Equal(got, sent) {
 			t.Errorf("sent %v, and read %v", sent, got)
 		}
@@ -45,9 +49,11 @@ func TestOrdinaryBetsAndReadsNeedNoLibrary(t *testing.T) {
 func FuzzStreamedAgainstTheLibrary(f *testing.F) {
 	f.Add(encoded(f, someBets))
 	f.Add(encoded(f, someReads))
+	f.Add(encoded(f, oneBet))
+	f.Add(encoded(f, someBets.Items[0]))
 	f.Add(encoded(f, &pb.PlaceBetsRequest{Items: []*pb.Item{{BetRequestId: "b1", Kind: pb.RecordKind_RECORD_KIND_CANCEL}}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		for _, kind := range []proto.Message{someBets, someReads} {
+		for _, kind := range []proto.Message{someBets, someReads, oneBet} {
 			ours, theirs := kind.ProtoReflect().New().Interface(), kind.ProtoReflect().New().Interface()
 			if !readStreamed(b, ours) {
 				if !proto.Equal(ours, theirs) {
