@@ -21,8 +21,13 @@ type lookups struct {
 	waiting [4]fairQueue[queued]
 	turn    int
 	running []*lookup
-	perRead int // How many calls the disk has lately served in lookupTrip. Zero until a read was slower.
+	perRead int  // How many calls the disk has lately served in lookupTrip. Zero until a read was slower.
+	quick   bool // The last read took no longer than quickRead.
 }
+
+// A Read costs a hand-off to another thread and a turn of the node, which is more than a search costs while its pages
+// are in the kernel's cache. So while reads are quick, up to quickCalls calls share one, even if each could have its own.
+const quickRead, quickCalls = 4 * time.Millisecond, 16
 
 // lookup is the calls that share one Read. calls is set to nil if they time out before it
 // finishes.
@@ -77,6 +82,7 @@ func (l *lookups) next() queued {
 // timed sizes later reads by one that has finished. A node's shards share one queue for the disk. If
 // their reads made that longer than MaxWait, every call would expire before its read was done.
 func (l *lookups) timed(calls int, took time.Duration) {
+	l.quick = took <= quickRead
 	fit := int(time.Duration(calls) * lookupTrip / max(took, 1))
 	if took > lookupTrip {
 		l.perRead = max(fit, 1)
@@ -116,12 +122,20 @@ func (c *calls) kindOfRead(req *schema.Request) replica.ReadKind {
 	return replica.ReadColdKey
 }
 
-// startLookups spreads the waiting calls over as many reads as may run.
+// nextSize returns how many of the waiting calls should share the next read, if so many more may start. Unless the disk is quick, it uses them all.
+func (l *lookups) nextSize(free, most int) int {
+	size := (l.queued() + free - 1) / free
+	if l.quick {
+		size = max(size, min(l.queued(), quickCalls))
+	}
+	return min(size, most, cmp.Or(l.perRead, most))
+}
+
+// startLookups starts as many reads as the waiting calls need, or as may run.
 func (c *calls) startLookups() {
 	for kind, bounds := range lookupBounds {
 		for l := &c.lookups[kind]; l.queued() > 0 && len(l.running) < bounds.reads; {
-			free := bounds.reads - len(l.running)
-			size := min((l.queued()+free-1)/free, bounds.perRead, cmp.Or(l.perRead, bounds.perRead))
+			size := l.nextSize(bounds.reads-len(l.running), bounds.perRead)
 			batch := &lookup{calls: make([]queued, size), oldest: c.now}
 			for i := range batch.calls {
 				batch.calls[i] = l.next()

@@ -111,3 +111,25 @@ func TestAFloodThatWaitsForTheDiskHoldsUpNoResolveOrSuspension(t *testing.T) {
 		r.want(r.decided, "["+req.RequestID+"]")
 	}
 }
+
+func TestOldKeysShareAReadOnlyWhileTheDiskIsQuick(t *testing.T) {
+	r := newBusyDisk(t, 1).replicas[0]
+	reads := func(taking time.Duration) int {
+		for i := range 10 {
+			r.submit(&call.Call{Request: bet(fmt.Sprint(i))}, 0)
+		}
+		r.ask()
+		started := r.effects.Reads
+		r.effects.Reads = nil
+		r.pass(taking)
+		for _, read := range started {
+			read.Run()
+			read.Then()
+		}
+		return len(started)
+	}
+	got := [...]int{reads(time.Millisecond), reads(time.Millisecond), reads(20 * time.Millisecond), reads(time.Millisecond)}
+	if want := [...]int{10, 1, 1, 10}; got != want {
+		t.Errorf("they took %v reads, want %v", got, want)
+	}
+}

@@ -59,6 +59,17 @@ func (v View) Pick(index uint64, key []byte) (shardlog.Entry, error) {
 	return entries[0], nil
 }
 
+func (v View) readSegments(lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
+	if v.only == nil {
+		return v.log.Entries(v.id, lo, hi, maxBytes)
+	}
+	e, err := v.log.Pick(v.id, lo, v.only)
+	if err != nil {
+		return nil, err
+	}
+	return []shardlog.Entry{e}, nil
+}
+
 func (v View) decode(r *volume.Reader, lo, hi uint64, maxBytes int) ([]shardlog.Entry, error) {
 	if v.only == nil {
 		return r.EntriesBy(v.Tuning.Compute, lo, hi, maxBytes)
@@ -77,7 +88,7 @@ func (v View) readOnePlace(lo, hi uint64, maxBytes int) (_ []shardlog.Entry, goe
 	for {
 		packed := s.log.Packed(id)
 		if lo > packed {
-			entries, err := s.log.Entries(id, lo, hi, maxBytes)
+			entries, err := v.readSegments(lo, hi, maxBytes)
 			if err == nil || lo > s.log.Packed(id) {
 				return entries, false, err
 			}
