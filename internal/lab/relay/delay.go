@@ -94,7 +94,7 @@ func (p *pipe) read(chunks chan<- chunk, inUse chan<- struct{}, delay time.Durat
 		inUse <- struct{}{}
 		b := blocks.Get().(*block)
 		for room := b[:]; len(room) >= minRead; {
-			n, err := p.from.Read(room)
+			n, err := p.in.read(room)
 			c := chunk{data: room[:n], due: time.Now().Add(delay), err: err}
 			if room = room[n:]; len(room) < minRead || err != nil {
 				c.frees = b

@@ -15,6 +15,7 @@ const directBuffer = 16 << 10
 // pipe is one direction of a connection.
 type pipe struct {
 	from, to *net.TCPConn
+	in, out  *quiet // The same two.
 	link     *Gate
 	power    *Gate // Of the sender.
 	reverse  *pipe
@@ -49,6 +50,7 @@ func join(ctx context.Context, caller, callee *net.TCPConn, route Route) {
 
 func (p *pipe) run(delay time.Duration) {
 	defer close(p.done)
+	p.in, p.out = newQuiet(p.from), newQuiet(p.to)
 	if delay == 0 {
 		p.finish(p.copyDirect())
 	} else {
@@ -60,7 +62,7 @@ func (p *pipe) run(delay time.Duration) {
 func (p *pipe) copyDirect() error {
 	buffer := make([]byte, directBuffer)
 	for {
-		n, err := p.from.Read(buffer)
+		n, err := p.in.read(buffer)
 		if err != nil {
 			return err
 		}
@@ -76,7 +78,7 @@ func (p *pipe) deliver(b []byte) {
 		if p.broken || p.ctx.Err() != nil {
 			break
 		}
-		_, err := p.to.Write(b[:n])
+		err := p.out.write(b[:n])
 		b, p.broken = b[n:], err != nil
 	}
 	if p.broken {
