@@ -37,20 +37,26 @@ type Withdrawal struct {
 type AccountChange struct {
 	Account string
 	// RequestID is drawn by NewRequestID if it is empty. A retry repeats it,
-	// with the same Status and AccountVersion.
+	// with the same Status, AccountVersion and Until.
 	RequestID string
 	Status    AccountStatus
 	// AccountVersion, if set, rejects the change unless the account is at this version.
 	// A reopen needs it: give the Version in the receipt of the change to end.
 	AccountVersion uint64
+	// Until, if set, is the time before which nobody can end an exclusion. It still takes a reopen afterwards.
+	Until time.Time
 }
 
 // AccountRead asks for a funded account and one page of its statement.
 type AccountRead struct {
 	Account string
-	After   uint64 // The page starts after this position.
+	After   uint64 // The page starts after this position, in the order of reading.
 	Limit   uint32 // The most entries to return, up to 1,000.
 	Local   bool   // As in a [Read].
+
+	NewestFirst bool
+	// Since and Before, if set, keep only the entries that were decided from the one, and before the other.
+	Since, Before time.Time
 }
 
 // Key returns the key of the deposit's entry, to resolve it or look it up.
@@ -86,32 +92,32 @@ type (
 	AccountStatus = v1.AccountStatus
 )
 
-// KindEntry is the kind of the key of a [Deposit], a [Withdrawal] or an [AccountChange].
+// KindEntry is the kind of the key of a [Deposit], a [Withdrawal], an [AccountChange] or a [LimitChange].
 const KindEntry = v1.RecordKind_RECORD_KIND_ENTRY
 
-// The statuses of an account. One that is excluded may not bet, and one that is frozen may not withdraw either.
+// The statuses of an account. One that is excluded may not bet or deposit, and one that is frozen may not bet or withdraw.
 const (
 	AccountOpen     = v1.AccountStatus_ACCOUNT_STATUS_OPEN
 	AccountExcluded = v1.AccountStatus_ACCOUNT_STATUS_EXCLUDED
 	AccountFrozen   = v1.AccountStatus_ACCOUNT_STATUS_FROZEN
 )
 
-// Deposit returns the entry of the deposit's key. The money can be spent at once.
-// If ctx ends before that, the error is an [*InDoubtError]. It needs the role funds.
+// Deposit returns the entry of the deposit's key. The money can be spent at once. A rejection, as by a limit, is no error.
+// If ctx ends before that, the error is an [*InDoubtError]. It needs the role cashier.
 func (c *Client) Deposit(ctx context.Context, deposit Deposit) (EntryReceipt, error) {
 	r := c.await(ctx, deposit)
 	return r.Entry, r.Err
 }
 
 // Withdraw returns the entry of the withdrawal's key. A rejection is no error, so hand the money over
-// only if the entry's outcome is [Accepted]. It needs the role funds, and waits while a halt is in force.
+// only if the entry's outcome is [Accepted]. It needs the role cashier, and waits while a halt is in force.
 func (c *Client) Withdraw(ctx context.Context, withdrawal Withdrawal) (EntryReceipt, error) {
 	r := c.await(ctx, withdrawal)
 	return r.Entry, r.Err
 }
 
 // SetAccountStatus excludes, freezes or reopens an account. A reopen must name the version of the change
-// that it ends, as in [Client.SetMarketStatus]. It needs the role funds.
+// that it ends, as in [Client.SetMarketStatus]. It needs the role compliance.
 func (c *Client) SetAccountStatus(ctx context.Context, change AccountChange) (EntryReceipt, error) {
 	r := c.await(ctx, change)
 	if doubt, ok := errors.AsType[*InDoubtError](r.Err); ok {

@@ -70,6 +70,11 @@ func (t *betTerms) fill(item *v1.Item, request Request) {
 		t.amount, item.Amount, item.EntryKind = r.Amount, &t.amount, v1.EntryKind_ENTRY_KIND_DEPOSIT
 	case Withdrawal:
 		t.amount, item.Amount, item.EntryKind = r.Amount, &t.amount, v1.EntryKind_ENTRY_KIND_WITHDRAWAL
+	case LimitChange:
+		item.EntryKind, item.LimitKind, item.LimitPeriod = v1.EntryKind_ENTRY_KIND_LIMIT_CHANGE, r.Kind, r.Period
+		if !r.Lift || r.Amount != 0 {
+			t.amount, item.Amount = r.Amount, &t.amount
+		}
 	case Resolve:
 		item.Resolve = true
 	}
@@ -123,7 +128,10 @@ func (b *accountBatches) encode(batch []taggedAttempt) *v1.ReadAccountsRequest {
 	}
 	for i, p := range batch {
 		r := p.call.Request.(AccountRead)
-		*b.items[i] = v1.ReadAccountItem{Account: r.Account, After: r.After, Limit: r.Limit, Consistency: consistency(r.Local), Tag: p.tag}
+		*b.items[i] = v1.ReadAccountItem{
+			Account: r.Account, After: r.After, Limit: r.Limit, Consistency: consistency(r.Local), Tag: p.tag,
+			NewestFirst: r.NewestFirst, Since: timestampIfAny(r.Since), Before: timestampIfAny(r.Before),
+		}
 	}
 	b.message.Items = b.items[:len(batch)]
 	return &b.message
@@ -171,4 +179,11 @@ func recordResult(record *Record, durableIn []string) Result {
 func timestamp(into *timestamppb.Timestamp, t time.Time) *timestamppb.Timestamp {
 	*into = timestamppb.Timestamp{Seconds: t.Unix(), Nanos: int32(t.Nanosecond())}
 	return into
+}
+
+func timestampIfAny(t time.Time) *timestamppb.Timestamp {
+	if t.IsZero() {
+		return nil
+	}
+	return timestamppb.New(t)
 }

@@ -2,6 +2,15 @@ package client
 
 import "context"
 
+// ResentDeposit is a [Deposit] of money that was taken in before a salvage or a restore, for [Client.SendAll].
+// No limit or exclusion rejects it. It needs the role admin.
+type ResentDeposit Deposit
+
+// Key returns the key of the deposit's entry.
+func (d ResentDeposit) Key() Key { return Deposit(d).Key() }
+
+func (d ResentDeposit) key() Key { return d.Key() }
+
 type (
 	resentWithdrawal Withdrawal
 	resumeFunds      struct{}

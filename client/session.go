@@ -75,7 +75,7 @@ func (s *session) outboxes() []*outbox {
 // outboxFor says which way a request goes to the node.
 func (s *session) outboxFor(request Request) *outbox {
 	switch request.(type) {
-	case Bet, Cancel, Release, Payout, Reversal, Deposit, Withdrawal, Resolve:
+	case Bet, Cancel, Release, Payout, Reversal, Deposit, Withdrawal, LimitChange, Resolve:
 		return s.outboxOf(request.key().Kind)
 	case Read:
 		return &s.reads

@@ -72,7 +72,7 @@ func (s *caller) invoke(ctx context.Context, request Request) Result {
 	switch r := request.(type) {
 	case AccountChange:
 		m, err := unary(ctx, s.accounts.SetAccountStatus, &v1.SetAccountStatusRequest{
-			Account: r.Account, RequestId: r.RequestID, Status: r.Status, AccountVersion: r.AccountVersion,
+			Account: r.Account, RequestId: r.RequestID, Status: r.Status, AccountVersion: r.AccountVersion, Until: timestampIfAny(r.Until),
 		})
 		return Result{Entry: EntryReceipt{m.GetEntry(), m.GetDurableIn()}, Err: err}
 	case Lookup:
@@ -121,6 +121,9 @@ func (s *caller) invoke(ctx context.Context, request Request) Result {
 		return Result{undecided: m.GetUndecided(), full: m.GetFull(), Err: err}
 	case resentWithdrawal:
 		m, err := unary(ctx, s.accounts.ResendWithdrawal, &v1.WithdrawRequest{Account: r.Account, RequestId: r.RequestID, Amount: r.Amount})
+		return Result{Entry: EntryReceipt{m.GetEntry(), m.GetDurableIn()}, Err: err}
+	case ResentDeposit:
+		m, err := unary(ctx, s.accounts.ResendDeposit, &v1.DepositRequest{Account: r.Account, RequestId: r.RequestID, Amount: r.Amount})
 		return Result{Entry: EntryReceipt{m.GetEntry(), m.GetDurableIn()}, Err: err}
 	case resumeFunds:
 		_, err := unary(ctx, s.accounts.ResumeFunds, &v1.ResumeFundsRequest{})

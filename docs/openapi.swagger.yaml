@@ -34,7 +34,7 @@ tags:
       south.NAME. Its errors mean what BetService's do.
 
       Each write happens once under its key, which is the account and the request id. Deposits,
-      withdrawals and changes of status share those keys. MarketService.MoveFunds is their form in bulk.
+      withdrawals and changes of status or limit share those keys. MarketService.MoveFunds is their form in bulk.
   - name: ClusterService
     description: |-
       ClusterService is for operators, and for clients that route their requests.
@@ -844,7 +844,7 @@ paths:
     post:
       summary: |-
         Deposit adds to an account, and opens it if need be. The money can be spent
-        as soon as this returns.
+        as soon as this returns. It is rejected if the account is excluded, or if it would pass a limit.
       operationId: AccountService_Deposit
       responses:
         "200":
@@ -917,10 +917,35 @@ paths:
             $ref: '#/definitions/SetAccountStatusRequest'
       tags:
         - AccountService
+  /homeward.v1.AccountService/SetAccountLimit:
+    post:
+      summary: |-
+        SetAccountLimit sets, changes or lifts one of an account's limits. A new limit or a cut applies at once, and
+        cancels any rise that is waiting. A rise or a lifting applies after a cooling-off, which is 24 hours by default.
+      operationId: AccountService_SetAccountLimit
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/EntryReceipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/SetAccountLimitRequest'
+      tags:
+        - AccountService
   /homeward.v1.AccountService/ResolveEntry:
     post:
-      summary: ResolveEntry is ResolveBet for the key of a deposit, a withdrawal or
-        a change of status.
+      summary: ResolveEntry is ResolveBet for the key of a deposit, a withdrawal,
+        or a change of status or limit.
       operationId: AccountService_ResolveEntry
       responses:
         "200":
@@ -964,6 +989,31 @@ paths:
           required: true
           schema:
             $ref: '#/definitions/WithdrawRequest'
+      tags:
+        - AccountService
+  /homeward.v1.AccountService/ResendDeposit:
+    post:
+      summary: |-
+        ResendDeposit is Deposit for money that was taken in before a salvage or a restore. No limit or
+        exclusion rejects it. It needs the role admin.
+      operationId: AccountService_ResendDeposit
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/EntryReceipt'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/DepositRequest'
       tags:
         - AccountService
   /homeward.v1.AccountService/ResumeFunds:
@@ -1435,10 +1485,10 @@ definitions:
       - ACCOUNT_STATUS_EXCLUDED
     default: ACCOUNT_STATUS_UNSPECIFIED
     description: |-
-      AccountStatus says whether money may leave an account. Deposits, refunds and credits always go on.
+      AccountStatus says what an account may do. Refunds and credits always go on.
 
        - ACCOUNT_STATUS_FROZEN: Bets and withdrawals are rejected.
-       - ACCOUNT_STATUS_EXCLUDED: Bets are rejected, and the customer may withdraw.
+       - ACCOUNT_STATUS_EXCLUDED: Bets and deposits are rejected, and the customer may withdraw.
   Action:
     type: object
     properties:
@@ -1929,8 +1979,8 @@ definitions:
           not_after.'
       askedBy:
         type: string
-        description: 'For a deposit, a withdrawal or a change of status: the name
-          of the token that asked for it first.'
+        description: 'For a deposit, a withdrawal or a change of status or limit:
+          the name of the token that asked for it first.'
       status:
         $ref: '#/definitions/AccountStatus'
         description: |-
@@ -1981,6 +2031,19 @@ definitions:
         format: uint64
         description: 'For an accepted change of status after which the account is
           not open: as Record.ends_stop.'
+      limit:
+        $ref: '#/definitions/LimitChange'
+        description: 'For a change of limit: which one, and what was asked for. No
+          money moves, so the entry''s own amount is zero.'
+      until:
+        type: string
+        format: date-time
+        description: 'For an exclusion: the time before which it cannot be ended,
+          if it has one.'
+      resent:
+        type: boolean
+        description: 'For a deposit: it was sent again after a salvage or a restore,
+          and so was let past a limit or an exclusion.'
       payoutRequestId:
         type: string
         description: 'For the reversal of a payout: that payout''s request id.'
@@ -1997,6 +2060,7 @@ definitions:
       - ENTRY_KIND_STATUS_CHANGE
       - ENTRY_KIND_RESOLVE
       - ENTRY_KIND_REVERSAL
+      - ENTRY_KIND_LIMIT_CHANGE
     default: ENTRY_KIND_UNSPECIFIED
     description: |-
       EntryKind says what made an entry.
@@ -2009,6 +2073,7 @@ definitions:
        - ENTRY_KIND_RESOLVE: A resolve claimed the key before any other request did. Its outcome is aborted.
        - ENTRY_KIND_REVERSAL: A credit was taken back, because its payout was reversed, or because a salvage or a restore
       left it with no release or payout. What the account had already spent is a debt.
+       - ENTRY_KIND_LIMIT_CHANGE: A limit was set, changed or lifted.
   EntryReceipt:
     type: object
     properties:
@@ -2019,8 +2084,8 @@ definitions:
         items:
           type: string
         description: The two or more sites that have synced the entry.
-    description: EntryReceipt answers a deposit, a withdrawal or a change of status,
-      or a resolve of one.
+    description: EntryReceipt answers a deposit, a withdrawal or a change of status
+      or limit, or a resolve of one.
   ErrorCode:
     type: string
     enum:
@@ -2459,8 +2524,8 @@ definitions:
         type: boolean
       entryKind:
         $ref: '#/definitions/EntryKind'
-        description: 'On MoveFunds: a deposit, a withdrawal or a change of status.
-          Such an item has no market.'
+        description: 'On MoveFunds: a deposit, a withdrawal, or a change of status
+          or limit. Such an item has no market.'
       status:
         $ref: '#/definitions/AccountStatus'
       accountVersion:
@@ -2468,6 +2533,15 @@ definitions:
         format: uint64
       payoutRequestId:
         type: string
+      until:
+        type: string
+        format: date-time
+      limitKind:
+        $ref: '#/definitions/LimitKind'
+        description: The kind and period of SetAccountLimitRequest, whose amount is
+          above.
+      limitPeriod:
+        $ref: '#/definitions/LimitPeriod'
     description: |-
       Item is one request on a stream. Its fields are those of the single call for
       its kind. It is invalid if it has any that the call lacks.
@@ -2493,6 +2567,78 @@ definitions:
         description: Set for a cancel, a release, a payout, a reversal or an entry.
     description: ItemError is the error that an item would have got as a call of its
       own.
+  Limit:
+    type: object
+    properties:
+      kind:
+        $ref: '#/definitions/LimitKind'
+      period:
+        $ref: '#/definitions/LimitPeriod'
+      amount:
+        type: string
+        format: int64
+      used:
+        type: string
+        format: int64
+        description: Since the period began, or since the limit was first set if that
+          is later. A net loss is negative if the account has won.
+      remaining:
+        type: string
+        format: int64
+        description: The largest deposit or liability that this limit would now let
+          through.
+      resetsAt:
+        type: string
+        format: date-time
+        description: When the period ends.
+      pending:
+        $ref: '#/definitions/LimitChange'
+        description: A rise or a lifting that waits for its cooling-off.
+    description: Limit is one of an account's limits, in the period that holds the
+      time of the read.
+  LimitChange:
+    type: object
+    properties:
+      kind:
+        $ref: '#/definitions/LimitKind'
+      period:
+        $ref: '#/definitions/LimitPeriod'
+      amount:
+        type: string
+        format: int64
+        description: Absent if the limit was lifted.
+      appliesAt:
+        type: string
+        format: date-time
+        description: 'For a rise or a lifting: when its cooling-off ends. Anything
+          else applied at once.'
+    description: LimitChange is what an entry did to one of its account's limits.
+  LimitKind:
+    type: string
+    enum:
+      - LIMIT_KIND_UNSPECIFIED
+      - LIMIT_KIND_DEPOSIT
+      - LIMIT_KIND_STAKE
+      - LIMIT_KIND_LOSS
+    default: LIMIT_KIND_UNSPECIFIED
+    description: |-
+      LimitKind says what a limit bounds.
+
+       - LIMIT_KIND_DEPOSIT: Accepted deposits. A withdrawal gives no room back.
+       - LIMIT_KIND_STAKE: The liabilities of bets, less those that were refunded.
+       - LIMIT_KIND_LOSS: The same, less releases and payouts, and plus reversals. An open bet counts as lost.
+  LimitPeriod:
+    type: string
+    enum:
+      - LIMIT_PERIOD_UNSPECIFIED
+      - LIMIT_PERIOD_DAY
+      - LIMIT_PERIOD_WEEK
+      - LIMIT_PERIOD_MONTH
+    default: LIMIT_PERIOD_UNSPECIFIED
+    description: |-
+      LimitPeriod says when a limit's count begins again. The periods are those of the calendar, in UTC.
+
+       - LIMIT_PERIOD_WEEK: From Monday.
   ListActionsRequest:
     type: object
     properties:
@@ -2965,6 +3111,14 @@ definitions:
         format: uint64
         description: Comes back on the answer, which has no other way to name its
           read.
+      newestFirst:
+        type: boolean
+      since:
+        type: string
+        format: date-time
+      before:
+        type: string
+        format: date-time
     description: ReadAccountItem is one read on a stream. But for the tag, its fields
       are those of ReadAccountRequest.
   ReadAccountRequest:
@@ -2975,13 +3129,25 @@ definitions:
       after:
         type: string
         format: uint64
-        description: The page starts after this position.
+        description: The page starts after this position, in the order of reading.
+          So to read on, give that of the last entry.
       limit:
         type: integer
         format: int64
         description: The most entries to return, from 0 to 1,000.
       consistency:
         $ref: '#/definitions/Consistency'
+      newestFirst:
+        type: boolean
+        description: Read from the newest entry backwards.
+      since:
+        type: string
+        format: date-time
+        title: Return only entries that were decided at or after this time,
+      before:
+        type: string
+        format: date-time
+        description: and before this one.
   ReadAccountResponse:
     type: object
     properties:
@@ -3036,6 +3202,12 @@ definitions:
           $ref: '#/definitions/Restriction'
         description: 'The exclusions and freezes in force, oldest first. Empty if
           the only one is from before protocol 13: version ends that.'
+      limits:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Limit'
+        description: The limits in force, by kind and then period.
   ReadAccountsRequest:
     type: object
     properties:
@@ -3350,6 +3522,7 @@ definitions:
       - REASON_UNKNOWN_ACCOUNT
       - REASON_UNKNOWN_PAYOUT
       - REASON_ALREADY_REVERSED
+      - REASON_ACCOUNT_LIMIT
     default: REASON_UNSPECIFIED
     description: |-
       Reason says why a request was rejected. Overload and handover never are one.
@@ -3370,13 +3543,15 @@ definitions:
        - REASON_MARKET_VOIDED: A market that has been voided pays nothing out.
        - REASON_INSUFFICIENT_FUNDS: The account could not pay for the bet or the withdrawal, even if every undecided bet
       of its own were refunded. An account that was never opened has nothing.
-       - REASON_ACCOUNT_FROZEN: The account is frozen or has a debt, or the request is a bet and the account is excluded.
+       - REASON_ACCOUNT_FROZEN: The account is frozen or has a debt, or it is excluded, and the request is a bet,
+      a deposit, or a reopen before the exclusion's until.
        - REASON_FUNDED_ONLY: The account is plain, and the market was created with funded_only, or the cluster has had a deposit.
        - REASON_TOO_MUCH_MONEY: A deposit would pass the bound on all the money in the cluster, which keeps
       every balance and escrow within 64 bits.
        - REASON_UNKNOWN_ACCOUNT: The funded account was never opened.
        - REASON_UNKNOWN_PAYOUT: A reversal named no accepted payout of its account.
        - REASON_ALREADY_REVERSED: The payout has been reversed under another request id.
+       - REASON_ACCOUNT_LIMIT: A deposit or a bet would pass one of its account's limits.
   Receipt:
     type: object
     properties:
@@ -3835,8 +4010,13 @@ definitions:
       since:
         type: string
         format: date-time
+      until:
+        type: string
+        format: date-time
+        description: 'For an exclusion: the time before which it cannot be ended,
+          if it has one.'
     description: Restriction is an exclusion or a freeze that is in force. But for
-      status, its fields are those of Suspension.
+      status and until, its fields are those of Suspension.
   ResumeFundsRequest:
     type: object
   ResumeFundsResponse:
@@ -3990,6 +4170,23 @@ definitions:
         description: Bets from plain accounts are rejected. No amendment changes this.
     description: Rules are set when a market is created, and changed by AmendMarket.
       A limit of zero is no limit.
+  SetAccountLimitRequest:
+    type: object
+    properties:
+      account:
+        type: string
+      requestId:
+        type: string
+        description: A retry repeats it, with the same kind, period and amount.
+      kind:
+        $ref: '#/definitions/LimitKind'
+      period:
+        $ref: '#/definitions/LimitPeriod'
+      amount:
+        type: string
+        format: int64
+        description: In minor units. Zero allows nothing. Leave it out to lift the
+          limit.
   SetAccountStatusRequest:
     type: object
     properties:
@@ -3997,7 +4194,7 @@ definitions:
         type: string
       requestId:
         type: string
-        description: A retry repeats it, with the same status and version.
+        description: A retry repeats it, with the same status, version and until.
       status:
         $ref: '#/definitions/AccountStatus'
       accountVersion:
@@ -4006,6 +4203,11 @@ definitions:
         description: |-
           For a reopen, which is invalid_argument without it: the version in the entry of the
           exclusion or freeze to end. Those may leave it out, and are otherwise rejected unless the account is at this version.
+      until:
+        type: string
+        format: date-time
+        description: 'For an exclusion: a reopen before this time is rejected with
+          REASON_ACCOUNT_FROZEN, whoever sends it. The exclusion does not end by itself.'
   SetMarketStatusRequest:
     type: object
     properties:

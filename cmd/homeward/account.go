@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,16 +17,17 @@ import (
 )
 
 func newAccount() *cobra.Command {
-	cmd := newNoun("account", "Fund, read, exclude and freeze the accounts whose money Homeward holds", `  homeward account deposit north.ana 5000 --request-id card-8841
+	cmd := newNoun("account", "Fund, read, limit, exclude and freeze the accounts whose money Homeward holds", `  homeward account deposit north.ana 5000 --request-id card-8841
   homeward account read north.ana`)
 	f := addRequestFlags(cmd)
 	cmd.AddCommand(
 		newAccountDeposit(f),
 		newAccountWithdraw(f),
 		newAccountRead(f),
-		newAccountChange(f, client.AccountExcluded, "Stop an account's bets; its customer may still withdraw"),
+		newAccountChange(f, client.AccountExcluded, "Stop an account's bets and deposits; its customer may still withdraw"),
 		newAccountChange(f, client.AccountFrozen, "Stop an account's bets and withdrawals"),
 		newAccountChange(f, client.AccountOpen, "End an exclusion or a freeze"),
+		newAccountLimit(f),
 		newAccountResolve(f),
 	)
 	return cmd
@@ -36,7 +38,7 @@ func newAccountDeposit(f *requestFlags) *cobra.Command {
 		Use:   "deposit (ACCOUNT AMOUNT | --file FILE --batch NAME --total SUM)",
 		Short: "Add to an account, or to all those in a file",
 		Long: `Add to an account, in minor units, and open it if need be. A funded account is north.NAME or
-south.NAME, after the region that owns it whenever it can. It needs the role funds.
+south.NAME, after the region that owns it whenever it can. It needs the role cashier.
 
 The same account and request id are paid once, however often you run this, so use the
 payment's own reference.
@@ -105,7 +107,7 @@ func newAccountWithdraw(f *requestFlags) *cobra.Command {
 		Short: "Take from an account, if it has that much",
 		Long: `Take from an account, in minor units, if it has that much and is not frozen. Hand the money
 over only if the exit code is 0. The same account and request id are paid once, however often
-you run this. It needs the role funds, and waits while a halt is in force.`,
+you run this. It needs the role cashier, and waits while a halt is in force.`,
 		Example: "  homeward account withdraw north.ana 2000 --request-id bank-207",
 		Args:    wantArgs(2, 2),
 	}
@@ -130,7 +132,8 @@ func newAccountRead(f *requestFlags) *cobra.Command {
 		Use:   "read ACCOUNT",
 		Short: "Show an account and a page of its statement",
 		Example: `  homeward account read north.ana
-  homeward account read north.ana --after 1000 --limit 100 --local --via south`,
+  homeward account read north.ana --after 1000 --limit 100 --local --via south
+  homeward account read north.ana --newest-first --since 2027-03-01 --before 2027-04-01`,
 		Args: wantArgs(1, 1),
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 			read.Account = args[0]
@@ -141,10 +144,13 @@ func newAccountRead(f *requestFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return f.printAccount(w, read.Account, account)
+			return f.printAccount(w, read, account)
 		}),
 	}
 	addPageFlags(cmd, "entries", &read.After, &read.Limit, &read.Local)
+	cmd.Flags().BoolVar(&read.NewestFirst, "newest-first", false, "read backwards from the newest entry")
+	cmd.Flags().Var(timeFlag{&read.Since}, "since", "show only entries from this time or date, in UTC")
+	cmd.Flags().Var(timeFlag{&read.Before}, "before", "show only entries before this time or date, in UTC")
 	return cmd
 }
 
@@ -163,21 +169,24 @@ func newAccountChange(f *requestFlags, status client.AccountStatus, short string
 		cmd.Example += " --account-version 2"
 	}
 	version := cmd.Flags().Uint64("account-version", 0, versionHelp)
+	var until time.Time
+	if status == client.AccountExcluded {
+		cmd.Flags().Var(timeFlag{&until}, "until", "nobody can end the exclusion before this time or date, in UTC")
+		cmd.Example += "\n  homeward account exclude north.ana --until 2027-09-12"
+	}
 	cmd.RunE = f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
-		change := client.AccountChange{Account: args[0], RequestID: requestID(), Status: status, AccountVersion: *version}
+		change := client.AccountChange{Account: args[0], RequestID: requestID(), Status: status, AccountVersion: *version, Until: until}
 		if status == client.AccountOpen && change.AccountVersion == 0 {
 			return fmt.Errorf("a reopen needs --account-version, or it could end an exclusion that you have not seen: give the version "+
 				"that homeward account read %s shows for the one to end, or for a repeat the one that the first attempt named", change.Account)
 		}
 		receipt, err := c.SetAccountStatus(ctx, change)
-		if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
-			return fmt.Errorf("the change is in doubt, and may still take effect (%v): to learn its fate, run the same command with --request-id %s", doubt.Cause, change.RequestID)
-		}
 		if err != nil {
-			return err
+			return explainChangeInDoubt(err, change.RequestID)
 		}
-		if receipt.Position == 1 && receipt.Outcome == client.Accepted { // A misspelt name must not pass for a customer's exclusion.
-			cmd.PrintErrf("%s did not exist until this request: check its name\n", change.Account)
+		warnIfNew(cmd, receipt)
+		if receipt.Reason == pb.Reason_REASON_ACCOUNT_FROZEN && status == client.AccountOpen {
+			return f.printAcceptedEntry(w, receipt, fmt.Sprintf("that exclusion cannot be ended yet: homeward account read %s shows when it can", change.Account))
 		}
 		if receipt.Reason == pb.Reason_REASON_ACCOUNT_FROZEN {
 			return f.printAcceptedEntry(w, receipt, fmt.Sprintf("%s is frozen, and to exclude it would let it withdraw: "+
@@ -192,8 +201,8 @@ func newAccountResolve(f *requestFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "resolve ACCOUNT REQUEST_ID",
 		Short: "End the doubt about a deposit or a withdrawal: find its entry, or abort it for good",
-		Long: `End the doubt about a deposit, a withdrawal or a change of status. If it was decided, print its
-entry. If not, record its key as aborted, so that it cannot get in even if it is still on its way.`,
+		Long: `End the doubt about a deposit, a withdrawal, or a change of status or limit. If it was decided,
+print its entry. If not, record its key as aborted, so that it cannot get in even if it is on its way.`,
 		Example: "  homeward account resolve north.ana bank-207",
 		Args:    wantArgs(2, 2),
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {

@@ -92,7 +92,7 @@ func addRigFlags(cmd *cobra.Command, o *rig.Options) {
 	flags.BoolVar(&o.TLS, "tls", false, "serve TLS on the client ports, as a real cluster does")
 	flags.DurationVar(&o.Lease, "lease", defaults.Lease, "how long a silent owner keeps its shards")
 	flags.StringVar(&o.StandInAfter, "stand-in-after", defaults.StandInAfter, `lag at which the witness stands in for a region, or "never"`)
-	addPlainAccountsFlag(flags, &o.PlainAccounts)
+	addAccountFlags(flags, &o.PlainAccounts, &o.CoolingOff)
 	addHistoryFlags(flags, &o.VolumeBytes, &o.Archive, &o.KeepLocal)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
@@ -44,12 +45,14 @@ func (f *requestFlags) printAcceptedEntry(w io.Writer, e client.EntryReceipt, ot
 	return errors.New(otherwise)
 }
 
-func (f *requestFlags) printAccount(w io.Writer, name string, a *client.Account) error {
+func (f *requestFlags) printAccount(w io.Writer, read client.AccountRead, a *client.Account) error {
 	if f.json {
 		return printAsJSON(w, a)
 	}
+	name := read.Account
 	fmt.Fprintf(w, "%s is %s, at version %d\n", name, enumWords(a.Status, "ACCOUNT_STATUS_"), a.Version)
 	printRestrictions(w, name, a.Restrictions)
+	printLimits(w, a.Limits)
 	fmt.Fprintf(w, "balance %d and held %d %s\n", a.Balance, a.Held, describeSource(a))
 	if !a.Opened {
 		fmt.Fprintln(w, "it has had no deposit, so a payout to it is rejected")
@@ -70,7 +73,16 @@ func (f *requestFlags) printAccount(w io.Writer, name string, a *client.Account)
 	if err := t.Flush(); err != nil {
 		return err
 	}
-	printMore(w, a.Entries[len(a.Entries)-1].Position, a.Position)
+	last, end := a.Entries[len(a.Entries)-1].Position, a.Position
+	if read.NewestFirst {
+		end = 1
+	}
+	switch byTime := !read.Since.IsZero() || !read.Before.IsZero(); {
+	case !byTime && !read.NewestFirst:
+		printMore(w, last, end)
+	case len(a.Entries) == int(read.Limit) && last != end:
+		fmt.Fprintf(w, "\nthe page is full: continue with --after %d\n", last)
+	}
 	return nil
 }
 
@@ -81,6 +93,12 @@ func describeEntry(e *client.Entry) string {
 	switch {
 	case e.EndsStop != 0 && !e.BeginsStop:
 		return fmt.Sprintf("end the stop of version %d, but the account stays %s", e.EndsStop, enumWords(e.Status, "ACCOUNT_STATUS_"))
+	case e.Limit != nil:
+		return describeLimitChange(e.Limit)
+	case e.Until != nil:
+		return "exclude the account until " + e.Until.AsTime().Format(time.RFC3339)
+	case e.Resent:
+		return "resent deposit"
 	case e.Kind == pb.EntryKind_ENTRY_KIND_STATUS_CHANGE:
 		return accountVerbs[e.Status] + " the account"
 	case e.Kind == pb.EntryKind_ENTRY_KIND_RESOLVE:

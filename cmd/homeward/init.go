@@ -63,13 +63,14 @@ so that one more failure, restart or slow disk holds up the bets.`,
 	flags.IntVar(&plan.Seats, "seats", 0, "voters of a shard at the witness: 1 or 3 (default 3, given three hosts and two copies)")
 	flags.DurationVar(&plan.Lease, "lease", config.DefaultLease, "how long a silent owner keeps its shards")
 	flags.StringVar(&plan.StandInAfter, "stand-in-after", config.FormatStandIn(config.DefaultStandInAfter), `lag at which the witness stands in for a region, or "never"`)
-	addPlainAccountsFlag(flags, &plan.PlainAccounts)
+	addAccountFlags(flags, &plan.PlainAccounts, &plan.CoolingOff)
 	addHistoryFlags(flags, &plan.VolumeBytes, &plan.Archive, &plan.KeepLocal)
 	return cmd
 }
 
-func addPlainAccountsFlag(flags *pflag.FlagSet, value *string) {
-	flags.StringVar(value, "plain-accounts", "", fmt.Sprintf("for how long plain accounts may bet on trust: %q (the default), or %q",
+func addAccountFlags(flags *pflag.FlagSet, plain, coolingOff *string) {
+	flags.StringVar(coolingOff, "cooling-off", "", "how long the rise of an account's limit waits (default 24h)")
+	flags.StringVar(plain, "plain-accounts", "", fmt.Sprintf("for how long plain accounts may bet on trust: %q (the default), or %q",
 		config.PlainUntilFirstDeposit, config.PlainAlways))
 }
 

@@ -24,6 +24,7 @@ const (
 	protocolUsage = "stream, or one call per bet: grpc or json from a lean client, json-stock or json-http1 from net/http"
 	fundedUsage   = "have the accounts pay for their bets, and fund them all before the clock starts"
 	startUsage    = "start the clock at this `time`: RFC 3339, or seconds since 1970 (default when ready)"
+	limitsUsage   = "with --funded: give every account this many limits, which it will not reach"
 	atHomeUsage   = "have each funded bet enter in its account's home region"
 
 	traceFundsItself = "In a trace a funded account has only what the trace deposits, so --funded changes nothing."
@@ -87,6 +88,7 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.Float64Var(&w.Cancels, "cancels", 0, cancelsUsage)
 	flags.Float64Var(&w.Payouts, "payouts", 0, "the `share` of bets whose stake is paid out half a second later")
 	flags.DurationVar(&w.NotAfter, "not-after", 0, notAfterUsage)
+	flags.IntVar(&w.Limits, "limits", 0, limitsUsage)
 	flags.BoolVar(&w.AtHome, "at-home", false, atHomeUsage)
 	flags.Float64Var(&w.HotAccountRate, "hot-account-rate", 0, "bets a second by one account, on markets other than the hot one")
 	flags.Float64Var(&w.Poor, "poor", 0, "with --funded: the `share` of bets from a few accounts that keep running short")

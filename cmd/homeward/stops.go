@@ -35,6 +35,9 @@ func printRestrictions(w io.Writer, account string, restrictions []*pb.Restricti
 		if r.Status == client.AccountFrozen {
 			kind = "freeze"
 		}
+		if r.Until != nil {
+			kind += " (until " + r.Until.AsTime().Format(time.RFC3339) + ")"
+		}
 		printStop(w, kind, r, "homeward account reopen "+account+" --account-version")
 	}
 }

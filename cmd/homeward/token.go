@@ -30,7 +30,7 @@ bets, markets and the cluster's status. Beyond that:
   trading     creates, lists and amends markets, and suspends, reopens and closes them
   settling    follows the feed, releases bets and pays out: all that a matcher needs
   cashier     deposits and withdraws any amount
-  compliance  excludes, freezes and reopens accounts
+  compliance  excludes, freezes and reopens accounts, and sets their limits
   funds       releases, pays out, deposits, withdraws, excludes, freezes and reopens: prefer the three above
   read        follows the feed, and opens the console
   admin       does all of that, takes backups, and changes the cluster

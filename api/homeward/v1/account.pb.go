@@ -151,14 +151,16 @@ func (x *WithdrawRequest) GetAmount() int64 {
 type SetAccountStatusRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	// A retry repeats it, with the same status and version.
+	// A retry repeats it, with the same status, version and until.
 	RequestId string        `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Status    AccountStatus `protobuf:"varint,3,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
 	// For a reopen, which is invalid_argument without it: the version in the entry of the
 	// exclusion or freeze to end. Those may leave it out, and are otherwise rejected unless the account is at this version.
 	AccountVersion uint64 `protobuf:"varint,4,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For an exclusion: a reopen before this time is rejected with REASON_ACCOUNT_FROZEN, whoever sends it. The exclusion does not end by itself.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetAccountStatusRequest) Reset() {
@@ -219,6 +221,91 @@ func (x *SetAccountStatusRequest) GetAccountVersion() uint64 {
 	return 0
 }
 
+func (x *SetAccountStatusRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+type SetAccountLimitRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// A retry repeats it, with the same kind, period and amount.
+	RequestId string      `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Kind      LimitKind   `protobuf:"varint,3,opt,name=kind,proto3,enum=homeward.v1.LimitKind" json:"kind,omitempty"`
+	Period    LimitPeriod `protobuf:"varint,4,opt,name=period,proto3,enum=homeward.v1.LimitPeriod" json:"period,omitempty"`
+	// In minor units. Zero allows nothing. Leave it out to lift the limit.
+	Amount        *int64 `protobuf:"varint,5,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccountLimitRequest) Reset() {
+	*x = SetAccountLimitRequest{}
+	mi := &file_homeward_v1_account_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccountLimitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccountLimitRequest) ProtoMessage() {}
+
+func (x *SetAccountLimitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_account_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccountLimitRequest.ProtoReflect.Descriptor instead.
+func (*SetAccountLimitRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetAccountLimitRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *SetAccountLimitRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SetAccountLimitRequest) GetKind() LimitKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LimitKind_LIMIT_KIND_UNSPECIFIED
+}
+
+func (x *SetAccountLimitRequest) GetPeriod() LimitPeriod {
+	if x != nil {
+		return x.Period
+	}
+	return LimitPeriod_LIMIT_PERIOD_UNSPECIFIED
+}
+
+func (x *SetAccountLimitRequest) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
 type ResolveEntryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -229,7 +316,7 @@ type ResolveEntryRequest struct {
 
 func (x *ResolveEntryRequest) Reset() {
 	*x = ResolveEntryRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[3]
+	mi := &file_homeward_v1_account_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +328,7 @@ func (x *ResolveEntryRequest) String() string {
 func (*ResolveEntryRequest) ProtoMessage() {}
 
 func (x *ResolveEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[3]
+	mi := &file_homeward_v1_account_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +341,7 @@ func (x *ResolveEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveEntryRequest.ProtoReflect.Descriptor instead.
 func (*ResolveEntryRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResolveEntryRequest) GetAccount() string {
@@ -271,7 +358,7 @@ func (x *ResolveEntryRequest) GetRequestId() string {
 	return ""
 }
 
-// EntryReceipt answers a deposit, a withdrawal or a change of status, or a resolve of one.
+// EntryReceipt answers a deposit, a withdrawal or a change of status or limit, or a resolve of one.
 type EntryReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Entry *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -283,7 +370,7 @@ type EntryReceipt struct {
 
 func (x *EntryReceipt) Reset() {
 	*x = EntryReceipt{}
-	mi := &file_homeward_v1_account_proto_msgTypes[4]
+	mi := &file_homeward_v1_account_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +382,7 @@ func (x *EntryReceipt) String() string {
 func (*EntryReceipt) ProtoMessage() {}
 
 func (x *EntryReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[4]
+	mi := &file_homeward_v1_account_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +395,7 @@ func (x *EntryReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryReceipt.ProtoReflect.Descriptor instead.
 func (*EntryReceipt) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{4}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EntryReceipt) GetEntry() *Entry {
@@ -333,7 +420,7 @@ type ResumeFundsRequest struct {
 
 func (x *ResumeFundsRequest) Reset() {
 	*x = ResumeFundsRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[5]
+	mi := &file_homeward_v1_account_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +432,7 @@ func (x *ResumeFundsRequest) String() string {
 func (*ResumeFundsRequest) ProtoMessage() {}
 
 func (x *ResumeFundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[5]
+	mi := &file_homeward_v1_account_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +445,7 @@ func (x *ResumeFundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeFundsRequest.ProtoReflect.Descriptor instead.
 func (*ResumeFundsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{5}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{6}
 }
 
 type ResumeFundsResponse struct {
@@ -369,7 +456,7 @@ type ResumeFundsResponse struct {
 
 func (x *ResumeFundsResponse) Reset() {
 	*x = ResumeFundsResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	mi := &file_homeward_v1_account_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +468,7 @@ func (x *ResumeFundsResponse) String() string {
 func (*ResumeFundsResponse) ProtoMessage() {}
 
 func (x *ResumeFundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[6]
+	mi := &file_homeward_v1_account_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +481,7 @@ func (x *ResumeFundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeFundsResponse.ProtoReflect.Descriptor instead.
 func (*ResumeFundsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{7}
 }
 
 type GetEntryRequest struct {
@@ -407,7 +494,7 @@ type GetEntryRequest struct {
 
 func (x *GetEntryRequest) Reset() {
 	*x = GetEntryRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[7]
+	mi := &file_homeward_v1_account_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +506,7 @@ func (x *GetEntryRequest) String() string {
 func (*GetEntryRequest) ProtoMessage() {}
 
 func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[7]
+	mi := &file_homeward_v1_account_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +519,7 @@ func (x *GetEntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryRequest.ProtoReflect.Descriptor instead.
 func (*GetEntryRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetEntryRequest) GetAccount() string {
@@ -458,7 +545,7 @@ type GetEntryResponse struct {
 
 func (x *GetEntryResponse) Reset() {
 	*x = GetEntryResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[8]
+	mi := &file_homeward_v1_account_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +557,7 @@ func (x *GetEntryResponse) String() string {
 func (*GetEntryResponse) ProtoMessage() {}
 
 func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[8]
+	mi := &file_homeward_v1_account_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +570,7 @@ func (x *GetEntryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEntryResponse.ProtoReflect.Descriptor instead.
 func (*GetEntryResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetEntryResponse) GetEntry() *Entry {
@@ -496,18 +583,24 @@ func (x *GetEntryResponse) GetEntry() *Entry {
 type ReadAccountRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	// The page starts after this position.
+	// The page starts after this position, in the order of reading. So to read on, give that of the last entry.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// The most entries to return, from 0 to 1,000.
-	Limit         uint32      `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Consistency   Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=homeward.v1.Consistency" json:"consistency,omitempty"`
+	Limit       uint32      `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Consistency Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=homeward.v1.Consistency" json:"consistency,omitempty"`
+	// Read from the newest entry backwards.
+	NewestFirst bool `protobuf:"varint,5,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	// Return only entries that were decided at or after this time,
+	Since *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
+	// and before this one.
+	Before        *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadAccountRequest) Reset() {
 	*x = ReadAccountRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	mi := &file_homeward_v1_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +612,7 @@ func (x *ReadAccountRequest) String() string {
 func (*ReadAccountRequest) ProtoMessage() {}
 
 func (x *ReadAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[9]
+	mi := &file_homeward_v1_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +625,7 @@ func (x *ReadAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountRequest.ProtoReflect.Descriptor instead.
 func (*ReadAccountRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadAccountRequest) GetAccount() string {
@@ -563,6 +656,27 @@ func (x *ReadAccountRequest) GetConsistency() Consistency {
 	return Consistency_CONSISTENCY_UNSPECIFIED
 }
 
+func (x *ReadAccountRequest) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
+func (x *ReadAccountRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ReadAccountRequest) GetBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 type ReadAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What can be spent.
@@ -587,14 +701,16 @@ type ReadAccountResponse struct {
 	// It has had a deposit, and so can be paid. A name may have a statement before that: it may have been excluded, or misspelt in a withdrawal.
 	Opened bool `protobuf:"varint,11,opt,name=opened,proto3" json:"opened,omitempty"`
 	// The exclusions and freezes in force, oldest first. Empty if the only one is from before protocol 13: version ends that.
-	Restrictions  []*Restriction `protobuf:"bytes,12,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
+	Restrictions []*Restriction `protobuf:"bytes,12,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
+	// The limits in force, by kind and then period.
+	Limits        []*Limit `protobuf:"bytes,13,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadAccountResponse) Reset() {
 	*x = ReadAccountResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[10]
+	mi := &file_homeward_v1_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +722,7 @@ func (x *ReadAccountResponse) String() string {
 func (*ReadAccountResponse) ProtoMessage() {}
 
 func (x *ReadAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[10]
+	mi := &file_homeward_v1_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +735,7 @@ func (x *ReadAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountResponse.ProtoReflect.Descriptor instead.
 func (*ReadAccountResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadAccountResponse) GetBalance() int64 {
@@ -706,21 +822,127 @@ func (x *ReadAccountResponse) GetRestrictions() []*Restriction {
 	return nil
 }
 
-// Restriction is an exclusion or a freeze that is in force. But for status, its fields are those of Suspension.
+func (x *ReadAccountResponse) GetLimits() []*Limit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// Limit is one of an account's limits, in the period that holds the time of the read.
+type Limit struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   LimitKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=homeward.v1.LimitKind" json:"kind,omitempty"`
+	Period LimitPeriod            `protobuf:"varint,2,opt,name=period,proto3,enum=homeward.v1.LimitPeriod" json:"period,omitempty"`
+	Amount int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Since the period began, or since the limit was first set if that is later. A net loss is negative if the account has won.
+	Used int64 `protobuf:"varint,4,opt,name=used,proto3" json:"used,omitempty"`
+	// The largest deposit or liability that this limit would now let through.
+	Remaining int64 `protobuf:"varint,5,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	// When the period ends.
+	ResetsAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=resets_at,json=resetsAt,proto3" json:"resets_at,omitempty"`
+	// A rise or a lifting that waits for its cooling-off.
+	Pending       *LimitChange `protobuf:"bytes,7,opt,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Limit) Reset() {
+	*x = Limit{}
+	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Limit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Limit) ProtoMessage() {}
+
+func (x *Limit) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Limit.ProtoReflect.Descriptor instead.
+func (*Limit) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Limit) GetKind() LimitKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LimitKind_LIMIT_KIND_UNSPECIFIED
+}
+
+func (x *Limit) GetPeriod() LimitPeriod {
+	if x != nil {
+		return x.Period
+	}
+	return LimitPeriod_LIMIT_PERIOD_UNSPECIFIED
+}
+
+func (x *Limit) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Limit) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *Limit) GetRemaining() int64 {
+	if x != nil {
+		return x.Remaining
+	}
+	return 0
+}
+
+func (x *Limit) GetResetsAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ResetsAt
+	}
+	return nil
+}
+
+func (x *Limit) GetPending() *LimitChange {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+// Restriction is an exclusion or a freeze that is in force. But for status and until, its fields are those of Suspension.
 type Restriction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Status        AccountStatus          `protobuf:"varint,2,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
-	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	AskedBy       string                 `protobuf:"bytes,4,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
-	Since         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Status    AccountStatus          `protobuf:"varint,2,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
+	RequestId string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	AskedBy   string                 `protobuf:"bytes,4,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	Since     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
+	// For an exclusion: the time before which it cannot be ended, if it has one.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_homeward_v1_account_proto_msgTypes[11]
+	mi := &file_homeward_v1_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +954,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[11]
+	mi := &file_homeward_v1_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +967,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Restriction) GetVersion() uint64 {
@@ -783,6 +1005,13 @@ func (x *Restriction) GetSince() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Restriction) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 type ReadAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
@@ -793,7 +1022,7 @@ type ReadAccountsRequest struct {
 
 func (x *ReadAccountsRequest) Reset() {
 	*x = ReadAccountsRequest{}
-	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	mi := &file_homeward_v1_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +1034,7 @@ func (x *ReadAccountsRequest) String() string {
 func (*ReadAccountsRequest) ProtoMessage() {}
 
 func (x *ReadAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[12]
+	mi := &file_homeward_v1_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +1047,7 @@ func (x *ReadAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadAccountsRequest) GetItems() []*ReadAccountItem {
@@ -836,14 +1065,17 @@ type ReadAccountItem struct {
 	Limit       uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Consistency Consistency            `protobuf:"varint,4,opt,name=consistency,proto3,enum=homeward.v1.Consistency" json:"consistency,omitempty"`
 	// Comes back on the answer, which has no other way to name its read.
-	Tag           uint64 `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag           uint64                 `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
+	NewestFirst   bool                   `protobuf:"varint,6,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=since,proto3" json:"since,omitempty"`
+	Before        *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadAccountItem) Reset() {
 	*x = ReadAccountItem{}
-	mi := &file_homeward_v1_account_proto_msgTypes[13]
+	mi := &file_homeward_v1_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1087,7 @@ func (x *ReadAccountItem) String() string {
 func (*ReadAccountItem) ProtoMessage() {}
 
 func (x *ReadAccountItem) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[13]
+	mi := &file_homeward_v1_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1100,7 @@ func (x *ReadAccountItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountItem.ProtoReflect.Descriptor instead.
 func (*ReadAccountItem) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{13}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadAccountItem) GetAccount() string {
@@ -906,6 +1138,27 @@ func (x *ReadAccountItem) GetTag() uint64 {
 	return 0
 }
 
+func (x *ReadAccountItem) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
+func (x *ReadAccountItem) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ReadAccountItem) GetBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 type ReadAccountsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answers       []*ReadAccountAnswer   `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -915,7 +1168,7 @@ type ReadAccountsResponse struct {
 
 func (x *ReadAccountsResponse) Reset() {
 	*x = ReadAccountsResponse{}
-	mi := &file_homeward_v1_account_proto_msgTypes[14]
+	mi := &file_homeward_v1_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1180,7 @@ func (x *ReadAccountsResponse) String() string {
 func (*ReadAccountsResponse) ProtoMessage() {}
 
 func (x *ReadAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[14]
+	mi := &file_homeward_v1_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1193,7 @@ func (x *ReadAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{14}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadAccountsResponse) GetAnswers() []*ReadAccountAnswer {
@@ -963,7 +1216,7 @@ type ReadAccountAnswer struct {
 
 func (x *ReadAccountAnswer) Reset() {
 	*x = ReadAccountAnswer{}
-	mi := &file_homeward_v1_account_proto_msgTypes[15]
+	mi := &file_homeward_v1_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1228,7 @@ func (x *ReadAccountAnswer) String() string {
 func (*ReadAccountAnswer) ProtoMessage() {}
 
 func (x *ReadAccountAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_account_proto_msgTypes[15]
+	mi := &file_homeward_v1_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1241,7 @@ func (x *ReadAccountAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAccountAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAccountAnswer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_account_proto_rawDescGZIP(), []int{15}
+	return file_homeward_v1_account_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadAccountAnswer) GetReading() *ReadAccountResponse {
@@ -1026,13 +1279,22 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xaf\x01\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xe1\x01\n" +
 	"\x17SetAccountStatusRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x122\n" +
 	"\x06status\x18\x03 \x01(\x0e2\x1a.homeward.v1.AccountStatusR\x06status\x12'\n" +
-	"\x0faccount_version\x18\x04 \x01(\x04R\x0eaccountVersion\"N\n" +
+	"\x0faccount_version\x18\x04 \x01(\x04R\x0eaccountVersion\x120\n" +
+	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xd7\x01\n" +
+	"\x16SetAccountLimitRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12*\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x16.homeward.v1.LimitKindR\x04kind\x120\n" +
+	"\x06period\x18\x04 \x01(\x0e2\x18.homeward.v1.LimitPeriodR\x06period\x12\x1b\n" +
+	"\x06amount\x18\x05 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"N\n" +
 	"\x13ResolveEntryRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
@@ -1048,12 +1310,15 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"<\n" +
 	"\x10GetEntryResponse\x12(\n" +
-	"\x05entry\x18\x01 \x01(\v2\x12.homeward.v1.EntryR\x05entry\"\x96\x01\n" +
+	"\x05entry\x18\x01 \x01(\v2\x12.homeward.v1.EntryR\x05entry\"\x9f\x02\n" +
 	"\x12ReadAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\x9e\x03\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\x12!\n" +
+	"\fnewest_first\x18\x05 \x01(\bR\vnewestFirst\x120\n" +
+	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x122\n" +
+	"\x06before\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x06before\"\xca\x03\n" +
 	"\x13ReadAccountResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x03R\abalance\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x03R\x04held\x122\n" +
@@ -1067,34 +1332,49 @@ const file_homeward_v1_account_proto_rawDesc = "" +
 	"\x04debt\x18\n" +
 	" \x01(\x03R\x04debt\x12\x16\n" +
 	"\x06opened\x18\v \x01(\bR\x06opened\x12<\n" +
-	"\frestrictions\x18\f \x03(\v2\x18.homeward.v1.RestrictionR\frestrictions\"\xc7\x01\n" +
+	"\frestrictions\x18\f \x03(\v2\x18.homeward.v1.RestrictionR\frestrictions\x12*\n" +
+	"\x06limits\x18\r \x03(\v2\x12.homeward.v1.LimitR\x06limits\"\x9c\x02\n" +
+	"\x05Limit\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.homeward.v1.LimitKindR\x04kind\x120\n" +
+	"\x06period\x18\x02 \x01(\x0e2\x18.homeward.v1.LimitPeriodR\x06period\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x12\n" +
+	"\x04used\x18\x04 \x01(\x03R\x04used\x12\x1c\n" +
+	"\tremaining\x18\x05 \x01(\x03R\tremaining\x127\n" +
+	"\tresets_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bresetsAt\x122\n" +
+	"\apending\x18\a \x01(\v2\x18.homeward.v1.LimitChangeR\apending\"\xf9\x01\n" +
 	"\vRestriction\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1a.homeward.v1.AccountStatusR\x06status\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x19\n" +
 	"\basked_by\x18\x04 \x01(\tR\aaskedBy\x120\n" +
-	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"I\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"I\n" +
 	"\x13ReadAccountsRequest\x122\n" +
-	"\x05items\x18\x01 \x03(\v2\x1c.homeward.v1.ReadAccountItemR\x05items\"\xa5\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x1c.homeward.v1.ReadAccountItemR\x05items\"\xae\x02\n" +
 	"\x0fReadAccountItem\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\x12\x10\n" +
-	"\x03tag\x18\x05 \x01(\x04R\x03tag\"P\n" +
+	"\x03tag\x18\x05 \x01(\x04R\x03tag\x12!\n" +
+	"\fnewest_first\x18\x06 \x01(\bR\vnewestFirst\x120\n" +
+	"\x05since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x122\n" +
+	"\x06before\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x06before\"P\n" +
 	"\x14ReadAccountsResponse\x128\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1e.homeward.v1.ReadAccountAnswerR\aanswers\"\x8f\x01\n" +
 	"\x11ReadAccountAnswer\x12:\n" +
 	"\areading\x18\x01 \x01(\v2 .homeward.v1.ReadAccountResponseR\areading\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12,\n" +
-	"\x05error\x18\x03 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error2\xfa\x05\n" +
+	"\x05error\x18\x03 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error2\xa0\a\n" +
 	"\x0eAccountService\x12F\n" +
 	"\aDeposit\x12\x1b.homeward.v1.DepositRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12H\n" +
 	"\bWithdraw\x12\x1c.homeward.v1.WithdrawRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12X\n" +
-	"\x10SetAccountStatus\x12$.homeward.v1.SetAccountStatusRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12P\n" +
+	"\x10SetAccountStatus\x12$.homeward.v1.SetAccountStatusRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12V\n" +
+	"\x0fSetAccountLimit\x12#.homeward.v1.SetAccountLimitRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12P\n" +
 	"\fResolveEntry\x12 .homeward.v1.ResolveEntryRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12P\n" +
-	"\x10ResendWithdrawal\x12\x1c.homeward.v1.WithdrawRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12U\n" +
+	"\x10ResendWithdrawal\x12\x1c.homeward.v1.WithdrawRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12L\n" +
+	"\rResendDeposit\x12\x1b.homeward.v1.DepositRequest\x1a\x19.homeward.v1.EntryReceipt\"\x03\x90\x02\x02\x12U\n" +
 	"\vResumeFunds\x12\x1f.homeward.v1.ResumeFundsRequest\x1a .homeward.v1.ResumeFundsResponse\"\x03\x90\x02\x02\x12L\n" +
 	"\bGetEntry\x12\x1c.homeward.v1.GetEntryRequest\x1a\x1d.homeward.v1.GetEntryResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\vReadAccount\x12\x1f.homeward.v1.ReadAccountRequest\x1a .homeward.v1.ReadAccountResponse\"\x03\x90\x02\x02\x12\\\n" +
@@ -1112,68 +1392,90 @@ func file_homeward_v1_account_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_account_proto_rawDescData
 }
 
-var file_homeward_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_homeward_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_homeward_v1_account_proto_goTypes = []any{
 	(*DepositRequest)(nil),          // 0: homeward.v1.DepositRequest
 	(*WithdrawRequest)(nil),         // 1: homeward.v1.WithdrawRequest
 	(*SetAccountStatusRequest)(nil), // 2: homeward.v1.SetAccountStatusRequest
-	(*ResolveEntryRequest)(nil),     // 3: homeward.v1.ResolveEntryRequest
-	(*EntryReceipt)(nil),            // 4: homeward.v1.EntryReceipt
-	(*ResumeFundsRequest)(nil),      // 5: homeward.v1.ResumeFundsRequest
-	(*ResumeFundsResponse)(nil),     // 6: homeward.v1.ResumeFundsResponse
-	(*GetEntryRequest)(nil),         // 7: homeward.v1.GetEntryRequest
-	(*GetEntryResponse)(nil),        // 8: homeward.v1.GetEntryResponse
-	(*ReadAccountRequest)(nil),      // 9: homeward.v1.ReadAccountRequest
-	(*ReadAccountResponse)(nil),     // 10: homeward.v1.ReadAccountResponse
-	(*Restriction)(nil),             // 11: homeward.v1.Restriction
-	(*ReadAccountsRequest)(nil),     // 12: homeward.v1.ReadAccountsRequest
-	(*ReadAccountItem)(nil),         // 13: homeward.v1.ReadAccountItem
-	(*ReadAccountsResponse)(nil),    // 14: homeward.v1.ReadAccountsResponse
-	(*ReadAccountAnswer)(nil),       // 15: homeward.v1.ReadAccountAnswer
-	(AccountStatus)(0),              // 16: homeward.v1.AccountStatus
-	(*Entry)(nil),                   // 17: homeward.v1.Entry
-	(Consistency)(0),                // 18: homeward.v1.Consistency
+	(*SetAccountLimitRequest)(nil),  // 3: homeward.v1.SetAccountLimitRequest
+	(*ResolveEntryRequest)(nil),     // 4: homeward.v1.ResolveEntryRequest
+	(*EntryReceipt)(nil),            // 5: homeward.v1.EntryReceipt
+	(*ResumeFundsRequest)(nil),      // 6: homeward.v1.ResumeFundsRequest
+	(*ResumeFundsResponse)(nil),     // 7: homeward.v1.ResumeFundsResponse
+	(*GetEntryRequest)(nil),         // 8: homeward.v1.GetEntryRequest
+	(*GetEntryResponse)(nil),        // 9: homeward.v1.GetEntryResponse
+	(*ReadAccountRequest)(nil),      // 10: homeward.v1.ReadAccountRequest
+	(*ReadAccountResponse)(nil),     // 11: homeward.v1.ReadAccountResponse
+	(*Limit)(nil),                   // 12: homeward.v1.Limit
+	(*Restriction)(nil),             // 13: homeward.v1.Restriction
+	(*ReadAccountsRequest)(nil),     // 14: homeward.v1.ReadAccountsRequest
+	(*ReadAccountItem)(nil),         // 15: homeward.v1.ReadAccountItem
+	(*ReadAccountsResponse)(nil),    // 16: homeward.v1.ReadAccountsResponse
+	(*ReadAccountAnswer)(nil),       // 17: homeward.v1.ReadAccountAnswer
+	(AccountStatus)(0),              // 18: homeward.v1.AccountStatus
 	(*timestamppb.Timestamp)(nil),   // 19: google.protobuf.Timestamp
-	(*ItemError)(nil),               // 20: homeward.v1.ItemError
+	(LimitKind)(0),                  // 20: homeward.v1.LimitKind
+	(LimitPeriod)(0),                // 21: homeward.v1.LimitPeriod
+	(*Entry)(nil),                   // 22: homeward.v1.Entry
+	(Consistency)(0),                // 23: homeward.v1.Consistency
+	(*LimitChange)(nil),             // 24: homeward.v1.LimitChange
+	(*ItemError)(nil),               // 25: homeward.v1.ItemError
 }
 var file_homeward_v1_account_proto_depIdxs = []int32{
-	16, // 0: homeward.v1.SetAccountStatusRequest.status:type_name -> homeward.v1.AccountStatus
-	17, // 1: homeward.v1.EntryReceipt.entry:type_name -> homeward.v1.Entry
-	17, // 2: homeward.v1.GetEntryResponse.entry:type_name -> homeward.v1.Entry
-	18, // 3: homeward.v1.ReadAccountRequest.consistency:type_name -> homeward.v1.Consistency
-	16, // 4: homeward.v1.ReadAccountResponse.status:type_name -> homeward.v1.AccountStatus
-	17, // 5: homeward.v1.ReadAccountResponse.entries:type_name -> homeward.v1.Entry
-	11, // 6: homeward.v1.ReadAccountResponse.restrictions:type_name -> homeward.v1.Restriction
-	16, // 7: homeward.v1.Restriction.status:type_name -> homeward.v1.AccountStatus
-	19, // 8: homeward.v1.Restriction.since:type_name -> google.protobuf.Timestamp
-	13, // 9: homeward.v1.ReadAccountsRequest.items:type_name -> homeward.v1.ReadAccountItem
-	18, // 10: homeward.v1.ReadAccountItem.consistency:type_name -> homeward.v1.Consistency
-	15, // 11: homeward.v1.ReadAccountsResponse.answers:type_name -> homeward.v1.ReadAccountAnswer
-	10, // 12: homeward.v1.ReadAccountAnswer.reading:type_name -> homeward.v1.ReadAccountResponse
-	20, // 13: homeward.v1.ReadAccountAnswer.error:type_name -> homeward.v1.ItemError
-	0,  // 14: homeward.v1.AccountService.Deposit:input_type -> homeward.v1.DepositRequest
-	1,  // 15: homeward.v1.AccountService.Withdraw:input_type -> homeward.v1.WithdrawRequest
-	2,  // 16: homeward.v1.AccountService.SetAccountStatus:input_type -> homeward.v1.SetAccountStatusRequest
-	3,  // 17: homeward.v1.AccountService.ResolveEntry:input_type -> homeward.v1.ResolveEntryRequest
-	1,  // 18: homeward.v1.AccountService.ResendWithdrawal:input_type -> homeward.v1.WithdrawRequest
-	5,  // 19: homeward.v1.AccountService.ResumeFunds:input_type -> homeward.v1.ResumeFundsRequest
-	7,  // 20: homeward.v1.AccountService.GetEntry:input_type -> homeward.v1.GetEntryRequest
-	9,  // 21: homeward.v1.AccountService.ReadAccount:input_type -> homeward.v1.ReadAccountRequest
-	12, // 22: homeward.v1.AccountService.ReadAccounts:input_type -> homeward.v1.ReadAccountsRequest
-	4,  // 23: homeward.v1.AccountService.Deposit:output_type -> homeward.v1.EntryReceipt
-	4,  // 24: homeward.v1.AccountService.Withdraw:output_type -> homeward.v1.EntryReceipt
-	4,  // 25: homeward.v1.AccountService.SetAccountStatus:output_type -> homeward.v1.EntryReceipt
-	4,  // 26: homeward.v1.AccountService.ResolveEntry:output_type -> homeward.v1.EntryReceipt
-	4,  // 27: homeward.v1.AccountService.ResendWithdrawal:output_type -> homeward.v1.EntryReceipt
-	6,  // 28: homeward.v1.AccountService.ResumeFunds:output_type -> homeward.v1.ResumeFundsResponse
-	8,  // 29: homeward.v1.AccountService.GetEntry:output_type -> homeward.v1.GetEntryResponse
-	10, // 30: homeward.v1.AccountService.ReadAccount:output_type -> homeward.v1.ReadAccountResponse
-	14, // 31: homeward.v1.AccountService.ReadAccounts:output_type -> homeward.v1.ReadAccountsResponse
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 0: homeward.v1.SetAccountStatusRequest.status:type_name -> homeward.v1.AccountStatus
+	19, // 1: homeward.v1.SetAccountStatusRequest.until:type_name -> google.protobuf.Timestamp
+	20, // 2: homeward.v1.SetAccountLimitRequest.kind:type_name -> homeward.v1.LimitKind
+	21, // 3: homeward.v1.SetAccountLimitRequest.period:type_name -> homeward.v1.LimitPeriod
+	22, // 4: homeward.v1.EntryReceipt.entry:type_name -> homeward.v1.Entry
+	22, // 5: homeward.v1.GetEntryResponse.entry:type_name -> homeward.v1.Entry
+	23, // 6: homeward.v1.ReadAccountRequest.consistency:type_name -> homeward.v1.Consistency
+	19, // 7: homeward.v1.ReadAccountRequest.since:type_name -> google.protobuf.Timestamp
+	19, // 8: homeward.v1.ReadAccountRequest.before:type_name -> google.protobuf.Timestamp
+	18, // 9: homeward.v1.ReadAccountResponse.status:type_name -> homeward.v1.AccountStatus
+	22, // 10: homeward.v1.ReadAccountResponse.entries:type_name -> homeward.v1.Entry
+	13, // 11: homeward.v1.ReadAccountResponse.restrictions:type_name -> homeward.v1.Restriction
+	12, // 12: homeward.v1.ReadAccountResponse.limits:type_name -> homeward.v1.Limit
+	20, // 13: homeward.v1.Limit.kind:type_name -> homeward.v1.LimitKind
+	21, // 14: homeward.v1.Limit.period:type_name -> homeward.v1.LimitPeriod
+	19, // 15: homeward.v1.Limit.resets_at:type_name -> google.protobuf.Timestamp
+	24, // 16: homeward.v1.Limit.pending:type_name -> homeward.v1.LimitChange
+	18, // 17: homeward.v1.Restriction.status:type_name -> homeward.v1.AccountStatus
+	19, // 18: homeward.v1.Restriction.since:type_name -> google.protobuf.Timestamp
+	19, // 19: homeward.v1.Restriction.until:type_name -> google.protobuf.Timestamp
+	15, // 20: homeward.v1.ReadAccountsRequest.items:type_name -> homeward.v1.ReadAccountItem
+	23, // 21: homeward.v1.ReadAccountItem.consistency:type_name -> homeward.v1.Consistency
+	19, // 22: homeward.v1.ReadAccountItem.since:type_name -> google.protobuf.Timestamp
+	19, // 23: homeward.v1.ReadAccountItem.before:type_name -> google.protobuf.Timestamp
+	17, // 24: homeward.v1.ReadAccountsResponse.answers:type_name -> homeward.v1.ReadAccountAnswer
+	11, // 25: homeward.v1.ReadAccountAnswer.reading:type_name -> homeward.v1.ReadAccountResponse
+	25, // 26: homeward.v1.ReadAccountAnswer.error:type_name -> homeward.v1.ItemError
+	0,  // 27: homeward.v1.AccountService.Deposit:input_type -> homeward.v1.DepositRequest
+	1,  // 28: homeward.v1.AccountService.Withdraw:input_type -> homeward.v1.WithdrawRequest
+	2,  // 29: homeward.v1.AccountService.SetAccountStatus:input_type -> homeward.v1.SetAccountStatusRequest
+	3,  // 30: homeward.v1.AccountService.SetAccountLimit:input_type -> homeward.v1.SetAccountLimitRequest
+	4,  // 31: homeward.v1.AccountService.ResolveEntry:input_type -> homeward.v1.ResolveEntryRequest
+	1,  // 32: homeward.v1.AccountService.ResendWithdrawal:input_type -> homeward.v1.WithdrawRequest
+	0,  // 33: homeward.v1.AccountService.ResendDeposit:input_type -> homeward.v1.DepositRequest
+	6,  // 34: homeward.v1.AccountService.ResumeFunds:input_type -> homeward.v1.ResumeFundsRequest
+	8,  // 35: homeward.v1.AccountService.GetEntry:input_type -> homeward.v1.GetEntryRequest
+	10, // 36: homeward.v1.AccountService.ReadAccount:input_type -> homeward.v1.ReadAccountRequest
+	14, // 37: homeward.v1.AccountService.ReadAccounts:input_type -> homeward.v1.ReadAccountsRequest
+	5,  // 38: homeward.v1.AccountService.Deposit:output_type -> homeward.v1.EntryReceipt
+	5,  // 39: homeward.v1.AccountService.Withdraw:output_type -> homeward.v1.EntryReceipt
+	5,  // 40: homeward.v1.AccountService.SetAccountStatus:output_type -> homeward.v1.EntryReceipt
+	5,  // 41: homeward.v1.AccountService.SetAccountLimit:output_type -> homeward.v1.EntryReceipt
+	5,  // 42: homeward.v1.AccountService.ResolveEntry:output_type -> homeward.v1.EntryReceipt
+	5,  // 43: homeward.v1.AccountService.ResendWithdrawal:output_type -> homeward.v1.EntryReceipt
+	5,  // 44: homeward.v1.AccountService.ResendDeposit:output_type -> homeward.v1.EntryReceipt
+	7,  // 45: homeward.v1.AccountService.ResumeFunds:output_type -> homeward.v1.ResumeFundsResponse
+	9,  // 46: homeward.v1.AccountService.GetEntry:output_type -> homeward.v1.GetEntryResponse
+	11, // 47: homeward.v1.AccountService.ReadAccount:output_type -> homeward.v1.ReadAccountResponse
+	16, // 48: homeward.v1.AccountService.ReadAccounts:output_type -> homeward.v1.ReadAccountsResponse
+	38, // [38:49] is the sub-list for method output_type
+	27, // [27:38] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_account_proto_init() }
@@ -1184,13 +1486,14 @@ func file_homeward_v1_account_proto_init() {
 	file_homeward_v1_bet_proto_init()
 	file_homeward_v1_entry_proto_init()
 	file_homeward_v1_market_proto_init()
+	file_homeward_v1_account_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_account_proto_rawDesc), len(file_homeward_v1_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

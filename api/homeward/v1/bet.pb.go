@@ -335,13 +335,17 @@ type Item struct {
 	Cause        ReleaseCause `protobuf:"varint,13,opt,name=cause,proto3,enum=homeward.v1.ReleaseCause" json:"cause,omitempty"`
 	Amount       *int64       `protobuf:"varint,14,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	WholeMarket  bool         `protobuf:"varint,15,opt,name=whole_market,json=wholeMarket,proto3" json:"whole_market,omitempty"`
-	// On MoveFunds: a deposit, a withdrawal or a change of status. Such an item has no market.
-	EntryKind       EntryKind     `protobuf:"varint,16,opt,name=entry_kind,json=entryKind,proto3,enum=homeward.v1.EntryKind" json:"entry_kind,omitempty"`
-	Status          AccountStatus `protobuf:"varint,17,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
-	AccountVersion  uint64        `protobuf:"varint,18,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
-	PayoutRequestId string        `protobuf:"bytes,30,opt,name=payout_request_id,json=payoutRequestId,proto3" json:"payout_request_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On MoveFunds: a deposit, a withdrawal, or a change of status or limit. Such an item has no market.
+	EntryKind       EntryKind              `protobuf:"varint,16,opt,name=entry_kind,json=entryKind,proto3,enum=homeward.v1.EntryKind" json:"entry_kind,omitempty"`
+	Status          AccountStatus          `protobuf:"varint,17,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
+	AccountVersion  uint64                 `protobuf:"varint,18,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
+	PayoutRequestId string                 `protobuf:"bytes,30,opt,name=payout_request_id,json=payoutRequestId,proto3" json:"payout_request_id,omitempty"`
+	Until           *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=until,proto3" json:"until,omitempty"`
+	// The kind and period of SetAccountLimitRequest, whose amount is above.
+	LimitKind     LimitKind   `protobuf:"varint,20,opt,name=limit_kind,json=limitKind,proto3,enum=homeward.v1.LimitKind" json:"limit_kind,omitempty"`
+	LimitPeriod   LimitPeriod `protobuf:"varint,21,opt,name=limit_period,json=limitPeriod,proto3,enum=homeward.v1.LimitPeriod" json:"limit_period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -505,6 +509,27 @@ func (x *Item) GetPayoutRequestId() string {
 		return x.PayoutRequestId
 	}
 	return ""
+}
+
+func (x *Item) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *Item) GetLimitKind() LimitKind {
+	if x != nil {
+		return x.LimitKind
+	}
+	return LimitKind_LIMIT_KIND_UNSPECIFIED
+}
+
+func (x *Item) GetLimitPeriod() LimitPeriod {
+	if x != nil {
+		return x.LimitPeriod
+	}
+	return LimitPeriod_LIMIT_PERIOD_UNSPECIFIED
 }
 
 type PlaceBetsResponse struct {
@@ -1296,7 +1321,7 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"durable_in\x18\x02 \x03(\tR\tdurableIn\"`\n" +
 	"\x10PlaceBetsRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.homeward.v1.ItemR\x05items\x12#\n" +
-	"\rwants_credits\x18\x02 \x01(\bR\fwantsCredits\"\xdd\x05\n" +
+	"\rwants_credits\x18\x02 \x01(\bR\fwantsCredits\"\x83\a\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
@@ -1319,7 +1344,11 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"entry_kind\x18\x10 \x01(\x0e2\x16.homeward.v1.EntryKindR\tentryKind\x122\n" +
 	"\x06status\x18\x11 \x01(\x0e2\x1a.homeward.v1.AccountStatusR\x06status\x12'\n" +
 	"\x0faccount_version\x18\x12 \x01(\x04R\x0eaccountVersion\x12*\n" +
-	"\x11payout_request_id\x18\x1e \x01(\tR\x0fpayoutRequestIdB\t\n" +
+	"\x11payout_request_id\x18\x1e \x01(\tR\x0fpayoutRequestId\x120\n" +
+	"\x05until\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x125\n" +
+	"\n" +
+	"limit_kind\x18\x14 \x01(\x0e2\x16.homeward.v1.LimitKindR\tlimitKind\x12;\n" +
+	"\flimit_period\x18\x15 \x01(\x0e2\x18.homeward.v1.LimitPeriodR\vlimitPeriodB\t\n" +
 	"\a_amount\"\x81\x01\n" +
 	"\x11PlaceBetsResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\x12\x18\n" +
@@ -1446,8 +1475,10 @@ var file_homeward_v1_bet_proto_goTypes = []any{
 	(ReleaseCause)(0),             // 20: homeward.v1.ReleaseCause
 	(EntryKind)(0),                // 21: homeward.v1.EntryKind
 	(AccountStatus)(0),            // 22: homeward.v1.AccountStatus
-	(*Entry)(nil),                 // 23: homeward.v1.Entry
-	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
+	(LimitKind)(0),                // 23: homeward.v1.LimitKind
+	(LimitPeriod)(0),              // 24: homeward.v1.LimitPeriod
+	(*Entry)(nil),                 // 25: homeward.v1.Entry
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
 }
 var file_homeward_v1_bet_proto_depIdxs = []int32{
 	16, // 0: homeward.v1.PlaceBetRequest.bet:type_name -> homeward.v1.Bet
@@ -1462,39 +1493,42 @@ var file_homeward_v1_bet_proto_depIdxs = []int32{
 	20, // 9: homeward.v1.Item.cause:type_name -> homeward.v1.ReleaseCause
 	21, // 10: homeward.v1.Item.entry_kind:type_name -> homeward.v1.EntryKind
 	22, // 11: homeward.v1.Item.status:type_name -> homeward.v1.AccountStatus
-	6,  // 12: homeward.v1.PlaceBetsResponse.answers:type_name -> homeward.v1.Answer
-	18, // 13: homeward.v1.Answer.record:type_name -> homeward.v1.Record
-	7,  // 14: homeward.v1.Answer.error:type_name -> homeward.v1.ItemError
-	23, // 15: homeward.v1.Answer.entry:type_name -> homeward.v1.Entry
-	0,  // 16: homeward.v1.ItemError.code:type_name -> homeward.v1.ErrorCode
-	24, // 17: homeward.v1.ItemError.retry_after:type_name -> google.protobuf.Duration
-	19, // 18: homeward.v1.ItemError.kind:type_name -> homeward.v1.RecordKind
-	18, // 19: homeward.v1.ResolveBetResponse.record:type_name -> homeward.v1.Record
-	19, // 20: homeward.v1.GetBetRequest.kind:type_name -> homeward.v1.RecordKind
-	18, // 21: homeward.v1.GetBetResponse.record:type_name -> homeward.v1.Record
-	20, // 22: homeward.v1.ReleaseBetRequest.cause:type_name -> homeward.v1.ReleaseCause
-	18, // 23: homeward.v1.Receipt.record:type_name -> homeward.v1.Record
-	1,  // 24: homeward.v1.BetService.PlaceBet:input_type -> homeward.v1.PlaceBetRequest
-	3,  // 25: homeward.v1.BetService.PlaceBets:input_type -> homeward.v1.PlaceBetsRequest
-	8,  // 26: homeward.v1.BetService.ResolveBet:input_type -> homeward.v1.ResolveBetRequest
-	10, // 27: homeward.v1.BetService.GetBet:input_type -> homeward.v1.GetBetRequest
-	12, // 28: homeward.v1.BetService.CancelBet:input_type -> homeward.v1.CancelBetRequest
-	14, // 29: homeward.v1.BetService.ResolveCancel:input_type -> homeward.v1.ResolveRequest
-	13, // 30: homeward.v1.BetService.ReleaseBet:input_type -> homeward.v1.ReleaseBetRequest
-	14, // 31: homeward.v1.BetService.ResolveRelease:input_type -> homeward.v1.ResolveRequest
-	2,  // 32: homeward.v1.BetService.PlaceBet:output_type -> homeward.v1.PlaceBetResponse
-	5,  // 33: homeward.v1.BetService.PlaceBets:output_type -> homeward.v1.PlaceBetsResponse
-	9,  // 34: homeward.v1.BetService.ResolveBet:output_type -> homeward.v1.ResolveBetResponse
-	11, // 35: homeward.v1.BetService.GetBet:output_type -> homeward.v1.GetBetResponse
-	15, // 36: homeward.v1.BetService.CancelBet:output_type -> homeward.v1.Receipt
-	15, // 37: homeward.v1.BetService.ResolveCancel:output_type -> homeward.v1.Receipt
-	15, // 38: homeward.v1.BetService.ReleaseBet:output_type -> homeward.v1.Receipt
-	15, // 39: homeward.v1.BetService.ResolveRelease:output_type -> homeward.v1.Receipt
-	32, // [32:40] is the sub-list for method output_type
-	24, // [24:32] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 12: homeward.v1.Item.until:type_name -> google.protobuf.Timestamp
+	23, // 13: homeward.v1.Item.limit_kind:type_name -> homeward.v1.LimitKind
+	24, // 14: homeward.v1.Item.limit_period:type_name -> homeward.v1.LimitPeriod
+	6,  // 15: homeward.v1.PlaceBetsResponse.answers:type_name -> homeward.v1.Answer
+	18, // 16: homeward.v1.Answer.record:type_name -> homeward.v1.Record
+	7,  // 17: homeward.v1.Answer.error:type_name -> homeward.v1.ItemError
+	25, // 18: homeward.v1.Answer.entry:type_name -> homeward.v1.Entry
+	0,  // 19: homeward.v1.ItemError.code:type_name -> homeward.v1.ErrorCode
+	26, // 20: homeward.v1.ItemError.retry_after:type_name -> google.protobuf.Duration
+	19, // 21: homeward.v1.ItemError.kind:type_name -> homeward.v1.RecordKind
+	18, // 22: homeward.v1.ResolveBetResponse.record:type_name -> homeward.v1.Record
+	19, // 23: homeward.v1.GetBetRequest.kind:type_name -> homeward.v1.RecordKind
+	18, // 24: homeward.v1.GetBetResponse.record:type_name -> homeward.v1.Record
+	20, // 25: homeward.v1.ReleaseBetRequest.cause:type_name -> homeward.v1.ReleaseCause
+	18, // 26: homeward.v1.Receipt.record:type_name -> homeward.v1.Record
+	1,  // 27: homeward.v1.BetService.PlaceBet:input_type -> homeward.v1.PlaceBetRequest
+	3,  // 28: homeward.v1.BetService.PlaceBets:input_type -> homeward.v1.PlaceBetsRequest
+	8,  // 29: homeward.v1.BetService.ResolveBet:input_type -> homeward.v1.ResolveBetRequest
+	10, // 30: homeward.v1.BetService.GetBet:input_type -> homeward.v1.GetBetRequest
+	12, // 31: homeward.v1.BetService.CancelBet:input_type -> homeward.v1.CancelBetRequest
+	14, // 32: homeward.v1.BetService.ResolveCancel:input_type -> homeward.v1.ResolveRequest
+	13, // 33: homeward.v1.BetService.ReleaseBet:input_type -> homeward.v1.ReleaseBetRequest
+	14, // 34: homeward.v1.BetService.ResolveRelease:input_type -> homeward.v1.ResolveRequest
+	2,  // 35: homeward.v1.BetService.PlaceBet:output_type -> homeward.v1.PlaceBetResponse
+	5,  // 36: homeward.v1.BetService.PlaceBets:output_type -> homeward.v1.PlaceBetsResponse
+	9,  // 37: homeward.v1.BetService.ResolveBet:output_type -> homeward.v1.ResolveBetResponse
+	11, // 38: homeward.v1.BetService.GetBet:output_type -> homeward.v1.GetBetResponse
+	15, // 39: homeward.v1.BetService.CancelBet:output_type -> homeward.v1.Receipt
+	15, // 40: homeward.v1.BetService.ResolveCancel:output_type -> homeward.v1.Receipt
+	15, // 41: homeward.v1.BetService.ReleaseBet:output_type -> homeward.v1.Receipt
+	15, // 42: homeward.v1.BetService.ResolveRelease:output_type -> homeward.v1.Receipt
+	35, // [35:43] is the sub-list for method output_type
+	27, // [27:35] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_bet_proto_init() }

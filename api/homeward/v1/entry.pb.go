@@ -22,6 +22,116 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LimitKind says what a limit bounds.
+type LimitKind int32
+
+const (
+	LimitKind_LIMIT_KIND_UNSPECIFIED LimitKind = 0
+	// Accepted deposits. A withdrawal gives no room back.
+	LimitKind_LIMIT_KIND_DEPOSIT LimitKind = 1
+	// The liabilities of bets, less those that were refunded.
+	LimitKind_LIMIT_KIND_STAKE LimitKind = 2
+	// The same, less releases and payouts, and plus reversals. An open bet counts as lost.
+	LimitKind_LIMIT_KIND_LOSS LimitKind = 3
+)
+
+// Enum value maps for LimitKind.
+var (
+	LimitKind_name = map[int32]string{
+		0: "LIMIT_KIND_UNSPECIFIED",
+		1: "LIMIT_KIND_DEPOSIT",
+		2: "LIMIT_KIND_STAKE",
+		3: "LIMIT_KIND_LOSS",
+	}
+	LimitKind_value = map[string]int32{
+		"LIMIT_KIND_UNSPECIFIED": 0,
+		"LIMIT_KIND_DEPOSIT":     1,
+		"LIMIT_KIND_STAKE":       2,
+		"LIMIT_KIND_LOSS":        3,
+	}
+)
+
+func (x LimitKind) Enum() *LimitKind {
+	p := new(LimitKind)
+	*p = x
+	return p
+}
+
+func (x LimitKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LimitKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_homeward_v1_entry_proto_enumTypes[0].Descriptor()
+}
+
+func (LimitKind) Type() protoreflect.EnumType {
+	return &file_homeward_v1_entry_proto_enumTypes[0]
+}
+
+func (x LimitKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LimitKind.Descriptor instead.
+func (LimitKind) EnumDescriptor() ([]byte, []int) {
+	return file_homeward_v1_entry_proto_rawDescGZIP(), []int{0}
+}
+
+// LimitPeriod says when a limit's count begins again. The periods are those of the calendar, in UTC.
+type LimitPeriod int32
+
+const (
+	LimitPeriod_LIMIT_PERIOD_UNSPECIFIED LimitPeriod = 0
+	LimitPeriod_LIMIT_PERIOD_DAY         LimitPeriod = 1
+	// From Monday.
+	LimitPeriod_LIMIT_PERIOD_WEEK  LimitPeriod = 2
+	LimitPeriod_LIMIT_PERIOD_MONTH LimitPeriod = 3
+)
+
+// Enum value maps for LimitPeriod.
+var (
+	LimitPeriod_name = map[int32]string{
+		0: "LIMIT_PERIOD_UNSPECIFIED",
+		1: "LIMIT_PERIOD_DAY",
+		2: "LIMIT_PERIOD_WEEK",
+		3: "LIMIT_PERIOD_MONTH",
+	}
+	LimitPeriod_value = map[string]int32{
+		"LIMIT_PERIOD_UNSPECIFIED": 0,
+		"LIMIT_PERIOD_DAY":         1,
+		"LIMIT_PERIOD_WEEK":        2,
+		"LIMIT_PERIOD_MONTH":       3,
+	}
+)
+
+func (x LimitPeriod) Enum() *LimitPeriod {
+	p := new(LimitPeriod)
+	*p = x
+	return p
+}
+
+func (x LimitPeriod) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LimitPeriod) Descriptor() protoreflect.EnumDescriptor {
+	return file_homeward_v1_entry_proto_enumTypes[1].Descriptor()
+}
+
+func (LimitPeriod) Type() protoreflect.EnumType {
+	return &file_homeward_v1_entry_proto_enumTypes[1]
+}
+
+func (x LimitPeriod) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LimitPeriod.Descriptor instead.
+func (LimitPeriod) EnumDescriptor() ([]byte, []int) {
+	return file_homeward_v1_entry_proto_rawDescGZIP(), []int{1}
+}
+
 // EntryKind says what made an entry.
 type EntryKind int32
 
@@ -43,6 +153,8 @@ const (
 	// A credit was taken back, because its payout was reversed, or because a salvage or a restore
 	// left it with no release or payout. What the account had already spent is a debt.
 	EntryKind_ENTRY_KIND_REVERSAL EntryKind = 8
+	// A limit was set, changed or lifted.
+	EntryKind_ENTRY_KIND_LIMIT_CHANGE EntryKind = 9
 )
 
 // Enum value maps for EntryKind.
@@ -57,6 +169,7 @@ var (
 		6: "ENTRY_KIND_STATUS_CHANGE",
 		7: "ENTRY_KIND_RESOLVE",
 		8: "ENTRY_KIND_REVERSAL",
+		9: "ENTRY_KIND_LIMIT_CHANGE",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_UNSPECIFIED":   0,
@@ -68,6 +181,7 @@ var (
 		"ENTRY_KIND_STATUS_CHANGE": 6,
 		"ENTRY_KIND_RESOLVE":       7,
 		"ENTRY_KIND_REVERSAL":      8,
+		"ENTRY_KIND_LIMIT_CHANGE":  9,
 	}
 )
 
@@ -82,11 +196,11 @@ func (x EntryKind) String() string {
 }
 
 func (EntryKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_entry_proto_enumTypes[0].Descriptor()
+	return file_homeward_v1_entry_proto_enumTypes[2].Descriptor()
 }
 
 func (EntryKind) Type() protoreflect.EnumType {
-	return &file_homeward_v1_entry_proto_enumTypes[0]
+	return &file_homeward_v1_entry_proto_enumTypes[2]
 }
 
 func (x EntryKind) Number() protoreflect.EnumNumber {
@@ -95,10 +209,10 @@ func (x EntryKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EntryKind.Descriptor instead.
 func (EntryKind) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_entry_proto_rawDescGZIP(), []int{0}
+	return file_homeward_v1_entry_proto_rawDescGZIP(), []int{2}
 }
 
-// AccountStatus says whether money may leave an account. Deposits, refunds and credits always go on.
+// AccountStatus says what an account may do. Refunds and credits always go on.
 type AccountStatus int32
 
 const (
@@ -106,7 +220,7 @@ const (
 	AccountStatus_ACCOUNT_STATUS_OPEN        AccountStatus = 1
 	// Bets and withdrawals are rejected.
 	AccountStatus_ACCOUNT_STATUS_FROZEN AccountStatus = 2
-	// Bets are rejected, and the customer may withdraw.
+	// Bets and deposits are rejected, and the customer may withdraw.
 	AccountStatus_ACCOUNT_STATUS_EXCLUDED AccountStatus = 3
 )
 
@@ -137,11 +251,11 @@ func (x AccountStatus) String() string {
 }
 
 func (AccountStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_entry_proto_enumTypes[1].Descriptor()
+	return file_homeward_v1_entry_proto_enumTypes[3].Descriptor()
 }
 
 func (AccountStatus) Type() protoreflect.EnumType {
-	return &file_homeward_v1_entry_proto_enumTypes[1]
+	return &file_homeward_v1_entry_proto_enumTypes[3]
 }
 
 func (x AccountStatus) Number() protoreflect.EnumNumber {
@@ -150,7 +264,7 @@ func (x AccountStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccountStatus.Descriptor instead.
 func (AccountStatus) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_entry_proto_rawDescGZIP(), []int{1}
+	return file_homeward_v1_entry_proto_rawDescGZIP(), []int{3}
 }
 
 // Entry is one line of a funded account's statement. It never changes.
@@ -180,7 +294,7 @@ type Entry struct {
 	DecidedAt *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
 	// For a debit: the bet's terms, as are ref, market_version and not_after.
 	Bet *Bet `protobuf:"bytes,12,opt,name=bet,proto3" json:"bet,omitempty"`
-	// For a deposit, a withdrawal or a change of status: the name of the token that asked for it first.
+	// For a deposit, a withdrawal or a change of status or limit: the name of the token that asked for it first.
 	AskedBy string `protobuf:"bytes,13,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
 	// For a change of status: the status that was asked for, except that a reopen which
 	// leaves another exclusion or freeze in force has the status that is left.
@@ -207,6 +321,12 @@ type Entry struct {
 	BeginsStop bool `protobuf:"varint,25,opt,name=begins_stop,json=beginsStop,proto3" json:"begins_stop,omitempty"`
 	// For an accepted change of status after which the account is not open: as Record.ends_stop.
 	EndsStop uint64 `protobuf:"varint,26,opt,name=ends_stop,json=endsStop,proto3" json:"ends_stop,omitempty"`
+	// For a change of limit: which one, and what was asked for. No money moves, so the entry's own amount is zero.
+	Limit *LimitChange `protobuf:"bytes,27,opt,name=limit,proto3" json:"limit,omitempty"`
+	// For an exclusion: the time before which it cannot be ended, if it has one.
+	Until *timestamppb.Timestamp `protobuf:"bytes,28,opt,name=until,proto3" json:"until,omitempty"`
+	// For a deposit: it was sent again after a salvage or a restore, and so was let past a limit or an exclusion.
+	Resent bool `protobuf:"varint,29,opt,name=resent,proto3" json:"resent,omitempty"`
 	// For the reversal of a payout: that payout's request id.
 	PayoutRequestId string `protobuf:"bytes,40,opt,name=payout_request_id,json=payoutRequestId,proto3" json:"payout_request_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -425,6 +545,27 @@ func (x *Entry) GetEndsStop() uint64 {
 	return 0
 }
 
+func (x *Entry) GetLimit() *LimitChange {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
+}
+
+func (x *Entry) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *Entry) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
+}
+
 func (x *Entry) GetPayoutRequestId() string {
 	if x != nil {
 		return x.PayoutRequestId
@@ -432,11 +573,82 @@ func (x *Entry) GetPayoutRequestId() string {
 	return ""
 }
 
+// LimitChange is what an entry did to one of its account's limits.
+type LimitChange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   LimitKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=homeward.v1.LimitKind" json:"kind,omitempty"`
+	Period LimitPeriod            `protobuf:"varint,2,opt,name=period,proto3,enum=homeward.v1.LimitPeriod" json:"period,omitempty"`
+	// Absent if the limit was lifted.
+	Amount *int64 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// For a rise or a lifting: when its cooling-off ends. Anything else applied at once.
+	AppliesAt     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=applies_at,json=appliesAt,proto3" json:"applies_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitChange) Reset() {
+	*x = LimitChange{}
+	mi := &file_homeward_v1_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitChange) ProtoMessage() {}
+
+func (x *LimitChange) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitChange.ProtoReflect.Descriptor instead.
+func (*LimitChange) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LimitChange) GetKind() LimitKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LimitKind_LIMIT_KIND_UNSPECIFIED
+}
+
+func (x *LimitChange) GetPeriod() LimitPeriod {
+	if x != nil {
+		return x.Period
+	}
+	return LimitPeriod_LIMIT_PERIOD_UNSPECIFIED
+}
+
+func (x *LimitChange) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
+func (x *LimitChange) GetAppliesAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AppliesAt
+	}
+	return nil
+}
+
 var File_homeward_v1_entry_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x17homeward/v1/entry.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/record.proto\"\xd1\a\n" +
+	"\x17homeward/v1/entry.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18homeward/v1/record.proto\"\xcb\b\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -468,8 +680,28 @@ const file_homeward_v1_entry_proto_rawDesc = "" +
 	"\arebuilt\x18\x18 \x01(\bR\arebuilt\x12\x1f\n" +
 	"\vbegins_stop\x18\x19 \x01(\bR\n" +
 	"beginsStop\x12\x1b\n" +
-	"\tends_stop\x18\x1a \x01(\x04R\bendsStop\x12*\n" +
-	"\x11payout_request_id\x18( \x01(\tR\x0fpayoutRequestId*\xed\x01\n" +
+	"\tends_stop\x18\x1a \x01(\x04R\bendsStop\x12.\n" +
+	"\x05limit\x18\x1b \x01(\v2\x18.homeward.v1.LimitChangeR\x05limit\x120\n" +
+	"\x05until\x18\x1c \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x16\n" +
+	"\x06resent\x18\x1d \x01(\bR\x06resent\x12*\n" +
+	"\x11payout_request_id\x18( \x01(\tR\x0fpayoutRequestId\"\xce\x01\n" +
+	"\vLimitChange\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.homeward.v1.LimitKindR\x04kind\x120\n" +
+	"\x06period\x18\x02 \x01(\x0e2\x18.homeward.v1.LimitPeriodR\x06period\x12\x1b\n" +
+	"\x06amount\x18\x03 \x01(\x03H\x00R\x06amount\x88\x01\x01\x129\n" +
+	"\n" +
+	"applies_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tappliesAtB\t\n" +
+	"\a_amount*j\n" +
+	"\tLimitKind\x12\x1a\n" +
+	"\x16LIMIT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12LIMIT_KIND_DEPOSIT\x10\x01\x12\x14\n" +
+	"\x10LIMIT_KIND_STAKE\x10\x02\x12\x13\n" +
+	"\x0fLIMIT_KIND_LOSS\x10\x03*p\n" +
+	"\vLimitPeriod\x12\x1c\n" +
+	"\x18LIMIT_PERIOD_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10LIMIT_PERIOD_DAY\x10\x01\x12\x15\n" +
+	"\x11LIMIT_PERIOD_WEEK\x10\x02\x12\x16\n" +
+	"\x12LIMIT_PERIOD_MONTH\x10\x03*\x8a\x02\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +
@@ -479,7 +711,8 @@ const file_homeward_v1_entry_proto_rawDesc = "" +
 	"\x11ENTRY_KIND_CREDIT\x10\x05\x12\x1c\n" +
 	"\x18ENTRY_KIND_STATUS_CHANGE\x10\x06\x12\x16\n" +
 	"\x12ENTRY_KIND_RESOLVE\x10\a\x12\x17\n" +
-	"\x13ENTRY_KIND_REVERSAL\x10\b*\x80\x01\n" +
+	"\x13ENTRY_KIND_REVERSAL\x10\b\x12\x1b\n" +
+	"\x17ENTRY_KIND_LIMIT_CHANGE\x10\t*\x80\x01\n" +
 	"\rAccountStatus\x12\x1e\n" +
 	"\x1aACCOUNT_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ACCOUNT_STATUS_OPEN\x10\x01\x12\x19\n" +
@@ -498,34 +731,42 @@ func file_homeward_v1_entry_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_entry_proto_rawDescData
 }
 
-var file_homeward_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_homeward_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_homeward_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_homeward_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_homeward_v1_entry_proto_goTypes = []any{
-	(EntryKind)(0),                // 0: homeward.v1.EntryKind
-	(AccountStatus)(0),            // 1: homeward.v1.AccountStatus
-	(*Entry)(nil),                 // 2: homeward.v1.Entry
-	(Outcome)(0),                  // 3: homeward.v1.Outcome
-	(Reason)(0),                   // 4: homeward.v1.Reason
-	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
-	(*Bet)(nil),                   // 6: homeward.v1.Bet
-	(RecordKind)(0),               // 7: homeward.v1.RecordKind
-	(ReleaseCause)(0),             // 8: homeward.v1.ReleaseCause
+	(LimitKind)(0),                // 0: homeward.v1.LimitKind
+	(LimitPeriod)(0),              // 1: homeward.v1.LimitPeriod
+	(EntryKind)(0),                // 2: homeward.v1.EntryKind
+	(AccountStatus)(0),            // 3: homeward.v1.AccountStatus
+	(*Entry)(nil),                 // 4: homeward.v1.Entry
+	(*LimitChange)(nil),           // 5: homeward.v1.LimitChange
+	(Outcome)(0),                  // 6: homeward.v1.Outcome
+	(Reason)(0),                   // 7: homeward.v1.Reason
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*Bet)(nil),                   // 9: homeward.v1.Bet
+	(RecordKind)(0),               // 10: homeward.v1.RecordKind
+	(ReleaseCause)(0),             // 11: homeward.v1.ReleaseCause
 }
 var file_homeward_v1_entry_proto_depIdxs = []int32{
-	0, // 0: homeward.v1.Entry.kind:type_name -> homeward.v1.EntryKind
-	3, // 1: homeward.v1.Entry.outcome:type_name -> homeward.v1.Outcome
-	4, // 2: homeward.v1.Entry.reason:type_name -> homeward.v1.Reason
-	5, // 3: homeward.v1.Entry.decided_at:type_name -> google.protobuf.Timestamp
-	6, // 4: homeward.v1.Entry.bet:type_name -> homeward.v1.Bet
-	1, // 5: homeward.v1.Entry.status:type_name -> homeward.v1.AccountStatus
-	7, // 6: homeward.v1.Entry.record_kind:type_name -> homeward.v1.RecordKind
-	8, // 7: homeward.v1.Entry.cause:type_name -> homeward.v1.ReleaseCause
-	5, // 8: homeward.v1.Entry.not_after:type_name -> google.protobuf.Timestamp
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: homeward.v1.Entry.kind:type_name -> homeward.v1.EntryKind
+	6,  // 1: homeward.v1.Entry.outcome:type_name -> homeward.v1.Outcome
+	7,  // 2: homeward.v1.Entry.reason:type_name -> homeward.v1.Reason
+	8,  // 3: homeward.v1.Entry.decided_at:type_name -> google.protobuf.Timestamp
+	9,  // 4: homeward.v1.Entry.bet:type_name -> homeward.v1.Bet
+	3,  // 5: homeward.v1.Entry.status:type_name -> homeward.v1.AccountStatus
+	10, // 6: homeward.v1.Entry.record_kind:type_name -> homeward.v1.RecordKind
+	11, // 7: homeward.v1.Entry.cause:type_name -> homeward.v1.ReleaseCause
+	8,  // 8: homeward.v1.Entry.not_after:type_name -> google.protobuf.Timestamp
+	5,  // 9: homeward.v1.Entry.limit:type_name -> homeward.v1.LimitChange
+	8,  // 10: homeward.v1.Entry.until:type_name -> google.protobuf.Timestamp
+	0,  // 11: homeward.v1.LimitChange.kind:type_name -> homeward.v1.LimitKind
+	1,  // 12: homeward.v1.LimitChange.period:type_name -> homeward.v1.LimitPeriod
+	8,  // 13: homeward.v1.LimitChange.applies_at:type_name -> google.protobuf.Timestamp
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_entry_proto_init() }
@@ -534,13 +775,14 @@ func file_homeward_v1_entry_proto_init() {
 		return
 	}
 	file_homeward_v1_record_proto_init()
+	file_homeward_v1_entry_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_entry_proto_rawDesc), len(file_homeward_v1_entry_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   1,
+			NumEnums:      4,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

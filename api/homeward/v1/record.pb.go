@@ -294,7 +294,8 @@ const (
 	// The account could not pay for the bet or the withdrawal, even if every undecided bet
 	// of its own were refunded. An account that was never opened has nothing.
 	Reason_REASON_INSUFFICIENT_FUNDS Reason = 18
-	// The account is frozen or has a debt, or the request is a bet and the account is excluded.
+	// The account is frozen or has a debt, or it is excluded, and the request is a bet,
+	// a deposit, or a reopen before the exclusion's until.
 	Reason_REASON_ACCOUNT_FROZEN Reason = 19
 	// The account is plain, and the market was created with funded_only, or the cluster has had a deposit.
 	Reason_REASON_FUNDED_ONLY Reason = 20
@@ -307,6 +308,8 @@ const (
 	Reason_REASON_UNKNOWN_PAYOUT Reason = 23
 	// The payout has been reversed under another request id.
 	Reason_REASON_ALREADY_REVERSED Reason = 24
+	// A deposit or a bet would pass one of its account's limits.
+	Reason_REASON_ACCOUNT_LIMIT Reason = 25
 )
 
 // Enum value maps for Reason.
@@ -337,6 +340,7 @@ var (
 		22: "REASON_UNKNOWN_ACCOUNT",
 		23: "REASON_UNKNOWN_PAYOUT",
 		24: "REASON_ALREADY_REVERSED",
+		25: "REASON_ACCOUNT_LIMIT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -364,6 +368,7 @@ var (
 		"REASON_UNKNOWN_ACCOUNT":     22,
 		"REASON_UNKNOWN_PAYOUT":      23,
 		"REASON_ALREADY_REVERSED":    24,
+		"REASON_ACCOUNT_LIMIT":       25,
 	}
 )
 
@@ -1086,7 +1091,7 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_REJECTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x03*\xb4\x05\n" +
+	"\x0fOUTCOME_ABORTED\x10\x03*\xce\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REASON_UNKNOWN_MARKET\x10\x01\x12\x1b\n" +
@@ -1113,7 +1118,8 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x15REASON_TOO_MUCH_MONEY\x10\x15\x12\x1a\n" +
 	"\x16REASON_UNKNOWN_ACCOUNT\x10\x16\x12\x19\n" +
 	"\x15REASON_UNKNOWN_PAYOUT\x10\x17\x12\x1b\n" +
-	"\x17REASON_ALREADY_REVERSED\x10\x18*|\n" +
+	"\x17REASON_ALREADY_REVERSED\x10\x18\x12\x18\n" +
+	"\x14REASON_ACCOUNT_LIMIT\x10\x19*|\n" +
 	"\fMarketStatus\x12\x1d\n" +
 	"\x19MARKET_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MARKET_STATUS_OPEN\x10\x01\x12\x1b\n" +

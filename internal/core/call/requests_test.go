@@ -21,10 +21,11 @@ const (
 var termsOf = [schema.Ops]string{
 	schema.Place: betTerms, schema.Debit: betTerms, schema.Agree: betTerms + drawTerms + "After",
 	schema.Release: drawTerms, schema.Credit: drawTerms + "AllLeft", schema.Cancel: "BetRequestID", schema.PayOut: "Amount", schema.ReversePayout: "BetRequestID",
-	schema.Resolve: "OfChange", schema.Get: "OfChange Local", schema.Read: "After Limit Local BetsOnly", schema.List: "From Limit",
+	schema.Resolve: "OfChange", schema.Get: "OfChange Local", schema.Read: "After Limit Local BetsOnly NewestFirst Since Until", schema.List: "From Limit",
 	schema.Create: "Status Rules Cause", schema.SetStatus: "Status MarketVersion Note Cause", schema.Amend: "MarketVersion Amends Rules Cause",
 	schema.Halt: "Cause", schema.AbortHalt: "Cause", schema.Resume: "Cause", schema.ResumeFunds: "Cause",
-	schema.Deposit: "Amount Cause", schema.Withdraw: "Amount Cause Resent", schema.SetAccountStatus: "Status MarketVersion Cause",
+	schema.Deposit: "Amount Cause Resent", schema.Withdraw: "Amount Cause Resent", schema.SetAccountStatus: "Status MarketVersion Until Cause",
+	schema.SetAccountLimit: "LimitTerms Amount Cause",
 }
 
 func fieldsOf(req *schema.Request) []string {
@@ -72,6 +73,8 @@ func randomRequest(r *rand.Rand, op schema.Op) schema.Request {
 		},
 		Cause:  schema.Cause{Blanket: r.IntN(4) == 0, AskedBy: id()},
 		Bearer: number(), After: number(), Limit: oneOf[uint32](r, 0, schema.MaxPage, schema.MaxList), From: id(),
+		LimitTerms:  schema.LimitTerms{LimitKind: oneOf(r, schema.DepositLimit, schema.LossLimit), LimitPeriod: oneOf(r, schema.Daily, schema.Monthly), Lifts: yes()},
+		NewestFirst: yes(), Since: schema.Micros(amount()), Until: oneOf(r, 0, schema.Micros(amount())),
 	}
 	all.Heard.Stamp = schema.Stamp{Shard: shard, Epoch: topology.Epoch(number()), Serial: number()}
 	switch op { // Chance would seldom make these valid.

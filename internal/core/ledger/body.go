@@ -13,7 +13,7 @@ import (
 //	release   = bet-request-id cause<<2|whole-market<<1|all-left amount remaining [escrow] stamp? extras?
 //	payout    = amount [escrow paid-out] stamp? extras?
 //	reversal  = payout-request-id [amount escrow paid-out plain-escrow?] stamp? extras?
-//	extras    = flags ref? market-version? not-after? total?
+//	extras    = flags ref? market-version? not-after? total? refunds?
 //
 //	creation  = status version rules (cause effect?)?
 //	change    = status version note? (market-version (cause effect?)?)?    The note is only on the market of notes.
@@ -30,6 +30,7 @@ const (
 	hasNotAfter
 	hasTotal
 	isRebuilt // It has no field.
+	hasRefunds
 
 	knownExtras = 1<<iota - 1
 )
@@ -159,7 +160,7 @@ func (s *stored) readReversal(r *wire.Reader) {
 
 func (s *stored) extras() uint8 {
 	return wire.Flag(s.Ref != "", hasRef) | wire.Flag(s.MarketVersion != 0, hasMarketVersion) |
-		wire.Flag(s.NotAfter != 0, hasNotAfter) | wire.Flag(s.statesTotal, hasTotal) | wire.Flag(s.Rebuilt, isRebuilt)
+		wire.Flag(s.NotAfter != 0, hasNotAfter) | wire.Flag(s.statesTotal, hasTotal) | wire.Flag(s.Rebuilt, isRebuilt) | wire.Flag(s.refunds != 0, hasRefunds)
 }
 
 func (s *stored) appendExtras(b []byte) []byte {
@@ -180,6 +181,9 @@ func (s *stored) appendExtras(b []byte) []byte {
 	if flags&hasTotal != 0 {
 		b = wire.Uint(b, s.total)
 	}
+	if flags&hasRefunds != 0 {
+		b = wire.Uint(b, s.refunds)
+	}
 	return b
 }
 
@@ -197,6 +201,9 @@ func (s *stored) readExtras(r *wire.Reader) {
 	}
 	if s.statesTotal = flags&hasTotal != 0; s.statesTotal {
 		s.total = schema.ReadAmount(r)
+	}
+	if flags&hasRefunds != 0 {
+		s.refunds = r.Uint()
 	}
 }
 

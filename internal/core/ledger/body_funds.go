@@ -11,7 +11,7 @@ import (
 // A balance has a sign. A batch may also hold settlements, which begin as no key can.
 //
 //	entry          = balance (cashier | debit | refund | payout-credit | release-credit | charge)
-//	cashier        = op amount (status version account-version)? cause effect?
+//	cashier        = resent<<3|op amount (status until? version account-version | limit-terms until)? cause effect?
 //	debit          = stamp selection side price stake extras?
 //	refund         = stamp amount extras?                          And so is a payout-credit.
 //	release-credit = stamp bet-request-id cause<<2|whole-market<<1|all-left amount extras?
@@ -19,14 +19,24 @@ import (
 //	settlement     = length 0 serial stamp
 
 // cashierOps lists the operations in the order of their stored numbers.
-var cashierOps = [...]schema.Op{schema.Resolve, schema.Deposit, schema.Withdraw, schema.SetAccountStatus}
+var cashierOps = [...]schema.Op{schema.Resolve, schema.Deposit, schema.Withdraw, schema.SetAccountStatus, schema.SetAccountLimit}
+
+const resentBit = 1 << 3
+
+// concernsLimits reports whether a record has anything that came with limits.
+func (s *stored) concernsLimits() bool {
+	return s.Op == schema.SetAccountLimit || s.Reason == schema.AccountLimit || s.Until != 0 || s.Resent || s.refunds != 0
+}
 
 func (s *stored) appendEntry(b []byte) []byte {
 	b = wire.Uint(b, zigzag(s.Balance))
 	if s.Tagged == schema.KindCashier {
-		b = wire.Uint(wire.Uint(b, slices.Index(cashierOps[:], s.Op)), s.Amount)
-		if s.Op == schema.SetAccountStatus {
-			b = wire.Uint(wire.Uint(wire.Uint(b, s.Status), s.Version), s.MarketVersion)
+		b = wire.Uint(wire.Uint(b, uint8(slices.Index(cashierOps[:], s.Op))|wire.Flag(s.Resent, resentBit)), s.Amount)
+		switch s.Op {
+		case schema.SetAccountStatus:
+			b = wire.Uint(wire.Uint(schema.AppendAccountStatus(b, s.Status, s.Until), s.Version), s.MarketVersion)
+		case schema.SetAccountLimit:
+			b = wire.Uint(schema.AppendLimitTerms(b, s.LimitTerms), s.Until)
 		}
 		return s.appendEffect(schema.AppendCause(b, &s.Cause))
 	}
@@ -47,12 +57,7 @@ func (s *stored) appendEntry(b []byte) []byte {
 func (s *stored) readEntry(r *wire.Reader) {
 	s.Balance = int64(unzigzag(r.Uint()))
 	if s.Tagged == schema.KindCashier {
-		s.Op, s.Amount = cashierOps[r.UintUpTo(uint64(len(cashierOps)-1))], schema.ReadAmount(r)
-		if s.Op == schema.SetAccountStatus {
-			s.Status, s.Version, s.MarketVersion = schema.Status(r.UintUpTo(uint64(schema.Excluded))), r.Uint(), r.Uint()
-		}
-		s.Cause = schema.ReadCause(r)
-		s.readEffect(r)
+		s.readCashier(r)
 		return
 	}
 	s.Needs = schema.ReadStamp(r)
@@ -74,6 +79,23 @@ func (s *stored) readEntry(r *wire.Reader) {
 	if r.Len() > 0 {
 		s.readExtras(r)
 	}
+}
+
+func (s *stored) readCashier(r *wire.Reader) {
+	op := r.Uint()
+	if s.Resent, op = op&resentBit != 0, op&^resentBit; op >= uint64(len(cashierOps)) {
+		r.Fail()
+		return
+	}
+	switch s.Op, s.Amount = cashierOps[op], schema.ReadAmount(r); s.Op {
+	case schema.SetAccountStatus:
+		s.Status, s.Until = schema.ReadAccountStatus(r)
+		s.Version, s.MarketVersion = r.Uint(), r.Uint()
+	case schema.SetAccountLimit:
+		s.LimitTerms, s.Until = schema.ReadLimitTerms(r), schema.Micros(schema.ReadAmount(r))
+	}
+	s.Cause = schema.ReadCause(r)
+	s.readEffect(r)
 }
 
 const settlementPrefix = 0

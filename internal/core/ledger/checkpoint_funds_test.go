@@ -140,7 +140,7 @@ func BenchmarkFoldFunds(b *testing.B) {
 func TestAFreezeInAnOldCheckpointHidesAnExclusionIfItMay(t *testing.T) {
 	for changes, want := range map[byte]bool{1: false, 2: true} {
 		r := wire.NewReader([]byte{0, 0, changes, 3, 3, 1, byte(schema.Frozen), 1})
-		if a := readAccount(&r); r.Close() != nil || !a.opened || a.hidesExclusion != want {
+		if a, _ := readAccount(&r); r.Close() != nil || !a.opened || a.hidesExclusion != want {
 			t.Errorf("got %+v and %v", a, r.Err())
 		}
 	}

@@ -101,7 +101,9 @@ func TestOnlyMoneyOpensAnAccount(t *testing.T) {
 			t.Fatalf("a payout could go to an account that has had only %+v", req)
 		}
 	}
-	r.decide(t, cashier(schema.Deposit, "d", 10), 1)
+	resent := cashier(schema.Deposit, "d", 10)
+	resent.Resent = true // No other deposit gets past an exclusion.
+	r.decide(t, resent, 1)
 	if got := r.decide(t, debit("b", 1, 0), 1); got.Reason != schema.AccountFrozen {
 		t.Errorf("a deposit ended an exclusion: %+v", got)
 	}

@@ -99,7 +99,9 @@ func (d *Draft) Agree(req *schema.Request, newest *schema.Record, now schema.Mic
 	}
 	a := d.change(req.Account)
 	rec := stored{Record: a.next(undoing, newest.Amount, now)}
-	if !stands {
+	if stands {
+		rec.refunds = a.limits.refunding(newest)
+	} else {
 		rec.Record = a.next(req.Key, req.Amount, now)
 		rec.TakeTerms(req)
 	}

@@ -67,6 +67,13 @@ func (s stopping) named(version uint64) int {
 	return len(s.inForce) - 1
 }
 
+// isTooSoon reports whether a reopen names an exclusion that has yet to reach its end. now is the
+// owner's clock, and not the entry's time, which may be carried over from a clock that once ran ahead.
+func (s stopping) isTooSoon(version uint64, now schema.Micros) bool {
+	i := s.named(version)
+	return i >= 0 && now < s.inForce[i].Until
+}
+
 // judgement is what becomes of a change of status.
 type judgement struct {
 	reason schema.Reason
@@ -108,7 +115,7 @@ func (s stopping) after(rec *schema.Record) schema.Stops {
 	}
 	left = append(left, schema.Stop{
 		Version: rec.Version, Status: rec.Status, Blanket: rec.Blanket,
-		RequestID: rec.RequestID, AskedBy: rec.AskedBy, Since: rec.DecidedAt, Raised: s.raised,
+		RequestID: rec.RequestID, AskedBy: rec.AskedBy, Since: rec.DecidedAt, Until: rec.Until, Raised: s.raised,
 	})
 	if len(left) > schema.MaxStops {
 		left = mergeOldest(left)
@@ -125,7 +132,7 @@ func mergeOldest(stops []schema.Stop) []schema.Stop {
 		i++
 	}
 	older, newer := stops[i], stops[i+1]
-	both := schema.Stop{Version: older.Version, Status: older.Status, Since: older.Since, Merged: true}
+	both := schema.Stop{Version: older.Version, Status: older.Status, Since: older.Since, Until: max(older.Until, newer.Until), Merged: true}
 	if older.AskedBy == newer.AskedBy {
 		both.AskedBy = older.AskedBy
 	}

@@ -35,7 +35,7 @@ const anchorEvery = 16
 // before. So where other links have gone, the way back to the next entry is through no more than a day's volumes.
 const (
 	statementAnchorEvery               = 32
-	day                  schema.Micros = 86_400e6
+	day                  schema.Micros = schema.Day
 )
 
 func (m *market) needsAnchor() bool { return m.position%anchorEvery == 0 || !m.resident() }

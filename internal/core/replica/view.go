@@ -5,6 +5,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/message"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
 
@@ -149,6 +150,12 @@ func (v View) ClockCheckedAfter() lease.Instant { return v.group.clockCheckedAft
 
 // ClockCheckedBefore is for those that waited for this replica's election. It must lead. See tenure.clockCheckedBefore.
 func (v View) ClockCheckedBefore() lease.Instant { return v.tenure.clockCheckedBefore() }
+
+// WallTime returns this node's clock if a majority agrees with that, and otherwise a time that most clocks have reached.
+func (v View) WallTime() schema.Micros {
+	now, _ := v.group.decisionTime()
+	return now
+}
 
 // WhyWaiting explains an Unavailable answer.
 func (v View) WhyWaiting() string { return v.whyWaiting() }

@@ -32,7 +32,9 @@ func AppendRequest(b []byte, req *Request) []byte {
 	case Deposit, Withdraw:
 		b = AppendCause(wire.Uint(b, req.Amount), &req.Cause)
 	case SetAccountStatus:
-		b = AppendCause(wire.Uint(wire.Uint(b, req.Status), req.MarketVersion), &req.Cause)
+		b = AppendCause(wire.Uint(AppendAccountStatus(b, req.Status, req.Until), req.MarketVersion), &req.Cause)
+	case SetAccountLimit:
+		b = AppendCause(wire.Uint(AppendLimitTerms(b, req.LimitTerms), req.Amount), &req.Cause)
 	case PayOut:
 		b = wire.Uint(b, req.Amount)
 	case Create:
@@ -51,7 +53,7 @@ func AppendRequest(b []byte, req *Request) []byte {
 		b = wire.Bool(wire.Bool(b, req.Local), req.OfChange)
 	case Read:
 		b = wire.Bool(wire.Uint(wire.Uint(b, req.After), req.Limit), req.Local)
-		b = wire.Bool(b, req.BetsOnly)
+		b = appendSelection(b, req)
 	case List:
 		b = wire.Uint(wire.Bytes(b, req.From), req.Limit)
 	}
@@ -95,7 +97,10 @@ func ReadTrustedRequest(r *wire.Reader, req *Request) {
 	case Deposit, Withdraw:
 		req.Amount, req.Cause = ReadAmount(r), ReadCause(r)
 	case SetAccountStatus:
-		req.Status, req.MarketVersion, req.Cause = Status(ReadUint8(r)), r.Uint(), ReadCause(r)
+		req.Status, req.Until = ReadAccountStatus(r)
+		req.MarketVersion, req.Cause = r.Uint(), ReadCause(r)
+	case SetAccountLimit:
+		req.LimitTerms, req.Amount, req.Cause = ReadLimitTerms(r), ReadAmount(r), ReadCause(r)
 	case PayOut:
 		req.Amount = ReadAmount(r)
 	case Amend:
@@ -113,7 +118,7 @@ func ReadTrustedRequest(r *wire.Reader, req *Request) {
 		req.Local, req.OfChange = r.Bool(), r.Bool()
 	case Read:
 		req.After, req.Limit, req.Local = r.Uint(), ReadUint32(r), r.Bool()
-		req.BetsOnly = r.Bool()
+		readSelection(r, req)
 	case List:
 		req.From = r.String()
 		req.Limit = ReadUint32(r)
@@ -122,6 +127,45 @@ func ReadTrustedRequest(r *wire.Reader, req *Request) {
 
 // OpOf returns the operation of an encoded request.
 func OpOf(request []byte) Op { return Op(request[0]) &^ (hasBearer | isOffer | isResent) }
+
+// These say which records a Read wants. Protocol 13 has only the first.
+const betsOnlyFlag, newestFirstFlag, timesFlag = 1, 2, 4
+
+func appendSelection(b []byte, req *Request) []byte {
+	flags := wire.Flag(req.BetsOnly, betsOnlyFlag) | wire.Flag(req.NewestFirst, newestFirstFlag)
+	if req.Since == 0 && req.Until == 0 {
+		return wire.Uint(b, flags)
+	}
+	return wire.Uint(wire.Uint(wire.Uint(b, flags|timesFlag), req.Since), req.Until)
+}
+
+func readSelection(r *wire.Reader, req *Request) {
+	flags := r.UintUpTo(betsOnlyFlag | newestFirstFlag | timesFlag)
+	req.BetsOnly, req.NewestFirst = flags&betsOnlyFlag != 0, flags&newestFirstFlag != 0
+	if flags&timesFlag != 0 {
+		req.Since, req.Until = Micros(ReadAmount(r)), Micros(ReadAmount(r))
+	}
+}
+
+// untilFlag is above every status.
+const untilFlag = 4
+
+// AppendAccountStatus appends a status, and an exclusion's Until if it has one. Batches and messages share this encoding.
+func AppendAccountStatus(b []byte, status Status, until Micros) []byte {
+	if until == 0 {
+		return wire.Uint(b, status)
+	}
+	return wire.Uint(wire.Uint(b, status|untilFlag), until)
+}
+
+// ReadAccountStatus reads what AppendAccountStatus wrote.
+func ReadAccountStatus(r *wire.Reader) (_ Status, until Micros) {
+	status := Status(r.UintUpTo(uint64(Excluded | untilFlag)))
+	if status&untilFlag != 0 {
+		until = Micros(ReadAmount(r))
+	}
+	return status &^ untilFlag, until
+}
 
 func appendBetTerms(b []byte, req *Request) []byte {
 	b = wire.Uint(wire.Uint(AppendBet(b, req.Bet), req.MarketVersion), req.NotAfter)

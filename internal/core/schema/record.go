@@ -11,15 +11,17 @@ import (
 // for ever under its key. Its Kind says which of the fields below matter.
 type Record struct {
 	Key
-	Position  uint64 // Counts its book's records from 1, with no gaps. Zero for a halt, a resume, and the debit of an account with no statement.
-	Epoch     topology.Epoch
-	Outcome   Outcome
-	Reason    Reason // Why it was rejected.
-	Rebuilt   bool   // Reconciling wrote it, from the other half of its transfer. See repair.go.
-	Op        Op     // Only on an entry of KindCashier: what was asked for, or Resolve.
-	Bet       Bet    // Of a bet that was not aborted, or of its debit, which has the next three terms too.
-	Liability int64  // What moved from the account to escrow. Zero except on an accepted bet.
-	DecidedAt Micros // By the owner's clock, but never earlier than the market's record before it.
+	Position   uint64 // Counts its book's records from 1, with no gaps. Zero for a halt, a resume, and the debit of an account with no statement.
+	Epoch      topology.Epoch
+	Outcome    Outcome
+	Reason     Reason // Why it was rejected.
+	Rebuilt    bool   // Reconciling wrote it, from the other half of its transfer. See repair.go.
+	Op         Op     // Only on an entry of KindCashier: what was asked for, or Resolve.
+	Resent     bool   // A deposit was let past a limit or an exclusion: see Request.Resent.
+	LimitTerms        // Of a change of limit.
+	Bet        Bet    // Of a bet that was not aborted, or of its debit, which has the next three terms too.
+	Liability  int64  // What moved from the account to escrow. Zero except on an accepted bet.
+	DecidedAt  Micros // By the owner's clock, but never earlier than the market's record before it.
 
 	Ref      string // A bet's, for the operator's own use.
 	NotAfter Micros // The deadline that a bet named, or zero.
@@ -42,6 +44,9 @@ type Record struct {
 	Note    string  // Only on NotesMarket.
 	Cause           // A halt and a resume have AskedBy too.
 	Effect          // Of a change of status, to a market or an account.
+
+	// Until is when the rise of a limit applies, or the time before which an exclusion cannot be ended. Otherwise it is zero.
+	Until Micros
 
 	Leap uint64 // Only on the halt in an Opening.
 
@@ -135,12 +140,13 @@ const (
 	MarketPaidOut    // See ReleaseTerms.WholeMarket.
 	MarketVoided
 	InsufficientFunds
-	AccountFrozen  // Or it is in debt, or it is excluded and this is a bet.
+	AccountFrozen  // Or it is in debt. Or it is excluded, and this is a bet, a deposit or a reopen that is too soon.
 	FundedOnly     // The market, or the whole cluster, takes no bet from a plain account.
 	TooMuchMoney   // A deposit would pass the bound on all the money there is: see Draft.roomFor.
 	UnknownAccount // A payout names a funded account that has had no deposit.
 	UnknownPayout  // A reversal names no accepted payout of its account.
 	AlreadyReversed
+	AccountLimit // A deposit or a bet would pass one of its account's limits.
 
 	// LastReason is the highest that a decoder accepts. It follows the list above by itself.
 	LastReason = Reason(iota)
@@ -159,7 +165,7 @@ const (
 // An account is Open, or one of these. It is never closed, and neither is final.
 const (
 	Frozen   Status = iota + 2
-	Excluded        // It may withdraw, but not bet.
+	Excluded        // It may withdraw, but not bet or deposit.
 )
 
 // Rules are given when a market is created, and may be amended. A zero limit is no limit.
@@ -198,6 +204,7 @@ type View struct {
 	Held    int64 // What its open debits have taken.
 	Debt    int64 // While it has one, it is Frozen.
 	Opened  bool  // It has had a deposit.
+	Limits  []Limit
 }
 
 // ChangesStatus reports whether an entry is an accepted change of status.

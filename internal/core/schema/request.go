@@ -18,7 +18,14 @@ type Request struct {
 	Heard Verdict // Debit, Credit, Settle, a funded Place or PayOut, and a sweep's Resolve. Only shards set it.
 
 	Rebuilt bool // See Record.Offer.
-	Resent  bool // A Withdraw was answered before a loss, and so passes the hold. It is not recorded.
+	// Resent says that it was answered before a loss. A Withdraw then passes the hold, and a Deposit any limit or exclusion.
+	Resent bool
+
+	LimitTerms // SetAccountLimit.
+
+	NewestFirst bool // A Read of an account. Its page then goes down from After, or from the end if that is zero.
+	// Such a Read has only entries from Since, and before Until. An exclusion cannot be ended before Until. Zero is no bound.
+	Since, Until Micros
 
 	// OfChange says that a Resolve or a Get names a change, whose key has neither a tag nor an account.
 	// For any other kind, Key.Tagged says it. So a bet's resolve that lacks its account cannot abort a change.
@@ -82,6 +89,8 @@ const (
 	ReversePayout // Its key has its Op.Tag.
 	GetRemaining  // Of a bet or a payout. Its View has that record, and Remaining.
 
+	SetAccountLimit // Its key is of KindCashier. It has LimitTerms, Amount and Cause.
+
 	// Ops is one more than the highest.
 	Ops
 )
@@ -110,8 +119,9 @@ var OpTable = [Ops]struct {
 	PayOut:    {name: "pay_out", writes: true, tagged: KindPayout},
 	Amend:     {name: "amend", writes: true},
 
-	ReversePayout: {name: "reverse_payout", writes: true, tagged: KindReversal, NamesBet: true},
-	GetRemaining:  {name: "get_remaining", views: true},
+	ReversePayout:   {name: "reverse_payout", writes: true, tagged: KindReversal, NamesBet: true},
+	SetAccountLimit: {name: "set_account_limit", writes: true, tagged: KindCashier},
+	GetRemaining:    {name: "get_remaining", views: true},
 
 	Deposit:          {name: "deposit", writes: true, tagged: KindCashier},
 	Withdraw:         {name: "withdraw", writes: true, tagged: KindCashier},

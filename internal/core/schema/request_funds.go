@@ -60,3 +60,11 @@ func (r *Request) PaidBy(debit *Record, at Stamp) (otherTerms bool) {
 	r.Heard = debit.Verdict(at)
 	return otherTerms
 }
+
+// WantsRecords reports whether a Read's page could have any, if its market or account has so many.
+func (r *Request) WantsRecords(position uint64) bool {
+	if r.NewestFirst {
+		return r.Limit > 0 && position > 0 && r.After != 1
+	}
+	return r.Limit > 0 && r.After < position
+}

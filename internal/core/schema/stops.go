@@ -18,6 +18,7 @@ type Stop struct {
 	RequestID string
 	AskedBy   string
 	Since     Micros
+	Until     Micros // An exclusion cannot be ended before this.
 
 	Raised uint64 // stopping.raised when it began.
 	Merged bool   // It stands for several, so the reopen of any one of them must not end it.
@@ -51,15 +52,20 @@ func (s Stop) Series() string {
 // Stops is a list of stops, oldest first. It is a string, so a copy of a market shares nothing that
 // can change. Checkpoints and messages hold it as it is.
 //
-//	stops = (version status<<2|merged<<1|blanket request-id asked-by since raised)*
+//	stops = (version has-until<<4|status<<2|merged<<1|blanket request-id asked-by since raised until?)*
 type Stops string
+
+const stopHasUntil = 1 << 4
 
 // StopsOf returns the list of some stops.
 func StopsOf(stops []Stop) Stops {
 	var b []byte
 	for _, s := range stops {
-		b = wire.Uint(wire.Uint(b, s.Version), uint8(s.Status)<<2|wire.Flag(s.Merged, 2)|wire.Flag(s.Blanket, 1))
+		b = wire.Uint(wire.Uint(b, s.Version), wire.Flag(s.Until != 0, stopHasUntil)|uint8(s.Status)<<2|wire.Flag(s.Merged, 2)|wire.Flag(s.Blanket, 1))
 		b = wire.Uint(wire.Uint(wire.Bytes(wire.Bytes(b, s.RequestID), s.AskedBy), s.Since), s.Raised)
+		if s.Until != 0 {
+			b = wire.Uint(b, s.Until)
+		}
 	}
 	return Stops(b)
 }
@@ -76,11 +82,14 @@ func (s Stops) List() []Stop {
 func ParseStops(b []byte) (stops []Stop, _ error) {
 	r := wire.NewReader(b)
 	for r.Len() > 0 && r.Err() == nil && len(stops) < MaxStops {
-		version, flags := r.Uint(), r.UintUpTo(uint64(Excluded)<<2|3)
+		version, flags := r.Uint(), r.UintUpTo(stopHasUntil|uint64(Excluded)<<2|3)
 		stops = append(stops, Stop{
-			Version: version, Status: Status(flags >> 2), Merged: flags&2 != 0, Blanket: flags&1 != 0,
+			Version: version, Status: Status(flags >> 2 & 3), Merged: flags&2 != 0, Blanket: flags&1 != 0,
 			RequestID: r.String(), AskedBy: r.String(), Since: Micros(r.Uint()), Raised: r.Uint(),
 		})
+		if flags&stopHasUntil != 0 {
+			stops[len(stops)-1].Until = Micros(r.Uint())
+		}
 	}
 	return stops, r.Close()
 }

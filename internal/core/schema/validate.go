@@ -134,8 +134,10 @@ func (r *Request) Conflicts(rec *Record) bool {
 		return rec.BetRequestID != r.BetRequestID
 	case Deposit, Withdraw:
 		return rec.Op != r.Op || rec.Amount != r.Amount
+	case SetAccountLimit:
+		return rec.Op != r.Op || rec.LimitTerms != r.LimitTerms || rec.Amount != r.Amount
 	case SetAccountStatus:
-		return rec.Op != r.Op || rec.askedStatus() != r.Status || rec.MarketVersion != r.MarketVersion
+		return rec.Op != r.Op || rec.askedStatus() != r.Status || rec.MarketVersion != r.MarketVersion || rec.Until != r.Until
 	case Create:
 		return rec.Rules != r.Rules || rec.Status != cmp.Or(r.Status, Open)
 	case Amend:

@@ -50,6 +50,8 @@ func (r *Request) validateCashier() error {
 		return cmp.Or(err, validateAmount(r.Amount))
 	case SetAccountStatus:
 		return cmp.Or(err, r.validateAccountChange())
+	case SetAccountLimit:
+		return cmp.Or(err, r.validateLimit())
 	case Resolve, Get:
 		return err
 	}
@@ -63,6 +65,8 @@ func (r *Request) validateAccountChange() error {
 		return errors.New("status is not valid: choose open, excluded or frozen")
 	case r.Status == Open && r.MarketVersion == 0:
 		return errors.New("a reopen has no accountVersion: give the version in the entry of the freeze or exclusion that it should end")
+	case r.Until != 0 && r.Status != Excluded:
+		return errors.New("only an exclusion has until: leave it out")
 	case r.Amount != 0:
 		return errors.New("a change of status has no amount: leave it out")
 	}
@@ -86,7 +90,7 @@ func (r *Request) validateBetweenShards() error {
 	case r.Op == Credit && r.Tagged == KindCharge:
 		return cmp.Or(err, validateAmount(r.Amount), validateRequestID("payoutRequestId", r.BetRequestID))
 	case r.Op >= Ops || r.Tagged != r.Op.Tag():
-	case r.Op == Debit, r.Op == Place && (accepted || heard(InsufficientFunds) || heard(AccountFrozen)):
+	case r.Op == Debit, r.Op == Place && (accepted || heard(InsufficientFunds) || heard(AccountFrozen) || heard(AccountLimit)):
 		return cmp.Or(err, r.Bet.validate(), r.validateRef())
 	case r.Op == PayOut && (accepted || heard(UnknownAccount)):
 		return cmp.Or(err, validateAmount(r.Amount))

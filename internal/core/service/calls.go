@@ -105,6 +105,7 @@ type replicaView interface {
 	Send(to topology.NodeID, body message.Body)
 	ClockCheckedAfter() lease.Instant
 	ClockCheckedBefore() lease.Instant
+	WallTime() schema.Micros
 }
 
 type refusal struct {

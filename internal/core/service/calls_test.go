@@ -63,6 +63,7 @@ func (r *callsRig) DurableIn(uint64) topology.Sites               { return topol
 func (r *callsRig) reading() *call.Reading                        { return &call.Reading{Epoch: r.appliedEpoch} }
 func (r *callsRig) revoked(*schema.Request) bool                  { return false }
 func (r *callsRig) needsClockCheck(*schema.Request) bool          { return false }
+func (r *callsRig) WallTime() schema.Micros                       { return 0 }
 func (r *callsRig) mayCheckClock() bool                           { return false }
 func (r *callsRig) ClockCheckedBefore() lease.Instant             { return 0 }
 func (r *callsRig) ClockCheckedAfter() lease.Instant              { return 0 }

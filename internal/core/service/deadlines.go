@@ -24,7 +24,8 @@ func hasDeadline(req *schema.Request) bool { return req.Op == schema.Place && re
 
 // needsClockCheck is false for a bet that looks late, since a freeze cannot have made the clock fast.
 func (sv *Service) needsClockCheck(req *schema.Request) bool {
-	return hasDeadline(req) && sv.now.Wall <= req.NotAfter && sv.mayCheckClock()
+	looksTimely := hasDeadline(req) && sv.now.Wall <= req.NotAfter
+	return (looksTimely || sv.needsFreshTime(req)) && sv.mayCheckClock()
 }
 
 // mayCheckClock reports whether this replica decides, and new readings are likely to agree with it. If not, clockIsAgreed refuses the bet.

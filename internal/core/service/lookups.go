@@ -168,7 +168,7 @@ func (c *calls) readFor(kind replica.ReadKind, batch *lookup) *replica.Read {
 		case req.Op != schema.Read:
 			jobs[i] = c.ledger.Search(req)
 		case req.OnStatement():
-			jobs[i] = c.ledger.Statement(req.Account, req.After, int(req.Limit))
+			jobs[i] = c.ledger.Statement(req.Account, req.After, int(req.Limit)).For(req, c.replica.WallTime)
 		default:
 			jobs[i] = c.ledger.Query(req.Market, req.After, int(req.Limit))
 		}

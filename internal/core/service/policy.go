@@ -67,12 +67,14 @@ var policies = [schema.Ops]policy{
 	schema.AbortHalt: {urgent: true, flow: vital, whileClosed: rationOther},
 	schema.Resume:    {urgent: true, flow: vital, allowed: haltIsInForce, whileClosed: rationOther},
 
-	schema.Deposit:          {yields: true, allowed: hasRoomForAccount, whileOpen: paceOpening, whileClosed: refuseBet},
+	schema.Deposit:          {yields: true, allowed: both(knowsTheTime, both(hasEveryDeposit, hasRoomForAccount)), whileOpen: paceOpening, whileClosed: refuseBet},
 	schema.Withdraw:         {yields: true, allowed: both(notOnHold, both(mayWithdraw, hasRoomForAccount)), whileClosed: refuseBet},
-	schema.SetAccountStatus: {urgent: true, flow: vital, allowed: hasRoomForAccount, whileClosed: rationAccountChange},
+	schema.SetAccountStatus: {urgent: true, flow: vital, allowed: both(knowsTheTime, hasRoomForAccount), whileClosed: rationAccountChange},
+	// A limit is not urgent: there may be millions, and all that one bounds stops when bets do.
+	schema.SetAccountLimit: {yields: true, allowed: both(knowsTheTime, hasRoomForAccount), whileOpen: paceOpening, whileClosed: refuseBet},
 	// There is one for each generation, so it needs no ration.
 	schema.ResumeFunds: {urgent: true, flow: vital},
-	schema.Debit:       {flow: incidental, yields: true, allowed: marketKeepsUp, whileClosed: refuseBet},
+	schema.Debit:       {flow: incidental, yields: true, allowed: both(knowsTheTime, marketKeepsUp), whileClosed: refuseBet},
 	// A credit's money has left its market, so it goes on after bets have stopped. But another shard
 	// may send any number, so it stops short of the room for freezes, and is sent again.
 	schema.Credit: {bulk: true, flow: transferring, allowed: balanceFits, whileClosed: paceResolve},

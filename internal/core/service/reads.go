@@ -60,7 +60,10 @@ func (c *calls) startRead(q *queued) {
 		}
 		c.reply(q.Ticket, call.Answer{Reading: reading})
 	default:
-		if view, ok := headOf(c.ledger, &req.Key); ok && (req.Limit == 0 || req.After >= view.Position) {
+		if view, ok := headOf(c.ledger, &req.Key); ok && !req.WantsRecords(view.Position) {
+			if req.OnStatement() {
+				view.Limits = c.ledger.Funds.Limits(req.Account, c.replica.WallTime)
+			}
 			q.readIn = 0
 			c.answerRead(q, view, nil)
 		} else {

@@ -240,6 +240,7 @@ func (sv *Service) intakeNow() *intake {
 		in.closed, in.full = sv.tenure.WhyRefusing()
 		in.now, in.agreed = sv.tenure.DecisionTime()
 		sv.draft.SetFundedOnly(sv.cfg.FundedOnly != nil && sv.cfg.FundedOnly())
+		sv.draft.SetSafeguards(sv.safeguards())
 		in.batchBytes = sv.tenure.BatchBytes()
 		if in.closed == "" {
 			sv.ration = ration{}

@@ -150,7 +150,7 @@ func (b *book) checkAnswer(r *request, rec *history.Record) {
 		b.check(Terms, !conflicts(r, answer), func() string {
 			return fmt.Sprintf("%s, with terms %+v, was answered with %s", r, r.Bet, describe(answer))
 		})
-		if r.Op == history.Place || r.Op.Afterwards() || r.Op.Banks() || r.DurableIn != 0 { // The others need not say.
+		if r.Op == history.Place || r.Op.Afterwards() || r.Op.Banks() || r.Op == history.SetLimit || r.DurableIn != 0 { // The others need not say.
 			b.check(TwoSites, bits.OnesCount8(uint8(r.DurableIn)) >= 2, func() string {
 				return fmt.Sprintf("%s was answered as durable in %q", r, r.DurableIn)
 			})

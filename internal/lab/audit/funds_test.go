@@ -61,6 +61,7 @@ func fundedWorld() *world {
 	w.debit("payout", 20, 0)
 	last := history.Entry{Op: history.Place, Key: key(ana, "payout"), Bet: backing(20)}
 	w.ask("last", last, history.Record{Outcome: history.Accepted, Liability: 20})
+	w.setLimit("limit", 1000, 0)
 	w.cashier("exclusion", history.Entry{Op: history.Exclude}, 0)
 	w.debit("excluded", 5, accountFrozen)
 	w.bet("excluded", 5, accountFrozen)
@@ -169,6 +170,9 @@ func (w *world) delay(kind history.Line, id string) {
 func accept(r *history.Record) { decide(r, 0) }
 
 var fundedPlants = []plant{
+	{"a bet refused by a limit that nobody set", Limits, func(w *world) {
+		w.alter(history.Debit, "short", func(r *history.Record) { decide(r, accountLimit) })
+	}},
 	{"a lost withdrawal", Kept, func(w *world) { w.remove(history.Withdrawn, "withdrawal") }},
 	{"a deposit made twice", Once, func(w *world) { w.enter(w.statement[0], 0) }},
 	{"a bet debited twice", Once, func(w *world) { w.debit("first", 1, 0) }},

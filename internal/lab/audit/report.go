@@ -40,6 +40,7 @@ const (
 	Overdraft
 	TrueShortage
 	Freezes
+	Limits
 	Paid
 	Refunds
 	Credits
@@ -75,6 +76,7 @@ var wording = [promises]string{
 	Overdraft:    "no account is ever overdrawn",
 	TrueShortage: "a rejection for lack of funds, or of an account, is true",
 	Freezes:      "nothing gets past a freeze, and no bet past an exclusion",
+	Limits:       "no limit is passed, a rejection by one is true, and a rise waits",
 	Paid:         "a funded bet has its debit's terms and verdict",
 	Refunds:      "a debit is refunded if and only if its bet was not accepted",
 	Credits:      "accepted releases and payouts are credited, and nothing else is",

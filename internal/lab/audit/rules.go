@@ -87,8 +87,11 @@ type state struct {
 	inForce *stop // Newest first.
 	apart   bool  // Its newest change of status kept stops apart, as none does before protocol 13.
 	hidden  bool  // A freeze overwrote an exclusion before that, which is left when the last of the others ends.
-	payouts int   // Those that have not been reversed.
-	voided  bool
+	// safeguarded means that an entry has shown protocol 14 to be in force. Before that, an excluded customer could deposit.
+	safeguarded bool
+	overLimit   bool // The deposit or the debit that meets this state would pass a limit.
+	payouts     int  // Those that have not been reversed.
+	voided      bool
 
 	met   int    // How many halts and resumes its shard has had.
 	halts int    // Those in force.
@@ -135,7 +138,7 @@ func when(applies bool, r homewardv1.Reason) reasons {
 const conditional = reasons(1<<homewardv1.Reason_REASON_VERSION_CHANGED | 1<<homewardv1.Reason_REASON_TOO_LATE)
 
 // fromDebit holds the grounds that a funded bet takes over from its debit.
-const fromDebit = reasons(1<<insufficientFunds | 1<<accountFrozen)
+const fromDebit = reasons(1<<insufficientFunds | 1<<accountFrozen | 1<<accountLimit)
 
 const (
 	insufficientFunds = history.Reason(homewardv1.Reason_REASON_INSUFFICIENT_FUNDS)
@@ -148,7 +151,7 @@ func (s state) againstTaking(entry *history.Record) reasons {
 	if s.stops(entry) || s.funds < 0 {
 		return 1 << accountFrozen
 	}
-	return when(entry.Amount > s.funds, homewardv1.Reason_REASON_INSUFFICIENT_FUNDS)
+	return when(entry.Amount > s.funds, homewardv1.Reason_REASON_INSUFFICIENT_FUNDS) | when(s.overLimit, homewardv1.Reason_REASON_ACCOUNT_LIMIT)
 }
 
 func (s state) againstChange() reasons {
@@ -201,6 +204,8 @@ func conflicts(r *request, rec *history.Record) bool {
 		return rec.Line != lineAsked[r.Op] || rec.Amount != r.Details.Unpack().Amount
 	case history.Cancel, history.Release, history.PayOut, history.Reverse:
 		return otherTerms(r, rec, r.Result == history.AlreadyExists)
+	case history.SetLimit:
+		return rec.Details.Unpack().Limit != r.Details.Unpack().Limit
 	case history.Resolve:
 		return false
 	default:

@@ -56,6 +56,7 @@ func TestTheAuditHasARuleForEveryReason(t *testing.T) {
 		homewardv1.Reason_REASON_MARKET_VOIDED:       func(s *situation) { s.kind, s.voided = history.KindPayout, true },
 		homewardv1.Reason_REASON_INSUFFICIENT_FUNDS:  func(s *situation) { s.account.funds = 49 },
 		homewardv1.Reason_REASON_ACCOUNT_FROZEN:      func(s *situation) { s.account = state{status: history.Excluded} },
+		homewardv1.Reason_REASON_ACCOUNT_LIMIT:       func(s *situation) { s.account.overLimit = true },
 		homewardv1.Reason_REASON_FUNDED_ONLY:         func(s *situation) { s.Account = "ana" },
 		homewardv1.Reason_REASON_UNKNOWN_ACCOUNT:     func(s *situation) { s.kind, s.Account = history.KindPayout, ana },
 		homewardv1.Reason_REASON_MARKET_PAID_OUT: func(s *situation) {

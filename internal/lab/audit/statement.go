@@ -11,11 +11,16 @@ import (
 
 func (b *book) replayStatement() {
 	var returning int64 // Debited so far, and refunded further on.
+	var ls limits
 	now := state{status: history.Open, version: b.firstVersion()}
 	for i := range b.records {
 		entry := &b.records[i]
 		b.checkPlace(i)
-		b.checkEntry(entry, now, returning)
+		ls.reach(entry)
+		met := now
+		met.overLimit, _ = ls.passedBy(entry)
+		b.checkEntry(entry, met, returning)
+		ls = b.checkLimits(ls, entry)
 		now = now.afterEntry(entry)
 		b.states = append(b.states, now)
 
@@ -81,9 +86,9 @@ func (s state) explainsEntry(entry *history.Record) bool {
 	named := entry.AskedBy != ""
 	switch entry.Line {
 	case history.Deposited:
-		// The bound is on all the money in a shard, which the audit does not know.
-		tooMuch := when(entry.Outcome == history.Rejected, homewardv1.Reason_REASON_TOO_MUCH_MONEY)
-		return named && entry.Amount > 0 && tooMuch.allow(entry)
+		return named && entry.Amount > 0 && s.againstDeposit(entry).allow(entry)
+	case history.LimitChanged:
+		return named && entry.Amount == 0 && reasons(0).allow(entry)
 	case history.Withdrawn:
 		return named && entry.Amount > 0 && s.againstTaking(entry).allow(entry)
 	case history.StatusChanged:
@@ -107,6 +112,9 @@ func (s state) explainsEntry(entry *history.Record) bool {
 }
 
 func (s state) afterEntry(entry *history.Record) state {
+	if entry.Line == history.LimitChanged || entry.Line == history.Deposited && entry.Reason == accountFrozen {
+		s.safeguarded = true
+	}
 	switch {
 	case takes(entry), entry.Line == history.Reversed:
 		s.funds -= moved(entry)
@@ -120,8 +128,12 @@ func (s state) afterEntry(entry *history.Record) state {
 	return s
 }
 
+func (b *book) debitOf(refund *history.Record) *history.Record {
+	return b.find(history.Key{Market: refund.Market, Account: refund.Account, RequestID: refund.RequestID})
+}
+
 func (b *book) checkRefund(refund *history.Record) {
-	debit := b.find(history.Key{Market: refund.Market, Account: refund.Account, RequestID: refund.RequestID})
+	debit := b.debitOf(refund)
 	b.check(Refunds, debit != nil && debit.Position < refund.Position && moved(debit) == refund.Amount, func() string {
 		return fmt.Sprintf("%s follows no debit of that amount", describe(refund))
 	})

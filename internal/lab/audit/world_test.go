@@ -293,6 +293,12 @@ func (n *fakeNode) readAccount(item *homewardv1.ReadAccountItem) *homewardv1.Rea
 			Status: accountStatuses[e.Status], Version: e.Version, AccountVersion: e.MarketVersion, AskedBy: e.AskedBy,
 			NotAfter: timestamppb.New(time.UnixMicro(e.NotAfter)),
 		})
+		if d := e.Details.Unpack(); e.Line == history.LimitChanged {
+			answer.Entries[len(answer.Entries)-1].Limit = &homewardv1.LimitChange{
+				Kind: homewardv1.LimitKind(d.Limit.Kind), Period: homewardv1.LimitPeriod(d.Limit.Period),
+				Amount: &d.Limit.Amount, AppliesAt: timestamppb.New(time.UnixMicro(d.AppliesAt)),
+			}
+		}
 	}
 	return answer
 }

@@ -1,5 +1,7 @@
 package history
 
+import "math"
+
 // Details holds the fields that few requests and records have.
 type Details struct {
 	Ref          string
@@ -10,7 +12,18 @@ type Details struct {
 	WholeMarket  bool
 	FundedOnly   bool   // Of a creation.
 	Rules        *Rules // Of a creation or an amendment.
+	Limit        Limit  // Of a change of limit.
+	AppliesAt    int64  // In the entry of one that waits for a cooling-off. Microseconds since 1970.
 }
+
+// Limit is what a change of limit asks for. The numbers are the API's.
+type Limit struct {
+	Kind, Period uint8
+	Amount       int64 // Or Lifted.
+}
+
+// Lifted stands for no limit.
+const Lifted = math.MaxInt64
 
 // Rules are what a creation or an amendment sets.
 type Rules struct {
@@ -28,6 +41,7 @@ type Packed string
 const (
 	wholeMarketBit = 1 << iota
 	fundedOnlyBit
+	limitBit
 )
 
 // Pack returns the empty string for the zero Details.
@@ -42,6 +56,10 @@ func (d Details) Pack() Packed {
 	}
 	if d.FundedOnly {
 		b[len(b)-1] |= fundedOnlyBit
+	}
+	if d.Limit != (Limit{}) {
+		b[len(b)-1] |= limitBit
+		b = appendNumbers(append(b, d.Limit.Kind, d.Limit.Period), uint64(d.Limit.Amount), uint64(d.AppliesAt))
 	}
 	if r := d.Rules; r != nil {
 		b = appendNumbers(b, uint64(r.Selections), uint64(r.MinStake), uint64(r.MaxStake), uint64(r.MaxLiability))
@@ -61,6 +79,9 @@ func (p Packed) Unpack() Details {
 	d := Details{Ref: r.string(), BetRequestID: r.string(), Amount: int64(r.number()), Remaining: int64(r.number()), Cause: r.byte()}
 	bits := r.byte()
 	d.WholeMarket, d.FundedOnly = bits&wholeMarketBit != 0, bits&fundedOnlyBit != 0
+	if bits&limitBit != 0 {
+		d.Limit, d.AppliesAt = Limit{r.byte(), r.byte(), int64(r.number())}, int64(r.number())
+	}
 	if len(r.b) > 0 {
 		d.Rules = &Rules{Selections: uint32(r.number()), MinStake: int64(r.number()), MaxStake: int64(r.number()), MaxLiability: int64(r.number())}
 	}

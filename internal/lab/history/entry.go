@@ -65,6 +65,7 @@ const (
 	Freeze
 	Exclude
 	Reverse
+	SetLimit
 	ops
 )
 
@@ -82,7 +83,7 @@ func (op Op) Changes() bool { return op >= Suspend && op <= Close || op == Freez
 
 func (op Op) String() string {
 	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read", "cancel", "release", "payout",
-		"deposit", "withdrawal", "freeze", "exclusion", "reversal")
+		"deposit", "withdrawal", "freeze", "exclusion", "reversal", "change of limit")
 }
 
 // Result is how a request ended.

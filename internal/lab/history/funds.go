@@ -39,10 +39,11 @@ const (
 	StatusChanged
 	Claimed  // By a resolve, before any other request for its key.
 	Reversed // A payout was taken back.
+	LimitChanged
 )
 
 func (l Line) String() string {
-	return name(l, "record", "deposit", "withdrawal", "debit", "refund", "credit", "change of status", "resolve", "reversal")
+	return name(l, "record", "deposit", "withdrawal", "debit", "refund", "credit", "change of status", "resolve", "reversal", "change of limit")
 }
 
 // LineOf converts an entry of a statement. A debit or a credit gets the key of its market's record.
@@ -53,7 +54,7 @@ func LineOf(e *homewardv1.Entry) Record {
 	} else if Line(e.GetKind()) == Refund {
 		key.Kind = KindRefund
 	}
-	return Record{
+	rec := Record{
 		Key:       key,
 		Line:      Line(e.GetKind()),
 		Position:  e.GetPosition(),
@@ -75,6 +76,14 @@ func LineOf(e *homewardv1.Entry) Record {
 		EndsStop:      e.GetEndsStop(),
 		AskedBy:       e.GetAskedBy(),
 	}
+	if change := e.GetLimit(); change != nil {
+		limit := Limit{uint8(change.Kind), uint8(change.Period), Lifted}
+		if change.Amount != nil {
+			limit.Amount = *change.Amount
+		}
+		rec.Details = Details{Limit: limit, AppliesAt: change.AppliesAt.AsTime().UnixMicro()}.Pack()
+	}
+	return rec
 }
 
 func accountStatusOf(s homewardv1.AccountStatus) Status {

@@ -80,6 +80,12 @@ func accountMessagesOf(request client.Request) messages {
 	case client.AccountChange:
 		change := &v1.SetAccountStatusRequest{Account: r.Account, RequestId: r.RequestID, Status: r.Status, AccountVersion: r.AccountVersion}
 		return messages{homewardv1connect.AccountServiceSetAccountStatusProcedure, change, new(v1.EntryReceipt)}
+	case client.LimitChange:
+		change := &v1.SetAccountLimitRequest{Account: r.Account, RequestId: r.RequestID, Kind: r.Kind, Period: r.Period}
+		if !r.Lift {
+			change.Amount = new(r.Amount)
+		}
+		return messages{homewardv1connect.AccountServiceSetAccountLimitProcedure, change, new(v1.EntryReceipt)}
 	case client.AccountRead:
 		read := &v1.ReadAccountRequest{Account: r.Account, After: r.After, Limit: r.Limit}
 		if r.Local {

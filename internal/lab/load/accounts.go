@@ -72,12 +72,16 @@ func (w Workload) groundwork() []backlog {
 		}
 	}
 	funds := max(allFunds/int64(w.Accounts), leastFunds)
-	return []backlog{{what: "deposits", count: w.Accounts + len(others), row: func(i int) row {
+	steps := []backlog{{what: "deposits", count: w.Accounts + len(others), row: func(i int) row {
 		if i >= w.Accounts {
 			return others[i-w.Accounts]
 		}
 		return opening(w.account(ordinary, i), funds)
 	}}}
+	if w.Limits > 0 {
+		steps = append(steps, limiting(w.Accounts, w.Limits, func(n int) string { return w.account(ordinary, n) }))
+	}
+	return steps
 }
 
 // Of the markets of the poor, half are capped and a quarter take no plain accounts.
@@ -117,6 +121,8 @@ func (g *generator) appendTransfer(rows []row, due time.Duration) []row {
 	switch percent := g.random.IntN(100); {
 	case percent < 5:
 		return append(rows, g.flipAccount(r))
+	case percent >= 95 && g.Limits > 0:
+		return append(rows, g.poorLimit(r))
 	case percent < 20:
 		r.op, most = history.Deposit, maxPoorDeposit
 	case percent < 40:
@@ -161,6 +167,8 @@ func (w *Workload) validateFunds() error {
 		return fmt.Errorf("--poor must be from 0 to 1, and --transfers from 0 to %d", maxRate)
 	case !within(w.HotAccountRate, w.Rate-w.HotRate):
 		return fmt.Errorf("the hot account bets beside the hot market, so its rate must be from 0 to %g", w.Rate-w.HotRate)
+	case w.Limits < 0 || w.Limits > MaxLimits || w.Limits > 0 && !w.Funded:
+		return fmt.Errorf("--limits must be from 0 to %d, and goes with --funded", MaxLimits)
 	case w.Transfers > 0 && w.Poor == 0:
 		return errors.New("--transfers are those of poor accounts: give --poor too")
 	case !w.Funded && (w.Poor > 0 || w.AtHome):
@@ -190,6 +198,8 @@ func (r *row) accountRequest(version uint64) client.Request {
 		return client.Deposit{Account: r.Account, RequestID: r.RequestID, Amount: r.details.Unpack().Amount}
 	case history.Withdraw:
 		return client.Withdrawal{Account: r.Account, RequestID: r.RequestID, Amount: r.details.Unpack().Amount}
+	case history.SetLimit:
+		return r.limitRequest()
 	case history.Resolve:
 		return client.Resolve{Account: r.Account, RequestID: r.RequestID, Kind: client.Kind(r.Kind)}
 	case history.ReadOwner, history.ReadLocal:

@@ -36,6 +36,8 @@ type Workload struct {
 
 	// Funded gives every account a home, and more money than it will spend. See LayGroundwork.
 	Funded bool
+	// Limits is how many limits each of those has, all beyond its reach. If it is not zero, Transfers also set some that the poor reach.
+	Limits int
 	// AtHome has each funded bet enter at its account's home, whatever Away is.
 	AtHome bool
 	// HotAccountRate is the bets a second of one account. They are part of Rate, and not on the hot market.

@@ -124,7 +124,7 @@ var caughtBy = map[string]tests{
 	"Evict nothing while a stub is lost":       {"lab/sim", "TestANodeThatHasLostItsStubs"},
 }
 
-var bugs = slices.Concat(plainBugs, rebuildBugs, fundsBugs, repairBugs, bootsBugs)
+var bugs = slices.Concat(plainBugs, rebuildBugs, fundsBugs, limitsBugs, repairBugs, bootsBugs)
 
 var plainBugs = []bug{
 	{

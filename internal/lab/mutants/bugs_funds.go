@@ -37,8 +37,8 @@ var fundsBugs = []bug{
 	},
 	{
 		"Funds: wait by the applied balance, and not the draft's", "core/ledger/draft_funds.go",
-		"\ta := d.account(req.Account)\n\treturn a.mustWait",
-		"\ta := d.ledger.Funds.accounts.get(req.Account)\n\treturn a.mustWait",
+		"\tamount := req.Sum()\n",
+		"\ta, amount := d.ledger.Funds.accounts.get(req.Account), req.Sum()\n",
 	},
 	{
 		"Funds: reject what open debits could pay for exactly", "core/ledger/account.go",

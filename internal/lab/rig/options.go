@@ -32,6 +32,7 @@ type Options struct {
 	Archive                          string // As in north=URL,south=URL. A folder that is missing is made.
 	KeepLocal                        string // Such as 30d.
 	PlainAccounts                    string // As in the configuration.
+	CoolingOff                       string // Likewise.
 
 	// Port is the first client port. Zero means the ports of the cluster in
 	// Dir, or else free ones.
@@ -104,6 +105,7 @@ func (o Options) devArgs() []string {
 	args = appendFlag(args, "--volume-bytes", o.VolumeBytes)
 	args = appendFlag(args, "--keep-local", o.KeepLocal)
 	args = appendFlag(args, "--plain-accounts", o.PlainAccounts)
+	args = appendFlag(args, "--cooling-off", o.CoolingOff)
 	args = appendFlag(args, "--archive", o.Archive)
 	return appendFlag(args, "--stand-in-after", o.StandInAfter)
 }

@@ -40,6 +40,7 @@ func (s *supervisor) create() (*config.Config, error) {
 		VolumeBytes:   o.VolumeBytes,
 		KeepLocal:     o.KeepLocal,
 		PlainAccounts: o.PlainAccounts,
+		CoolingOff:    o.CoolingOff,
 	}
 	c, err := plan.Config()
 	if err == nil {
@@ -109,7 +110,7 @@ func (s *supervisor) reuse() (*config.Config, error) {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(c.SetKeepLocal(o.KeepLocal), c.SetPlainAccounts(o.PlainAccounts), o.addArchive(c)); err != nil {
+	if err := cmp.Or(c.SetKeepLocal(o.KeepLocal), c.SetPlainAccounts(o.PlainAccounts), c.SetCoolingOff(o.CoolingOff), o.addArchive(c)); err != nil {
 		return nil, err
 	}
 	if o.StandInAfter != "" {

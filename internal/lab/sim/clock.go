@@ -15,11 +15,23 @@ const (
 	fastestHonest = 105
 )
 
-// wallAtStart is the wall clock when a run begins.
+// wallAtStart is the wall clock when a run begins, unless it has limits.
 const wallAtStart schema.Micros = 1_800_000_000_000_000
+
+// midnight ends a day, a week and a month at once: it begins Monday, 1 February 2027.
+const midnight schema.Micros = 1_801_440_000_000_000
+
+// wallAt returns what a wall clock that is right shows at a moment of the run.
+func (s *shape) wallAt(now time.Duration) schema.Micros {
+	if s.limits() {
+		return midnight + schema.Micros((now - s.midnightAt).Microseconds())
+	}
+	return wallAtStart + schema.Micros(now.Microseconds())
+}
 
 // clock is a node's idea of time.
 type clock struct {
+	start     schema.Micros // The true wall time when the run began.
 	since     time.Duration // The true time at which it showed reading.
 	reading   time.Duration
 	rate      int64
@@ -29,7 +41,7 @@ type clock struct {
 
 func (k *clock) read(now time.Duration) shard.Time {
 	mono := k.reading + (now-k.since)*time.Duration(k.rate)/100
-	return shard.Time{Mono: lease.Instant(mono), Wall: wallAtStart + schema.Micros((now + k.skew).Microseconds())}
+	return shard.Time{Mono: lease.Instant(mono), Wall: k.start + schema.Micros((now + k.skew).Microseconds())}
 }
 
 func (k *clock) honest() bool { return slowestHonest <= k.rate && k.rate <= fastestHonest }

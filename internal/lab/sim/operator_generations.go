@@ -43,7 +43,7 @@ func (o *operator) newRun(nodes []*machine, without []topology.NodeID) *run {
 	seed := o.Uint64()
 	token := registry.Token{Name: fmt.Sprintf("admin-%x", seed), Role: registry.Admin, Hash: fmt.Sprintf("%064x", seed)}
 	r.Command = generation.Command{
-		Occasion: generation.Occasion{At: wallAtStart + schema.Micros(o.now.Microseconds()), By: "operator", Seed: seed, Token: token},
+		Occasion: generation.Occasion{At: o.wallAt(o.now), By: "operator", Seed: seed, Token: token},
 		Nodes:    ids(nodes), Without: without, Call: r.call, Agree: r.agree, Keep: r.keep, OpenCopies: r.openCopies,
 	}
 	return r

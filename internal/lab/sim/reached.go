@@ -80,6 +80,10 @@ const (
 	BetWithoutAnAccount    State = "a bet named an unopened account"
 	PayoutToNobody         State = "a payout named an unopened account"
 	FrozenOut              State = "a frozen or excluded account tried to spend"
+	LimitMet               State = "a limit rejected a deposit or a bet"
+	LimitRose              State = "a risen limit let more through"
+	LimitRenewed           State = "a new period let more through"
+	ReopenTooSoon          State = "a reopen came before its exclusion's end"
 	ClosedMarketPaid       State = "a closed market paid a funded account"
 	ChargedIntoDebt        State = "a reversal left a debt"
 	RecordRebuilt          State = "a market got back a record that a salvage had lost"
@@ -113,6 +117,7 @@ var States = []State{
 	GivenUpAndEmptied, Salvaged, SalvageFinished, CommandDisturbed, TailCutOff, BetMetASalvage, JoinedAGeneration, GenerationsMet, VotedByItsFloor,
 	DecidedWithTheGrant, BetMetAHalt, HaltCameLate, ReleasedByTwoOwners, ReleasedAcrossASalvage,
 	HistoryCopied, ReplicaFreed, VolumeEvicted, VolumeRecalled, ReadFromAStore, StoreDamaged, IndexThinned, DiedWhileThinning,
+	LimitMet, LimitRose, LimitRenewed, ReopenTooSoon,
 	MoneyDropped, Refunded, DebitSwept, BetWithoutAnAccount, PayoutToNobody, FrozenOut, ClosedMarketPaid, RecordRebuilt, EntryRebuilt, ChargedIntoDebt,
 }
 

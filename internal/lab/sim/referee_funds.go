@@ -228,7 +228,7 @@ func settles(key schema.Key) bool { return drawsOnEscrow(key) || key.Kind() == s
 // gain returns what a record adds to its own book's balance or escrow.
 func (p *posting) gain() int64 {
 	switch {
-	case p == nil || p.Outcome != schema.Accepted:
+	case p == nil || p.Outcome != schema.Accepted || p.Op == schema.SetAccountLimit:
 		return 0
 	case p.Kind() == schema.KindBet:
 		return liability(p.Bet)

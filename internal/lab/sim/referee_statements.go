@@ -104,6 +104,7 @@ func (ref *referee) checkEntry(p *posting) {
 	if !p.Rebuilt {
 		ref.checkAskedFor(p, before)
 		ref.checkVerdict(p, before)
+		ref.checkSafeguards(p, before)
 	}
 	switch want := before.balance + p.gain(); {
 	case p.Position != position:
@@ -165,6 +166,14 @@ func (ref *referee) checkVerdict(p *posting, before standing) {
 	case spends && before.balance < p.Amount:
 		want, check = schema.InsufficientFunds, noOverdraft
 		ref.checkShortfall(p, before)
+	case p.Op == schema.Deposit && before.stops.count(schema.Excluded) > 0:
+		want, check = schema.AccountFrozen, freezesHold
+	case ref.passesALimit(p):
+		want, check = schema.AccountLimit, limitsHold
+		ref.reach(LimitMet)
+	case setsStatus && ref.reopensTooSoon(p, before):
+		want, check = schema.AccountFrozen, freezesHold
+		ref.reach(ReopenTooSoon)
 	case spends:
 		check = rejectionsAreTrue
 	case setsStatus && p.MarketVersion != 0 && p.MarketVersion != version && !endsItsStop:
@@ -240,6 +249,7 @@ func (ref *referee) sawAccount(r *replica, account string, v schema.View) {
 		ref.fail(statementsAddUp, "%v shows %s as %+v, and its entries add up to a balance of %d, with %d to %d held, and status %d after %d changes",
 			r, account, v, s.balance, s.leastHeld, s.mostHeld, s.status, s.changes)
 	}
+	ref.sawLimits(r, entries[:v.Position], v.Limits)
 	ref.checkReleased(r, s.entry, 0)
 	ref.sawStatementUpTo(account, v.Position)
 }

@@ -53,7 +53,7 @@ func (s stopsInForce) after(rec *schema.Record) (_ stopsInForce, fits bool) {
 	}
 	for i := 1; len(s) > schema.MaxStops; i++ {
 		if s[i].Status == s[i-1].Status {
-			s = slices.Replace(s, i-1, i+1, &schema.Record{Status: s[i].Status})
+			s = slices.Replace(s, i-1, i+1, &schema.Record{Status: s[i].Status, Until: max(s[i-1].Until, s[i].Until)})
 		}
 	}
 	if len(s) == 0 {

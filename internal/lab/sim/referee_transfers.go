@@ -105,7 +105,7 @@ func (ref *referee) debitOf(bet *posting) *posting {
 
 func (ref *referee) checkPaidFor(bet *posting) {
 	debit := ref.debitOf(bet)
-	accountsReason := bet.Reason == schema.InsufficientFunds || bet.Reason == schema.AccountFrozen
+	accountsReason := bet.Reason == schema.InsufficientFunds || bet.Reason == schema.AccountFrozen || bet.Reason == schema.AccountLimit
 	switch {
 	case debit == nil:
 	case !sameBet(bet, debit):
@@ -136,7 +136,7 @@ func (ref *referee) checkAbort(p *posting) {
 	}
 	debitedAt := ref.keeperOf(debit.Key).entries[debit.entry].at
 	// A stalled disk takes an entry long after it was decided. The record is believed on that, if its bet had been sent by then.
-	if key, claimed := ref.keys[p.Key], (debit.DecidedAt - wallAtStart).SinceUnixEpoch(); key != nil && claimed >= key.sentAt {
+	if key, claimed := ref.keys[p.Key], (debit.DecidedAt - ref.wallAt(0)).SinceUnixEpoch(); key != nil && claimed >= key.sentAt {
 		debitedAt = min(debitedAt, claimed)
 	}
 	age := ref.entries[p.entry].at - debitedAt

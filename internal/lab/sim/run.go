@@ -53,7 +53,7 @@ func (v *Violation) Error() string {
 
 // Run plays one seed. Three in four have funded accounts beside their plain ones, and two in three have stores.
 // Those thin their indexes, and half of them do not wait for volumes to be evicted first.
-// Unless trace is nil, it gets a line for every step.
+// The funded accounts of odd seeds have limits. Unless trace is nil, it gets a line for every step.
 func Run(seed uint64, trace io.Writer) Result { return playSeed(seed, seed%4 != 0, seed%3 != 0, trace) }
 
 func playSeed(seed uint64, funds, stores bool, trace io.Writer) Result {
@@ -62,7 +62,9 @@ func playSeed(seed uint64, funds, stores bool, trace io.Writer) Result {
 	if stores {
 		s.storeSeed, s.indexTuning.ThinAtOnce = seed, seed%3 == 2
 	}
-	s.funds = funds
+	if s.funds = funds; funds && seed%2 == 1 {
+		s.midnightAt = time.Duration(2+seed/4%8) * time.Second
+	}
 	return play(seed, newEmptyCluster(s, d, trace))
 }
 

@@ -71,7 +71,7 @@ var (
 		schema.Halt: "halt", schema.AbortHalt: "abort-halt", schema.Resume: "resume", schema.ResumeFunds: "resume-funds",
 		schema.Cancel: "cancel", schema.Release: "release", schema.PayOut: "pay-out", schema.Amend: "amend", schema.ReversePayout: "reverse", schema.GetRemaining: "get-remaining",
 		schema.Deposit: "deposit", schema.Withdraw: "withdraw", schema.SetAccountStatus: "set-account-status", schema.Debit: "post", schema.Credit: "post", schema.Settle: "settle",
-		schema.Agree: "agree", schema.Compare: "compare"}
+		schema.SetAccountLimit: "set-account-limit", schema.Agree: "agree", schema.Compare: "compare"}
 	kindNames = map[schema.Kind]string{
 		schema.KindRelease: "release ", schema.KindPayout: "payout ", schema.KindDebit: "debit ", schema.KindRefund: "refund ",
 		schema.KindReleaseCredit: "release-credit ", schema.KindPayoutCredit: "credit ", schema.KindReleaseUndone: "release-reversal ", schema.KindPayoutUndone: "reversal ",
@@ -80,7 +80,7 @@ var (
 	// reasonNames has those that concern funds.
 	reasonNames = map[schema.Reason]string{
 		schema.InsufficientFunds: " (insufficient funds)", schema.AccountFrozen: " (account frozen)", schema.UnknownAccount: " (unknown account)",
-		schema.InsufficientEscrow: " (insufficient escrow)", schema.TooMuchMoney: " (too much money)", schema.OverRelease: " (over release)",
+		schema.AccountLimit: " (account limit)", schema.InsufficientEscrow: " (insufficient escrow)", schema.TooMuchMoney: " (too much money)", schema.OverRelease: " (over release)",
 		schema.UnknownPayout: " (unknown payout)", schema.AlreadyReversed: " (already reversed)",
 	}
 	outcomeNames = [...]string{schema.Accepted: "accepted", schema.Rejected: "rejected", schema.Aborted: "aborted"}

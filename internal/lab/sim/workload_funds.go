@@ -40,6 +40,10 @@ func newCustomers(w *workload) *customers {
 	cs.accounts = cs.accounts[:1+w.IntN(len(cs.accounts))]
 	for _, account := range cs.accounts {
 		w.write(cs.cashier(schema.Request{Op: schema.Deposit, Amount: pick[int64](w.dice, modestFunds, modestFunds, ampleFunds)}, account))
+		if cs.limits() {
+			cs.write(cs.limitChange(account))
+			cs.write(cs.limitChange(account))
+		}
 	}
 	return cs
 }
@@ -53,6 +57,8 @@ func (cs *customers) anyAccount() string {
 
 func (cs *customers) request() {
 	switch account, roll := cs.anyAccount(), cs.IntN(24); {
+	case cs.limits() && cs.oneIn(6):
+		cs.changeLimit(account)
 	case roll < 2: // More at once than the account may have.
 		for range 2 + cs.IntN(3) {
 			cs.write(cs.betFrom(account))
@@ -152,13 +158,20 @@ func (cs *customers) cashier(req schema.Request, account string) schema.Request 
 // be late, and so meet a later restriction, which it must not end.
 func (cs *customers) restrict(account string) {
 	change := schema.Request{Op: schema.SetAccountStatus, Status: pick(cs.dice, schema.Frozen, schema.Excluded)}
+	if cs.limits() && change.Status == schema.Excluded && cs.oneIn(2) {
+		change.Until = cs.wallAt(cs.now + cs.upTo(time.Second))
+	}
 	cs.writeThen(cs.cashier(change, account), func(a *call.Answer) {
 		if cs.left == 0 {
 			return
 		}
 		cs.write(cs.betFrom(account))
 		cs.withdraw(account, 1)
-		change.Status, change.MarketVersion = schema.Open, max(1, a.Record.Unpack().Version)
+		dated := change.Until != 0
+		change.Status, change.MarketVersion, change.Until = schema.Open, max(1, a.Record.Unpack().Version), 0
+		if dated { // The first reopen may be too soon.
+			cs.writeLater(3*time.Second, cs.cashier(change, account))
+		}
 		cs.writeLater(500*ms, cs.cashier(change, account))
 		if cs.oneIn(4) {
 			cs.restrict(account)
@@ -242,6 +255,8 @@ func (cs *customers) otherTerms(req schema.Request) schema.Request {
 		req.Op = schema.Deposit
 	case req.Op == schema.SetAccountStatus:
 		req.MarketVersion++
+	case req.Lifts:
+		req.Lifts = false
 	case req.Op == schema.ReversePayout:
 		req.BetRequestID = "other"
 	default:

@@ -31,6 +31,7 @@ type Plan struct {
 	Archive               string // As in north=URL,south=URL.
 	KeepLocal             string // Such as 30d.
 	PlainAccounts         string // As in the configuration.
+	CoolingOff            string // Likewise.
 }
 
 // The ports of a host's first node.
@@ -57,7 +58,7 @@ func (p Plan) Config() (*config.Config, error) {
 	if c.VolumeBytes, err = config.ParseVolumeBytes(p.VolumeBytes); err != nil {
 		return nil, err
 	}
-	if err = cmp.Or(c.SetKeepLocal(p.KeepLocal), c.SetPlainAccounts(p.PlainAccounts)); err != nil {
+	if err = cmp.Or(c.SetKeepLocal(p.KeepLocal), c.SetPlainAccounts(p.PlainAccounts), c.SetCoolingOff(p.CoolingOff)); err != nil {
 		return nil, err
 	}
 	if c.Archive, err = config.ParseArchive(p.Archive); err != nil {

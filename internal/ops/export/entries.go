@@ -20,6 +20,7 @@ var entryColumns = []string{
 	"status", "version", "account_version", "asked_by", "rebuilt",
 	"begins_stop", "ends_stop",
 	"payout_request_id",
+	"limit_kind", "limit_period", "limit_amount", "applies_at", "until", "resent",
 }
 
 // appendEntryRow is appendRow for an entry.
@@ -27,10 +28,13 @@ func appendEntryRow(row []any, e *pb.Entry) []any {
 	row = append(row, e.Account, int64(e.Position), int64(e.Epoch), word(e.Kind, "ENTRY_KIND_"), e.RequestId,
 		word(e.Outcome, "OUTCOME_"), word(e.Reason, "REASON_"), e.Amount, e.Balance, e.Debt, e.DecidedAt.AsTime(),
 		unlessZero(e.Market), word(e.RecordKind, "RECORD_KIND_"))
-	return append(appendBet(row, e.Bet), unlessZero(e.Ref), unlessZero(namedVersion(e.MarketVersion)), onlyIf(e.NotAfter != nil, e.NotAfter.AsTime()),
+	row = append(appendBet(row, e.Bet), unlessZero(e.Ref), unlessZero(namedVersion(e.MarketVersion)), onlyIf(e.NotAfter != nil, e.NotAfter.AsTime()),
 		unlessZero(e.BetRequestId), word(e.Cause, "RELEASE_CAUSE_"),
 		word(e.Status, "ACCOUNT_STATUS_"), unlessZero(int64(e.Version)), unlessZero(namedVersion(e.AccountVersion)), unlessZero(e.AskedBy), unlessZero(e.Rebuilt),
 		unlessZero(e.BeginsStop), unlessZero(int64(e.EndsStop)), unlessZero(e.PayoutRequestId))
+	l := e.Limit
+	return append(row, word(l.GetKind(), "LIMIT_KIND_"), word(l.GetPeriod(), "LIMIT_PERIOD_"), onlyIf(l != nil && l.Amount != nil, l.GetAmount()),
+		onlyIf(l.GetAppliesAt() != nil, l.GetAppliesAt().AsTime()), onlyIf(e.Until != nil, e.Until.AsTime()), unlessZero(e.Resent))
 }
 
 // entryLines is lines for entries. width is that of the records beside them, and so says which build began the export.

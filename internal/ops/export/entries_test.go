@@ -18,9 +18,9 @@ var entries = []*pb.Entry{
 		Market: "north.a", RecordKind: client.KindBet, Bet: &pb.Bet{Selection: 1, Side: client.Back, Price: 200, Stake: 60}, Rebuilt: true},
 }
 
-const entriesAsCSV = `account,position,epoch,kind,request_id,outcome,reason,amount,balance,debt,decided_at,market,record_kind,selection,side,price,stake,ref,market_version,not_after,bet_request_id,cause,status,version,account_version,asked_by,rebuilt,begins_stop,ends_stop,payout_request_id
-north.ana,1,1,deposit,d,accepted,,50,50,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,,till,,,,
-north.ana,2,1,debit,b,accepted,,60,0,10,2030-06-01T12:00:00.000250Z,north.a,bet,1,back,200,60,,,,,,,,,,true,,,
+const entriesAsCSV = `account,position,epoch,kind,request_id,outcome,reason,amount,balance,debt,decided_at,market,record_kind,selection,side,price,stake,ref,market_version,not_after,bet_request_id,cause,status,version,account_version,asked_by,rebuilt,begins_stop,ends_stop,payout_request_id,limit_kind,limit_period,limit_amount,applies_at,until,resent
+north.ana,1,1,deposit,d,accepted,,50,50,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,,till,,,,,,,,,,
+north.ana,2,1,debit,b,accepted,,60,0,10,2030-06-01T12:00:00.000250Z,north.a,bet,1,back,200,60,,,,,,,,,,true,,,,,,,,,
 `
 
 func TestEntriesHaveAFileOfTheirOwnThatOutlivesACrash(t *testing.T) {
@@ -60,6 +60,18 @@ func TestAFileOfEntriesFromAnEarlierReleaseGainsNoColumns(t *testing.T) {
 	for width, end := range map[int]string{columnsBeforeStops: "\n", columnsBeforeReversals: ",,\n"} {
 		got, err := CSV.entryLines(entries[1:], false, width)
 		if want := "north.ana,2,1,debit,b,accepted,,60,0,10,2030-06-01T12:00:00.000250Z,north.a,bet,1,back,200,60,,,,,,,,,,true" + end; err != nil || string(got) != want {
+			t.Errorf("got %s, with the error %v", got, err)
+		}
+	}
+}
+
+func TestALimitOfZeroIsToldFromOneThatIsLifted(t *testing.T) {
+	change := func(amount *int64) *pb.Entry {
+		return &pb.Entry{Kind: pb.EntryKind_ENTRY_KIND_LIMIT_CHANGE, Limit: &pb.LimitChange{Kind: client.LossLimit, Period: client.Weekly, Amount: amount, AppliesAt: noon}}
+	}
+	got, err := CSV.entryLines([]*pb.Entry{change(new(int64)), change(nil)}, false, len(columns))
+	for _, want := range []string{",limit_change,", ",loss,week,0,2030-06-01T12:00:00.000250Z,,\n", ",loss,week,,2030-06-01T12:00:00.000250Z,,\n"} {
+		if err != nil || !strings.Contains(string(got), want) {
 			t.Errorf("got %s, with the error %v", got, err)
 		}
 	}

@@ -1,4 +1,4 @@
--- What homeward export --postgres creates, the first time that it runs. halts.sql, books.sql, funds.sql, reversals.sql and views.sql follow it.
+-- What homeward export --postgres creates, the first time that it runs. halts.sql, books.sql, funds.sql, reversals.sql, limits.sql and views.sql follow it.
 
 -- One row: where the tables below have got to. It changes in the same transaction as they do.
 CREATE TABLE feed_cursor (

@@ -20,14 +20,14 @@ import (
 )
 
 const (
-	// Header names the columns that a file must have. A release needs bet_request_id and cause too.
+	// Header names the columns that a file must have. A release needs bet_request_id and cause too, a limit needs limit and period, and an exclusion may have until.
 	Header = "kind,market,account,request_id,amount"
 	// Kinds lists what a line may be.
-	Kinds = "close, void, suspend, exclude, freeze, deposit, release, payout or withdrawal"
+	Kinds = "close, void, suspend, exclude, freeze, limit, deposit, release, payout or withdrawal"
 )
 
 var table = input.Table{
-	Columns: strings.Split(Header, ","), Optional: []string{"bet_request_id", "cause", "outcome"}, Figure: "amount",
+	Columns: strings.Split(Header, ","), Optional: []string{"bet_request_id", "cause", "outcome", "limit", "period", "until"}, Figure: "amount",
 	Kinds: strings.Split(strings.Replace(Kinds, " or ", ", ", 1), ", "),
 }
 
@@ -47,7 +47,7 @@ type File struct {
 }
 
 // row is one line's fields.
-type row struct{ kind, market, account, requestID, amount, bet, cause, outcome string }
+type row struct{ kind, market, account, requestID, amount, bet, cause, outcome, limit, period, until string }
 
 // Read reads a file as a spreadsheet saves it, and holds it in memory. An error names its line.
 //
@@ -62,7 +62,7 @@ func Read(from io.Reader, listed int) (*File, error) {
 	f := &File{byKind: map[string][]client.Request{}, lines: map[client.Key]int{}, amounts: map[client.Key]int64{}, kinds: map[int]string{}}
 	err = table.EachRow(bytes.NewReader(text), func(line int, fields []string) error {
 		last = line
-		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]}
+		r := row{strings.ToLower(fields[0]), fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], fields[9], fields[10]}
 		request, err := r.parse()
 		if err != nil {
 			return err
@@ -72,7 +72,9 @@ func Read(from io.Reader, listed int) (*File, error) {
 		}
 		f.lines[keyOf(request)], f.byKind[r.kind] = line, append(f.byKind[r.kind], request)
 		f.kinds[line] = r.kind
-		f.amounts[keyOf(request)], _ = payments.ParseAmount(r.amount) // It is valid, or there is none.
+		if r.kind != "limit" { // That moves no money.
+			f.amounts[keyOf(request)], _ = payments.ParseAmount(r.amount) // It is valid, or there is none.
+		}
 		return nil
 	})
 	switch {
@@ -94,6 +96,14 @@ func (r row) parse() (request client.Request, err error) {
 	if r.outcome != "" && strings.TrimPrefix(strings.ToLower(r.outcome), "outcome_") != "accepted" {
 		return nil, fmt.Errorf("its outcome is %.40q: list only what was accepted", r.outcome)
 	}
+	switch {
+	case r.kind != "limit" && r.limit+r.period != "":
+		return nil, fmt.Errorf("kind %.40q takes no limit or period: to set a limit, give the kind limit", r.kind)
+	case r.kind != "exclude" && r.until != "":
+		return nil, errors.New("only an exclusion has until: leave it empty")
+	case r.kind == "limit":
+		return r.parseLimit()
+	}
 	var amount int64
 	if r.amount != "" {
 		if amount, err = payments.ParseAmount(r.amount); err != nil {
@@ -114,12 +124,18 @@ func (r row) parse() (request client.Request, err error) {
 		request = client.StatusChange{Market: r.market, RequestID: r.requestID, Status: client.Suspended, Blanket: strings.HasPrefix(r.requestID, prefixSuspension)}
 	case "exclude":
 		check.Op, check.Status = schema.SetAccountStatus, schema.Excluded
-		request = client.AccountChange{Account: r.account, RequestID: r.requestID, Status: client.AccountExcluded}
+		exclusion := client.AccountChange{Account: r.account, RequestID: r.requestID, Status: client.AccountExcluded}
+		if r.until != "" {
+			if exclusion.Until, err = payments.ParseTime(r.until); err != nil {
+				return nil, fmt.Errorf("until: %w", err)
+			}
+		}
+		request = exclusion
 	case "freeze":
 		check.Op, check.Status = schema.SetAccountStatus, schema.Frozen
 		request = client.AccountChange{Account: r.account, RequestID: r.requestID, Status: client.AccountFrozen}
 	case "deposit":
-		check.Op, request = schema.Deposit, client.Deposit{Account: r.account, RequestID: r.requestID, Amount: amount}
+		check.Op, request = schema.Deposit, client.ResentDeposit{Account: r.account, RequestID: r.requestID, Amount: amount}
 	case "withdrawal":
 		check.Op, request = schema.Withdraw, client.Withdrawal{Account: r.account, RequestID: r.requestID, Amount: amount}
 	case "payout":
@@ -138,6 +154,16 @@ func (r row) parse() (request client.Request, err error) {
 	}
 	check.Tagged = check.Op.Tag()
 	return request, check.Validate()
+}
+
+func (r row) parseLimit() (client.Request, error) {
+	change, err := payments.ParseLimit(r.limit, r.period, r.amount)
+	change.Account, change.RequestID = r.account, r.requestID
+	check := schema.Request{
+		Op: schema.SetAccountLimit, Key: schema.Key{Market: r.market, Account: r.account, RequestID: r.requestID, Tagged: schema.KindCashier}, Amount: change.Amount,
+		LimitTerms: schema.LimitTerms{LimitKind: schema.LimitKind(change.Kind), LimitPeriod: schema.LimitPeriod(change.Period), Lifts: change.Lift},
+	}
+	return change, cmp.Or(err, check.Validate())
 }
 
 // keyOf takes what parse returns.

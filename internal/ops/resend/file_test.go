@@ -46,6 +46,25 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 	}
 }
 
+func TestALimitOrAnEndThatIsInDoubtIsRefused(t *testing.T) {
+	const header = Header + ",limit,period,until\n"
+	for line, want := range map[string]string{
+		"limit,,north.ana,l,0,stake,day,":          "",
+		"Limit,,north.ana,l,None,Loss,Month,":      "",
+		"exclude,,north.ana,x,,,,2027-09-12":       "",
+		"limit,,north.ana,l,,stake,day,":           "none to lift",
+		"limit,,north.ana,l,5,stakes,day,":         "deposit, stake or loss",
+		"limit,,north.ana,l,5,stake,,":             "day, week or month",
+		"deposit,,north.ana,l,5,deposit,day,":      "give the kind limit",
+		"freeze,,north.ana,x,,,,2027-09-12":        "only an exclusion",
+		"exclude,,north.ana,x,,,,12/09/2027 00:00": "not a time",
+	} {
+		if _, err := Read(strings.NewReader(header+line+"\n"), 1); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", line, err, want)
+		}
+	}
+}
+
 func TestAFileThatIsCutInsideALineIsRefused(t *testing.T) {
 	for header, line := range map[string]string{
 		Header:                                  "withdrawal,,north.ana,bank,5000",

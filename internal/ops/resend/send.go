@@ -1,6 +1,7 @@
 package resend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +46,9 @@ func (s *sender) sendInOrder(ctx context.Context) error {
 		return func(ctx context.Context) error { return s.send(ctx, s.requests(kinds...)) }
 	}
 	return s.do(ctx,
-		send("close", "void", "suspend", "exclude", "deposit"), // Plain accounts can bet as soon as the halt ends.
+		send("close", "void", "suspend", "exclude"), // Plain accounts can bet as soon as the halt ends.
+		s.setLimits, // So that the deposits count against them.
+		send("deposit"),
 		s.endHalts, // No money leaves a market or an account until then.
 		s.release,  // A payout could take the escrow that one of these needs.
 		s.void,     // It would leave nothing for a release.
@@ -124,6 +127,36 @@ func (s *sender) awaitDebits(ctx context.Context) error {
 
 func isFrozen(account string) error {
 	return fmt.Errorf("%s is frozen: end that with homeward account reopen, and add a freeze with a new request id if it should stay so", account)
+}
+
+// setLimits sends the changes of each limit one after another, with the strictest last. Nothing says which was
+// made last, and in any other order a rise that the customer had taken back could come into force.
+func (s *sender) setLimits(ctx context.Context) error {
+	changes := s.requests("limit")
+	amount := func(r client.Request) int64 {
+		if change := r.(client.LimitChange); !change.Lift {
+			return change.Amount
+		}
+		return math.MaxInt64
+	}
+	slices.SortStableFunc(changes, func(a, b client.Request) int { return cmp.Compare(amount(b), amount(a)) })
+	var rounds [][]client.Request
+	earlier := map[client.LimitChange]int{}
+	for _, request := range changes {
+		change := request.(client.LimitChange)
+		limit := client.LimitChange{Account: change.Account, Kind: change.Kind, Period: change.Period}
+		if earlier[limit] == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[earlier[limit]] = append(rounds[earlier[limit]], request)
+		earlier[limit]++
+	}
+	for _, round := range rounds {
+		if err := s.send(ctx, round); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // release sends those that ask for all that is left last, or they would take what the others need.

@@ -71,12 +71,18 @@ func (c *Config) Keeps() time.Duration {
 var wholeDays = regexp.MustCompile(`^(\d{1,5})d(ays?)?$`)
 
 func parseKeepLocal(text string) (_ time.Duration, ok bool) {
-	switch match := wholeDays.FindStringSubmatch(text); {
-	case text == "":
+	switch text {
+	case "":
 		return archive.DefaultKeepLocal, true
-	case text == "forever":
+	case "forever":
 		return archive.Forever, true
-	case match != nil:
+	}
+	return parseDays(text)
+}
+
+// parseDays reads whole days, or any duration that is not negative.
+func parseDays(text string) (_ time.Duration, ok bool) {
+	if match := wholeDays.FindStringSubmatch(text); match != nil {
 		hours, err := time.ParseDuration(match[1] + "h")
 		return 24 * hours, err == nil
 	}

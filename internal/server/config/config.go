@@ -52,6 +52,8 @@ type Config struct {
 	// KeepsPlain gains that plain accounts can bet beside funded ones. It is off because a client that forgets a funded account's
 	// prefix would then bet with no money. Turn it on while customers move from a wallet of your own (journal/a-forgotten-prefix.md).
 	KeepsPlain bool
+	// CoolingOff is how long the rise of an account's limit waits. Zero means ledger.DefaultCoolingOff.
+	CoolingOff time.Duration
 
 	TokenHashes []string // SHA-256, in hex, of the admin tokens that are not in the registry.
 	// Nodes says where the nodes are. Which of them are members is up to the registry.

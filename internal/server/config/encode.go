@@ -63,6 +63,11 @@ keep_local = {{value .KeepLocal}}
 # Plain accounts bet on trust even after the first deposit into a funded one.
 plain_accounts = "always"
 {{- end}}
+{{- if .CoolingOff}}
+
+# How long the rise of an account's limit waits.
+cooling_off = {{value .CoolingOff.String}}
+{{- end}}
 {{- if .Archive}}
 
 # The store to which each region's nodes copy the ledger.

@@ -35,6 +35,7 @@ type file struct {
 	Archive       map[string]string `toml:"archive"`
 	KeepLocal     string            `toml:"keep_local"`
 	PlainAccounts string            `toml:"plain_accounts"`
+	CoolingOff    string            `toml:"cooling_off"`
 	TokenHashes   []string          `toml:"token_hashes"`
 	Nodes         []fileNode        `toml:"node"`
 }
@@ -133,6 +134,9 @@ func (f *file) config(dir string) (c *Config, err error) {
 		return nil, err
 	}
 	if err = c.SetPlainAccounts(input.Word(f.PlainAccounts)); err != nil {
+		return nil, err
+	}
+	if err = c.SetCoolingOff(f.CoolingOff); err != nil {
 		return nil, err
 	}
 	if c.Archive, err = parseStores(f.Archive); err != nil {

@@ -105,3 +105,18 @@ func (c *Config) SetPlainAccounts(text string) error {
 	}
 	return nil
 }
+
+// SetCoolingOff takes a value of cooling_off. An empty one changes nothing.
+func (c *Config) SetCoolingOff(text string) error {
+	const longest = 366 * 24 * time.Hour
+	word := strings.ReplaceAll(input.Word(text), " ", "")
+	if word == "" {
+		return nil
+	}
+	d, ok := parseDays(word)
+	if !ok || d < time.Second || d > longest {
+		return fmt.Errorf(`cooling_off is %q: use a time from a second to a year, such as "24h" or "7d"`, text)
+	}
+	c.CoolingOff = d
+	return nil
+}

@@ -37,7 +37,7 @@ var granted = map[role]string{
 	roleFunds:      "GetStatus GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout MoveFunds Deposit Withdraw SetAccountStatus ResolveEntry GetEntry ReadAccount ReadAccounts",
 	roleSettling:   "GetStatus GetBet ReadMarket ReadMarkets ReleaseBet ResolveRelease PayOut ResolvePayout ReversePayout ResolveReversal MoveFunds ListHalts ListMarkets ReadFeed GetEntry ReadAccount ReadAccounts",
 	roleCashier:    "GetStatus GetBet ReadMarket ReadMarkets MoveFunds Deposit Withdraw ResolveEntry GetEntry ReadAccount ReadAccounts",
-	roleCompliance: "GetStatus GetBet ReadMarket ReadMarkets MoveFunds SetAccountStatus ResolveEntry GetEntry ReadAccount ReadAccounts",
+	roleCompliance: "GetStatus GetBet ReadMarket ReadMarkets MoveFunds SetAccountStatus SetAccountLimit ResolveEntry GetEntry ReadAccount ReadAccounts",
 	roleTrading:    "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets CheckMarkets SetMarketStatus SetMarketStatuses Halt Resume ListHalts ListMarkets AmendMarket AmendMarkets ResolveAmendment",
 	roleRead:       "GetStatus GetBet ReadMarket ReadMarkets ListHalts ListMarkets ReadFeed view GetEntry ReadAccount ReadAccounts",
 }

@@ -44,6 +44,7 @@ func TestMoveFundsKeepsDutiesApart(t *testing.T) {
 		`"entryKind":"ENTRY_KIND_DEPOSIT","amount":1`:                          "cashier funds",
 		`"entryKind":"ENTRY_KIND_WITHDRAWAL","amount":1`:                       "cashier funds",
 		`"entryKind":"ENTRY_KIND_STATUS_CHANGE","status":1,"accountVersion":2`: "compliance funds",
+		`"entryKind":"ENTRY_KIND_LIMIT_CHANGE","limitKind":1,"limitPeriod":1`:  "compliance",
 		`"kind":"RECORD_KIND_ENTRY","resolve":true`:                            "cashier compliance funds",
 
 		`"market":"north.files-of-deposits","kind":"RECORD_KIND_PAYOUT","resolve":true`:         "cashier funds",

@@ -79,6 +79,7 @@ func TestEnumsHaveTheServersNumbers(t *testing.T) {
 		schema.TooMuchMoney:      pb.Reason_REASON_TOO_MUCH_MONEY,
 		schema.UnknownAccount:    pb.Reason_REASON_UNKNOWN_ACCOUNT,
 		schema.UnknownPayout:     pb.Reason_REASON_UNKNOWN_PAYOUT,
+		schema.AccountLimit:      pb.Reason_REASON_ACCOUNT_LIMIT,
 		schema.AlreadyReversed:   pb.Reason_REASON_ALREADY_REVERSED,
 	})
 	wantSameNumbers(t, pb.ErrorCode_name, map[connect.Code]pb.ErrorCode{

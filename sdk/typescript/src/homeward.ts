@@ -11,6 +11,7 @@ import {
   type DepositRequestSchema,
   type ReadAccountRequestSchema,
   type ReadAccountResponse,
+  SetAccountLimitRequestSchema,
   SetAccountStatusRequestSchema,
   type WithdrawRequestSchema,
 } from "./gen/homeward/v1/account_pb.js";
@@ -156,7 +157,7 @@ export class Homeward {
     return { record, remaining };
   }
 
-  /** Adds to a funded account, and opens it if need be. Like a release, it needs the role funds and a request id. */
+  /** Adds to a funded account, and opens it if need be. It needs the role cashier, and a request id. A rejection is no error. */
   async deposit(deposit: MessageInitShape<typeof DepositRequestSchema>, options?: CallOptions): Promise<EntryReceipt> {
     return entryReceipt(await this.write(AccountService.method.deposit, deposit, options), deposit);
   }
@@ -172,7 +173,13 @@ export class Homeward {
     return entryReceipt(await this.write(AccountService.method.setAccountStatus, request, options), request);
   }
 
-  /** Is `resolveBet` for the key of a deposit, a withdrawal or a change of an account's status. */
+  /** Sets a funded account's limit, or with no `amount` lifts it. A rise waits for a cooling-off. A change with no request id is given one. */
+  async setAccountLimit(change: MessageInitShape<typeof SetAccountLimitRequestSchema>, options?: CallOptions): Promise<EntryReceipt> {
+    const request = withRequestId(SetAccountLimitRequestSchema, change);
+    return entryReceipt(await this.write(AccountService.method.setAccountLimit, request, options), request);
+  }
+
+  /** Is `resolveBet` for the key of a deposit, a withdrawal, or a change of an account's status or limit. */
   async resolveEntry(key: Omit<Key, "market"> & Partial<Key>, options?: CallOptions): Promise<EntryReceipt> {
     if (key.market) throw new HomewardError("invalid", "an entry's key has no market: use resolveBet");
     const { account, requestId } = key;

@@ -10,6 +10,6 @@
  */
 export { type Cluster, type ClusterNode, loadCluster, type Region } from "./cluster.js";
 export { type Failure, HomewardError, InDoubtError, type Key } from "./errors.js";
-export { AccountStatus, type Entry, EntryKind } from "./gen/homeward/v1/entry_pb.js";
+export { AccountStatus, type Entry, EntryKind, LimitKind, LimitPeriod } from "./gen/homeward/v1/entry_pb.js";
 export { type Bet, MarketStatus, Outcome, Reason, type Record, RecordKind, ReleaseCause, Side } from "./gen/homeward/v1/record_pb.js";
 export { type CallOptions, type EntryReceipt, Homeward, type Options, type Receipt } from "./homeward.js";

@@ -27,6 +27,7 @@ const writes = new Map<string, Write>([
   [AccountService.method.deposit.name, { kind: RecordKind.ENTRY, resolve: false }],
   [AccountService.method.withdraw.name, { kind: RecordKind.ENTRY, resolve: false }],
   [AccountService.method.setAccountStatus.name, { kind: RecordKind.ENTRY, resolve: false }],
+  [AccountService.method.setAccountLimit.name, { kind: RecordKind.ENTRY, resolve: false }],
   [AccountService.method.resolveEntry.name, { kind: RecordKind.ENTRY, resolve: true }],
 ]);
 

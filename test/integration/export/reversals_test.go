@@ -11,7 +11,8 @@ import (
 
 // dropReversals takes the tables back to version 8.
 const dropReversals = `DROP FUNCTION homeward.day_of CASCADE; DROP VIEW homeward.open_bets; DROP INDEX homeward.records_by_status;
-	ALTER TABLE homeward.records DROP payout_request_id CASCADE; ALTER TABLE homeward.entries DROP payout_request_id;
+	ALTER TABLE homeward.records DROP payout_request_id CASCADE; ALTER TABLE homeward.entries DROP payout_request_id,
+		DROP limit_kind, DROP limit_period, DROP limit_amount, DROP applies_at, DROP until, DROP resent;
 	UPDATE homeward.feed_cursor SET version = 8;`
 
 // misreadReversals leaves the rows as the release of version 8 writes them.

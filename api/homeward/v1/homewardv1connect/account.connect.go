@@ -40,12 +40,18 @@ const (
 	// AccountServiceSetAccountStatusProcedure is the fully-qualified name of the AccountService's
 	// SetAccountStatus RPC.
 	AccountServiceSetAccountStatusProcedure = "/homeward.v1.AccountService/SetAccountStatus"
+	// AccountServiceSetAccountLimitProcedure is the fully-qualified name of the AccountService's
+	// SetAccountLimit RPC.
+	AccountServiceSetAccountLimitProcedure = "/homeward.v1.AccountService/SetAccountLimit"
 	// AccountServiceResolveEntryProcedure is the fully-qualified name of the AccountService's
 	// ResolveEntry RPC.
 	AccountServiceResolveEntryProcedure = "/homeward.v1.AccountService/ResolveEntry"
 	// AccountServiceResendWithdrawalProcedure is the fully-qualified name of the AccountService's
 	// ResendWithdrawal RPC.
 	AccountServiceResendWithdrawalProcedure = "/homeward.v1.AccountService/ResendWithdrawal"
+	// AccountServiceResendDepositProcedure is the fully-qualified name of the AccountService's
+	// ResendDeposit RPC.
+	AccountServiceResendDepositProcedure = "/homeward.v1.AccountService/ResendDeposit"
 	// AccountServiceResumeFundsProcedure is the fully-qualified name of the AccountService's
 	// ResumeFunds RPC.
 	AccountServiceResumeFundsProcedure = "/homeward.v1.AccountService/ResumeFunds"
@@ -62,7 +68,7 @@ const (
 // AccountServiceClient is a client for the homeward.v1.AccountService service.
 type AccountServiceClient interface {
 	// Deposit adds to an account, and opens it if need be. The money can be spent
-	// as soon as this returns.
+	// as soon as this returns. It is rejected if the account is excluded, or if it would pass a limit.
 	Deposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// Withdraw takes from an account, unless that is frozen or has too little. Look at the entry's
 	// outcome before handing any money over. If the account is short only by what is held for
@@ -72,11 +78,17 @@ type AccountServiceClient interface {
 	// that is first sent after an exclusion or a freeze was answered is never accepted. A reopen
 	// ends the one exclusion or freeze whose version it names, and the account opens when none is left.
 	SetAccountStatus(context.Context, *connect.Request[v1.SetAccountStatusRequest]) (*connect.Response[v1.EntryReceipt], error)
-	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal or a change of status.
+	// SetAccountLimit sets, changes or lifts one of an account's limits. A new limit or a cut applies at once, and
+	// cancels any rise that is waiting. A rise or a lifting applies after a cooling-off, which is 24 hours by default.
+	SetAccountLimit(context.Context, *connect.Request[v1.SetAccountLimitRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal, or a change of status or limit.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
 	// a new withdrawal, it is decided while funds are on hold. It needs the role admin.
 	ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendDeposit is Deposit for money that was taken in before a salvage or a restore. No limit or
+	// exclusion rejects it. It needs the role admin.
+	ResendDeposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
 	// It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
 	ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error)
@@ -120,6 +132,13 @@ func NewAccountServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		setAccountLimit: connect.NewClient[v1.SetAccountLimitRequest, v1.EntryReceipt](
+			httpClient,
+			baseURL+AccountServiceSetAccountLimitProcedure,
+			connect.WithSchema(accountServiceMethods.ByName("SetAccountLimit")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		resolveEntry: connect.NewClient[v1.ResolveEntryRequest, v1.EntryReceipt](
 			httpClient,
 			baseURL+AccountServiceResolveEntryProcedure,
@@ -131,6 +150,13 @@ func NewAccountServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+AccountServiceResendWithdrawalProcedure,
 			connect.WithSchema(accountServiceMethods.ByName("ResendWithdrawal")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		resendDeposit: connect.NewClient[v1.DepositRequest, v1.EntryReceipt](
+			httpClient,
+			baseURL+AccountServiceResendDepositProcedure,
+			connect.WithSchema(accountServiceMethods.ByName("ResendDeposit")),
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
@@ -170,8 +196,10 @@ type accountServiceClient struct {
 	deposit          *connect.Client[v1.DepositRequest, v1.EntryReceipt]
 	withdraw         *connect.Client[v1.WithdrawRequest, v1.EntryReceipt]
 	setAccountStatus *connect.Client[v1.SetAccountStatusRequest, v1.EntryReceipt]
+	setAccountLimit  *connect.Client[v1.SetAccountLimitRequest, v1.EntryReceipt]
 	resolveEntry     *connect.Client[v1.ResolveEntryRequest, v1.EntryReceipt]
 	resendWithdrawal *connect.Client[v1.WithdrawRequest, v1.EntryReceipt]
+	resendDeposit    *connect.Client[v1.DepositRequest, v1.EntryReceipt]
 	resumeFunds      *connect.Client[v1.ResumeFundsRequest, v1.ResumeFundsResponse]
 	getEntry         *connect.Client[v1.GetEntryRequest, v1.GetEntryResponse]
 	readAccount      *connect.Client[v1.ReadAccountRequest, v1.ReadAccountResponse]
@@ -193,6 +221,11 @@ func (c *accountServiceClient) SetAccountStatus(ctx context.Context, req *connec
 	return c.setAccountStatus.CallUnary(ctx, req)
 }
 
+// SetAccountLimit calls homeward.v1.AccountService.SetAccountLimit.
+func (c *accountServiceClient) SetAccountLimit(ctx context.Context, req *connect.Request[v1.SetAccountLimitRequest]) (*connect.Response[v1.EntryReceipt], error) {
+	return c.setAccountLimit.CallUnary(ctx, req)
+}
+
 // ResolveEntry calls homeward.v1.AccountService.ResolveEntry.
 func (c *accountServiceClient) ResolveEntry(ctx context.Context, req *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error) {
 	return c.resolveEntry.CallUnary(ctx, req)
@@ -201,6 +234,11 @@ func (c *accountServiceClient) ResolveEntry(ctx context.Context, req *connect.Re
 // ResendWithdrawal calls homeward.v1.AccountService.ResendWithdrawal.
 func (c *accountServiceClient) ResendWithdrawal(ctx context.Context, req *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error) {
 	return c.resendWithdrawal.CallUnary(ctx, req)
+}
+
+// ResendDeposit calls homeward.v1.AccountService.ResendDeposit.
+func (c *accountServiceClient) ResendDeposit(ctx context.Context, req *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error) {
+	return c.resendDeposit.CallUnary(ctx, req)
 }
 
 // ResumeFunds calls homeward.v1.AccountService.ResumeFunds.
@@ -226,7 +264,7 @@ func (c *accountServiceClient) ReadAccounts(ctx context.Context) *connect.BidiSt
 // AccountServiceHandler is an implementation of the homeward.v1.AccountService service.
 type AccountServiceHandler interface {
 	// Deposit adds to an account, and opens it if need be. The money can be spent
-	// as soon as this returns.
+	// as soon as this returns. It is rejected if the account is excluded, or if it would pass a limit.
 	Deposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// Withdraw takes from an account, unless that is frozen or has too little. Look at the entry's
 	// outcome before handing any money over. If the account is short only by what is held for
@@ -236,11 +274,17 @@ type AccountServiceHandler interface {
 	// that is first sent after an exclusion or a freeze was answered is never accepted. A reopen
 	// ends the one exclusion or freeze whose version it names, and the account opens when none is left.
 	SetAccountStatus(context.Context, *connect.Request[v1.SetAccountStatusRequest]) (*connect.Response[v1.EntryReceipt], error)
-	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal or a change of status.
+	// SetAccountLimit sets, changes or lifts one of an account's limits. A new limit or a cut applies at once, and
+	// cancels any rise that is waiting. A rise or a lifting applies after a cooling-off, which is 24 hours by default.
+	SetAccountLimit(context.Context, *connect.Request[v1.SetAccountLimitRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResolveEntry is ResolveBet for the key of a deposit, a withdrawal, or a change of status or limit.
 	ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResendWithdrawal is Withdraw for money that was handed over before a salvage or a restore. Unlike
 	// a new withdrawal, it is decided while funds are on hold. It needs the role admin.
 	ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error)
+	// ResendDeposit is Deposit for money that was taken in before a salvage or a restore. No limit or
+	// exclusion rejects it. It needs the role admin.
+	ResendDeposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error)
 	// ResumeFunds ends the hold that follows a salvage or a restore, during which funded bets are rejected and withdrawals undecided.
 	// It says that all which was lost has been sent again, as homeward books resend does. It needs the role admin.
 	ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error)
@@ -280,6 +324,13 @@ func NewAccountServiceHandler(svc AccountServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	accountServiceSetAccountLimitHandler := connect.NewUnaryHandler(
+		AccountServiceSetAccountLimitProcedure,
+		svc.SetAccountLimit,
+		connect.WithSchema(accountServiceMethods.ByName("SetAccountLimit")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	accountServiceResolveEntryHandler := connect.NewUnaryHandler(
 		AccountServiceResolveEntryProcedure,
 		svc.ResolveEntry,
@@ -291,6 +342,13 @@ func NewAccountServiceHandler(svc AccountServiceHandler, opts ...connect.Handler
 		AccountServiceResendWithdrawalProcedure,
 		svc.ResendWithdrawal,
 		connect.WithSchema(accountServiceMethods.ByName("ResendWithdrawal")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	accountServiceResendDepositHandler := connect.NewUnaryHandler(
+		AccountServiceResendDepositProcedure,
+		svc.ResendDeposit,
+		connect.WithSchema(accountServiceMethods.ByName("ResendDeposit")),
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -330,10 +388,14 @@ func NewAccountServiceHandler(svc AccountServiceHandler, opts ...connect.Handler
 			accountServiceWithdrawHandler.ServeHTTP(w, r)
 		case AccountServiceSetAccountStatusProcedure:
 			accountServiceSetAccountStatusHandler.ServeHTTP(w, r)
+		case AccountServiceSetAccountLimitProcedure:
+			accountServiceSetAccountLimitHandler.ServeHTTP(w, r)
 		case AccountServiceResolveEntryProcedure:
 			accountServiceResolveEntryHandler.ServeHTTP(w, r)
 		case AccountServiceResendWithdrawalProcedure:
 			accountServiceResendWithdrawalHandler.ServeHTTP(w, r)
+		case AccountServiceResendDepositProcedure:
+			accountServiceResendDepositHandler.ServeHTTP(w, r)
 		case AccountServiceResumeFundsProcedure:
 			accountServiceResumeFundsHandler.ServeHTTP(w, r)
 		case AccountServiceGetEntryProcedure:
@@ -363,12 +425,20 @@ func (UnimplementedAccountServiceHandler) SetAccountStatus(context.Context, *con
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.SetAccountStatus is not implemented"))
 }
 
+func (UnimplementedAccountServiceHandler) SetAccountLimit(context.Context, *connect.Request[v1.SetAccountLimitRequest]) (*connect.Response[v1.EntryReceipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.SetAccountLimit is not implemented"))
+}
+
 func (UnimplementedAccountServiceHandler) ResolveEntry(context.Context, *connect.Request[v1.ResolveEntryRequest]) (*connect.Response[v1.EntryReceipt], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResolveEntry is not implemented"))
 }
 
 func (UnimplementedAccountServiceHandler) ResendWithdrawal(context.Context, *connect.Request[v1.WithdrawRequest]) (*connect.Response[v1.EntryReceipt], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResendWithdrawal is not implemented"))
+}
+
+func (UnimplementedAccountServiceHandler) ResendDeposit(context.Context, *connect.Request[v1.DepositRequest]) (*connect.Response[v1.EntryReceipt], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.AccountService.ResendDeposit is not implemented"))
 }
 
 func (UnimplementedAccountServiceHandler) ResumeFunds(context.Context, *connect.Request[v1.ResumeFundsRequest]) (*connect.Response[v1.ResumeFundsResponse], error) {

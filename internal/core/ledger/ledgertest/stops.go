@@ -42,7 +42,7 @@ func (b *stopBook) take(rec schema.Record, era uint64) {
 	if !rec.Begins {
 		return
 	}
-	begun.RequestID, begun.AskedBy, begun.Since = rec.RequestID, rec.AskedBy, rec.DecidedAt
+	begun.RequestID, begun.AskedBy, begun.Since, begun.Until = rec.RequestID, rec.AskedBy, rec.DecidedAt, rec.Until
 	b.stops = append(b.stops, begun)
 	for i := 1; len(b.stops) > schema.MaxStops; i++ {
 		if older, newer := &b.stops[i-1], b.stops[i]; older.Status == newer.Status {
@@ -52,6 +52,7 @@ func (b *stopBook) take(rec schema.Record, era uint64) {
 			}
 			anyBlanket := older.Blanket || newer.Blanket || older.RequestID == "*:*"
 			older.count, older.Blanket, older.RequestID = older.count+newer.count, older.Blanket && newer.Blanket, ""
+			older.Until = max(older.Until, newer.Until)
 			if older.Blanket {
 				older.RequestID, older.Since = series, newer.Since
 			} else if anyBlanket {
@@ -93,6 +94,16 @@ func (b *stopBook) view() schema.Stops {
 		shown = append(shown, s.Stop)
 	}
 	return schema.StopsOf(shown)
+}
+
+// holdsAt reports whether a version names a stop that cannot yet be ended.
+func (b *stopBook) holdsAt(version uint64, now schema.Micros) bool {
+	for i, s := range b.stops {
+		if slices.Contains(b.names(i), version) {
+			return now < s.Until
+		}
+	}
+	return false
 }
 
 // reopen fills in what a reopen does, and reports whether it names a stop.

@@ -1,8 +1,12 @@
 package convert
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/schema"
@@ -19,6 +23,7 @@ type changingAccount interface {
 	entryKeyed
 	GetStatus() pb.AccountStatus
 	GetAccountVersion() uint64
+	GetUntil() *timestamppb.Timestamp
 }
 
 func decodeEntryKey(m entryKeyed) schema.Key {
@@ -37,7 +42,7 @@ func DecodeEntryLookup(r *schema.Request, op schema.Op, m entryKeyed) error {
 	return r.Validate()
 }
 
-func DecodeAccountChange(r *schema.Request, m changingAccount) error {
+func DecodeAccountChange(r *schema.Request, m changingAccount) (err error) {
 	status, version := m.GetStatus(), m.GetAccountVersion()
 	*r = schema.Request{Op: schema.SetAccountStatus, Key: decodeEntryKey(m), Status: schema.Status(status), MarketVersion: version}
 	switch {
@@ -46,6 +51,24 @@ func DecodeAccountChange(r *schema.Request, m changingAccount) error {
 	case version > math.MaxInt64: // Its rejection would keep a number that fits no signed column.
 		return fmt.Errorf("accountVersion is %d, and no account gets that far: give a version that the account has had", version)
 	}
+	if r.Until, err = decodeTime("until", m.GetUntil()); err != nil {
+		return err
+	}
+	return r.Validate()
+}
+
+// DecodeLimit takes the amount apart from the message, whose getter cannot tell zero from none.
+func DecodeLimit(r *schema.Request, m entryKeyed, kind pb.LimitKind, period pb.LimitPeriod, amount *int64) error {
+	*r = schema.Request{Op: schema.SetAccountLimit, Key: decodeEntryKey(m)}
+	r.LimitTerms = schema.LimitTerms{LimitKind: schema.LimitKind(kind), LimitPeriod: schema.LimitPeriod(period), Lifts: amount == nil}
+	switch {
+	case kind < pb.LimitKind_LIMIT_KIND_DEPOSIT || kind > pb.LimitKind_LIMIT_KIND_LOSS:
+		return fmt.Errorf("the limit's kind is %v: use LIMIT_KIND_DEPOSIT, LIMIT_KIND_STAKE or LIMIT_KIND_LOSS", kind)
+	case period < pb.LimitPeriod_LIMIT_PERIOD_DAY || period > pb.LimitPeriod_LIMIT_PERIOD_MONTH:
+		return fmt.Errorf("the limit's period is %v: use LIMIT_PERIOD_DAY, LIMIT_PERIOD_WEEK or LIMIT_PERIOD_MONTH", period)
+	case amount != nil:
+		r.Amount = *amount
+	}
 	return r.Validate()
 }
 
@@ -53,8 +76,18 @@ func DecodeAccountChange(r *schema.Request, m changingAccount) error {
 type readingAccount interface {
 	paging
 	GetAccount() string
+	GetNewestFirst() bool
+	GetSince() *timestamppb.Timestamp
+	GetBefore() *timestamppb.Timestamp
 }
 
 func DecodeAccountRead(r *schema.Request, m readingAccount) error {
-	return decodePage(r, schema.Key{Account: m.GetAccount(), Tagged: schema.KindCashier}, m)
+	badPage := decodePage(r, schema.Key{Account: m.GetAccount(), Tagged: schema.KindCashier}, m)
+	since, badSince := decodeTime("since", m.GetSince())
+	before, badBefore := decodeTime("before", m.GetBefore())
+	r.NewestFirst, r.Since, r.Until = m.GetNewestFirst(), since, before
+	if before != 0 && since > before {
+		return errors.New("since is later than before, so no entry could match: swap them")
+	}
+	return cmp.Or(badPage, badSince, badBefore)
 }

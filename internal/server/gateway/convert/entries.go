@@ -33,12 +33,18 @@ func (m *entryMessage) encode(r *schema.Record) *pb.Entry {
 		Cause:        pb.ReleaseCause(r.ReleaseCause),
 		Ref:          r.Ref,
 		Rebuilt:      r.Rebuilt,
+		Resent:       r.Resent,
 	}
 	e := &m.entry
 	if r.Tagged == schema.KindCharge {
 		e.PayoutRequestId, e.BetRequestId = r.BetRequestID, ""
 	}
 	e.Bet, e.DecidedAt, e.NotAfter = m.fill(r)
+	if r.Op == schema.SetAccountLimit {
+		e.Amount, e.Limit = 0, encodeLimitChange(r.LimitTerms, r.Amount, r.Until)
+	} else {
+		e.Until = encodeTimeIfAny(r.Until)
+	}
 	if r.Tagged == schema.KindCashier {
 		e.Kind, e.AccountVersion = cashierKinds[r.Op], r.MarketVersion
 	} else {
@@ -54,6 +60,7 @@ var (
 		schema.Deposit:          pb.EntryKind_ENTRY_KIND_DEPOSIT,
 		schema.Withdraw:         pb.EntryKind_ENTRY_KIND_WITHDRAWAL,
 		schema.SetAccountStatus: pb.EntryKind_ENTRY_KIND_STATUS_CHANGE,
+		schema.SetAccountLimit:  pb.EntryKind_ENTRY_KIND_LIMIT_CHANGE,
 		schema.Resolve:          pb.EntryKind_ENTRY_KIND_RESOLVE,
 	}
 	transferKinds = [...]pb.EntryKind{
@@ -93,5 +100,28 @@ func EncodeAccount(r *call.Reading) *pb.ReadAccountResponse {
 		Authoritative: r.Authoritative,
 		Entries:       entries,
 		Restrictions:  encodeRestrictions(r.Stops),
+		Limits:        encodeLimits(r.Limits),
 	}
+}
+
+func encodeLimitChange(t schema.LimitTerms, amount int64, appliesAt schema.Micros) *pb.LimitChange {
+	change := &pb.LimitChange{Kind: pb.LimitKind(t.LimitKind), Period: pb.LimitPeriod(t.LimitPeriod), AppliesAt: encodeTimeIfAny(appliesAt)}
+	if !t.Lifts {
+		change.Amount = &amount
+	}
+	return change
+}
+
+func encodeLimits(limits []schema.Limit) (all []*pb.Limit) {
+	for _, l := range limits {
+		m := &pb.Limit{
+			Kind: pb.LimitKind(l.Kind), Period: pb.LimitPeriod(l.Period),
+			Amount: l.Amount, Used: l.Used, Remaining: l.Left(), ResetsAt: EncodeTime(l.EndsAt),
+		}
+		if l.RisesAt != 0 {
+			m.Pending = encodeLimitChange(schema.LimitTerms{LimitKind: l.Kind, LimitPeriod: l.Period, Lifts: l.RisesTo == schema.NoLimit}, l.RisesTo, l.RisesAt)
+		}
+		all = append(all, m)
+	}
+	return all
 }

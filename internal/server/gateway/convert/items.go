@@ -37,7 +37,7 @@ func DecodeItem(r *schema.Request, m *pb.Item, funds bool) error {
 	return cmp.Or(badKind, checkStream(r.Settles(), funds), err, checkNoStrayField(r.Op, m))
 }
 
-// decodeEntryItem decodes a deposit, a withdrawal, a change of an account's status, or a resolve of their key.
+// decodeEntryItem decodes a deposit, a withdrawal, a change of an account's status or limit, or a resolve of their key.
 func decodeEntryItem(r *schema.Request, m *pb.Item) error {
 	op, known := entryOps[m.EntryKind]
 	err := DecodeEntryLookup(r, schema.Resolve, m) // Even an invalid item's error names its key.
@@ -49,9 +49,11 @@ func decodeEntryItem(r *schema.Request, m *pb.Item) error {
 	case m.Resolve && (known || m.EntryKind == 0):
 		return err
 	case !known:
-		return fmt.Errorf("entryKind is %v: use ENTRY_KIND_DEPOSIT, ENTRY_KIND_WITHDRAWAL or ENTRY_KIND_STATUS_CHANGE", m.EntryKind)
+		return fmt.Errorf("entryKind is %v: use ENTRY_KIND_DEPOSIT, ENTRY_KIND_WITHDRAWAL, ENTRY_KIND_STATUS_CHANGE or ENTRY_KIND_LIMIT_CHANGE", m.EntryKind)
 	case op == schema.SetAccountStatus:
 		return DecodeAccountChange(r, m)
+	case op == schema.SetAccountLimit:
+		return DecodeLimit(r, m, m.LimitKind, m.LimitPeriod, m.Amount)
 	}
 	return DecodeCash(r, op, m, m.GetAmount())
 }
@@ -61,6 +63,7 @@ var entryOps = map[pb.EntryKind]schema.Op{
 	pb.EntryKind_ENTRY_KIND_DEPOSIT:       schema.Deposit,
 	pb.EntryKind_ENTRY_KIND_WITHDRAWAL:    schema.Withdraw,
 	pb.EntryKind_ENTRY_KIND_STATUS_CHANGE: schema.SetAccountStatus,
+	pb.EntryKind_ENTRY_KIND_LIMIT_CHANGE:  schema.SetAccountLimit,
 }
 
 func checkStream(movesFunds, funds bool) error {
@@ -81,12 +84,13 @@ func checkNoStrayField(op schema.Op, m *pb.Item) error {
 		ofRelease = m.Cause != 0 || m.WholeMarket
 		namesBet  = m.BetRequestId != ""
 		hasAmount = m.Amount != nil
-		ofChange  = m.Status != 0 || m.AccountVersion != 0
+		ofChange  = m.Status != 0 || m.AccountVersion != 0 || m.Until != nil
+		ofLimit   = m.LimitKind != 0 || m.LimitPeriod != 0
 
 		movesAmount = op == schema.Release || op == schema.PayOut || op == schema.Deposit || op == schema.Withdraw
 	)
 	switch {
-	case op == schema.Resolve && cmp.Or(ofBet, ofRelease, namesBet, hasAmount, ofChange):
+	case op == schema.Resolve && cmp.Or(ofBet, ofRelease, namesBet, hasAmount, ofChange, ofLimit):
 		return errors.New("a resolve takes only a key and its kind: leave out the rest")
 	case ofBet && op != schema.Place:
 		return errors.New("only a bet has bet, marketVersion, notAfter, sentAt and ref: leave them out")
@@ -96,10 +100,12 @@ func checkNoStrayField(op schema.Op, m *pb.Item) error {
 		return errors.New("only a cancel or a release has betRequestId: leave it out, or give the item's kind")
 	case m.PayoutRequestId != "" && op != schema.ReversePayout:
 		return errors.New("only a reversal has payoutRequestId, and not its resolve: leave it out, or give the item's kind")
-	case hasAmount && !movesAmount:
-		return errors.New("only a release, a payout, a deposit or a withdrawal has an amount: leave it out, or give the item's kind")
+	case hasAmount && !movesAmount && op != schema.SetAccountLimit:
+		return errors.New("only a release, a payout, a deposit, a withdrawal or a limit has an amount: leave it out, or give the item's kind")
 	case ofChange && op != schema.SetAccountStatus:
-		return errors.New("only ENTRY_KIND_STATUS_CHANGE has status and accountVersion: leave them out")
+		return errors.New("only ENTRY_KIND_STATUS_CHANGE has status, accountVersion and until: leave them out")
+	case ofLimit && op != schema.SetAccountLimit:
+		return errors.New("only ENTRY_KIND_LIMIT_CHANGE has limitKind and limitPeriod: leave them out")
 	}
 	return nil
 }

@@ -9,21 +9,24 @@ import (
 
 func encodeSuspensions(stops schema.Stops) (all []*pb.Suspension) {
 	for _, s := range stops.List() {
-		all = append(all, &pb.Suspension{Version: s.Version, Blanket: s.Blanket, RequestId: s.RequestID, AskedBy: s.AskedBy, Since: encodeSince(s)})
+		all = append(all, &pb.Suspension{Version: s.Version, Blanket: s.Blanket, RequestId: s.RequestID, AskedBy: s.AskedBy, Since: encodeTimeIfAny(s.Since)})
 	}
 	return all
 }
 
 func encodeRestrictions(stops schema.Stops) (all []*pb.Restriction) {
 	for _, s := range stops.List() {
-		all = append(all, &pb.Restriction{Version: s.Version, Status: pb.AccountStatus(s.Status), RequestId: s.RequestID, AskedBy: s.AskedBy, Since: encodeSince(s)})
+		all = append(all, &pb.Restriction{
+			Version: s.Version, Status: pb.AccountStatus(s.Status), RequestId: s.RequestID, AskedBy: s.AskedBy,
+			Since: encodeTimeIfAny(s.Since), Until: encodeTimeIfAny(s.Until),
+		})
 	}
 	return all
 }
 
-func encodeSince(s schema.Stop) *timestamppb.Timestamp {
-	if s.Since == 0 {
+func encodeTimeIfAny(t schema.Micros) *timestamppb.Timestamp {
+	if t == 0 {
 		return nil
 	}
-	return EncodeTime(s.Since)
+	return EncodeTime(t)
 }

@@ -28,6 +28,7 @@ import com.kestrelodds.homeward.v1.ResolveBetResponse;
 import com.kestrelodds.homeward.v1.ResolveEntryRequest;
 import com.kestrelodds.homeward.v1.ResolveRequest;
 import com.kestrelodds.homeward.v1.ReversePayoutRequest;
+import com.kestrelodds.homeward.v1.SetAccountLimitRequest;
 import com.kestrelodds.homeward.v1.SetAccountStatusRequest;
 import com.kestrelodds.homeward.v1.WithdrawRequest;
 import io.grpc.MethodDescriptor;
@@ -167,7 +168,7 @@ public final class Homeward implements AutoCloseable {
     return GetBetRequest.newBuilder().setMarket(key.market()).setAccount(key.account()).setRequestId(key.requestId()).setKind(key.kind());
   }
 
-  /** Adds to a funded account, and opens it if need be. Like a release, it needs the role funds and a request id. */
+  /** Adds to a funded account, and opens it if need be. It needs the role cashier, and a request id. A rejection is no exception. */
   public EntryReceipt deposit(DepositRequest request) throws InDoubtException, HomewardException {
     return awaitWrite(depositAsync(request));
   }
@@ -195,7 +196,17 @@ public final class Homeward implements AutoCloseable {
     return writeAsync(AccountServiceGrpc.getSetAccountStatusMethod(), named);
   }
 
-  /** Is {@link #resolveBet} for a key of {@code RECORD_KIND_ENTRY}: a deposit's, a withdrawal's or a change of an account's status. */
+  /** Sets a funded account's limit, or with no amount lifts it. A rise waits for a cooling-off. A change with no request id is given one. */
+  public EntryReceipt setAccountLimit(SetAccountLimitRequest request) throws InDoubtException, HomewardException {
+    return awaitWrite(setAccountLimitAsync(request));
+  }
+
+  public CompletableFuture<EntryReceipt> setAccountLimitAsync(SetAccountLimitRequest request) {
+    SetAccountLimitRequest named = request.getRequestId().isEmpty() ? request.toBuilder().setRequestId(newRequestId()).build() : request;
+    return writeAsync(AccountServiceGrpc.getSetAccountLimitMethod(), named);
+  }
+
+  /** Is {@link #resolveBet} for a key of {@code RECORD_KIND_ENTRY}: a deposit's, a withdrawal's, or a change of status or limit. */
   public EntryReceipt resolveEntry(Key key) throws InDoubtException, HomewardException {
     return awaitWrite(resolveEntryAsync(key));
   }

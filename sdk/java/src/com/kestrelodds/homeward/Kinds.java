@@ -29,6 +29,7 @@ final class Kinds {
       Map.entry("DepositRequest", RecordKind.RECORD_KIND_ENTRY),
       Map.entry("WithdrawRequest", RecordKind.RECORD_KIND_ENTRY),
       Map.entry("SetAccountStatusRequest", RecordKind.RECORD_KIND_ENTRY),
+      Map.entry("SetAccountLimitRequest", RecordKind.RECORD_KIND_ENTRY),
       Map.entry("ResolveEntryRequest", RecordKind.RECORD_KIND_ENTRY),
       Map.entry("GetEntryRequest", RecordKind.RECORD_KIND_ENTRY));
 

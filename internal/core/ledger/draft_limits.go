@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/schema"
+)
+
+// This file is the part of a Draft that judges limits, and what else protects a customer. See limits.go.
+
+// DefaultCoolingOff is how long the rise of a limit waits, unless the cluster says otherwise.
+const DefaultCoolingOff = 24 * time.Hour
+
+// Safeguards are an owner's settings for that. The zero value has the defaults.
+type Safeguards struct {
+	CoolingOff time.Duration
+	// ExcludedMayDeposit keeps the rule of protocol 13, while an owner that knows no other may take over.
+	ExcludedMayDeposit bool
+}
+
+// SetSafeguards applies to later decisions.
+func (d *Draft) SetSafeguards(s Safeguards) { d.safeguards = s }
+
+// Guard is a Draft, as far as it judges those.
+type Guard struct{ draft *Draft }
+
+// GuardOf is good for as long as its draft is.
+func GuardOf(d *Draft) Guard { return Guard{d} }
+
+// accountAndLimits is Draft.account, with limits that the caller must not change.
+func (g Guard) accountAndLimits(id string) (account, limits) {
+	if a := g.draft.accounts[id]; a != nil {
+		return a.account, a.limits
+	}
+	as := &g.draft.ledger.Funds.accounts
+	a := as.get(id)
+	return a, as.limits.of(&a)
+}
+
+// enter makes rec the newest entry of the draft's copy of an account.
+func (a *draftedAccount) enter(rec *stored) {
+	before := a.account
+	a.add(&rec.Record)
+	a.limits = a.limits.after(rec, &before, &a.account)
+}
+
+// judge completes the entry that account.decide has made for a request.
+func (g Guard) judge(a *draftedAccount, req *schema.Request, rec *schema.Record) {
+	a.limits.advance(&a.account, rec.DecidedAt)
+	var against schema.Reason
+	switch {
+	case rec.Outcome != schema.Accepted:
+	case req.Op == schema.SetAccountLimit:
+		if rec.LimitTerms = req.LimitTerms; a.limits.raisedBy(req) {
+			rec.Until = rec.DecidedAt + schema.Micros(cmp.Or(g.draft.safeguards.CoolingOff, DefaultCoolingOff).Microseconds())
+		}
+	case req.Op == schema.Deposit && !g.draft.safeguards.ExcludedMayDeposit && g.isExcluded(req.Account, &a.account):
+		against = schema.AccountFrozen
+	case (req.Op == schema.Deposit || req.Op == schema.Debit) && a.limits.forbid(req.Op, rec.Amount):
+		against = schema.AccountLimit
+	}
+	switch {
+	case against == 0:
+	case req.Op == schema.Deposit && req.Resent: // The money has come in, and was within the rules when it did.
+		rec.Resent = true
+	default:
+		rec.Outcome, rec.Reason = schema.Rejected, against
+	}
+}
+
+// isExcluded sees an exclusion behind a freeze too.
+func (g Guard) isExcluded(id string, a *account) bool {
+	if a.status != schema.Frozen {
+		return a.status == schema.Excluded
+	}
+	return a.hidesExclusion || slices.ContainsFunc(g.draft.stopsOf(id).List(), func(s schema.Stop) bool { return s.Status == schema.Excluded })
+}
+
+// TurnsOnClock reports whether a wrong time could make a request's entry wrong, so that the owner must leave it undecided
+// unless a majority agrees with its clock. A slow one would count a bet in yesterday, or begin a cooling-off in the past.
+// A cut, an exclusion and a freeze never wait for a clock.
+func (g Guard) TurnsOnClock(req *schema.Request) bool {
+	switch req.Op {
+	case schema.Deposit, schema.Debit:
+		_, ls := g.accountAndLimits(req.Account)
+		return ls.bound(req.Op) && !req.Resent
+	case schema.SetAccountLimit:
+		_, ls := g.accountAndLimits(req.Account)
+		return ls.raisedBy(req)
+	case schema.SetAccountStatus:
+		return req.Status == schema.Open && slices.ContainsFunc(g.draft.stopsOf(req.Account).List(), func(s schema.Stop) bool { return s.Until != 0 })
+	}
+	return false
+}
+
+// MayLackDeposits reports whether a new deposit meets a limit whose count may have lost deposits that have yet to be sent again.
+func (g Guard) MayLackDeposits(req *schema.Request) bool {
+	f := &g.draft.ledger.Funds
+	return (f.onHold || f.reconciling) && g.TurnsOnClock(req)
+}

@@ -1,0 +1,60 @@
+package main
+
+import "maps"
+
+// limitsBugs are those in accounts' limits and exclusions. To plant only them: go run ./internal/lab/mutants -only ^Limits
+var limitsBugs = []bug{
+	{
+		"Limits: reject a bet over debits that may be refunded", "core/ledger/draft_funds.go",
+		"req.Op == schema.Debit && ls.mustWait(amount, a.held)",
+		"req.Op == schema.Debit && ls.mustWait(amount, 0)",
+	},
+	{
+		"Limits: let a refund count", "core/ledger/limits.go",
+		"rec.Tagged == schema.KindRefund && rec.refunds < l.from()",
+		"rec.Tagged == schema.KindRefund",
+	},
+	{
+		"Limits: give back a debit that no count has", "core/ledger/limits.go",
+		"rec.refunds < l.from()",
+		"rec.refunds == 0",
+	},
+	{
+		"Limits: keep a rise that a cut has cancelled", "core/ledger/limits.go",
+		"ls[i].amount, ls[i+1].used = amount, 0",
+		"ls[i].amount = amount",
+	},
+	{
+		"Limits: never end a week", "core/ledger/limits.go",
+		"case newDay && ",
+		"case newDay && l.period() != schema.Weekly && ",
+	},
+	{
+		"Limits: forget the counts in a restart", "core/ledger/limits_store.go",
+		"zigzag(l.used))\n",
+		"zigzag(l.used*int64(l.bits&riseBit)))\n",
+	},
+	{
+		"Limits: end an exclusion before its time", "core/ledger/stops.go",
+		"Until: rec.Until, Raised",
+		"Raised",
+	},
+	{
+		"Limits: judge by a clock that no majority agrees with", "core/service/policy_limits.go",
+		"sv.intake.agreed || !ledger.GuardOf(sv.draft).TurnsOnClock(req)",
+		"true",
+	},
+	{
+		"Limits: begin a cooling-off by a clock that was frozen", "core/service/policy_limits.go",
+		"req.Tagged == schema.KindCashier && ledger.GuardOf(sv.draft).TurnsOnClock(req)",
+		"false",
+	},
+}
+
+func init() {
+	maps.Copy(caughtBy, map[string]tests{
+		"Limits: give back a debit that no count has":            {"core/ledger", "TestARefundGivesRoom"},
+		"Limits: judge by a clock that no majority agrees with":  {"lab/sim", "TestAWrongClockDelays"},
+		"Limits: begin a cooling-off by a clock that was frozen": {"lab/sim", "TestAnOwnerThatWasFrozenShortens"},
+	})
+}

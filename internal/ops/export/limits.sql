@@ -1,0 +1,14 @@
+-- Accounts' limits. homeward export adds these to a new schema and to an old one alike.
+
+ALTER TABLE entries
+    ADD limit_kind text, -- deposit, stake or loss.
+    ADD limit_period text, -- day, week or month.
+    ADD limit_amount bigint, -- Null if a limit_change lifts its limit.
+    ADD applies_at timestamptz, -- When a rise's cooling-off ends.
+    ADD until timestamptz, -- Of an exclusion.
+    ADD resent boolean; -- A deposit was let past a limit or an exclusion, after a loss.
+
+-- An earlier release knew these only by their numbers.
+UPDATE entries SET kind = 'limit_change' WHERE kind = '9';
+UPDATE entries SET reason = 'account_limit' WHERE reason = '25';
+UPDATE records SET reason = 'account_limit' WHERE reason = '25'
