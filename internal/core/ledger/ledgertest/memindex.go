@@ -86,7 +86,7 @@ func (x *MemIndex) Full(int) bool { return false }
 
 // Checkpoint implements ledger.Index.
 func (x *MemIndex) Checkpoint(c ledger.Checkpoint) error {
-	states := append(slices.Clip(x.states), ledger.StateOf(c.State))
+	states := append(slices.Clip(x.states), ledger.StateOf(slices.Clone(c.State)))
 	if len(states) > memMaxStates {
 		folded, err := Fold(x.saved.Salt, 0, states...)
 		if err != nil {
