@@ -82,8 +82,15 @@ func TestEnumsHaveTheServersNumbers(t *testing.T) {
 		schema.AccountLimit:      pb.Reason_REASON_ACCOUNT_LIMIT,
 		schema.AlreadyReversed:   pb.Reason_REASON_ALREADY_REVERSED,
 	})
+	wantSameNumbers(t, pb.LimitKind_name, map[schema.LimitKind]pb.LimitKind{
+		schema.DepositLimit: pb.LimitKind_LIMIT_KIND_DEPOSIT, schema.StakeLimit: pb.LimitKind_LIMIT_KIND_STAKE, schema.LossLimit: pb.LimitKind_LIMIT_KIND_LOSS,
+	})
+	wantSameNumbers(t, pb.LimitPeriod_name, map[schema.LimitPeriod]pb.LimitPeriod{
+		schema.Daily: pb.LimitPeriod_LIMIT_PERIOD_DAY, schema.Weekly: pb.LimitPeriod_LIMIT_PERIOD_WEEK, schema.Monthly: pb.LimitPeriod_LIMIT_PERIOD_MONTH,
+	})
 	wantSameNumbers(t, pb.ErrorCode_name, map[connect.Code]pb.ErrorCode{
 		connect.CodeInvalidArgument:    pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		connect.CodePermissionDenied:   pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 		connect.CodeNotFound:           pb.ErrorCode_ERROR_CODE_NOT_FOUND,
 		connect.CodeAlreadyExists:      pb.ErrorCode_ERROR_CODE_ALREADY_EXISTS,
 		connect.CodeResourceExhausted:  pb.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED,
