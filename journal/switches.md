@@ -33,6 +33,10 @@ The Go SDK keeps a refused bet, and sends it again until its context ends. With 
 The bettor then hears sooner, by up to the whole of the call's patience. We have not timed that by itself.
 It is off because a refusal is not final: bets would fail that a later attempt would have placed.
 
+## `withRemaining`
+
+It has `GetBet`, or `bet get --remaining`, say what is left of a bet. It is off because that changes, so only the market's owner can answer. The record itself comes from the nearest replica.
+
 ## `--yes`
 
 `recover` and `salvage` show through what time each shard is verified, and ask. That question is the only check for disks that are all old, which [no node can detect](one-history.md).

@@ -44,6 +44,13 @@ func (p Packed) CopyTo(room *[]byte) Packed {
 	return packed((*room)[len(*room)-len(p.raw):], p.base, p.epoch)
 }
 
+// Reason returns why the record was rejected, or zero, and decodes nothing after that.
+func (p Packed) Reason() schema.Reason {
+	r := wire.NewReader(unsafe.Slice(unsafe.StringData(p.raw), len(p.raw)))
+	schema.ReadKey(&r)
+	return schema.Reason(r.Uint() >> 2)
+}
+
 // Unpack decodes the record. Its strings alias p.
 func (p Packed) Unpack() *schema.Record { return new(Unpacker).Unpack(p) }
 

@@ -31,11 +31,23 @@ func overdraft(p Plan, w load.Workload) Scenario {
 
 // payout kills the market's region, which is also that of half its winners, when half of the payouts have come due.
 func payout(p Plan, w load.Workload) Scenario {
+	s := p.settlement(w, p.Duration-p.FaultAt)
+	return Scenario{Source: s.Of, Beside: s, Check: s.Check, Faults: func(Layout) []Step { return p.outage("kill", p.Region) }}
+}
+
+// resettle kills that region when half of the reversals have come due. It returns during the new payouts.
+func resettle(p Plan, w load.Workload) Scenario {
+	s := load.Resettlement{Settlement: p.settlement(w, (p.Duration-p.FaultAt)/3)}
+	return Scenario{Source: s.Of, Beside: s, Check: s.Check, Faults: func(Layout) []Step { return p.outage("kill", p.Region) }}
+}
+
+// settlement has half of its bets come due before the fault, and the rest within room of it.
+func (p Plan) settlement(w load.Workload, room time.Duration) load.Settlement {
 	w.Funded = true
-	half := min(payoutsFor/2, p.FaultAt, p.Duration-p.FaultAt)
+	half := min(payoutsFor/2, p.FaultAt, room)
 	s := load.Settlement{Of: w, At: p.FaultAt - half, Rate: payoutRate * p.Scale}
 	s.Bets = int(math.Round(s.Rate * 2 * half.Seconds()))
-	return Scenario{Source: w, Beside: s, Check: s.Check, Faults: func(Layout) []Step { return p.outage("kill", p.Region) }}
+	return s
 }
 
 // funded reports whether the scenario funds its accounts before the clock starts.
@@ -50,7 +62,7 @@ func (r *run) layGroundwork(ctx context.Context, options load.Options) (err erro
 	return err
 }
 
-// PayoutReport says how fast the payouts of a load went.
+// PayoutReport says how fast the payouts of a load went, or its reversals.
 type PayoutReport struct {
 	Latency
 	// From when the first was due to the last answer, through any fault.

@@ -26,8 +26,10 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(out, "%-12s"+format+"\n", append([]any{name}, args...)...)
 	}
 	row("Bets", "%d decided, %.0f a second: %d accepted, %d rejected and %d aborted", r.Bets, r.BetsPerS, r.Accepted, r.Rejected, r.Aborted)
-	if p := r.Payouts; p != nil {
-		row("Payouts", "%d in %.1f s, %.0f a second, with p50 of %.0f ms and p99 of %.0f ms", p.Count, p.Took, p.PerS, p.P50, p.P99)
+	for i, p := range []*PayoutReport{r.Reversals, r.Payouts} {
+		if p != nil {
+			row([]string{"Reversals", "Payouts"}[i], "%d in %.1f s, %.0f a second, with p50 of %.0f ms and p99 of %.0f ms", p.Count, p.Took, p.PerS, p.P50, p.P99)
+		}
 	}
 	if r.Refused > 0 {
 		row("Refused", "%d as undecided, of which the audit resolved all that had been sent", r.Refused)

@@ -49,7 +49,7 @@ func (w Workload) withAfterwards(rows iter.Seq[row], part int) iter.Seq[row] {
 	}
 }
 
-// setAfterwards completes the row of a cancel, a release or a payout. A release of zero is of all that is left.
+// setAfterwards completes the row of a cancel, a release, a payout or its reversal. A release of zero is of all that is left.
 func (r *row) setAfterwards(betRequestID string, amount int64) {
 	var d history.Details
 	switch r.op {
@@ -59,6 +59,8 @@ func (r *row) setAfterwards(betRequestID string, amount int64) {
 		r.Kind, d = history.KindRelease, history.Details{BetRequestID: betRequestID, Amount: amount, Cause: uint8(client.Cancelled)}
 	case history.PayOut:
 		r.Kind, d = history.KindPayout, history.Details{Amount: amount}
+	case history.Reverse:
+		r.Kind, d = history.KindReversal, history.Details{BetRequestID: betRequestID}
 	}
 	r.bet, r.details = history.Bet{}, d.Pack()
 }
@@ -68,6 +70,8 @@ func (r *row) requestAfterwards() client.Request {
 	switch r.op {
 	case history.Cancel:
 		return client.Cancel{Market: r.Market, Account: r.Account, RequestID: r.RequestID, BetRequestID: d.BetRequestID}
+	case history.Reverse:
+		return client.Reversal{Market: r.Market, Account: r.Account, RequestID: r.RequestID, PayoutRequestID: d.BetRequestID}
 	case history.Release:
 		return client.Release{
 			Market: r.Market, Account: r.Account, RequestID: r.RequestID, BetRequestID: d.BetRequestID,

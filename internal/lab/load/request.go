@@ -102,7 +102,7 @@ func (r *row) request(marketVersion uint64, notAfter time.Time) client.Request {
 			Selection: r.bet.Selection, Side: client.Side(r.bet.Side), Price: r.bet.Price, Stake: r.bet.Stake,
 			MarketVersion: marketVersion, NotAfter: notAfter,
 		}
-	case history.Cancel, history.Release, history.PayOut:
+	case history.Cancel, history.Release, history.PayOut, history.Reverse:
 		return r.requestAfterwards()
 	case history.Resolve:
 		return client.Resolve{Market: r.Market, Account: r.Account, RequestID: r.RequestID, Kind: client.Kind(r.Kind)}

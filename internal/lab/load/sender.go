@@ -78,6 +78,10 @@ func (s *sender) sendRows(ctx context.Context, storm Storm, bets *recentBets) {
 		if !s.pace.await(ctx, row.due) {
 			break
 		}
+		if row.afterTheRest {
+			s.pace.blocked.Store(true)
+			s.open.Wait()
+		}
 		switch repeatable := bets != nil && row.op == history.Place && row.due < storm.end(); {
 		case row.creates:
 			s.create(ctx, row.Market)

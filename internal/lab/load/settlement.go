@@ -74,14 +74,18 @@ func (s Settlement) rows(part, parts int) iter.Seq[row] {
 
 // Check returns an error unless every payout was accepted.
 func (s Settlement) Check(h *history.History) error {
+	return s.allAccepted(h, history.PayOut, "payouts")
+}
+
+func (s Settlement) allAccepted(h *history.History, op history.Op, what string) error {
 	accepted, market := 0, s.Market()
 	for e := range h.All() {
-		if e.Op == history.PayOut && e.Market == market && !e.Echo && e.Record.Outcome == history.Accepted {
+		if e.Op == op && e.Market == market && !e.Echo && e.Record.Outcome == history.Accepted {
 			accepted++
 		}
 	}
 	if accepted != s.Bets {
-		return fmt.Errorf("%d of the %d payouts on %s were accepted", accepted, s.Bets, market)
+		return fmt.Errorf("%d of the %d %s on %s were accepted", accepted, s.Bets, what, market)
 	}
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
-// Source is a schedule of requests: a *Trace, a Workload, a OneMarket or a *BigDay, or beside a Workload, Sprees or a Settlement.
+// Source is a schedule of requests: a *Trace, a Workload, a OneMarket or a *BigDay, or beside a Workload, Sprees, a Settlement or a Resettlement.
 type Source interface {
 	// MarketIDs lists the markets that must exist before the clock starts.
 	MarketIDs() []string
@@ -40,6 +40,8 @@ type row struct {
 	via      history.Sites
 	retry    bool
 	limit    uint16 // Of a read's page.
+	// afterTheRest holds back the row, and so those behind it, until all that its SDK has sent is answered.
+	afterTheRest bool
 }
 
 // closeOf returns the close of a market, sent to its home.

@@ -148,6 +148,7 @@ func (d *directCall) Respond(r *h2.Response) {
 		d.count(err)
 	}
 	if err == nil {
+		d.exchange.server.metrics.countRejections(d.method.op, d.answer[0].Record.Reason(), 1)
 		err = d.writeAnswer(r)
 	}
 	if err != nil {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,9 +20,12 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/call"
 	"github.com/kestrel-odds/homeward/internal/core/generation"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/schema"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/core/shardlog"
 )
@@ -98,6 +102,24 @@ func TestPages(t *testing.T) {
 	want("/metrics", 200, `homeward_api_requests_total{code="ok",op="place"} 4`)
 	want("/metrics", 200, `homeward_api_requests_total{code="invalid_argument",op="resolve"} 1`)
 	want("/metrics", 200, "homeward_api_streams 1")
+}
+
+func TestRejectionsAreCountedByReason(t *testing.T) {
+	h := start(t, func(r *schema.Request) *call.Answer {
+		late := schema.Record{Key: r.Key, Position: 7, Epoch: 3, Outcome: schema.Rejected, Reason: schema.TooLate, Bet: schema.Bet{Selection: 1, Side: schema.Back, Price: 200, Stake: 1}}
+		return &call.Answer{Record: ledgertest.Pack(late), DurableIn: topology.BothRegions}
+	})
+	h.post("BetService/PlaceBet", placeJSON)
+	h.post("BetService/ResolveBet", `{"market": "north.m", "account": "ana", "requestId": "r"}`)
+	s := h.openStream(t.Context())
+	must(t, s.Send(items(0, 3)))
+	receive(t, s, 3)
+
+	page := h.do(http.DefaultClient, "GET", "/metrics", "").body
+	counted := regexp.MustCompile(`(?m)^homeward_api_rejections_total.* [1-9].*$`).FindAllString(page, -1)
+	if want := `homeward_api_rejections_total{op="place",reason="too_late"} 4`; len(counted) != 1 || counted[0] != want {
+		t.Errorf("got %q, want %s", counted, want)
+	}
 }
 
 func TestGetStatus(t *testing.T) {

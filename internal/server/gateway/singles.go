@@ -124,5 +124,6 @@ func serveSingle[Res, Req any](ctx context.Context, s *Server, req *connect.Requ
 	if err != nil {
 		return nil, err
 	}
+	s.metrics.countRejections(r.Op, a.Record.Reason(), 1)
 	return connect.NewResponse(method.encode(a).(*Res)), nil
 }

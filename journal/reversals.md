@@ -1,0 +1,27 @@
+# Reversing a payout
+
+**Stands.** A reversal is a record in the market's log, which the account is then charged for as it is credited for a payout. The charge cannot be refused, and what the account has spent becomes a debt.
+What settled it: with no way back, the right payout was rejected for want of escrow, a void refused, and paying the right side by deposits made money.
+Its price: a customer can owe money in a healthy cluster, and the escrow holds that money before the account has been charged.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Debit the account first, as a bet does | An account that has spent the payout could refuse, and the right winners would wait for the wrong one |
+| Take what the account has, and leave the escrow short | The same, and the market's record would depend on another shard's answer |
+| A negative payout | Nothing would tie it to one payout, so it could be made twice under two ids, or for any sum |
+| One record that reverses a whole market | Its one entry would open a million transfers at once, and a cash-out could not stand |
+| **The market decides, and the account follows** | Chosen. It is the transfer of a payout with the other sign, so resolving, reconciling and the books' check needed no new path |
+
+## What follows
+
+- **Once.** What is left of a payout is [a tally](tallies.md), like what is left of a bet. A second reversal under another id finds nothing left.
+- **A reversal waits for its payout's credit.** Otherwise the charge could overtake it, and a customer who never had the money would be frozen for a debt. [The model](../model) breaks without that wait.
+- **A halt leaves reversals undecided,** as it does payouts. After a loss, a new one could otherwise overtake a lost withdrawal.
+- **After a loss, a rebuilt void or payout ignores the other.** The reversals between them may be lost, or be rebuilt later. The model shows money stranded without that.
+- **A debt that only reversals made fails no check and raises no alert.** A corrected result is ordinary business, and a check that stayed red for weeks would hide a loss. `books check` names it.
+- **`market resettle` keeps no state.** Its file is all the payouts that should stand, so it reverses the others and pays what is new. `--wrong` is to those what [`--total`](repeats-in-files.md) is to a file: without it, a file that was cut off, or that forgot the cash-outs, would take back sound payouts.
+- **`books resend` sends a corrected market's lines in rounds.** No one order of kinds works: a wrong payout comes before the withdrawal that spent it, that before the reversal, and that before the right payout.
+
+Decide again if operators need to reverse part of a payout, or to let a customer bet while in debt.
