@@ -27,7 +27,7 @@ type lookups struct {
 
 // A Read costs a hand-off to another thread and a turn of the node, which is more than a search costs while its pages
 // are in the kernel's cache. So while reads are quick, up to quickCalls calls share one, even if each could have its own.
-const quickRead, quickCalls = 4 * time.Millisecond, 16
+const quickRead, quickCalls = 10 * time.Millisecond, 16
 
 // lookup is the calls that share one Read. calls is set to nil if they time out before it
 // finishes.
